@@ -12,4 +12,4 @@ Tests: `subshells-append-to-one-log-on-the-server`, `frames-under-need-append-to
 
 On a farm of several machines, a `>>` to a shared path costs one more call to the agent, and the first on a node a round trip, which waits for a settled view. Writes to another node's log take a round trip, and share the fate of any far file if that node dies. There are three new messages between nodes.
 
-What real programs open by themselves is [moves-50](moves-50.md).
+It had three faults of its own: see [streams-70](streams-70.md). What real programs open by themselves is [moves-50](moves-50.md).

@@ -45,7 +45,9 @@ std::optional<std::vector<std::string>> Disk::list(const std::string& directory)
 class MemoryFiles::OpenFile final : public File {
  public:
   OpenFile(MemoryFiles& files, std::shared_ptr<Disk::Inode> inode, std::string path, int flags)
-      : files_(files), inode_(std::move(inode)), place_{std::move(path), flags, inode_->number} {}
+      : files_(files), inode_(std::move(inode)), place_{std::move(path), flags, inode_->number} {
+    size_seen() = inode_->bytes.size();
+  }
 
   void read(std::size_t limit, Until until, FileCallback<std::string> done) override {
     std::string data = inode_->bytes.substr(std::min(place_.offset, inode_->bytes.size()), limit);
@@ -56,10 +58,12 @@ class MemoryFiles::OpenFile final : public File {
 
   void write(std::string data, FileCallback<std::size_t> done) override {
     std::string& bytes = inode_->bytes;
-    if ((place_.flags & O_APPEND) != 0) place_.offset = bytes.size();
+    if ((place_.flags & O_APPEND) != 0)
+      place_.offset = files_.shared_.caches_sizes ? size_seen() : bytes.size();
     bytes.resize(std::max(bytes.size(), place_.offset));
     bytes.replace(place_.offset, data.size(), data);
     place_.offset += data.size();
+    size_seen() = std::max(size_seen(), place_.offset);
     files_.answer(std::move(done), data.size());
   }
 
@@ -71,13 +75,15 @@ class MemoryFiles::OpenFile final : public File {
   }
 
   void locate(FileCallback<FilePlace> done) override {
-    place_.size = inode_->bytes.size();
+    place_.size = size_seen() = inode_->bytes.size();
     files_.answer(std::move(done), place_);
   }
   void watch(Direction, std::function<void()>) override {}
   std::uint32_t type() const override { return S_IFREG; }
 
  private:
+  std::size_t& size_seen() { return inode_->size_seen[&files_.own_]; }
+
   MemoryFiles& files_;
   std::shared_ptr<Disk::Inode> inode_;
   FilePlace place_;

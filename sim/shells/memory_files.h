@@ -13,12 +13,16 @@ class Disk {
   struct Inode {
     std::uint64_t number = 0;
     std::string bytes;
+    std::map<const Disk*, std::size_t> size_seen;  // By each machine, which is named by its own disk.
   };
 
   std::shared_ptr<Inode> find(const std::string& path) const;
   std::shared_ptr<Inode> create(const std::string& path);
   void remove(const std::string& path) { files_.erase(path); }
   std::optional<std::vector<std::string>> list(const std::string& directory) const;
+
+  // As on NFS, a machine appends at the size that it saw when it last opened, located or wrote the file.
+  bool caches_sizes = false;
 
  private:
   std::map<std::string, std::shared_ptr<Inode>> files_;

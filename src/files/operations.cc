@@ -87,6 +87,17 @@ std::uint64_t offset_of_next_write(int fd) {
   return std::max<off_t>(lseek(fd, 0, SEEK_CUR), 0);
 }
 
+// A network file system may drop a name that it is unsure of, as when two processes create one file at once.
+// The kernel then calls the file deleted, although the name still leads to it.
+std::string without_false_mark(std::string path, const struct stat& file) {
+  if (!path.ends_with(removed_mark)) return path;
+  const std::string name = path.substr(0, path.size() - removed_mark.size());
+  struct stat named {};
+  const bool is_there =
+      stat(name.c_str(), &named) == 0 && named.st_dev == file.st_dev && named.st_ino == file.st_ino;
+  return is_there ? name : path;
+}
+
 FileStatus status_from(const struct stat& found) {
   return FileStatus{found.st_mode,
                     found.st_uid,
@@ -337,11 +348,13 @@ OrErrno<void> AwaitWriter::perform(Descriptor& file) const {
 // the end of the file is never less than its size.
 OrErrno<FilePlace> Locate::perform(Descriptor& file) const {
   const int fd = file.fd();
+  const int flags = fcntl(fd, F_GETFL) & (O_ACCMODE | O_APPEND | O_SYNC);
+  if (struct statx fresh{}; (flags & O_APPEND) != 0 && file.may_be_remote())
+    statx(fd, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &fresh);
   struct stat status {};
   if (fstat(fd, &status) != 0) return last_error();
   if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode)) return tl::unexpected(ESPIPE);
   const auto offset = static_cast<std::uint64_t>(lseek(fd, 0, SEEK_CUR));
-  const int flags = fcntl(fd, F_GETFL) & (O_ACCMODE | O_APPEND | O_SYNC);
   if ((flags & O_ACCMODE) != O_RDONLY && file.may_be_remote()) {
     const auto flushed = uninterrupted([&] { return file.flush(); });
     if (!flushed) return tl::unexpected(flushed.error());
@@ -350,7 +363,8 @@ OrErrno<FilePlace> Locate::perform(Descriptor& file) const {
   std::error_code error;
   const auto path = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd), error);
   if (error || status.st_nlink == 0) return tl::unexpected(ENOENT);
-  return FilePlace{path, flags, status.st_ino, offset, static_cast<std::uint64_t>(status.st_size)};
+  return FilePlace{without_false_mark(path, status), flags, status.st_ino, offset,
+                   static_cast<std::uint64_t>(status.st_size)};
 }
 
 std::string_view path_of(const PathOperation& operation) {

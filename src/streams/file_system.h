@@ -91,7 +91,7 @@ class File {
   virtual void watch(Direction direction, std::function<void()> ready) = 0;
   // Flushes what was written to the file server, and gives the flush's error if it fails. Also fails for what
   // cannot be opened anew: with ESPIPE for a FIFO or device, ENOENT for a deleted file and EBUSY for a locked
-  // one.
+  // one. For a file that appends, the size is the server's, and the next append goes there.
   virtual void locate(FileCallback<FilePlace> done) = 0;
 
   virtual std::uint32_t type() const = 0;  // The S_IFMT bits.

@@ -30,9 +30,7 @@ class Homes {
   const StreamHooks* hooks = nullptr;
   // See Logs. The first is told of each file that has been opened here for appending.
   std::function<void(const std::shared_ptr<Home>&)> gather_log = [](const std::shared_ptr<Home>&) {};
-  std::function<bool(JobId, const std::string& path)> keeps_log = [](JobId, const std::string&) {
-    return false;
-  };
+  std::function<bool(JobId, std::uint64_t inode, NodeId asker)> keeps_log;
   // Before a lock is taken. If true, the file is being sent to `locker`, and `again` is called afterwards.
   std::function<bool(const std::shared_ptr<Home>&, Incarnation locker, std::function<void()> again)>
       return_log;

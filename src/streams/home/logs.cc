@@ -47,7 +47,9 @@ Logs::Logs(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& 
         for (const auto& [key, id] : std::exchange(put_off_, {})) seek(key, id);
       }) {
   homes.gather_log = std::bind_front(&Logs::gather, this);
-  homes.keeps_log = [this](JobId job, const std::string& path) { return keeps(key_of(job, path)); };
+  homes.keeps_log = [this](JobId job, std::uint64_t inode, NodeId asker) {
+    return keeps({job, inode}, asker);
+  };
   homes.return_log = std::bind_front(&Logs::give_back, this);
   post.on<Claim>([this](Incarnation from, const Claim& claim) { answer(from, claim); });
   post.on<Keeper>([this](Incarnation, const Keeper& keeper) { on(keeper); });
@@ -80,21 +82,30 @@ void Logs::gather(const std::shared_ptr<Home>& home) {
         if (log == nullptr) return;
         homes_.deputies().check_flush(*log, place);
         if (!place || files_.is_local(place->path) || is_kernels(place->path)) return settle_here(*log);
-        seek(key_of(log->open->job.id, place->path), log->id);
+        seek({log->open->job.id, place->inode}, log->id);
       }));
 }
 
 void Logs::seek(const Key& key, const StreamId& id) {
   const auto home = homes_.find(id);
   if (home == nullptr || !home->open || !home->open->seeks_keeper) return;
-  if (const auto kept = kept_.find(key); kept != kept_.end()) {
-    kept->second.is_idle = false;
-    home->open->log = kept->second.use;
-    return settle_here(*home);
-  }
+  if (const auto kept = kept_.find(key); kept != kept_.end()) return join(home, kept->second);
   std::vector<StreamId>& seekers = seekers_[key];
   seekers.push_back(id);
   if (seekers.size() == 1) post_.send(registrar_of(key.first), Claim{roster_.view().number, key});
+}
+
+// The file may have been opened here before an earlier keeper's last append. Locating it finds its size anew.
+void Logs::join(const std::shared_ptr<Home>& home, Kept& kept) {
+  kept.is_idle = false;
+  home->open->log = kept.use;
+  home->open->file->locate(
+      lifetime_.guard([this, weak = std::weak_ptr(home)](const OrErrno<FilePlace>& place) {
+        const auto log = weak.lock();
+        if (log == nullptr) return;
+        homes_.deputies().check_flush(*log, place);
+        settle_here(*log);
+      }));
 }
 
 void Logs::seek_soon(const Key& key, const StreamId& id) {
@@ -164,11 +175,20 @@ void Logs::settle_here(Home& home) {
   if (!home.moving_to) homes_.resume(home);
 }
 
-// For a node that is being drained. Its logs stay until the job's real programs have left.
-bool Logs::keeps(const Key& key) {
-  if (!kept_.contains(key)) return false;
-  if (homes_.jobs_with_programs().contains(key.first)) return true;
-  withdraw(key);
+// For a node that takes no work, and is offered an opening. If it can, it sends its own openings to the asker
+// instead, and gives the log up once they have all left.
+bool Logs::keeps(const Key& key, NodeId asker) {
+  const auto kept = kept_.find(key);
+  if (kept == kept_.end()) return false;
+  if (!roster_.is_open(asker) || homes_.jobs_with_programs().contains(key.first)) return true;
+  std::vector<std::shared_ptr<Home>> openings;
+  for (const auto& [id, home] : homes_.all()) {
+    if (!home->open || home->open->log != kept->second.use) continue;
+    if (home->open->immovable != 0 && home->open->immovable != EAGAIN) return true;
+    openings.push_back(home);
+  }
+  if (openings.empty()) withdraw(key);
+  for (const std::shared_ptr<Home>& home : openings) handover_.send_file(home, asker, [] {});
   return false;
 }
 

@@ -4,6 +4,9 @@
 //
 // A job's *registrar* names the keepers. It is the node that began the job, or the next one that is up. Its
 // table is rebuilt in every view, and it names a new keeper only in a settled one.
+//
+// Invariant: a node gives a log up only when none of its openings there can write, and a new keeper asks the
+// file server for the size before any of its own does.
 #pragma once
 
 #include "streams/home/handover.h"
@@ -24,7 +27,8 @@ class Logs {
   std::size_t size() const { return kept_.size() + seekers_.size() + table_.size(); }
 
  private:
-  using Key = std::pair<JobId, std::size_t>;  // Users choose the paths, so only their hashes are kept.
+  // By inode, since a file may have several names. Two files with one number merely share a keeper.
+  using Key = std::pair<JobId, std::uint64_t>;
   struct Claim;
   struct Keeper;
   struct Withdraw;
@@ -33,17 +37,17 @@ class Logs {
     bool is_idle = false;                                      // Since the last sweep.
   };
 
-  static Key key_of(JobId job, const std::string& path) { return {job, std::hash<std::string>()(path)}; }
   NodeId registrar_of(JobId job) const;
   void gather(const std::shared_ptr<Home>& home);
   void seek(const Key& key, const StreamId& id);
   void seek_soon(const Key& key, const StreamId& id);
   void answer(Incarnation asker, const Claim& claim);
   void on(const Keeper& keeper);
+  void join(const std::shared_ptr<Home>& home, Kept& kept);
   void send(const Key& key, const std::shared_ptr<Home>& home, NodeId keeper);
   bool give_back(const std::shared_ptr<Home>& home, Incarnation locker, std::function<void()> again);
   void settle_here(Home& home);
-  bool keeps(const Key& key);
+  bool keeps(const Key& key, NodeId asker);
   void withdraw(const Key& key);
   void sweep();
   void start_view();
