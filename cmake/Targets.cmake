@@ -24,6 +24,7 @@ function(vproc_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${arg_USES} GTest::gtest_main)
   add_test(NAME ${name} COMMAND ${name}_test)
+  set_tests_properties(${name} PROPERTIES LABELS unit)
 endfunction()
 
 # vproc_script_tests(PREFIX): each test_NAME.py in this folder, as the test PREFIX_NAME. They start real clusters

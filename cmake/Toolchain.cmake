@@ -20,6 +20,7 @@ if(VPROC_SANITIZE)
   if(NOT VPROC_SANITIZE MATCHES fuzzer)
     # The check of virtual calls writes to a pipe. In a program's start that is trapped before its agent answers traps.
     add_compile_options(-fno-sanitize=vptr)
+    add_compile_options(-O1 -g1)  # Enough for a report's files and lines, and much quicker to build.
     # With g++'s shared runtimes, UBSan ignores `log_path`, and a daemon's report would go unseen.
     add_link_options($<$<CXX_COMPILER_ID:GNU>:-static-libasan$<SEMICOLON>-static-libubsan>)
   endif()

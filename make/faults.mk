@@ -23,4 +23,4 @@ faults-scripts: faults-programs
 
 faults-programs: all
 	@tools/install-packages tools/packages/test.txt
-	cmake --build $(BUILD) --target witness nfs-like native_mutating
+	cmake --build $(BUILD) --target witness false_clock nfs-like native_mutating

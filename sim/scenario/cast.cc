@@ -28,8 +28,8 @@ std::string word_for(std::optional<Error> error) {
 std::string word_for(Status status) {
   switch (status.kind) {
     case Status::Kind::exited: return fmt::format("exited {}", status.code);
-    case Status::Kind::dumped_core:
     case Status::Kind::out_of_memory: return "killed for memory";
+    case Status::Kind::dumped_core:
     case Status::Kind::lost_input:
     case Status::Kind::killed: return "killed " + signal_name(status.code);
     case Status::Kind::node_failure: return "lost";

@@ -10,6 +10,7 @@
 
 #include "cli/command.h"
 #include "net/version.h"
+#include "os/coverage.h"
 
 namespace vproc::cli {
 
@@ -108,5 +109,6 @@ int main(int argc, char** argv) {
     complain(final_no, error.what());
   }
   std::fflush(nullptr);
+  vproc::os::save_coverage();
   std::_Exit(status);  // The prompt need not wait for libraries to free their memory.
 }

@@ -6,6 +6,7 @@
 #include "files/file_server.h"
 #include "files/stall_watch.h"
 #include "native/native_agent.h"
+#include "os/coverage.h"
 #include "procview/job_proc.h"
 #include "spawner/spawner.h"
 
@@ -20,6 +21,7 @@ void run_agent(Job job, os::Fd daemon, os::Fd spawner) {
   const NativeAgent programs(self, files);
   procview::JobProc proc(self, programs.directory());
   files::StallWatch stalls(self, [&programs] { return programs.real_threads(); });
+  os::keep_saving_coverage(loop);
   loop.run();
 }
 

@@ -13,6 +13,7 @@
 #include "daemon/spare_buffers.h"
 #include "daemon/turn_record.h"
 #include "link/gateways.h"
+#include "os/coverage.h"
 
 namespace vproc {
 namespace {
@@ -205,6 +206,7 @@ void Daemon::run() {
       spdlog::critical("{}", line);
   });
   await_signal();
+  os::keep_saving_coverage(loop_);
   for (step(); phase_ != Phase::stopped; step()) wait();
   report_broken_invariants_to(nullptr);
   net::Directory(config_.folder).withdraw(config_.node);

@@ -100,6 +100,8 @@ void Holds::set_elders_at(HoldId id, Incarnation node, bool are_there) {
 void Holds::release_if_unused(HoldId id) {
   const Hold& hold = holds_.at(id);
   if (!hold.tenants.empty() || !hold.awaited.empty()) return;
+  INVARIANT(holds_.size() == 1 ? held_ == hold.amount : held_.covers(hold.amount),
+            "the holds here do not add up to what this node counts as held");
   held_ = held_ - hold.amount;
   holds_.erase(id);
   post_.send(matcher_of(roster_), Released{roster_.view().number, id});

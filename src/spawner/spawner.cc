@@ -15,6 +15,7 @@
 #include "agent/channel.h"
 #include "agent/orders.h"
 #include "base/errnos.h"
+#include "os/coverage.h"
 #include "os/lifeline.h"
 #include "spawner/become.h"
 #include "spawner/fence.h"
@@ -305,6 +306,7 @@ void run(char* title, Mains mains) {
   leave_daemons_ways();
   Spawner(title, mains, os::Fd(signalfd(-1, &all, SFD_NONBLOCK | SFD_CLOEXEC))).serve_daemon();
   os::Lifeline::remove_holder(lifeline_fd);
+  os::save_coverage();
   _exit(0);
 }
 

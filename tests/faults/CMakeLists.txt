@@ -1,6 +1,11 @@
 vproc_program(witness SOURCES witness.c)
 target_compile_definitions(witness PRIVATE _GNU_SOURCE)
 
+add_library(false_clock MODULE ../cases/lib/false_clock.c)
+target_compile_definitions(false_clock PRIVATE _GNU_SOURCE)
+target_compile_options(false_clock PRIVATE -fno-sanitize=all -fno-profile-arcs)  # Their runtimes read the clock.
+set_target_properties(false_clock PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+
 add_test(NAME faults_short COMMAND ${PYTHON} -B campaign.py run short --folder ${CMAKE_CURRENT_BINARY_DIR}/short
          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
 set_tests_properties(faults_short PROPERTIES ENVIRONMENT VP=$<TARGET_FILE:vp> PROCESSORS 4 TIMEOUT 900)

@@ -10,6 +10,7 @@ A seed fixes the choices, though not the timing. docs/promises.md says more.
 """
 import argparse
 import dataclasses
+import itertools
 import json
 import os
 import random
@@ -31,6 +32,7 @@ from neighbour import Neighbours
 from workloads import SCRIPTS, Episodes, uneven
 
 PATIENCE = 120  # Seconds after the last fault, by which everything must have finished.
+READY = "ready"  # A file beside the record of `load`, which says that faults may begin.
 SMALL_JOBS = ("crowd", "crowd", "family", "hoppers", "storm", "pipeline", "detached", "killed_client")
 
 
@@ -44,7 +46,7 @@ class Size:
     others: int  # In the 39 shots beside it.
     moves: int  # A minute.
     spared: int = 1  # Nodes that no fault strikes. A leak shows only in a daemon that lives long.
-    calm: int = 5  # Seconds of load before the first fault.
+    calm: int = 5  # Seconds of load before the first fault, at least.
     neighbours: int = 1  # Hostile users. They need root.
 
 
@@ -63,6 +65,7 @@ class Load:
         self.history, self.size, self.home, self.offer, self.rng = history, size, home, offer, random.Random(seed)
         self.clients = Clients(history, [row["node"] for row in json.loads(must("nodes", "--json"))])
         self.stopping, self.threads, self.coordinators = threading.Event(), [], []
+        self.finished, self.last_look = set(), now()
 
     def _guarded(self, work):
         try:
@@ -82,12 +85,14 @@ class Load:
         self.threads[-1].start()
 
     def _note_coordinators(self, _):
+        start = now()
         status, output, _ = self.clients.call(["nodes", "--json"], self.home)
         if status == 0:
             found = [row["node"] for row in json.loads(output) if row["role"] == "coordinator"]
             if found != self.coordinators:
                 self.coordinators[:] = found
-                self.history.add("coordinators", nodes=found)
+                self.history.add("coordinators", nodes=found, after=self.last_look)
+            self.last_look = start
         self.stopping.wait(0.4)
 
     def start(self):
@@ -101,10 +106,30 @@ class Load:
         self._repeat(self._note_coordinators)
         for workers in uneven(self.rng, size.others, 39, 0.5) if size.others else []:
             self._repeat(lambda jobs, n=max(4, workers): jobs.shot(n, hold=jobs.rng.uniform(60, 300), moved=False))
-        self._repeat(lambda jobs: jobs.shot(size.workers))
+        self._take_turns(["shot"], size.workers)
+        self._take_turns(["pinned_crowd"], self.home)
+        self._take_turns(["logged"], self.history.folder)
         for first in range(size.clients):
-            turns = iter(range(2 * first, sys.maxsize))
-            self._repeat(lambda jobs, turns=turns: getattr(jobs, SMALL_JOBS[next(turns) % len(SMALL_JOBS)])())
+            turn = 2 * first % len(SMALL_JOBS)
+            self._take_turns(SMALL_JOBS[turn:] + SMALL_JOBS[:turn])
+        self._guarded(self._await_every_kind)
+
+    def _take_turns(self, kinds, *arguments):
+        turns = itertools.cycle(kinds)
+
+        def episode(jobs):
+            kind = next(turns)
+            getattr(jobs, kind)(*arguments)
+            self.finished.add(kind)
+        self._repeat(episode)
+
+    def _await_every_kind(self):
+        """So each check has cases before the first fault, when nothing is excused."""
+        kinds, deadline = {"shot", "pinned_crowd", "logged", *SMALL_JOBS}, now() + PATIENCE
+        while not (kinds <= self.finished and "effect" in self.clients.heard):
+            if now() > deadline:
+                raise OutOfPatience(f"a job of each kind on the calm cluster, where only {self.finished} ended")
+            time.sleep(0.1)
 
     def finish(self):
         self.clients.deadline = now() + PATIENCE
@@ -148,8 +173,9 @@ def run_locally(options, size, history):
         take_census(history, "before")
         load = Load(history, size, options.seed, spared[0], nemesis.offer)
         nemesis.coordinators = load.coordinators
+        calm_until = now() + size.calm
         load.start()
-        time.sleep(size.calm)
+        time.sleep(max(0, calm_until - now()))
         neighbours.start(nemesis.nodes)
         nemesis.campaign(size.faults, size.seconds)
         neighbours.finish()
@@ -168,6 +194,8 @@ def only_load(options, size, history):
     take_census(history, "before")
     load = Load(history, size, options.seed, options.home)
     load.start()
+    (options.folder / READY).touch()
+    print("ready for faults", flush=True)
     time.sleep(size.seconds)
     load.finish()
     take_census(history, "after")
@@ -181,7 +209,10 @@ def only_harass(options, size, history):
 def parse():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     commands = parser.add_subparsers(dest="command", required=True)
-    commands.add_parser("check").add_argument("folders", type=Path, nargs="+")
+    check = commands.add_parser("check")
+    check.add_argument("folders", type=Path, nargs="+")
+    check.add_argument("--unclaimed", nargs="*", metavar="CHECK", help="those that may have no case",
+                       default=[*report.unclaimed(faults=True, neighbours=False), "no_daemon_aborts"])
     run, load, harass = (commands.add_parser(name) for name in ("run", "load", "harass"))
     run.add_argument("size", choices=SIZES)
     run.add_argument("--folder", type=Path, help="for the record, the logs and the timeline")
@@ -202,7 +233,7 @@ def parse():
 def main():
     options = parse()
     if options.command == "check":
-        return report.judge(options.folders)
+        return report.judge(options.folders, options.unclaimed)
     for number in (signal.SIGINT, signal.SIGTERM):  # Clean up, and pass no ignored SIGINT to the clients.
         signal.signal(number, signal.default_int_handler)
     chosen = {field.name: getattr(options, field.name) for field in dataclasses.fields(Size)}
@@ -215,7 +246,8 @@ def main():
     history, load_before = History(path), os.getloadavg()[0]
     options.act(options, size, history)
     print(f"load average {load_before:.0f} before and {os.getloadavg()[0]:.0f} after, on {os.cpu_count()} cores")
-    return report.judge([options.folder]) if options.command == "run" else 0
+    unclaimed = report.unclaimed(size.faults, size.neighbours and os.geteuid() == 0, soak=options.size == "soak")
+    return report.judge([options.folder], unclaimed) if options.command == "run" else 0
 
 
 if __name__ == "__main__":

@@ -6,6 +6,7 @@ from workloads import CLIENT_SIGNALS, PROCESS_SIGNALS
 
 UNKNOWN, RETRYABLE, LOST = 69, 75, 137
 PERSISTENCE = 12  # Seconds for which `vp migrate` looks for a node before it says that it cannot tell.
+AT_ONCE = 1  # Second. A listing or a kill that meets another node's fault waits far longer than this for its verdict.
 Row = collections.namedtuple("Row", "pid ppid pgid job node origin state")
 CHECKS = []
 
@@ -119,6 +120,10 @@ def signals_arrive_once_in_order(record):
                              f"{job}: {member.pid} got {received}, but was sent {[tuple(send) for send in aimed]}")
 
 
+def could_be_lost(record, job, pid, by):
+    return any(record.could_die(job.start.t, by, node) for node in job.places(pid))
+
+
 @check
 def ctrl_c_arrives_once(record):
     """Each member has one SIGINT, unless its node failed."""
@@ -126,7 +131,7 @@ def ctrl_c_arrives_once(record):
         reasons = {child: reason for _, child, _, _, reason in job.reaped()}
         for member in job.by_word["born"] if job.end else []:
             count = sum(line.word == "got" and line.rest == ["INT"] for line in job.by_pid[member.pid])
-            lost = reasons.get(member.pid, NODE_FAILURE) == NODE_FAILURE and record.could_lose(job)
+            lost = reasons.get(member.pid, NODE_FAILURE) == NODE_FAILURE and could_be_lost(record, job, member.pid, job.end.t)
             yield unless(count == 1 or count == 0 and lost, f"{job}: {member.pid} had SIGINT {count} times")
 
 
@@ -159,7 +164,7 @@ def statuses_are_true(record):
         given = {line.pid: int(line.rest[0]) for line in job.by_word["bye"]}
         for line, child, status, _, reason in job.reaped():
             if reason == NODE_FAILURE:
-                yield unless(status == LOST and record.could_die(job.start.t, line.t), f"{job}: with no cause, {line}")
+                yield unless(status == LOST and could_be_lost(record, job, child, line.t), f"{job}: with no cause, {line}")
             elif job.start.kind != "canaries" or not job.press or line.t < job.press.t:
                 yield unless(reason == "exited" and given.get(child) == status, f"{job}: {line} after {given.get(child)}")
 
@@ -217,22 +222,31 @@ def the_living_are_found(record):
                 yield unless(not aimed_at(denials, member), f"{job}: {member.pid} lived, but {aimed_at(denials, member)}")
 
 
+def failure_has_a_cause(record, call, is_repeat):
+    """One that comes at once needs a fault of the node that was asked. The repeat of a kill may be beyond judging."""
+    if call.op in ("ps", "kill") and call.t - call.start < AT_ONCE and not is_repeat or "is not running" in call.stderr:
+        return record.could_be_away(call.node, call.start, call.t)
+    return record.disturbed(call.start, call.t)
+
+
 @check
 def only_faults_fail_calls(record):
-    """A call fails retryably only near a fault, and every status is one that the documents name."""
+    """A call fails retryably only for a fault that could have touched it, and every status is one that the documents name."""
     for job in record.jobs.values():
         for call in job.calls:
             gave_up = (call.op, call.status) == ("migrate", UNKNOWN) and call.t - call.start >= PERSISTENCE
             if call.status == RETRYABLE or gave_up:
-                yield unless(record.faults_between(call.start, call.t), f"{job}: with no fault, {call}")
+                is_repeat = hasattr(call, "request") and any(
+                    getattr(other, "request", None) == call.request and other.start < call.start for other in job.calls)
+                yield unless(failure_has_a_cause(record, call, is_repeat), f"{job}: with no fault, {call}")
             elif call.op != "wait":
                 yield unless(call.status in ((0,) if call.op == "ps" else (0, 1, None)), f"{job}: {call}")
         for move in job.moves:
             failed = move.answer == "retry" or move.answer == "unknown" and move.t - move.start >= PERSISTENCE
-            yield unless(move.answer in ("ok", "gone", "refused") or failed and record.faults_between(move.start, move.t),
+            yield unless(move.answer in ("ok", "gone", "refused") or failed and record.disturbed(move.start, move.t),
                          f"{job}: with no cause, {move}")
         for line in job.by_word["sent"] + job.by_word["hop"]:
-            yield unless(line.rest[0] == "0" or line.rest[0] in ("1", "75") and record.faults_between(job.start.t, line.t),
+            yield unless(line.rest[0] == "0" or line.rest[0] in ("1", "75") and record.disturbed(job.start.t, line.t),
                          f"{job}: {line}")
 
 

@@ -15,6 +15,7 @@ from history import now
 BUILD = Path(__file__).resolve().parents[2] / "build"
 VP = os.environ.get("VP", str(BUILD / "bin/vp"))
 WITNESS = str(Path(VP).with_name("witness"))
+FALSE_CLOCK = Path(VP).with_name("false_clock.so")
 RETRYABLE = 75
 
 
@@ -45,6 +46,7 @@ class Clients:
     def __init__(self, history, nodes):
         self.history, self.nodes = history, nodes
         self.deadline = float("inf")
+        self.heard = set()  # The words that any process has said.
 
     def until(self, probe, what, pause=0.02):
         while not (value := probe()):
@@ -107,6 +109,7 @@ class Run:
                     self.job = int(words[1])
                 elif len(words) > 2 and words[0].isdigit() and words[2] != "tick":
                     self.said[words[2]].append((int(words[0]), *words[3:]))
+                    self.clients.heard.add(words[2])
                     if words[2] == "leader":
                         self.job = int(words[0])
         self.process.wait()

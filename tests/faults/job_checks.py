@@ -1,15 +1,18 @@
 """The promises about jobs, nodes and the cluster as a whole. See checks.py."""
 import collections
+import re
 import signal
 
 from checks import LOST, RETRYABLE, check, unless
+from history import crashes_in
 from record import AFTERMATH, NODE_FAILURE
 
 PROMISED = 10  # Seconds from a crash to its report.
 CRASHES = ("crash", "restart", "power loss", "daemon dies")
 INTERRUPTED, TERMINATED, HUNG_UP = (128 + number for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP))
-STATUSES = {"crowd": 42, "family": 42, "hoppers": 42, "sender": 0, "pipeline": 0, "detached": 0, "shot": INTERRUPTED,
-            "storm": 128 + signal.SIGUSR1, "canaries": TERMINATED, "killed client": -signal.SIGKILL}
+STATUSES = {"crowd": 42, "family": 42, "hoppers": 42, "sender": 0, "pipeline": 0, "detached": 0, "logged": 0,
+            "shot": INTERRUPTED, "storm": 128 + signal.SIGUSR1, "canaries": TERMINATED, "killed client": -signal.SIGKILL}
+BROKEN_PIPELINE = (1, 128 + signal.SIGPIPE)
 
 
 @check
@@ -17,12 +20,15 @@ def jobs_end_with_their_status(record):
     """`vp run` and `vp wait` give the first process's status, and no process outlives the prompt."""
     for job in (job for job in record.jobs.values() if job.end):
         kind, status = job.start.kind, job.end.status
-        never_began = status == RETRYABLE and not job.texts and record.faults_between(job.start.t, job.end.t)
-        broken = record.could_lose(job) and (status == LOST or kind == "pipeline" and status != RETRYABLE)
-        broken = broken and kind != "canaries"  # Their parents are on a node that no fault strikes.
+        never_began = status == RETRYABLE and not job.texts and (
+            record.could_be_away(job.start.node, job.start.t, job.end.t) if "is not running" in job.end.stderr
+            else record.disturbed(job.start.t, job.end.t))
+        is_broken_pipeline = kind == "pipeline" and status in BROKEN_PIPELINE and "vp: " in job.end.stderr
+        broken = record.could_lose(job) and (status == LOST or is_broken_pipeline)
+        broken = broken and kind != "canaries" and not job.is_pinned()  # Their parents are on a node that no fault strikes.
         yield unless(status == STATUSES[kind] or never_began or broken, f"{job} ended with {job.end}")
         for call in job.asked("wait"):
-            if call.status != RETRYABLE:
+            if call.status != RETRYABLE and kind != "logged":
                 wanted = job.start.wanted if kind == "detached" else HUNG_UP if status < 0 else status
                 unseen_loss = (kind == "detached" or status < 0) and record.could_die(job.start.t, call.t)
                 yield unless(call.result and (call.status == wanted or call.status == LOST and unseen_loss),
@@ -30,6 +36,26 @@ def jobs_end_with_their_status(record):
         for call in job.asked("ps"):
             if hasattr(call, "afterwards"):
                 yield unless(not call.result, f"{job} left {call.result}")
+
+
+@check
+def only_struck_nodes_are_blamed(record):
+    """Each node that `vp run` names as having failed under its job may have."""
+    for job in (job for job in record.jobs.values() if job.end):
+        named = " ".join(re.findall(rf"{NODE_FAILURE} \(nodes? (\d+(?:, \d+)*)[ )]", job.end.stderr))
+        wrong = [node for node in map(int, re.findall(r"\d+", named)) if not record.could_die(job.start.t, job.end.t, node)]
+        yield unless(not wrong, f"{job} blames {wrong}: {job.end.stderr}")
+
+
+@check
+def output_files_lose_nothing(record):
+    """A detached job that succeeds has left all its lines in its file. One that a fault ends has left the first of them."""
+    for log in record.events["output file"]:
+        job = record.jobs[log.run]
+        whole = "".join(f"{number}\n" for number in range(1, job.start.lines + 1))
+        was_refused = any(fault.kind == "full disk" and fault.nodes for fault in record.faults_between(job.start.t, log.t, 1))
+        was_cut_short = log.status in (1, LOST) and whole.startswith(log.text) and record.could_die(job.start.t, log.t)
+        yield unless(log.text == whole if log.status == 0 else was_cut_short or was_refused, f"{job}: {log}")
 
 
 def shot_statuses(job):
@@ -83,14 +109,8 @@ def shots_collect_every_status(record):
                          f"{job}: {parent} collected {reports[parent]} of {len(statuses)}, wrongly {wrong[:3]}")
 
 
-Canary = collections.namedtuple("Canary", "pid node perched reported")
-
-
 def canaries(record):
-    for job in record.of_kind("canaries"):
-        deaths = {child: line.t for line, child, _, _, reason in job.reaped() if reason == NODE_FAILURE}
-        for line in job.by_word["perched"]:
-            yield job, Canary(line.pid, int(line.rest[0]), line.t, deaths.get(line.pid))
+    return [(job, canary) for job in record.of_kind("canaries") for canary in job.canaries()]
 
 
 def crash_reports(record):
@@ -118,8 +138,8 @@ def crashes_are_reported_in_time(record):
 def no_healthy_node_dies(record):
     """A node is declared dead only after a fault of its own: not for a short pause, a stall, or others' faults."""
     for _, canary in canaries(record):
-        if canary.reported:
-            yield unless(record.could_die(canary.perched, canary.reported, canary.node), f"{canary} died of nothing")
+        yield unless(not canary.reported or record.could_die(canary.perched, canary.reported, canary.node),
+                     f"{canary} died of nothing")
     yield from (f"{death.name} died by itself before {death.t}" for death in record.events["daemon died"])
 
 
@@ -129,12 +149,17 @@ def neighbours_get_their_due(record):
     for seen in record.events["neighbour"]:
         excused = seen.saw in seen.if_nodes_died and record.could_die(seen.start, seen.t)
         yield unless(seen.saw in seen.right or excused, f"{seen.what} gave {seen.saw!r} at {seen.t}")
+    for attack in record.events["attack"]:
+        yield unless(attack.status >= 0 or attack.status == -signal.SIGINT, f"vp run crashed in {attack}")
 
 
 @check
 def no_daemon_aborts(record):
+    """Nor does a spawner or an agent, whatever faults there were."""
+    hostile = {event.job for event in record.events["hostile job"]}
     for log in record.events["log"]:
-        yield unless(not log.last_words, f"{log.name} has {log.last_words}")
+        crashes = crashes_in(vars(log), hostile)
+        yield unless(not crashes, f"{log.name} has {crashes}")
 
 
 @check

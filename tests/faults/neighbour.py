@@ -75,10 +75,10 @@ class Neighbours:
                     self._attack(kind, user, rng.choice(nodes))
 
     def _attack(self, kind, user, node):
-        words = ["./vp", "run", "--place", "here", "-c", f"migrate {node}; {KINDS[kind]}"]
+        words = ["./vp", "run", "--place", "here", "-c", f"echo $$; exec >/dev/null; migrate {node}; {KINDS[kind]}"]
         environment = {**os.environ, "PATH": f"{self.folder}:/usr/bin:/bin"}
         client = subprocess.Popen(words, cwd=self.folder, env=environment, user=user, group=user, extra_groups=[], stdin=subprocess.DEVNULL,
-                                  stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+                                  stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         self.stopping.wait(1.5)
         if kind == "killed agent":
             self._kill_agents(user, node)
@@ -86,7 +86,9 @@ class Neighbours:
             self.stopping.wait(STALL_SECONDS)
         client.send_signal(signal.SIGINT)
         try:
-            self.history.add("attack", kind=kind, node=node, status=client.wait(PATIENCE))
+            if job := client.communicate(timeout=PATIENCE)[0]:
+                self.history.add("hostile job", job=int(job))
+            self.history.add("attack", kind=kind, node=node, status=client.returncode)
         except subprocess.TimeoutExpired:
             client.kill()
             self.history.add("hang", what=f"a hostile job ({kind}) did not yield to Ctrl-C")

@@ -1,6 +1,5 @@
 """Faults, singly and overlapping. It signals the daemons that `vp cluster status` names, and cuts with `vp cluster`."""
 import contextlib
-import glob
 import itertools
 import json
 import os
@@ -12,7 +11,7 @@ import time
 from pathlib import Path
 
 from census import descendants
-from client import must, vp
+from client import FALSE_CLOCK, must, vp
 from history import now
 
 # The moments that workloads offer. The other aims need no workload.
@@ -22,7 +21,7 @@ ON_ONE_MACHINE = ("crash", "crash", "restart", "short pause", "long pause")
 NODE_FAULTS = (*ON_ONE_MACHINE, "partition", "one-way partition", "broken link", "delay", "loss")
 # In each round, on top of the faults that are counted, so that they take the place of no silent crash.
 EXTRA_FAULTS = ("no data path", "daemon dies", "daemon dies", "daemon dies")
-FAKETIME = next(iter(glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")), None)
+RESTART_PATIENCE = 600  # Seconds.
 ETCD = ("etcd1", "etcd2", "etcd3")
 
 
@@ -70,6 +69,7 @@ class Nemesis:
         rounds = max(1, round(seconds / 30))
         wide_faults = [self._tenth, self._lose_quorum, self._stall, self._two_coordinators, self._coordinator_and_etcd]
         self.rng.shuffle(wide_faults)
+        self.strike("crash", "any", self._some(self.nodes, 1))  # Every node still has its canary, so this one is timed.
         for turn in range(rounds):
             begin, length = start + seconds * turn / rounds, seconds / rounds
             wanted = first + -(-faults * (turn + 1) // rounds)
@@ -223,9 +223,10 @@ class Nemesis:
         plain = [name for name in names if name not in self._with_false_clock]
         batches = [(plain, None)] + [([name], self._false_clock(name)) for name in names if name not in plain]
         for batch, environment in batches:
-            # libfaketime's semaphore goes with `vp`, which must therefore wait for such a daemon to start.
-            words = ("cluster", "restart", *options, *batch, *([] if environment else ["--no-wait"]))
-            while batch and vp(*words, env=environment).returncode != 0:
+            deadline = now() + RESTART_PATIENCE
+            while batch and (done := vp("cluster", "restart", *options, *batch, "--no-wait", env=environment)).returncode != 0:
+                if now() > deadline:
+                    return self.history.add("hang", what=f"a restart of {batch}: {done.stderr}")
                 time.sleep(1)  # An etcd member can be replaced only while the other two run.
         found = daemons()
         self.pids.update({name: found[name] or self.pids[name] for name in names})
@@ -282,25 +283,24 @@ class Nemesis:
         limit(resource.RLIM_INFINITY)
         self._restart([name for name in names if name in ETCD])
 
-    def _clock_file(self, node):
+    def _clock_link(self, node):
         return self.folder.parent / f"clock-{node}"
 
     def _false_clock(self, node):
-        return {**os.environ, "LD_PRELOAD": FAKETIME, "FAKETIME_TIMESTAMP_FILE": str(self._clock_file(node)),
-                "FAKETIME_CACHE_DURATION": "1", "FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
+        return {**os.environ, "LD_PRELOAD": str(FALSE_CLOCK), "FALSE_CLOCK": str(self._clock_link(node))}
 
     def give_false_clocks(self, nodes):
-        """Starts these nodes again under libfaketime, so that their wall clocks can jump and the machine's need not."""
-        assert FAKETIME, "clock jumps need the package libfaketime"
+        """Starts these nodes again with false_clock.c, so that their wall clocks can jump and the machine's need not."""
+        assert FALSE_CLOCK.exists(), f"clock jumps need {FALSE_CLOCK}"
+        self._with_false_clock.update(nodes)
         for node in nodes:
-            self._clock_file(node).write_text("+0\n")
-            self._with_false_clock.add(node)
-        self._restart(nodes)
+            must("cluster", "restart", node, env=self._false_clock(node))
+        self.pids = daemons()
 
     @contextlib.contextmanager
     def _clock_moved(self, names):
         for node in names:
-            self._clock_file(node).write_text(self.rng.choice(("+30", "-30", "+2h", "-2h")) + "\n")
+            self._clock_link(node).symlink_to(str(self.rng.choice((30, -30, 7200, -7200))))
         yield
         for node in names:
-            self._clock_file(node).write_text("+0\n")
+            self._clock_link(node).unlink()

@@ -21,6 +21,7 @@ import unittest
 from pathlib import Path
 
 import report
+from campaign import READY
 from client import WITNESS
 from history import History, now
 from rig_neighbours import Neighbours
@@ -31,7 +32,7 @@ from rig import Rig  # noqa: E402
 
 SKIPPED = 77
 ETCD_MACHINES = (1, 2, 3)
-CALM = 10  # Seconds of load before the first fault, and after the last.
+CALM = 10  # Seconds of load after the last fault.
 
 
 @dataclasses.dataclass
@@ -61,7 +62,8 @@ class MachineFaults:
         self.busy, self.threads, self.switch_lock = set(), [], threading.Lock()
 
     def campaign(self, faults, seconds):
-        deck, end = [], now() + seconds
+        deck, end = self.rng.sample(list(self.KINDS), len(self.KINDS)), now() + seconds
+        deck.append(deck.pop(deck.index(self.rng.choice(("crash", "power loss")))))  # First, while every canary is there.
         for left in range(faults, 0, -1):
             deck = deck or self.rng.sample(list(self.KINDS), len(self.KINDS))
             self._strike(deck.pop())
@@ -145,7 +147,7 @@ def start_clients(rig, size, seed):
     sizes = [f"--{name}={getattr(size, name)}" for name in ("clients", "workers", "others", "moves")]
     return rig.on(rig.machines[-1]).spawn(
         sys.executable, "-B", rig.plain / "tests/faults/campaign.py", "load", rig.plain / "record", f"--home={rig.size}",
-        f"--seed={seed}", f"--seconds={size.seconds + 2 * CALM}", *sizes, VP=str(rig.bin / "vp"))
+        f"--seed={seed}", f"--seconds={size.seconds + CALM}", *sizes, VP=str(rig.bin / "vp"))
 
 
 def take_censuses(rig, history):
@@ -165,7 +167,8 @@ def run(options, size):
               settings="client_timeout = 30")  # So that a killed client's job ends within the clients' patience.
     try:
         clients = start_clients(rig, size, options.seed)
-        time.sleep(CALM)
+        while not (rig.plain / "record" / READY).exists() and clients.poll() is None:
+            time.sleep(0.1)
         with Neighbours(rig.on(rig.machines[-1]), history, random.Random(rng.random())):
             MachineFaults(rig, history, rng).campaign(size.faults, size.seconds)
             time.sleep(0 if size.faults else size.seconds)
@@ -201,7 +204,7 @@ def main():
     except unittest.SkipTest as reason:
         print(f"skipped: {reason}")
         return SKIPPED
-    return report.judge([options.folder])
+    return report.judge([options.folder], report.unclaimed(size.faults, neighbours=True))
 
 
 if __name__ == "__main__":

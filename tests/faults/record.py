@@ -9,9 +9,13 @@ NODE_FAILURE = "killed by node failure"
 AFTERMATH = 12
 # A lease lasts 3.5 s from a heartbeat that may be 0.5 s old, so a pause shorter than this must kill nobody.
 HARMLESS_PAUSE = 2.5
+# A node is a suspect 1.2 s after its last heartbeat, so a coordinator is missed in no pause that is shorter than this.
+UNNOTICED_PAUSE = 0.7
+ETCD = ("etcd1", "etcd2", "etcd3")
 HARMLESS = ("stall", "delay", "clock jump", "full disk", "broken link")
 
 Line = collections.namedtuple("Line", "t index pid count word rest")
+Canary = collections.namedtuple("Canary", "pid node perched last_heard reported")
 
 
 @dataclasses.dataclass
@@ -46,6 +50,25 @@ class Job:
         return [(line, int(line.rest[0]), int(line.rest[1]), line.rest[2], " ".join(line.rest[3:]))
                 for line in self.by_word["reaped"]]
 
+    def canaries(self):
+        deaths = {child: line.t for line, child, _, _, reason in self.reaped() if reason == NODE_FAILURE}
+        return [Canary(line.pid, int(line.rest[0]), line.t, self.by_pid[line.pid][-1].t, deaths.get(line.pid))
+                for line in self.by_word["perched"]]
+
+    def is_pinned(self):
+        """Whether its processes were seen to start on a node that is spared, and only its client's calls move them."""
+        first = next((call.result for call in self.asked("ps") if call.result), None)
+        return getattr(self.start, "pinned", False) and bool(first) and all(row[4] == self.start.node for row in first)
+
+    def places(self, pid):
+        """The nodes where it may have ended. None stands for any, since the balancer tells nobody of its moves."""
+        if not self.is_pinned():
+            return {None}
+        places = {self.start.node}
+        for call in (call for call in self.asked("migrate") if call.pid == pid):
+            places = {call.destination} if call.status == 0 else places | {call.destination}
+        return places
+
     def asked(self, op):
         return [call for call in self.calls if call.op == op]
 
@@ -54,6 +77,12 @@ def may_kill(fault):
     if fault.kind.endswith("pause"):
         return fault.t - fault.start >= HARMLESS_PAUSE
     return fault.kind not in HARMLESS
+
+
+def may_silence(fault):
+    if fault.kind.endswith("pause"):
+        return fault.t - fault.start >= UNNOTICED_PAUSE
+    return fault.kind == "stall" or may_kill(fault)
 
 
 class Record:
@@ -74,12 +103,16 @@ class Record:
         self.faults = sorted(self.events["fault"], key=lambda fault: fault.start)
         self.start, self.end = events[0]["t"], events[-1]["t"]
         self.severed = list(self._severed())
+        self.canaries = collections.defaultdict(list)
+        for job in self.of_kind("canaries"):
+            for canary in job.canaries():
+                self.canaries[canary.node].append(canary)
 
     def terms_between(self, start, end):
-        """The sets of coordinators. A change is noted up to a second late."""
+        """The sets of coordinators. A change came after the last look that did not see it, or up to a second earlier."""
         changes = self.events["coordinators"]
         return [change.nodes for change, later in zip(changes, changes[1:] + [None])
-                if change.t - 1 <= end and (later is None or later.t >= start)]
+                if getattr(change, "after", change.t) - 1 <= end and (later is None or later.t >= start)]
 
     def _severed(self):
         """Each node that broken links cut from two coordinators at once, and when. Seats may move to a link's far side."""
@@ -103,24 +136,41 @@ class Record:
     def faults_between(self, start, end, aftermath=AFTERMATH):
         return [fault for fault in self.faults if fault.start <= end and start <= fault.t + aftermath]
 
+    def disturbed(self, start, end):
+        """Whether some fault could have failed a call between these times. Wall clocks play no part in any."""
+        return any(fault.kind != "clock jump" for fault in self.faults_between(start, end))
+
+    def took(self, fault, node):
+        """Whether it may have cost this node its life. It did not if a canary there outlived it."""
+        return may_kill(fault) and not any(canary.perched < fault.start and canary.last_heard > fault.t + AFTERMATH
+                                           for canary in self.canaries[node])
+
     def could_die(self, start, end, node=None):
         """Whether a fault could have cost some node, or this one, its life between these times."""
         if any(node in (None, cut) and began <= end and start <= ended + AFTERMATH for cut, began, ended in self.severed):
             return True
-        return any(may_kill(fault) and (node in fault.nodes if node else fault.nodes)
-                   for fault in self.faults_between(start, end))
+        return any(node in (None, struck) and self.took(fault, struck)
+                   for fault in self.faults_between(start, end) for struck in fault.nodes)
+
+    def could_be_away(self, node, start, end):
+        """Whether a fault of this node's own, or the lack of a majority, could have kept it from serving a client."""
+        for fault in self.faults:
+            if fault.kind != "clock jump" and fault.start <= end and node in (*fault.nodes, *getattr(fault, "far", ())):
+                has_returned = any(fault.t < canary.perched < start for canary in self.canaries[node])
+                if start <= fault.t + AFTERMATH or self.took(fault, node) and not has_returned:
+                    return True
+        return self.lacked_majority(start - AFTERMATH, end)
 
     def could_lose(self, job):
         return self.could_die(job.start.t, job.end.t if job.end else self.end)
 
     def lacked_majority(self, start, end):
-        """Whether two coordinators, or two members of etcd, were out at one time between these."""
-        terms = self.terms_between(start, end)
+        """Whether two of those who were then coordinators, or two members of etcd, were out at one time between these."""
         faults = [fault for fault in self.faults_between(start, end, aftermath=1)
-                  if fault.etcd or fault.kind not in ("delay", "clock jump", "full disk", "broken link")]
-        for moment in [start] + [fault.start for fault in faults if fault.start > start]:
-            current = [fault for fault in faults if fault.start <= moment <= fault.t + 1]
-            out = {name for fault in current for name in fault.nodes + fault.etcd}
-            if any(len(out.intersection(group)) >= 2 for group in (*terms, ("etcd1", "etcd2", "etcd3"))):
+                  if fault.etcd or may_silence(fault)]
+        for first, second in itertools.combinations_with_replacement(faults, 2):
+            began, ended = max(start, first.start, second.start), min(end, first.t + 1, second.t + 1)
+            out = {*first.nodes, *first.etcd, *second.nodes, *second.etcd}
+            if began <= ended and any(len(out.intersection(group)) >= 2 for group in (*self.terms_between(began, ended), ETCD)):
                 return True
         return False

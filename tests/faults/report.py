@@ -8,6 +8,12 @@ from checks import CHECKS
 from record import Record
 
 
+def unclaimed(faults, neighbours, soak=False):
+    """The checks that a campaign of that kind cannot meet. It meets each of the others for certain."""
+    needs = {"crashes_are_reported_in_time": faults, "neighbours_get_their_due": neighbours, "nothing_leaks": soak}
+    return [name for name, is_met in needs.items() if not is_met]
+
+
 def verdicts(record):
     """For each check, how many cases it judged and what it found wrong."""
     judged = {check.__name__: list(check(record)) for check in CHECKS}
@@ -33,7 +39,8 @@ def tally(items):
     return ", ".join(f"{count} {name}" for name, count in collections.Counter(items).most_common())
 
 
-def judge(folders):
+def judge(folders, not_claimed=()):
+    """A check with no case fails, unless it is among those that the campaign has said it does not meet."""
     record = Record(history.load(*(path for folder in folders for path in folder.rglob("*.jsonl*"))))
     print(f"{len(record.faults)} faults in {record.end - record.start:.0f} s: {tally(f.kind for f in record.faults)}")
     print(f"aimed at: {tally(fault.aim for fault in record.faults)}")
@@ -50,10 +57,11 @@ def judge(folders):
         print(f"node {node}: " + ", ".join(f"{what} {before[what]} to {after[what]}" for what in ("kib", "files", "sockets")))
     broken = 0
     for name, (cases, complaints) in verdicts(record).items():
-        print(f"{'BROKEN' if complaints else 'held' if cases else 'no case':>8} {name}: {len(complaints)} of {cases} cases wrong")
+        verdict = "BROKEN" if complaints else "held" if cases else "not met" if name in not_claimed else "NO CASE"
+        print(f"{verdict:>8} {name}: {len(complaints)} of {cases} cases wrong")
         for complaint in complaints[:4]:
             print(f"{'':9}{complaint[:700]}")
-        broken += bool(complaints)
+        broken += verdict in ("BROKEN", "NO CASE")
     (folders[0] / "timeline.svg").write_text(timeline.draw(record, times))
-    print(f"{broken} promises broken. The timeline is {folders[0] / 'timeline.svg'}")
+    print(f"{broken} checks failed. The timeline is {folders[0] / 'timeline.svg'}")
     return 1 if broken else 0

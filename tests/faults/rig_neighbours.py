@@ -36,6 +36,7 @@ class Neighbours:
         self.rig, self.history, self.rng, self.ending = rig, history, rng, threading.Event()
         self.threads = [threading.Thread(target=self._repeat, args=[step], daemon=True)
                         for step in (self._stall, self._work_on_the_server, self._move_a_large_program, self._attack)]
+        self.attackers_jobs = set()
         self.mutating = shutil.copy(MUTATING, rig.bin)
 
     def __enter__(self):
@@ -101,7 +102,11 @@ class Neighbours:
         start = now()
         while now() < start + 120:
             done = self.rig.vp("jobs", "--json")
-            left = [row for row in json.loads(done.stdout or "[]") if (row["user"], row["state"]) == (str(ATTACKER), "running")]
+            own = [row for row in json.loads(done.stdout or "[]") if row["user"] == str(ATTACKER)]
+            for job in {row["job"] for row in own} - self.attackers_jobs:
+                self.attackers_jobs.add(job)
+                self.history.add("hostile job", job=job)
+            left = [row for row in own if row["state"] == "running"]
             if done.returncode == 0 and not left:
                 break
             time.sleep(0.5)

@@ -15,6 +15,7 @@ from checks import CHECKS
 from record import Record, may_kill
 
 RECORDED = Path(__file__).with_name("recorded.jsonl.gz")
+NOT_RECORDED = ["nothing_leaks", "neighbours_get_their_due", "no_daemon_aborts", "output_files_lose_nothing"]
 
 
 class Tampering:
@@ -98,6 +99,11 @@ class Tampering:
         fault = self.all("fault")[0]
         self.all(event, **fields)[0].update(start=fault["start"], t=fault["start"] + 1, **answer)
 
+    def add_output_file(self, status, text):
+        end = self.record.end + 100
+        self.events += [{"event": "run", "run": 0, "t": end, "kind": "logged", "lines": 3},
+                        {"event": "output file", "run": 0, "t": end, "status": status, "text": text}]
+
     def crowd_call(self, op):
         return self.all("call", run=self.crowd.start.run, op=op)[-1]
 
@@ -163,6 +169,13 @@ PLANTS = {
         "no such job": lambda h: h.crowd_call("wait").update(status=1, result=None),
         "a process outlives the prompt": lambda h: h.crowd_call("ps").update(result=[h.member_row()]),
     },
+    "only_struck_nodes_are_blamed": {
+        "the spared node": lambda h: h.all("end")[0].update(stderr="vp: some were killed by node failure (nodes 1, 999)"),
+    },
+    "output_files_lose_nothing": {
+        "a line is missing": lambda h: h.add_output_file(0, "1\n3\n"),
+        "it fails with no fault": lambda h: h.add_output_file(1, "1\n"),
+    },
     "shots_collect_every_status": {
         "another status": lambda h: h.rewrite(r"(status \d+ \d+) \d+ exited", r"\1 111 exited"),
         "a worker is caught long after its exit": Tampering.catch_leaver_long_after,
@@ -188,6 +201,8 @@ PLANTS = {
     "no_daemon_aborts": {
         "a broken invariant": lambda h: h.events.append(
             {"event": "log", "t": h.record.end, "name": "node-1.log", "last_words": ["waves.cc:1: invariant broken"]}),
+        "an agent crashes": lambda h: h.events.append(
+            {"event": "log", "t": h.record.end, "name": "node-1.log", "last_words": [], "lost_agents": [[7, "it crashed"]]}),
     },
     "nothing_leaks": {
         "memory": lambda h: h.leak("kib", 10000),
@@ -201,7 +216,7 @@ class Planted(unittest.TestCase):
     def test_the_history_as_recorded_breaks_nothing(self):
         for name, (cases, complaints) in report.verdicts(Tampering().record).items():
             self.assertEqual(complaints, [])
-            self.assertTrue(cases or name in ("nothing_leaks", "neighbours_get_their_due", "no_daemon_aborts"), name)
+            self.assertTrue(cases or name in NOT_RECORDED, name)
 
     def test_each_check_catches_its_errors(self):
         for check in CHECKS:

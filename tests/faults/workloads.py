@@ -114,6 +114,19 @@ class Episodes:
         self._interrupt(run, rows)
         self._finish(run)
 
+    def pinned_crowd(self, home):
+        """The balancer leaves it alone, so the record tells where each member was, and only that node's fault excuses it."""
+        run = Run(self.clients, self.rng, "crowd", [*NO_GRACE, "--place", "here", SCRIPTS / "crowd.sh", WITNESS, 4, 4],
+                  node=home, pinned=True)
+        if run.until(lambda: len(run.said["born"]) == 8, "the launch"):
+            run.listing()
+            for pid in run.speakers("born"):
+                node = self.rng.choice(self.clients.nodes)
+                run.ask("migrate", pid, node, node=home, pid=pid, destination=node)
+            self.stopping.wait(2)
+            run.press()
+        self._finish(run)
+
     def family(self):
         run = self._run("family", "--place", "random", WITNESS, "family", 3)
         while run.until(lambda known=len(run.said["born"]): len(run.said["born"]) > known, "its end"):
@@ -158,6 +171,17 @@ class Episodes:
         run.until(lambda: False, "the job's ID")
         if run.process.returncode == 0:
             run.insist("wait", run.last_line, "--json")
+
+    def logged(self, folder):
+        """A detached job that writes a line to its output file from each of several nodes."""
+        route, path = self.rng.choices(self.clients.nodes, k=10), folder / f"output-{self.rng.getrandbits(48)}"
+        script = "exec 2>/dev/null; for node; do migrate $node; echo $((n += 1)) || exit 1; sleep 0.1; done"
+        run = self._run("logged", "--detach", "--output", path, "-c", script, "logged", *route, lines=len(route))
+        run.until(lambda: False, "the job's ID")
+        if run.process.returncode == 0:
+            status, _ = run.insist("wait", run.last_line, "--json")
+            run.note("output file", status=status, text=path.read_text(errors="replace") if path.exists() else "")
+        path.unlink(missing_ok=True)
 
     def _start_shot(self, kind, workers, *options):
         seed, sizes = self.rng.randrange(10007), uneven(self.rng, workers, max(2, workers // 67))

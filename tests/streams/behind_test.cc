@@ -485,14 +485,17 @@ TEST(Behind, AClientThatHasCaughtUpAfterASilenceHearsOfADeathAtOnce) {
 // The talker dies while the output is paused. Its parent's word of that is among the last words of a later
 // move, which are sent first.
 TEST(Behind, LastWordsDoNotBringWordOfADeathAheadOfTheLinesThatWereHeld) {
-  for (const Attaching attaching : {Attaching::first, Attaching::again}) {
+  // A client that falls silent soon after it has reconnected has not yet caught up.
+  const std::vector<std::pair<Attaching, Duration>> beginnings{
+      {Attaching::first, 1s}, {Attaching::again, 1s}, {Attaching::again, 10ms}, {Attaching::again, 0s}};
+  for (const auto& [attaching, before_silence] : beginnings) {
     ShellCluster farm({.nodes = 20, .balancing = false});
     Cluster& cluster = farm.cluster();
     farm.start(R"({ migrate 5; while sleep 0.1; do echo tick; done; } & echo set; wait $!; echo $WAIT_REASON
                   sleep 1; { migrate 4; sleep 99; } & wait)");
     ASSERT_TRUE(await_output(farm, "set\ntick\n"));
     if (attaching == Attaching::again) farm.reconnect(NodeId{1});
-    cluster.run_for(1s);
+    cluster.run_for(before_silence);
     farm.stop_client(5s);
     // Each crashes before the verdict on the last, so no view settles.
     for (const NodeId victim : {NodeId{3}, NodeId{7}, NodeId{5}, NodeId{8}, NodeId{9}, NodeId{4}}) {

@@ -81,6 +81,16 @@ TEST(Moves, AFastPipelinePassesEveryByte) {
   });
 }
 
+// Only the network holds this one back. Two of its moves are its own.
+TEST(Moves, AFastPipelinePassesEveryByteThroughManyMoves) {
+  for_seeds(6, [](const ClusterOptions& options) {
+    ShellCluster farm(options);
+    run_shuffled(
+        farm, "widen 2048; numbered n 600 | { migrate 2 2>&-; copy; } | { migrate 3 2>&-; copy; } | copy", 5);
+    EXPECT_TRUE(farm.devices.output == numbered("n", 600, 2048));
+  });
+}
+
 TEST(Moves, ALongPipelinePassesEveryByte) {
   expect_output("numbered n 40 | copy | copy | while read -r x; do echo $x; sleep 0.0002; done",
                 numbered("n", 40));

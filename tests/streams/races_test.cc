@@ -146,6 +146,27 @@ TEST_F(Races, AReaderToldToWaitByAFormerHomeAsksTheNewOne) {
   EXPECT_EQ(read->task.stage, Task::Stage::ready);
 }
 
+// The warning follows the word to wait on one wire, so news of the move cannot overtake that.
+TEST_F(Races, AnAssuredReaderThatIsToldToWaitKeepsItsHomeUntilItHasHeard) {
+  auto [in, out] = node(1).descriptions.make_pipe();
+  const Stream on_two = copy_to(2, in), on_three = copy_to(3, in), writer = copy_to(4, out);
+  deliver();
+  ASSERT_TRUE(static_cast<Holding&>(*on_three).is_assured());
+  in.reset();
+  out.reset();
+
+  held = {{1, 3}};
+  const auto read = ask(3, on_three, Read{9});
+  node(1).handover.evacuate([] { return no_node; });
+  deliver();
+  EXPECT_TRUE(node(2).homes.all().empty());
+  held.clear();
+  deliver();
+  EXPECT_TRUE(node(1).homes.all().empty());
+  EXPECT_EQ(read->task.stage, Task::Stage::blocked);
+  EXPECT_TRUE(static_cast<Holding&>(*on_three).waiters.empty()) << "the new home knows of no waiters";
+}
+
 TEST_F(Races, ANodeWhosePipesHoldTooMuchShrinksThemAndRefusesLongTexts) {
   Descriptions& streams = node(1).descriptions;
   const std::string big(1 << 20, 'x');

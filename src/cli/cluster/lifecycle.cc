@@ -14,6 +14,7 @@
 #include "net/dialer.h"
 #include "net/mailboxes.h"
 #include "obituary/watcher.h"
+#include "os/coverage.h"
 
 namespace vproc::cli {
 namespace {
@@ -271,6 +272,7 @@ int cluster_up(const UpOptions& options) {
 int cluster_down(bool keep) {
   const auto path = net::own_cluster_folder();
   if (!Folder::holds_cluster(path)) return success;
+  os::await_saving_of_coverage();
   const auto stopped = Folder::open(path).and_then([&](const Folder& folder) {
     folder.claim();
     return stop_all(folder, keep);

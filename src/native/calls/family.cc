@@ -7,6 +7,7 @@
 #include <sys/times.h>
 #include <sys/wait.h>
 
+#include "base/invariant.h"
 #include "native/calls/calls.h"
 #include "native/process/process.h"
 
@@ -22,6 +23,15 @@ class Counted {
  private:
   int& count_;
 };
+
+// The invariants of own_answers.cc and shortcuts.cc, for a process that has just cloned.
+void check_routines(const Process& process, bool shares_state) {
+  INVARIANT(process.traits.own_answers.knows == OwnAnswers::Knows::nothing,
+            "a child has been given a page that knows its parent's PID");
+  for (const Shortcut& shortcut : process.traits.shortcuts)
+    INVARIANT(!shares_state || shortcut.original == 0,
+              "a program shares its descriptors, and has a shortcut");
+}
 
 // The real child exists, but has not run. If the core will not have it, it is killed unseen.
 long adopt_child(Syscall& call, const clone_args& asked, const Thread::Birth& birth, Untrapped untrapped,
@@ -202,7 +212,8 @@ Task clone(Syscall& call) {
   if (asked->exit_signal > max_signal) co_return call.fail(EINVAL);
   if (!is_thread && call.process.signals().is_due(call.thread)) co_return co_await give_way_to_signal(call);
   if ((flags & CLONE_VFORK) != 0) note_spawn(call);
-  if ((flags & CLONE_FILES) != 0 || (flags & (CLONE_VM | CLONE_VFORK)) == CLONE_VM) remove_shortcuts(call);
+  const bool shares_state = (flags & CLONE_FILES) != 0 || (flags & (CLONE_VM | CLONE_VFORK)) == CLONE_VM;
+  if (shares_state) remove_shortcuts(call);
   // Another thread may add the second filter too late for the child. Nor would one reach a process that
   // shares our table.
   const Untrapped untrapped = call.process.traits.untrapped;
@@ -223,6 +234,7 @@ Task clone(Syscall& call) {
     if (!is_thread && call.result() == -EINVAL && !was_real_parent && is_init_of_namespace(call.process))
       co_return co_await become_real_parent(call);
     if (!call.has_cloned()) co_return;
+    check_routines(call.process, shares_state);
     const Thread::Birth birth{call.arg(0), call.arg(1),
                               (flags & CLONE_CHILD_SETTID) != 0 ? asked->child_tid : 0};
     id = is_thread ? adopt_thread(call, birth) : adopt_child(call, *asked, birth, untrapped, child);

@@ -1,5 +1,6 @@
 #include "native/process/outflow.h"
 
+#include "base/invariant.h"
 #include "native/process/process.h"
 
 namespace vproc::native {
@@ -125,6 +126,7 @@ void Outflow::try_conduit(const std::shared_ptr<Proxy>& proxy) {
     conduit_.reset();
     sluice_ = {RealFd(), RealFd()};
   };
+  INVARIANT(!conduit_, "a second conduit is opened for writing");
   conduit_.emplace(
       services_, proxy,
       Conduit::Hooks{.pump = [this] { return pump(); }, .empty = [this] { sweep(); }, .closed = on_closed});

@@ -26,6 +26,9 @@ void Homes::deliver_to_pipe(Home& pipe, Incarnation from, const Request& request
   const auto& delivery = std::get<Deliver>(request.operation);
   const bool was_lent = pipe.account.loan.has_value();
   const Account::Effect effect = pipe.account.enter(from, delivery);
+  INVARIANT(effect.output.empty() || from == roster_.self() ||
+                (pipe.exposure.is_exposed && pipe.exposure.assured.empty()),
+            "a pipe takes another node's bytes while a reader is assured");
   const std::size_t count = std::min<std::size_t>(effect.bytes_read, pipe.bytes.size());
   pipe.bytes.drop(count);
   buffered_ -= count;

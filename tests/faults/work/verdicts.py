@@ -6,6 +6,7 @@ import collections
 import hashlib
 import re
 
+from history import crashes_in
 from worker import block_of, line_of
 
 LOST = "killed by node failure"
@@ -316,8 +317,10 @@ def neighbours_get_their_due(events):
 
 @check
 def no_daemon_aborts(events):
+    hostile = {event["job"] for event in events["hostile job"]}
     for log in events["log"]:
-        yield f"{log['name']} has {log['last_words']}" if log["last_words"] else None
+        crashes = crashes_in(log, hostile)
+        yield f"{log['name']} has {crashes}" if crashes else None
 
 
 @check
