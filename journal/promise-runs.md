@@ -89,3 +89,29 @@ They took 0.035 s in seed 510103, before the fixes, so appends under load may ha
 
 **The last changes to the judges** were read again. The ten minutes under `--crowd`, the voiding of a starved run, and the rewriting of `tests/faults/work/verdicts.py` are as strict as what they replaced, or stricter.
 An earlier change to that file (29a8b1d) is looser: `survivals` excuses the failed append of [promises-1](bugs/promises-1.md), and still does.
+
+## With more judges and fewer excuses
+
+These were run by someone who wrote none of the fixes, on four cores of their own.
+
+| Seed | Build | Options | Faults | Jobs | Result |
+|---|---|---|---|---|---|
+| 610101 | 513b4df | Both rigs, 6x3, `--seconds 60`, before the changes below | 69 | 1,734 | No breach, but **void:** starvation excused 78% and 65%, and two judges saw nothing |
+| 610102 | 513b4df | Machines, 7x2; the new clients, with drains, crashes, no TCP and a new secret | 22 | 127 | **P113 broke** ([promises-12](bugs/promises-12.md)) |
+| 610103 | 513b4df | Machines, 7x2, `--seconds 60 --workers 400` | 52 | 1,209 | **P12, P13 and P18** (promises-3), **P73** (promises-5), **P99** ([promises-10](bugs/promises-10.md)), **P106** (promises-1) **and P113 broke.** A false alarm for P23. **Also void:** starvation excused 49%, and two judges saw nothing |
+| 610104 | 513b4df | Both rigs, 7x2, `--seconds 60 --workers 1000` | 99 | 2,463 | Valid. **P11 and P25** ([promises-11](bugs/promises-11.md)), **P19, P20 and P72** (promises-6), **P87** (faults-4), **P99, P106 and P113 broke.** A false alarm for P143 |
+
+**Runs were void by the check's own fault.**
+- *Starvation.* One loop both scanned `/proc` and timed itself, and the scan alone could take over a second beside the check's other threads. It also took the kernel's sum of a daemon's waits for one long wait.
+  In three such spells of seed 610103 that we looked into, every `vp nodes` was answered within 0.6 s, and no canary paused for 1.5 s. Now a daemon is starved only if it could run and has not run at all for 1.5 s, and the check only if a loop that does nothing else is that late.
+  That excuses less than before. The false spells had also left `jobs_end_through_a_stall` and `silent_nodes_hold_up_no_signal` with nothing to judge.
+- *`leavings_are_brought`* skipped the local rig, and a judge that sees nothing voids a run. It now judges that rig too, where the files must be found just the same.
+
+**Excuses that hid broken promises** are gone: `gone` for a process that is still listed, and `unknown` (P25); a hang-up after a reset (P87); and `EIO` with a notice (P106).
+A line that goes to both an old client and a new one breaks P99, unless the old one was cut off or its node may have died.
+
+**New judges** look at P43, P58, P59, P104, P110, P112, P113, P117, P127, P128, P130, P138 and P143. With them came a change of the secret, revoked tickets, needs that queue behind an heir, pipes that are idle or have lost their reader,
+`vp run | head`, input that is read only in part, and large files that are watched from outside as they are brought. `check --selftest` plants 93 errors for the 63 judges, and the third of its records is that of seed 610102.
+Twenty-five promises still have no judge. Faults can touch P50, P97, P120, P121, P131, P132, P137, P141, P145 and P148 of those.
+
+**The false alarms.** For P23, a crash came 1.4 s after its record, and a canary was told to exit in between. The judge now goes by when a daemon died. For P143, `VP_NODE` named a node that had been stopped, so the job never began.

@@ -1,4 +1,6 @@
 """Faults that last until work which has no share in them has been served, or has waited so long that only the repair could serve it."""
+import os
+import shutil
 import signal
 import time
 
@@ -12,6 +14,9 @@ PATIENCE_SECONDS = 30
 
 
 class Trials(Nemesis):
+    def plot_new_secret(self, draw):
+        return [(0, self.change_the_secret, {})] * (self.farm.rig == "machines")
+
     def plot_lasting_drain(self, draw):
         return [(0, self.keep_drained, {})]
 
@@ -131,6 +136,34 @@ class Trials(Nemesis):
                 self.world.insist(draw, "undrain", node)
             if is_empty:
                 return
+
+    def change_the_secret(self, draw):
+        """The three steps of SECURITY.md. The workstations get a new ticket after the second."""
+        farm = self.farm
+        first, *others = farm.machines
+        source = f"{farm.folder(first)}/private"
+
+        def must(machine, *words):
+            end = now() + PATIENCE_SECONDS
+            while (call := farm.admin(machine, *words)).status != 0:
+                if now() > end:
+                    raise RuntimeError(f"vp {' '.join(call.words)} gave {call.status}: {call.errors}")
+                time.sleep(0.3)
+
+        with self.fault("new secret"):
+            for step in (1, 2, 3):
+                must(first, "rekey", source)
+                for machine in others:
+                    for name in ("credentials", "etcd.crt", "etcd.key"):
+                        shutil.copy(f"{source}/{name}", f"{farm.folder(machine)}/private")
+                for machine in farm.machines:
+                    must(machine, "reload")
+                for member in ETCD:
+                    with self.fault("restart etcd", out=[member]):
+                        farm.restart(member)
+                if step == 2:
+                    must(first, "ticket", "/run/new-ticket")
+                    os.replace("/run/new-ticket", "/run/ticket")
 
     def stall_files(self, draw):
         """Two jobs work on a file server that stalls, and a newcomer that does not must still run on every node."""

@@ -22,7 +22,7 @@ enum { report_fd = 3, block_words = 8192, most_signals = 65536 };
 
 static char name[64], parent[64];
 static long line;
-static atomic_int received[NSIG], arrivals[most_signals], arrived;
+static atomic_int received[NSIG], arrivals[most_signals], senders[most_signals], arrived;
 
 static int write_all(int fd, const void* bytes, size_t size) {
   while (size > 0) {
@@ -80,15 +80,19 @@ static void note(const char* path, const char* word, long number) {
   close(fd);
 }
 
-static void on_signal(int number) {
+static void on_signal(int number, siginfo_t* info, void* unused) {
   const int place = arrived++;
-  if (place < most_signals) arrivals[place] = number;
+  if (place < most_signals) {
+    arrivals[place] = number;
+    senders[place] = info->si_pid;
+  }
   ++received[number];
 }
 
 // No signal is ever blocked, since order is promised only for those that are not.
 static void catch (int number) {
-  const struct sigaction action = {.sa_handler = on_signal, .sa_flags = SA_NODEFER | SA_RESTART};
+  const struct sigaction action = {.sa_sigaction = on_signal,
+                                   .sa_flags = SA_SIGINFO | SA_NODEFER | SA_RESTART};
   sigaction(number, &action, NULL);
 }
 
@@ -129,7 +133,7 @@ static void run_receive(char** signals) {
   for (int printed = 0;; nap(40)) {
     for (; printed < arrived; ++printed) {
       if (arrivals[printed] == SIGUSR2) leave(7);
-      say("got %d", arrivals[printed]);
+      say("got %d from %d", arrivals[printed], senders[printed]);
     }
   }
 }
@@ -451,6 +455,34 @@ static void run_leave(char** arguments) {
   leave(0);
 }
 
+// outlive SEED NODES: the pipe's reader, a shell or a real program, goes to another node and takes one line.
+static void run_outlive(char** arguments) {
+  srand(atoi(arguments[0]));
+  signal(SIGPIPE, SIG_IGN);
+  hello();
+  for (int round = 1; round <= 8; ++round) {
+    int ends[2];
+    char script[128];
+    sprintf(script, "migrate %d 2>/dev/null; sleep 0.3; %s", 1 + rand() % atoi(arguments[1]),
+            rand() % 2 ? "read -r text" : "exec head -n 1 >/dev/null");
+    if (pipe2(ends, O_CLOEXEC) != 0) leave(9);
+    const pid_t reader = fork_as("reader", round, 0);
+    if (reader == 0) {
+      dup2(ends[0], 0);
+      execlp("vsh", "vsh", "-c", script, NULL);
+      _exit(9);
+    }
+    close(ends[0]);
+    write_all(ends[1], "early\n", 6);
+    const int status = await_child(reader, 0);
+    if (write_all(ends[1], "late\n", 5))
+      say("wrong sigpipe a write succeeded after wait had given %x for: %s", status, script);
+    say("checked sigpipe");
+    close(ends[1]);
+  }
+  leave(0);
+}
+
 int main(int count, char** words) {
   static const struct {
     const char* name;
@@ -459,7 +491,7 @@ int main(int count, char** words) {
                {"tick", run_tick},       {"reap", run_reap},   {"nap", run_nap},     {"orphan", run_orphan},
                {"groups", run_groups},   {"churn", run_churn}, {"write", run_write}, {"lines", run_lines},
                {"pour", run_pour},       {"drink", run_drink}, {"hold", run_hold},   {"leave", run_leave},
-               {"keep", run_keep}};
+               {"keep", run_keep},       {"outlive", run_outlive}};
   if (count < 5) return 2;
   snprintf(name, sizeof name, "%s", words[2]);
   snprintf(parent, sizeof parent, "%s", words[3]);

@@ -51,6 +51,14 @@ def nobody_gains_a_right(story, findings):
             findings.expect((21, 54), note["kept"], f"{call} was a stranger's, and removed the artist's files from a folder with the name of the job's old TMPDIR")
 
 
+@judge(58)
+def revoked_tickets_are_void(story, findings):
+    for call in story.of_kind("revoked"):
+        if call.out or not call.was_killed:
+            findings.expect(58, call.status != 0 and not call.out, lambda: f"{call} ran a job through node {call.facts['via']} with a revoked ticket. "
+                            + story.describe_faults(call.start, call.end))
+
+
 @judge(20, 118)
 def caches_hide_nothing(story, findings):
     for job in story.of_script("appends"):
