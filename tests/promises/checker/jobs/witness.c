@@ -487,11 +487,12 @@ int main(int count, char** words) {
   static const struct {
     const char* name;
     void (*run)(char**);
-  } modes[] = {{"receive", run_receive}, {"send", run_send},   {"work", run_work},   {"hop", run_hop},
-               {"tick", run_tick},       {"reap", run_reap},   {"nap", run_nap},     {"orphan", run_orphan},
-               {"groups", run_groups},   {"churn", run_churn}, {"write", run_write}, {"lines", run_lines},
-               {"pour", run_pour},       {"drink", run_drink}, {"hold", run_hold},   {"leave", run_leave},
-               {"keep", run_keep},       {"outlive", run_outlive}};
+  } modes[] = {{"receive", run_receive}, {"send", run_send},     {"work", run_work},
+               {"hop", run_hop},         {"tick", run_tick},     {"reap", run_reap},
+               {"nap", run_nap},         {"orphan", run_orphan}, {"groups", run_groups},
+               {"churn", run_churn},     {"write", run_write},   {"lines", run_lines},
+               {"pour", run_pour},       {"drink", run_drink},   {"hold", run_hold},
+               {"leave", run_leave},     {"keep", run_keep},     {"outlive", run_outlive}};
   if (count < 5) return 2;
   snprintf(name, sizeof name, "%s", words[2]);
   snprintf(parent, sizeof parent, "%s", words[3]);
