@@ -100,6 +100,8 @@ These were run by someone who wrote none of the fixes, on four cores of their ow
 | 610102 | 513b4df | Machines, 7x2; the new clients, with drains, crashes, no TCP and a new secret | 22 | 127 | **P113 broke** ([promises-12](bugs/promises-12.md)) |
 | 610103 | 513b4df | Machines, 7x2, `--seconds 60 --workers 400` | 52 | 1,209 | **P12, P13 and P18** (promises-3), **P73** (promises-5), **P99** ([promises-10](bugs/promises-10.md)), **P106** (promises-1) **and P113 broke.** A false alarm for P23. **Also void:** starvation excused 49%, and two judges saw nothing |
 | 610104 | 513b4df | Both rigs, 7x2, `--seconds 60 --workers 1000` | 99 | 2,463 | Valid. **P11 and P25** ([promises-11](bugs/promises-11.md)), **P19, P20 and P72** (promises-6), **P87** (faults-4), **P99, P106 and P113 broke.** A false alarm for P143 |
+| 610105 | 513b4df | Machines, 10x1, `--crowd --seconds 100 --workers 1000` | 68 | 1,429 | Valid. **P20** ([promises-13](bugs/promises-13.md)), **P11, P25, P99, P106 and P113 broke** |
+| 610106 | 513b4df | Machines, 7x2; ties and clashes, with drains and crashes | 18 | 25 | No breach |
 
 **Runs were void by the check's own fault.**
 - *Starvation.* One loop both scanned `/proc` and timed itself, and the scan alone could take over a second beside the check's other threads. It also took the kernel's sum of a daemon's waits for one long wait.
@@ -110,8 +112,9 @@ These were run by someone who wrote none of the fixes, on four cores of their ow
 **Excuses that hid broken promises** are gone: `gone` for a process that is still listed, and `unknown` (P25); a hang-up after a reset (P87); and `EIO` with a notice (P106).
 A line that goes to both an old client and a new one breaks P99, unless the old one was cut off or its node may have died.
 
-**New judges** look at P43, P58, P59, P104, P110, P112, P113, P117, P127, P128, P130, P138 and P143. With them came a change of the secret, revoked tickets, needs that queue behind an heir, pipes that are idle or have lost their reader,
-`vp run | head`, input that is read only in part, and large files that are watched from outside as they are brought. `check --selftest` plants 93 errors for the 63 judges, and the third of its records is that of seed 610102.
-Twenty-five promises still have no judge. Faults can touch P50, P97, P120, P121, P131, P132, P137, P141, P145 and P148 of those.
+**New judges** look at P43, P58, P59, P97, P104, P110, P112, P113, P117, P120, P121, P127, P128, P130, P137, P138 and P143. With them came a change of the secret, revoked tickets, needs that queue behind an heir, pipes that are idle or have lost their reader,
+`vp run | head`, input that is read only in part, large files that are watched from outside as they are brought, children whose files clash, and programs that cannot move.
+`check --selftest` plants 98 errors for the 68 judges. Its two new records are those of seeds 610102 and 610106. Two judges need separate machines, and do not void a local run.
+Twenty-one promises still have no judge. Faults can touch P50, P131, P132, P141, P145 and P148 of those.
 
 **The false alarms.** For P23, a crash came 1.4 s after its record, and a canary was told to exit in between. The judge now goes by when a daemon died. For P143, `VP_NODE` named a node that had been stopped, so the job never began.

@@ -3,6 +3,7 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <netinet/in.h>
 #include <poll.h>
 #include <pthread.h>
 #include <signal.h>
@@ -13,7 +14,9 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/un.h>
 #include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
@@ -483,6 +486,53 @@ static void run_outlive(char** arguments) {
   leave(0);
 }
 
+// The path is not among the arguments, where it would tie the program before it starts.
+static struct sockaddr_un servers_address(void) {
+  struct sockaddr_un address = {AF_UNIX};
+  snprintf(address.sun_path, sizeof address.sun_path, "%s/socket", getenv("WORK"));
+  return address;
+}
+
+static void run_serve(char** unused) {
+  const struct sockaddr_un address = servers_address();
+  const int server = socket(AF_UNIX, SOCK_STREAM, 0);
+  catch (SIGUSR2);
+  if (bind(server, (const struct sockaddr*)&address, sizeof address) != 0 || listen(server, 9) != 0) _exit(9);
+  hello();
+  while (!received[SIGUSR2]) nap(100);
+  leave(0);
+}
+
+static void run_call(char** unused) {
+  const struct sockaddr_un address = servers_address();
+  hello();
+  const int result =
+      connect(socket(AF_UNIX, SOCK_STREAM, 0), (const struct sockaddr*)&address, sizeof address);
+  say("called %d", result == 0 ? 0 : errno);
+  leave(0);
+}
+
+// A socket that is connected to its own port gets back what it sends.
+static void run_talk(char** unused) {
+  struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof address;
+  const int self = socket(AF_INET, SOCK_STREAM, 0);
+  catch (SIGUSR2);
+  if (bind(self, (struct sockaddr*)&address, size) != 0 ||
+      getsockname(self, (struct sockaddr*)&address, &size) != 0 ||
+      connect(self, (struct sockaddr*)&address, size) != 0)
+    _exit(9);
+  hello();
+  for (char sent = 0, got; !received[SIGUSR2]; ++sent) {
+    const int is_sent = send(self, &sent, 1, MSG_NOSIGNAL) == 1;
+    nap(100);
+    if (is_sent && recv(self, &got, 1, 0) == 1 && got == sent) continue;
+    say("disturbed %d", errno);
+    break;
+  }
+  leave(0);
+}
+
 int main(int count, char** words) {
   static const struct {
     const char* name;
@@ -492,7 +542,8 @@ int main(int count, char** words) {
                {"nap", run_nap},         {"orphan", run_orphan}, {"groups", run_groups},
                {"churn", run_churn},     {"write", run_write},   {"lines", run_lines},
                {"pour", run_pour},       {"drink", run_drink},   {"hold", run_hold},
-               {"leave", run_leave},     {"keep", run_keep},     {"outlive", run_outlive}};
+               {"leave", run_leave},     {"keep", run_keep},     {"outlive", run_outlive},
+               {"serve", run_serve},     {"call", run_call},     {"talk", run_talk}};
   if (count < 5) return 2;
   snprintf(name, sizeof name, "%s", words[2]);
   snprintf(parent, sizeof parent, "%s", words[3]);

@@ -51,7 +51,7 @@ def nobody_gains_a_right(story, findings):
             findings.expect((21, 54), note["kept"], f"{call} was a stranger's, and removed the artist's files from a folder with the name of the job's old TMPDIR")
 
 
-@judge(58)
+@judge(58, between_machines=True)
 def revoked_tickets_are_void(story, findings):
     for call in story.of_kind("revoked"):
         if call.out or not call.was_killed:
