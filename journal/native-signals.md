@@ -100,6 +100,8 @@ grace back. So does the one that bash makes for a trap on `EXIT` or for `read -t
 So no rule over system calls is right for both of a pair. They differ only in the script's text, which `eval` and `.` can hide, and in a table that a stripped binary does not name. For a subshell we
 take the error that costs two seconds. For the second pair we take the other, or no `command &` of dash's would stop at once. In `vsh`, which is what `#!/bin/sh` gets under `vp run`, nothing is guessed.
 
+Both shells have [since been told apart](bugs/limits-5.md), by other means than their calls.
+
 The third row of the first table showed a mistake in the old rule: dash's `(trap '' INT QUIT; exec program)`, in the foreground, was taken for `&`.
 
 ## The fence

@@ -11,6 +11,9 @@ It costs spreading: what runs under tmux or expect *inside* a job stays on one n
 
 A program that `need` or `vsh` starts in such a session, on the terminal's node, now has its opens trapped too, and so reaches `/dev/tty`: `frame-under-need-reaches-a-programs-own-terminal`.
 
-**Still open.** There is no SIGTTOU on such a terminal. A fully redirected program does not reach `/dev/tty` if none of `vp run`'s own three streams is a terminal. `background-change-of-a-programs-own-terminal-is-stopped` shows it. `vsh` itself does not know such a terminal: it cannot open it as `/dev/tty`, nor can a program that it starts on another node, and the foreground group that it sets is not followed. `managed-shell-reaches-a-programs-own-terminal` shows that.
+A background group that changes such a terminal, takes it, or writes to it under `TOSTOP` now gets SIGTTOU: `background-change-of-a-programs-own-terminal-is-stopped`, `background-calls-on-a-programs-own-terminal-are-stopped`.
 
-A user sees: Under `script`, `expect` or `tmux` inside a job, a background program that changes the terminal's modes is not stopped, and `vsh` cannot open `/dev/tty`.
+**Still open.** `TCSETS2` or `tcdrain` may go by untrapped. A fully redirected program does not reach `/dev/tty` if none of `vp run`'s own three streams is a terminal. `vsh` itself does not know such a terminal: it cannot open it as `/dev/tty`, nor can a program that it starts on another node, and the foreground group that it sets is not followed. `managed-shell-reaches-a-programs-own-terminal` shows that.
+A terminal that a session's leader makes only after its `setsid` does not become its own by being opened: `session-takes-a-terminal-that-it-made-after-setsid`. Seeing that would take a trap on every open of every daemon.
+
+A user sees: Under `script`, `expect` or `tmux` inside a job, `vsh` cannot open `/dev/tty`, nor can a program that made its terminal after `setsid` and only opened it.

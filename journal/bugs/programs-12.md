@@ -6,6 +6,4 @@ Tests: `alarm-ends-a-frame-that-waited-for-room`, `alarm-survives-the-start-of-a
 
 At first the new program took over a fast timer at its full pace, and never ran if the signal was ignored. That timer is now slowed like any other: `fast-ignored-timer-does-not-hang-a-frame-under-need`. The scheduling policy and the I/O priority are carried since room-12.
 
-**Still open.** The two timers of processor time are still dropped. `timer-of-processor-time-ends-a-frame-under-need` shows it.
-
-A user sees: A timer of processor time (`ITIMER_PROF` or `ITIMER_VIRTUAL`) that was set before `need` or `vsh` was executed never fires.
+The two timers of processor time were dropped too. They now travel with the alarm, and stand still while the process is managed, since it then uses no such time: `timer-of-processor-time-ends-a-frame-under-need`.

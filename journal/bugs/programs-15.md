@@ -12,6 +12,8 @@
 
 `sendmsg` and `recvmsg` are now trapped in every program. Naming a lock's holder or a peer that is not on this node costs a listing of the job.
 
-**Still open.** Other files of a process, such as `smaps` and those in `fd`, are still links, and may be empty or missing if it moves between the lookup and the read. `recvmmsg` and `sendmmsg` do not translate credentials. `credentials-of-a-batch-of-messages-carry-the-jobs-pids` shows that.
+So are `sendmmsg` and `recvmmsg`, which now translate credentials too: `credentials-of-a-batch-of-messages-carry-the-jobs-pids`. `smaps` and five more files are copied, and a listing of `fd` is made again if its process has left: `open-files-in-proc-outlast-their-processs-move`.
 
-A user sees: `recvmmsg` gives a sender's real PID in its credentials, and a process's `smaps` and `fd` in `/proc` may be empty while it moves.
+**Still open.** Files that can be written, and those in `fd` and `fdinfo`, are still links, so that the kernel checks the caller's rights. They are lost when their process moves. `writable-file-in-proc-outlasts-its-processs-move` shows that.
+
+A user sees: A file such as `/proc/PID/oom_score_adj` gives "No such process" if that process has moved since the file was opened.

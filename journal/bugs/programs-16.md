@@ -4,6 +4,9 @@ A program started with `&` never got a SIGINT that it had blocked and was waitin
 
 A child made by `clone` with another exit signal sent SIGCHLD, and a plain `wait` collected it. The parent's table now has the child's signal, and a wait without `__WALL` or `__WCLONE` passes over such a child. Test: `child-ends-with-the-signal-that-clone-was-given`. That case also accepts a refusal, so `hidden-child-is-collected-only-on-request` asks for the real thing.
 
-**Still open.** A vfork's child and a sibling always send SIGCHLD, and `__WCLONE` also collects ordinary children. An exec resets the signal, but the parent learns of that only when the child ends. `wait-for-clones-leaves-an-ordinary-child` shows it.
+A wait with `__WCLONE` now passes over ordinary children: `wait-for-clones-leaves-an-ordinary-child`.
 
-A user sees: A `wait` with `__WCLONE` also collects ordinary children.
+**Still open.** A vfork's child and a sibling always send SIGCHLD. An exec resets the signal, but the parent learns of that only when the child ends. A report after the exec could be overtaken by the new program's output, and one before it would be wrong if it failed.
+`plain-wait-collects-a-clone-that-has-executed-a-program` shows it.
+
+A user sees: A plain `wait` gives `ECHILD` for a running child that `clone` made with another exit signal than SIGCHLD, even after its exec.

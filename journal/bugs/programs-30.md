@@ -2,6 +2,6 @@
 
 Linux spares the caller. The job's signal now passes over the real program that sent it. Test: `kill-of-all-spares-its-caller`. It costs nothing.
 
-**Still open.** A related limit stays: a process outside the job may find a `flock` held for an instant after its holder's exit was reported. `lock-is-free-for-a-stranger-once-its-holders-exit-is-reported` shows it, in about half of its tries.
-
-A user sees: A process outside the job may find a `flock` still held for an instant after the job has collected its holder.
+A process outside the job could also find a `flock` held after its holder's exit was reported, in about half of its tries. The file's home answered the last release as it asked the agent to close the file, and on the holder's own node nobody waited at all.
+The answer now waits for the agent's close, and the exit for the answer. Test: `lock-is-free-for-a-stranger-once-its-holders-exit-is-reported`. That costs the exit of a lock's last holder a round trip to the agent.
+The wait ends after a second, since a view may be waiting for it too. So a close that a stalled file server holds up for longer is still overtaken. This is also K59.

@@ -4,7 +4,9 @@ The first call is now trapped, and its answer translated; a process that has end
 
 Test: `semaphore-and-signal-name-the-right-process`. It costs a trap for that one call.
 
-**Still open.** These smaller differences were seen, and stay. `wait4` gives no page faults or switches, and SIGCHLD no times. `shmctl` and `msgctl` give real PIDs. `tgkill`, `setpriority` and `sched_getaffinity` fail on another process's thread. `__WNOTHREAD` is ignored.
-`pidfd_open` fails once the caller's first thread has ended, and `splice` from a pidfd waits. `O_NOFOLLOW` fails on `/proc/self/maps`. `wait-counts-a-childs-page-faults` shows the first of all these.
+A process's usage now has its page faults, blocks and switches (`wait-counts-a-childs-page-faults`), which adds six numbers to each exit's report. `shmctl` and `msgctl` are trapped when they give a status, and name the job's PIDs (`shared-memory-and-queues-name-the-jobs-pids`).
 
-A user sees: `wait4` counts no page faults or switches, `shmctl` and `msgctl` give real PIDs, and calls that name another process's thread fail.
+**Still open.** `tgkill`, `setpriority` and `sched_getaffinity` fail on another process's thread, as `another-processs-thread-can-be-signalled` shows. SIGCHLD gives no times, and `__WNOTHREAD` is ignored.
+`pidfd_open` fails once the caller's first thread has ended, and `splice` from a pidfd waits. `O_NOFOLLOW` fails on `/proc/self/maps`.
+
+A user sees: Calls that name a later thread of another process fail with `ESRCH`, and SIGCHLD gives no times.

@@ -6,6 +6,6 @@ One table in `calls/interrupted.cc` now has each call that a stop ends early, wh
 
 Tests: `dd-makes-a-whole-file-although-it-is-moved`, `refused-move-does-not-cut-a-transfer-short`, `blocked-signal-does-not-cut-a-transfer-short`, `interrupted-calls-of-every-shape-go-on`, `blocked-signal-does-not-cut-short-a-message-with-room-for-descriptors`.
 
-**Still open.** A part is still returned by `recvmmsg`, `sendmmsg`, `splice` and `pwritev2`, whose callers must expect one anyway, and by `recvmsg(MSG_WAITALL)` with room for descriptors, where going on could lose one. `refused-move-does-not-cut-short-a-message-with-room-for-descriptors` shows it.
-
-A user sees: A move, even a refused one, can make `recvmsg` with `MSG_WAITALL` and room for descriptors return only a part of its bytes.
+Four more calls now go on. `recvmsg` with room for control data does so with the same room, unless it has got descriptors, at which Linux stops too. `sendmmsg` finishes its last message and sends the others, and `pwritev2` without an offset or flags is a `writev`.
+Older kernels leave the interruption of `recvmmsg` in the socket as the next call's error, and that is taken out; this was not run on one. `splice` may return a part on Linux at any time.
+Tests: `refused-move-does-not-cut-short-a-message-with-room-for-descriptors`, `refused-moves-do-not-cut-short-a-batch-or-lose-a-descriptor`.

@@ -11,6 +11,9 @@ Tests: `no-fork-escapes-a-group-signal-after-a-longjmp`, `signal-comes-before-it
 The documents said that a program which blocks a group's signal may see its effects first, in `epoll_wait`. The code had stopped sparing such threads earlier. `blocked-group-signal-is-pending-before-its-effects` passes with and without this change, and the limit is struck from the documents.
 They also said that a long handler has the next start inside it. That stays: handlers still begin in order, and one that waits for the next signal would otherwise wait for ever.
 
-**Still open.** While a program is really inside a handler, a signal that it catches still waits, for up to a second, and the handler may see that signal's effects on a pipe meanwhile. Delivering it at once would break the order of signals. `handler-sees-no-effect-of-a-caught-signal-before-it-comes` shows it.
+**Effects inside a handler.** While a program was really inside a handler, a signal that it catches still waited, and the handler could see that signal's effects meanwhile. Delivering it at once would break the order of signals, since the first handler may not have begun.
+Now, while a signal is kept back, the program's threads stop after every call. If the result may be news of another process (a read, a poll or a wait that found something, `EPIPE`, `ESRCH`), the signal is delivered inside the handler before the call returns, as on Linux.
+Another thread that could take the signal waits for it instead. Tests: `handler-sees-no-effect-of-a-caught-signal-before-it-comes`, `handler-gets-no-news-of-a-caught-signal-before-it-comes`.
+It costs three more stops for each call that a program makes while signals are queued for it. That was not measured. What a handler reads from shared memory or finds in a folder is not watched.
 
-A user sees: While a real program is inside a signal handler, another signal that it catches waits for up to a second, so the handler may see that signal's effects first.
+K22 is no bug beyond this. The contract promises a real program count and order at the handler, and those hold; Linux nests handlers too. A signal that comes just as a write begins could have come just before it on Linux.

@@ -24,7 +24,10 @@ AgentFile::~AgentFile() {
   const auto calls = calls_.lock();
   if (calls == nullptr) return;
   for (const CallId watch : watches_) calls->forget(watch);
-  calls->ask(link_, CloseRequest{.fd = file_.fd}, {}, [counted = counted_](const OrErrno<std::string>&) {});
+  calls->ask(link_, CloseRequest{.fd = file_.fd}, {},
+             [counted = counted_, done = once_closed_](const OrErrno<std::string>&) {
+               if (done) done();
+             });
 }
 
 void AgentFile::ask(FileOperation operation, FileCallback<std::string> done) {

@@ -71,6 +71,7 @@ class AgentFile final : public RealFile {
   void watch(Direction direction, std::function<void()> ready) override;
   std::uint32_t type() const override { return file_.type; }
   int kernel_descriptor() const override { return link_->loss() ? -1 : file_.fd; }
+  void once_closed(std::function<void()> done) override { once_closed_ = std::move(done); }
 
  private:
   void ask(FileOperation operation, FileCallback<std::string> done) override;
@@ -80,6 +81,7 @@ class AgentFile final : public RealFile {
   AdoptedFile file_;
   std::string path_;
   std::shared_ptr<void> counted_;
+  std::function<void()> once_closed_;
   std::array<CallId, 2> watches_{};  // By Direction.
 };
 

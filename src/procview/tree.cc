@@ -19,7 +19,9 @@ using Found = OrErrno<Item>;
 constexpr std::array<std::string_view, 5> common_files{"cmdline", "comm", "stat", "statm", "status"};
 
 // These are copied, since behind a link they would be empty or missing once the process had moved.
-constexpr std::array<std::string_view, 5> copied_files{"environ", "maps", "limits", "io", "auxv"};
+constexpr auto copied_files =
+    std::to_array<std::string_view>({"environ", "maps", "smaps", "smaps_rollup", "numa_maps", "limits", "io",
+                                     "auxv", "cgroup", "oom_score", "schedstat", "wchan"});
 
 // 0 unless the name is a positive number as the kernel would write it.
 std::uint32_t number_in(const std::string& name) {
@@ -173,6 +175,7 @@ class Finder {
       if (name == "statm") return file([&] { return statm_of(entry); });
     }
     if (!is_here) return out_of_reach(entry, name);
+    is_copy_ = wants_contents_ && name == "fd";
     if (name == "fd") return in_descriptors(real, steps.subspan(1));
     if (name == "exe" || name == "cwd" || name == "root") return magic_link(real);
     is_copy_ = std::ranges::count(copied_files, name) != 0 && !caller_.is(entry.row.pid.number) &&

@@ -94,6 +94,10 @@ class File {
   // one. For a file that appends, the size is the server's, and the next append goes there.
   virtual void locate(FileCallback<FilePlace> done) = 0;
 
+  // `done` is called once this object has gone and the kernel has closed the file, or at once if the first
+  // means the second.
+  virtual void once_closed(std::function<void()> done) { done(); }
+
   virtual std::uint32_t type() const = 0;  // The S_IFMT bits.
   // EAGAIN for a FIFO opened for reading that no writer has opened yet.
   virtual void check_writer(FileCallback<void> done) { done({}); }

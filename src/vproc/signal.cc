@@ -59,6 +59,7 @@ void Usage::add(const Usage& more) {
   user_us += more.user_us;
   system_us += more.system_us;
   max_rss_kib = std::max(max_rss_kib, more.max_rss_kib);
+  for (std::size_t i = 0; i < counts.size(); ++i) counts.at(i) += more.counts.at(i);
 }
 
 int Status::wait_status() const {

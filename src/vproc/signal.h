@@ -1,6 +1,7 @@
 // Signals and exit statuses, with Linux's numbers.
 #pragma once
 
+#include <array>
 #include <csignal>
 #include <cstdint>
 #include <optional>
@@ -86,6 +87,7 @@ struct SignalInfo {
   std::optional<SenderRights> rights;
   bool spares_sender = false;  // As kill(-1) does.
   bool is_suspension = false;  // The SIGSTOP with which Ctrl-Z stops a whole job.
+  bool is_interrupt = false;   // It was sent by Ctrl-C.
 };
 
 // Resources used by a process and the children it has waited for.
@@ -93,6 +95,8 @@ struct Usage {
   std::uint64_t user_us = 0;
   std::uint64_t system_us = 0;
   std::uint64_t max_rss_kib = 0;
+  // Minor and major page faults, blocks read and written, and voluntary and other switches.
+  std::array<std::uint64_t, 6> counts{};
   void add(const Usage& more);
   bool operator==(const Usage&) const = default;
 };

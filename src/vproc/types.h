@@ -1,6 +1,7 @@
 // What the core's calls take and return.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -125,10 +126,16 @@ struct Birth {
   bool is_workers_child = false;  // Its parent does not lead a process group.
 };
 
-// ITIMER_REAL, which outlasts an exec.
+// The interval timers, which outlast an exec.
 struct Alarm {
-  Duration due{};  // On the wall clock.
+  static constexpr Duration never = Duration::max() / 2;  // So that no sum overflows.
+  Duration due = never;                                   // ITIMER_REAL, on the wall clock.
   Duration interval{};
+  // ITIMER_VIRTUAL and ITIMER_PROF. They stand still in a managed process, which uses no processor time.
+  struct OnProcessor {
+    Duration left{}, interval{};
+  };
+  std::array<OnProcessor, 2> on_processor{};
 };
 
 struct WaitFor {
@@ -140,6 +147,7 @@ struct WaitFor {
   bool continued = false;
   bool peek = false;          // WNOWAIT
   bool skips_clones = false;  // Children that end with another signal than SIGCHLD.
+  bool only_clones = false;
   // For WNOHANG. Where "nothing yet" would not be true, the wait fails with `unavailable`, and the caller is
   // woken when it is worth asking again.
   bool must_be_sure = false;

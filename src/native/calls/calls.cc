@@ -48,7 +48,8 @@ Task status_or_look(Syscall& call) {
 Task dispatch(Syscall& call) {
   if (is_resumed_in_kernel(call)) return resume_in_kernel(call);
   if (std::ranges::count(making_calls, call.number()) != 0) return make(call);
-  if (call.number() == SYS_recvmsg) return receive_message(call);
+  if (call.number() == SYS_recvmsg || call.number() == SYS_recvmmsg) return receive_message(call);
+  if (call.number() == SYS_sendmsg || call.number() == SYS_sendmmsg) return send_message(call);
   if (is_look(call)) return status_or_look(call);
   if (std::ranges::count(socket_calls, call.number()) != 0) return use_socket(call);
   if (std::ranges::count(file_changing_calls, call.number()) != 0) return change_file(call);
@@ -79,6 +80,8 @@ Task dispatch(Syscall& call) {
     case SYS_getpgid:
     case SYS_getsid: return group_or_session_of(call);
     case SYS_semctl: return semaphores_last_pid(call);
+    case SYS_shmctl:
+    case SYS_msgctl: return status_of_ipc(call);
     case SYS_setpgid: return setpgid(call);
     case SYS_setsid: return setsid(call);
     case SYS_setuid:
@@ -173,7 +176,6 @@ Task dispatch(Syscall& call) {
     case SYS_getsockname:
     case SYS_getpeername: return socket_name(call);
     case SYS_getsockopt: return socket_option(call);
-    case SYS_sendmsg: return send_message(call);
 
     case SYS_ioctl:
       if (call.int_arg(1) == FIOCLEX) return guard_direct(call);

@@ -46,6 +46,7 @@ pid_t known_pid(const Syscall& call, pid_t real);
 // The same, for a process on any node of this machine. It gives -EAGAIN if a node does not answer.
 Task find_known_pid(Syscall& call, pid_t& pid);
 Task semaphores_last_pid(Syscall& call);
+Task status_of_ipc(Syscall& call);
 Task own_id(Syscall& call);
 Task set_tid_address(Syscall& call);
 Task group_or_session_of(Syscall& call);
@@ -79,7 +80,9 @@ Task signalfd(Syscall& call);
 Task sigreturn(Syscall& call);
 
 // background.cc
-void follow_action(const Syscall& call, int signal, Address handler);  // As the program sets one.
+Task follow_action(Syscall& call, int signal, Address handler);  // As the program sets one.
+bool pass_breakpoint(Process& process, const Tracee& tracee);    // At a SIGTRAP. False if it is not ours.
+void make_up_for_interrupt(Process& process);
 void note_spawn(const Syscall& call);
 void note_execve(const Syscall& call);
 void settle_interrupts(Process& process, const Lineage& before);  // After an exec.
@@ -96,12 +99,16 @@ Task ease_timers(Syscall& call);
 void note_late_ticks(const Syscall& call);  // Once that has returned.
 // For an alarm that a new program takes over from a managed process. Gives what the kernel is to have.
 Alarm pace_alarm(Process& process, Alarm alarm);
+std::optional<Alarm> alarm_left(const Process& process);  // For a managed shell to take over.
 void forget_posix_timers(Process& process);
 
 // sockets.cc
 Task peer_credentials(Syscall& call);
 Task send_message(Syscall& call);
 Task receive_message(Syscall& call);
+bool has_descriptors(const Tracee& tracee, Address header);
+// Once the kernel has received. A batch may have had `earlier` messages already. Answers nothing.
+Task show_senders(Syscall& call, std::uint64_t earlier);
 
 // waiting.cc
 Task semtimedop(Syscall& call);
@@ -183,6 +190,7 @@ Task resize_pipe(Syscall& call);
 Task ioctl(Syscall& call);
 bool is_on_own_terminal(const Syscall& call);
 Task read_own_terminal(Syscall& call);
+Task write_own_terminal(Syscall& call);
 Task finish_handing_over(Syscall& call);  // Answers nothing.
 Task open(Syscall& call, int path_index);
 Task prepare_for_session(Syscall& call);  // It may have the call made again.

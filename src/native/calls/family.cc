@@ -80,6 +80,10 @@ rusage plus(rusage used, const Usage& more) {
   add_time(used.ru_utime, more.user_us);
   add_time(used.ru_stime, more.system_us);
   used.ru_maxrss = std::max(used.ru_maxrss, static_cast<long>(more.max_rss_kib));
+  const std::array counts{&used.ru_minflt,  &used.ru_majflt, &used.ru_inblock,
+                          &used.ru_oublock, &used.ru_nvcsw,  &used.ru_nivcsw};
+  for (std::size_t i = 0; i < counts.size(); ++i)
+    *counts.at(i) = static_cast<long>(*counts.at(i) + more.counts.at(i));
   return used;
 }
 
@@ -92,6 +96,7 @@ Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>
   what.continued = (options & WCONTINUED) != 0;
   what.stopped = (options & WSTOPPED) != 0;
   what.skips_clones = (options & (__WALL | __WCLONE)) == 0;
+  what.only_clones = (options & (__WALL | __WCLONE)) == __WCLONE;
   what.must_be_sure = (options & WNOHANG) != 0;
   Result<std::optional<Waited>> found;
   const auto is_unsure = [&] { return !found && found.error() == Error::unavailable; };

@@ -2,6 +2,8 @@
 // host.
 #include <fcntl.h>
 #include <linux/capability.h>
+#include <sys/msg.h>
+#include <sys/shm.h>
 #include <sys/syscall.h>
 
 #include "native/calls/calls.h"
@@ -145,6 +147,21 @@ Task semaphores_last_pid(Syscall& call) {
   auto pid = static_cast<pid_t>(call.result());
   co_await find_known_pid(call, pid);
   call.answer(pid);
+}
+
+Task status_of_ipc(Syscall& call) {
+  co_await call.run();
+  if (call.result() < 0) co_return;
+  using Places = std::array<std::size_t, 2>;
+  const Places places = call.number() == SYS_shmctl
+                            ? Places{offsetof(shmid_ds, shm_cpid), offsetof(shmid_ds, shm_lpid)}
+                            : Places{offsetof(msqid_ds, msg_lspid), offsetof(msqid_ds, msg_lrpid)};
+  for (const std::size_t place : places) {
+    pid_t pid = call.tracee.load<pid_t>(call.arg(2) + place).value_or(0);
+    co_await find_known_pid(call, pid);
+    if (pid < 0) co_return call.answer(pid);
+    call.tracee.store(call.arg(2) + place, pid);
+  }
 }
 
 Task own_id(Syscall& call) {

@@ -23,6 +23,7 @@ enum class Load : std::uint8_t {
   buffer,   // An address, and then a size.
   vector,   // The address of iovecs, and then their number.
   message,  // The address of a msghdr.
+  batch,    // The address of mmsghdrs, and then their number. It counts messages, and not bytes.
   count,    // Only a size, since the kernel keeps the place.
 };
 
@@ -50,14 +51,14 @@ constexpr auto resumables = std::to_array<Resumable>({
     {SYS_recvfrom, SO_RCVTIMEO, Load::buffer, Whole::if_waiting_for_all, 1, 3},
     {SYS_recvmsg, SO_RCVTIMEO, Load::message, Whole::if_waiting_for_all, 1, 2},
     {SYS_getrandom, 0, Load::buffer, Whole::always, 0},
-    {SYS_sendmmsg, SO_SNDTIMEO},
-    {SYS_recvmmsg, SO_RCVTIMEO},
+    {SYS_pwritev2, SO_SNDTIMEO, Load::vector},
+    {SYS_sendmmsg, SO_SNDTIMEO, Load::batch, Whole::always, 1, 3},
+    {SYS_recvmmsg, SO_RCVTIMEO, Load::batch, Whole::always, 1, 3},
     {SYS_accept, SO_RCVTIMEO},
     {SYS_accept4, SO_RCVTIMEO},
     {SYS_connect, SO_SNDTIMEO},
     {SYS_splice, SO_RCVTIMEO},
     {SYS_preadv2, SO_RCVTIMEO},
-    {SYS_pwritev2, SO_SNDTIMEO},
     {SYS_semop},
     {SYS_io_getevents},
     // waiting.cc keeps the deadlines of these.
@@ -89,7 +90,9 @@ class Interrupted {
 
   // Whether Linux would have gone on after that much.
   bool is_cut_short(std::uint64_t done) const {
+    if (shape_.load == Load::batch) return is_batch_cut_short(done);
     if (done >= largest_transfer || part_after(done).size == 0) return false;
+    if (shape_.call == SYS_pwritev2) return call_.arg(3) == ~Address{0} && call_.int_arg(5) == 0;
     if (shape_.call == SYS_sendfile) {  // It gives a pipe only what fits.
       const auto inode = procfs::inode_behind(tracee_.tid(), call_.int_arg(0));
       return inode && inode->type != S_IFIFO;
@@ -97,8 +100,9 @@ class Interrupted {
     if (shape_.whole == Whole::always) return true;
     if (shape_.whole == Whole::from_device) return is_on_memory_device();
     if ((flags() & MSG_WAITALL) == 0 || (flags() & (MSG_DONTWAIT | MSG_OOB)) != 0) return false;
-    // The kernel has overwritten the size of the room for descriptors, and so we could lose some.
-    if (shape_.load == Load::message && message().msg_control != nullptr) return false;
+    if (shape_.load == Load::message &&
+        ((message().msg_flags & MSG_CTRUNC) != 0 || has_descriptors(tracee_, call_.arg(1))))
+      return false;
     const RealFd socket = descriptor();
     pollfd failed{.fd = socket.get()};  // An error is for the program's next call.
     ::poll(&failed, 1, 0);
@@ -124,6 +128,11 @@ class Interrupted {
   Registers for_rest(std::uint64_t done) const {
     Registers rest = call_;
     const Part part = part_after(done);
+    if (shape_.load == Load::batch && part.size == 0) {
+      rest.set_arg(1, batch_entry(done));
+      rest.set_arg(2, batch_size() - done);
+      return rest;
+    }
     if (shape_.load == Load::count) {
       rest.set_arg(shape_.first, part.size);
       return rest;
@@ -140,11 +149,54 @@ class Interrupted {
     return rest;
   }
 
+  // Where the kernel has noted the length of the batch's last message, if it has sent only a part of that.
+  Address length_of_part_sent(std::uint64_t done) const {
+    const bool is_part = shape_.call == SYS_sendmmsg && part_after(done).size != 0;
+    return is_part ? batch_entry(done - 1) + offsetof(mmsghdr, msg_len) : 0;
+  }
+
+  // A recvmsg that has room for control data goes on with a header of ours, which has the same room.
+  struct Rest {
+    msghdr header;
+    Address at;
+    std::uint64_t size;
+  };
+  bool needs_header() const { return shape_.call == SYS_recvmsg && message().msg_control != nullptr; }
+  Rest header_for_rest(std::uint64_t done, std::uint64_t room, Address at) const {
+    const Part part = part_after(done);
+    return {{.msg_iov = std::bit_cast<iovec*>(at + offsetof(Rest, at)),
+             .msg_iovlen = 1,
+             .msg_control = message().msg_control,
+             .msg_controllen = room},
+            part.at,
+            part.size};
+  }
+  void set_control(std::uint64_t size, int flags) const {
+    tracee_.store(call_.arg(1) + offsetof(msghdr, msg_controllen), size);
+    tracee_.store(call_.arg(1) + offsetof(msghdr, msg_flags), flags);
+  }
+
  private:
   struct Part {
     Address at = 0;
     std::uint64_t size = 0;
   };
+
+  Address batch_entry(std::uint64_t index) const { return call_.arg(1) + index * sizeof(mmsghdr); }
+  std::uint64_t batch_size() const {
+    const auto size = static_cast<unsigned>(call_.arg(2));
+    return shape_.call == SYS_sendmmsg ? std::min<unsigned>(size, IOV_MAX) : size;
+  }
+
+  // On most kernels recvmmsg leaves the interruption in the socket, as the next call's error.
+  bool is_batch_cut_short(std::uint64_t done) const {
+    if (shape_.call == SYS_sendmmsg) return done < batch_size() || part_after(done).size != 0;
+    if (done >= batch_size() || (flags() & (MSG_DONTWAIT | MSG_WAITFORONE)) != 0) return false;
+    const auto time_left = tracee_.load<timespec>(call_.arg(4));
+    if (time_left && time_left->tv_sec == 0 && time_left->tv_nsec == 0) return false;
+    const int error = socket_option<int>(descriptor(), SO_ERROR);
+    return error == 0 || error == EINTR || is_restart(-error);
+  }
 
   RealFd descriptor() const { return RealFd::borrow(process_.real_pid(), call_.int_arg(0)); }
   int flags() const { return call_.int_arg(shape_.flags); }
@@ -166,7 +218,8 @@ class Interrupted {
   std::vector<Part> parts() const {
     const Address first = call_.arg(shape_.first), second = call_.arg(shape_.first + 1);
     switch (shape_.load) {
-      case Load::none: return {};
+      case Load::none:
+      case Load::batch: return {};
       case Load::count: return {{0, first}};
       case Load::vector: return vector_at(first, second);
       case Load::message: {
@@ -178,8 +231,14 @@ class Interrupted {
   }
 
   Part part_after(std::uint64_t done) const {
+    std::vector<Part> all = parts();
+    if (shape_.call == SYS_sendmmsg) {
+      const mmsghdr last = tracee_.load<mmsghdr>(batch_entry(done - 1)).value_or(mmsghdr{});
+      all = vector_at(std::bit_cast<Address>(last.msg_hdr.msg_iov), last.msg_hdr.msg_iovlen);
+      done = last.msg_len;
+    }
     const std::uint64_t allowed = largest_transfer - std::min(done, largest_transfer);
-    for (const Part& part : parts()) {
+    for (const Part& part : all) {
       if (done < part.size) return {part.at + done, std::min(part.size - done, allowed)};
       done -= part.size;
     }
@@ -212,7 +271,10 @@ bool prepare_to_resume(const Process& process, Thread& thread, const Registers& 
   if (!is_short && registers.result() != -EINTR) return false;
   CallProgress& progress = thread.progress;
   if (is_short && !call.is_peek()) progress.written = registers.result();
-  if (const Duration timeout = call.timeout(); timeout > 0s && !std::exchange(progress.has_deadline, true))
+  if (is_short && call.is_peek() && call.needs_header()) call.set_control(progress.control_room, 0);
+  const bool has_timeout_for_each = is_short && registers.call() == SYS_recvmmsg;
+  if (const Duration timeout = call.timeout();
+      timeout > 0s && !has_timeout_for_each && !std::exchange(progress.has_deadline, true))
     progress.wakes_at = read_clock(CLOCK_MONOTONIC) + timeout;
   const bool is_timed =
       std::ranges::count(timed_waits, registers.call()) != 0 && registers.arg(timeout_argument) != 0;
@@ -236,7 +298,13 @@ Task resume_in_kernel(Syscall& call) {
   const bool has_deadline = std::exchange(progress.has_deadline, false);
   progress.resumes_before = 0;
   const auto time_left = [&] { return progress.wakes_at - read_clock(CLOCK_MONOTONIC); };
-  if (done != 0) call.rewritten = original.for_rest(done);
+  const Address header = done != 0 && original.needs_header() ? call.stash(Interrupted::Rest{}) : 0;
+  const Address length = done != 0 ? original.length_of_part_sent(done) : 0;
+  if (header != 0) {
+    call.rewritten.set_arg(1, call.stash(original.header_for_rest(done, progress.control_room, header)));
+  } else if (done != 0) {
+    call.rewritten = original.for_rest(done);
+  }
   // An overdue call is still tried once, since it may not need to wait.
   const Duration began = read_clock(CLOCK_MONOTONIC);
   for (call.start(); call.is_running(); co_await call.changed()) {
@@ -250,9 +318,22 @@ Task resume_in_kernel(Syscall& call) {
   }
   const long result = call.result();
   const bool has_not_begun = has_deadline && result == restart_if_asked;  // It was still asking us.
-  done += std::max(result, 0L);
-  const bool is_unfinished =
-      result == -EINTR || is_restart(result) || (result > 0 && original.is_cut_short(done));
+  if (result > 0 && header != 0) {
+    const msghdr rest = call.tracee.load<msghdr>(header).value_or(msghdr{});
+    original.set_control(rest.msg_controllen, rest.msg_flags);
+  }
+  if (result > 0 && (call.number() == SYS_recvmsg || call.number() == SYS_recvmmsg))
+    co_await show_senders(call, done);
+  if (result > 0 && length != 0) {
+    call.tracee.store<unsigned>(length, call.tracee.load<unsigned>(length).value_or(0) + result);
+  } else {
+    done += std::max(result, 0L);
+  }
+  // If recvmmsg has been interrupted, the stop that follows will find that out.
+  const bool is_unfinished = result == -EINTR || is_restart(result) ||
+                             (result > 0 && call.number() != SYS_recvmmsg && original.is_cut_short(done));
+  if (is_unfinished && result > 0 && original.is_peek() && original.needs_header())
+    original.set_control(progress.control_room, 0);
   if (is_unfinished && (!has_deadline || has_not_begun || time_left() > 0s)) {
     progress.written = original.is_peek() ? 0 : done;
     progress.has_deadline = has_deadline;

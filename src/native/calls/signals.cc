@@ -143,7 +143,8 @@ Task sigaction(Syscall& call) {
   co_await pace_timers(call, signal, discards);
   if (call.is_answered()) co_return;
   if (discards) call.process.signals().discard(signal);
-  follow_action(call, signal, action->handler);
+  co_await follow_action(call, signal, action->handler);
+  if (call.result() != 0) co_return;
   const auto note = [&](SignalMask& signals, Address flag) {
     signals = (signals & ~bit_of(signal)) | ((action->flags & flag) != 0 ? bit_of(signal) : 0);
   };

@@ -1,6 +1,9 @@
 // What a local socket carries besides bytes: the PID of its peer, and descriptors.
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <climits>
 
 #include "native/calls/calls.h"
 #include "native/process/process.h"
@@ -16,12 +19,12 @@ struct Part {
   std::string bytes;
 };
 
-std::vector<Part> parts_of(const Syscall& call, int type) {
-  msghdr message = call.tracee.load<msghdr>(call.arg(1)).value_or(msghdr{});
+std::vector<Part> parts_of(const Tracee& tracee, Address header, int type) {
+  msghdr message = tracee.load<msghdr>(header).value_or(msghdr{});
   const auto at = std::bit_cast<Address>(message.msg_control);
   std::string control(std::min(message.msg_controllen, longest_control), '\0');
   std::vector<Part> parts;
-  if (control.empty() || !call.tracee.read(at, control)) return parts;
+  if (control.empty() || !tracee.read(at, control)) return parts;
   message.msg_control = control.data();
   message.msg_controllen = control.size();
   for (cmsghdr* part = CMSG_FIRSTHDR(&message); part != nullptr; part = CMSG_NXTHDR(&message, part)) {
@@ -32,6 +35,21 @@ std::vector<Part> parts_of(const Syscall& call, int type) {
   return parts;
 }
 
+bool is_batch(const Syscall& call) { return call.number() == SYS_sendmmsg || call.number() == SYS_recvmmsg; }
+
+// Of the call's messages from `first` until `end`.
+std::vector<Part> parts_of(const Syscall& call, int type, std::uint64_t first, std::uint64_t end) {
+  std::vector<Part> parts;
+  for (std::uint64_t i = first; i < std::min<std::uint64_t>(end, IOV_MAX); ++i)
+    std::ranges::move(parts_of(call.tracee, call.arg(1) + i * sizeof(mmsghdr), type),
+                      std::back_inserter(parts));
+  return parts;
+}
+
+std::vector<Part> parts_to_send(const Syscall& call, int type) {
+  return parts_of(call, type, 0, is_batch(call) ? static_cast<unsigned>(call.arg(2)) : 1);
+}
+
 int number_at(const Part& part, std::size_t offset) {
   int number = 0;
   part.bytes.copy(reinterpret_cast<char*>(&number), sizeof number, offset);
@@ -40,7 +58,7 @@ int number_at(const Part& part, std::size_t offset) {
 
 std::vector<procfs::Inode> files_carried(const Syscall& call) {
   std::vector<procfs::Inode> files;
-  for (const Part& part : parts_of(call, SCM_RIGHTS)) {
+  for (const Part& part : parts_to_send(call, SCM_RIGHTS)) {
     for (std::size_t at = 0; at + sizeof(int) <= part.bytes.size(); at += sizeof(int)) {
       if (const auto file = procfs::inode_behind(call.tracee.tid(), number_at(part, at)))
         files.push_back(*file);
@@ -68,7 +86,7 @@ Task show_peer(Syscall& call, Address at) {
 // The kernel accepts only the sender's real PID.
 Task send_credentials(Syscall& call) {
   const auto own = static_cast<pid_t>(call.self.pid().number);
-  std::vector<Part> parts = parts_of(call, SCM_CREDENTIALS);
+  std::vector<Part> parts = parts_to_send(call, SCM_CREDENTIALS);
   std::erase_if(parts, [own](const Part& part) { return number_at(part, 0) != own; });
   if (parts.empty()) co_return;
   for (const Part& part : parts) call.tracee.store(part.at, call.process.real_pid());
@@ -95,10 +113,22 @@ Task peer_credentials(Syscall& call) {
 
 Task receive_message(Syscall& call) {
   if (proxy_for(call, S_IFSOCK) != nullptr) co_return co_await use_socket(call);
-  if (call.tracee.load<msghdr>(call.arg(1)).value_or(msghdr{}).msg_controllen == 0) co_return;
+  const std::size_t room = call.tracee.load<msghdr>(call.arg(1)).value_or(msghdr{}).msg_controllen;
+  call.thread.progress.control_room = room;
+  if (room == 0 && !is_batch(call)) co_return;
   co_await call.run();
+  co_await show_senders(call, 0);
+}
+
+bool has_descriptors(const Tracee& tracee, Address header) {
+  return !parts_of(tracee, header, SCM_RIGHTS).empty();
+}
+
+Task show_senders(Syscall& call, std::uint64_t earlier) {
   if (call.result() < 0) co_return;
-  const std::vector<Part> parts = parts_of(call, SCM_CREDENTIALS);
+  const std::vector<Part> parts = is_batch(call)
+                                      ? parts_of(call, SCM_CREDENTIALS, earlier, earlier + call.result())
+                                      : parts_of(call, SCM_CREDENTIALS, 0, 1);
   for (const Part& part : parts) {
     if (part.bytes.size() >= sizeof(pid_t)) co_await show_peer(call, part.at);
   }

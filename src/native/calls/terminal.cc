@@ -125,17 +125,38 @@ Task await_terminals_signals(Syscall& call, bool is_hung_up) {
   }
 }
 
-// POSIX: its group is stopped, unless that would be for good or the caller would not notice.
-Task refuse_background_read(Syscall& call) {
+// POSIX: its group is stopped, unless that would be for good or the caller would not notice. In that last
+// case a read fails, and any other call goes ahead.
+Task stop_background_call(Syscall& call, int signal) {
   const procfs::ThreadStatus status = procfs::status(call.tracee.tid());
-  if (((status.ignored | status.blocked) & bit_of(SIGTTIN)) != 0) co_return call.fail(EIO);
+  if (((status.ignored | status.blocked) & bit_of(signal)) != 0) {
+    if (signal == SIGTTIN) call.fail(EIO);
+    co_return;
+  }
+  if (call.was_asked()) {
+    call.thread.wants_trap = true;
+    co_return call.restart();
+  }
   Vproc::CallResult found;
   co_await call.ask([&] { call.self.ask_if_orphaned(); }, &found);
-  if (found.orphaned) co_return call.fail(EIO);
-  co_await call.ask([&] { call.self.kill(Scope::of(call.self.pgid()), SIGTTIN); });
-  call.process.signals().deliver_at_once(call.thread, SIGTTIN);
+  if (found.orphaned)
+    co_return call.fail(call.number() == SYS_ioctl && call.int_arg(1) == TIOCSPGRP ? ENOTTY : EIO);
+  co_await call.ask([&] { call.self.kill(Scope::of(call.self.pgid()), signal); });
+  call.process.signals().deliver_at_once(call.thread, signal);
   call.doze();
   call.answer(restart_if_asked);
+}
+
+bool is_in_background_of_own_terminal(const Syscall& call) {
+  if (!is_on_own_terminal(call)) return false;
+  const auto* own = call.process.services().own_terminals.of_session(call.self.sid().number);
+  return own->device != 0 && own->foreground != call.self.pgid().number;
+}
+
+bool changes_terminal(unsigned request) {
+  const std::array<unsigned, 4> others{TIOCSPGRP, TCSETS2, TCSETSW2, TCSETSF2};
+  return (request >= TCSETS && request <= TCFLSH && request != TCGETA) ||
+         std::ranges::count(others, request) != 0;
 }
 
 Task give_to_session(Syscall& call, const RealFd& slave) {
@@ -255,6 +276,9 @@ Task ioctl(Syscall& call) {
   if (request == FIOSETOWN || request == SIOCSPGRP) co_return call.fail(EPERM);
   const auto proxy = call.process.services().proxies.behind(call.tracee.tid(), call.int_arg(0));
   if (proxy == nullptr || !proxy->stream()->is_terminal()) {
+    if (changes_terminal(request) && is_in_background_of_own_terminal(call))
+      co_await stop_background_call(call, SIGTTOU);
+    if (call.is_answered()) co_return;
     if (request == TIOCGPGRP || request == TIOCSPGRP || request == TIOCGSID || request == TIOCSCTTY) {
       co_await on_real_terminal(call);
     }
@@ -285,9 +309,7 @@ Task read_own_terminal(Syscall& call) {
     call.thread.wants_trap = true;
     co_return call.restart();
   }
-  const auto* own = call.process.services().own_terminals.of_session(call.self.sid().number);
-  if (own->device != 0 && own->foreground != call.self.pgid().number)
-    co_return co_await refuse_background_read(call);
+  if (is_in_background_of_own_terminal(call)) co_return co_await stop_background_call(call, SIGTTIN);
   co_await call.run();
   if (is_restart(call.result())) co_return;
   pollfd end{};
@@ -297,6 +319,13 @@ Task read_own_terminal(Syscall& call) {
     ::poll(&end, 1, 0);
   }
   co_await await_terminals_signals(call, (end.revents & POLLHUP) != 0);
+}
+
+Task write_own_terminal(Syscall& call) {
+  termios modes{};
+  if (::ioctl(RealFd::borrow(call.process.real_pid(), call.int_arg(0)).get(), TCGETS, &modes) == 0 &&
+      (modes.c_lflag & TOSTOP) != 0 && is_in_background_of_own_terminal(call))
+    co_await stop_background_call(call, SIGTTOU);
 }
 
 // A real shell does not say that it has done with `fg`. Its SIGCONT shows that, or else its next wait.

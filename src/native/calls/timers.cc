@@ -7,6 +7,7 @@
 #include <climits>
 
 #include "native/calls/calls.h"
+#include "native/move/setting.h"
 #include "native/process/process.h"
 
 namespace vproc::native::calls {
@@ -57,21 +58,33 @@ Task set_pace(Syscall& call, int timer, const FastTimer& fast) {
   call.restart();
 }
 
+Duration used_toward(int which, const Process& process) {
+  Usage used = process.accounts.before_moves;
+  used.add(time_used_by(process.real_pid()));
+  return static_cast<std::int64_t>(used.user_us + (which == ITIMER_PROF ? used.system_us : 0)) * 1us;
+}
+
 // A managed shell may have to take it over.
-void note_alarm(const Syscall& call, const TimerSetting& setting) {
+void note_alarm(const Syscall& call, int which, const TimerSetting& setting) {
   const auto is_valid = [](std::int64_t seconds, std::int64_t fraction) {
     return seconds >= 0 && fraction >= 0 && fraction < 1s / 1us;
   };
   if (!is_valid(setting.first_seconds, setting.first_fraction) ||
       !is_valid(setting.interval_seconds, setting.interval_fraction))
     return;
-  std::optional<Alarm>& alarm = call.process.accounts.alarm;
-  alarm.reset();
-  if (const Duration first = first_of(setting, alarm_clock); first > 0s) {
-    alarm = {
-        read_clock(CLOCK_REALTIME) + first,
-        std::min<std::int64_t>(setting.interval_seconds, INT_MAX) * 1s + setting.interval_fraction * 1us};
+  Accounts& accounts = call.process.accounts;
+  Alarm alarm = accounts.alarm.value_or(Alarm{});
+  const Duration first = first_of(setting, alarm_clock);
+  const Duration interval =
+      std::min<std::int64_t>(setting.interval_seconds, INT_MAX) * 1s + setting.interval_fraction * 1us;
+  if (which == ITIMER_REAL) {
+    alarm.due = first > 0s ? read_clock(CLOCK_REALTIME) + first : Alarm::never;
+    alarm.interval = first > 0s ? interval : 0s;
+  } else if (which == ITIMER_VIRTUAL || which == ITIMER_PROF) {
+    alarm.on_processor.at(which - ITIMER_VIRTUAL) = {first, interval};
+    accounts.used_at_timers.at(which - ITIMER_VIRTUAL) = used_toward(which, call.process);
   }
+  accounts.alarm = alarm;
 }
 
 // Empty for the timers of processor time, which never tick faster than the scheduler.
@@ -125,15 +138,15 @@ Task set_timer(Syscall& call) {
   if (call.number() != SYS_timer_settime) call.process.accounts.has_set_timer = true;
   auto& timers = call.process.accounts.fast_timers;
   if (call.number() == SYS_alarm) {
-    note_alarm(call, {.first_seconds = static_cast<unsigned>(call.arg(0))});
+    note_alarm(call, ITIMER_REAL, {.first_seconds = static_cast<unsigned>(call.arg(0))});
     timers.erase(alarm_clock);
     co_return;
   }
   const std::optional<int> timer = timer_in(call);
-  if (!timer) co_return;
-  const int index = timer == alarm_clock ? 1 : 2;
+  const int index = call.number() == SYS_setitimer ? 1 : 2;
   const TimerSetting setting = call.tracee.load<TimerSetting>(call.arg(index)).value_or(TimerSetting{});
-  if (timer == alarm_clock) note_alarm(call, setting);
+  if (call.number() == SYS_setitimer) note_alarm(call, call.int_arg(0), setting);
+  if (!timer) co_return;
   const int signal = is_fast(setting, *timer) ? signal_of(call, *timer) : 0;
   if (!is_signal(signal) && !timers.contains(*timer)) co_return;
 
@@ -214,7 +227,28 @@ Alarm pace_alarm(Process& process, Alarm alarm) {
   const procfs::ThreadStatus status = procfs::status(process.real_pid());
   const bool slows = is_ignored(SIGALRM, status) && (status.blocked & bit_of(SIGALRM)) == 0;
   process.accounts.fast_timers[alarm_clock] = {SIGALRM, alarm.interval, slows, alarm.interval, alarm.due};
-  return {alarm.due, slows ? slowed_interval : alarm.interval};
+  if (slows) alarm.interval = slowed_interval;
+  return alarm;
+}
+
+// If one has rung, its signal is among the pending ones, or has been taken.
+std::optional<Alarm> alarm_left(const Process& process) {
+  if (!process.accounts.alarm) return std::nullopt;
+  Alarm alarm = *process.accounts.alarm;
+  const auto next = [](Duration left, Duration interval) {
+    return left > 0s ? left : interval > 0s ? interval + left % interval : 0s;
+  };
+  const Duration now = read_clock(CLOCK_REALTIME), left = next(alarm.due - now, alarm.interval);
+  alarm.due = left > 0s ? now + left : Alarm::never;
+  bool is_set = alarm.due != Alarm::never;
+  for (const int which : {ITIMER_VIRTUAL, ITIMER_PROF}) {
+    Alarm::OnProcessor& timer = alarm.on_processor.at(which - ITIMER_VIRTUAL);
+    const Duration used =
+        used_toward(which, process) - process.accounts.used_at_timers.at(which - ITIMER_VIRTUAL);
+    if (timer.left > 0s) timer.left = next(timer.left - std::max(used, 0ns), timer.interval);
+    is_set |= timer.left > 0s;
+  }
+  return is_set ? std::optional(alarm) : std::nullopt;
 }
 
 void forget_posix_timers(Process& process) {

@@ -206,9 +206,9 @@ void StandIn::act(bridge::BecomeShell shell) {
   }
   self_->set_blocked(shell.blocked);
   if (shell.alarm) {
-    constexpr Duration latest = Duration::max() / 2;  // So that no sum overflows.
-    Kernel::exchange_alarm(*self_, Alarm{std::clamp(shell.alarm->due, Duration::zero(), latest),
-                                         std::clamp(shell.alarm->interval, Duration::zero(), latest)});
+    shell.alarm->due = std::clamp(shell.alarm->due, Duration::zero(), Alarm::never);
+    shell.alarm->interval = std::clamp(shell.alarm->interval, Duration::zero(), Alarm::never);
+    Kernel::exchange_alarm(*self_, shell.alarm);
   }
   self_->wake();
   for (const std::uint8_t signal : shell.pending) self_->raise({.signal = signal, .uid = self_->job().uid});

@@ -115,6 +115,16 @@ class ThreadQuestions {
   Address stack_, cleared_, used_, policy_;
 };
 
+bool is_still_in_a_move(const DescriptorImage& descriptors, int fd) {
+  return std::ranges::any_of(descriptors.opens, [fd](const DescriptorImage::Open& open) {
+    const auto* file = std::get_if<EventFile>(&open.source);
+    const bool is_still = std::holds_alternative<DescriptorImage::PipeEnd>(open.source) ||
+                          std::holds_alternative<DescriptorImage::SocketEnd>(open.source) ||
+                          (file != nullptr && std::holds_alternative<EventCounter>(file->state));
+    return is_still && std::ranges::count(open.numbers, fd) != 0;
+  });
+}
+
 Clocks read_clocks(pid_t pid) {
   return {read_clock(CLOCK_REALTIME), read_clock(CLOCK_MONOTONIC), procfs::clock_offset(procfs::self),
           procfs::clock_offset(pid)};
@@ -191,6 +201,7 @@ Task Departure::capture_state(Snapshot& snapshot) {
   std::exception_ptr failure;
   try {
     co_await injector.map_scratch(leader_, 0);
+    co_await ask_about_edges(injector);
     co_await ask_other_threads(injector, snapshot);
     co_await ask_process(injector, snapshot);
     if (nameless.is_needed()) co_await ask_about_files(injector, nameless, snapshot, window);
@@ -340,6 +351,22 @@ void Departure::send_pages(Snapshot& snapshot, Window window, std::span<const Ex
   require_freeze();
   process_.self().sender.emplace(process_.services(), process_.self(), leader_.tid(), snapshot.mappings,
                                  std::move(window), extents);
+}
+
+// The copy is not to report an edge again. But it must report one that comes during the move, and so the
+// target must be one that only the process itself can change.
+Task Departure::ask_about_edges(Injector& injector) {
+  for (DescriptorImage::Open& open : blueprint_.descriptors.opens) {
+    auto* file = std::get_if<EventFile>(&open.source);
+    Poller* poller = file != nullptr ? std::get_if<Poller>(&file->state) : nullptr;
+    if (poller == nullptr) continue;
+    co_await find_reported_edges(injector, leader_, open.numbers.front(), *poller);
+    for (const Poller::Target& target : poller->targets) {
+      if (target.is_reported && !is_still_in_a_move(blueprint_.descriptors, target.open_as))
+        throw PassingRefusal(
+            fmt::format("epoll has reported an edge of descriptor {}, which is still ready", target.open_as));
+    }
+  }
 }
 
 Task Departure::ask_other_threads(Injector& injector, Snapshot& snapshot) {

@@ -29,6 +29,7 @@ class Departure {
   Task read_timer_files(TimerFiles& files);
   Task ask_about_files(Injector& injector, NamelessCapture& nameless, Snapshot& snapshot, Window& window);
   Task outline(Snapshot& snapshot);
+  Task ask_about_edges(Injector& injector);
   Task ask_other_threads(Injector& injector, Snapshot& snapshot);
   Task ask_process(Injector& injector, Snapshot& snapshot);
   Task find_own_pages(const Mappings& mappings, std::vector<Extent>& extents);

@@ -1,14 +1,17 @@
 #include "native/move/event_files.h"
 
 #include <linux/kcmp.h>
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/signalfd.h>
 #include <sys/timerfd.h>
 
 #include <map>
+#include <set>
 
 #include "base/callbacks.h"
+#include "native/move/descriptors.h"
 
 namespace vproc::native {
 namespace {
@@ -78,18 +81,26 @@ RealFd make_signal_reader(const SignalReader& reader) {
 }
 
 // A target whose number has been closed takes it back for a moment.
-void add_target(CallTable& table, int fd, const Target& target, std::uint32_t events, int spare,
-                bool is_number_taken) {
+void add_control(CallTable& table, pid_t pid, int fd, int operation, const Target& target,
+                 std::uint32_t events) {
   const Address event = table.put(epoll_event{events, {.u64 = target.data}});
   if (target.open_as == target.number) {
-    table.add(adding, SYS_epoll_ctl, fd, EPOLL_CTL_ADD, target.number, event);
+    table.add(adding, SYS_epoll_ctl, fd, operation, target.number, event);
     return;
   }
+  const bool is_number_taken = procfs::inode_behind(pid, target.number).has_value();
+  const int spare = procfs::lowest_free_descriptor(pid);
   if (is_number_taken) table.add(adding, SYS_dup2, target.number, spare);
   table.add(adding, SYS_dup2, target.open_as, target.number);
-  table.add(adding, SYS_epoll_ctl, fd, EPOLL_CTL_ADD, target.number, event);
+  table.add(adding, SYS_epoll_ctl, fd, operation, target.number, event);
   if (is_number_taken) table.add(adding, SYS_dup2, spare, target.number);
   table.add(adding, SYS_close, is_number_taken ? spare : target.number);
+}
+
+bool is_ready(pid_t pid, int fd, std::uint32_t events) {
+  const RealFd file = RealFd::borrow(pid, fd);
+  pollfd state{.fd = file.get(), .events = static_cast<short>(events)};
+  return poll(&state, 1, 0) == 1;
 }
 
 }  // namespace
@@ -117,26 +128,51 @@ RealFd EventFile::make() const {
   return made;
 }
 
-// No call makes a spent one-shot. So those go first, waiting for anything, and are made to fire.
+// Nothing shows which targets are waiting to be reported. So the process collects those, and changing each
+// to what it was puts it back.
+Task find_reported_edges(Injector& injector, Tracee& leader, int fd, Poller& poller) {
+  const pid_t pid = leader.tid();
+  for (Target& target : poller.targets) {
+    const bool is_edge = (target.events & (EPOLLET | EPOLLONESHOT)) == EPOLLET;
+    target.is_reported = is_edge && is_ready(pid, target.open_as, target.events);
+  }
+  if (std::ranges::none_of(poller.targets, &Target::is_reported) || !is_ready(pid, fd, POLLIN)) co_return;
+  std::set<std::uint64_t> tags;
+  for (const Target& target : poller.targets) {
+    if (!tags.insert(target.data).second || (target.events & EPOLLEXCLUSIVE) != 0)
+      throw PassingRefusal(fmt::format("its epoll descriptor {} has events that cannot be told apart", fd));
+  }
+  CallTable collecting = injector.new_table();
+  const Address events = collecting.put_bytes(std::string(tags.size() * sizeof(epoll_event), '\0'));
+  const std::size_t wait = collecting.add(adding, SYS_epoll_wait, fd, events, tags.size(), 0);
+  co_await injector.run(leader, collecting);
+  for (long i = 0; i < collecting.result(wait); ++i)
+    tags.erase(std::uint64_t{collecting.get<epoll_event>(events + i * sizeof(epoll_event)).data.u64});
+  CallTable returning = injector.new_table();
+  for (Target& target : poller.targets) {
+    if (tags.contains(target.data)) continue;
+    target.is_reported = false;
+    add_control(returning, pid, fd, EPOLL_CTL_MOD, target, target.events);
+  }
+  if (!returning.empty()) co_await injector.run(leader, returning);
+}
+
+// No call makes a spent one-shot or a reported edge. So those go first, and are made to fire.
 void add_targets(CallTable& table, pid_t copy, int fd, const Poller& poller) {
-  const int spare = procfs::lowest_free_descriptor(copy);
-  const auto add = [&](const Target& target, std::uint32_t events) {
-    const bool is_number_taken =
-        target.open_as != target.number && procfs::inode_behind(copy, target.number).has_value();
-    add_target(table, fd, target, events, spare, is_number_taken);
-  };
-  std::size_t spent = 0;
+  const auto has_fired = [](const Target& target) { return is_spent(target) || target.is_reported; };
+  std::size_t fired = 0;
   for (const Target& target : poller.targets) {
-    if (!is_spent(target)) continue;
-    add(target, target.events | EPOLLIN | EPOLLOUT);
-    ++spent;
+    if (!has_fired(target)) continue;
+    add_control(table, copy, fd, EPOLL_CTL_ADD, target,
+                target.events | (is_spent(target) ? EPOLLIN | EPOLLOUT : 0));
+    ++fired;
   }
-  if (spent > 0) {
-    const Address events = table.put_bytes(std::string(spent * sizeof(epoll_event), '\0'));
-    table.add(adding, SYS_epoll_wait, fd, events, spent, 0);
+  if (fired > 0) {
+    const Address events = table.put_bytes(std::string(fired * sizeof(epoll_event), '\0'));
+    table.add(adding, SYS_epoll_wait, fd, events, fired, 0);
   }
   for (const Target& target : poller.targets) {
-    if (!is_spent(target)) add(target, target.events);
+    if (!has_fired(target)) add_control(table, copy, fd, EPOLL_CTL_ADD, target, target.events);
   }
 }
 

@@ -32,6 +32,7 @@ struct Poller {
     int open_as = 0;  // Another, if the program has closed that number and kept a duplicate.
     std::uint32_t events = 0;
     std::uint64_t data = 0;
+    bool is_reported = false;  // It is edge-triggered and still ready, and the program has heard of that.
   };
   std::vector<Target> targets;
 };
@@ -46,6 +47,8 @@ struct EventFile {
   RealFd make() const;
 };
 
+// Finds out which targets of a frozen process's epoll descriptor are reported. Throws Refusal.
+Task find_reported_edges(Injector& injector, Tracee& leader, int fd, Poller& poller);
 // Gives the copy's epoll descriptor `fd` its targets.
 void add_targets(CallTable& table, pid_t copy, int fd, const Poller& poller);
 // Once that has run. Throws Refusal.

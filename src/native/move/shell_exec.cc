@@ -5,6 +5,7 @@
 #include <climits>
 #include <cstring>
 
+#include "native/calls/calls.h"
 #include "native/move/setting.h"
 #include "native/move/thread_image.h"
 
@@ -93,15 +94,7 @@ bool become_shell(Process& process) {
   Usage used = process.accounts.before_moves;
   used.add(time_used_by(process.real_pid()));
   self.add_usage(used);
-  // If it has rung, its signal is among the pending ones, or has been taken.
-  std::optional<Alarm>& alarm = process.accounts.alarm;
-  if (const Duration now = read_clock(CLOCK_REALTIME); alarm && alarm->due <= now) {
-    if (alarm->interval > 0s) {
-      alarm->due = now + alarm->interval - (now - alarm->due) % alarm->interval;
-    } else {
-      alarm.reset();
-    }
-  }
+  process.accounts.alarm = calls::alarm_left(process);
   self.become_shell({.arguments = std::move(setting.arguments),
                      .environment = std::move(setting.environment),
                      .directory = std::move(setting.directory),

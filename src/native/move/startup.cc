@@ -83,12 +83,19 @@ Task restore_alarm(Tracee& tracee, Alarm alarm) {
   tracee.set_blocked(~SignalMask{0});
   co_await Injector::park(tracee);
   const Registers at_start = tracee.registers();
-  const Duration left = std::max<Duration>(alarm.due - read_clock(CLOCK_REALTIME), 1us);
-  const itimerval setting{{alarm.interval / 1s, alarm.interval % 1s / 1us}, {left / 1s, left % 1s / 1us}};
-  const Address below_stack = at_start.rsp - sizeof setting;
-  if (!tracee.store(below_stack, setting)) throw Refusal("it cannot be given its alarm");
-  auto set_timer = RemoteCall::to(SYS_setitimer, ITIMER_REAL, below_stack, 0);
-  co_await injector.call(tracee, set_timer);
+  const Duration until_due = std::max<Duration>(alarm.due - read_clock(CLOCK_REALTIME), 1us);
+  const std::array<Alarm::OnProcessor, 3> timers{{{alarm.due < Alarm::never ? until_due : 0s, alarm.interval},
+                                                  alarm.on_processor[0],
+                                                  alarm.on_processor[1]}};
+  for (int which = ITIMER_REAL; which <= ITIMER_PROF; ++which) {
+    const Duration left = timers.at(which).left, interval = timers.at(which).interval;
+    if (left <= 0s) continue;
+    const itimerval setting{{interval / 1s, interval % 1s / 1us}, {left / 1s, left % 1s / 1us}};
+    const Address below_stack = at_start.rsp - sizeof setting;
+    if (!tracee.store(below_stack, setting)) throw Refusal("it cannot be given its alarm");
+    auto set_timer = RemoteCall::to(SYS_setitimer, which, below_stack, 0);
+    co_await injector.call(tracee, set_timer);
+  }
   co_await Injector::park(tracee);
   tracee.set_registers(at_start);
   tracee.set_blocked(blocked);

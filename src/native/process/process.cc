@@ -179,9 +179,11 @@ void Process::advance() {
     placing_ = false;
   }
   signals_.deliver();
+  if (!is_killed_) calls::make_up_for_interrupt(*this);
   if (is_killed_) return;
   for (std::size_t i = 0; i < threads_.size(); ++i) threads_[i]->advance();  // A clone adds to them.
   signals_.deliver();
+  if (!is_killed_) calls::make_up_for_interrupt(*this);
 }
 
 bool Process::is_busy() const {

@@ -53,6 +53,12 @@ struct OwnAnswers {
   bool has_signalled = false, has_tried_restorer = false;
 };
 
+// In bash: see calls/background.cc.
+struct Breakpoint {
+  Address at = 0;
+  std::uint32_t original = 0;  // The first bytes there.
+};
+
 // What a child inherits.
 struct Traits {
   TrapLevel traps = TrapLevel::processes;
@@ -74,7 +80,9 @@ struct Traits {
   Untrapped untrapped = Untrapped::all;
   OwnAnswers own_answers;
   SignalMask unmasked_handlers = 0, handlers_on_own_stack = 0;  // SA_NODEFER and SA_ONSTACK.
-  bool is_background_bash = false;  // It began with SIGINT ignored for `&`, so it can never change that.
+  // A shell that ignores SIGINT for `&`, and is not known to have said `trap '' INT` since.
+  bool is_background_bash = false, is_background_dash = false;
+  Breakpoint breakpoint;
   std::array<bool, 3> has_set_nonblocking{};  // By descriptor: this very process, and on one that was not.
   Address pi_routine = 0;                     // Where calls/locks.cc last mapped its code.
   std::string given;                          // A local path that ties its program for life.
@@ -105,6 +113,8 @@ struct Accounts {
   bool is_handing_over = false;  // It has given the terminal to a group that it may be about to continue.
   bool has_set_timer = false;    // Of a kind that outlives an exec, and that a placement would lose.
   std::optional<Alarm> alarm;    // As it was last set.
+  std::array<Duration, 2> used_at_timers{};  // The processor time when those of `alarm` were set.
+  bool has_unseen_interrupt = false;  // Ctrl-C's SIGINT has left the core, and the program has not had it.
   std::map<int, FastTimer> fast_timers;
   std::uint64_t copied_again = 0;    // Bytes that its last move sent twice.
   std::uint64_t nameless_bytes = 0;  // That it sent of nameless files.

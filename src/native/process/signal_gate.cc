@@ -95,6 +95,7 @@ void SignalGate::deliver() {
 
 bool SignalGate::could_be_noticed(int signal) const {
   if ((process_.self().pending() & bit_of(signal)) != 0) return false;  // It waits behind another.
+  if (signal == SIGINT && process_.traits.is_background_dash) return true;
   // This one is likely to end the program, so /proc is read only once, when its threads have been caught.
   if (default_action(signal) == DefaultAction::terminate && (maybe_ignored & bit_of(signal)) == 0)
     return true;
@@ -112,6 +113,10 @@ bool SignalGate::is_due(const Thread& thread) const {
     if ((unblocked & bit_of(signal)) != 0 && !is_ignored(signal, status)) return true;
   }
   return false;
+}
+
+bool SignalGate::keeps_back() const {
+  return process_.self().pending() != 0 && (state_.sent != 0 || state_.depth > 0);
 }
 
 void SignalGate::stop_waiting_for(const Thread& thread) {
@@ -217,7 +222,12 @@ bool SignalGate::is_surely_fatal(int signal, const procfs::ThreadStatus& status)
          std::ranges::none_of(process_.threads(), &Thread::may_change_mask);
 }
 
+void SignalGate::note_taken_from_core(const SignalInfo& info) const {
+  process_.accounts.has_unseen_interrupt |= info.is_interrupt && info.signal == SIGINT;
+}
+
 void SignalGate::send(const SignalInfo& info, const procfs::ThreadStatus& status) {
+  note_taken_from_core(info);
   const SignalMask bit = bit_of(info.signal);
   const bool blocked = (status.blocked & bit) != 0;
   const bool ignored = is_ignored(info.signal, status);
@@ -249,11 +259,13 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
   // From the terminal that we share with an embedded node, which passes it on to the job itself.
   if (info.si_code == SI_KERNEL && (signal == SIGINT || signal == SIGQUIT || signal == SIGTSTP))
     return Fate::dropped;
-  on_taken(info);
+  if (signal == state_.sent) state_.sent = 0;
+  unpack(info);
   thread.tracee.set_signal_info(info);
 
   const procfs::ThreadStatus status = procfs::status(thread.tracee.tid());
   if ((status.caught & bit_of(signal)) != 0) {
+    if (signal == SIGINT) process_.accounts.has_unseen_interrupt = false;
     if (state_.depth > 0 && state_.thread == thread.id && has_left_handler()) state_.depth = 0;
     if (state_.depth++ == 0) {  // Or a ticking timer would keep us waiting for a handler that has long left.
       state_.handling = signal;
@@ -281,6 +293,7 @@ void SignalGate::on_handler_returned() {
 
 void SignalGate::on_taken(siginfo_t& info) {
   if (info.si_signo == state_.sent) state_.sent = 0;
+  if (info.si_signo == SIGINT) process_.accounts.has_unseen_interrupt = false;
   unpack(info);
 }
 
@@ -301,7 +314,7 @@ void SignalGate::on_taken(signalfd_siginfo& read) {
 
 void SignalGate::discard(int signal) {
   maybe_ignored |= bit_of(signal);
-  while (process_.self().take_signal_in(bit_of(signal))) continue;
+  while (const auto info = process_.self().take_signal_in(bit_of(signal))) note_taken_from_core(*info);
   if (state_.sent == signal) state_.sent = 0;
 }
 

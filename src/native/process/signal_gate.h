@@ -36,6 +36,8 @@ class SignalGate {
   bool could_be_noticed(int signal) const;
   // Whether the core has a signal that would interrupt the thread if we did not keep it back.
   bool is_due(const Thread& thread) const;
+  // Whether some signal may be waiting for an earlier one's handler.
+  bool keeps_back() const;
   // If the next signal waits for a handler of that thread's, it does so no longer.
   void stop_waiting_for(const Thread& thread);
   // POSIX: what a process sends itself arrives before kill returns, even inside a handler.
@@ -80,6 +82,7 @@ class SignalGate {
   bool may_cut_handler_short(const procfs::ThreadStatus& status) const;
   bool is_surely_fatal(int signal, const procfs::ThreadStatus& status) const;
   void send(const SignalInfo& info, const procfs::ThreadStatus& status);
+  void note_taken_from_core(const SignalInfo& info) const;
   void unpack(siginfo_t& info) const;
 
   Process& process_;

@@ -14,6 +14,20 @@ constexpr std::array calls_with_masks{SYS_rt_sigsuspend, SYS_ppoll, SYS_pselect6
 
 bool is_among(std::span<const int> calls, long call) { return std::ranges::count(calls, call) != 0; }
 
+constexpr std::array reading_calls{SYS_read,     SYS_readv,  SYS_preadv2, SYS_recvfrom, SYS_recvmsg,
+                                   SYS_recvmmsg, SYS_splice, SYS_waitid,  SYS_flock};
+constexpr std::array waiting_calls{SYS_wait4,           SYS_poll,           SYS_ppoll,       SYS_select,
+                                   SYS_pselect6,        SYS_epoll_wait,     SYS_epoll_pwait, SYS_epoll_pwait2,
+                                   SYS_rt_sigtimedwait, SYS_restart_syscall};
+
+// Whether the result may show what a signal has done to another process.
+bool brings_news(long call, long result) {
+  if (result < 0)
+    return result == -EPIPE || result == -ESRCH || result == -ECONNRESET || result == -ECONNREFUSED;
+  if (call == SYS_getppid) return result == init_pid.number;
+  return is_among(reading_calls, call) || (result > 0 && is_among(waiting_calls, call));
+}
+
 }  // namespace
 
 Thread::Thread(Process& process, std::uint32_t id, pid_t tid)
@@ -33,7 +47,24 @@ void Thread::advance() {
   if (unhandled_) handle(*std::exchange(unhandled_, std::nullopt));
   if (handler_ && !handler_->is_done()) call_->changed_.notify();
   if (handler_ && handler_->is_done() && call_->conclude()) end_call();
-  if (parked_ && !process_.is_held()) resume();
+  if (parked_ && !process_.is_held() && !awaits_signal()) resume();
+}
+
+// The gate keeps a signal back until the last handler has returned, but its effects must not come first. So
+// meanwhile the threads are watched. If the handler is about to get news, the signal comes inside it, as on
+// Linux. Any other thread that could take the signal waits.
+bool Thread::awaits_signal() {
+  SignalGate& gate = process_.signals();
+  if (has_news_ && gate.keeps_back() && gate.is_due(*this)) {
+    gate.stop_waiting_for(*this);
+    gate.deliver();
+    if (gate.keeps_back() && gate.state().sent == 0) {
+      process_.wake_within(1ms);
+      return true;
+    }
+  }
+  has_news_ = false;
+  return false;
 }
 
 void Thread::end_call() {
@@ -43,6 +74,10 @@ void Thread::end_call() {
   // The stop at its return has used up an interruption that may have been ours, and that we must yet hide.
   if (call_->was_interrupted() && result == -EINTR && calls::is_never_restarted(call_->number()))
     tracee.interrupt();
+  if (!is_asked && result && process_.signals().keeps_back() && brings_news(call_->number(), *result)) {
+    has_news_ = true;
+    tracee.interrupt();
+  }
   forget_call();
   io = {};                       // One that was set aside, if another thread has closed its descriptor since.
   process_.signals().deliver();  // A signal that the call caused arrives before the call returns.
@@ -51,7 +86,8 @@ void Thread::end_call() {
     if (tracee.is_interrupted()) tracee.interrupt();
     return resume();
   }
-  if (process_.is_held() || is_restart(result.value_or(0))) tracee.interrupt();
+  const bool is_unwatched = !is_watched_ && process_.signals().keeps_back();
+  if (process_.is_held() || is_restart(result.value_or(0)) || is_unwatched) tracee.interrupt();
   tracee.answer(result);
 }
 
@@ -76,13 +112,18 @@ void Thread::handle(const Stop& stop) {
   if (birth) complete_birth();
   if (own_mask_ && stop.kind != Stop::Kind::executed) tracee.set_blocked(*own_mask_);
   own_mask_.reset();
-  if (stop.kind == Stop::Kind::signalled || stop.kind == Stop::Kind::parked)
+  if (stop.kind == Stop::Kind::signalled || stop.kind == Stop::Kind::parked) {
+    is_watched_ = false;
     calls::take_back_pass(process_, tracee);
+  }
   switch (stop.kind) {
     case Stop::Kind::asked:
     case Stop::Kind::trapped: return on_trap(stop.kind == Stop::Kind::asked);
     case Stop::Kind::signalled: return on_signal(stop.signal);
-    case Stop::Kind::parked: parked_ = true; return hide_interruption();
+    case Stop::Kind::parked:
+      parked_ = true;
+      hide_interruption();
+      return note_news();
     case Stop::Kind::executed:
       forget_call();
       progress = {};
@@ -108,11 +149,18 @@ void Thread::on_boundary(Stop::Kind kind) {
   if (call_) return call_->on_stop(kind);
   const Registers registers = tracee.registers();
   const bool is_entry = registers.call() != Registers::no_call && registers.result() == -ENOSYS;
-  if (is_entry) {
-    on_trap(false);
-  } else {
-    resume();
-  }
+  if (is_entry && !is_watched_) return on_trap(false);
+  // A watched thread parks after each call, since this stop may have used up an interruption.
+  if (is_watched_ && !is_entry) tracee.interrupt();
+  resume();
+}
+
+// The `syscall` instruction leaves the address after itself in rcx, which tells a call's return from the
+// start of a handler.
+void Thread::note_news() {
+  if (!process_.signals().keeps_back()) return;
+  const Registers registers = tracee.registers();
+  has_news_ |= registers.rip == registers.rcx && brings_news(registers.call(), registers.result());
 }
 
 void Thread::on_trap(bool is_asked) {
@@ -130,6 +178,7 @@ void Thread::on_trap(bool is_asked) {
 }
 
 void Thread::on_signal(int signal) {
+  if (signal == SIGTRAP && calls::pass_breakpoint(process_, tracee)) return resume();
   Registers registers = tracee.registers();
   note_restartable(registers);
   const SignalGate::Fate fate = process_.signals().on_delivery(*this, signal);
@@ -191,7 +240,9 @@ void Thread::resume(int signal) {
     tracee.set_blocked(~SignalMask{0});
   }
   if (process_.is_held()) tracee.interrupt();
-  if (is_wound_back() || progress.needs_trap()) {
+  const bool needs_trap = is_wound_back() || progress.needs_trap();
+  is_watched_ = !needs_trap && (is_watched_ || process_.signals().keeps_back());
+  if (needs_trap || is_watched_) {
     tracee.resume_to_call_boundary(signal);
   } else {
     tracee.resume(signal);

@@ -13,6 +13,7 @@ struct CallProgress {
   long restartable = Registers::no_call;  // The call that restart_syscall stands for.
   Duration wakes_at{};                    // Of the last relative sleep or timeout, on CLOCK_MONOTONIC.
   std::uint64_t written = 0;              // Or received, by a call that a stop cut short.
+  std::uint64_t control_room = 0;         // That the last recvmsg was given. The kernel overwrites it.
   bool has_deadline = false;              // The call that is to be made again gives up at `wakes_at`.
   // Set while the thread is about to make that sleep or write again: the address after the call.
   Address resumes_before = 0;
@@ -74,6 +75,8 @@ class Thread {
   void on_boundary(Stop::Kind kind);
   void on_trap(bool is_asked);
   void end_call();
+  void note_news();
+  bool awaits_signal();
   void on_signal(int signal);
   bool is_raised_by_write(int signal) const;
   void hide_interruption();
@@ -85,6 +88,8 @@ class Thread {
   Process& process_;
   std::optional<Stop> unhandled_;
   bool parked_ = false;
+  bool is_watched_ = false;                    // It stops at each call, since a signal is being kept back.
+  bool has_news_ = false;                      // Its last call's result may be an effect of that signal.
   std::vector<std::shared_ptr<void>> tokens_;  // Until its next stop.
   std::optional<SignalMask> own_mask_;         // While we block every signal, since it is wound back.
   std::optional<Syscall> call_;

@@ -27,6 +27,8 @@ typename Question::Answer RemoteVproc::ask(const Question& question) {
   return services_.daemon.ask(question);
 }
 
+void RemoteVproc::confirm_handling() { ask(bridge::Identify{key_}); }
+
 const Job& RemoteVproc::job() const { return services_.agent.job(); }
 
 const bridge::Identify::Answer& RemoteVproc::identity() const {

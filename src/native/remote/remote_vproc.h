@@ -80,6 +80,9 @@ class RemoteVproc final : public Vproc {
   void seek(const Sought& sought) override;
   std::optional<CallResult> take_result() override;
 
+  // Returns once the daemon knows how the process handles its signals.
+  void confirm_handling();
+
   // Empty while the process is on its way to the home of `file`. Otherwise, why it cannot go.
   std::optional<std::string> visit_home(const Stream& file);
 

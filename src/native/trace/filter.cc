@@ -8,8 +8,10 @@
 #include <seccomp.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/msg.h>
 #include <sys/prctl.h>
 #include <sys/sem.h>
+#include <sys/shm.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <time.h>
@@ -111,7 +113,10 @@ void trap_processes(Rules& rules) {
   }
   rules.trap({SYS_getsockopt}, {int_is(1, SOL_SOCKET), int_is(2, SO_PEERCRED)});
   rules.trap({SYS_semctl}, {int_is(2, GETPID)});
-  rules.trap({SYS_sendmsg, SYS_recvmsg}, {has_no_pass});  // For the PIDs in credentials.
+  for (const int command : {IPC_STAT, SHM_STAT, SHM_STAT_ANY}) rules.trap({SYS_shmctl}, {int_is(1, command)});
+  for (const int command : {IPC_STAT, MSG_STAT, MSG_STAT_ANY}) rules.trap({SYS_msgctl}, {int_is(1, command)});
+  rules.trap({SYS_sendmsg, SYS_recvmsg, SYS_sendmmsg, SYS_recvmmsg},
+             {has_no_pass});  // For the PIDs in credentials.
   for (const int option :
        {PR_SET_PDEATHSIG, PR_GET_PDEATHSIG, PR_SET_CHILD_SUBREAPER, PR_GET_CHILD_SUBREAPER})
     rules.trap({SYS_prctl}, {int_is(0, option)});

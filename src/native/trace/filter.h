@@ -97,11 +97,17 @@ inline constexpr std::array<sock_filter, 11> second_filter{{
     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE),
 }};
 
-// For the sake of /dev/tty.
-inline constexpr std::array<sock_filter, 5> opens_filter{{
+// For the sake of /dev/tty, and of the requests that change a terminal.
+inline constexpr std::uint32_t first_terminal_change = 0x5402,
+                               last_terminal_change = 0x540b;  // TCSETS, TCFLSH
+inline constexpr std::array<sock_filter, 9> opens_filter{{
     BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_open, 2, 0),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_openat, 1, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_open, 6, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_openat, 5, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_ioctl, 0, 3),
+    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[1])),
+    BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, first_terminal_change, 0, 1),
+    BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, last_terminal_change, 0, 1),
     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE),
 }};

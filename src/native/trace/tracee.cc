@@ -33,8 +33,12 @@ Usage usage_in(const rusage& used) {
   const auto microseconds = [](const timeval& time) -> std::uint64_t {
     return time.tv_sec * 1'000'000 + time.tv_usec;
   };
-  return {microseconds(used.ru_utime), microseconds(used.ru_stime),
-          static_cast<std::uint64_t>(used.ru_maxrss)};
+  const auto count = [](long number) { return static_cast<std::uint64_t>(number); };
+  return {microseconds(used.ru_utime),
+          microseconds(used.ru_stime),
+          count(used.ru_maxrss),
+          {count(used.ru_minflt), count(used.ru_majflt), count(used.ru_inblock), count(used.ru_oublock),
+           count(used.ru_nvcsw), count(used.ru_nivcsw)}};
 }
 
 Tracee::Tracee(Tracer& tracer, const ThreadGroup& group, pid_t tid, std::function<void(const Stop&)> on_stop)

@@ -163,6 +163,12 @@ void Holdings::close(const Reference& reference) {
     if (ends_lock) holds_[token].on_answer.push_back(expect_damage(reference.job));
     return post_.send(home, Release{reference.end, token});
   }
+  if (reference.is_locked && home == roster_.self()) {
+    const Token token = next_token_++;
+    if (watched_) watched_->push_back(token);
+    holds_[token] = {.end = reference.end, .home = home, .unlocks_for = reference.job};
+    return homes_.release(home, {reference.end, token});
+  }
   const bool is_reader = reference.type == S_IFIFO && reference.readable;
   if (!watched_ || !is_reader || !roster_.is_alive(home)) return send_release(reference.end, home);
   const auto pipe = home == roster_.self() ? homes_.find(reference.end.stream) : nullptr;

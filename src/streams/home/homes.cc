@@ -85,7 +85,7 @@ void Homes::give_up(Home& home, int error) {
 
 void Homes::remove(Home& home) {
   buffered_ -= home.size();
-  for (const RequestName& close : home.unanswered_closes) post_.send(close.node, Held{close.token});
+  answer_closes(home.unanswered_closes);
   deputies_.dismiss(home);
   exposure_.forget(home);
   const auto deferred = std::exchange(home.exposure.deferred, {});
@@ -466,7 +466,31 @@ void Homes::release(Incarnation from, const Release& message) {
   after_release(*home);
 }
 
+// A lock lasts until the kernel has closed its file, so its last holder's close is answered only then. A view
+// may be waiting for that answer too, and must not wait long for a file server.
+void Homes::answer_once_closed(Home& home) {
+  const auto closes = std::make_shared<std::vector<RequestName>>(std::exchange(home.unanswered_closes, {}));
+  closing_.emplace_back(timers_.now() + close_patience, closes);
+  close_timer_.set_within(close_patience);
+  home.open->file->once_closed([this, weak = std::weak_ptr(closes)] {
+    if (const auto unanswered = weak.lock()) answer_closes(*unanswered);
+  });
+}
+
+void Homes::answer_closes(std::vector<RequestName>& closes) {
+  for (const RequestName& close : std::exchange(closes, {})) post_.send(close.node, Held{close.token});
+}
+
+void Homes::answer_late_closes() {
+  for (; !closing_.empty() && closing_.front().first <= timers_.now(); closing_.pop_front())
+    answer_closes(*closing_.front().second);
+  if (!closing_.empty()) close_timer_.set_within(closing_.front().first - timers_.now());
+}
+
 void Homes::after_release(Home& home) {
+  if (home.open && home.open->file && !home.unanswered_closes.empty() && home.is_closed(Direction::in) &&
+      home.is_closed(Direction::out))
+    answer_once_closed(home);
   recall_credit(home);
   if (home.in_kernel && home.is_broken()) buffered_ -= std::exchange(home.in_kernel->inflow, {}).size();
   const bool has_inflow = home.in_kernel && !home.in_kernel->inflow.empty();

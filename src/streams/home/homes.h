@@ -3,6 +3,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
+
 #include "link/barrier.h"
 #include "streams/attachment.h"
 #include "streams/home/deputies.h"
@@ -116,6 +118,9 @@ class Homes {
   void wake_all(Home& home, Direction side);
   bool is_ready_or_watched(const Home& pipe, Direction side);
   void wake_for_pipe(Home& pipe, bool everyone = false);
+  void answer_once_closed(Home& home);
+  void answer_closes(std::vector<RequestName>& closes);
+  void answer_late_closes();
   void after_release(Home& home);
   void age_forwards();
   bool could_show_debt(const Home& home, const Operation& operation) const;
@@ -158,6 +163,9 @@ class Homes {
   };
   absl::btree_map<StreamId, Forward> forwards_;
   Timer forward_timer_;
+  static constexpr Duration close_patience = 1s;
+  std::deque<std::pair<Instant, std::shared_ptr<std::vector<RequestName>>>> closing_;  // Each until then.
+  Timer close_timer_{timers_, [this] { answer_late_closes(); }};
 };
 
 }  // namespace vproc::streams

@@ -6,7 +6,8 @@ namespace vproc {
 namespace {
 
 bool fits(const Child& child, const WaitFor& what) {
-  if ((child.is_zombie() && !what.exited) || (child.is_clone() && what.skips_clones)) return false;
+  if ((child.is_zombie() && !what.exited) || (child.is_clone() ? what.skips_clones : what.only_clones))
+    return false;
   return what.kind != WaitFor::Kind::group || child.pgid.number == what.number;
 }
 

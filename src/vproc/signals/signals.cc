@@ -77,6 +77,7 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
   INVARIANT(target.state.is_resident(), "a signal is given to a copy of process {} that is not ours",
             target.pv.pid.number);
   info.signal = static_cast<std::uint8_t>(as_delivered(target, info.signal, interrupt));
+  info.is_interrupt = interrupt;
   if (info.sender != 0 && !info.child) signalled_by_process();
   if (hooks_.signalled) hooks_.signalled(target, info);
   if (info.signal == SIGKILL) exits_.on_sigkill(target);
@@ -132,12 +133,11 @@ void Signals::watch_alarm(Resident& process) {
   const Duration now = hooks_.wall_clock();
   // A process that is leaving may have been saved already, with its alarm.
   if (alarm->due <= now && process.state.is(Stage::settled)) {
-    alarm->due = now + alarm->interval;
-    if (alarm->interval <= Duration::zero()) alarm.reset();
+    alarm->due = alarm->interval > Duration::zero() ? now + alarm->interval : Alarm::never;
     if ((process.pending() & bit_of(SIGALRM)) == 0)
       deliver(process, {.signal = SIGALRM, .uid = process.job().uid});
   }
-  if (!alarm) return;
+  if (!alarm || alarm->due >= Alarm::never) return;
   with_alarms_.insert(process.pv.pid);
   alarm_timer_.set_within(std::max(alarm->due - now, alarm_tick));
 }

@@ -1,0 +1,21 @@
+# A writable file of a living child's in /proc can still be read if the child has moved since it was opened.
+# Control: the child stays.
+cat >look.py <<'END'
+import os, subprocess, sys, time
+child = subprocess.Popen(["/bin/sleep", "100"])
+time.sleep(1)
+files = [open(f"/proc/{child.pid}/{name}") for name in sys.argv[1:]]
+print(child.pid, file=sys.stderr, flush=True)
+while not os.path.exists("go"): time.sleep(0.05)
+try: print("read" if all(file.read() for file in files) else "empty")
+except OSError as error: print(error.strerror)
+child.kill()
+END
+cluster 2
+export VP_NODE=1
+start look vp run --place here python3 look.py oom_score_adj
+await grep -q . look.err
+trigger vp migrate "$(cat look.err)" 2
+touch go
+finish look 20
+expect 0 read
