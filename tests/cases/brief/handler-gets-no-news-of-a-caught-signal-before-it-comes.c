@@ -23,7 +23,8 @@ static void await_end(int signal) {
   if (write(ready[1], "r", 1) != 1) _exit(2);
   if (way == by_wait) wait(NULL);
   if (way == by_poll) poll(&(struct pollfd){ends[0], POLLIN}, 1, -1);
-  if (way == by_epoll && !epoll_ctl(poller, EPOLL_CTL_ADD, ends[0], &event)) epoll_wait(poller, &event, 1, -1);
+  if (way == by_epoll && !epoll_ctl(poller, EPOLL_CTL_ADD, ends[0], &event))
+    epoll_wait(poller, &event, 1, -1);
   while (way == by_write && write(ends[1], "x", 1) == 1) continue;
   while (way == by_thread) pause();
   _exit(1);
