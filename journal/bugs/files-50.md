@@ -1,12 +1,13 @@
-# files-50: frames that look for their output before they write it cannot be run twice if they cannot move
+# files-50: frames that look for their output before they write it could not be run twice if they could not move
 
-Under `need`, `if not isdir(out): makedirs(out)` or `shutil.copy(picture, "/tmp/out/1")` misses the last run's file, which is on the artist's machine. The job
-fails, the older file is kept, and the new one stays on the farm. So it is for a linker's output in `/tmp`, and for any frame that has listed the folder.
+Under `need`, `if not isdir(out): makedirs(out)` or `shutil.copy(picture, "/tmp/out/1")` missed the last run's file, which is on the artist's machine, and the job failed. So did a linker, which removes its output first.
 
-**Cause.** The fix of files-3 and files-11: to vproc such a frame looks just like one that would have kept or added to the older file. Before that fix this shot
-succeeded, and the other destroyed the file in silence, which was worse.
+**Cause.** The fix of files-3 and files-11. A frame that has been told "no such file" may have acted on that, so what it writes must not replace the older file.
 
-**Still open.** The older file would have to be brought to the frame, and its removal or renaming carried back. That was not tried. The case is
-`frames-that-look-before-they-write-can-be-run-again`.
+**Fix.** It is no longer told so. If a real program cannot go home, and home has a file of the user's from before the job, `stat` and `access` answer with that file's facts. `unlink` has it removed there.
+For a folder, an empty one with the same mode is made here. The frame then knows what it would know on one machine, and may overwrite the file. Whatever needs the older bytes or names still fails the job: reading
+the file, or listing the folder while home's holds anything. So do `rename` and `link` of such a file, which used to fail in silence. A program with mounts or rights of its own gets none of this.
 
-A user sees: a frame that cannot move, and that looks for a file or folder in `/tmp` before it writes there, fails the job if an earlier run left that name; both copies are kept and named.
+**Shown by** `frames-that-look-before-they-write-can-be-run-again` and `frame-that-cannot-go-home-sees-that-an-older-file-exists`.
+
+**Cost.** Each miss in a local place reads the program's rights and namespaces. The file has device 0, one link, and one time for all three.

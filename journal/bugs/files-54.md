@@ -1,9 +1,13 @@
-# files-54: a lock on a shared mount with local locks keeps out nobody on another machine
+# files-54: a lock on a shared mount with local locks kept out nobody on another machine
 
-On a mount with `nolock` or `local_lock`, `s6-svstat` on one machine says that a supervisor on another is not running.
+On a mount with `nolock` or `local_lock`, two frames of one job on different machines both got one lock, and `s6-svstat` on one machine said that a supervisor on another was not running.
+We first called this the operator's choice. But it was vproc that put the job on two machines.
 
-**Not a bug of vproc's.** Shared paths are promised to be as on NFS, and such a mount is one whose operator has asked NFS not to share locks. With the usual
-options the file server keeps them, and programs on all machines exclude each other. [machines.md](../../docs/machines.md) says so.
+**Fix.** The agent reads the mount's options. If it may keep locks to itself, a lock is claimed from the job's registrar, as one on a local file is (files-21). FUSE does not say, so it always counts.
+`F_GETLK` now asks the registrar too, also for a local file, and reports another machine's lock with PID 0.
 
-**Considered.** Such locks could be claimed from the job's registrar, as those on local files are (files-21). But vproc cannot tell such a mount from its
-behaviour, and every lock on the file server would then cost a round trip. A database in WAL mode is kept on one machine whatever the mount.
+**Shown by** `lock-on-a-mount-with-local-locks-holds-among-machines`, on FUSE. Nothing was run on real NFS.
+
+**Cost.** Each lock on a shared path reads the table of mounts. On such a mount it also asks the daemon, and those who wait for another machine poll.
+
+**Limits.** As for local files, this is for one job, and for `flock` and record locks that begin with the first byte. A `flock` through a descriptor that is kept open on another machine is taken there, with no claim.

@@ -1,12 +1,22 @@
 # moves-54: a placed script ran another user's file in place of its own user's
 
-A user sees: a script on another machine that cannot go home, as a tied one or dash cannot, and there runs or loads a file in `/tmp` by a name of its own choosing, gets whichever user's file has that name.
+This is a sibling of [security-1](security-1.md). A script that was placed on another machine, and ran `/tmp/tool`, ran what an attacker had put there.
 
-This is a sibling of [security-1](security-1.md). A bash script that was placed on another machine, and ran `/tmp/tool`, ran what an attacker had put there, with status 0.
+**A first fix** asked home only about the last name of an executed path, and took every answer but "you are being moved" for leave to go on. So a process that was tied, or whose move was refused,
+ran the file. So did one whose question got no answer. Links, folders, interpreters, files that are only opened, and all of `vsh` were not checked.
 
-Before a real program executes a local file that is neither its user's nor root's, it now asks whether its user has that name at home, and goes there if so. The child of a `vfork` cannot move, so its exec fails with `EACCES` if it is told to. Test: `another-users-file-is-never-run-by-a-placed-script`. It costs one `lstat` for each exec of a local path.
+**Fix.** Before an open or an exec away from home, `find_planted` walks the path and a script's interpreter. It lists each name that is another user's, in a folder that others may write.
+The answer about such a name now has three values: go on, you are being moved, or refused. To go on, the same user must own that name at home, or it must be the family's own making; a name that home
+lacks may also be opened, but not executed. If home cannot be asked, the call fails with `EIO`. The child of a `vfork` is refused without trying to move it. The notice gives the reason why the move was refused.
+A local name that the walk misses is answered with `ENOENT` there and then, since the attacker could put it back before the kernel looks.
 
-**Still open.** A process that cannot go home still runs the file, though the job then fails and names it. So does dash, which uses `vfork`; why it is not refused was not found. A file that is only opened, as a library or by an interpreter, is not checked. The answer to the agent's question does not yet tell "home has no such file" from "it cannot go". Tests: `another-users-file-is-never-run-by-a-tied-script` and `another-users-file-is-never-run-by-a-placed-dash-script`.
+An exec that misses a program which its user has at home now goes there, or fails the job, as an open does.
 
-`another-users-file-is-never-run-by-a-placed-script` races, and is among the expected failures too. In one run of `make test`, one of its six untied bash frames could not go home,
-for a reason that we did not find, and ran the other user's file.
+**Shown by** `another-users-file-is-never-run-by-a-placed-script`, `-by-a-tied-script`, `-by-a-placed-dash-script`, `-by-a-frame-that-cannot-move` and `-though-it-comes-and-goes`.
+`frames-use-what-a-third-user-has-on-every-machine` guards against refusing too much. Why an untied frame once could not go home was not found; it would now fail, and say why.
+
+**Cost.** On a cluster of several machines, a real program's open of a local path, and any exec outside the system's folders, waits for a thread of its agent. So does the open of a shared path that has a link in it or is
+not in the kernel's cache. A shell that is away asks its agent once more for each such open or program. A folder in `/tmp` that users share, and that different users happened to make on two machines,
+sends a frame home, or fails it.
+
+**Limits.** An open that creates its file can still meet one that was planted in the instant after the walk. The loader that an ELF file names is not walked.

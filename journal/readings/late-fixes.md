@@ -5,8 +5,9 @@ Somebody who wrote none of them read the changes from b9dcce4 to d4e90fe, and ra
 
 One more, of a log with two keepers, is [streams-70](../bugs/streams-70.md). These have been neither staged nor mended.
 
-- `src/ties/locks.cc`: a lock's claim is dropped when the job has no process left on that node, although a shell that moved to another node of the machine may still hold the lock.
 - `src/shell/rewind.cc`: what an attempt's orphan wrote counts as another's, so a retry leaves it in the file and writes it again.
 - `src/shell/run/jobs.cc`: `&` fails at a million unwaited children, where the contract says "however many".
 - `src/vproc/calls/kills.cc`: at its user's limit of memory, a process with many marks refuses SIGSTOP and SIGCONT.
-- `src/native/calls/file_locks.cc`: a wait of 20 s for a WAL database fails the job, even if SQLite then tries again and succeeds.
+
+Somebody else read cad4ee4, which mends those first two findings, and found no fault in what it does. `is_unconfined` also refuses a process that has changed its user, so it covers the test that it
+replaced. The commit left behind one comment about the merging that it took out, in `src/ties/looks.h`, which has gone since.

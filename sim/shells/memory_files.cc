@@ -176,7 +176,7 @@ void MemoryFiles::tend(const Job&, local::Request request, FileCallback<local::R
                    if (own_.find(match.path) != nullptr)
                      reply->entries.push_back({match.path, S_IFREG | 0644});
                  },
-                 [](const local::Seal&) {}, [](const local::TestLock&) {},
+                 [](const local::Seal&) {}, [](const local::TestLock&) {}, [](const local::Vet&) {},
                  [&](const local::Put& piece) { reply = put(piece); },
                  [&](const local::Take& take) {
                    for (const local::Entry& entry : take.entries) own_.remove(entry.path);

@@ -1,13 +1,82 @@
 #include "files/links.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <deque>
 #include <filesystem>
 
 namespace vproc::files {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int most_links = 40, most_interpreters = 4;  // As in Linux.
+
+// What is in a folder that only its owner may write has that owner's consent.
+bool may_be_planted(const struct stat& thing, const struct stat& folder) {
+  return thing.st_uid != 0 && thing.st_uid != geteuid() && thing.st_uid != folder.st_uid &&
+         (folder.st_mode & (S_IWGRP | S_IWOTH)) != 0;
+}
+
+// Gives where the path leads, if that is a regular file.
+std::string walk(const std::string& root, const fs::path& path, bool follows_last, local::Reply& found) {
+  std::deque<fs::path> ahead(path.begin(), path.end());
+  std::erase(ahead, "");
+  fs::path reached = "/";
+  struct stat thing {};
+  for (int links = 0; !ahead.empty();) {
+    const fs::path name = ahead.front();
+    ahead.pop_front();
+    if (name == "/" || name == "..") reached = name == "/" ? name : reached.parent_path();
+    if (name.empty() || name == "/" || name == "." || name == "..") continue;
+    const std::string next = reached / name;
+    struct stat folder {};
+    if (next == "/proc" || stat((root + reached.native()).c_str(), &folder) != 0) return {};
+    if (lstat((root + next).c_str(), &thing) != 0) {
+      if (errno == ENOENT) found.paths.push_back(next);
+      return {};
+    }
+    if (may_be_planted(thing, folder)) found.entries.push_back({.path = next, .uid = thing.st_uid});
+    if (!S_ISLNK(thing.st_mode) || (ahead.empty() && !follows_last && path.has_filename())) {
+      if (!S_ISDIR(thing.st_mode) && !ahead.empty()) return {};
+      reached = next;
+      continue;
+    }
+    std::error_code error;
+    const fs::path target = fs::read_symlink(root + next, error);
+    if (error || ++links > most_links) return {};
+    ahead.insert(ahead.begin(), target.begin(), target.end());
+  }
+  return S_ISREG(thing.st_mode) ? reached : "";
+}
+
+// Empty unless the file is a script that names one by its absolute path.
+std::string interpreter_of(const std::string& file) {
+  const int fd = open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY | O_NOFOLLOW);
+  if (fd < 0) return {};
+  std::string head(256, '\0');
+  head.resize(std::max<ssize_t>(read(fd, head.data(), head.size()), 0));
+  close(fd);
+  const std::size_t start = head.find_first_not_of(" \t", 2);
+  if (!head.starts_with("#!") || start == head.npos || head[start] != '/') return {};
+  return head.substr(start, head.find_first_of(std::string_view(" \t\n\0", 4), start) - start);
+}
+
+}  // namespace
+
+local::Reply find_planted(const local::Vet& vet, const std::string& root) {
+  local::Reply found;
+  std::string file = walk(root, vet.path, vet.follows_last, found);
+  for (int depth = 0; vet.runs && !file.empty() && depth < most_interpreters; ++depth) {
+    const std::string interpreter = interpreter_of(root + file);
+    file = interpreter.empty() ? "" : walk(root, interpreter, true, found);
+  }
+  return found;
+}
 
 std::string follow_links(const std::string& path) {
-  namespace fs = std::filesystem;
-  constexpr int most_links = 40;  // As in Linux.
   const fs::path whole(path);
   std::deque<fs::path> ahead(whole.begin(), whole.end());
   fs::path reached = "/";

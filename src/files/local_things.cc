@@ -249,6 +249,8 @@ Outcome carry_out(const local::Match& match) {
                        .mode = status->stx_mode,
                        .size = status->stx_size,
                        .modified_ns = time_of(status->stx_mtime).count(),
+                       .uid = status->stx_uid,
+                       .gid = status->stx_gid,
                        .inode = status->stx_ino,
                        .born_ns = (birth != Duration{} ? birth : time_of(status->stx_ctime)).count()}}};
     }
@@ -493,6 +495,8 @@ Outcome carry_out(const local::Follow& follow) {
   return reply;
 }
 
+Outcome carry_out(const local::Vet& vet) { return find_planted(vet); }
+
 // Of this machine's processes, as far as the user may see them.
 std::set<std::string> working_folders() {
   std::set<std::string> folders;
@@ -555,8 +559,18 @@ Outcome carry_out(const local::TestLock& test) {
   return Reply{.exist = {static_cast<std::uint8_t>(is_held)}};
 }
 
+// Nobody else can have moved a link of the user's with this text to a marker's name.
+std::string marker_text(const std::string& folder) {
+  return fmt::format("to remove {}", fs::path(folder).filename().native());
+}
+
 Outcome carry_out(const local::MakeFolder& folder) {
-  if (mkdir(folder.path.c_str(), S_IRWXU) != 0) return failure();
+  if (symlink(marker_text(folder.path).c_str(), folder.marker.c_str()) != 0) return failure();
+  if (mkdir(folder.path.c_str(), S_IRWXU) != 0) {
+    const int error = errno;
+    unlink(folder.marker.c_str());
+    return failure(error);
+  }
   return status_at(AT_FDCWD, folder.path).map([](const struct statx& made) {
     return Reply{.inode = made.stx_ino};
   });
@@ -574,16 +588,29 @@ void remove_contents(const Handle& folder, int depth) {
   }
 }
 
-Outcome carry_out(const local::Remove& removal) {
+int empty_out(const local::Remove& removal) {
   const Handle folder(AT_FDCWD, removal.path, O_PATH | O_DIRECTORY);
-  if (folder.error() == ENOENT) return {};
   const auto status = status_of(folder);
-  if (!status) return failure(status.error());
+  if (!status) return status.error();
   const bool is_private = (status->stx_mode & (S_IWGRP | S_IWOTH)) == 0;
   const bool is_as_made = removal.inode == status->stx_ino;
   // A file server may give root's folder to nobody.
-  if (!(is_ours(*status) && (is_private || is_as_made)) && !(is_private && is_as_made)) return failure(EPERM);
+  if (!(is_ours(*status) && (is_private || is_as_made)) && !(is_private && is_as_made)) return EPERM;
   remove_contents(folder, 0);
+  return 0;
+}
+
+// The marker goes before the folder's name is free, and after its contents, so a crash costs an empty folder
+// at most.
+Outcome carry_out(const local::Remove& removal) {
+  const auto marker = status_at(AT_FDCWD, removal.marker);
+  std::error_code ignored;
+  const bool is_marked =
+      marker && is_ours(*marker) && fs::read_symlink(removal.marker, ignored) == marker_text(removal.path);
+  if (!is_marked && !removal.inode) return {};
+  const int error = empty_out(removal);
+  unlink(removal.marker.c_str());
+  if (error != 0) return error == ENOENT ? Outcome() : failure(error);
   if (rmdir(removal.path.c_str()) != 0 && errno != ENOENT) return failure();
   return {};
 }

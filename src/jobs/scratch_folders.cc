@@ -18,6 +18,21 @@ Job owner_of(const JobRecord& job) {
   return {.id = job.id, .uid = job.uid, .gid = job.scratch->gid, .groups = job.scratch->groups};
 }
 
+std::uint64_t hash_of(const void* bytes, std::size_t size) {
+  std::array<std::uint8_t, SHA256_DIGEST_LENGTH> hash{};
+  SHA2_CTX context;
+  SHA256Init(&context);
+  SHA256Update(&context, static_cast<const std::uint8_t*>(bytes), size);
+  SHA256Final(hash.data(), &context);
+  return boost::endian::load_little_u64(hash.data());
+}
+
+// It is made first, so its name must tell nothing of the folder's.
+std::string marker_of(const JobRecord& job) {
+  const std::string& path = job.scratch->path;
+  return fmt::format("{}/.vp-{:016x}", path.substr(0, path.rfind('/')), hash_of(path.data(), path.size()));
+}
+
 }  // namespace
 
 ScratchFolders::ScratchFolders(Roster& roster, Timers& timers, Barrier& barrier, Kernel& kernel,
@@ -35,12 +50,7 @@ ScratchFolders::ScratchFolders(Roster& roster, Timers& timers, Barrier& barrier,
 // Earlier ones tell nothing of it, so nobody can take a folder's name first.
 std::uint64_t ScratchFolders::next_secret() {
   const std::array input{seed_, ++secrets_};
-  std::array<std::uint8_t, SHA256_DIGEST_LENGTH> hash{};
-  SHA2_CTX context;
-  SHA256Init(&context);
-  SHA256Update(&context, reinterpret_cast<const std::uint8_t*>(input.data()), sizeof input);
-  SHA256Final(hash.data(), &context);
-  return boost::endian::load_little_u64(hash.data());
+  return hash_of(input.data(), sizeof input);
 }
 
 std::optional<JobScratch> ScratchFolders::choose(const Job& job, std::vector<std::string>& environment) {
@@ -69,7 +79,7 @@ void ScratchFolders::make(const JobRecord& job, std::function<void()> done) {
     kernel_.kill(request_named(job.uid, next_secret()),
                  {Scope::of(job.id), {.signal = SIGKILL, .uid = job.uid}}, [done](Result<>) { done(); });
   };
-  files_.tend(owner_of(job), local::MakeFolder{job.scratch->path}, lifetime_.guard(made));
+  files_.tend(owner_of(job), local::MakeFolder{job.scratch->path, marker_of(job)}, lifetime_.guard(made));
 }
 
 void ScratchFolders::await_removal(const JobRecord& job, std::function<void()> done) {
@@ -93,7 +103,7 @@ void ScratchFolders::wait_for(JobId job, std::function<void()> done) {
 void ScratchFolders::remove(const JobRecord& job, std::optional<std::uint64_t> inode,
                             std::function<void()> done) {
   wait_for(job.id, std::move(done));
-  files_.tend(owner_of(job), local::Remove{job.scratch->path, inode},
+  files_.tend(owner_of(job), local::Remove{job.scratch->path, inode, marker_of(job)},
               lifetime_.guard([this, id = job.id](const auto&) { conclude(id); }));
 }
 

@@ -2,7 +2,8 @@
 //
 // The folder is made only once the job's record names it, so no failure can leave one that nobody knows of.
 // The node that began the job removes it at the job's end. If that node dies, the first coordinator does
-// instead.
+// instead. It cannot know how far that node got, so a marker beside the folder says that it is still to be
+// removed.
 #pragma once
 
 #include <deque>

@@ -97,6 +97,14 @@ struct Follow {
   std::vector<std::string> paths;
 };
 
+// Gives Reply::entries: the names on the way to a path, or with `runs` to its interpreter too, that another
+// user may have planted. Reply::paths has the first name that is missing, if one is.
+struct Vet {
+  std::string path;
+  bool runs = false;
+  bool follows_last = true;
+};
+
 // Removes those that are still as they were surveyed, and not in use, last first. Folders must be empty by
 // then.
 struct Take {
@@ -113,6 +121,7 @@ struct TestLock {
 // A new folder that only the user may enter. Gives Reply::inode.
 struct MakeFolder {
   std::string path;
+  std::string marker;  // A link, which is made first and removed with it.
 };
 
 // A folder of the user's, with all that is below it, following no link and crossing no mount. It need not
@@ -121,10 +130,11 @@ struct Remove {
   std::string path;
   // That MakeFolder gave. Without it, a folder that others may write is kept: they could have moved it there.
   std::optional<std::uint64_t> inode;
+  std::string marker;  // Without that or the inode, the folder is another one of the same name, and is kept.
 };
 
-using Request =
-    std::variant<Look, Survey, Match, Read, Put, Seal, Discard, Follow, Take, TestLock, MakeFolder, Remove>;
+using Request = std::variant<Look, Survey, Match, Read, Put, Seal, Discard, Follow, Take, TestLock,
+                             MakeFolder, Remove, Vet>;
 
 struct Reply {
   std::vector<std::uint8_t> exist;  // For each thing that was looked at.

@@ -20,6 +20,8 @@ constexpr std::size_t longest_name = 4096;
 constexpr std::size_t most_renamed = 4096;           // Things below a renamed folder whose bonds follow it.
 constexpr std::size_t most_inquiries = 16;           // Of one process at once.
 constexpr std::size_t most_text_searched = 4 << 20;  // For the names of sockets, at one exec.
+constexpr std::size_t bytes_per_answer = 256;        // Besides its path.
+constexpr Duration answers_life = 1s;
 constexpr std::string_view temporary_folder = "TMPDIR=";
 
 const Bond* bond_to(const Vproc& process, std::string_view path, Kind kind = Kind::file) {
@@ -46,6 +48,10 @@ std::string describe_absence(std::string_view path, std::string_view machine, st
   return fmt::format(
       "{} was looked for on machine {}, which has its own, by a process that could not go back to machine {}",
       path, machine, home);
+}
+
+FileAtHome facts_of(const local::Entry& file) {
+  return {file.mode, file.gid, file.size, file.inode, file.modified_ns};
 }
 
 std::size_t bytes_in(const std::vector<std::string>& words) {
@@ -91,13 +97,14 @@ Locality::Locality(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
       deliveries_(roster, post, files),
       dependents_(roster, timers, post, kernel),
       looks_(timers, kernel),
-      context_{roster, timers, kernel, files, deliveries_, dependents_, looks_, places_} {
+      context_{roster, timers, kernel, files, deliveries_, dependents_, looks_, places_},
+      answers_timer_(timers, [this] { sweep_answers(); }) {
   kernel.hooks().ties = this;
 }
 
 std::size_t Locality::size() const {
   return checks_.size() + listeners_.size() + locks_.size() + deliveries_.size() + dependents_.size() +
-         looks_.size() + leftovers_.size() + meeting_.size() + inquiries_.size();
+         looks_.size() + leftovers_.size() + meeting_.size() + inquiries_.size() + answers_.size();
 }
 
 void Locality::note(Vproc& process, TieNews news) {
@@ -157,6 +164,12 @@ void Locality::follow_rename(Vproc& process, const std::string& from, const std:
 void Locality::on(Vproc& process, const Looked& look) {
   const bool is_listing = look.how == Looked::How::listed;
   if (look.path.size() > longest_name || look.pattern.size() > longest_name) return;
+  if (look.how == Looked::How::stood_in) return void(looks_.note(process, look));
+  if (is_listing && !look.is_by_shell && looks_.has_stood_in(process.job().id, look.path) &&
+      looks_.note(process, look)) {
+    for (const char* pattern : {"*", ".*"})
+      on(process, Looked{look.path, look.how, pattern, /*is_by_shell=*/true});
+  }
   if (is_listing ? is_in_whole_folder(process, look.path + '/')
                  : look.how != Looked::How::removed && is_familys(process, look.path))
     return;
@@ -335,22 +348,132 @@ bool Locality::is_ready_for(Vproc& process, std::string_view path) {
   return true;
 }
 
+void Locality::Answers::count_bytes() {
+  std::size_t bytes = bytes_per_answer + vetted.size();
+  for (const auto& [path, answer] : at_home) bytes += bytes_per_answer + path.size();
+  charge.set(bytes);
+}
+
+Locality::Answers& Locality::answers_of(const Vproc& process) {
+  Answers& answers = answers_[process.pid()];
+  if (!answers.charge.has_account()) answers.charge = Charge(&process.memory());
+  answers.is_recent = true;
+  answers_timer_.set_within(answers_life);
+  return answers;
+}
+
+void Locality::sweep_answers() {
+  for (auto entry = answers_.begin(); entry != answers_.end();) {
+    Answers& answers = entry->second;
+    const bool is_awaited =
+        inquiries_.contains(entry->first) || (!answers.vetted.empty() && !answers.objection);
+    const bool stays =
+        (std::exchange(answers.is_recent, false) || is_awaited) && kernel_.find(entry->first) != nullptr;
+    entry = stays ? std::next(entry) : answers_.erase(entry);
+  }
+  if (!answers_.empty()) answers_timer_.set(answers_life);
+}
+
 std::optional<bool> Locality::is_at_home(Vproc& process, const std::string& path) {
   if (!is_away(process)) return false;
-  const Pid pid = process.pid();
-  if (!at_home_.contains(pid))
-    std::erase_if(at_home_, [this](const auto& entry) { return kernel_.find(entry.first) == nullptr; });
-  auto& known = at_home_[pid];
-  if (const auto answer = known.find(path); answer != known.end()) return answer->second;
-  if (known.size() > 2 * most_inquiries) known.clear();
-  known[path];
-  ask_home(process, {path, "", /*of_any_user=*/true}, [this, pid, path](const OrErrno<local::Reply>& reply) {
+  Answers& answers = answers_of(process);
+  if (const auto answer = answers.at_home.find(path); answer != answers.at_home.end()) return answer->second;
+  if (answers.at_home.size() > 2 * most_inquiries) answers.at_home.clear();
+  answers.at_home[path];
+  answers.count_bytes();
+  const auto answered = [this, pid = process.pid(), path](const OrErrno<local::Reply>& reply) {
     Vproc* asker = kernel_.find(pid);
     if (asker == nullptr) return;
-    at_home_[pid][path] = reply && !reply->entries.empty();
+    auto& known = answers_of(*asker).at_home;
+    if (known.contains(path)) known[path] = reply && !reply->entries.empty();
     asker->wake();
+  };
+  ask_home(process, {path, "", /*of_any_user=*/true}, answered);
+  return answers.at_home[path];
+}
+
+// A name that is missing is reported as such, since it could be planted before the kernel looks.
+std::optional<int> Locality::objection_to(Vproc& process, const local::Vet& use, bool may_be_missing) {
+  if (!is_away(process)) return 0;
+  if (const std::string name = normal_path(use.path); is_installed(name) && !places_.is_local(name)) return 0;
+  Answers& answers = answers_of(process);
+  const std::string question =
+      fmt::format("{:d}{:d}{:d}{}", use.runs, use.follows_last, may_be_missing, use.path);
+  if (answers.vetted == question) {
+    if (answers.objection) answers.vetted.clear();
+    return answers.objection;
+  }
+  answers.vetted = question;
+  answers.objection.reset();
+  answers.question = ++last_question_;
+  answers.count_bytes();
+  const Pid pid = process.pid();
+  const auto conclude = [this, pid, number = answers.question](int error) {
+    Vproc* asker = kernel_.find(pid);
+    const auto known = answers_.find(pid);
+    if (known == answers_.end() || known->second.question != number) return;
+    known->second.objection = error;
+    known->second.is_recent = true;
+    const auto trip = trips_.find(pid);
+    const bool is_on_its_way = trip != trips_.end() && !trip->second.refusal;
+    if (error == EINTR || asker == nullptr) known->second.vetted.clear();
+    if (asker != nullptr && !is_on_its_way) asker->wake();
+  };
+  const auto found = [=, this, runs = use.runs](const OrErrno<local::Reply>& reply) {
+    if (!reply) return conclude(reply.error());
+    const bool is_missing =
+        !may_be_missing && !reply->paths.empty() && places_.is_inside(reply->paths.front());
+    vet_each(pid, reply->entries, runs,
+             [=](int error) { conclude(error == 0 && is_missing ? ENOENT : error); });
+  };
+  context_.files.tend(process.job(), use, lifetime_.guard(found));
+  return std::nullopt;
+}
+
+// Gives EINTR while the process is on its way home.
+void Locality::vet_each(Pid pid, std::vector<local::Entry> planted, bool runs,
+                        const std::function<void(int error)>& done) {
+  std::erase_if(planted, [this](const local::Entry& entry) { return !places_.is_local(entry.path); });
+  Vproc* process = kernel_.find(pid);
+  if (process == nullptr || planted.empty()) return done(process != nullptr ? 0 : EINTR);
+  const Sought sought{runs ? Sought::Aim::run : Sought::Aim::use,
+                      {Kind::file, planted.back().path},
+                      planted.back().uid,
+                      Kernel::change_ties(*process).cannot_go_home};
+  planted.pop_back();
+  vet(*process, sought, [=, this](std::optional<Error> error) {
+    if (!error) return vet_each(pid, planted, runs, done);
+    done(error == Error::interrupted ? EINTR : error == Error::not_permitted ? EACCES : EIO);
   });
-  return at_home_[pid][path];
+}
+
+// A stranger's thing will do if the same stranger has that name at home. One that home lacks may be opened,
+// as a service of this machine's may have made it, but is never run.
+void Locality::vet(Vproc& process, const Sought& sought, std::function<void(std::optional<Error>)> done) {
+  const std::string& path = sought.thing.name;
+  const Bond* bond = bond_to(process, path);
+  if (!is_away(process) || (bond != nullptr && bond->use == Use::made)) return done({});
+  if (path.size() > longest_name) return done(Error::not_permitted);
+  const auto answered = [=, this, pid = process.pid(),
+                         done = std::move(done)](const OrErrno<local::Reply>& reply) {
+    Vproc* caller = kernel_.find(pid);
+    if (caller == nullptr) return done(Error::interrupted);
+    if (reply && (reply->entries.empty() ? sought.aim == Sought::Aim::use
+                                         : reply->entries.front().uid == sought.owner))
+      return done({});
+    const std::string& home = home_of(*caller);
+    std::optional<std::string> refusal = "it is tied, or between a vfork and an exec";
+    if (!sought.cannot_move) refusal = travel(*caller, node_of_machine(roster_, home, caller->job().id));
+    if (!refusal) return done(Error::interrupted);
+    kernel_.add_notice(
+        caller->job().id,
+        {.text = fmt::format("a process was refused {} on machine {}, where it is another user's, and "
+                             "could not go back to machine {}: {}",
+                             path, roster_.machine(), home, *refusal),
+         .forbids_success = true});
+    done(reply ? Error::not_permitted : Error::unavailable);
+  };
+  ask_home(process, {path, "", /*of_any_user=*/true}, answered);
 }
 
 void Locality::explain_absence(const Vproc& process, std::string_view path) {
@@ -452,7 +575,6 @@ void Locality::seek(Vproc& process, const Sought& sought, std::function<void(boo
   if (sought.aim >= Sought::Aim::read_lock) return claim_lock(process, sought, done);
   if (sought.aim == Sought::Aim::share || sought.aim == Sought::Aim::lock)
     return share(process, sought, done);
-  if (sought.aim >= Sought::Aim::find) return seek_at_home(process, sought, done);
   if (sought.aim == Sought::Aim::create) {
     const bool is_ready = is_ready_for(process, sought.thing.name);
     if (is_ready) explain_absence(process, folder_of(sought.thing.name));
@@ -465,39 +587,47 @@ void Locality::seek(Vproc& process, const Sought& sought, std::function<void(boo
                   });
 }
 
+void Locality::inquire(Vproc& process, const Sought& sought, OnFound done) {
+  if (sought.aim < Sought::Aim::use) return seek_at_home(process, sought, done);
+  vet(process, sought, [done = std::move(done)](std::optional<Error> error) { done(error, {}); });
+}
+
 // A real program looks for many things that no machine has, so it goes home only for what is there. If it
 // cannot, it may have raced with a sibling for a newer thing, or may be about to make a folder that it only
 // tests.
-void Locality::seek_at_home(Vproc& process, const Sought& sought,
-                            const std::function<void(bool is_moving)>& done) {
+void Locality::seek_at_home(Vproc& process, const Sought& sought, const OnFound& done) {
+  using Aim = Sought::Aim;
   const std::string& path = sought.thing.name;
-  if (!is_away(process) || is_familys(process, path)) return done(false);
+  if (path.size() > longest_name || !is_away(process) || is_familys(process, path)) return done({}, {});
   ask_home(process, {path}, [=, this, pid = process.pid()](const OrErrno<local::Reply>& reply) {
     Vproc* caller = kernel_.find(pid);
-    if (caller == nullptr || !reply || reply->entries.empty()) return done(false);
+    if (caller == nullptr || !reply || reply->entries.empty()) return done({}, {});
     // The argument that it has missed means home's file.
     if (bond_to(*caller, path) != nullptr)
       Kernel::change_ties(*caller).remove({Kind::file, path}, caller->memory());
-    if (!is_ready_for(*caller, path)) return done(true);
+    if (!sought.cannot_move && !is_ready_for(*caller, path)) return done(Error::interrupted, {});
     const local::Entry& missed = reply->entries.front();
-    if (S_ISREG(missed.mode) && sought.aim == Sought::Aim::overwrite) return done(false);
-    if (S_ISREG(missed.mode) && sought.aim == Sought::Aim::remove)
-      return remove_at_home(*caller, missed, [done] { done(false); });
-    if (missed.born_ns < caller->job().began_ns && !(S_ISDIR(missed.mode) && sought.aim == Sought::Aim::test))
+    const bool is_older = missed.born_ns < caller->job().began_ns;
+    const bool is_file = S_ISREG(missed.mode), is_folder = S_ISDIR(missed.mode);
+    if (is_file && sought.aim == Aim::overwrite) return done({}, {});
+    if (is_file && (sought.aim == Aim::remove || (sought.aim == Aim::unlink && is_older)))
+      return remove_at_home(*caller, missed, done);
+    if (is_older && (is_file || is_folder) && sought.aim == Aim::describe) return done({}, facts_of(missed));
+    if (is_older && !(is_folder && sought.aim == Aim::test))
       tell_of_absence(caller->job().id, path, home_of(*caller));
-    done(false);
+    done({}, {});
   });
 }
 
 // A file that is in use there is kept.
-void Locality::remove_at_home(const Vproc& process, const local::Entry& file,
-                              const std::function<void()>& done) {
+void Locality::remove_at_home(const Vproc& process, const local::Entry& file, const OnFound& done) {
   const NodeId node = node_of_machine(roster_, home_of(process), process.job().id);
   const auto looked = [=, this, job = process.job().id,
                        home = home_of(process)](const OrErrno<local::Reply>& reply) {
-    if (!reply || (!reply->entries.empty() && reply->entries.front().born_ns == file.born_ns))
-      tell_of_absence(job, file.path, home);
-    done();
+    if (reply && (reply->entries.empty() || reply->entries.front().born_ns != file.born_ns))
+      return done({}, facts_of(file));
+    tell_of_absence(job, file.path, home);
+    done({}, {});
   };
   const auto taken = [=, this, job = process.job()](const OrErrno<local::Reply>&) {
     deliveries_.deliver(node, job, local::Match{file.path}, lifetime_.guard(looked));

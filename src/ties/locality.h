@@ -28,6 +28,9 @@ class Locality final : public TieKeeper {
   // Whether the process is away from home, and home has that local path. Empty until that is known; the
   // process is then woken.
   std::optional<bool> is_at_home(Vproc& process, const std::string& path);
+  // For a shell that is about to open or execute a path: the errno with which that must fail, or 0. Empty
+  // until that is known; the process is then woken. Each answer is given once.
+  std::optional<int> objection_to(Vproc& process, const local::Vet& use, bool may_be_missing);
   // The process itself has asked to be here, so it means this machine's files from now on.
   void make_home(Vproc& process) const { Kernel::change_ties(process).home = roster_.machine(); }
   // A file could not be made for want of its folder. Names the cause, if that may be that the process is
@@ -39,6 +42,7 @@ class Locality final : public TieKeeper {
 
   void note(Vproc& process, TieNews news) override;
   void seek(Vproc& process, const Sought& sought, std::function<void(bool is_moving)> done) override;
+  void inquire(Vproc& process, const Sought& sought, OnFound done) override;
   void watch() override { checks_.watch(); }
   void check(Vproc& process, OnChecked done) override;
   void release(Vproc& process, OnChecked done) override;
@@ -57,7 +61,22 @@ class Locality final : public TieKeeper {
   struct Trip {
     std::optional<std::string> refusal;
   };
+  // What a shell waits to hear, or has lately heard, of local paths.
+  struct Answers {
+    std::map<std::string, std::optional<bool>> at_home;  // See is_at_home.
+    std::string vetted;                                  // See objection_to.
+    std::optional<int> objection;
+    std::uint64_t question = 0;  // The one about `vetted`.
+    bool is_recent = true;
+    Charge charge;
 
+    void count_bytes();
+  };
+
+  Answers& answers_of(const Vproc& process);
+  void sweep_answers();
+  void vet_each(Pid pid, std::vector<local::Entry> planted, bool runs,
+                const std::function<void(int error)>& done);
   void on(Vproc& process, Surroundings now);
   void on(Vproc& process, const Made& made);
   void on(Vproc& process, const Looked& look);
@@ -68,8 +87,9 @@ class Locality final : public TieKeeper {
   void compare_with_home(const Vproc& process, const std::string& path);
   // Gives Deliveries::node_lost if no node is up there.
   void ask_home(const Vproc& process, local::Match match, FileCallback<local::Reply> done);
-  void seek_at_home(Vproc& process, const Sought& sought, const std::function<void(bool is_moving)>& done);
-  void remove_at_home(const Vproc& process, const local::Entry& file, const std::function<void()>& done);
+  void seek_at_home(Vproc& process, const Sought& sought, const OnFound& done);
+  void remove_at_home(const Vproc& process, const local::Entry& file, const OnFound& done);
+  void vet(Vproc& process, const Sought& sought, std::function<void(std::optional<Error>)> done);
   void share(const Vproc& process, const Sought& sought, const std::function<void(bool is_moving)>& done);
   void claim_lock(const Vproc& process, const Sought& sought,
                   const std::function<void(bool must_wait)>& done);
@@ -99,7 +119,9 @@ class Locality final : public TieKeeper {
   std::map<Pid, Trip> trips_;
   std::set<Pid> meeting_;                 // On their way to a FIFO.
   std::map<Pid, std::size_t> inquiries_;  // How many of a process's questions to its home are unanswered.
-  std::map<Pid, std::map<std::string, std::optional<bool>>> at_home_;  // See is_at_home.
+  std::map<Pid, Answers> answers_;
+  std::uint64_t last_question_ = 0;
+  Timer answers_timer_;
   Lifetime lifetime_;
 };
 

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration sweep_interval = 1s;
 constexpr std::size_t most_idle_claims = 256, most_swept_at_once = 4096;
 constexpr std::size_t bytes_per_claim = 1024;  // Besides its path, here and at the registrar.
+constexpr int rounds_of_search = 3;
 
 bool clash(Locks::Mode one, Locks::Mode other) {
   return one != Locks::Mode::read || other != Locks::Mode::read;
@@ -54,6 +55,17 @@ struct Locks::Restated {
   static constexpr std::string_view name = "LockClaimRestated";
   ViewNumber view;
 };
+struct Locks::AskIfPresent {
+  static constexpr std::string_view name = "AskIfLockingJobIsPresent";
+  ViewNumber view;
+  JobId job;
+};
+struct Locks::Present {
+  static constexpr std::string_view name = "LockingJobIsPresent";
+  ViewNumber view;
+  JobId job;
+  bool is_present;
+};
 
 Locks::Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, FileSystem& files)
     : roster_(roster),
@@ -81,7 +93,21 @@ Locks::Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kerne
     --unconfirmed_;
     finish_recovery();
   });
-  roster.on_change([this](const ViewChange&) { start_view(); });
+  post.on<AskIfPresent>([this](Incarnation from, const AskIfPresent& ask) {
+    post_.send(from, Present{ask.view, ask.job, kernel_.has_processes(ask.job)});
+  });
+  post.on<Present>([this](Incarnation, const Present& answer) {
+    const auto search = searches_.find(answer.job);
+    if (answer.view != roster_.view().number || search == searches_.end()) return;
+    --search->second.unanswered;
+    if (answer.is_present) search->second.fruitless = 0;
+  });
+  roster.on_change([this](const ViewChange& change) {
+    if (std::ranges::any_of(neighbours_, [&](NodeId node) { return change.has_died(node); }))
+      presume_claims();
+    start_view();
+  });
+  find_neighbours();
   barrier.add_participant([this](Barrier::Done done) {
     on_recovered_ = std::move(done);
     finish_recovery();
@@ -105,7 +131,7 @@ void Locks::take(std::uint64_t token) {
   const auto request = requests_.find(token);
   if (request == requests_.end()) return;
   const auto claim = ours_.find(request->second.key);
-  if (claim == ours_.end()) return ask(token);
+  if (claim == ours_.end() || claim->second.is_presumed) return ask(token);
   if (claim->second.is_being_tested) {
     claim->second.after_test.emplace_back([this, token](bool) { take(token); });
     return;
@@ -158,6 +184,7 @@ void Locks::on(const Answer& answer) {
     claim->second.charge = Charge(&process->memory(), bytes_per_claim + 2 * key.path.size());
   }
   claim->second.grant = answer.token;
+  claim->second.is_presumed = false;
   sweep_timer_.set_within(sweep_interval);
   take(answer.token);
 }
@@ -200,7 +227,61 @@ void Locks::give_up(const Key& key) {
   ours_.erase(key);
 }
 
+void Locks::find_neighbours() {
+  neighbours_.clear();
+  for (const Member& member : roster_.view().members) {
+    if (member.machine == roster_.machine() && member.node != roster_.here())
+      neighbours_.push_back(member.node);
+  }
+}
+
+// Nothing is tested yet, since a view must not wait for a file system.
+void Locks::presume_claims() {
+  for (const Vproc* process : kernel_.residents()) {
+    const Ties* ties = Kernel::ties_of(*process);
+    if (ties == nullptr) continue;
+    for (const Thing& file : ties->surroundings.open) {
+      if (file.kind != Thing::Kind::file) continue;
+      for (const Mode mode : {Mode::read, Mode::write}) {
+        const auto [claim, is_new] = ours_.try_emplace({process->job().id, file.name, mode});
+        if (!is_new) continue;
+        claim->second = {.job = process->job(),
+                         .grant = ++last_token_,
+                         .is_presumed = true,
+                         .charge = Charge(&process->memory(), bytes_per_claim + 2 * file.name.size())};
+        sweep_timer_.set_within(sweep_interval);
+      }
+    }
+  }
+}
+
+bool Locks::has_left_machine(JobId job) {
+  if (kernel_.has_processes(job)) return false;
+  if (neighbours_.empty()) return true;
+  Search& search = searches_[job];
+  search.is_wanted = true;
+  return search.unanswered == 0 && search.fruitless >= rounds_of_search;
+}
+
+void Locks::search_again() {
+  for (auto entry = searches_.begin(); entry != searches_.end();) {
+    auto& [job, search] = *entry;
+    if (search.unanswered == 0 && !std::exchange(search.is_wanted, false)) {
+      entry = searches_.erase(entry);
+      continue;
+    }
+    if (search.unanswered == 0) {
+      search.unanswered = neighbours_.size();
+      ++search.fruitless;
+      for (const NodeId node : neighbours_) post_.send(node, AskIfPresent{roster_.view().number, job});
+    }
+    ++entry;
+  }
+}
+
 void Locks::start_view() {
+  find_neighbours();
+  searches_.clear();
   table_.clear();
   deferred_.clear();
   on_recovered_ = nullptr;
@@ -223,13 +304,14 @@ void Locks::sweep() {
   last_swept_ = keys.size() == most_swept_at_once ? keys.back() : Key{};
   for (const Key& key : keys) {
     if (!ours_.contains(key) || ours_.at(key).is_being_tested) continue;
-    if (!kernel_.has_processes(key.job)) {
+    if (has_left_machine(key.job)) {
       give_up(key);
     } else if (ours_.size() > most_idle_claims) {
       give_up_unless_held(key, [](bool) {});
     }
   }
-  if (!ours_.empty()) sweep_timer_.set(sweep_interval);
+  if (last_swept_ == Key{}) search_again();
+  if (!ours_.empty() || !searches_.empty()) sweep_timer_.set(sweep_interval);
 }
 
 }  // namespace vproc::ties

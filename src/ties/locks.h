@@ -4,6 +4,9 @@
 // outlasts the lock, so later locks cost no message. When another machine wants it, the claimant asks its
 // kernel, and gives the claim up unless the lock is held or being taken. The registrar's table is rebuilt in
 // every view, and it grants nothing before the view has settled.
+//
+// A lock's holder may go on to another node of the machine. So a claim stays while its job is on the machine,
+// and when a node dies, its neighbours *presume* a claim on each local file that their processes have open.
 #pragma once
 
 #include <map>
@@ -28,7 +31,9 @@ class Locks {
   void claim(const Vproc& process, const std::string& path, Mode mode, Done done);
   void tried(const Vproc& process, const std::string& path);
 
-  std::size_t size() const { return ours_.size() + table_.size() + requests_.size() + deferred_.size(); }
+  std::size_t size() const {
+    return ours_.size() + table_.size() + requests_.size() + deferred_.size() + searches_.size();
+  }
 
  private:
   struct Key {
@@ -42,6 +47,7 @@ class Locks {
     std::uint64_t grant = 0;  // The token of the latest. A withdrawal that has crossed one is void.
     std::multiset<Pid> takers;
     bool is_being_tested = false;
+    bool is_presumed = false;  // It was never granted, so it keeps others out but lets nobody in.
     std::vector<std::function<void(bool is_held)>> after_test;
     Charge charge;
   };
@@ -50,6 +56,14 @@ class Locks {
     Pid process;
     Done done;
   };
+  // For a job's processes on the other nodes of this machine.
+  struct Search {
+    std::size_t unanswered = 0;
+    int fruitless = 0;  // Rounds in a row. One can miss a process that is moving.
+    bool is_wanted = false;
+  };
+  struct AskIfPresent;
+  struct Present;
   struct Ask;
   struct Answer;
   struct Recall;
@@ -64,6 +78,10 @@ class Locks {
   void take(std::uint64_t token);
   void give_up_unless_held(const Key& key, std::function<void(bool is_held)> then);
   void give_up(const Key& key);
+  void find_neighbours();
+  void presume_claims();
+  bool has_left_machine(JobId job);
+  void search_again();
   void start_view();
   void finish_recovery();
   void sweep();
@@ -80,6 +98,8 @@ class Locks {
   Barrier::Done on_recovered_;
   Timer sweep_timer_;
   Key last_swept_{};
+  std::map<JobId, Search> searches_;
+  std::vector<NodeId> neighbours_;  // The other nodes of this machine.
 
   std::map<Key, std::map<NodeId, std::uint64_t>> table_;  // As a registrar: each claimant's grant.
   std::vector<std::function<void()>> deferred_;

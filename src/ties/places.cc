@@ -3,6 +3,7 @@
 #include <fnmatch.h>
 
 #include <algorithm>
+#include <array>
 #include <cctype>
 #include <climits>
 #include <set>
@@ -62,6 +63,12 @@ std::optional<std::string> objection_to_scratch(std::string_view path) {
 
 bool is_systems(std::string_view path) {
   return is_at_or_below(path, "/run") || is_at_or_below(path, "/var/run");
+}
+
+bool is_installed(std::string_view path) {
+  constexpr std::array<std::string_view, 9> systems{"/usr/", "/bin/",  "/sbin/", "/lib/", "/lib64/",
+                                                    "/etc/", "/proc/", "/sys/",  "/dev/"};
+  return std::ranges::any_of(systems, [&](std::string_view folder) { return path.starts_with(folder); });
 }
 
 Places Places::usual() {

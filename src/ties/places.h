@@ -17,6 +17,9 @@ std::string normal_path(std::string_view path);
 inline std::string_view folder_of(std::string_view path) { return path.substr(0, path.rfind('/')); }
 // Whether it is in /run, where programs look for their machine's services, and not for their job's files.
 bool is_systems(std::string_view path);
+// Whether it is in one of the system's own folders, where most opens are. They have no FIFOs and no user's
+// links.
+bool is_installed(std::string_view path);
 
 // What is wrong with a setting's normal path, if anything: the end of a sentence that begins with its name.
 std::optional<std::string> objection_to_local_place(std::string_view path);

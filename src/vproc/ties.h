@@ -13,6 +13,7 @@
 
 #include "base/ids.h"
 #include "base/memory_account.h"
+#include "base/result.h"
 #include "base/wire.h"
 
 namespace vproc {
@@ -92,7 +93,7 @@ struct Made {
 };
 // The process has found out what this machine has under a local name, where another may differ.
 struct Looked {
-  enum class How : std::uint8_t { found, missed, removed, listed, locked, made_folder };
+  enum class How : std::uint8_t { found, missed, removed, listed, locked, made_folder, stood_in };
   std::string path;
   How how = How::found;
   std::string pattern;  // That a shell matches with the names in a folder.
@@ -117,22 +118,38 @@ using TieNews = std::variant<Surroundings, Made, Looked, OpeningFifo, TriedLock,
 // `interrupted` while the caller is being moved to the thing: it should then try its system call again.
 struct Sought {
   enum class Aim : std::uint8_t {
-    listen,     // The caller listens there, and others of its job should be able to find it.
-    connect,    // Nothing listens there on this machine.
-    create,     // This machine lacks the folder for a new file.
-    share,      // The caller has locked a shared file and mapped it for writing, as databases do.
-    lock,       // The caller is locking a later part of a local file, which other machines will not see.
-    find,       // This machine lacks a local name, which the caller's home may have.
-    test,       // The same, for a call that only asks whether the name exists.
-    overwrite,  // The same, for a program that does away with a file of that name whatever it holds.
-    remove,     // The same, when that program removes it. If the caller cannot go home, that is done for it.
+    listen,   // The caller listens there, and others of its job should be able to find it.
+    connect,  // Nothing listens there on this machine.
+    create,   // This machine lacks the folder for a new file.
+    share,    // The caller has locked a shared file and mapped it for writing, as databases do.
+    lock,     // The caller is locking a later part of a local file, which other machines will not see.
     // These give `interrupted` while another machine has the lock. After success the host notes TriedLock.
-    read_lock,  // On a local file.
+    read_lock,  // On a file whose locks other machines do not see.
     write_lock,
     database,  // A shared file whose users must all be on one machine. The caller goes there if it can.
+    // The rest are questions for the caller's home.
+    find,       // This machine lacks a local name, which the caller's home may have.
+    test,       // The same, for a call that only asks whether the name exists.
+    describe,   // The same. A caller that cannot go home is told of a file or folder from before the job.
+    unlink,     // As `find`. For such a caller, a file from before the job is removed there, and told of.
+    overwrite,  // As `find`, for a program that does away with a file of that name whatever it holds.
+    remove,     // The same, when that program removes it. If the caller cannot go home, that is done for it.
+    // A name on the way to a file is that of `owner`, who may have put it there in place of the one at home.
+    // These may also give `not_permitted`, or `unavailable` if home cannot tell.
+    use,
+    run,  // The same, for a program.
   };
   Aim aim = Aim::listen;
   Thing thing;
+  std::uint32_t owner = 0;
+  bool cannot_move = false;  // As between a vfork and an exec.
+};
+
+// One of the user's own.
+struct FileAtHome {
+  std::uint32_t mode = 0, gid = 0;
+  std::uint64_t size = 0, inode = 0;
+  std::int64_t modified_ns = 0;
 };
 
 class Ties {
@@ -189,6 +206,9 @@ class TieKeeper {
 
   virtual void note(Vproc& process, TieNews news) = 0;
   virtual void seek(Vproc& process, const Sought& sought, std::function<void(bool is_moving)> done) = 0;
+  // For the questions to its home.
+  using OnFound = std::function<void(std::optional<Error>, std::optional<FileAtHome>)>;
+  virtual void inquire(Vproc& process, const Sought& sought, OnFound done) = 0;
   // Some process here has been given ties by the core: it has arrived with them, or inherited them.
   virtual void watch() = 0;
   // Looks whether the things that the process depends on are still there. The process may be running.

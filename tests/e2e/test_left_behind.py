@@ -124,7 +124,7 @@ class Scratch(TiesTest):
         job = int(self.rig.must("run", "--detach", "-c", "migrate 2; mktemp; exec sleep 1000", node=4))
         eventually(lambda: "sleep 1000" == self.rig.process(job)["command"], "the job to settle")
         self.power_off(4)
-        self.assertEqual(len(self.folders()), 1)
+        self.assertEqual(sorted(name[:3] for name in self.folders()), [".vp", "vp-"])  # The folder and its marker.
         self.rig.must("kill", "--job", job)
         eventually(lambda: not self.folders(), "the folder to be removed")
 

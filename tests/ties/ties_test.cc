@@ -74,6 +74,7 @@ TEST(Ties, AMissingCommandIsNotSoughtAtHomeOnceForEachLocalFolderOfItsPath) {
 struct SlowKeeper final : TieKeeper {
   void note(Vproc&, TieNews) override { ++notes; }
   void seek(Vproc&, const Sought&, std::function<void(bool)> done) override { done(false); }
+  void inquire(Vproc&, const Sought&, OnFound) override {}
   void watch() override {}
   void check(Vproc&, OnChecked done) override { done({}); }
   void release(Vproc& process, OnChecked done) override {

@@ -149,6 +149,8 @@ std::shared_ptr<Proxy> proxy_for(const Syscall& call, std::uint32_t type,
 Task go_home(Syscall& call, Stream stream, int error, std::string_view what);
 Task await_departure(Syscall& call);  // For a moment, and then has the call made again.
 Task on_file(Syscall& call, Stream file, FileCall what, IoResult& result);
+// Leaves `status` empty if the home gives an error, or if the call must be made again.
+Task describe(Syscall& call, Stream file, std::optional<OpenFileStatus>& status);
 Task status(Syscall& call);
 Task status_flags(Syscall& call);
 Task truncate_or_sync(Syscall& call);

@@ -22,15 +22,6 @@ constexpr std::uint64_t block_size = 512;
 
 long outcome_of(const IoResult& result) { return result.error == EINTR ? restart_always : -result.error; }
 
-// Leaves `status` empty if the home gives an error, or if the call must be made again.
-Task describe(Syscall& call, Stream file, std::optional<OpenFileStatus>& status) {
-  IoResult result;
-  const FileCall question{FileCall::Kind::describe};
-  co_await on_file(call, std::move(file), question, result);
-  if (call.is_running() || call.was_interrupted()) co_return call.restart();  // It has dozed meanwhile.
-  if (result.error == 0) status = decode<OpenFileStatus>(result.data);
-}
-
 bool is_about_descriptor(const Syscall& call) {
   return call.number() == SYS_fstat || call.arg(1) == 0 || call.tracee.load<char>(call.arg(1)) == '\0';
 }
@@ -141,6 +132,14 @@ Task go_home(Syscall& call, Stream stream, int error, std::string_view what) {
 
 Task on_file(Syscall& call, Stream file, FileCall what, IoResult& result) {
   co_await call.perform(Io::on_file(std::move(file), std::move(what)), false, result);
+}
+
+Task describe(Syscall& call, Stream file, std::optional<OpenFileStatus>& status) {
+  IoResult result;
+  const FileCall question{FileCall::Kind::describe};
+  co_await on_file(call, std::move(file), question, result);
+  if (call.is_running() || call.was_interrupted()) co_return call.restart();  // It has dozed meanwhile.
+  if (result.error == 0) status = decode<OpenFileStatus>(result.data);
 }
 
 // A file that has been lost with its node goes on looking like a pipe. Reading or writing it tells of the

@@ -16,6 +16,7 @@ namespace {
 using Aim = Sought::Aim;
 
 constexpr Duration release_patience = 2s, database_patience = 20s;
+constexpr std::size_t most_refused_databases = 16;
 constexpr off_t sqlite_first_lock = 0x4000'0000, sqlite_locked_bytes = 512;
 constexpr std::string_view sqlite_memory_suffix = "-shm";
 
@@ -99,11 +100,32 @@ std::string name_of(const Syscall& call, int fd) {
 }
 
 // Empty unless the file is local. Most locks in /run are meant for one machine.
-std::string local_name_of(const Syscall& call) {
-  std::string path = name_of(call, call.int_arg(0));
+std::string if_local(const Syscall& call, const std::string& path) {
   const bool counts = !path.empty() && call.process.services().places->ties(path) &&
                       (!ties::is_systems(path) || path.starts_with("/run/lock/"));
   return counts ? path : "";
+}
+
+// NFS says so in its options. FUSE leaves locks to the kernel unless its server asks for them, and does not
+// say.
+bool may_keep_locks_to_itself(const Syscall& call) {
+  const pid_t tid = call.tracee.tid();
+  const std::string info = procfs::read(tid, fmt::format("fdinfo/{}", call.int_arg(0)));
+  const std::string start = fmt::format("{} ", procfs::field(info, "mnt_id:"));
+  const std::string mounts = procfs::read(tid, "mountinfo");
+  const std::string_view own_option = call.number() == SYS_flock ? ",local_lock=flock" : ",local_lock=posix";
+  return std::ranges::any_of(procfs::split(mounts, '\n'), [&](std::string_view line) {
+    const auto has = [&](std::string_view word) { return line.find(word) != line.npos; };
+    return line.starts_with(start) &&
+           (has(" - fuse") || has(",nolock") || has(",local_lock=all") || has(own_option));
+  });
+}
+
+// Empty if a lock on the file needs no claim.
+std::string name_to_claim(const Syscall& call) {
+  std::string path = name_of(call, call.int_arg(0));
+  if (path.empty() || call.process.services().places->is_local(path)) return if_local(call, path);
+  return may_keep_locks_to_itself(call) ? path : "";
 }
 
 // Answers nothing.
@@ -127,9 +149,17 @@ Task try_later(Syscall& call, long after_signal) {
   call.answer(call.was_interrupted() ? after_signal : restart_always);
 }
 
-// Takes a lock on a local file by `take`, once no other machine of the job has one in the way.
+// Takes a lock by `take`, once no other machine of the job has one in the way.
 Task lock_among_machines(Syscall& call, Aim aim, bool waits, Task (*take)(Syscall&)) {
-  const std::string path = local_name_of(call);
+  std::string path = name_to_claim(call);
+  if (const auto proxy =
+          call.process.services().places && call.number() == SYS_flock ? file_proxy_in(call) : nullptr) {
+    // Another node of this machine may have a local file open for the process.
+    std::optional<OpenFileStatus> found;
+    co_await describe(call, proxy->stream(), found);
+    if (call.is_answered()) co_return;
+    path = found ? if_local(call, found->path) : "";
+  }
   if (path.empty()) co_return co_await take(call);
   bool is_elsewhere = false;
   co_await seek(call, aim, path, is_elsewhere);
@@ -138,6 +168,23 @@ Task lock_among_machines(Syscall& call, Aim aim, bool waits, Task (*take)(Syscal
   co_await take(call);
   if (!call.is_answered()) co_await call.run();
   call.self.note(TriedLock{path});
+}
+
+// For a test that has found no lock here. The holder has no PID that the caller could be sure of.
+Task test_among_machines(Syscall& call, struct flock lock) {
+  const auto found = call.tracee.load<struct flock>(call.arg(2));
+  if (!call.is_answered() || call.result() != 0 || !found || found->l_type != F_UNLCK) co_return;
+  const std::string path = name_to_claim(call);
+  for (const Aim aim : {Aim::read_lock, Aim::write_lock}) {
+    if (path.empty() || (aim == Aim::write_lock && lock.l_type != F_WRLCK)) co_return;
+    bool is_elsewhere = false;
+    co_await seek(call, aim, path, is_elsewhere);
+    if (is_elsewhere) {
+      lock = {.l_type = static_cast<short>(aim == Aim::read_lock ? F_WRLCK : F_RDLCK), .l_whence = SEEK_SET};
+      co_return call.answer_with(call.arg(2), lock);
+    }
+    call.self.note(TriedLock{path});
+  }
 }
 
 // On another thread, since it may wait for a file server. The file is opened anew, for NFS to look again.
@@ -161,14 +208,6 @@ Task find_write_ahead_log(Syscall& call, const std::string& lane, bool& has_one)
   has_one = *found;
 }
 
-void tell_of_database(const Syscall& call, const std::string& path) {
-  call.self.add_notice(
-      {.text = fmt::format("a process was kept out of {}, a database in WAL mode, since it could "
-                           "not go to the machine where its job has that open",
-                           path),
-       .forbids_success = true});
-}
-
 // The users of an SQLite database in WAL mode share memory. At its first lock a program holds nothing yet, so
 // it can still go to the others. One that cannot waits for them to finish.
 Task lock_database(Syscall& call, Task (*take)(Syscall&)) {
@@ -183,9 +222,16 @@ Task lock_database(Syscall& call, Task (*take)(Syscall&)) {
   if (is_elsewhere) {
     until = until.value_or(now + database_patience);
     if (now < *until) co_return co_await try_later(call, restart_always);
-    tell_of_database(call, path);
+    auto& refused = call.process.accounts.refused_databases;
+    std::erase(refused, path);
+    if (refused.size() < most_refused_databases) {
+      refused.push_back(path);
+    } else {
+      call.process.tell_of_database(path);
+    }
     co_return call.fail(EAGAIN);
   }
+  std::erase(call.process.accounts.refused_databases, path);
   until.reset();
   co_await take(call);
   if (!call.is_answered()) co_await call.run();
@@ -252,8 +298,12 @@ bool is_record_lock(const Syscall& call) {
 Task lock_record(Syscall& call) {
   const int command = call.int_arg(1);
   const auto lock = call.tracee.load<struct flock>(call.arg(2));
-  if (!lock || lock->l_type == F_UNLCK || command == F_GETLK || command == F_OFD_GETLK)
-    co_return co_await lock_record_here(call);
+  if (!lock || lock->l_type == F_UNLCK) co_return co_await lock_record_here(call);
+  if (command == F_GETLK || command == F_OFD_GETLK) {
+    co_await lock_record_here(call);
+    if (lock->l_start == 0) co_await test_among_machines(call, *lock);
+    co_return;
+  }
   if (lock->l_start == 0) {
     co_return co_await lock_among_machines(call, lock->l_type == F_WRLCK ? Aim::write_lock : Aim::read_lock,
                                            command == F_SETLKW || command == F_OFD_SETLKW, lock_record_here);
@@ -262,7 +312,8 @@ Task lock_record(Syscall& call) {
     co_return co_await lock_database(call, lock_record_here);
   const bool is_sqlites =
       lock->l_start >= sqlite_first_lock && lock->l_start < sqlite_first_lock + sqlite_locked_bytes;
-  const std::string path = lock->l_type == F_WRLCK && !is_sqlites ? local_name_of(call) : "";
+  const std::string path =
+      lock->l_type == F_WRLCK && !is_sqlites ? if_local(call, name_of(call, call.int_arg(0))) : "";
   bool is_elsewhere = false;
   if (!path.empty() && !path.ends_with(sqlite_memory_suffix))
     co_await seek(call, Aim::lock, path, is_elsewhere);
@@ -286,7 +337,7 @@ Task map_shared_file(Syscall& call) {
   if (is_sqlites) path.resize(path.size() - sqlite_memory_suffix.size());
   bool is_elsewhere = false;
   co_await seek(call, is_sqlites ? Aim::database : Aim::share, path, is_elsewhere);
-  if (is_sqlites && is_elsewhere) tell_of_database(call, path);
+  if (is_sqlites && is_elsewhere) call.process.tell_of_database(path);
   if (is_sqlites && !is_elsewhere) call.self.note(TriedLock{path});
   if (is_elsewhere) call.fail(ENODEV);
 }

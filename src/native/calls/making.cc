@@ -1,5 +1,6 @@
 // Calls that make or look for a thing of the machine's own. They run as they were made, and the core is told
 // what came of them. They are trapped only on a cluster that may have several machines.
+#include <linux/openat2.h>
 #include <netinet/in.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -88,11 +89,12 @@ bool is_missing_argument(const Syscall& call, const std::string& path) {
 }
 
 // Has the call made again if the process is being moved to the thing.
-Task seek(Syscall& call, Sought sought) {
+Task seek(Syscall& call, Sought sought, std::optional<FileAtHome>* file = nullptr) {
   const long result = call.result();
   Vproc::CallResult reply;
   co_await call.ask([&] { call.self.seek(sought); }, &reply);
   call.answer(result);
+  if (file != nullptr) *file = reply.file;
   if (reply.error == Error::interrupted) co_await await_departure(call);
 }
 
@@ -134,8 +136,18 @@ Task locate(Syscall& call, std::string path, LocalName& found) {
   co_await off_thread(call, lane, work, found);
 }
 
-Task make_name(Syscall& call, std::string path) {
+// For a call that has failed for want of a name, which may be `path`.
+Task seek_source(Syscall& call, std::string path) {
+  LocalName name;
+  if (places_of(call).is_inside(ties::normal_path(path))) co_await locate(call, std::move(path), name);
+  if (name.path.empty() || name.mode != 0 || ties::is_systems(name.path)) co_return;
+  const Sought sought{Sought::Aim::find, {Kind::file, name.path}};
+  co_await seek(call, sought);
+}
+
+Task make_name(Syscall& call, std::string path, std::string source = "") {
   co_await call.run();
+  if (call.result() == -ENOENT) co_return co_await seek_source(call, std::move(source));
   if (call.result() != 0) co_return;
   LocalName name;
   co_await locate(call, std::move(path), name);
@@ -147,6 +159,7 @@ Task rename(Syscall& call, std::string from, std::string to, int flags) {
   LocalName older, source, target;
   if (places_of(call).is_local(ties::normal_path(to))) co_await locate(call, to, older);
   co_await call.run();
+  if (call.result() == -ENOENT) co_return co_await seek_source(call, std::move(from));
   if (call.result() != 0) co_return;
   co_await locate(call, to, target);
   if (target.path.empty()) co_return;
@@ -219,30 +232,165 @@ void set_seeking_argument(const Syscall& call, bool seeks) {
     call.self.note(surroundings_of(call.process, places_of(call)));
 }
 
-// For a call that has returned, having shown whether a local name exists.
-Task note_look(Syscall& call, std::string path, Looked::How how) {
+bool unlinks(const Syscall& call) {
+  return call.number() == SYS_unlink || (call.number() == SYS_unlinkat && call.int_arg(2) == 0);
+}
+
+// Answers a stat or an access as home would.
+void answer_as_home(Syscall& call, const FileAtHome& file) {
+  constexpr std::int64_t billion = 1'000'000'000;
+  constexpr int block = 512;
+  const long number = call.number();
+  const timespec time{file.modified_ns / billion, file.modified_ns % billion};
+  if (number == SYS_statx) {
+    struct statx status {};
+    status.stx_mask = STATX_BASIC_STATS;
+    status.stx_blksize = page_size;
+    status.stx_nlink = 1;
+    status.stx_uid = geteuid();
+    status.stx_gid = file.gid;
+    status.stx_mode = static_cast<std::uint16_t>(file.mode);
+    status.stx_ino = file.inode;
+    status.stx_size = file.size;
+    status.stx_blocks = (file.size + block - 1) / block;
+    status.stx_mtime.tv_sec = time.tv_sec;
+    status.stx_mtime.tv_nsec = static_cast<std::uint32_t>(time.tv_nsec);
+    status.stx_atime = status.stx_ctime = status.stx_mtime;
+    return call.answer_with(call.arg(4), status);
+  }
+  if (std::ranges::count(status_calls, number) != 0) {
+    struct stat status {};
+    status.st_blksize = page_size;
+    status.st_nlink = 1;
+    status.st_uid = geteuid();
+    status.st_gid = file.gid;
+    status.st_mode = file.mode;
+    status.st_ino = file.inode;
+    status.st_size = static_cast<off_t>(file.size);
+    status.st_blocks = (status.st_size + block - 1) / block;
+    status.st_atim = status.st_ctim = status.st_mtim = time;
+    return call.answer_with(call.arg(number == SYS_newfstatat ? 2 : 1), status);
+  }
+  const std::uint32_t roots = R_OK | W_OK | ((file.mode & 0111) != 0 ? X_OK : 0);
+  const std::uint32_t allowed = geteuid() == 0 ? roots : file.mode >> 6;
+  call.answer((call.int_arg(number == SYS_access ? 1 : 2) & S_IRWXO & ~allowed) == 0 ? 0 : -EACCES);
+}
+
+// Makes an empty folder in place of home's, and those above it, so that what the program writes there can be
+// brought home. Has the call made again if it succeeds.
+Task stand_in(Syscall& call, std::string path, std::uint32_t mode) {
+  const std::string above(ties::folder_of(path));
+  LocalName folder;
+  co_await locate(call, above, folder);
+  if (!folder.path.empty() && folder.mode == 0) {
+    std::optional<FileAtHome> found;
+    const Sought sought{Sought::Aim::describe, {Kind::file, above}};
+    co_await seek(call, sought, &found);
+    if (found && S_ISDIR(found->mode)) co_await stand_in(call, above, found->mode);
+    co_return;
+  }
+  const auto make = [path, mode] {
+    if (mkdir(path.c_str(), S_IRWXU) != 0) return false;
+    std::ignore = fchmodat(AT_FDCWD, path.c_str(), mode & ALLPERMS, AT_SYMLINK_NOFOLLOW);
+    return true;
+  };
+  bool is_new = false;
+  call.self.note(Looked{path, Looked::How::stood_in});
+  co_await off_thread(call, above, make, is_new);
+  LocalName made;
+  co_await locate(call, path, made);
+  if (is_new) note_made(call, {.thing = {Kind::file, path}, .is_folder = true});
+  if (S_ISDIR(made.mode)) call.restart();
+}
+
+// For a call that has returned, having shown whether a local name exists. With `is_plain`, the program gave
+// just that path.
+Task note_look(Syscall& call, std::string path, Looked::How how, bool is_plain = false) {
   const bool has_missed = call.result() == -ENOENT;
   const bool overwrites = has_missed && is_to_overwrite(call, path);
   if (has_missed && !ties::is_systems(path)) {
     using Aim = Sought::Aim;
     Aim aim = how == Looked::How::found && is_look(call) ? Aim::test : Aim::find;
+    if (is_plain && (aim == Aim::test || unlinks(call)) && is_unconfined(call.process))
+      aim = aim == Aim::test ? Aim::describe : Aim::unlink;
     if (overwrites) aim = how == Looked::How::removed ? Aim::remove : Aim::overwrite;
     const Sought sought{aim, {Kind::file, path}};
     if (is_missing_argument(call, path)) set_seeking_argument(call, true);
-    co_await seek(call, sought);
+    std::optional<FileAtHome> found;
+    co_await seek(call, sought, &found);
     if (is_restart(call.result())) co_return;
     set_seeking_argument(call, false);
+    if (found && how == Looked::How::removed) {
+      call.answer(0);
+    } else if (found && S_ISREG(found->mode)) {
+      co_return answer_as_home(call, *found);
+    } else if (found) {
+      co_await stand_in(call, path, found->mode);
+      if (is_restart(call.result())) co_return;
+    }
   }
   if (overwrites && how != Looked::How::removed) co_return;
   if (has_missed && how != Looked::How::removed) how = Looked::How::missed;
   call.self.note(Looked{std::move(path), how});
 }
 
-// The system's own folders have no FIFOs, and most opens are there.
-bool may_lead_to_fifo(std::string_view path) {
-  constexpr std::array<std::string_view, 7> systems{"/usr/",  "/lib/", "/lib64/", "/etc/",
-                                                    "/proc/", "/sys/", "/dev/"};
-  return std::ranges::none_of(systems, [&](std::string_view folder) { return path.starts_with(folder); });
+// Without waiting for a file server.
+bool surely_has_no_link(const std::string& path) {
+  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS | RESOLVE_CACHED};
+  const long fd = syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how);
+  if (fd < 0) return errno == ENOENT;
+  close(static_cast<int>(fd));
+  return true;
+}
+
+// Whether the kernel will go by the names that the agent makes of that argument. A folder's path can lead
+// elsewhere than to the folder.
+std::function<bool()> agreement_on(const Syscall& call, int folder_index, int path_index) {
+  const pid_t tid = call.tracee.tid();
+  const int folder = folder_index == no_folder_argument ? AT_FDCWD : call.int_arg(folder_index);
+  const bool is_plain = !call.process.traits.has_changed_user && call.number() != SYS_openat2;
+  if (!is_plain || call.tracee.load<char>(call.arg(path_index)) == '/')
+    return [is_plain] { return is_plain; };
+  const std::string link = folder == AT_FDCWD ? "cwd" : fmt::format("fd/{}", folder);
+  return [held = procfs::path(tid, link), named = procfs::path(tid, "root") + procfs::read_link(tid, link)] {
+    std::error_code ignored;
+    return std::filesystem::equivalent(held, named, ignored);
+  };
+}
+
+// Anybody may have put a file here under the name of one that the user has at home. Answers unless the call
+// is to be made. A name that is missing is reported as such, since it could be planted before the kernel
+// looks.
+Task vet(Syscall& call, int folder_index, int path_index, local::Vet what, bool creates) {
+  const ties::Places& places = places_of(call);
+  const std::string path = ties::normal_path(what.path);
+  if (!path.starts_with('/')) co_return;
+  if (!places.is_local(path) && (ties::is_installed(path) || (!what.runs && surely_has_no_link(what.path))))
+    co_return;
+  const auto look = [what, root = procfs::path(call.tracee.tid(), "root"),
+                     agrees = agreement_on(call, folder_index, path_index)] {
+    local::Reply reply = files::find_planted(what, root);
+    if (!reply.paths.empty() && !agrees()) reply.paths.clear();
+    return std::optional(reply);
+  };
+  std::optional<local::Reply> found;
+  const std::string lane(ties::folder_of(path));
+  co_await off_thread(call, lane, look, found);
+  if (!found) co_return call.fail(ENOMEM);
+  for (const local::Entry& entry : found->entries) {
+    if (!places.is_local(entry.path)) continue;
+    const Sought sought{what.runs ? Sought::Aim::run : Sought::Aim::use,
+                        {Kind::file, entry.path},
+                        entry.uid,
+                        call.process.lineage.borrows_memory};
+    while (!call.process.can_ask()) co_await call.changed();
+    const auto reply = call.process.ask([&] { call.self.seek(sought); });
+    while (!*reply) co_await call.changed();
+    const std::optional<Error> error = (*reply)->error;
+    if (error == Error::interrupted) co_return co_await await_departure(call);
+    if (error) co_return call.fail(error == Error::not_permitted ? EACCES : EIO);
+  }
+  if (!creates && !found->paths.empty() && places.is_inside(found->paths.front())) call.fail(ENOENT);
 }
 
 Duration time_for_files() {
@@ -393,10 +541,12 @@ Task create(Syscall& call, int folder_index, int path_index, int flags) {
   const std::string given = path_argument(call, folder_index, path_index), path = ties::normal_path(given);
   const bool is_local = places_of(call).ties(path);
   const bool writes = (flags & (O_CREAT | O_TRUNC)) != 0 || (flags & O_ACCMODE) == O_WRONLY;
-  const bool may_wait = (flags & (O_NONBLOCK | O_DIRECTORY | O_PATH)) == 0 && may_lead_to_fifo(path);
-  if (!is_local && !writes && !may_wait) co_return;
+  const bool may_wait = (flags & (O_NONBLOCK | O_DIRECTORY | O_PATH)) == 0 && !ties::is_installed(path);
+  const local::Vet opened{.path = given, .follows_last = (flags & O_NOFOLLOW) == 0};
+  co_await vet(call, folder_index, path_index, opened, (flags & O_CREAT) != 0);
+  if (call.is_answered() ? call.result() != -ENOENT : !is_local && !writes && !may_wait) co_return;
   const Duration began = time_for_files();
-  co_await run_open(call, path);
+  if (!call.is_answered()) co_await run_open(call, path);
   if (call.result() == -ENXIO && (flags & O_NONBLOCK) != 0) co_return co_await seek_reader(call, path);
   if (call.result() == -ENOENT && (flags & O_CREAT) != 0) {
     LocalName name;
@@ -411,26 +561,19 @@ Task create(Syscall& call, int folder_index, int path_index, int flags) {
   }
 }
 
-// Anybody may have put a file here under the name of one that the user has at home.
 Task seek_program(Syscall& call) {
   const bool has_folder = call.number() == SYS_execveat;
-  const std::string path =
-      ties::normal_path(has_folder ? path_argument(call, 0, 1) : path_argument(call, no_folder_argument, 0));
-  if (!places_of(call).is_inside(path)) co_return;
-  const auto look = [path] {
-    struct stat status {};
-    return lstat(path.c_str(), &status) == 0 && status.st_uid != 0 && status.st_uid != geteuid();
-  };
-  bool is_strangers = false;
-  co_await off_thread(call, path, look, is_strangers);
-  if (!is_strangers) co_return;
-  const Sought sought{Sought::Aim::find, {Kind::file, path}};
-  while (!call.process.can_ask()) co_await call.changed();
-  const auto reply = call.process.ask([&] { call.self.seek(sought); });
-  while (!*reply) co_await call.changed();
-  if ((*reply)->error != Error::interrupted) co_return;
-  if (!call.process.lineage.borrows_memory) co_return co_await await_departure(call);
-  call.refuse(EACCES, "did not run another user's file in place of the one on its home machine");
+  const int folder_index = has_folder ? 0 : no_folder_argument, path_index = has_folder ? 1 : 0;
+  const local::Vet program{.path = path_argument(call, folder_index, path_index),
+                           .runs = true,
+                           .follows_last = !has_folder || (call.int_arg(4) & AT_SYMLINK_NOFOLLOW) == 0};
+  co_await vet(call, folder_index, path_index, program, /*creates=*/false);
+  const std::string path = ties::normal_path(program.path);
+  if (call.result() != -ENOENT || !places_of(call).ties(path) || ties::is_systems(path)) co_return;
+  const Sought sought{.aim = Sought::Aim::find,
+                      .thing = {Kind::file, path},
+                      .cannot_move = call.process.lineage.borrows_memory};
+  co_await seek(call, sought);
 }
 
 bool is_look(const Syscall& call) {
@@ -445,11 +588,13 @@ Task look(Syscall& call) {
   const bool removes = number == SYS_unlink || number == SYS_unlinkat || number == SYS_rmdir;
   const bool has_folder = number != SYS_stat && number != SYS_lstat && number != SYS_access &&
                           number != SYS_unlink && number != SYS_rmdir;
-  std::string path =
-      ties::normal_path(has_folder ? path_argument(call, 0, 1) : path_argument(call, no_folder_argument, 0));
+  const std::string given =
+      has_folder ? path_argument(call, 0, 1) : path_argument(call, no_folder_argument, 0);
+  std::string path = ties::normal_path(given);
   if (!places_of(call).is_inside(path) || places_of(call).is_untied(path)) co_return;
   co_await call.run();
-  co_await note_look(call, std::move(path), removes ? Looked::How::removed : Looked::How::found);
+  const bool is_plain = path == given;
+  co_await note_look(call, std::move(path), removes ? Looked::How::removed : Looked::How::found, is_plain);
 }
 
 // It was not the program that put its temporary files on a file server. NFS goes on showing an open file as
@@ -486,10 +631,10 @@ Task make(Syscall& call) {
     case SYS_mkdirat: return make_folder(call, path_argument(call, 0, 1), call.int_arg(2));
     case SYS_mknod: return make_node(call, path_argument(call, none, 0), call.int_arg(1));
     case SYS_mknodat: return make_node(call, path_argument(call, 0, 1), call.int_arg(2));
-    case SYS_link:
+    case SYS_link: return make_name(call, path_argument(call, none, 1), path_argument(call, none, 0));
     case SYS_symlink: return make_name(call, path_argument(call, none, 1));
     case SYS_symlinkat: return make_name(call, path_argument(call, 1, 2));
-    case SYS_linkat: return make_name(call, path_argument(call, 2, 3));
+    case SYS_linkat: return make_name(call, path_argument(call, 2, 3), path_argument(call, 0, 1));
     case SYS_rename: return rename(call, path_argument(call, none, 0), path_argument(call, none, 1), 0);
     case SYS_renameat: return rename(call, path_argument(call, 0, 1), path_argument(call, 2, 3), 0);
     case SYS_renameat2:

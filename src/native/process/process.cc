@@ -143,6 +143,19 @@ void Process::complain(std::string_view predicate) {
       {.text = fmt::format("{} {}", name.substr(0, name.find('\n')), predicate), .forbids_success = false});
 }
 
+void Process::tell_of_database(const std::string& path) {
+  self_->add_notice(
+      {.text = fmt::format("a process was kept out of {}, a database in WAL mode, since it could "
+                           "not go to the machine where its job has that open",
+                           path),
+       .forbids_success = true});
+}
+
+// Not before, since a program may try again, and get in.
+void Process::give_up_databases() {
+  for (const std::string& path : std::exchange(accounts.refused_databases, {})) tell_of_database(path);
+}
+
 // A program that has just been executed, and has not begun.
 void Process::check_program() {
   if (const std::string_view objection = objection_to_program(threads_.front()->tracee); !objection.empty()) {
@@ -255,6 +268,7 @@ void Process::kill_by(int signal) {
 }
 
 bool Process::finish() {
+  give_up_databases();
   if (has_shortcut(Direction::in)) services_->inflow.close();
   if (is_running()) {
     kill_real();
@@ -484,6 +498,7 @@ void Process::on_executed() {
   threads_.front()->wants_trap = false;
   threads_.front()->awaited_signals = 0;
   if (has_shortcut(Direction::in)) services_->inflow.close();
+  give_up_databases();
   traits.shortcuts = {};
   traits.own_answers = {};
   traits.has_advised = false;

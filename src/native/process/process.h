@@ -116,8 +116,9 @@ struct Accounts {
   std::array<Duration, 2> used_at_timers{};  // The processor time when those of `alarm` were set.
   bool has_unseen_interrupt = false;  // Ctrl-C's SIGINT has left the core, and the program has not had it.
   std::map<int, FastTimer> fast_timers;
-  std::uint64_t copied_again = 0;    // Bytes that its last move sent twice.
-  std::uint64_t nameless_bytes = 0;  // That it sent of nameless files.
+  std::uint64_t copied_again = 0;              // Bytes that its last move sent twice.
+  std::uint64_t nameless_bytes = 0;            // That it sent of nameless files.
+  std::vector<std::string> refused_databases;  // It waited in vain for these, and has not got in since.
 };
 
 // What matters between a fork and the exec that may follow it.
@@ -207,6 +208,7 @@ class Process final : public Pproc {
   void on_executed();
   // Tells the job's user what the program could not do. `predicate` follows the program's name.
   void complain(std::string_view predicate);
+  void tell_of_database(const std::string& path);  // That it was kept out of.
   // At once, and before it is run.
   void on_signalled(int signal);
   // While its strand waits for memory. It may be given a signal, or be killed.
@@ -232,6 +234,7 @@ class Process final : public Pproc {
   bool note_program(const Lineage& before, bool may_leave);
   bool take_over_from_startup();
   void check_program();
+  void give_up_databases();
   void hold_threads();
   void pace();
   void hurry(bool hurried);

@@ -191,6 +191,20 @@ void go_to_earlier_program(Process& process, std::string_view name, std::string_
   }
 }
 
+int objection_to(Process& process, std::string_view path, int flags, bool runs) {
+  ties::Locality* locality = process.services.options.locality;
+  if (locality == nullptr) return 0;
+  // The path of any other folder may have come to mean another.
+  const ties::Places& places = locality->places();
+  const bool is_exact =
+      path.starts_with('/') || std::ranges::count(places.local, process.state.settings->folder.path) != 0;
+  const std::optional<int> error =
+      locality->objection_to(process.self, {process.absolute(path), runs, (flags & O_NOFOLLOW) == 0},
+                             (flags & O_CREAT) != 0 || !is_exact);
+  if (!error) throw Suspended{};
+  return *error;
+}
+
 bool is_about_to_make(Process& process, const std::string& path, int flags) {
   if ((flags & O_CREAT) == 0 || local_name(process, path).empty()) return false;
   return process.ask([&] { return Io::stat(process.reach(path), true, process.state.descriptors); }).error ==

@@ -18,6 +18,10 @@ void go_to_folders(Process& process, std::string_view search_path);
 void go_to_earlier_program(Process& process, std::string_view name, std::string_view search_path,
                            std::string_view found);
 
+// Just before an open or an exec: the errno with which it must fail, lest it find what another user has
+// planted on this machine, or 0.
+int objection_to(Process& process, std::string_view path, int flags, bool runs = false);
+
 // Before an open: whether it would make a new local file.
 bool is_about_to_make(Process& process, const std::string& path, int flags);
 void note_look(Process& process, std::string_view path, int error);

@@ -161,6 +161,10 @@ bool Process::can_access(std::string_view path, int mode) {
 
 const Answer& Process::open_once(std::string_view path, int flags) {
   if (scratch().io && has_signal()) scratch().io.interrupt();
+  if (asked_ == scratch().answers.size() && !scratch().io) {
+    go_to(*this, absolute(path));
+    if (const int error = objection_to(*this, path, flags)) remember(IoResult{.error = error});
+  }
   const Answer& opened = ask_about(path, [&] {
     Io io = Io::open(reach(path), flags, 0666 & ~state.settings->umask, state.descriptors);
     if (has_signal()) io.interrupt();

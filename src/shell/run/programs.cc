@@ -1,5 +1,6 @@
 #include "shell/run/programs.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -149,6 +150,7 @@ std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_v
   }
   if (process.services.launcher == nullptr) cannot_run(name, ENOSYS);
   program.directory = directory_for_program(process);
+  if (const int error = objection_to(process, *path, O_RDONLY, /*runs=*/true)) cannot_run(name, error);
   OrErrno<std::unique_ptr<Pproc>> launched = process.services.launcher->launch(std::move(program));
   if (!launched) cannot_run(name, launched.error());
   return std::move(*launched);
