@@ -5,6 +5,9 @@ Frames on several machines each miss a name in `/tmp`, and rename the same bytes
 We tried taking two renamed files with the same bytes for one. But they may be two counts that should have been added, under a lock that vproc cannot tie to them. That gave
 a wrong count with status 0, which is worse, so we took it out again. `counts-under-a-shared-lock-are-not-taken-for-one` guards against it.
 
+Comparing times would not help: frames seldom miss the name in the same instant, so on one machine most would have found the entry. They would have to be told, at the miss, that a sibling on another machine has made
+the name, and be given its file. That was not built.
+
 **Still open.** `frames-fill-one-cache-in-tmp` is expected to fail.
 
 A user sees: frames on several machines that each miss one name in `/tmp` and then write it, as for a cache, fail the job even if they write the same bytes; the copies are kept and named.

@@ -143,6 +143,7 @@ Task seek_source(Syscall& call, std::string path) {
   if (name.path.empty() || name.mode != 0 || ties::is_systems(name.path)) co_return;
   const Sought sought{Sought::Aim::find, {Kind::file, name.path}};
   co_await seek(call, sought);
+  if (!is_restart(call.result())) call.self.note(Looked{std::move(name.path), Looked::How::missed});
 }
 
 Task make_name(Syscall& call, std::string path, std::string source = "") {
@@ -332,6 +333,14 @@ Task note_look(Syscall& call, std::string path, Looked::How how, bool is_plain =
   if (overwrites && how != Looked::How::removed) co_return;
   if (has_missed && how != Looked::How::removed) how = Looked::How::missed;
   call.self.note(Looked{std::move(path), how});
+}
+
+Task note_miss_through_link(Syscall& call, std::string given) {
+  const std::string lane(ties::folder_of(given));
+  const auto follow = [given] { return files::follow_links(given); };
+  std::string path;
+  co_await off_thread(call, lane, follow, path);
+  if (places_of(call).ties(path)) co_await note_look(call, std::move(path), Looked::How::found);
 }
 
 // Without waiting for a file server.
@@ -546,6 +555,7 @@ Task create(Syscall& call, int folder_index, int path_index, int flags) {
   co_await vet(call, folder_index, path_index, opened, (flags & O_CREAT) != 0);
   if (call.is_answered() ? call.result() != -ENOENT : !is_local && !writes && !may_wait) co_return;
   const Duration began = time_for_files();
+  if (call.is_answered() && !is_local) co_return co_await note_miss_through_link(call, given);
   if (!call.is_answered()) co_await run_open(call, path);
   if (call.result() == -ENXIO && (flags & O_NONBLOCK) != 0) co_return co_await seek_reader(call, path);
   if (call.result() == -ENOENT && (flags & O_CREAT) != 0) {

@@ -3,11 +3,14 @@
 machines 2
 cat >frame <<'END'
 #!/usr/bin/python3
-import contextlib, os, socket, sys, time
+import atexit, contextlib, os, socket, sys, time
 folder, file = "/tmp/out/day", "/tmp/out/day/picture"
 open("on-" + socket.gethostname(), "w").close()
 while len(sys.argv) > 1 and not (os.path.exists("on-render1") and os.path.exists("on-render2")): time.sleep(0.05)
-if len(sys.argv) > 1 and socket.gethostname() == "render1": sys.exit()
+if len(sys.argv) > 1 and socket.gethostname() == "render1":  # It keeps home full.
+    while not os.path.exists("on-end"): time.sleep(0.05)
+    sys.exit()
+atexit.register(lambda: open("on-end", "w").close())
 if not os.path.isdir(folder): os.makedirs(folder)
 exec(os.environ["STEPS"])
 END
