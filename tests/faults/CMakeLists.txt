@@ -1,5 +1,8 @@
 vproc_program(witness SOURCES witness.c)
 target_compile_definitions(witness PRIVATE _GNU_SOURCE)
+# A sanitizer's terabytes of shadow memory take many seconds to search at each move.
+target_compile_options(witness PRIVATE -fno-sanitize=all)
+target_link_options(witness PRIVATE -fno-sanitize=all)
 
 add_library(false_clock MODULE ../cases/lib/false_clock.c)
 target_compile_definitions(false_clock PRIVATE _GNU_SOURCE)

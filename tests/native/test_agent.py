@@ -177,7 +177,8 @@ class Agent(ProgramTest):
 
     @needs_root
     def test_the_right_to_signal_is_the_kernels_for_sessions_zombies_and_capabilities(self):
-        on_linux = subprocess.run([PYTHON, "-c", SIGNAL_RULES], capture_output=True, text=True, check=True).stdout
+        on_linux = subprocess.run([PYTHON, "-c", SIGNAL_RULES], capture_output=True, text=True, check=True,
+                                  start_new_session=True).stdout  # Our own group may be outside our PID namespace.
         self.assertIn("(12, 12, 12) no no no yes yes yes", on_linux)
         self.assertRan(self.cluster.vp("run", "-c", '"$0" -c "$1"; true', PYTHON, SIGNAL_RULES), 0, on_linux)
 
