@@ -27,6 +27,7 @@
 // refute: effect_unprefaced -DMOVES=1 -DFORKS=1 -DCRASHES=0 -DEFFECT_UNPREFACED
 // refute: not_adopted -DMOVES=1 -DFORKS=1 -DCRASHES=1 -DNOT_ADOPTED
 // refute: unsettled_answer -DMOVES=1 -DFORKS=0 -DCRASHES=1 -DUNSETTLED_ANSWER
+// refute: dead_holder_ignored -DSENDER=0 -DHOME=2 -DMOVES=2 -DFORKS=0 -DCRASHES=1 -DDEAD_HOLDER_IGNORED
 
 #ifndef MOVES
 #define MOVES 2
@@ -298,10 +299,16 @@ inline cause_effect(to) {
 #endif
 }
 
+// The origin need not wait for the barrier if the node that crashed was not in the set.
+#ifdef DEAD_HOLDER_IGNORED
+#define IS_WHOLE (me == 0 && view[me] == crashes)
+#else
+#define IS_WHOLE (me == 0 && view[me] == crashes && (holders & (CRASHED(1) * BIT(1) | CRASHED(2) * BIT(2))) == 0)
+#endif
 #ifdef UNSETTLED_ANSWER
 #define MAY_ANSWER(n) (me == TRACKER && (askers & BIT(n)) != 0)
 #else
-#define MAY_ANSWER(n) (me == TRACKER && (askers & BIT(n)) != 0 && SETTLED)
+#define MAY_ANSWER(n) (me == TRACKER && (askers & BIT(n)) != 0 && (SETTLED || IS_WHOLE))
 #endif
 #ifdef ANSWER_BEFORE_LANDING
 #define MAY_ECHO(n) visited_by[me * N + (n)]

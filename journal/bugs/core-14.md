@@ -9,9 +9,16 @@ What nobody has claimed is recorded as killed by node failure. We chose this ove
 The cases are `first-process-is-reported-dead-amid-other-failures` and `lost-job-is-reported-in-10-s-while-other-machines-fail`. `ALostLeaderIsReportedInTimeWhileOneNodeAfterAnotherFails` in `tests/ledger` adds moves, exits
 and a coordinator's death. A search costs three messages a node, and may delay a first process's move by one verdict.
 
-**Still open.** `vp run` says in time that the first process was killed, but the job's end still needs a settled view. So `vp run` and `vp wait` return only when the failures pause.
+**The job's end.** That left `vp run` and `vp wait` waiting until the failures paused, since a job's end, and the return of a signal to it, needed a settled view (K46).
 
-The case for that is `wait-for-a-lost-job-returns-in-10-s-while-other-machines-fail`, where `vp wait` returned after 22 s. Only the job's tracker knows that no process
-is left, and it answers only in a settled view.
+But no process leaves a node before the tracker has that node's claim, so a node set is whole unless one of its own nodes has died. The tracker now answers at once in that case.
+Otherwise it holds a muster after 500 ms. Each member answers once, when it has recovered by itself, and then no process of the dead node can be anywhere unknown. A tracker that stands in for a dead origin
+keeps its records for as long as it skips no view, and needs two musters: a node that died without answering the first may have passed a process on. The first coordinator ends a job that has a status and an empty set.
 
-A user sees: while machines keep failing every few seconds, `vp run` says in time that node failure killed the job's first process, but it and `vp wait` return only when the failures pause.
+The cases are `wait-for-a-lost-job-returns-in-10-s-while-other-machines-fail` and `ctrl-c-returns-while-other-machines-fail`. `tests/ledger` has `JobsEndWhileOneNodeAfterAnotherFails` and `NoJobThatKeepsMoving...`.
+`models/wave.pml` checks the early answer. It has only one crash, so the musters are checked by the simulator, whose random runs now include a trickle of crashes.
+
+**Cost.** A muster is two messages for each member, again every 100 ms while that one is recovering, from each tracker with a question that has waited 500 ms. `AskNodeSet` has grown by a byte.
+
+**What still takes time.** A job that was lost with its origin is told of within 10 s, but may end up to one verdict later. Listings give 75 and no room is granted until the failures pause,
+and a process that waits for a lost stream, or a move that was bound for the dead node, holds its job until then. Those cost time, and no answer is wrong.

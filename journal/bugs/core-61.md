@@ -5,8 +5,11 @@ A process that had caused a notice could exit, or move away, and its node die be
 Until a notice is stored, it now goes with each exit report and each move of the job's processes from that node, and the receiving node submits it too. Nothing waits for the store.
 `ANoticeLeavesItsNodeWithTheJobsProcess` in `tests/ledger` checks the move; no test stages the exit. The two messages have grown by a byte.
 
-**Still open.** The coordinators keep the list of nodes with orphans in memory, so an orphan that dies together with all of them is not named. The case is
-`orphan-lost-with-all-coordinators-is-told-of`. Storing the list would cost a write to etcd whenever a job's first orphan appears on a node; that has not been tried.
+**Orphans that die with every coordinator.** The coordinators kept the list of nodes with orphans only in memory. The first one now copies it to the store, 250 ms after a change, and reads it back when it is new.
+Since the copy may be that much behind, the notice says "probably". The case is `orphan-lost-with-all-coordinators-is-told-of`. It costs at most four writes a second, to the new keys `orphans/`.
+
+**Still open.** An orphan that the store has not heard of yet is still not named, as when etcd stalls. `orphan-lost-with-all-coordinators-while-etcd-stalls-is-told-of` shows it.
+To close that, a parent's exit and an orphan's move would have to wait for etcd, through whose loss processes are promised to run on.
 A node that dies within moments of an orphan's exit may also be blamed for it, which has not been staged.
 
-A user sees: if an orphan's node crashes together with every coordinator, `vp run` does not say that node failure killed one of the job's processes.
+A user sees: if a new orphan's node crashes together with every coordinator before etcd has heard of that orphan, `vp run` does not say that node failure killed one of the job's processes.

@@ -10,8 +10,22 @@
 
 **Cost.** After a `chown` or `chmod` of its log, a stopped member waits for both others too.
 
-**Still open.** A snapshot of a whole virtual machine, memory and disk blocks alike, is the same bit for bit as the machine was. No guard on it can tell, and if etcd was running then, no guard runs at all.
-Dropping the note would cover only snapshots taken while etcd was down, and would make a crash of one member, while another is down, wait for the operator. A false `vouch`, and copies of all disks, remain too.
-`status-survives-one-etcd-machine-put-back-bit-for-bit` shows it.
+**Still open.** A snapshot of a whole virtual machine, memory and disk blocks alike, is the same bit for bit as the machine was. No fix keeps the promise that any two members of etcd are enough. Take two runs:
 
-A user sees: if one etcd machine is put back from a snapshot of its disk and memory, while the member that has the latest records is down, `vp wait` can say "no such job" of a status that it has told.
+1. C is down. A and B store a status, which is told. B and every daemon die. A is put back to before the status, and C returns.
+2. C is down. A stops at the moment of the snapshot, so the status is never stored or told. B and every daemon die. A goes on, and C returns.
+
+A, C and the new daemons hold the same bytes in both, and hear the same. In the second they must serve without B, which may be gone for good, and so they do in the first.
+In general a write to w members of three survives one that goes back only if it is read from 5 - w of them. So either every write or every recovery needs all three.
+
+**What was considered.**
+
+- *Drop the note,* so that a member that starts needs both others. The case would pass. But `test_members_that_only_crashed_need_no_third` is the second run, and would fail. And the loss would remain
+  whenever A's etcd was running in the snapshot and C was cut off or paused, since then no member starts and no guard runs.
+- *Keep the note in a process, or tie it to its own inode.* That defeats the way in which the case copies the note, and no real snapshot.
+- *Ask a witness outside etcd.* The coordinators are one, and write a lost record again if any of them lives. With all of them dead too, only a second store on the nodes' disks would remember.
+
+The rest of K4 is the same run with a false `vouch` or copies of all disks. So is a member that reboots within 100 ms of its promotion, and says that it has no log, while another's disk is put back. That was not staged.
+`status-survives-one-etcd-machine-put-back-bit-for-bit` shows the bug.
+
+A user sees: if one etcd machine is put back from a snapshot of its disk and memory, while the member that has the latest records and every coordinator are down, `vp wait` can say "no such job" of a status that it has told.

@@ -13,6 +13,10 @@
 Binding votes would also kill every node that was silent for 4 s during a stall of etcd, and a stall of etcd is promised to kill nobody. And the report alone is not enough: which processes a dead node held
 is settled by a view, whose barrier waits for the coordinators to load the store.
 
-**Still open.** A fix needs views that the coordinators agree on without etcd, and so a second consensus with disks of its own.
+**Still open.** A death that is reported must stay a fact whoever restarts afterwards, so it must first be on a majority of some disks. Only etcd has any (K50).
+A fix needs views that the coordinators agree on without etcd, and so a second consensus with disks of its own, which would in turn have to survive old and empty disks.
+
+Making the node end itself does not help. If an incarnation gave up once it had lacked a lease for some seconds, its death could be reported by the clock alone. But a node cannot tell
+that from a stall of the whole cluster, which is promised to kill nobody. With the default layout the two members of etcd that are lost are on coordinators' machines, so only a stall of etcd's own processes or disks meets this.
 
 A user sees: while etcd has no majority, the processes of a node that crashes are not reported dead until etcd is back.

@@ -16,4 +16,8 @@ A node takes no new client for 300 ms after it thaws, and a client that has foun
 So does the whole farm if etcd fails between that write and the commit.
 In both, a commit is on its way and may land at any time, so a lease could outlast its verdict. `node-that-stalls-as-etcd-fails-thaws` shows the first.
 
+No fix removes that. A coordinator whose commit has no answer cannot tell whether it was lost, or was made just before etcd lost its majority and will be read by a joiner or a restarted coordinator the moment that it is back.
+If the node were granted a lease meanwhile, it could run after its death had been reported. A write just before each vote would only shorten the window, from about 3 s to a round trip, and would delay every verdict; it was not made.
+The node had been silent for long enough to be declared dead, so with etcd well it would have lost its processes.
+
 A user sees: if etcd loses its majority at the moment of a verdict or a change of coordinators, that node, or the whole farm, stays frozen until etcd is back.

@@ -16,11 +16,17 @@ A coordinator that is left alone now notes that in the store (`mandate/alone`), 
 The tests are `farm-survives-though-the-coordinator-beyond-a-cut-restarts`, `ACoordinatorThatIsLeftAloneAndThenRestartsIsNoLessPatient` and `ACoordinatorThatRestartsAsItIsCutOffIsPatient...`.
 If the power fails on the coordinator's machine last, and under half of the farm comes back with only that coordinator, it too waits 2 minutes.
 
-**Still open.** A small side that alone has the store sees exactly what the survivors of a crash see, so whatever it must do after that crash it also does after the cut:
+**Another sibling.** With all three coordinators on the small side, the rest were declared dead after 6 s even if they still reached etcd, as when a firewall stops only UDP. That can be told from a crash.
+A node that has lost its lease and hears no majority now writes to `pleas/N` once a second. A coordinator that hears under half of the members reads those keys, and while most members plead it votes on none of them.
+A node that then crashes still has its verdict within 10 s. The tests are `farm-survives-a-cut-of-its-udp-to-all-coordinators` and `MostNodesOutliveACutFromAllTheCoordinators...`.
+The cost is that those nodes stay frozen, and no view settles, until the cut is mended; and etcd takes a write a second from each frozen node. A plea only puts a vote off, which `models/lease.pml` already allows at any step.
+
+**Still open.** What is left (K51) has no fix that keeps the other promises. Take one run in which the large side crashes, and one in which it is cut off at the same moment from the small side and from etcd's majority.
+The small side receives the same bytes at the same times in both, so whatever it must do after the crash it also does after the cut:
 
 - With two coordinators it declares the rest dead after 6 s. The crash must be reported within 10 s, and what was reported dead may never run again, so no fix keeps both promises.
   `farm-survives-the-loss-of-its-link-to-etcd-and-two-coordinators` shows it.
-- With one it does so after 2 minutes. To wait for ever would leave a real crash unreported, and the survivors frozen, until an operator came.
+- With one it does so after 2 minutes. To wait for ever would leave a real crash unreported, and the survivors frozen, until an operator came, and a coordinator that dies is promised to be replaced with no command.
 - It waits only 6 s if its daemon died within seconds of the cut's beginning, and no other node of its side ran on. That is what a loss of power everywhere looks like.
 
 A user sees: if a partition leaves etcd's majority and two coordinators on a small side (or one coordinator, for over 2 minutes), the processes of all the other nodes are killed by node failure.

@@ -15,8 +15,15 @@ For the limit: `no-more-than-one-node-of-fifteen-is-down-for-want-of-tcp`, `Data
 
 **Cost.** A node without a data path asks for invitations twice a second, so that it is known to live. The charter and `Heartbeat` changed.
 
-**Still open.** If more busy nodes lose their path than the limit allows, or nodes of more machines, no view settles until the network is mended or those daemons are stopped. Listings then give 75, and no job can end.
-`ctrl-c-returns-beside-a-busy-machine-without-tcp` shows it. The limit is promised, and a view cannot settle without those nodes, since only they know what they hold.
-A box that acknowledges TCP and drops it still looks like a busy node, which must not be removed; and a node that is two relays away is still removed.
+**Standing aside, and the contract.** The rule "never removes more than one node or a tenth". A node that stands aside does leave the view, so we compared it with a suspect that stays, by all that a user can see.
+Neither loses a process, a status or a stream, neither is given work, both are listed as suspects with the same reason, and both serve again by themselves once the path is mended.
+So we hold that it is not removed in the contract's sense. Without it, `vp ps` would give 75 to everybody for as long as one idle machine had no TCP.
 
-A user sees: if more nodes lose their data path at once than one or a tenth of the farm, listings give 75 and no job can end until the network is mended or those daemons are stopped.
+**Busy nodes beyond the limit.** They must stay, and no view can settle without them, since only they know what they hold. Signals to other jobs, and those jobs' ends, no longer wait for a settled view (see core-14).
+The case is `ctrl-c-returns-beside-a-busy-machine-without-tcp`.
+
+**Still open.** All else that needs a settled view still waits until the network is mended or those daemons are stopped: listings give 75, and no room is granted. `need-is-granted-beside-a-busy-machine-without-tcp` shows it.
+A job also waits if it had a process on the one node that was removed, since that node may have passed it to one of those that cannot be asked.
+A box that acknowledges TCP and drops it still looks like a busy node, which must not be removed; and a node that is two relays away is still removed (K44).
+
+A user sees: if more busy nodes lose their data path at once than one or a tenth of the farm, listings give 75 and no `need` is granted until the network is mended or those daemons are stopped.

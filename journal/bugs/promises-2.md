@@ -4,7 +4,8 @@ SECURITY.md says that users can fetch new tickets after the second step of a cha
 
 By reading, `vp cluster reload` only sends SIGHUP, and a daemon reads its credentials off its loop. A ticket that is asked for in between is made from the old secret. That code is the same in 6dfbdea.
 
-**Still open.** No fix was attempted. The reload could wait until each node has loaded the step. The case `ticket-fetched-right-after-a-reload-outlives-the-old-secret` races:
-it failed one run of two, and passed its one run on 6dfbdea. Its control, which waits a second after the reload, passed. `make faults-work` can fail in this way too.
+**Fix.** While a daemon reads its credentials it turns away, retryably, a client that has come for a ticket, which then tries again. That covers `systemctl reload` too, which a wait in `vp cluster reload` would not.
 
-A user sees: during a change of the secret, a ticket fetched within moments of the second step's reload stops working at the third step, and has to be fetched again.
+**Tests.** `ticket-fetched-right-after-a-reload-outlives-the-old-secret` races. `ticket-waits-for-a-reload-that-is-slow` does not.
+
+**Cost.** No ticket can be fetched from a node while its credentials' file server stalls a reload.

@@ -87,10 +87,27 @@ class RandomTrial {
       case Climate::stalls: return stall(span);
       case Climate::crashes: return crash_a_minority(span);
       case Climate::chaos:
+        if (cluster_.options().nodes >= 5 && cluster_.options().seed % 5 == 0) return trickle(span);
         if (random_.percent(15)) drain_a_node(span);
         faults_.spread(random_.one_of({1, 1, 2, 3, 5, 8}), span);
         return testbed_.run_for(span + random_.one_of<Duration>({0s, 6s, 12s}));
     }
+  }
+
+  // Each node crashes before the verdict on the last, so that no view settles.
+  void trickle(Duration span) {
+    testbed_.run_for(random_.any_scale(span, 10));
+    for (int crashes = random_.between(2, 6); crashes > 0; --crashes) {
+      const NodeId victim = cluster_.any_node();
+      improviser_.burst();
+      testbed_.run_for(random_.any_scale(20ms));
+      cluster_.crash(victim);
+      cluster_.after(random_.between(4s, 9s), [=, this] {
+        if (cluster_.has_crashed(victim)) cluster_.restart(victim);
+      });
+      testbed_.run_for(random_.between(1s, 3500ms));
+    }
+    testbed_.run_for(9s);
   }
 
   void drain_a_node(Duration span) {

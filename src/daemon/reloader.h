@@ -23,6 +23,8 @@ class Reloader {
   using Apply = std::function<void(net::Outcome<Reloaded>)>;
   Reloader(boost::asio::io_context& loop, std::filesystem::path config, Apply apply);
 
+  bool is_reading() const { return reader_.joinable(); }
+
  private:
   void await_signal();
   void begin();

@@ -72,6 +72,7 @@ Ledger::Parts::Parts(Context given) : context(std::move(given)) {
   context.barrier.on_settled([this] {
     record_table.on_settled();
     leader_search.on_settled();
+    orphan_watch.on_settled();
     if (record_server) record_server->respond();
     if (lost_jobs) lost_jobs->on_settled();
     allowances.on_settled();
@@ -109,7 +110,9 @@ void Ledger::Parts::on_view_change() {
 void Ledger::Parts::recover(const Barrier::Done& done) {
   submitter.await_filing([this, done] {
     if (record_server) {
-      record_server->recover(done);
+      record_server->recover([this, done, view = context.view()] {
+        if (view == context.view()) orphan_watch.recover(done);
+      });
     } else {
       done();
     }

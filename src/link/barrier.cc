@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "link/muster.h"
+
 namespace vproc {
 namespace {
 
@@ -43,6 +45,8 @@ Barrier::Barrier(Roster& roster, Post& post) : roster_(roster), post_(post) {
   post.on<Settled>([this](Incarnation, Settled message) {
     if (message.view == roster_.view().number && !is_settled()) settle();
   });
+  post.on<Muster::Call>(
+      [this](Incarnation from, Muster::Call) { post_.send(from, Muster::Answer{begun_ && busy_ == 0}); });
 }
 
 void Barrier::add_participant(std::function<void(Done)> recover) {

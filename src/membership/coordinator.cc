@@ -22,6 +22,7 @@ Coordinator::Coordinator(Context& context, CharterSync& charter_sync)
       mandate_(context, charter_sync, [this] { propose(); }),
       former_terms_(context),
       takeover_(context, watch_),
+      pleas_(context, watch_),
       seated_at_(context.now()),
       last_tick_(context.now()),
       ticker_(context.timers, [this] { tick(); }) {}
@@ -113,6 +114,7 @@ void Coordinator::tick() {
   review_data_paths();
   mandate_.renew();
   takeover_.advance(ran, mandate_.remaining() > context_.timing().mandate / 2);
+  pleas_.advance();
   if (watch_.votes().any()) {
     const Votes votes{PackedNodes(watch_.votes())};
     for (const NodeId coordinator : context_.charter.coordinators) context_.send(coordinator, votes);
@@ -258,13 +260,14 @@ bool Coordinator::apply_wishes(Charter& next) const {
   return changed;
 }
 
-// A joiner needs as many coordinators as a lease does, unless we hear fewer ourselves. One that has the old
-// incarnation's address proves that incarnation gone, so it waits for no verdict.
+// A joiner needs as many coordinators as a lease does. If we hear fewer ourselves, we may be the one that is
+// cut off, and take only the restart of a member. One that has the old incarnation's address proves that
+// incarnation gone, so it waits for no verdict.
 bool Coordinator::is_admissible(NodeId node, const Applicant& applicant) const {
   if (context_.now() - applicant.heard > context_.timing().suspicion) return false;
   const std::size_t majority = majority_of(context_.charter.coordinators.size());
-  if (applicant.join.inviters < majority && watch_.hears_coordinators()) return false;
   const Enrolment* old = context_.charter.find_alive(node);
+  if (applicant.join.inviters < majority && (old == nullptr || watch_.hears_coordinators())) return false;
   return old == nullptr ||
          (old->member.since == applicant.join.replaces && old->member.address == applicant.address);
 }

@@ -4,6 +4,7 @@
 #include "base/lifetime.h"
 #include "membership/former_terms.h"
 #include "membership/mandate.h"
+#include "membership/pleas.h"
 #include "membership/takeover.h"
 #include "membership/watch.h"
 
@@ -55,6 +56,7 @@ class Coordinator {
   Mandate mandate_;
   FormerTerms former_terms_;
   Takeover takeover_;
+  Pleas pleas_;
   std::map<NodeId, NodeSet> ballots_;  // Every coordinator's votes in this view.
   std::map<NodeId, Applicant> applicants_;
   std::map<NodeId, Instant> knocked_;  // When each last asked for an invitation, or left the view.

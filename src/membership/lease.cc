@@ -9,8 +9,10 @@ Lease::Lease(Context& context, ViewNumber since, const Wishes& wishes, std::func
     : context_(context),
       since_(since),
       wishes_(wishes),
+      pleader_(context),
       next_beat_(context.timers, [this, on_pulse = std::move(on_pulse)] {
         beat();
+        if (is_cut_from_coordinators()) pleader_.plead();
         on_pulse();
       }) {}
 
@@ -45,8 +47,10 @@ void Lease::beat() {
 
 void Lease::on_new_charter() {
   if (std::exchange(term_, context_.charter.term) == context_.charter.term) return;
-  grantors_.clear();
-  for (const NodeId coordinator : context_.charter.coordinators) grantors_[coordinator] = {};
+  // A new term must not make a deaf node look well.
+  auto before = std::exchange(grantors_, {});
+  for (const NodeId coordinator : context_.charter.coordinators)
+    grantors_[coordinator] = {.unanswered = before[coordinator].unanswered};
   beat();
 }
 
@@ -72,6 +76,12 @@ void Lease::on(Acknowledgement ack, NodeId from) {
     // Ask again soon, but only of a coordinator that has time to refuse promptly.
     next_beat_.set_within(context_.timing().heartbeat / 4);
   }
+}
+
+bool Lease::is_cut_from_coordinators() const {
+  const auto heard =
+      std::ranges::count_if(grantors_, [](const auto& entry) { return !entry.second.is_deaf_to(); });
+  return context_.now() >= end_ && static_cast<std::size_t>(heard) < majority_of(grantors_.size());
 }
 
 void Lease::extend() {

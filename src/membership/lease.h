@@ -1,6 +1,7 @@
 // An incarnation's side of the lease: it sends heartbeats, and may run while a majority's grants last.
 #pragma once
 
+#include "membership/pleas.h"
 #include "membership/setting_wishes.h"
 
 namespace vproc::membership {
@@ -36,6 +37,7 @@ class Lease {
   };
 
   void extend();
+  bool is_cut_from_coordinators() const;
 
   Context& context_;
   const ViewNumber since_;
@@ -45,6 +47,7 @@ class Lease {
   Instant end_ = Instant::min();
   NodeSet suspects_;
   LoadHints hints_;
+  Pleader pleader_;
   Timer next_beat_;
 };
 

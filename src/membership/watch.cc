@@ -112,6 +112,11 @@ void Watch::note_death(NodeId node) {
   list_avoided();
 }
 
+void Watch::excuse(NodeId node, Duration ago) {
+  Duration& held_against = members_.at(node).held_against;
+  held_against = std::min(held_against, ago);
+}
+
 void Watch::break_silence(NodeId node, Watched& watched) {
   watched.silence = watched.held_against = 0s;
   suspects_.reset(number_of(node));

@@ -38,6 +38,8 @@ class Watch {
   // It has been admitted, but does not know that yet.
   void hear_joiner(NodeId node, const Join& join);
   void note_death(NodeId node);
+  // It is known to have lived so long ago, so no earlier silence is held against it.
+  void excuse(NodeId node, Duration ago);
   LoadHints sample_hints();
 
   // What was sent in an earlier view than this shows no life: we could not tell it from a replay.

@@ -193,6 +193,9 @@ Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, const Clien
     auto identity = peer_identity(connection->channel().fd());
     if (!identity) return failure("the kernel does not say who the caller is");
     // Root may do anything through vproc, and its programs have every capability of the daemon's.
+    if (identity->uid == root_uid && peer_pid(connection->channel().fd()) == 0)
+      return failure(
+          "the caller is root outside the daemon's PID namespace; enter it, or call as another user");
     if (identity->uid == root_uid && is_peer_confined(connection->channel().fd()))
       return failure("the caller is root but lacks some of root's capabilities; call as another user");
     hooks_.client(connection,

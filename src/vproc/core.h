@@ -65,7 +65,7 @@ struct Core {
   Hosts hosts;
 
   // tracking/
-  Tracker tracker{roster, post, barrier, options.serials, options.serial_offset};
+  Tracker tracker{roster, timers, post, barrier, options.serials, options.serial_offset};
   Claims claims{roster, post, barrier, tracker};
 
   // process/

@@ -180,6 +180,54 @@ TEST_F(LedgerTest, ALostLeaderIsReportedInTimeWhileOneNodeAfterAnotherFails) {
   });
 }
 
+TEST_F(LedgerTest, JobsEndWhileOneNodeAfterAnotherFails) {
+  for_each_seed(Seeds::fixed(20), [this](std::uint64_t seed, bool trace) {
+    form({.nodes = 18, .seed = seed, .trace = trace});
+    const JobId lost = start(others[13], {.leader_lives = 1h}, std::nullopt);
+    move(others[13], lost, others[0]);
+    const JobId lost_with_origin = start(others[0], {.leader_lives = 1h}, std::nullopt);
+    const JobId unharmed = start(others[14], {.leader_lives = 6s, .code = 3, .child_lives = 15s});
+    for (int next = 0; next <= 10; ++next)
+      cluster->after(next * 3s, [=, this] { cluster->crash(others[next]); });
+    const Duration crashed = cluster->now();
+    EXPECT_EQ(wait(coordinators[2], lost), Status::node_failure());
+    EXPECT_LT(cluster->now() - crashed, 10s);
+    EXPECT_EQ(wait(coordinators[2], lost_with_origin), Status::node_failure());
+    EXPECT_LT(cluster->now() - crashed, 14s);
+    EXPECT_EQ(wait(coordinators[2], unharmed), Status::exited(3));
+    EXPECT_LT(cluster->now() - crashed, 17s);
+  });
+}
+
+TEST_F(LedgerTest, NoJobThatKeepsMovingIsTakenToHaveEndedWhileOneNodeAfterAnotherFails) {
+  for_each_seed(Seeds::fixed(20), [this](std::uint64_t seed, bool trace) {
+    form({.nodes = 10, .seed = seed, .weather = {.straggle_percent = 20}, .trace = trace});
+    Random& random = cluster->random();
+    std::set<JobId> ended;
+    for (int count = 0; count < 10; ++count) {
+      const JobId job = start(cluster->any_node(), {.leader_lives = 1h}, std::nullopt);
+      at(coordinators[0], [=, this, &ended](Office&) {
+        cluster->node(coordinators[0])->kernel().await_job_end(job, false, [job, &ended] {
+          ended.insert(job);
+        });
+      });
+      for (int moves = 0; moves < 200; ++moves) {
+        cluster->after(random.between(1, 5) * 3s + random.between(-20ms, 5ms), [=, this] {
+          move(coordinators[0], job, cluster->any_node(), [](const MoveResult&) {});
+        });
+      }
+    }
+    for (int next = 1; next <= 5; ++next)
+      cluster->after(next * 3s, [=, this] { cluster->crash(others[next]); });
+    cluster->run_for(40s);
+    for (const JobId job : ended) {
+      for (const Member& member : cluster->view().members)
+        EXPECT_FALSE(cluster->node(member.node)->kernel().has_or_expects_leader(job));
+    }
+    cluster.reset();
+  });
+}
+
 TEST_F(LedgerTest, AClientsTimeDoesNotStartAgainWhenTheCoordinatorsChange) {
   form({.nodes = 7});
   const JobId job = start(others[0], {.leader_lives = 1h});

@@ -3,6 +3,7 @@
 
 #include "fleet.h"
 #include "membership/datagram.h"
+#include "support/seeds.h"
 
 namespace vproc::sim {
 namespace {
@@ -274,6 +275,49 @@ TEST_F(MembershipTest, ANodeThatNeverGetsALeaseIsKeptOutForMostOfTheTime) {
   EXPECT_LE(fleet->expulsions() - before, 5);
   fleet->set_tap({});
   EXPECT_TRUE(becomes_whole(25s));
+}
+
+TEST_F(MembershipTest, TheNodesOfAMachineThatGetsNoDatagramsDoNotTakeItsSeatInTurn) {
+  for_each_seed(Seeds::fresh(50), [this](std::uint64_t seed, bool trace) {
+    form({.nodes = 18, .per_machine = 3, .seed = seed, .is_beside_store = true, .trace = trace});
+    const auto is_deaf = [](NodeId node) { return number_of(node) <= 3; };
+    const NodeId other = coordinators()[1];
+    // Each stops hearing at a moment of its own.
+    std::map<NodeId, Duration> since;
+    for (const NodeId node : fleet->nodes()) since[node] = fleet->now() + fleet->random().between(0s, 2s);
+    fleet->set_tap([&](NodeId from, NodeId to, std::string_view) {
+      return is_deaf(from) || !is_deaf(to) || fleet->now() < since.at(to);
+    });
+    fleet->run_for(3s);
+    for (int hiccup = 0; hiccup < 2; ++hiccup) {
+      fleet->pause(other);
+      fleet->run_for(1s);
+      fleet->resume(other);
+      fleet->run_for(300ms);
+    }
+    fleet->run_for(15s);
+    const View view = fleet->view();
+    fleet->run_for(20s);
+    EXPECT_EQ(fleet->view().number, view.number);
+    for (const NodeId node : fleet->nodes()) EXPECT_NE(fleet->is_member(node), is_deaf(node));
+    fleet->set_tap({});
+    EXPECT_TRUE(becomes_whole(25s));
+  });
+}
+
+TEST_F(MembershipTest, MostNodesOutliveACutFromAllTheCoordinatorsIfTheyReachTheStore) {
+  for_each_seed(Seeds::fresh(30), [this](std::uint64_t seed, bool trace) {
+    form({.nodes = 9, .seed = seed, .drift_percent = 5, .trace = trace});
+    const NodeId crashed = fleet->any_bystander();
+    fleet->split(coordinators());
+    fleet->run_for(fleet->random().between(0s, 20s));
+    fleet->crash(crashed);
+    EXPECT_TRUE(is_dropped(crashed, 9s));
+    fleet->run_for(3min);
+    fleet->network().heal();
+    EXPECT_TRUE(becomes_whole(10s));
+    EXPECT_EQ(fleet->expulsions(), 0);
+  });
 }
 
 TEST_F(MembershipTest, ReplayedDatagramsNeitherKeepADeadNodeAliveNorBringItBack) {

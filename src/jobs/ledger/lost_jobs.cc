@@ -7,6 +7,7 @@ namespace {
 
 // Nearly always the leader's own node reports the end by then, and no inquest is needed.
 constexpr Duration inquest_delay = 100ms;
+constexpr Duration unsettled_period = 250ms;
 constexpr Duration leader_patience = 60s;
 constexpr Duration longest_search_period = 10s;
 constexpr Duration shortest_window = 5s;
@@ -21,7 +22,8 @@ LostJobs::LostJobs(Context& context, const RecordTable& record_table, Submitter&
       flush_(flush),
       absences_(absences),
       listeners_(listeners),
-      inquest_timer_(context.timers, [this] { open_inquest(); }) {}
+      inquest_timer_(context.timers, [this] { open_inquest(); }),
+      unsettled_timer_(context.timers, [this] { watch_unsettled(); }) {}
 
 const JobRecord* LostJobs::find_unfinished(JobId job) const {
   const auto found = record_table_.entries().find(job);
@@ -32,6 +34,22 @@ const JobRecord* LostJobs::find_unfinished(JobId job) const {
 void LostJobs::on_view_change() {
   for (const auto& [job, finding] : std::exchange(inquest_, {})) {
     if (finding == Finding::empty) empty_.insert(job);
+  }
+  unsettled_timer_.set_within(unsettled_period);
+}
+
+// The view may not settle for as long as nodes keep failing. A job that has its status needs no inquest.
+void LostJobs::watch_unsettled() {
+  if (context_.barrier.is_settled()) return;
+  unsettled_timer_.set(unsettled_period);
+  for (const auto& [job, entry] : record_table_.entries()) {
+    if (!entry.record().ended) watch(entry.record());
+  }
+  for (const JobId job : empty_) {
+    const JobRecord* record = find_unfinished(job);
+    if (record == nullptr || !record->status) continue;
+    RARE("a job is ended before the view has settled");
+    submitter_.submit({.id = job, .status = record->status, .ended = context_.options.wall_clock()});
   }
 }
 

@@ -50,6 +50,7 @@ class LostJobs {
   void await_client(const JobRecord& record);
   void seek_client(JobId job);
   void give_up_client(JobId job);
+  void watch_unsettled();
   void open_inquest();
   void close_inquest();
 
@@ -64,7 +65,7 @@ class LostJobs {
   std::map<JobId, Finding> inquest_;  // and here while the nodes flush.
   std::set<JobId> leaderless_;  // Those that have no first process and no status. They go to the inquest too.
   std::map<JobId, LostClient> lost_clients_;
-  Timer inquest_timer_;
+  Timer inquest_timer_, unsettled_timer_;
   Lifetime lifetime_;
 };
 

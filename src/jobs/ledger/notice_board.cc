@@ -8,13 +8,17 @@ Notice killed_with(NodeId node) {
   return {.text = std::string(killed_by_node_failure), .forbids_success = false, .nodes = {node}};
 }
 
+Notice probably_killed_with(NodeId node) {
+  return {.text = "some of the job's processes were probably killed by node failure",
+          .forbids_success = false,
+          .nodes = {node}};
+}
+
 NoticeBoard::NoticeBoard(Context& context, Submitter& submitter) : submitter_(submitter) {
   Kernel& kernel = context.kernel;
   kernel.hooks().noticed = std::bind_front(&NoticeBoard::submit, this);
   kernel.hooks().perhaps_lost = [&kernel](JobId job, NodeId node) {
-    kernel.add_notice(job, {.text = "some of the job's processes were probably killed by node failure",
-                            .forbids_success = false,
-                            .nodes = {node}});
+    kernel.add_notice(job, probably_killed_with(node));
   };
   add_listener(kernel.hooks().lost,
                [&kernel](Pid, JobId job, NodeId node) { kernel.add_notice(job, killed_with(node)); });

@@ -24,5 +24,6 @@ class NoticeBoard {
 };
 
 Notice killed_with(NodeId node);
+Notice probably_killed_with(NodeId node);
 
 }  // namespace vproc::ledger

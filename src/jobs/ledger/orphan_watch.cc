@@ -29,6 +29,8 @@ OrphanWatch::OrphanWatch(Context& context, Submitter& submitter, const RecordTab
   context.kernel.hooks().orphans_changed = std::bind_front(&OrphanWatch::note, this);
   context.kernel.hooks().await_orphans_known = std::bind_front(&OrphanWatch::await_known, this);
   context.post.on<Orphans>([this](Incarnation from, Orphans&& news) {
+    heard_.insert(from);
+    archive_.note_change();
     elsewhere_.erase(from);
     if (news.jobs.empty()) return;
     elsewhere_[from] = std::move(news.jobs);
@@ -82,7 +84,35 @@ void OrphanWatch::release_waiters() {
   for (const auto& waiter : std::exchange(waiters_, {})) waiter();
 }
 
+void OrphanWatch::recover(std::function<void()> done) {
+  const auto has_ended = [](const auto& entry) { return entry.second.record().ended.has_value(); };
+  if (std::ranges::all_of(record_table_.entries(), has_ended)) return done();
+  archive_.load([this, done = std::move(done)](const OrphanArchive::Lists& stored) {
+    for (const auto& [node, jobs] : stored) {
+      if (context_.roster.is_alive(node) || heard_.contains(node)) continue;
+      for (const JobId job : jobs) {
+        const RecordTable::Entry* listed = record_table_.find(job);
+        if (listed == nullptr || listed->record().ended) continue;
+        Notices notices = listed->record().notices;
+        notices.add(killed_with(node.node));
+        if (notices == listed->record().notices) continue;  // Another coordinator knew.
+        RARE("only the store knew of orphans that are lost");
+        JobRecord news{.id = job};
+        news.notices.add(probably_killed_with(node.node));
+        submitter_.submit(std::move(news));
+      }
+    }
+    done();
+  });
+}
+
+void OrphanWatch::on_settled() {
+  archive_.note_change();
+  std::erase_if(heard_, [this](Incarnation node) { return !context_.roster.is_alive(node); });
+}
+
 void OrphanWatch::on_view_change() {
+  archive_.on_view_change();
   if (!here_.empty()) timer_.set_within(0ms);
   const auto is_dead = [this](const auto& entry) { return !context_.roster.is_alive(entry.first); };
   for (const auto& entry : elsewhere_) {

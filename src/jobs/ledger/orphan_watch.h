@@ -3,10 +3,12 @@
 // A node tells the coordinators which jobs have orphans on it, and they keep that in memory. When the node
 // dies, they put a notice on each of those jobs, before the view settles and so before any of them can end.
 // Until a majority has that news, the orphan's last parent or last node still answers for it.
+// If all of them die with the node, their successor has the OrphanArchive.
 #pragma once
 
 #include <set>
 
+#include "jobs/ledger/orphan_archive.h"
 #include "jobs/ledger/record_table.h"
 #include "jobs/ledger/submitter.h"
 
@@ -18,6 +20,9 @@ class OrphanWatch {
   OrphanWatch(Context& context, Submitter& submitter, const RecordTable& record_table);
 
   void on_view_change();
+  // Call once the records are loaded.
+  void recover(std::function<void()> done);
+  void on_settled();
   // Ahead of the status of a leader that leaves children: they may be here, and not know yet that they are
   // orphans.
   void expect_orphans(JobId job);
@@ -42,7 +47,9 @@ class OrphanWatch {
   bool is_known_ = true;  // A majority has heard of all of `here_`.
   std::vector<std::function<void()>> waiters_;
   Timer timer_;
-  std::map<Incarnation, std::set<JobId>> elsewhere_;
+  OrphanArchive::Lists elsewhere_;
+  std::set<Incarnation> heard_;  // Of these we know better than the store does.
+  OrphanArchive archive_{context_, elsewhere_};
 };
 
 }  // namespace vproc::ledger

@@ -21,7 +21,7 @@ struct JobEnds::Ended {
 JobEnds::JobEnds(const Roster& roster, Post& post, Tracker& tracker, Presences& presences)
     : roster_(roster), post_(post), tracker_(tracker), presences_(presences) {
   post.on<Watch>([this](Incarnation from, const Watch& request) {
-    tracker_.when_settled(request.view, [this, from, request] { on(from, request); });
+    tracker_.when_whole(request.view, Scope::of(request.job), [this, from, request] { on(from, request); });
   });
   post.on<Closing>([this](Incarnation, const Closing& news) { presences_.close(news.job); });
   post.on<Ended>([this](Incarnation, const Ended& news) {

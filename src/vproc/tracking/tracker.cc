@@ -8,6 +8,7 @@ namespace vproc {
 namespace {
 
 constexpr int lap_bits = 12;  // The rest of a birth is the view that admitted the origin.
+constexpr Duration settling_patience = 500ms;
 
 std::uint64_t mix(std::uint64_t x) {
   x = (x ^ x >> 31) * 0x9e3779b97f4a7c15U;
@@ -17,17 +18,19 @@ std::uint64_t mix(std::uint64_t x) {
 
 }  // namespace
 
-Tracker::Tracker(const Roster& roster, Post& post, Barrier& barrier, std::uint32_t serials,
+Tracker::Tracker(const Roster& roster, Timers& timers, Post& post, Barrier& barrier, std::uint32_t serials,
                  std::uint64_t serial_offset)
     : roster_(roster),
       barrier_(barrier),
+      muster_(roster, timers, post),
+      muster_timer_(timers, [this] { muster(); }),
       serials_(serials),
       // Each incarnation starts elsewhere, so that a PID that a user remembers is not soon someone else's.
       // Views are numbered alike in every cluster, so the offset must do that for a cluster's successor.
       next_serial_(static_cast<std::uint32_t>((mix(roster.self().since) + serial_offset) % serials)) {
   post.on<ClaimChange>([this](Incarnation from, const ClaimChange& change) {
     const NodeId origin = change.claim.id.origin();
-    if (tracker_of(origin) != roster_.here() || change.view < term_of(origin)) {
+    if (tracker_of(origin) != roster_.here() || change.view < tenure_of(origin).since) {
       RARE("claim for an earlier tracker");
       return;
     }
@@ -167,10 +170,74 @@ void Tracker::when_settled(ViewNumber view, std::function<void()> answer) {
   deferred_.push_back(std::move(answer));
 }
 
+void Tracker::when_whole(ViewNumber view, Scope scope, std::function<void()> answer) {
+  if (view != roster_.view().number) return;
+  if (is_whole(scope)) return answer();
+  awaiting_whole_.emplace_back(scope, std::move(answer));
+  muster_timer_.set_within(settling_patience);
+}
+
+Tracker::Tenure& Tracker::tenure_of(NodeId origin) {
+  const bool has_all = origin == roster_.here() ? recovered_ : barrier_.is_settled();
+  return tenures_.try_emplace(origin, Tenure{term_of(origin), has_all ? 0 : 2}).first->second;
+}
+
+bool Tracker::is_whole(Scope scope) {
+  if (barrier_.is_settled()) return true;
+  if (scope.id.is_bare() || tenure_of(scope.id.origin()).musters_owed != 0) return false;
+  const auto found = records_.find(scope.id);
+  return found == records_.end() ||
+         !std::ranges::binary_search(found->second.holders, Holder{role_of(scope.kind), no_node});
+}
+
+std::vector<Claim> Tracker::dead_claims() const {
+  std::vector<Claim> dead;
+  for (const auto& [id, record] : records_) {
+    for (const Holder& holder : record.holders) {
+      if (holder.node == no_node) dead.push_back({id, holder.role});
+    }
+  }
+  return dead;
+}
+
+void Tracker::muster() {
+  if (awaiting_whole_.empty() || muster_.is_under_way()) return;
+  tenure_of(roster_.here());
+  mustered_tenures_ = tenures_;
+  mustered_claims_ = dead_claims();
+  std::erase_if(mustered_claims_,
+                [](const Claim& claim) { return claim.role < Role::group || claim.role > Role::job; });
+  muster_.begin([this] { end_muster(); });
+}
+
+void Tracker::end_muster() {
+  const auto has_lasted = [this](NodeId origin) {
+    return tenures_.contains(origin) && mustered_tenures_.contains(origin) &&
+           tenures_.at(origin).since == mustered_tenures_.at(origin).since;
+  };
+  for (auto& [origin, tenure] : tenures_) {
+    if (has_lasted(origin) && tenure.musters_owed != 0) --tenure.musters_owed;
+  }
+  for (const Claim& claim : std::exchange(mustered_claims_, {})) {
+    RARE("a node set is rid of a dead node before the view has settled");
+    if (has_lasted(claim.id.origin())) apply(no_node, {claim, ClaimChange::Op::drop});
+  }
+  for (auto& [scope, answer] : std::exchange(awaiting_whole_, {}))
+    when_whole(roster_.view().number, scope, std::move(answer));
+  muster_timer_.set(0ms);
+}
+
 void Tracker::on_view(const ViewChange& change) {
   surrogates_.clear();
   deferred_.clear();
-  absl::erase_if(records_, [&](const auto& record) { return record.first.origin() != roster_.here(); });
+  awaiting_whole_.clear();
+  const bool has_skipped = std::exchange(last_view_, roster_.view().number) + 1 != roster_.view().number;
+  absl::erase_if(tenures_, [&](const auto& entry) {
+    return entry.first != roster_.here() && (has_skipped || tracker_of(entry.first) != roster_.here());
+  });
+  absl::erase_if(records_, [&](const auto& record) {
+    return record.first.origin() != roster_.here() && !tenures_.contains(record.first.origin());
+  });
   if (change.died.none()) return;
   for (auto& [id, record] : records_) {
     bool touched = false;
@@ -186,17 +253,13 @@ void Tracker::on_view(const ViewChange& change) {
 
 void Tracker::on_settled() {
   recovered_ = true;
-  if (has_dead_holders_) {
-    has_dead_holders_ = false;
-    std::vector<Claim> dead;
-    for (const auto& [id, record] : records_) {
-      for (const Holder& holder : record.holders) {
-        if (holder.node == no_node) dead.push_back({id, holder.role});
-      }
-    }
-    for (const Claim& claim : dead) apply(no_node, {claim, ClaimChange::Op::drop});
+  for (auto& [origin, tenure] : tenures_) tenure.musters_owed = 0;
+  mustered_claims_.clear();
+  if (std::exchange(has_dead_holders_, false)) {
+    for (const Claim& claim : dead_claims()) apply(no_node, {claim, ClaimChange::Op::drop});
   }
   for (const auto& answer : std::exchange(deferred_, {})) answer();
+  for (const auto& [scope, answer] : std::exchange(awaiting_whole_, {})) answer();
 }
 
 }  // namespace vproc

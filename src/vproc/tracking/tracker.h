@@ -2,6 +2,10 @@
 //
 // Nothing here is stored. The truth is the claims that other nodes hold, and they repeat them to a new
 // tracker. So "found" is always safe to say, and "absent" only in a settled view.
+//
+// The node set of a job, session or group can be known sooner. No process leaves a node before the tracker
+// has that node's claim, and the node keeps it until the tracker has the next one's. So the set is whole
+// unless one of its nodes has died, or the tracker is new, and then musters make it whole again.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -12,14 +16,16 @@
 #include <vector>
 
 #include "base/event.h"
+#include "base/timers.h"
 #include "link/barrier.h"
+#include "link/muster.h"
 #include "vproc/tracking/claim.h"
 
 namespace vproc {
 
 class Tracker {
  public:
-  Tracker(const Roster& roster, Post& post, Barrier& barrier, std::uint32_t serials,
+  Tracker(const Roster& roster, Timers& timers, Post& post, Barrier& barrier, std::uint32_t serials,
           std::uint64_t serial_offset);
 
   // The origin itself while it is up, and otherwise a surrogate.
@@ -48,11 +54,13 @@ class Tracker {
   void locate(Scope scope, ViewNumber view, const std::function<void(Location)>& answer);
   // Runs `answer` once this view is settled, if it is `view`. An asker asks again in each new view.
   void when_settled(ViewNumber view, std::function<void()> answer);
+  // The same, or as soon as that node set is known to be whole.
+  void when_whole(ViewNumber view, Scope scope, std::function<void()> answer);
 
   Event<const Claim&, NodeId> claimed;  // A node has made a claim on a group, session or job.
   Event<const Claim&> emptied;          // The last claim in such a role has gone.
 
-  std::size_t size() const { return records_.size() + deferred_.size(); }
+  std::size_t size() const { return records_.size() + deferred_.size() + awaiting_whole_.size(); }
 
   void on_view(const ViewChange& change);
   void on_settled();
@@ -71,6 +79,19 @@ class Tracker {
     bool has(Role role) const;
   };
 
+  // The views, none of them skipped, in which this node has tracked an origin.
+  struct Tenure {
+    ViewNumber since = 0;
+    // The first muster brings the claims. A node that died without answering it may have passed a process on,
+    // and the second finds that.
+    int musters_owed = 0;
+  };
+
+  Tenure& tenure_of(NodeId origin);
+  bool is_whole(Scope scope);
+  std::vector<Claim> dead_claims() const;
+  void muster();
+  void end_muster();
   std::optional<Location> find(Scope scope) const;
   NodeId choose_surrogate(NodeId origin) const;
 
@@ -79,6 +100,14 @@ class Tracker {
   absl::btree_map<Pid, Record> records_;
   mutable absl::flat_hash_map<NodeId, NodeId> surrogates_;  // For this view.
   std::vector<std::function<void()>> deferred_;
+  std::vector<std::pair<Scope, std::function<void()>>> awaiting_whole_;
+  absl::btree_map<NodeId, Tenure> tenures_;  // Each is made when it is first needed.
+  ViewNumber last_view_ = 0;
+  // As they were when the muster began.
+  absl::btree_map<NodeId, Tenure> mustered_tenures_;
+  std::vector<Claim> mustered_claims_;
+  Muster muster_;
+  Timer muster_timer_;
   std::pair<Pid, Uid> unclaimed_;  // The latest allocation.
   absl::btree_map<Uid, std::uint32_t> given_to_;
   std::uint32_t given_ = 0;

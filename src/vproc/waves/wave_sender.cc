@@ -53,6 +53,7 @@ struct WaveSender::AskNodes {
   Key key;
   std::uint64_t question;
   Wave wave;
+  Round round;
 };
 struct WaveSender::Nodes {
   static constexpr std::string_view name = "NodeSet";
@@ -76,9 +77,7 @@ WaveSender::WaveSender(const Roster& roster, Timers& timers, Post& post, const B
       parents_(parents),
       active_waves_(active_waves),
       wave_tree_(wave_tree) {
-  post.on<AskNodes>([this](Incarnation from, const AskNodes& question) {
-    tracker_.when_settled(question.wave.view, [this, from, question] { on(from, question); });
-  });
+  post.on<AskNodes>([this](Incarnation from, const AskNodes& question) { consider(from, question); });
   post.on<AdoptWave>([this](Incarnation from, const AdoptWave& request) { adopt(from.node, request.wave); });
   post.on<Nodes>([this](Incarnation, const Nodes& answer) { on(answer); });
 }
@@ -202,11 +201,25 @@ void WaveSender::ask_nodes(Key key, Sending& sending) {
       scope.kind == Scope::Kind::cluster ? roster_.here() : tracker_.tracker_of(scope.id.origin());
   sending.trackers.set(number_of(tracker));
   sending.question = ++last_number_;
-  post_.send(tracker, AskNodes{key, sending.question, sending.wave});
+  post_.send(tracker, AskNodes{key, sending.question, sending.wave, sending.round});
+}
+
+// A signal waits only for the nodes of its target. That it reached nobody takes a settled view, since the
+// proof of an earlier attempt may be anywhere.
+void WaveSender::consider(Incarnation from, const AskNodes& question) {
+  const Wave& wave = question.wave;
+  const auto answer = [this, from, question] { on(from, question); };
+  const bool delivers = question.round == Round::deliver || question.round == Round::linger;
+  if (wave.scope.kind == Scope::Kind::cluster || !wave.is<purpose::Signal>() || !delivers)
+    return tracker_.when_settled(wave.view, answer);
+  tracker_.when_whole(wave.view, wave.scope, [this, answer, wave] {
+    if (tracker_.resolve(wave.scope.id, role_of(wave.scope.kind)) && !active_waves_.retired(wave.id))
+      return answer();
+    tracker_.when_settled(wave.view, answer);
+  });
 }
 
 void WaveSender::on(Incarnation from, const AskNodes& question) {
-  INVARIANT(barrier_.is_settled(), "a node set is given out before all claims are in");
   Wave wave = question.wave;
   Nodes answer{question.key, question.question, wave.scope.id};
   if (wave.scope.kind == Scope::Kind::cluster) {

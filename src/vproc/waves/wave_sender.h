@@ -2,7 +2,8 @@
 //
 // Each round asks the tracker for the node set and visits those nodes. The tracker takes the wave as it
 // answers, so a node that joins later learns of it with the confirmation of its claim. A round counts only
-// if it begins and ends in one settled view; repeating one delivers nothing twice.
+// if it begins and ends in one view, which must have settled unless the round only delivers a signal.
+// Repeating one delivers nothing twice.
 #pragma once
 
 #include <map>
@@ -66,6 +67,7 @@ class WaveSender {
   void adopt(NodeId asker, const Wave& wave);
   void restart(Key key, Sending& sending);
   void ask_nodes(Key key, Sending& sending);
+  void consider(Incarnation from, const AskNodes& question);
   void on(Incarnation from, const AskNodes& question);
   void on(const Nodes& answer);
   void end_round(Key key, Sending& sending);

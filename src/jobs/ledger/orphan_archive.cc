@@ -1,0 +1,89 @@
+#include "jobs/ledger/orphan_archive.h"
+
+#include <fmt/core.h>
+
+#include "membership/view_fence.h"
+
+namespace vproc::ledger {
+namespace {
+
+constexpr const char* folder = "orphans/";
+// Together these bound what users can make the store hold.
+constexpr Duration write_delay = 250ms;
+constexpr std::size_t enough_bytes = 32 << 10;
+
+using List = std::pair<Incarnation, std::set<JobId>>;
+
+std::string key_of(Incarnation node) {
+  return fmt::format("{}{}.{}", folder, number_of(node.node), node.since);
+}
+
+}  // namespace
+
+OrphanArchive::OrphanArchive(Context& context, const Lists& lists)
+    : context_(context), lists_(lists), timer_(context.timers, [this] {
+        if (stored_) return write();
+        if (has_read_ || !lists_.empty()) read();
+      }) {}
+
+void OrphanArchive::on_view_change() {
+  const bool is_first =
+      !context_.coordinators().empty() && context_.coordinators().front() == context_.roster.here();
+  if (std::exchange(is_busy_, false) || !is_first) stored_.reset();
+  loaded_ = nullptr;
+  timer_.cancel();
+  view_.reset();
+  if (is_first) view_.emplace();
+}
+
+void OrphanArchive::load(std::function<void(const Lists&)> done) {
+  if (!view_) return done({});
+  if (stored_) return done(*stored_);
+  loaded_ = std::move(done);
+  read();
+}
+
+void OrphanArchive::note_change() {
+  if (view_ && context_.barrier.is_settled()) timer_.set_within(write_delay);
+}
+
+void OrphanArchive::read() {
+  if (std::exchange(is_busy_, true)) return;
+  has_read_ = true;
+  context_.store.read(folder, view_->guard([this](const Result<Store::Entries>& entries) {
+    is_busy_ = false;
+    if (!entries) return timer_.set(write_delay);
+    stored_.emplace();
+    for (const auto& [key, value] : *entries) {
+      if (auto list = decode<List>(value)) stored_->insert(std::move(*list));
+    }
+    note_change();
+    if (loaded_) std::exchange(loaded_, nullptr)(*stored_);
+  }));
+}
+
+void OrphanArchive::write() {
+  if (is_busy_) return;
+  Store::Transaction transaction{.expected = {view_fence(context_.view())}};
+  std::size_t bytes = 0;
+  const auto has_room = [&] { return transaction.writes.size() < Store::max_writes && bytes < enough_bytes; };
+  std::erase_if(*stored_, [&](const auto& entry) {
+    if (lists_.contains(entry.first) || !has_room()) return false;
+    transaction.writes.push_back({key_of(entry.first), std::nullopt});
+    return true;
+  });
+  for (const auto& [node, jobs] : lists_) {
+    if (!has_room() || std::exchange((*stored_)[node], jobs) == jobs) continue;
+    bytes +=
+        transaction.writes.emplace_back(Store::Entry{key_of(node), encode(List{node, jobs})}).value->size();
+  }
+  if (transaction.writes.empty()) return;
+  is_busy_ = true;
+  context_.store.commit(std::move(transaction), view_->guard([this](Result<bool> made) {
+    is_busy_ = false;
+    if (!made || !*made) stored_.reset();
+    note_change();
+  }));
+}
+
+}  // namespace vproc::ledger
