@@ -12,5 +12,5 @@ the second run of any shot that writes `/tmp/out.N` would fail.
 **Shown by** `frame-adds-to-an-older-manifest`, `protected-file-is-not-replaced-by-a-frame`, `frame-that-cannot-go-home-keeps-an-older-manifest`.
 
 **Cost.** On a cluster of several machines, every `open`, `stat`, `access` and `unlink` of a real program stops for its agent, and a miss in a local place away
-from home costs a round trip. Some shots can no longer be run twice (files-50, files-51). The looks are
+from home costs a round trip. Some shots could then no longer be run twice (files-50, files-51). The looks are
 remembered by node, so one that was made before a move to another node is forgotten.

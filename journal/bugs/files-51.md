@@ -10,7 +10,7 @@ older file. If `rm -f` misses a regular file and cannot go home, that file is re
 
 **Shown by** `shot-that-replaces-its-files-in-tmp-can-be-run-again`. The frames that fill one cache are [files-56](files-56.md).
 
-**Cost.** Each miss in a local place reads the program's name. Other programs are still taken to care (files-50).
+**Cost.** Each miss in a local place reads the program's name. Other programs are told of the older file (files-50).
 
 **A fault of the first fix.** An `rm -f` in a mount namespace of its own, or under Landlock, cannot go home, and so had the artist's file removed there with the job's rights.
 Only a process that has its agent's rights, root and mounts now counts. `confined-rm-removes-no-file-outside-its-mounts` shows it.

@@ -10,7 +10,7 @@ spreading.
 If it cannot, the job fails if that file is older than the job, and what the program then writes replaces nothing. One that reads a local argument fails the job
 if home has a different file (files-21).
 
-An open that misses such a name through a link in a shared folder used to go unseen, and counts too now: `frame-reads-an-older-file-through-a-link`. A `stat` through such a link is still not seen.
+An open or a `stat` that misses such a name through a link in a shared folder used to go unseen, and counts too now: `frame-reads-an-older-file-through-a-link`.
 
 **Shown by** `frame-adds-to-an-older-manifest`, `frame-reads-an-older-file-that-its-environment-names` and `detached-bash-script-finds-the-artists-file`.
 

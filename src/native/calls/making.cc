@@ -601,6 +601,13 @@ Task look(Syscall& call) {
   const std::string given =
       has_folder ? path_argument(call, 0, 1) : path_argument(call, no_folder_argument, 0);
   std::string path = ties::normal_path(given);
+  const bool seems_shared =
+      path.starts_with('/') && !places_of(call).is_local(path) && !ties::is_installed(path);
+  if (seems_shared && !removes && !surely_has_no_link(given)) {
+    co_await call.run();
+    if (call.result() == -ENOENT) co_await note_miss_through_link(call, given);
+    co_return;
+  }
   if (!places_of(call).is_inside(path) || places_of(call).is_untied(path)) co_return;
   co_await call.run();
   const bool is_plain = path == given;
