@@ -174,7 +174,7 @@ Task sigreturn(Syscall& call) {
   call.keep_registers();
   co_await call.run();
   note_late_ticks(call);
-  call.process.signals().on_handler_returned();
+  if (call.process.signals().state().thread == call.thread.id) call.process.signals().on_handler_returned();
 }
 
 }  // namespace vproc::native::calls

@@ -27,6 +27,19 @@ Duration processor_time(pid_t process) {
   return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
 }
 
+// Other threads may be running while the handler's own starves.
+Duration time_used_for(const Process& process, const SignalGate::State& state) {
+  const Thread* thread = state.depth > 0 ? process.find_thread(state.thread) : nullptr;
+  if (thread == nullptr || process.threads().size() == 1) return processor_time(process.real_pid());
+  constexpr std::size_t user_time = 11, system_time = 12;  // Among the fields that follow the name.
+  const std::string text =
+      procfs::read(process.real_pid(), fmt::format("task/{}/stat", thread->tracee.tid()));
+  const auto fields = procfs::split(std::string_view(text).substr(text.rfind(')') + 1), ' ');
+  if (fields.size() <= system_time) return {};
+  const auto ticks = procfs::field(fields[user_time], "") + procfs::field(fields[system_time], "");
+  return static_cast<std::int64_t>(ticks) * Duration(1s) / sysconf(_SC_CLK_TCK);
+}
+
 }  // namespace
 
 bool is_ignored(int signal, const procfs::ThreadStatus& status) {
@@ -155,7 +168,7 @@ procfs::ThreadStatus SignalGate::read_status() const {
 Duration SignalGate::count_wait(const procfs::ThreadStatus& status) {
   const Instant now = process_.services().timers.now();
   const Duration step = std::min(now - std::exchange(looked_at_, now), 2 * longest_poll);
-  const Duration used = processor_time(process_.real_pid());
+  const Duration used = time_used_for(process_, state_);
   if (std::exchange(processor_used_, used) != used || status.state != 'R') waited_ += step;
   return waited_;
 }
@@ -167,7 +180,10 @@ void SignalGate::restart_wait() {
 
 bool SignalGate::must_wait(const procfs::ThreadStatus& status) {
   if (state_.sent == 0 && state_.depth == 0) return false;
-  const Duration age = count_wait(status);
+  const Thread* handler = state_.depth > 0 ? process_.find_thread(state_.thread) : nullptr;
+  const bool is_one_of_several = handler != nullptr && process_.threads().size() > 1;
+  const procfs::ThreadStatus own = is_one_of_several ? procfs::status(handler->tracee.tid()) : status;
+  const Duration age = count_wait(own);
   if (state_.sent != 0) {
     const bool pending = (status.pending_for_process & bit_of(state_.sent)) != 0;
     const bool blocked = (status.blocked & bit_of(state_.sent)) != 0;
@@ -177,7 +193,7 @@ bool SignalGate::must_wait(const procfs::ThreadStatus& status) {
     state_.sent = 0;
   }
   if (state_.depth == 0) return false;
-  const bool has_left = status.state == 'S' && (status.blocked & bit_of(state_.handling)) == 0;
+  const bool has_left = own.state == 'S' && (own.blocked & bit_of(state_.handling)) == 0;
   const bool is_patient = age < (has_left ? asleep_outside_handler : longest_handler);
   if (is_patient && !has_left_handler() && !may_cut_handler_short(status)) return true;
   state_.depth = 0;
@@ -259,19 +275,22 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
   // From the terminal that we share with an embedded node, which passes it on to the job itself.
   if (info.si_code == SI_KERNEL && (signal == SIGINT || signal == SIGQUIT || signal == SIGTSTP))
     return Fate::dropped;
-  if (signal == state_.sent) state_.sent = 0;
+  const bool was_sent = signal == state_.sent;
+  if (was_sent) state_.sent = 0;
   unpack(info);
   thread.tracee.set_signal_info(info);
 
   const procfs::ThreadStatus status = procfs::status(thread.tracee.tid());
   if ((status.caught & bit_of(signal)) != 0) {
     if (signal == SIGINT) process_.accounts.has_unseen_interrupt = false;
-    if (state_.depth > 0 && state_.thread == thread.id && has_left_handler()) state_.depth = 0;
+    // Only one thread's handlers are counted, and the one that has taken our signal comes first.
+    if (state_.depth > 0 && state_.thread != thread.id && !was_sent) return Fate::handled;
+    if (state_.depth > 0 && (state_.thread != thread.id || has_left_handler())) state_.depth = 0;
     if (state_.depth++ == 0) {  // Or a ticking timer would keep us waiting for a handler that has long left.
       state_.handling = signal;
       state_.thread = thread.id;
       state_.stack = thread.tracee.registers().rsp;
-      used_before_handler_ = processor_time(process_.real_pid());
+      used_before_handler_ = time_used_for(process_, state_);
       restart_wait();
     }
     return Fate::handled;
@@ -331,7 +350,7 @@ void SignalGate::carry_on(const State& state) {
   state_ = state;
   if (state_.sent > max_signal || state_.handling > max_signal || state_.handling == 0) state_.depth = 0;
   if (state_.sent > max_signal) state_.sent = 0;
-  if (state_.depth > 0 && process_.is_running()) used_before_handler_ = processor_time(process_.real_pid());
+  if (state_.depth > 0 && process_.is_running()) used_before_handler_ = time_used_for(process_, state_);
   restart_wait();
 }
 
