@@ -1,7 +1,17 @@
-# moves-50: real programs that each open one shared log lose lines
+# moves-50: real programs that each opened one shared log lost lines
 
-A user sees: lines are missing from a log on NFS, with status 0, if real programs such as bash scripts on several machines, or shells of different jobs, each open it for appending at once.
+Appends from two machines overwrite each other on NFS, and the status was 0. [moves-21](moves-21.md) had mended this for the `>>` of a job's `vsh` processes, and [files-10](files-10.md) for a log that a program inherits.
 
-Appends from two machines overwrite each other on NFS, which is all that shared paths promise. [moves-21](moves-21.md) mends this for the `>>` of one job's `vsh` processes, and [files-10](files-10.md) for a log that a program has inherited.
+On a farm, a real program that has opened a shared file with `O_APPEND` now asks for its keeper before the open returns (`src/native/calls/logs.cc`). If that is its own node it keeps the real descriptor,
+so a frame's own log is as it was. Otherwise its opening becomes a stream and goes to the keeper, and the program gets a proxy under the same number, and a filter that traps its writes.
+A log that a moving program leaves behind seeks its keeper too.
 
-**Still open.** A real program's open is trapped, but its writes are not. To send them to the log's keeper, the running program would need a proxy in place of its descriptor, and further filters. To move it to the keeper would stop every shot that logs from spreading. To fail the job would fail many whose logs are whole. None was built. Test: `real-programs-open-one-log-on-the-server`.
+Many lock files are opened for appending. `flock` takes the opening back to its holder, as for a shell. For a record lock the program is given a real descriptor again, so that it need not go to the keeper.
+A program that cannot be given a proxy, since it has a filter of its own or too few descriptors, fails its job with a notice.
+
+Tests: `real-programs-open-one-log-on-the-server`, `threads-on-several-machines-keep-one-log-open` and `frames-lock-a-file-that-they-open-for-appending`.
+
+Cost: each such open waits for a round trip, the first time on a node, and for a question to the file server. Away from the keeper every open and write is a round trip, all of the program's writes are trapped until it has a shortcut,
+and the log shares the fate of any far file. There are two new messages between an agent and its daemon.
+
+Different jobs still have different keepers, so their appends to one file behave as on NFS. So do those through a descriptor that gets `O_APPEND` only after it was opened.

@@ -6,7 +6,11 @@ Seed 520201 of `make faults-work` had nine logs whose node died. In one an `echo
 The fix of [streams-8](streams-8.md) causes it. An heir that finds the bytes of a begun append in the file cannot tell whose they are, and fails the write where it used to presume it made.
 That fix stays, since the old bug lost a line with status 0.
 
-**Still open.** No other fix was attempted. The case `append-succeeds-though-its-logs-node-falls-silent` fails, and its control passes. It passes on 6dfbdea, which is from before that fix.
+Nothing that the home does can remove the doubt. Its append and any record of it are two acts, it may die between them, and the file then looks just as if a stranger had appended the same line.
+A write at a recorded offset could be made twice, but would overwrite a stranger's append even on one machine's own disk. A mark in the file would be seen by its readers.
+What would work is that the writer's own node makes the append, in a turn that the keeper gives it, so that whoever is in doubt is dead. That needs an opening on each writer's node, and cannot serve while a real program at the keeper has the descriptor.
+
+**Still open.** That was designed, and not built. The case `append-succeeds-though-its-logs-node-falls-silent` fails, and its control passes. It passes on 6dfbdea, which is from before that fix.
 `shared_logs_survive` in `tests/faults/work/verdicts.py` and two tests of `Recovery` excuse this failure, so only the case shows it.
 
 A user sees: if the node where a log was opened is lost just as a line is appended, that write gives an I/O error and the job fails, although the line is in the log.

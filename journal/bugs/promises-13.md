@@ -5,6 +5,4 @@ That frame's line overwrote the first frame's, and the job gave 0. No node had f
 
 [files-10](files-10.md) makes each such open a stream, whose home is the node that opened it. After the move the log has homes on two machines, and each trusts the size that it has cached. [moves-50](moves-50.md) is the like for programs that are meant to be on several machines.
 
-**Still open.** No fix was attempted. The case `frames-of-a-moved-bash-script-append-to-one-log` fails, and its control passes.
-
-A user sees: if a bash script that starts its frames with `>>log &` is moved to another machine meanwhile, lines can be missing from a log on NFS, with status 0.
+The fix of moves-50 mends this too, since bash now asks for the log's keeper when it opens it. Test: the case `frames-of-a-moved-bash-script-append-to-one-log`.

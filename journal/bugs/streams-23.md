@@ -7,7 +7,9 @@ file anew: by its own path, or else by going to its home.
 
 Tests: the cases `dev-stdin-of-a-far-file-is-that-file` and `test-sees-the-size-of-redirected-input`. Cost: each `open` and `stat` of such a program is trapped.
 
-**Still open.** An open for writing, one in `vsh`, and one by a program that can neither find the file nor move, still duplicate the descriptor.
-The case `shell-opens-dev-stdin-of-a-file-anew` shows it.
+`vsh` now opens such a file anew for reading too, by the path that its home gives, if that leads to the same file. The case is `shell-opens-dev-stdin-of-a-file-anew`.
 
-A user sees: in `vsh`, `</dev/stdin` of a redirected file goes on from where the script had read, where Linux starts again at the top.
+**Still open.** An open for writing, and one by a process that can neither find the file nor move, still duplicate the descriptor.
+The case `shell-opens-dev-fd-of-a-file-anew-for-writing` shows it.
+
+A user sees: in `vsh`, `>/dev/fd/3` of a redirected file goes on from where the script had written, where Linux empties the file and starts again at the top.

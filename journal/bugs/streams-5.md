@@ -9,8 +9,9 @@ end until those bytes are written, and fails if they cannot be. A proxy is shown
 Tests: the cases `stdout-passed-to-the-jobs-own-server-works`, `output-opened-through-proc-arrives`, `line-written-to-a-scripts-stdout-through-proc-arrives` and
 `much-output-through-proc-arrives-whole`. Cost: one more system call in the agent for each trapped write.
 
-**Still open.** Such a program cannot read from a proxy: it waits for ever. If the proxy is open for both reading and writing, its bytes are sent on only at a
-write or an exit, so more than 8 KiB block it.
-The case `stdin-passed-to-the-jobs-own-server-can-be-read` shows the first.
+Such a program could still not read from a proxy that it was passed, and waited for ever. Every `recvmsg` is trapped, so one that brings a proxy now adds the filter that traps all reads and writes.
+The case is `stdin-passed-to-the-jobs-own-server-can-be-read`.
 
-A user sees: a server that was started with all of its streams redirected to files hangs if another program of the job passes it the job's stdin, or a pipe from another node, to read.
+**Still open.** A program with no traps that opens another's proxy through `/proc` cannot read it. The case is `stdin-opened-through-proc-can-be-read`.
+
+A user sees: a program that was started with all of its streams redirected to files hangs if it reads another program's stdin through `/proc/PID/fd/0`, and that is the job's stdin or a pipe from another node.

@@ -3,9 +3,8 @@
 Somebody who wrote none of them read the changes from b9dcce4 to d4e90fe, and ran nothing. No changed test was looser than before, though
 `lines-before-a-childs-message-are-safe` no longer has a `vsh` as its producer. Two findings are mended: see [files-51](../bugs/files-51.md) and [files-56](../bugs/files-56.md).
 
-One more, of a log with two keepers, is [streams-70](../bugs/streams-70.md). These have been neither staged nor mended.
+A log with two keepers is [streams-70](../bugs/streams-70.md), and an orphan's output at a retry [streams-71](../bugs/streams-71.md). These have been neither staged nor mended.
 
-- `src/shell/rewind.cc`: what an attempt's orphan wrote counts as another's, so a retry leaves it in the file and writes it again.
 - `src/shell/run/jobs.cc`: `&` fails at a million unwaited children, where the contract says "however many".
 - `src/vproc/calls/kills.cc`: at its user's limit of memory, a process with many marks refuses SIGSTOP and SIGCONT.
 

@@ -135,6 +135,21 @@ OrErrno<std::size_t> Descriptor::write(std::string_view data) {
   return count;
 }
 
+void Descriptor::set_aside(std::uint64_t id, std::uint64_t offset, std::string_view data) {
+  const auto now = std::chrono::steady_clock::now();
+  std::string bytes = take_aside(id);
+  std::erase_if(aside_,
+                [now](const auto& entry) { return now - entry.second.added > std::chrono::minutes(1); });
+  if (bytes.size() < offset) return;
+  bytes.resize(offset);
+  aside_[id] = {std::move(bytes.append(data)), now};
+}
+
+std::string Descriptor::take_aside(std::uint64_t id) {
+  auto entry = aside_.extract(id);
+  return entry ? std::move(entry.mapped().bytes) : std::string();
+}
+
 OrErrno<bool> Descriptor::probe(Direction direction) const {
   pollfd wanted{fd_, static_cast<short>(direction == Direction::in ? POLLIN : POLLOUT), 0};
   if (poll(&wanted, 1, 0) <= 0) return tl::unexpected(EAGAIN);

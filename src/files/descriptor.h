@@ -3,7 +3,9 @@
 #pragma once
 
 #include <boost/asio/io_context.hpp>
+#include <chrono>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -38,6 +40,9 @@ class Descriptor {
   // pipe.
   std::string peek(std::size_t limit) const;
   OrErrno<std::size_t> write(std::string_view data);
+  // For a RestOfWrite. One that has a gap, or that has been left for a minute, is dropped.
+  void set_aside(std::uint64_t id, std::uint64_t offset, std::string_view data);
+  std::string take_aside(std::uint64_t id);
   OrErrno<bool> probe(Direction direction) const;  // As File::check.
 
   // Whether it is a regular file that other machines may read, and so see only what has been flushed.
@@ -52,6 +57,11 @@ class Descriptor {
   int fd_;
   std::uint32_t type_ = 0;
   bool nonblocking_is_ours_ = false;
+  struct Aside {
+    std::string bytes;
+    std::chrono::steady_clock::time_point added;
+  };
+  std::map<std::uint64_t, Aside> aside_;
   std::optional<bool> may_be_remote_;
   bool has_nowait_ = true;  // Whether the kernel takes RWF_NOWAIT for it, as far as we know.
 };

@@ -264,7 +264,9 @@ OrErrno<std::string> Read::perform(Descriptor& file) const { return file.read(li
 
 OrErrno<std::size_t> Write::perform(Descriptor& file) const {
   if (!pieces.empty()) return write_pieces(file, data, pieces);
-  std::string_view allowed = data;
+  std::string whole = file.take_aside(rest.id);
+  if (whole.size() != rest.size) return tl::unexpected(rest_is_missing);
+  std::string_view allowed = whole.empty() ? data : whole.insert(0, data);
   if (size_limit && S_ISREG(file.type()) && !data.empty()) {
     const std::uint64_t start = offset_of_next_write(file.fd());
     if (start >= *size_limit) return tl::unexpected(EFBIG);
@@ -322,6 +324,7 @@ OrErrno<std::string> Apply::perform(Descriptor& file) const {
       if (ftruncate(fd, offset) != 0 || lseek(fd, offset, SEEK_SET) < 0) return last_error();
       return "";
     }
+    case FileCall::Kind::set_aside: file.set_aside(call.size, call.offset, call.data); return "";
     case FileCall::Kind::sync:
       if (fsync(fd) != 0) return last_error();
       return "";

@@ -15,9 +15,9 @@ class RealFile : public File {
   void write(std::string data, FileCallback<std::size_t> done) final {
     ask(Write{std::move(data)}, decoding(std::move(done)));
   }
-  void write_within(std::optional<std::uint64_t> size_limit, std::string data,
+  void write_within(std::optional<std::uint64_t> size_limit, std::string data, RestOfWrite rest,
                     FileCallback<std::size_t> done) final {
-    ask(Write{std::move(data), size_limit}, decoding(std::move(done)));
+    ask(Write{std::move(data), size_limit, {}, rest}, decoding(std::move(done)));
   }
   void write_pieces(std::string data, const std::vector<std::uint32_t>& sizes,
                     FileCallback<std::size_t> done) final {

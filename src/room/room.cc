@@ -108,6 +108,7 @@ Room::Answer Room::begin(Vproc& process, Tenancy tenancy, const Request& request
   tenancy.is_on_its_way = false;
   tenancy.command = request.command();
   tenancy.pipes = request.pipes;
+  tenancy.asker = process.pid().number;
   Kernel::set_tenancy(process, tenancy);
   if (hooks_.entered) hooks_.entered(process, tenancy.hold, *hold);
   if (hooks_.began) hooks_.began(process, *tenancy.command);

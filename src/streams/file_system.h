@@ -37,7 +37,17 @@ struct FilePlace {
   std::uint64_t size = 0;
 };
 
-// A call on an open file that may be made twice. All but the last neither use nor change its offset.
+inline bool is_kernels_file(std::string_view path) {
+  return path.starts_with("/proc/") || path.starts_with("/sys/") || path.starts_with("/dev/");
+}
+
+// What follows a write that is too long for one message. It is sent ahead by FileCall::Kind::set_aside.
+struct RestOfWrite {
+  std::uint64_t id = 0, size = 0;
+};
+inline constexpr int rest_is_missing = ENOMSG;  // Nothing was written, and it must all be sent again.
+
+// A call on an open file that may be made twice. Only `take_back` uses or changes its offset.
 struct FileCall {
   enum class Kind : std::uint8_t {
     describe,  // Gives an encoded OpenFileStatus.
@@ -46,6 +56,7 @@ struct FileCall {
     truncate,  // To `size`.
     sync,
     take_back,  // Cuts the file, and its offset, to `offset`, if both are at `size` and it does not append.
+    set_aside,  // `data` is the part from `offset` on of the RestOfWrite whose ID is `size`.
   };
   Kind kind = Kind::describe;
   std::uint64_t offset = 0, size = 0;
@@ -73,7 +84,7 @@ class File {
   virtual void write(std::string data, FileCallback<std::size_t> done) = 0;
   // As a process whose RLIMIT_FSIZE is `size_limit` would, but with no signal.
   virtual void write_within(std::optional<std::uint64_t> /*size_limit*/, std::string data,
-                            FileCallback<std::size_t> done) {
+                            RestOfWrite /*rest*/, FileCallback<std::size_t> done) {
     write(std::move(data), std::move(done));
   }
   // With one write for each piece, until one is not taken whole. `sizes` add up to the size of `data`.

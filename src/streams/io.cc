@@ -44,8 +44,10 @@ Io::Io(Task task, Stream stream) : call_(std::make_shared<Call>()) {
 Io Io::read(Stream stream, std::size_t limit, Until until) {
   return Io({Read{static_cast<std::uint32_t>(std::min(limit, chunk_size)), until}}, std::move(stream));
 }
-Io Io::write(Stream stream, std::string data, std::optional<std::uint64_t> size_limit) {
-  return Io({Write{std::move(data), size_limit}}, std::move(stream));
+Io Io::write(Stream stream, std::string data, std::optional<std::uint64_t> size_limit, RestOfWrite rest) {
+  Io io({Write{std::move(data), size_limit}}, std::move(stream));
+  io.call_->rest = rest;
+  return io;
 }
 Io Io::await(Stream stream, Direction direction) { return Io({Await{direction}}, std::move(stream)); }
 Io Io::seek(Stream stream, std::int64_t offset, int whence) {
@@ -54,7 +56,8 @@ Io Io::seek(Stream stream, std::int64_t offset, int whence) {
 Io Io::mark(Stream stream) { return seek(std::move(stream), 0, whence_of_use); }
 Io Io::lock(Stream stream, int how) { return Io({Lock{how}}, std::move(stream)); }
 Io Io::on_file(Stream stream, FileCall call) {
-  if (call.data.size() > chunk_size) call.data.resize(chunk_size);
+  const std::size_t most = call.kind == FileCall::Kind::set_aside ? longest_file_write : chunk_size;
+  if (call.data.size() > most) call.data.resize(most);
   return Io({std::move(call)}, std::move(stream));
 }
 

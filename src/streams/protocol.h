@@ -16,7 +16,7 @@ namespace vproc::streams {
 
 // The most that one request carries, so that bulk data cannot hold up other messages for long.
 inline constexpr std::size_t chunk_size = 64 << 10;
-// The same, for a write to a regular file, which other writers must not be able to tear.
+// The same, for a write to a regular file. Other writers must not tear it, so see RestOfWrite.
 inline constexpr std::size_t longest_file_write = 8 << 20;
 
 using Token = std::uint64_t;  // Numbers a node's requests, upward.
@@ -194,7 +194,9 @@ struct Request {
   std::uint32_t credit =
       0;  // For a pipe's write end: how far the node would like to be ahead of the readers.
   std::optional<Pid> writer;  // For a write whose process is at the home.
-  std::uint32_t family = 0;   // For a file: the PID of the caller's eldest ancestor on its node, or its own.
+  // For a file: the PID of the caller's eldest ancestor on its node, or of the need that this belongs to.
+  std::uint32_t family = 0;
+  RestOfWrite rest;
 };
 struct Reply {
   static constexpr std::string_view name = "StreamReply";

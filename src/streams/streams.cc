@@ -1,5 +1,6 @@
 #include "streams/streams.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include "base/invariant.h"
@@ -47,6 +48,7 @@ struct Streams::Parts {
         strays(timers, core, holdings, clients) {
     homes.backlogs = &queues;
     homes.hooks = &hooks;
+    homes.memory_of = std::bind_front(&Kernel::memory_of, &core);
     homes.debt_of_programs = std::bind_front(&Queues::debt_of_programs, &queues);
     homes.deputies().on_failed_flush = [&core](JobId job, int error) {
       core.add_notice(job, refusal_of_bytes(error));
@@ -55,9 +57,12 @@ struct Streams::Parts {
       return debt_of_act(writer.job().id, &writer, &stream);
     };
     holdings.family_of = [&core](Pid caller) {
+      const Vproc* eldest = nullptr;
       for (const Vproc* each = core.find(caller); each != nullptr; each = core.find(each->ppid()))
-        caller = each->pid();
-      return caller.number;
+        eldest = each;
+      if (eldest == nullptr) return caller.number;
+      const Tenancy* tenancy = Kernel::tenancy_of(*eldest);  // It may be an orphan.
+      return tenancy != nullptr && tenancy->asker != 0 ? tenancy->asker : eldest->pid().number;
     };
     holdings.expect_damage = std::bind_front(&Kernel::expect_notice, &core);
     holdings.end_of_backlog = std::bind_front(&Queues::end_of, &queues);
@@ -187,8 +192,14 @@ Stream Streams::null(int flags) { return parts_->descriptions.null(flags); }
 
 Stream Streams::adopt(const Job& job, std::shared_ptr<File> file, int flags) {
   const char* name = file->type() == S_IFIFO ? "a FIFO" : "a descriptor";
-  return parts_->descriptions.adopt(
+  Stream stream = parts_->descriptions.adopt(
       {.file = std::move(file), .job = job, .path = name, .record = {.is_lent = true}}, flags);
+  if ((flags & O_APPEND) != 0 && stream->is_writable()) parts_->descriptions.gather_log(stream, [] {});
+  return stream;
+}
+
+void Streams::seek_keeper(JobId job, std::uint64_t inode, std::function<void(bool)> done) {
+  parts_->logs.seek_for_program({job, inode}, std::move(done));
 }
 
 Descriptors Streams::client_descriptors(const ClientLayout& layout) {

@@ -47,8 +47,11 @@ class Streams {
   Stream make_text(std::string_view text, MemoryAccount::Ptr payer = nullptr);
   Stream terminal();       // The controlling terminal of its holder's job.
   Stream null(int flags);  // /dev/null. Here and below, `flags` is O_RDONLY, O_WRONLY or O_RDWR.
-  // A file that is already open on this node, which becomes its home.
+  // A file that is already open on this node, which becomes its home. With O_APPEND it goes to its keeper.
   Stream adopt(const Job& job, std::shared_ptr<File> file, int flags);
+  // For a shared file that a real program here has opened for appending. If its keeper is this node, it stays
+  // so while the job has real programs here.
+  void seek_keeper(JobId job, std::uint64_t inode, std::function<void(bool is_here)> done);
   // Descriptors 0, 1 and 2 for a job's first process. They lead to the client of whichever job uses them.
   Descriptors client_descriptors(const ClientLayout& layout);
 

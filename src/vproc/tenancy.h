@@ -37,6 +37,7 @@ struct StandardPipes {
 struct Tenancy {
   HoldId hold;
   std::vector<Loan> loans;  // The outermost first.
+  std::uint32_t asker = 0;  // The PID of the innermost need that it belongs to.
   // These are set only in the process that asked, and are not inherited.
   bool is_on_its_way = false;  // It has been granted the room, and its command has not begun.
   std::optional<std::string> command;

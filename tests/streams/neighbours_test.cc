@@ -22,6 +22,27 @@ TEST(LargeImages, ASignalOvertakesOneOnTheSameLink) {
   EXPECT_TRUE(farm.devices.output.ends_with("moved 2 33554432\n")) << farm.devices.output;
 }
 
+// The writes stay at the file's home while its deputy is silent.
+TEST(FarWrites, WaitWhileTheirUserHasTooMuchAtTheHome) {
+  constexpr std::size_t share = 2 << 20, size = 512 << 10;
+  ClusterOptions options{.nodes = 14, .balancing = false};
+  options.node.kernel.user_memory = share;
+  ShellCluster farm(options);
+  farm.start(tools + R"(exec 3>>log; migrate 2; sleep 1
+      for n in 3 4 5 6 7 8 9 10 11 12 13 14; do { migrate $n; widen 500000; sleep 2; printf %s $pad >&3; } & done
+      sleep 1; echo set; wait)");
+  ASSERT_TRUE(await_output(farm, "set\n"));
+  farm.cluster().run_for(500ms);
+  farm.cluster().pause(away);
+  farm.cluster().run_for(1500ms);
+  const std::size_t used = farm.cluster().node(home)->kernel().memory_of(Uid{1000}).used();
+  EXPECT_GE(used, size);
+  EXPECT_LE(used, share + 2 * size);
+  farm.cluster().resume(away);
+  expect_clean_end(farm);
+  EXPECT_EQ(farm.disk.find("/tmp/log")->bytes.size(), 12 * size);
+}
+
 TEST(ChildSignals, MergeOnceAStoppedParentsQueueIsFull) {
   ClusterOptions options{.nodes = 3};
   options.node.kernel.signal_queue = 20;

@@ -81,6 +81,16 @@ struct AdoptFile {
   int flags = 0;
 };
 
+// As Streams::seek_keeper.
+struct SeekKeeper {
+  static constexpr std::size_t most_outstanding = 1 << 16;
+  std::uint64_t id = 0, inode = 0;
+};
+struct KeeperFound {
+  std::uint64_t id = 0;
+  bool is_here = false;
+};
+
 struct NoteLock {
   StreamKey file = 0;
 };
@@ -115,6 +125,7 @@ struct Read {
 struct Write {
   std::string data;
   std::optional<std::uint64_t> size_limit;
+  RestOfWrite rest;
 };
 struct Await {
   Direction direction = Direction::in;

@@ -165,6 +165,11 @@ Task socket_name(Syscall& call);
 Task socket_option(Syscall& call);
 Task use_socket(Syscall& call);
 
+// logs.cc
+Task gather_log(Syscall& call, int flags);  // For an open that has given a descriptor.
+// For a record lock on the proxy of a log. If the file can be opened here, the call is made again on that.
+Task take_log_back(Syscall& call, const OpenFileStatus& log);
+
 // making.cc
 Task make(Syscall& call);
 bool is_look(const Syscall& call);

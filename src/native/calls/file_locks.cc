@@ -261,9 +261,18 @@ Task flock_here(Syscall& call) {
 // The file's home cannot hold a record lock for a process. One that is the process's own ends with it, so a
 // home need only know of those that are the open file's.
 Task lock_record_here(Syscall& call) {
-  if (const auto proxy = file_proxy_in(call))
-    co_return co_await go_home(call, proxy->stream(), ENOLCK, "take a record lock on a file");
   const int command = call.int_arg(1);
+  if (const auto proxy = file_proxy_in(call)) {
+    const Traits& traits = call.process.traits;
+    std::optional<OpenFileStatus> found;
+    if (call.process.services().places && !traits.has_own_filter && command != F_OFD_SETLK &&
+        command != F_OFD_SETLKW)
+      co_await describe(call, proxy->stream(), found);
+    if (found && (found->flags & O_APPEND) != 0 && !call.process.services().places->is_local(found->path))
+      co_await take_log_back(call, *found);
+    if (!call.is_answered()) co_await go_home(call, proxy->stream(), ENOLCK, "take a record lock on a file");
+    co_return;
+  }
   if (command == F_GETLK || command == F_OFD_GETLK) co_return co_await test_record_lock(call);
   const auto lock = call.tracee.load<struct flock>(call.arg(2));
   if (!lock) co_return;

@@ -553,10 +553,12 @@ Task create(Syscall& call, int folder_index, int path_index, int flags) {
   const bool may_wait = (flags & (O_NONBLOCK | O_DIRECTORY | O_PATH)) == 0 && !ties::is_installed(path);
   const local::Vet opened{.path = given, .follows_last = (flags & O_NOFOLLOW) == 0};
   co_await vet(call, folder_index, path_index, opened, (flags & O_CREAT) != 0);
-  if (call.is_answered() ? call.result() != -ENOENT : !is_local && !writes && !may_wait) co_return;
+  const bool is_plain = !is_local && !writes && !may_wait && (flags & O_APPEND) == 0;
+  if (call.is_answered() ? call.result() != -ENOENT : is_plain) co_return;
   const Duration began = time_for_files();
   if (call.is_answered() && !is_local) co_return co_await note_miss_through_link(call, given);
   if (!call.is_answered()) co_await run_open(call, path);
+  if (call.result() >= 0) co_await gather_log(call, flags);
   if (call.result() == -ENXIO && (flags & O_NONBLOCK) != 0) co_return co_await seek_reader(call, path);
   if (call.result() == -ENOENT && (flags & O_CREAT) != 0) {
     LocalName name;

@@ -103,6 +103,27 @@ bool leads_to_stranger(const Syscall& call) {
   return known_peer(call, peer.pid) == 0 && procfs::status(peer.pid).state != 'X';
 }
 
+// A program that began with only real descriptors has no traps on its reads, and would wait on a proxy for
+// ever.
+Task trap_if_given_proxy(Syscall& call) {
+  Traits& traits = call.process.traits;
+  if (traits.untrapped != Untrapped::all || traits.has_own_filter) co_return;
+  const auto is_proxy = [&](const procfs::Inode& file) {
+    return call.process.services().proxies.find(file) != nullptr;
+  };
+  const std::vector<procfs::Inode> files = files_carried(call);
+  if (std::ranges::none_of(files, is_proxy)) co_return;
+  const Address filter = call.stash(second_filter), program = filter - sizeof(sock_fprog);
+  call.tracee.store(program, sock_fprog{second_filter.size(), std::bit_cast<sock_filter*>(filter)});
+  auto add = RemoteCall::to(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+                            SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_SPEC_ALLOW, program);
+  co_await call.inject(add);
+  if (add.result != 0) co_return;
+  if (std::exchange(traits.untrapped, Untrapped::no_longer) == Untrapped::no_longer)
+    ++traits.added_filters;                                   // Another thread was quicker.
+  traits.traps = std::max(traits.traps, TrapLevel::streams);  // For the polls that are trapped anyway.
+}
+
 }  // namespace
 
 Task peer_credentials(Syscall& call) {
@@ -126,6 +147,7 @@ bool has_descriptors(const Tracee& tracee, Address header) {
 
 Task show_senders(Syscall& call, std::uint64_t earlier) {
   if (call.result() < 0) co_return;
+  co_await trap_if_given_proxy(call);
   const std::vector<Part> parts = is_batch(call)
                                       ? parts_of(call, SCM_CREDENTIALS, earlier, earlier + call.result())
                                       : parts_of(call, SCM_CREDENTIALS, 0, 1);

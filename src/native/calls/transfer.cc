@@ -16,7 +16,7 @@ namespace vproc::native::calls {
 namespace {
 
 constexpr std::size_t largest_piece = 256 << 10;
-constexpr std::size_t largest_piece_of_file = 8 << 20;  // It is written with one call, and so is never torn.
+constexpr std::size_t largest_piece_of_file = 8 << 20;
 constexpr std::uint64_t largest_transfer = 0x7ffff000;  // As in Linux.
 constexpr std::size_t largest_request = 64 << 10;       // To a stream's home.
 constexpr std::array calls_with_one_buffer{SYS_read, SYS_write, SYS_pread64, SYS_pwrite64};
@@ -142,6 +142,33 @@ Task read_much(Syscall& call, Stream file, bool is_at_offset) {
   call.answer(count > 0 ? static_cast<long>(count) : failure(result.error));
 }
 
+// The file's home makes it with one call, so that it is never torn. All but its first piece is sent ahead.
+Task write_much(Syscall& call, Stream file, Buffers buffers) {
+  if (call.was_asked()) co_return trap_instead(call);
+  const auto piece_from = [&buffers](std::uint64_t from) {
+    std::string piece(std::min(buffers.size() - from, largest_piece_of_file), '\0');
+    return buffers.gather(from, piece) ? piece : "";
+  };
+  RestOfWrite rest{.id = std::uint64_t{call.self.pid().number} << 32 |
+                         static_cast<std::uint32_t>(call.tracee.tid())};
+  IoResult result;
+  while (largest_piece_of_file + rest.size < buffers.size()) {
+    FileCall ahead{FileCall::Kind::set_aside, rest.size, rest.id,
+                   piece_from(largest_piece_of_file + rest.size)};
+    if (ahead.data.empty()) break;  // The count is short, as for a bad address on Linux.
+    rest.size += ahead.data.size();
+    co_await on_file(call, file, ahead, result);
+    if (result.error != 0) co_return call.answer(result.error == EINTR ? restart_always : -result.error);
+  }
+  std::string first = piece_from(0);
+  if (first.empty()) co_return call.fail(EFAULT);
+  const std::optional<std::uint64_t> size_limit = file_size_limit(call);
+  co_await call.perform(Io::write(file, std::move(first), size_limit, rest).without_sigpipe(), false, result);
+  if (result.error == rest_is_missing || result.error == EINTR) co_return call.restart();
+  if (result.error == EFBIG && size_limit) co_return refuse_for_size(call);
+  call.answer(result.error != 0 ? -result.error : static_cast<long>(result.count));
+}
+
 bool is_on_signalfd(const Syscall& call) {
   return call.process.traits.uses_signalfd &&
          procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", call.int_arg(0))) ==
@@ -226,6 +253,9 @@ Task write(Syscall& call) {
   if (is_new && outflow.admit(stream, buffers.size())) co_return write_behind(call, stream, buffers);
 
   const bool is_file = RemoteStreams::type_of(stream) == S_IFREG;
+  if (is_file && is_new && buffers.size() > largest_piece_of_file &&
+      stream->kind() == Description::Kind::file)
+    co_return co_await write_much(call, stream, buffers);
   const std::optional<std::uint64_t> size_limit = is_file ? file_size_limit(call) : std::nullopt;
   IoResult result;
   while (written < buffers.size()) {

@@ -59,6 +59,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   void on(const bridge::PipeUsers& users);
 
   void on(const bridge::Probe& probe);
+  void on(const bridge::SeekKeeper& question);
   void on(const bridge::NoteLock& message);
   void on(const bridge::TerminalSignal& message);
   void on(const bridge::GiveBack& message);
@@ -103,7 +104,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   std::map<std::uint64_t, StreamHooks::PipeUsers> looks_;
   std::shared_ptr<const bool> terminal_signals_ = std::make_shared<bool>();  // Shared by those under way.
   std::set<std::pair<Vproc*, Debt>> waiters_;
-  std::size_t probes_ = 0;  // That have no answer yet.
+  std::size_t probes_ = 0, keepers_sought_ = 0;  // That have no answer yet.
   Instant searched_at_;
   int searches_ = 0;  // In the turn of that time.
 };

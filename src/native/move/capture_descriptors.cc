@@ -462,9 +462,9 @@ class Capture {
   }
 
   Stream adopt(RealFd fd, const Held& held) {
-    return granted(
-        services_.streams.adopt(taken_over(std::move(fd), held), held.inode.type, held.flags & O_ACCMODE),
-        held);
+    return granted(services_.streams.adopt(taken_over(std::move(fd), held), held.inode.type,
+                                           held.flags & (O_ACCMODE | O_APPEND)),
+                   held);
   }
 
   static RealFd taken_over(RealFd fd, const Held& held) {

@@ -56,7 +56,7 @@ void check_rights(const Process& process, std::string_view status) {
     throw Refusal("it has given up capabilities");
   const int our_filters = (process.traits.untrapped == Untrapped::no_longer ? 2 : 1) +
                           (process.traits.has_bare_filter ? 1 : 0) +
-                          (process.traits.has_opens_filter ? 1 : 0);
+                          (process.traits.has_opens_filter ? 1 : 0) + process.traits.added_filters;
   if (procfs::field(status, "Seccomp_filters:") > procfs::field(agents, "Seccomp_filters:") + our_filters)
     throw Refusal("it has a seccomp filter of its own");
 }

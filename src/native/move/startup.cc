@@ -214,6 +214,8 @@ SpawnRequest Startup::prepare_request() {
                               : request.traps.direct == Traps{}.direct    ? Untrapped::none
                                                                           : Untrapped::direct;
   process_.traits.has_opens_filter = false;
+  process_.traits.log_filters = {};
+  process_.traits.added_filters = 0;
   process_.traits.has_bare_filter = furnishing_.has_value();
   process_.traits.uses_signalfd = !blueprint_->descriptors.event_files<SignalReader>().empty();
   return request;

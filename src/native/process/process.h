@@ -77,6 +77,8 @@ struct Traits {
   bool has_opens_filter = false;        // Above its real one, since its session may have its own terminal.
   bool may_open_terminal = false;       // It held an end of a pseudo-terminal when it called setsid.
   bool had_own_terminal = false;        // Its session, or an ancestor's, has taken one.
+  DistantKinds log_filters;        // Above its real one, since it has opened a log that is kept elsewhere.
+  std::uint8_t added_filters = 0;  // For those.
   Untrapped untrapped = Untrapped::all;
   OwnAnswers own_answers;
   SignalMask unmasked_handlers = 0, handlers_on_own_stack = 0;  // SA_NODEFER and SA_ONSTACK.

@@ -39,6 +39,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
     process->on(std::move(start));
   });
   channel.on<bridge::StrayTaken>([this](const bridge::StrayTaken& taken) { proxies.on(taken); });
+  channel.on<bridge::KeeperFound>([this](const bridge::KeeperFound& found) { streams.on(found); });
   channel.on_urgent<bridge::State>(to_process<bridge::State>());
   channel.on_urgent<bridge::Hold>(to_process<bridge::Hold>());
   channel.on<bridge::TerminalSignalled>(

@@ -86,6 +86,15 @@ Stream RemoteStreams::adopt(RealFd file, std::uint32_t type, int flags) {
   return accept(daemon_.ask(bridge::AdoptFile{files_.adopt(file.release(), type), flags}));
 }
 
+void RemoteStreams::seek_keeper(std::uint64_t inode, std::function<void(bool)> done) {
+  keepers_sought_[++last_question_] = std::move(done);
+  daemon_.tell(bridge::SeekKeeper{last_question_, inode});
+}
+
+void RemoteStreams::on(const bridge::KeeperFound& found) {
+  if (const auto question = keepers_sought_.extract(found.id)) question.mapped()(found.is_here);
+}
+
 Stream RemoteStreams::adopt_pipe(RealFd end, Direction side, const std::vector<int>& same_pipe) {
   return accept(daemon_.ask(bridge::AdoptPipe{files_.adopt(end.release(), S_IFIFO), side, same_pipe}));
 }

@@ -36,6 +36,9 @@ class RemoteStreams {
   Stream adopt(RealFd file, std::uint32_t type, int flags);
   // Tells the home of `file`, which is this node, that its description has a lock.
   void note_lock(const Stream& file) { daemon_.tell(bridge::NoteLock{key_of(file)}); }
+  // As Streams::seek_keeper. `done` is called from the event loop.
+  void seek_keeper(std::uint64_t inode, std::function<void(bool is_here)> done);
+  void on(const bridge::KeeperFound& found);
   // `same_pipe` has those of `homes` that are ends of the same pipe.
   Stream adopt_pipe(RealFd end, Direction side, const std::vector<int>& same_pipe);
 
@@ -47,6 +50,8 @@ class RemoteStreams {
   Daemon& daemon_;
   files::FileServer& files_;
   absl::flat_hash_map<bridge::StreamKey, std::weak_ptr<Granted>> granted_;
+  std::map<std::uint64_t, std::function<void(bool)>> keepers_sought_;
+  std::uint64_t last_question_ = 0;
 };
 
 }  // namespace vproc::native

@@ -222,6 +222,17 @@ void trap_distant(Rules& rules, const DistantKinds& held) {
   }
 }
 
+void trap_logs(Rules& rules, const DistantKinds& held) {
+  trap_distant(rules, held);
+  if (held.writable_file)
+    rules.trap(
+        {SYS_write, SYS_writev, SYS_pwritev2, SYS_lseek, SYS_sendfile, SYS_splice, SYS_tee, SYS_vmsplice});
+  if (held.readable_file) {
+    rules.trap({SYS_read, SYS_readv, SYS_preadv2});
+    rules.trap({SYS_ioctl}, {int_is(1, FIONREAD)});
+  }
+}
+
 // But for the statx of a shortcut, which comes before each read or write and has the pass in its descriptor.
 void trap_devices(Rules& rules) {
   for (const int call : status_calls) {
@@ -259,12 +270,21 @@ constexpr std::array<sock_filter, 7> admit_transfer_pass{{
     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
 }};
 
+std::vector<sock_filter> with_transfer_pass(std::vector<sock_filter> filter) {
+  if (!filter.empty()) filter.insert(filter.begin(), admit_transfer_pass.begin(), admit_transfer_pass.end());
+  return filter;
+}
+
 std::vector<sock_filter> compile(const Traps& traps) {
   const TrapLevel level = traps.level;
   Rules rules(traps.has_listener);
   if (traps.is_bare) {
     rules.trap({SYS_getpgrp});
     return rules.compile();
+  }
+  if (traps.is_for_logs) {
+    trap_logs(rules, traps.distant);
+    return with_transfer_pass(rules.compile());
   }
   trap_processes(rules);
   trap_locks(rules);
@@ -281,10 +301,7 @@ std::vector<sock_filter> compile(const Traps& traps) {
   trap_distant(rules, traps.distant);
   if (level >= TrapLevel::terminal) trap_terminal(rules);
   if (traps.making) trap_making(rules);
-  std::vector<sock_filter> filter = rules.compile();
-  if (level >= TrapLevel::streams && !filter.empty())
-    filter.insert(filter.begin(), admit_transfer_pass.begin(), admit_transfer_pass.end());
-  return filter;
+  return level >= TrapLevel::streams ? with_transfer_pass(rules.compile()) : rules.compile();
 }
 
 }  // namespace

@@ -78,6 +78,8 @@ struct Traps {
   std::array<bool, 2> direct{};
   bool is_bare =
       false;  // Instead of all that, only the call that ends an Injector's run. Another filter follows.
+  bool is_for_logs =
+      false;  // Instead, only what the proxies of `distant` need. It goes above another filter.
   auto operator<=>(const Traps&) const = default;
 };
 

@@ -175,6 +175,24 @@ const Answer& Process::open_once(std::string_view path, int flags) {
 }
 
 const Answer& Process::open(std::string_view path, int flags) {
+  // As on Linux, /dev/stdin of a regular file is opened anew, if the file's own path leads to it here.
+  const Stream named =
+      flags == O_RDONLY ? state.descriptors.get(descriptor_named_by(path).value_or(-1)) : nullptr;
+  if (services.streams.type_of(named) == S_IFREG) {
+    const auto describe = [this](const Stream& file) {
+      return decode<OpenFileStatus>(ask([&] { return Io::on_file(file, {}); }).data)
+          .value_or(OpenFileStatus{});
+    };
+    const OpenFileStatus old = describe(named);
+    const std::size_t index = asked_;
+    const Stream anew = ask([&] { return Io::open(old.path, flags, 0, state.descriptors); }).stream;
+    const FileStatus found = anew != nullptr ? describe(anew).file : FileStatus{};
+    const ties::Locality* locality = services.options.locality;
+    const bool may_be_a_twin = locality != nullptr && locality->places().is_local(old.path);
+    if (found.inode != 0 && found.inode == old.file.inode &&
+        (!may_be_a_twin || found.modified_ns == old.file.modified_ns))
+      return scratch().answers[index];
+  }
   const std::string place = go_through_links(*this, path, /*opens=*/true);
   // For a new local file, one call both opens it and shows that it is new. O_EXCL would not follow a link.
   const ties::Locality* locality = services.options.locality;

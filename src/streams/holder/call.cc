@@ -19,7 +19,18 @@ void Waiters::wake_all() {
 
 bool Waiters::empty() const { return calls_.empty(); }
 
+std::string_view Call::unsent_rest() const {
+  const auto* write = operation<Write>();
+  if (write == nullptr || stream->kind() != Description::Kind::file ||
+      !S_ISREG(Descriptions::type_of(*stream)))
+    return {};
+  const std::size_t start = result.count + longest_file_write + rest.size;
+  return std::string_view(write->data).substr(std::min(start, write->data.size()), longest_file_write);
+}
+
 Operation Call::next_request() const {
+  if (const std::string_view piece = unsent_rest(); !piece.empty())
+    return FileCall{FileCall::Kind::set_aside, rest.size, caller.number, std::string(piece)};
   if (const auto* write = operation<Write>()) {
     const bool is_on_file = S_ISREG(Descriptions::type_of(*stream));
     return Write{write->data.substr(result.count, is_on_file ? longest_file_write : chunk_size),
@@ -41,8 +52,18 @@ void Call::accept(Answer answer, Waiters& waiters) {
     if (task.may_wait || must_collect()) return move_to(Stage::blocked);
     return end(result.count == 0 ? EAGAIN : 0);
   }
+  const auto* write = operation<Write>();
+  const bool has_own_rest = write != nullptr && write->data.size() > longest_file_write;
+  if (answer.error == rest_is_missing && has_own_rest && rest.size != 0) {
+    rest = {};
+    return move_to(Stage::ready);
+  }
   if (answer.error != 0) return end(answer.error);
-  if (const auto* write = operation<Write>()) {
+  if (const std::size_t sent = unsent_rest().size(); sent != 0) {
+    rest = {caller.number, rest.size + sent};
+    return move_to(Stage::ready);
+  }
+  if (write != nullptr && (std::exchange(rest, {}).size == 0 || has_own_rest)) {
     result.count += std::min<std::uint64_t>(answer.count, write->data.size() - result.count);
     if (result.count < write->data.size()) return move_to(Stage::ready);
     return end(0);

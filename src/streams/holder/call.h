@@ -76,6 +76,8 @@ struct Call : WaiterHook {
     return operation<Write>() != nullptr ||
            (operation<FileCall>() != nullptr && !operation<FileCall>()->only_looks());
   }
+  // For a write to a file that is too long for one request, what is still to be sent ahead of it.
+  std::string_view unsent_rest() const;
   // What to ask next. It stays the same until the answer comes.
   Operation next_request() const;
   // Takes the home's answer. If it says to wait, the call joins `waiters`.
@@ -88,6 +90,7 @@ struct Call : WaiterHook {
   JobId job;
   Pid caller;
   IoResult result;
+  RestOfWrite rest;         // As far as it has been set aside at the home. A call that moves begins again.
   bool is_dry = false;      // It was last told to wait because its stream had nothing for it.
   bool has_warned = false;  // The readers of the pipes that its process has written to: see Exposure.
   std::function<void()> wake;

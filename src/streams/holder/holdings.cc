@@ -335,6 +335,7 @@ void Holdings::send_request(Token token) {
     request.operation = call->next_request();
     if (home == roster_.self() && call->operation<Write>() != nullptr && call->caller != Pid{})
       request.writer = call->caller;
+    request.rest = call->rest;
     if (reference.is_file) request.family = family_of(call->caller);
   } else if (!open.is_repeat) {
     return on_reply({token});

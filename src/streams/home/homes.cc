@@ -23,6 +23,19 @@ bool is_for_intake(const Request& request) {
   return read != nullptr && read->takes_ahead;
 }
 
+// A locked file could no longer be sent there.
+bool needs_keeper(const Operation& operation) {
+  const auto* call = std::get_if<FileCall>(&operation);
+  return std::holds_alternative<Write>(operation) || std::holds_alternative<Lock>(operation) ||
+         (call != nullptr && !call->only_looks());
+}
+
+std::size_t bytes_in(const Operation& operation) {
+  if (const auto* call = std::get_if<FileCall>(&operation)) return call->data.size();
+  const auto* write = std::get_if<Write>(&operation);
+  return write != nullptr ? write->data.size() : 0;
+}
+
 Direction opposite(Direction side) { return side == Direction::in ? Direction::out : Direction::in; }
 
 }  // namespace
@@ -86,6 +99,11 @@ void Homes::give_up(Home& home, int error) {
 void Homes::remove(Home& home) {
   buffered_ -= home.size();
   answer_closes(home.unanswered_closes);
+  std::vector<RequestName> writes;
+  for (const auto& [name, write] : far_writes_) {
+    if (write.file == home.id) writes.push_back(name);
+  }
+  for (const RequestName& name : writes) end_far_write(name);
   deputies_.dismiss(home);
   exposure_.forget(home);
   const auto deferred = std::exchange(home.exposure.deferred, {});
@@ -121,20 +139,22 @@ void Homes::serve(Incarnation from, Request request) {
     if (!redirect(from, request.token, request.stream)) reply(from, request.token, {.error = lost_stream});
     return;
   }
+  if (home->open && from != roster_.self() && !admit_write(*home, from, request)) return;
   if (!home->is_serving()) return home->deferred.push_back([=, this] { serve(from, request); });
   if (home->moved_from) confirm_arrival(home);  // Nobody learns this address before the old home has let go.
   const auto* delivery = std::get_if<Deliver>(&request.operation);
   // A fetch may be waiting for the very backlog that this is a stretch of.
   if (home->in_kernel && home->in_kernel->fetching != KernelPipe::Fetching::nothing && delivery == nullptr)
     return home->in_kernel->deferred.push_back([=, this] { serve(from, request); });
-  if (!roster_.is_alive(from)) return;  // It died while this was deferred, and may have been reported dead.
+  // It may have died while this was deferred, and have been reported dead.
+  if (!roster_.is_alive(from)) return end_far_write({from, request.token});
   if (answer_repetition(*home, from, request)) return;
   if (!home->open && waits_for_warnings(*home, from, request)) return;
   if (delivery != nullptr && home->account.has_gap_before(from, *delivery))
     return reply(from, request.token, {.error = out_of_turn});
   if (from != roster_.self() && could_show_debt(*home, request.operation))
     return await_debt(home, from, request);
-  if (home->open && home->open->seeks_keeper && std::holds_alternative<Write>(request.operation))
+  if (home->open && home->open->seeks_keeper && needs_keeper(request.operation))
     return home->deferred.push_back([=, this] { serve(from, request); });
   if (home->open && home->open->log && std::holds_alternative<Lock>(request.operation) &&
       return_log(home, from, [=, this] { serve(from, request); }))
@@ -145,6 +165,32 @@ void Homes::serve(Incarnation from, Request request) {
     return reply(from, request.token, {.data = encode(home->account.use)});
   if (delivery != nullptr) return deliver_to_pipe(*home, from, request);
   serve_pipe(home, from, std::move(request));
+}
+
+// A file server may keep writes here for long. One of each user's is always taken, so all go on in the end.
+bool Homes::admit_write(Home& file, Incarnation from, const Request& request) {
+  const std::size_t size = bytes_in(request.operation);
+  const RequestName name{from, request.token};
+  if (size <= PIPE_BUF || far_writes_.contains(name)) return true;
+  const Uid user = file.open->job.uid;
+  MemoryAccount& account = memory_of(user);
+  const auto is_users = [user](const auto& entry) { return entry.second.charge.payer() == user; };
+  if (account.is_full() && !file.open->record.answers.contains(name) &&
+      std::ranges::any_of(far_writes_, is_users)) {
+    add_watcher(file, Direction::out, from);
+    short_of_room_.insert(file.id);
+    reply(from, request.token, Answer::held_up());
+    return false;
+  }
+  far_writes_[name] = {file.id, Charge(&account, size)};
+  return true;
+}
+
+void Homes::end_far_write(const RequestName& name) {
+  if (far_writes_.erase(name) == 0) return;
+  for (const StreamId& id : std::exchange(short_of_room_, {})) {
+    if (const auto file = find(id)) wake_all(*file, Direction::out);
+  }
 }
 
 // A request that a former home has served must not be told to wait, for its caller would then make it afresh.
@@ -332,7 +378,7 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
   File& file = *home->open->file;
   std::visit(
       Overloaded{[&](Read& op) { file.read(std::min<std::size_t>(op.limit, chunk_size), op.until, done); },
-                 [&](Write& op) { file.write_within(op.size_limit, std::move(op.data), done); },
+                 [&](Write& op) { file.write_within(op.size_limit, std::move(op.data), request.rest, done); },
                  [&](Deliver& op) { deliver_to_file(home, from, op, record); },
                  [&](Await& op) { file.check(op.direction, done); },
                  [&](Seek& op) {
@@ -386,6 +432,7 @@ void Homes::note_lock(Home& file, bool is_locked) {
 void Homes::reply(Incarnation to, Token token, Answer answer) {
   if (to == roster_.self()) return local_reply_({token, std::move(answer)});
   post_.send(to, Reply{token, std::move(answer)});
+  end_far_write({to, token});
 }
 
 void Homes::add_watcher(Home& home, Direction side, Incarnation node) {

@@ -30,6 +30,7 @@ class Homes {
   // For what a job's real programs here have written behind.
   std::function<Debt(JobId)> debt_of_programs = [](JobId) { return Debt{}; };
   const StreamHooks* hooks = nullptr;
+  std::function<MemoryAccount&(Uid)> memory_of;
   // See Logs. The first is told of each file that has been opened here for appending.
   std::function<void(const std::shared_ptr<Home>&)> gather_log = [](const std::shared_ptr<Home>&) {};
   std::function<bool(JobId, std::uint64_t inode, NodeId asker)> keeps_log;
@@ -89,6 +90,8 @@ class Homes {
   static constexpr std::size_t bytes_per_pipe = 1024;  // Its records, at its home and at its holders.
 
   Home& add();
+  bool admit_write(Home& file, Incarnation from, const Request& request);
+  void end_far_write(const RequestName& name);
   bool answer_repetition(Home& home, Incarnation from, const Request& request);
   void serve_pipe(const std::shared_ptr<Home>& pipe, Incarnation from, Request request);
   bool waits_for_warnings(Home& pipe, Incarnation from, const Request& request);
@@ -154,6 +157,12 @@ class Homes {
   std::uint64_t next_serial_ = 1;
   std::size_t buffered_ = 0;  // In all our pipes.
   std::size_t memory_budget_;
+  struct FarWrite {
+    StreamId file;
+    Charge charge;
+  };
+  absl::btree_map<RequestName, FarWrite> far_writes_;  // Other nodes' to our files, until they are answered.
+  absl::btree_set<StreamId> short_of_room_;  // Files whose writers have been told to wait for those.
 
   absl::btree_set<StreamId> turns_taken_;  // Pipes whose watchers are being woken one at a time.
   Timer turn_timer_;

@@ -4,15 +4,13 @@
 
 #include <algorithm>
 
+#include "base/callbacks.h"
+
 namespace vproc::streams {
 namespace {
 
 constexpr Duration sweep_interval = 250ms, retry_interval = 10ms;
 constexpr std::size_t most_lent = 1 << 12;  // Of a job's logs here that only its real programs may have.
-
-bool is_kernels(std::string_view path) {
-  return path.starts_with("/proc/") || path.starts_with("/sys/") || path.starts_with("/dev/");
-}
 
 }  // namespace
 
@@ -81,7 +79,7 @@ void Logs::gather(const std::shared_ptr<Home>& home) {
         const auto log = weak.lock();
         if (log == nullptr) return;
         homes_.deputies().check_flush(*log, place);
-        if (!place || files_.is_local(place->path) || is_kernels(place->path)) return settle_here(*log);
+        if (!place || files_.is_local(place->path) || is_kernels_file(place->path)) return settle_here(*log);
         seek({log->open->job.id, place->inode}, log->id);
       }));
 }
@@ -90,14 +88,27 @@ void Logs::seek(const Key& key, const StreamId& id) {
   const auto home = homes_.find(id);
   if (home == nullptr || !home->open || !home->open->seeks_keeper) return;
   if (const auto kept = kept_.find(key); kept != kept_.end()) return join(home, kept->second);
-  std::vector<StreamId>& seekers = seekers_[key];
-  seekers.push_back(id);
+  ask_registrar(key, id);
+}
+
+void Logs::seek_for_program(const Key& key, Found done) {
+  const auto kept = kept_.find(key);
+  if (kept == kept_.end()) return ask_registrar(key, std::move(done));
+  kept->second.is_idle = false;
+  kept->second.use->is_lent = true;
+  done(true);
+}
+
+void Logs::ask_registrar(const Key& key, Seeker seeker) {
+  std::vector<Seeker>& seekers = seekers_[key];
+  seekers.push_back(std::move(seeker));
   if (seekers.size() == 1) post_.send(registrar_of(key.first), Claim{roster_.view().number, key});
 }
 
 // The file may have been opened here before an earlier keeper's last append. Locating it finds its size anew.
 void Logs::join(const std::shared_ptr<Home>& home, Kept& kept) {
   kept.is_idle = false;
+  kept.use->is_lent |= home->open->record.is_lent;
   home->open->log = kept.use;
   home->open->file->locate(
       lifetime_.guard([this, weak = std::weak_ptr(home)](const OrErrno<FilePlace>& place) {
@@ -131,15 +142,16 @@ void Logs::on(const Keeper& keeper) {
     kept_.try_emplace(key);
     sweep_timer_.set_within(sweep_interval);
   }
-  const std::vector<StreamId> seekers = std::exchange(seekers_[key], {});
+  const std::vector<Seeker> seekers = std::exchange(seekers_[key], {});
   seekers_.erase(key);
-  for (const StreamId& id : seekers) {
-    if (keeper.node == roster_.here()) {
-      seek(key, id);
-    } else if (const auto home = homes_.find(id); home != nullptr && home->open && home->open->seeks_keeper) {
-      send(key, home, keeper.node);
-    }
-  }
+  const bool is_here = keeper.node == roster_.here();
+  const auto for_home = [&](const StreamId& id) {
+    if (is_here) return seek(key, id);
+    const auto home = homes_.find(id);
+    if (home != nullptr && home->open && home->open->seeks_keeper) send(key, home, keeper.node);
+  };
+  const auto for_program = [&](const Found& done) { is_here ? seek_for_program(key, done) : done(false); };
+  for (const Seeker& seeker : seekers) std::visit(Overloaded{for_home, for_program}, seeker);
 }
 
 // The keeper may have given the log up meanwhile. But a home that arrives asks again.

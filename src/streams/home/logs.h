@@ -16,6 +16,9 @@ namespace vproc::streams {
 
 class Logs {
  public:
+  // By inode, since a file may have several names. Two files with one number merely share a keeper.
+  using Key = std::pair<JobId, std::uint64_t>;
+  using Found = std::function<void(bool is_here)>;
   struct Hooks {
     std::function<bool()> are_machines_apart;  // Whether the cluster may have more than one.
     std::function<void(JobId, const Notice&)> notify;
@@ -24,11 +27,11 @@ class Logs {
   Logs(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& homes, Handover& handover,
        FileSystem& files, Hooks hooks);
 
+  void seek_for_program(const Key& key, Found done);  // As Streams::seek_keeper.
   std::size_t size() const { return kept_.size() + seekers_.size() + table_.size(); }
 
  private:
-  // By inode, since a file may have several names. Two files with one number merely share a keeper.
-  using Key = std::pair<JobId, std::uint64_t>;
+  using Seeker = std::variant<StreamId, Found>;
   struct Claim;
   struct Keeper;
   struct Withdraw;
@@ -40,6 +43,7 @@ class Logs {
   NodeId registrar_of(JobId job) const;
   void gather(const std::shared_ptr<Home>& home);
   void seek(const Key& key, const StreamId& id);
+  void ask_registrar(const Key& key, Seeker seeker);
   void seek_soon(const Key& key, const StreamId& id);
   void answer(Incarnation asker, const Claim& claim);
   void on(const Keeper& keeper);
@@ -61,7 +65,7 @@ class Logs {
   FileSystem& files_;
   Hooks hooks_;
   absl::btree_map<Key, Kept> kept_;
-  absl::btree_map<Key, std::vector<StreamId>> seekers_;  // Homes that await the registrar's answer.
+  absl::btree_map<Key, std::vector<Seeker>> seekers_;  // Those that await the registrar's answer.
   std::vector<std::pair<Key, StreamId>> put_off_;
   std::size_t unlisted_ = 0;  // Of those that we kept when this view began.
   Barrier::Done on_recovered_;

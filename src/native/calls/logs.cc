@@ -1,0 +1,175 @@
+// Appends from two machines overwrite each other, so a job's are made at the log's keeper
+// (streams/home/logs.h). A program that opens a log there keeps the real descriptor. Anywhere else it gets a
+// proxy in its place.
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include "native/calls/calls.h"
+#include "native/process/process.h"
+#include "native/trace/filter.h"
+
+namespace vproc::native::calls {
+namespace {
+
+// A message with no bytes and one descriptor.
+struct Parcel {
+  msghdr message{};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+
+  cmsghdr& part() { return *reinterpret_cast<cmsghdr*>(control.data()); }
+  int& descriptor() { return *reinterpret_cast<int*>(CMSG_DATA(&part())); }
+};
+
+bool send_descriptor(const RealFd& socket, const RealFd& sent) {
+  Parcel parcel;
+  parcel.message = {.msg_control = parcel.control.data(), .msg_controllen = parcel.control.size()};
+  parcel.part() = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+  parcel.descriptor() = sent.get();
+  return sendmsg(socket.get(), &parcel.message, MSG_DONTWAIT) == 0;
+}
+
+// Puts `given` in the place of the program's descriptor `fd`. For a call that has returned.
+Task replace_descriptor(Syscall& call, int fd, RealFd given, bool& is_done) {
+  using Pair = std::array<int, 2>;
+  const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", fd));
+  const Address pair_at = call.stash(Pair{});
+  auto make = RemoteCall::to(SYS_socketpair, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0, pair_at);
+  co_await call.inject(make);
+  if (make.result != 0) co_return;
+  const Pair pair = call.tracee.load<Pair>(pair_at).value_or(Pair{-1, -1});
+  const bool is_sent = send_descriptor(RealFd::borrow(call.process.real_pid(), pair[0]), given);
+  auto close_sender = RemoteCall::to(SYS_close, pair[0]), close_receiver = RemoteCall::to(SYS_close, pair[1]);
+  co_await call.inject(close_sender);
+
+  Parcel parcel;
+  const Address at = call.stash(parcel);
+  parcel.message = {.msg_control = std::bit_cast<void*>(at + offsetof(Parcel, control)),
+                    .msg_controllen = parcel.control.size()};
+  call.tracee.store(at, parcel);
+  auto receive = RemoteCall::to(SYS_recvmsg, pair[1], at, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  if (is_sent) co_await call.inject(receive);
+  parcel = call.tracee.load<Parcel>(at).value_or(Parcel{});
+  co_await call.inject(close_receiver);
+  if (parcel.part().cmsg_type != SCM_RIGHTS) co_return;
+
+  auto put = RemoteCall::to(SYS_dup3, parcel.descriptor(), fd, procfs::field(info, "flags:", 8) & O_CLOEXEC);
+  auto close_copy = RemoteCall::to(SYS_close, parcel.descriptor());
+  co_await call.inject(put);
+  co_await call.inject(close_copy);
+  is_done = put.result == fd;
+}
+
+// Unless the program has that filter already. It is too long to go below the stack.
+Task trap_use_of_logs(Syscall& call, bool DistantKinds::*kind, bool& has_failed) {
+  if (call.process.traits.log_filters.*kind) co_return;
+  Traps traps{.is_for_logs = true};
+  traps.distant.*kind = true;
+  const std::vector<sock_filter>& filter = filter_for(traps);
+  const std::string_view bytes(reinterpret_cast<const char*>(filter.data()), std::span(filter).size_bytes());
+  auto map =
+      RemoteCall::to(SYS_mmap, 0, bytes.size(), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  co_await call.inject(map);
+  has_failed |= map.result < 0;
+  if (map.result < 0) co_return;
+  call.tracee.write(map.result, bytes);
+  const sock_fprog program{static_cast<unsigned short>(filter.size()),
+                           std::bit_cast<sock_filter*>(map.result)};
+  auto add = RemoteCall::to(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+                            SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_SPEC_ALLOW, call.stash(program));
+  auto unmap = RemoteCall::to(SYS_munmap, map.result, bytes.size());
+  if (!(call.process.traits.log_filters.*kind)) {  // Another thread may have been quicker.
+    co_await call.inject(add);
+    has_failed |= add.result != 0;
+    call.process.traits.log_filters.*kind |= add.result == 0;
+    call.process.traits.added_filters += add.result == 0 ? 1 : 0;
+  }
+  co_await call.inject(unmap);
+}
+
+// The program's own filter might kill it for the calls that this takes.
+Task put_proxy_in_place(Syscall& call, int fd, int flags, bool& is_done) {
+  bool has_failed = call.process.traits.has_own_filter;
+  if (!has_failed) co_await trap_use_of_logs(call, &DistantKinds::writable_file, has_failed);
+  if (!has_failed && (flags & O_ACCMODE) == O_RDWR)
+    co_await trap_use_of_logs(call, &DistantKinds::readable_file, has_failed);
+  RealFd file = RealFd::borrow(call.process.real_pid(), fd);
+  if (has_failed || !file) co_return;
+  Services& services = call.process.services();
+  const Stream log = services.streams.adopt(std::move(file), S_IFREG, flags & (O_ACCMODE | O_APPEND));
+  RealFd proxy = log != nullptr ? services.proxies.open(log, Direction::out, flags & O_NONBLOCK) : RealFd();
+  if (proxy) co_await replace_descriptor(call, fd, std::move(proxy), is_done);
+}
+
+// It may have been opened before an earlier keeper's last append.
+Task learn_size(Syscall& call, int fd, const std::string& lane) {
+  const auto look = [link = procfs::path(call.tracee.tid(), fmt::format("fd/{}", fd))] {
+    struct statx file {};
+    return OrErrno<int>(statx(AT_FDCWD, link.c_str(), AT_STATX_FORCE_SYNC, STATX_SIZE, &file));
+  };
+  const auto start = [&](const std::function<void()>& done) {
+    call.process.services().agent.workers().run(std::hash<std::string>{}(lane), look,
+                                                [done](const OrErrno<int>&) { done(); });
+  };
+  co_await call.await(start);
+}
+
+}  // namespace
+
+Task gather_log(Syscall& call, int flags) {
+  if ((flags & (O_APPEND | O_PATH)) != O_APPEND || (flags & O_ACCMODE) == O_RDONLY) co_return;
+  Services& services = call.process.services();
+  const auto fd = static_cast<int>(call.result());
+  const auto file = procfs::inode_behind(call.tracee.tid(), fd);
+  const std::string path = procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", fd));
+  const bool is_nameless = (flags & O_TMPFILE) == O_TMPFILE || path.starts_with("/memfd:");
+  if (!file || file->type != S_IFREG || is_nameless || is_kernels_file(path) ||
+      services.places->is_local(path))
+    co_return;
+
+  const auto is_here = std::make_shared<bool>();
+  const auto seek = [&](const std::function<void()>& done) {
+    services.streams.seek_keeper(file->number, [is_here, done](bool answer) {
+      *is_here = answer;
+      done();
+    });
+  };
+  co_await call.await(seek);
+  if (*is_here) co_return co_await learn_size(call, fd, path);
+  bool is_done = false;
+  co_await put_proxy_in_place(call, fd, flags, is_done);
+  if (is_done) co_return;
+  call.self.add_notice({fmt::format(
+      "appends to {} from two machines may overwrite each other, since a program's could not be sent to the "
+      "machine that makes the others",
+      path)});
+}
+
+// A file server's clients look at a file afresh when they lock it, so such a program needs no keeper. The
+// lock is the process's own, and so may be taken through another opening.
+Task take_log_back(Syscall& call, const OpenFileStatus& log) {
+  const auto opened = std::make_shared<RealFd>();
+  const auto open = [opened, log] {
+    RealFd file = RealFd::open(log.path, log.flags & (O_ACCMODE | O_APPEND | O_SYNC));
+    struct stat found {};
+    if (fstat(file.get(), &found) == 0 && found.st_ino == log.file.inode) *opened = std::move(file);
+    return OrErrno<bool>(true);
+  };
+  const auto start = [&](const std::function<void()>& done) {
+    call.process.services().agent.workers().run(std::hash<std::string>{}(log.path), open,
+                                                [done](const OrErrno<bool>&) { done(); });
+  };
+  co_await call.await(start);
+  if (!*opened) co_return;
+  call.rewrite(RemoteCall::to(SYS_getuid));  // Others can be injected only once it has returned.
+  co_await call.run();
+  bool is_done = false;
+  co_await replace_descriptor(call, call.int_arg(0), std::move(*opened), is_done);
+  if (is_done) co_return call.restart();
+  call.fail(ENOLCK);
+}
+
+}  // namespace vproc::native::calls
