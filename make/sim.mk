@@ -14,6 +14,8 @@ sim: vpsim
 sim-campaign: vpsim
 	nice $(VPSIM) random --runs $(RUNS) --workers $(JOBS)
 	nice $(VPSIM) random --job-control --runs $(RUNS) --workers $(JOBS)
+	nice $(VPSIM) random --subreapers --runs $(RUNS) --workers $(JOBS)
+	nice $(VPSIM) random --sick-node --runs $(RUNS) --workers $(JOBS)
 
 sim-farm: vpsim
 	$(VPSIM) scenarios sim/scenarios/farm.txt --from 1 --runs 1 --cpu-seconds 3600

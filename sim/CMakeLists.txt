@@ -6,7 +6,8 @@ vproc_program(vpsim SOURCES main.cc USES vproc_sim_scenario)
 
 add_test(NAME sim.random COMMAND vpsim random --runs 10000)
 add_test(NAME sim.job_control COMMAND vpsim random --job-control --runs 10000)
-set_tests_properties(sim.random sim.job_control PROPERTIES RUN_SERIAL ON)  # They take every core.
+add_test(NAME sim.sick_node COMMAND vpsim random --sick-node --runs 200 --from 1)
+set_tests_properties(sim.random sim.job_control sim.sick_node PROPERTIES RUN_SERIAL ON)  # They take every core.
 foreach(file exits groups moves signals)
   add_test(NAME sim.${file} COMMAND vpsim scenarios ${CMAKE_CURRENT_SOURCE_DIR}/scenarios/${file}.txt --runs 100 --workers 1)
 endforeach()

@@ -66,10 +66,16 @@ int run(int argc, char** argv) {
   CLI::App* random =
       app.add_subcommand("random", "Run random schedules, fresh ones unless told where to start");
   add_campaign_options(*random, campaign);
-  bool job_control = false;
-  random->add_flag("--job-control", job_control, "Dwell on groups, sessions and stops");
+  std::uint64_t least_seed = 0;
+  random->add_flag_callback(
+      "--job-control", [&] { least_seed = job_control_seeds; }, "Dwell on groups, sessions and stops");
+  random->add_flag_callback(
+      "--subreapers", [&] { least_seed = subreaper_seeds; }, "Dwell on subreapers");
+  random->add_flag_callback(
+      "--sick-node", [&] { least_seed = sick_node_seeds; },
+      "Demand progress beside a fault that never heals");
   random->callback([&] {
-    if (job_control && campaign.first_seed < job_control_seeds) campaign.first_seed += job_control_seeds;
+    if (campaign.first_seed < least_seed) campaign.first_seed += least_seed;
     fmt::print("{} runs from seed {}\n", campaign.runs, campaign.first_seed);
     const auto failures =
         run_campaign(campaign, [](std::uint64_t next) { return run_random_trial(next, false); });

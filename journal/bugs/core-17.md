@@ -8,7 +8,11 @@ since the number may be a stranger's. To keep the PIDs claimed would have made a
 Test: `shell-remembers-a-status-through-a-million-forks`.
 
 At first a shell that remembered a million children let its forks reuse their PIDs, and `wait` gave a later child's status. A node has few more PIDs
-than that, so the next `&` now fails with "Cannot fork", as a fork does on Linux when zombies hold every PID.
-Test: `shell-gives-no-child-the-pid-of-one-that-was-not-waited-for`.
+than that, so the next `&` was made to fail. Test: `shell-gives-no-child-the-pid-of-one-that-was-not-waited-for`.
 
-The cost is that a script that never waits fails at a million background commands. It used to meet the limit on its memory at about twice that.
+That ended a script that never waits. Now, beyond 900,000, the children that ended first give up their PIDs and keep only their statuses, in 8 bytes each. That is done only for
+those whose `$!` the script never expanded, which POSIX would even let it forget. `wait -n` still returns each, and so does `wait PID` until a later child has that PID.
+Test: `shell-goes-on-past-a-million-unwaited-children`. The shell's image has one more list.
+
+`&` still fails if a script has taken `$!` for a million children and waited for none. Nothing is forgotten then. Each of those PIDs must go on naming one child, and the node has no others,
+so the fork fails as it does on Linux when zombies hold every PID.

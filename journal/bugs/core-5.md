@@ -12,4 +12,4 @@ remembers its last 2,048 ended children so that it adopts none twice.
 `subreaper-gets-the-zombies-of-a-lost-parent` and `Subreaper.ACrashLosesOnlyTheStatusesOfThoseThatEndedThere` show it.
 
 Below a subreaper, an exit and a wait each take one more round trip, and wait for the verdict if the subreaper's node is silent.
-Other processes pay nothing. What is left is [core-62](core-62.md).
+Other processes pay nothing. [core-62](core-62.md) has since changed how deposits are made.

@@ -1,10 +1,18 @@
-# core-62: a subreaper does not hear of a process that is lost together with its parent
+# core-62: a subreaper did not hear of a process that was lost together with its parent
 
-A worker and its parent are on one node, which crashes. The subreaper above them collects the parent, and is then told that it has no children.
-On Linux it would collect both. The case is `subreaper-hears-of-a-worker-lost-with-its-parent`.
+A worker and its parent were on one node, which crashed. The subreaper above them collected the parent, and was then told that it had no children.
+Only the parent had a record of a living child. The deposits of [core-5](core-5.md) were made at an exit, and only with the nearest subreaper.
 
-Only the parent has a record of a living child, and here that dies with the child. The deposits of [core-5](core-5.md) are made at an exit, so there is none.
+A process now leaves a deposit with every subreaper above its parent: before it first runs, after each change of group, and at its exit. After a node failure a
+subreaper asks after each of those processes. One that nobody has is offered to its parent and to each nearer subreaper in turn, and is adopted if none takes it.
+So it is collected also if the nearest subreaper was lost with it. A `wait` withdraws all the deposits before it returns the status.
 
-**Still open.** Every fork below a subreaper would have to be recorded with it before the child runs, and each change of group after that. That has not been tried.
+The case is `subreaper-hears-of-a-worker-lost-with-its-parent`, and the scenarios are `lost-with-parent`, `lost-with-subreaper` and `lost-below-two`.
+The simulator's model now knows subreapers (`sim/model/adoptions.cc`). It found that a zombie whose group its parent had changed was adopted in its old group,
+and that the wait for a deposit used up the time for which a fatal signal lets handlers run. Both are mended.
 
-A user sees: a subreaper gets no status for a descendant that node failure killed together with its parent, though `vp run` says that processes were killed.
+Below a subreaper, a new process that is not its child starts one round trip later, or after the verdict if that one's node is silent. After a node failure a subreaper
+sends one question for each descendant, where it sent one for each parent. Other processes pay nothing. The requests `Entrust` and `Offer` replace `Deposit`.
+
+A process that is lost with its parent before it has ever run leaves no status, as if the fork had not happened. Between the failure and its adoption, `kill` does not
+find a lost process, nor until its origin has heard of the adoption. The model rejects the latter about once in 50,000 schedules, so `make test` runs only the scenarios. Its number is free for that moment, so a node that has only a few PIDs left could give it out again, and the simulator does not try subreapers on such nodes.

@@ -14,7 +14,12 @@ An ID that `vp` made up carries its time, and `vp` refuses it after eight minute
 That costs availability. A made-up ID is refused even if its mark is still there, or if the repeat's machine has a clock that is eight minutes wrong. By calculation, a new ID is taken for
 a forgotten one once in 6,000 times when its target has forgotten 10,000, and once in 65 when it has forgotten 50,000.
 
-**Still open.** Marks end with their target. So a repeat that names a number which has since been reused reaches its new owner. That takes a million forks on one node, and the case is
-`repeated-kill-spares-the-next-owner-of-its-number`. A fix needs a table of IDs that outlives their targets and their nodes.
+**A reused number.** Marks end with their target, so a repeat that named a number which had since been reused reached its new owner. That takes a million forks on one node.
+The ID that `vp` prints after status 75 now ends with the birth of each target. For an ID of the user's own, the coordinators note the first target (`KillTargets`), and a repeat for another
+gets "no such process". They hand the table to each new coordinator. Such a kill costs a round trip to a majority of them, and waits while there is none.
+The cases are `repeated-kill-spares-the-next-owner-of-its-number`, `repeated-kill-spares-the-next-owner-though-coordinators-restart` and `kill-that-vp-named-spares-the-next-owner-of-its-number`.
 
-A user sees: a `vp kill` that is repeated under the same `--request-id` after its target has ended and the PID has been reused signals the new owner.
+**Still open.** The table is in memory, and holds a user's latest 65,536 IDs. No table of a fixed size can tell every old ID from a new one. To keep it in etcd was rejected: `vp kill` would
+fail whenever etcd does, and any user could fill etcd's history. The case is `repeated-kill-spares-the-next-owner-though-all-coordinators-died`.
+
+A user sees: a `vp kill` that is repeated under a `--request-id` of the user's own signals the next owner of a reused PID, if all the coordinators have died together or 65,536 later IDs were used meanwhile.

@@ -8,7 +8,5 @@ The case is `operators-ctrl-c-reaches-only-the-attached-job`. It costs nothing.
 `tcsetpgrp` now also asks for the session of a group's leader, unless the group is the caller's own, and gives `EPERM` for another session, `ESRCH` for 0 and `EINVAL` below that.
 The case is `terminal-goes-to-no-group-of-another-session`. It costs a round trip for any other group, so one for each command of an interactive bash.
 
-**Still open.** A process can ask only about another process, and not about a group. So `tcsetpgrp` still accepts a group whose leader has ended.
-The case is `terminal-goes-to-no-leaderless-group-of-another-session`.
-
-A user sees: `tcsetpgrp` accepts another session's group if its leader has ended, and the terminal's keys then go there with the rights of the job's owner.
+At first it still accepted a group whose leader had ended, since a process could ask only about another process. It now asks the group's members in that case (`Vproc::inspect_group`),
+and gives `ESRCH` if there are none. The case is `terminal-goes-to-no-leaderless-group-of-another-session`.

@@ -3,3 +3,8 @@
 The shell kept its directory as a path. [shell-1](shell-1.md) has the fix and its cost.
 
 Test: `script-sees-its-folder-below-a-private-one`.
+
+**Still open.** Such a job now fails aloud, where on Linux it works. A process there inherits its folder, while an agent must find it by its path, with the user's rights. On another machine there is nothing
+to inherit, and to open the folder as root on the client's word would give any user a way past a private folder. The case is `script-works-in-its-folder-below-a-private-one`.
+
+A user sees: a job that is started below a folder that its user may not search fails with an error, where on Linux it would run.

@@ -10,6 +10,8 @@ Tests: `two-shells-on-a-machine-have-different-pids` and `lone-shell-knows-the-m
 
 **Still open.** `$$` of a standalone `vsh` is no real PID, so a process outside that shell cannot signal or probe it.
 
+To expand `$$` as the real PID was rejected. A child's `getppid`, a signal's sender and `getpid` after `exec` would all differ from it, unless every PID that a real program sees were translated.
+
 Test: `lone-shell-can-be-probed-by-its-pid`.
 
 A user sees: outside a cluster, other programs cannot signal or probe a `vsh` by its `$$`.

@@ -36,7 +36,8 @@ struct ClusterOptions {
   std::function<Capacity(NodeId)> capacity = [](NodeId) { return Capacity{}; };
   // Membership's clock runs this many times slower. For long runs with no fault, which are mostly heartbeats.
   int membership_slowdown = 1;
-  bool trace = false;  // Prints every message and fault.
+  int obituary_percent = 0;  // Of crashes, so many are announced by the watcher on the node's machine.
+  bool trace = false;        // Prints every message and fault.
 };
 
 struct Sent {

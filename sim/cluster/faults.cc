@@ -104,6 +104,40 @@ void Faults::strike(NodeId victim) {
   }
 }
 
+void Faults::cripple(NodeId victim) {
+  constexpr Duration for_ever = 1000h;
+  const std::vector<NodeId> coordinators = cluster_.view().coordinators;
+  const NodeId spared = random_.pick(coordinators);
+  const int directions = random_.between(1, 3);
+  const auto cut_from = [&](NodeId peer) {
+    if (directions != 2) cut(victim, peer, for_ever);
+    if (directions != 1) cut(peer, victim, for_ever);
+  };
+  switch (random_.between(0, 5)) {
+    case 0: return cut_from(cluster_.any_node());
+    case 1: return cut_from(MemoryStore::address);
+    case 2: return cut_data(victim, for_ever);
+    case 3: return keep_restarting(victim);
+    case 4: {
+      const Duration delay = random_.between(100ms, 8s);
+      cluster_.trace("FAULT n{} is late by {} ms", number_of(victim), delay / 1ms);
+      for (const NodeId peer : cluster_.nodes()) {
+        if (peer != victim) cluster_.network().slow(victim, peer, delay);
+      }
+      return;
+    }
+    default:
+      for (const NodeId peer : cluster_.nodes()) {
+        if (peer != spared) cut_from(peer);
+      }
+  }
+}
+
+void Faults::keep_restarting(NodeId victim) {
+  cluster_.restart(victim);
+  later(random_.between(500ms, 8s), [this, victim] { keep_restarting(victim); });
+}
+
 void Faults::cut(NodeId from, NodeId to, Duration span) {
   if (from == to) return;
   cluster_.trace("FAULT n{} -> n{} is cut for {} ms", number_of(from), number_of(to), span / 1ms);

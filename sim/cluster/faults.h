@@ -18,6 +18,8 @@ class Faults {
   void spread(int count, Duration span);
   // Strikes one end of the `nth` message from now that has this name, or any name if it is empty.
   void aim(std::string name, int nth);
+  // Leaves the node half connected, late or forever restarting, until `stop`.
+  void cripple(NodeId victim);
   // Heals, resumes and restarts everything. A stall of the store runs its course.
   void stop();
 
@@ -28,6 +30,7 @@ class Faults {
     int countdown;
   };
   void strike(NodeId victim);
+  void keep_restarting(NodeId victim);
   void watch(const Sent& sent);
   void aim_at_random();
   void cut(NodeId from, NodeId to, Duration span);

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::int64_t million = 1'000'000;
 constexpr Duration shortest_turn = 2us;
+constexpr std::string_view address_prefix = "node";
 constexpr Duration connection_life = 100ms;  // When idle. Short, so that pairs keep changing their way.
 
 }  // namespace
@@ -31,7 +32,7 @@ void Machine::boot() {
   const int host = cluster_.network().host_of(id_);
   const MembershipOptions options{.node = id_,
                                   .machine = fmt::format("host{}", host),
-                                  .address = fmt::format("node{}", number_of(id_)),
+                                  .address = fmt::format("{}{}", address_prefix, number_of(id_)),
                                   .seed = cluster_.random().next(),
                                   .takes_work = id_ != cluster_.options().no_work,
                                   .capacity = cluster_.options().capacity(id_)};
@@ -57,6 +58,13 @@ MembershipHooks Machine::membership_hooks() {
   hooks.load = [this] {
     if (node_ == nullptr) return Load{};
     return node_->heartbeat(cluster_.options().balancing ? membership_->load_hints() : LoadHints{});
+  };
+  hooks.will_changed = [this](std::string_view obituary, const std::vector<std::string>& addresses) {
+    will_.clear();
+    for (const std::string& address : addresses) {
+      const auto to = static_cast<NodeId>(std::stoi(address.substr(address_prefix.size())));
+      will_.push_back({to, true, std::string(obituary)});
+    }
   };
   hooks.data_path.send = [this](NodeId to, std::string_view probe) {
     outbox_.push_back({to, false, wrap_path_probe(probe)});
@@ -128,6 +136,22 @@ void Machine::crash() {
   inputs_.clear();
   outbox_.clear();
   paused_ = lapsed_ = false;
+  const int percent = cluster_.options().obituary_percent;
+  if (percent != 0 && cluster_.random().percent(percent)) announce_death();
+  will_.clear();
+}
+
+// The last copy is so late that it may find the node's next incarnation.
+void Machine::announce_death() {
+  cluster_.trace("n{} has an obituary", number_of(id_));
+  for (const Duration delay : {Duration(1ms), Duration(30ms), cluster_.random().between(60ms, 15s)}) {
+    cluster_.after(delay, [this, will = will_] {
+      for (const Outgoing& copy : will) {
+        cluster_.network().carry(
+            id_, copy.to, [&peer = cluster_.machine(copy.to), copy] { peer.receive(true, copy.bytes); });
+      }
+    });
+  }
 }
 
 void Machine::restart() {

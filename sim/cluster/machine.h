@@ -36,6 +36,7 @@ class Machine {
   MembershipHooks membership_hooks();
   void admit(Incarnation self);
   void expel();
+  void announce_death();
   void observe(NodeId to, std::string_view name, std::string_view bytes);
 
   Instant clock() const;
@@ -61,6 +62,7 @@ class Machine {
   Duration wake_at_ = Duration::max();
   std::vector<std::function<void()>> inputs_;
   std::vector<Outgoing> outbox_;
+  std::vector<Outgoing> will_;  // The obituary, for each coordinator.
   absl::flat_hash_map<NodeId, Duration> connected_until_;
 
   Timers timers_;  // Membership's.

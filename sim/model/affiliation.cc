@@ -20,6 +20,12 @@ void Affiliation::reject(Stamp call) {
   if (rejected != tenures_.end()) tenures_.erase(rejected);
 }
 
+void Affiliation::doubt(Stamp now) {
+  const Pid last = latest();
+  for (Tenure& tenure : tenures_) tenure.until = never;
+  tenures_.push_back({last, now, never});
+}
+
 bool Affiliation::observe(Pid id, Stamp now) {
   bool possible = false;
   for (Tenure& tenure : tenures_) {

@@ -25,6 +25,8 @@ class Affiliation {
   void propose(Stamp call, std::uint32_t number) { tenures_.push_back({{number, 0}, call, never}); }
   void accept(Stamp call, Pid id, Stamp now);
   void reject(Stamp call);
+  // It may be in any that it has ever been in.
+  void doubt(Stamp now);
   // The process has seen that it is in `id`. False if that cannot be.
   bool observe(Pid id, Stamp now);
 

@@ -19,6 +19,7 @@ Stamp Groups::begin_setpgid(Process& caller, std::uint32_t pid, std::uint32_t pg
   const std::uint32_t group = pgid == 0 ? target->pid.number : pgid;
   regroupings_[call] = {target, group, target != &caller && target->has_execed};
   target->group.propose(call, group);
+  target->was_regrouped_by_parent |= target != &caller;
   world_.enrol(*target, group);
   return call;
 }
@@ -67,6 +68,10 @@ bool Groups::surely_allowed(const Process& caller, const Regrouping& change, Sta
 bool Groups::maybe_allowed(const Process& caller, const Regrouping& change, Stamp call) const {
   const Process& target = *change.target;
   const Pid session = caller.session.latest();
+  // Only its own node may have known of a lost child's exec, or its new session.
+  if (&target != &caller && (world_.is_at_risk(target) || target.adopted_at != never) &&
+      !world_.surely_lives(target) && !world_.is_calm())
+    return true;
   if (change.had_execed) return false;
   if (session == target.pid || !target.session.maybe_in(session, call)) return false;
   if (change.group == target.pid.number) return true;

@@ -56,7 +56,7 @@ void Lives::fail_to_fork(const Process& parent, const ForkOptions& options, Erro
       case Error::not_permitted:
         return options.group == ForkOptions::Group::join &&
                std::ranges::none_of(parent.children, [&](const Process* child) {
-                 return !child->may_be_discarded() &&
+                 return !child->may_be_discarded() && child->adopted_at == never &&
                         surely_matches(*child, {WaitFor::Kind::group, options.join}) &&
                         child->session.sure_since(parent.session.latest()) != never;
                });
@@ -169,7 +169,7 @@ void Lives::finish(Process& process) {
 
 void Lives::report(Process& process, Status status) {
   const auto truthful = [&] {
-    if (process.reported) return status == *process.reported;
+    if (!process.is_news) return status == *process.reported;
     if (status.kind == Status::Kind::node_failure) return world_.is_at_risk(process);
     if (process.finished == never) return false;
     if (process.exit) return status == *process.exit;
@@ -178,12 +178,15 @@ void Lives::report(Process& process, Status status) {
   PROMISE(world_, truthful(), "Exits: {} was wrongly reported as {}", name_of(process.pid), name_of(status));
   process.denial = "Node failure: it was reported dead";
   process.reported = status;
+  process.is_news = false;
   process.reported_at = std::min(process.reported_at, world_.tick());
 }
 
 void Lives::wait(Process& parent, const WaitFor& what, const Result<std::optional<Waited>>& answer) {
   if (answer && *answer) return take_report(parent, what, **answer);
   if (answer) {
+    // A subreaper may first have to make sure that no orphan is on its way.
+    if (parent.may_adopt) return;
     PROMISE(world_,
             std::ranges::any_of(parent.children,
                                 [&](const Process* child) { return maybe_matches(*child, what); }),

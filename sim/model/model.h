@@ -1,6 +1,7 @@
 // All the checkers, over one World.
 #pragma once
 
+#include "sim/model/adoptions.h"
 #include "sim/model/groups.h"
 #include "sim/model/jobs.h"
 #include "sim/model/kills.h"
@@ -27,6 +28,7 @@ struct Model {
   Groups groups{world};
   Orphanings orphanings{world};
   Jobs jobs{world};
+  Adoptions adoptions{world};
 };
 
 }  // namespace vproc::sim

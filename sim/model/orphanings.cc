@@ -48,6 +48,8 @@ bool Orphanings::maybe_anchored(const Scope& group, Stamp from, Late late) const
 void Orphanings::end_ask(const Process& caller, Stamp call, const Vproc::CallResult& answer) {
   PROMISE(world_, !answer.error, "the question whether a group is orphaned failed: {}",
           describe(*answer.error));
+  // This checker does not follow an anchor from one parent to the next.
+  if (std::ranges::any_of(world_.candidates(Scope::of(caller.job)), &Process::has_been_subreaper)) return;
   const auto fits = [&](Pid leader) {
     const Scope group{Scope::Kind::group, leader};
     return answer.orphaned ? !surely_anchored(group, call) : maybe_anchored(group, call);

@@ -23,6 +23,23 @@ std::string name_of(const Scope& scope) {
 
 std::string name_of(Status status) { return fmt::format("{} ({})", status.reason(), status.code); }
 
+// An orphan names each subreaper above it in turn, until one adopts it.
+bool Process::may_be_child_of(std::uint32_t number, Stamp from, ViewNumber view) const {
+  const auto is_named = [&](const Process* one) {
+    return one != nullptr && one->pid.number == number &&
+           (one->reported_at > from || one->lost_in > view || one->parent == nullptr);
+  };
+  if (is_named(parent) || std::ranges::any_of(former_parents, is_named)) return true;
+  for (const Process* above = forker(); above != nullptr; above = above->forker()) {
+    if (above != forker() && above->has_been_subreaper && above->pid.number == number) return true;
+  }
+  return false;
+}
+
+bool Process::descends_from(const Process& ancestor) const {
+  return forker() != nullptr && (forker() == &ancestor || forker()->descends_from(ancestor));
+}
+
 Process& World::add(Process process) {
   Process& added = processes_.emplace_back(std::move(process));
   const bool fresh = by_pid_.emplace(added.pid, &added).second;
@@ -60,6 +77,12 @@ const std::vector<Process*>& World::candidates(const Scope& scope) const {
 }
 
 Stamp World::member_since(const Process& process, const Scope& scope) const {
+  // A process that a node failure has left with nobody is in no table until a subreaper adopts it.
+  const bool has_returned = process.adopted_at != never && !calm_ && !surely_lives(process);
+  return std::max(joined_at(process, scope), has_returned ? process.adopted_at : 0);
+}
+
+Stamp World::joined_at(const Process& process, const Scope& scope) {
   switch (scope.kind) {
     case Scope::Kind::process: return scope.id.matches(process.pid) ? process.born : never;
     case Scope::Kind::group: return process.group.sure_since(scope.id);

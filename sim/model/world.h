@@ -24,7 +24,8 @@ using KillCalls = std::vector<KillCall*>;
 
 struct Process {
   Pid pid;
-  Process* parent = nullptr;  // The one that forked it; null for a job's leader.
+  Process* parent = nullptr;  // The one that forked it, or the last to adopt it; null for a job's leader.
+  std::vector<Process*> former_parents;  // The first is the one that forked it.
   std::vector<Process*> children;
   JobId job;
   Uid uid{};
@@ -58,6 +59,18 @@ struct Process {
   KillCalls heard;            // Unfinished group signals that it has had, or seen an effect of.
   KillCalls excused;          // Its parent had these before the fork.
 
+  // An ancestor that has surely been a subreaper since this process had run so often.
+  struct Guardian {
+    Process* subreaper;
+    std::uint64_t steps;
+  };
+  std::vector<Guardian> guardians;
+  bool may_adopt = false, must_adopt = false, has_been_subreaper = false;
+  Stamp adopted_at = never;
+  bool is_news = true;            // Its present parent has not been told how it ended.
+  bool may_be_collected = false;  // A parent has waited for it since it ended.
+  bool was_regrouped_by_parent = false;
+
   std::optional<Status> exit;      // What it gave to exit, if that came before any fatal signal.
   Stamp finished = never;          // When its host had finished, or it was known to be lost.
   std::optional<Status> reported;  // The first final status that anyone was told.
@@ -74,13 +87,12 @@ struct Process {
   }
   // At some time since `from`, for an observer that knows of the failures up to `view`. A job's leader is
   // reported to the ledger before its children have heard.
-  bool may_be_child_of(std::uint32_t number, Stamp from, ViewNumber view) const {
-    return parent != nullptr && parent->pid.number == number &&
-           (parent->reported_at > from || parent->lost_in > view || parent->parent == nullptr);
-  }
+  bool may_be_child_of(std::uint32_t number, Stamp from, ViewNumber view) const;
+  bool descends_from(const Process& ancestor) const;
+  const Process* forker() const { return former_parents.empty() ? parent : former_parents.front(); }
   // Its parent has ignored SIGCHLD at some time since it ended, so it may have left no zombie.
   bool may_be_discarded() const {
-    return !sigchld_sent && parent->keeps_zombies_since > std::min(finished, reported_at);
+    return !sigchld_sent && parent->keeps_zombies_since > std::min({finished, reported_at, adopted_at});
   }
   bool is_dying() const { return exit || inbox.fatal() != 0 || finished != never; }
 };
@@ -134,6 +146,8 @@ class World {
   const std::optional<std::string>& violation() const { return violation_; }
 
  private:
+  static Stamp joined_at(const Process& process, const Scope& scope);
+
   Cluster& cluster_;
   Stamp now_ = 0;
   bool calm_ = true;

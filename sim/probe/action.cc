@@ -38,30 +38,32 @@ std::string describe_handle(const act::Handle& handle) {
 std::string describe(const Action& action) {
   using namespace act;
   using Text = std::string;
-  return std::visit(Overloaded{
-                        [](const Idle&) -> Text { return "idle"; },
-                        [](const Sleep& sleep) { return fmt::format("sleep {} us", sleep.span / 1us); },
-                        [](const Fork& fork) { return describe_fork(fork); },
-                        [](const Exec&) -> Text { return "exec"; },
-                        [](const Exit& exit) { return fmt::format("exit {}", exit.code); },
-                        [](const Wait& wait) { return describe_wait(wait); },
-                        [](const Signal& kill) {
-                          return fmt::format("kill -{} {}", signal_name(kill.signal), name_of(kill.target));
-                        },
-                        [](const Handle& handle) { return describe_handle(handle); },
-                        [](const Block& block) { return fmt::format("block {:#x}", block.mask); },
-                        [](const SetGroup& set) {
-                          return fmt::format("setpgid {} {}", name_or_self(set.pid), name_or_self(set.pgid));
-                        },
-                        [](const NewSession&) -> Text { return "setsid"; },
-                        [](const Move& move) {
-                          return fmt::format("migrate {} to n{}", name_or_self(move.pid), number_of(move.to));
-                        },
-                        [](const Inspect& inspect) { return "getpgid " + name_or_self(inspect.pid); },
-                        [](const AskIfOrphaned&) -> Text { return "ask if orphaned"; },
-                        [](const GetPpid&) -> Text { return "getppid"; },
-                    },
-                    action);
+  return std::visit(
+      Overloaded{
+          [](const Idle&) -> Text { return "idle"; },
+          [](const Sleep& sleep) { return fmt::format("sleep {} us", sleep.span / 1us); },
+          [](const Fork& fork) { return describe_fork(fork); },
+          [](const Exec&) -> Text { return "exec"; },
+          [](const Exit& exit) { return fmt::format("exit {}", exit.code); },
+          [](const Wait& wait) { return describe_wait(wait); },
+          [](const Signal& kill) {
+            return fmt::format("kill -{} {}", signal_name(kill.signal), name_of(kill.target));
+          },
+          [](const Handle& handle) { return describe_handle(handle); },
+          [](const Block& block) { return fmt::format("block {:#x}", block.mask); },
+          [](const SetGroup& set) {
+            return fmt::format("setpgid {} {}", name_or_self(set.pid), name_or_self(set.pgid));
+          },
+          [](const NewSession&) -> Text { return "setsid"; },
+          [](const Move& move) {
+            return fmt::format("migrate {} to n{}", name_or_self(move.pid), number_of(move.to));
+          },
+          [](const Inspect& inspect) { return "getpgid " + name_or_self(inspect.pid); },
+          [](const AskIfOrphaned&) -> Text { return "ask if orphaned"; },
+          [](const Subreap& change) -> Text { return change.is_subreaper ? "subreap" : "subreap no more"; },
+          [](const GetPpid&) -> Text { return "getppid"; },
+      },
+      action);
 }
 
 std::string describe(const Outcome& outcome) {

@@ -51,12 +51,15 @@ struct Inspect {
 };
 struct AskIfOrphaned {};
 struct GetPpid {};
+struct Subreap {
+  bool is_subreaper = true;
+};
 
 }  // namespace act
 
 using Action = std::variant<act::Idle, act::Sleep, act::Fork, act::Exec, act::Exit, act::Wait, act::Signal,
                             act::Handle, act::Block, act::SetGroup, act::NewSession, act::Move, act::Inspect,
-                            act::AskIfOrphaned, act::GetPpid>;
+                            act::AskIfOrphaned, act::GetPpid, act::Subreap>;
 
 struct Outcome {
   Vproc::CallResult call;

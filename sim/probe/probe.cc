@@ -128,6 +128,10 @@ void Probe::start(Process& process, const Action& action) {
                    image_.view = node_.roster().view().number;
                    self_->ask_for_ppid();
                  },
+                 [&](const act::Subreap& change) {
+                   image_.call = model().adoptions.begin_change(process, change.is_subreaper);
+                   self_->set_subreaper(change.is_subreaper);
+                 },
                  [&](const act::AskIfOrphaned&) {
                    image_.call = model().world.tick();
                    self_->ask_if_orphaned();
@@ -167,7 +171,9 @@ std::optional<Outcome> Probe::advance(Process& process, const Action& action) {
 std::optional<Outcome> Probe::fork(Process& process, const act::Fork& fork) {
   auto child = std::make_unique<Probe>(testbed_, node_, Image{});
   child->on_birth_ = [&](const Vproc& born) {
-    model().kills.fork(process, model().lives.fork(process, born, fork.options));
+    Process& added = model().lives.fork(process, born, fork.options);
+    model().kills.fork(process, added);
+    Adoptions::fork(process, added);
   };
   const auto forked = self_->fork(std::move(child), fork.options);
   if (forked && fork.options.group == ForkOptions::Group::join) {
@@ -193,6 +199,7 @@ Outcome Probe::exec(Process& process, const act::Exec& exec) {
 std::optional<Outcome> Probe::wait(Process& process, const act::Wait& wait) {
   const auto answer = self_->wait(wait.what);
   model().lives.wait(process, wait.what, answer);
+  model().adoptions.wait(process, wait.what, answer);
   if (!answer) return Outcome{.call = {answer.error()}};
   if (!*answer) return wait.hang ? std::nullopt : std::optional(Outcome{});
   const Status status = (*answer)->status;
@@ -222,6 +229,7 @@ std::optional<Outcome> Probe::take_result(Process& process, const Action& action
           [&](const act::Move&) { checks.moves.end(checks.moves.at(call), error); },
           [&](const act::Inspect& inspect) { checks.groups.end_inspect(inspect.pid, call, *result); },
           [&](const act::GetPpid&) { checks.lives.check_parent(process, result->ppid, call, image_.view); },
+          [&](const act::Subreap&) { checks.adoptions.end_change(process, call); },
           [&](const act::AskIfOrphaned&) { checks.orphanings.end_ask(process, call, *result); },
           [](const auto&) {},
       },

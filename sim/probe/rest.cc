@@ -31,6 +31,7 @@ void Rest::settle() {
   });
   if (world_.violation()) return;
   cluster_.trace("all is at rest");
+  testbed_.model().adoptions.check_at_rest();
   testbed_.model().lives.close_accounts();
   testbed_.model().kills.check_abandoned();
   testbed_.model().orphanings.check_at_rest();
@@ -61,6 +62,7 @@ Rest::Obstacle Rest::under_way(const Process& process) {
   if (process.finished != never) return std::nullopt;
   if (world_.is_at_risk(process)) {
     if (parent == nullptr || !world_.surely_lives(*parent) || process.reported) return std::nullopt;
+    if (process.adopted_at != never && process.may_be_discarded()) return std::nullopt;
     return " has not been reported lost";
   }
   if (process.bound) return " is still moving";

@@ -39,6 +39,10 @@ std::shared_ptr<void> Testbed::equip(Node& node) {
     cluster_.trace("{} is reported lost", name_of(pid));
     model_.lives.report(world().at(pid), Status::node_failure());
   };
+  hooks.adopted = [this, &node](Pid child, Pid subreaper) {
+    cluster_.trace("{} adopts {}", name_of(subreaper), name_of(child));
+    model_.adoptions.adopt(world().at(child), world().at(subreaper), node.roster().view().number);
+  };
   hooks.watch_holdings = [=, this](const auto& action) -> KernelHooks::Confirm {
     action();
     if (!cluster_.random().percent(quirks_.hesitate_percent)) return nullptr;

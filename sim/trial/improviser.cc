@@ -1,5 +1,7 @@
 #include "sim/trial/improviser.h"
 
+#include "vproc/process/pvproc.h"
+
 namespace vproc::sim {
 namespace {
 
@@ -48,6 +50,19 @@ void Improviser::dwell_on_job_control() {
   own_id_percent_ = random().one_of({0, 30, 80});
 }
 
+void Improviser::dwell_on_subreapers() {
+  choices_ = {&Improviser::sleep, &Improviser::fork, &Improviser::fork, &Improviser::fork, &Improviser::exit};
+  for (const Choice often :
+       {&Improviser::fork, &Improviser::move, &Improviser::wait, &Improviser::exit, &Improviser::subreap})
+    weigh(choices_, often, 2);
+  for (const Choice rare : {&Improviser::sleep, &Improviser::signal, &Improviser::regroup,
+                            &Improviser::handle, &Improviser::inquire})
+    weigh(choices_, rare, 1);
+  signals_ = {0, SIGUSR1, SIGUSR1, SIGTERM, SIGKILL};
+  population_ = random().one_of({6, 12, 30});
+  subreapers_left_ = PvprocExtras::most_subreapers;
+}
+
 void Improviser::burst() {
   burst_is_due_ = false;
   if (silent_) return;
@@ -90,6 +105,7 @@ Action Improviser::next(const Process& process) {
   if (budget_ <= 0) return act::Idle{};
   // Most jobs catch the commonest signal, so that they live to count it.
   if (process.parent == nullptr && process.steps == 1) return act::Handle{SIGUSR1};
+  if (process.parent == nullptr && process.steps == 2 && subreapers_left_ > 0) return subreap(process);
   --budget_;
   return (this->*random().pick(choices_))(process);
 }
@@ -190,6 +206,14 @@ Action Improviser::inquire(const Process& process) {
   if (random().percent(40)) return act::AskIfOrphaned{};
   const Process& whom = anyone(&process);
   return &whom == &process ? Action(act::GetPpid{}) : act::Inspect{whom.pid.number};
+}
+
+Action Improviser::subreap(const Process& process) {
+  if (process.has_been_subreaper)
+    return random().percent(20) ? Action(act::Subreap{!process.may_adopt}) : sleep(process);
+  if (subreapers_left_ == 0) return sleep(process);
+  --subreapers_left_;
+  return act::Subreap{};
 }
 
 void Improviser::call_from_outside() {

@@ -12,6 +12,9 @@ class Improviser final : public Director {
   // Makes most calls ones that change groups and sessions, or stop, continue and orphan them.
   void dwell_on_job_control();
 
+  // Has deep families fork, move and exit below subreapers. Nobody is stopped.
+  void dwell_on_subreapers();
+
   void burst();
   void fall_silent();
   // Has each process ask whether its group is orphaned.
@@ -38,6 +41,7 @@ class Improviser final : public Director {
   Action switch_groups(const Process& process);
   Action move(const Process& process);
   Action inquire(const Process& process);
+  Action subreap(const Process& process);
   void call_from_outside();
 
   template <class T>
@@ -59,6 +63,7 @@ class Improviser final : public Director {
   Duration pace_{};
   int budget_ = 0;  // Of actions, in this burst.
   int bursts_on_view_change_ = 0;
+  int subreapers_left_ = 0;
   bool burst_is_due_ = false, silent_ = false, winding_down_ = false;
   absl::flat_hash_set<Pid> quizzed_, childless_;
 };

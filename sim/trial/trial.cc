@@ -15,12 +15,17 @@ enum class Climate : std::uint8_t {
   stalls,   // "A stall of the whole cluster, or of etcd, kills nobody."
   crashes,  // "Its processes are reported dead within 10 seconds."
   chaos,
+  sickness,  // One sick node holds up only the jobs that have something there.
 };
+
+bool has_subreapers(std::uint64_t seed) { return seed >= subreaper_seeds && seed < sick_node_seeds; }
 
 ClusterOptions draw_options(Random& random, Climate climate) {
   ClusterOptions options{
       .nodes = random.one_of({2, 3, 3, 4, 4, 5, 5, 6, 9}), .seed = random.next(), .balancing = false};
   if (climate == Climate::crashes) options.nodes = std::max(options.nodes, 3);
+  if (climate == Climate::sickness) options.nodes = std::max(options.nodes, 6);
+  options.obituary_percent = std::array{0, 0, 50, 100}.at(options.seed / 8 % 4);
   options.drift_ppm = random.one_of({0, 100, 40'000});
   options.weather.jitter = random.one_of<Duration>({20us, 300us, 3ms});
   options.weather.straggle_percent = random.one_of({0, 0, 5, 25});
@@ -49,11 +54,12 @@ class RandomTrial {
   RandomTrial(const ClusterOptions& options, Climate climate, const Quirks& quirks)
       : climate_(climate), testbed_(options, improviser_, quirks) {}
 
-  Violation run(bool job_control) {
+  Violation run(std::uint64_t seed) {
     if (!cluster_.await_ready()) return "Liveness: the cluster did not start";
     const View first_view = cluster_.view();
     improviser_.take_charge(testbed_, clients_);
-    if (job_control) improviser_.dwell_on_job_control();
+    if (seed >= job_control_seeds && seed < subreaper_seeds) improviser_.dwell_on_job_control();
+    if (has_subreapers(seed)) improviser_.dwell_on_subreapers();
     const Duration span = random_.one_of<Duration>({20ms, 300ms, 3s, 10s});
     improviser_.burst();
     for (int bursts = random_.between(1, 6); bursts > 0; --bursts) {
@@ -86,6 +92,7 @@ class RandomTrial {
       case Climate::calm: return testbed_.run_for(span);
       case Climate::stalls: return stall(span);
       case Climate::crashes: return crash_a_minority(span);
+      case Climate::sickness: return work_beside_a_sick_node(span);
       case Climate::chaos:
         if (cluster_.options().nodes >= 5 && cluster_.options().seed % 5 == 0) return trickle(span);
         if (random_.percent(15)) drain_a_node(span);
@@ -143,12 +150,72 @@ class RandomTrial {
     for (const Process& process : world_.processes()) {
       if (process.parent != nullptr && cluster_.is_dead(process.home)) doomed.push_back(&process);
     }
-    testbed_.run_for(10s);
+    // An obituary needs no lease to run out.
+    const bool is_announced = cluster_.options().obituary_percent == 100;
+    const Duration limit = is_announced ? 3s : 10s;
+    testbed_.run_for(limit);
     for (const Process* process : doomed) {
       const bool excused = !world_.is_at_risk(*process) || process->finished != never ||
                            !world_.surely_lives(*process->parent);
-      PROMISE(world_, excused || process->reported, "Node failure: {} was not reported dead within 10 s",
-              name_of(process->pid));
+      PROMISE(world_, excused || process->reported, "Node failure: {} was not reported dead within {} s",
+              name_of(process->pid), limit / 1s);
+    }
+  }
+
+  // The fault lasts until a job that keeps away from that node has begun, moved, been listed and been ended.
+  void work_beside_a_sick_node(Duration span) {
+    testbed_.run_for(random_.any_scale(span, 6));
+    const NodeId sick = cluster_.any_node();
+    std::vector<NodeId> sound = cluster_.nodes();
+    std::erase(sound, sick);
+    // A view that changes must settle without the sick node.
+    const NodeId bystander = random_.pick(sound);
+    faults_.cripple(sick);
+    if (std::ranges::count(cluster_.view().coordinators, bystander) == 0) {
+      std::erase(sound, bystander);
+      testbed_.run_for(random_.any_scale(8s, 6));
+      cluster_.crash(bystander);
+    }
+    testbed_.run_for(span);
+    improviser_.fall_silent();
+
+    const NodeId via = random_.pick(sound);
+    const auto leader = std::make_shared<const Process*>();
+    demand("start", [&](const Clients::Done& done) {
+      clients_.start_job(via, root_uid, [=](const Process& started) {
+        *leader = &started;
+        done(std::nullopt);
+      });
+    });
+    if (world_.violation()) return;
+    const Process& job = **leader;
+    const Scope scope = Scope::of(job.job);
+    demand("move",
+           [&](const auto& done) { clients_.migrate(via, root_uid, job.pid, random_.pick(sound), done); });
+    demand("listing", [&](const auto& done) {
+      clients_.list(via, scope, false, [=](const Result<Listing>& listing) {
+        done(listing ? std::nullopt : std::optional(listing.error()));
+      });
+    });
+    demand("Ctrl-C", [&](const auto& done) {
+      clients_.kill(via, {scope, {.signal = SIGINT, .uid = root_uid}, true}, 1min, done);
+    });
+    demand("end", [&](const auto& done) {
+      clients_.kill(via, {scope, {.uid = root_uid}}, 1min, [=](std::optional<Error> error) {
+        if (error == Error::no_such_process) done(std::nullopt);
+      });
+    });
+  }
+
+  // Makes the call, and again every few seconds, until it succeeds.
+  void demand(const char* what, const std::function<void(const Clients::Done&)>& call) {
+    constexpr Duration limit = 20s;
+    const auto has_succeeded = std::make_shared<bool>();
+    for (const Duration end = cluster_.now() + limit; !*has_succeeded && !world_.violation();) {
+      PROMISE(world_, cluster_.now() < end,
+              "Liveness: a sick node held up the {} of a job that has nothing there", what);
+      call([=](std::optional<Error> error) { *has_succeeded |= !error; });
+      cluster_.run_until([&] { return *has_succeeded || world_.violation(); }, 2s);
     }
   }
 
@@ -167,14 +234,18 @@ class RandomTrial {
 Violation run_random_trial(std::uint64_t seed, bool trace) {
   Random random(seed);
   const int draw = random.between(0, 99);
-  const Climate climate = draw < 8    ? Climate::calm
-                          : draw < 12 ? Climate::stalls
-                          : draw < 22 ? Climate::crashes
-                                      : Climate::chaos;
+  const Climate climate = seed >= sick_node_seeds ? Climate::sickness
+                          : draw < 8              ? Climate::calm
+                          : draw < 12             ? Climate::stalls
+                          : draw < 22             ? Climate::crashes
+                                                  : Climate::chaos;
   ClusterOptions options = draw_options(random, climate);
   options.trace = trace;
+  // A deposit does not keep its IDs from being given out again.
+  if (has_subreapers(seed)) options.node.kernel.serials = KernelOptions().serials;
+  if (climate == Climate::sickness) options.node.kernel.serials = KernelOptions().serials;
   if (trace) {
-    constexpr std::array climates{"calm", "stalls", "crashes", "chaos"};
+    constexpr std::array climates{"calm", "stalls", "crashes", "chaos", "sickness"};
     fmt::print("seed {}: {}, {} nodes, {} PIDs each, queues of {}, fanout {}, {}% loss\n", seed,
                climates.at(static_cast<std::size_t>(climate)), options.nodes, options.node.kernel.serials,
                options.node.kernel.signal_queue, options.node.kernel.fanout, options.weather.loss_percent);
@@ -183,7 +254,7 @@ Violation run_random_trial(std::uint64_t seed, bool trace) {
                       .refuse_percent = random.one_of({0, 0, 15}),
                       .slow_handler_percent = random.one_of({0, 0, 30}),
                       .with_ledger = random.percent(50)};
-  return RandomTrial(options, climate, quirks).run(seed >= job_control_seeds);
+  return RandomTrial(options, climate, quirks).run(seed);
 }
 
 }  // namespace vproc::sim

@@ -11,6 +11,10 @@ using Violation = std::optional<std::string>;  // Empty if every promise held.
 
 // From this seed up, the workload dwells on job control, whose races are otherwise one in a million.
 inline constexpr std::uint64_t job_control_seeds = 1'000'000'000'000'000;
+// From this one up it dwells on subreapers,
+inline constexpr std::uint64_t subreaper_seeds = 2 * job_control_seeds;
+// and from this one up a node is sick for good, and the others must get on without it.
+inline constexpr std::uint64_t sick_node_seeds = 3 * job_control_seeds;
 
 // A random cluster, workload and schedule of faults, all drawn from `seed`.
 Violation run_random_trial(std::uint64_t seed, bool trace);

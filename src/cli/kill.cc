@@ -27,6 +27,20 @@ std::optional<std::time_t> time_of(std::string_view id) {
   return made;
 }
 
+// For a repeat, such an ID goes on with ",NUMBER.BIRTH" for each target that it has been sent to.
+using Births = std::map<std::uint32_t, std::uint32_t>;
+
+Births take_births(std::string& id) {
+  Births births;
+  for (std::size_t comma = 0; (comma = id.rfind(',')) != std::string::npos; id.resize(comma)) {
+    const char* const end = id.data() + id.size();
+    std::uint32_t number = 0;
+    const char* const dot = std::from_chars(id.data() + comma + 1, end, number).ptr;
+    if (dot != end) std::from_chars(dot + 1, end, births[number]);
+  }
+  return births;
+}
+
 struct Options {
   std::string signal = "TERM";
   std::optional<Pid> job, session;
@@ -81,12 +95,16 @@ bool do_all_answer(client::Client& cluster, Duration timeout) {
 }
 
 client::Answer<client::Done> deliver(client::Client& cluster, const client::SendSignal& request,
-                                     const Options& options) {
+                                     const Options& options, const std::shared_ptr<Births>& births) {
   // Shared, since after a timeout the call is still pending.
   const auto answer = std::make_shared<std::optional<client::Answer<client::Done>>>();
   bool repeated = false;
   cluster.on_reconnect([&] { repeated = true; });
-  client::send_signal(cluster, request, [answer](auto given) { *answer = std::move(given); });
+  client::send_signal(
+      cluster, request, [answer](auto given) { *answer = std::move(given); },
+      [births](Pid owner) {
+        if (owner.birth != never_born) births->emplace(owner.number, owner.birth);
+      });
   while (!await(cluster, *answer, options.timeout)) {
     const bool gives_up = options.has_own_timeout || !do_all_answer(cluster, options.timeout);
     if (gives_up && !*answer) *answer = client::failure(Error::outcome_unknown, "a node is not answering");
@@ -124,13 +142,19 @@ int send_signals(Options options) {
   const std::optional<std::time_t> made = time_of(options.request_id);
   if (made && std::abs(std::difftime(now, *made)) > made_up_lifetime / 1.0s)
     return complain(try_again, "this request ID is too old to tell whether its signal was delivered");
+  const auto births = std::make_shared<Births>(made ? take_births(options.request_id) : Births());
   int status = success;
   std::map<Scope, int> mentions;  // As in Unix, a target that is named twice is signalled twice.
   for (const auto& [scope, name] : *targets) {
     RequestId id = request_named(options.request_id, scope, *signal, mentions[scope]++);
     if (!made) id.sequence = Marks::named_call;
-    const auto sent = deliver(**cluster, {id, scope, static_cast<std::uint8_t>(*signal)}, options);
+    Scope meant = scope;
+    if (births->contains(scope.id.number)) meant.id.birth = births->at(scope.id.number);
+    const auto sent = deliver(**cluster, {id, meant, static_cast<std::uint8_t>(*signal)}, options, births);
     if (!sent) status = std::max(status, report(sent.error(), name));
+  }
+  if (made) {
+    for (const auto& [number, birth] : *births) options.request_id += fmt::format(",{}.{}", number, birth);
   }
   if (status == try_again) warn(fmt::format("to retry safely, add --request-id {}", options.request_id));
   return status;

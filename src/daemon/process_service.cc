@@ -2,8 +2,10 @@
 
 #include "base/callbacks.h"
 #include "client/process_requests.h"
+#include "daemon/kill_targets.h"
 #include "daemon/listing_queue.h"
 #include "jobs/request_ids.h"
+#include "vproc/process/marks.h"
 
 namespace vproc {
 namespace {
@@ -64,23 +66,15 @@ bool may_stand_for_job(const Session& session, Scope target) {
   return target.kind == Scope::Kind::job || (target.kind != Scope::Kind::process && !session.own_job);
 }
 
-void kill(Kernel& kernel, Reruns& reruns, const Session& session, const SendSignal& request,
-          const ClientCall<SendSignal>& call) {
-  if (request.target.kind >= Scope::Kind::cluster || request.signal > max_signal ||
-      request.id.sequence == 0) {
-    return call.fail(Error::invalid);
-  }
-  const RequestId id = owned_by(session.caller(), request.id);
-  const SignalInfo info{.signal = request.signal,
-                        .uid = sender_of(session, request.target),
-                        .is_suspension = request.signal == SIGSTOP && session.own_job &&
-                                         request.target == Scope::of(*session.own_job)};
+// It may wait for KillTargets, by when its session may be gone.
+void send(Kernel& kernel, Reruns& reruns, RequestId id, const SignalInfo& info, bool ends_job,
+          const SendSignal& request, const ClientCall<SendSignal>& call) {
   struct Outcome {
     Result<> delivery;
     bool has_met_rerun = false;
   };
   const auto outcome = std::make_shared<Outcome>();
-  const bool ends_job = may_stand_for_job(session, request.target) && Reruns::is_forbidden_by(request.signal);
+
   const auto one_less = after_all(ends_job ? 2 : 1, [call, outcome] {
     const Result<>& delivery = outcome->delivery;
     if (delivery || (outcome->has_met_rerun && delivery.error() == Error::no_such_process))
@@ -96,6 +90,29 @@ void kill(Kernel& kernel, Reruns& reruns, const Session& session, const SendSign
   reruns.forbid(id, job_led_by(request.target.id), info, [outcome, one_less](bool has_met_rerun) {
     outcome->has_met_rerun = has_met_rerun;
     one_less();
+  });
+}
+
+void kill(Kernel& kernel, Reruns& reruns, KillTargets& targets, const Session& session,
+          const SendSignal& request, const ClientCall<SendSignal>& call) {
+  if (request.target.kind >= Scope::Kind::cluster || request.signal > max_signal ||
+      request.id.sequence == 0) {
+    return call.fail(Error::invalid);
+  }
+  const RequestId id = owned_by(session.caller(), request.id);
+  const SignalInfo info{.signal = request.signal,
+                        .uid = sender_of(session, request.target),
+                        .is_suspension = request.signal == SIGSTOP && session.own_job &&
+                                         request.target == Scope::of(*session.own_job)};
+  const bool ends_job = may_stand_for_job(session, request.target) && Reruns::is_forbidden_by(request.signal);
+  const Pid target = request.target.id;
+  if (id.sequence != Marks::named_call || request.signal == 0 || target.is_bare() ||
+      target.birth == never_born)
+    return send(kernel, reruns, id, info, ends_job, request, call);
+  targets.bind(session.caller().uid, id.caller, target, [=, &kernel, &reruns](bool is_meant) {
+    if (!is_meant)
+      return call.fail(Error::no_such_process, "this request ID was for an earlier owner of that number");
+    send(kernel, reruns, id, info, ends_job, request, call);
   });
 }
 
@@ -118,6 +135,7 @@ void migrate(Kernel& kernel, const Caller& caller, const Migrate& request, const
 void serve_processes(Sessions& sessions, Reruns& reruns) {
   Kernel& kernel = sessions.node().kernel();
   const auto listings = std::make_shared<ListingQueue>(sessions.node());
+  const auto targets = std::make_shared<KillTargets>(sessions.node().roster(), sessions.node().post());
   sessions.on<ListProcesses>(
       [listings, &kernel](Session& session, auto request, auto call) {
         list_in_turn(kernel, *listings, session.caller().uid, request, call);
@@ -125,9 +143,9 @@ void serve_processes(Sessions& sessions, Reruns& reruns) {
       4);
   sessions.on<Resolve>([&](Session&, auto request, auto call) { resolve(kernel, request, call); },
                        client::max_calls_at_once);
-  sessions.on<SendSignal>(
-      [&](Session& session, auto request, auto call) { kill(kernel, reruns, session, request, call); },
-      client::max_calls_at_once);
+  sessions.on<SendSignal>([&, targets](Session& session, auto request,
+                                       auto call) { kill(kernel, reruns, *targets, session, request, call); },
+                          client::max_calls_at_once);
   sessions.on<Migrate>(
       [&](Session& session, auto request, auto call) { migrate(kernel, session.caller(), request, call); },
       client::max_calls_at_once);

@@ -92,7 +92,7 @@ struct Core {
   OrphanedGroups orphaned_groups{roster, timers, post, tracker, presences, group_roles, residents};
   Parents parents{roster,      timers,    post,    presences,      parent_links,
                   group_roles, residents, courier, orphaned_groups};
-  Orphans orphans{roster, hooks, child_tables, courier};
+  Orphans orphans{roster, hooks, child_tables, in_flight, courier};
   Exits exits{roster,    hooks, claims,      presences, scheduler, parent_links,    group_roles, residents,
               in_flight, debts, job_notices, kept_jobs, courier,   orphaned_groups, parents,     orphans};
 
@@ -138,7 +138,7 @@ struct Core {
   RollCalls roll_calls{roster, timers, post, tracker, presences};
   Dispatcher dispatcher{roster, hooks, residents, child_tables, rows,  courier, orphaned_groups, parents,
                         exits,  stops, children,  groups,       moves, kills,   calls,           job_notices};
-  Slices slices{scheduler, residents, debts, exits, signals, children, newborns, moves};
+  Slices slices{scheduler, residents, debts, parents, exits, signals, children, newborns, moves};
   SystemCalls system_calls{roster,  hooks,    scheduler, child_tables, job_notices, parents, exits,
                            signals, children, groups,    strays,       forks,       calls};
 };

@@ -63,6 +63,7 @@ struct KernelHooks {
   // A process has moved here, or was reported to its parent here as killed by node failure.
   std::function<void(const Vproc& process, NodeId from)> moved;
   std::function<void(Pid process, JobId job, NodeId node)> lost;
+  std::function<void(Pid child, Pid subreaper)> adopted;
   // An orphan was last heard of on a node that has died. It may also have ended, or left, just before.
   std::function<void(JobId job, NodeId node)> perhaps_lost = [](JobId, NodeId) {};
   // A job now has, or no longer has, processes here whose parent is init. Its leader does not count.

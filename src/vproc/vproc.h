@@ -70,8 +70,6 @@ class Vproc {
   virtual std::optional<SignalInfo> take_signal_in(SignalMask wanted) = 0;
   // PR_SET_PDEATHSIG: what the process gets when its parent ends, wherever either runs. 0 is none.
   virtual void set_parent_death_signal(int signal) = 0;
-  // PR_SET_CHILD_SUBREAPER: the orphans among its descendants become its children, and not init's.
-  virtual void set_subreaper(bool is_subreaper) = 0;
   // A signal that arises here, such as SIGPIPE or SIGALRM.
   virtual void raise(const SignalInfo& info) = 0;
 
@@ -87,7 +85,10 @@ class Vproc {
   virtual void setsid() = 0;
   virtual void migrate(std::uint32_t pid, NodeId to) = 0;  // 0 is the caller.
   virtual void inspect(std::uint32_t pid) = 0;             // getpgid and getsid of another process.
-  virtual void ask_if_orphaned() = 0;                      // About the caller's group.
+  virtual void inspect_group(std::uint32_t pgid) = 0;      // Its session.
+  // PR_SET_CHILD_SUBREAPER: the orphans among its descendants become its children, and not init's.
+  virtual void set_subreaper(bool is_subreaper) = 0;
+  virtual void ask_if_orphaned() = 0;  // About the caller's group.
   virtual void ask_for_ppid() = 0;
   virtual void seek(const Sought& sought) = 0;  // The caller must not move before it has the result.
   struct CallResult {

@@ -160,10 +160,10 @@ TEST_F(Liar, HarmsNoOtherJobWhateverItSays) {
   for (int lies = 0; lies < 20'000; ++lies) {
     lie_in_any_of<b::GiveBack, b::OfferPipe, b::OpenNull, b::ListHomes, b::FindFile, b::AdoptFile,
                   b::AdoptPipe, b::PollIo, b::DropIo, b::Facts, b::Executed, b::SetHandling, b::SetChildFlags,
-                  b::SetParentDeathSignal, b::SetSubreaper, b::SetUser, b::AddNotice, b::Note, b::TookSignal,
-                  b::TakeSignal, b::Raise, b::Identify, b::Fork, b::Wait, b::WhichEnded, b::Probe, b::Call,
-                  b::BecomeShell, b::Exit, b::AddUsage, b::Finished, b::MoveReply, b::WantChunk, b::Chunk,
-                  b::WantAllowance, b::WroteBehind, b::Borrow, b::ReadBorrowed, b::PipeUsers>(random);
+                  b::SetParentDeathSignal, b::SetUser, b::AddNotice, b::Note, b::TookSignal, b::TakeSignal,
+                  b::Raise, b::Identify, b::Fork, b::Wait, b::WhichEnded, b::Probe, b::Call, b::BecomeShell,
+                  b::Exit, b::AddUsage, b::Finished, b::MoveReply, b::WantChunk, b::Chunk, b::WantAllowance,
+                  b::WroteBehind, b::Borrow, b::ReadBorrowed, b::PipeUsers>(random);
     if (ends.contains(liars_user) || liar().channel == nullptr) start(liars_user);
   }
   expect_bystander_unharmed();

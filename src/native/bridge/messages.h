@@ -381,11 +381,6 @@ struct SetParentDeathSignal {
   std::uint8_t signal = 0;
 };
 
-struct SetSubreaper {
-  Key process = 0;
-  bool is_subreaper = false;
-};
-
 struct SetUser {
   Key process = 0;
   UserIds user;
@@ -501,6 +496,12 @@ struct Migrate {  // The caller.
 struct Inspect {
   std::uint32_t pid = 0;
 };
+struct InspectGroup {
+  std::uint32_t pgid = 0;
+};
+struct SetSubreaper {
+  bool is_subreaper = false;
+};
 struct AskForPpid {};
 struct AskIfOrphaned {};
 }  // namespace call
@@ -508,8 +509,8 @@ struct AskIfOrphaned {};
 // Its result comes in a State.
 struct Call {
   Key process = 0;
-  std::variant<call::Kill, call::SetGroup, call::SetSession, call::Migrate, call::Inspect, call::AskForPpid,
-               call::AskIfOrphaned, Sought>
+  std::variant<call::Kill, call::SetGroup, call::SetSession, call::Migrate, call::Inspect, call::InspectGroup,
+               call::SetSubreaper, call::AskForPpid, call::AskIfOrphaned, Sought>
       what;
 };
 

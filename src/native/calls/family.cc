@@ -312,8 +312,7 @@ Task prctl(Syscall& call) {
     case PR_GET_PDEATHSIG: co_return call.answer_with(call.arg(1), call.process.accounts.parent_death_signal);
     case PR_SET_CHILD_SUBREAPER:
       call.process.accounts.is_subreaper = call.arg(1) != 0;
-      call.self.set_subreaper(call.arg(1) != 0);
-      co_return call.answer(0);
+      co_return co_await call.ask([&] { call.self.set_subreaper(call.arg(1) != 0); });
     case PR_GET_CHILD_SUBREAPER:
       co_return call.answer_with(call.arg(1), call.process.accounts.is_subreaper ? 1 : 0);
     case PR_SET_DUMPABLE:  // Only root could still see the process's memory and descriptors.

@@ -182,7 +182,7 @@ Task take_terminal(Syscall& call, const RealFd& slave) {
   call.answer(terminals.of_session(session) != nullptr ? 0 : -EPERM);
 }
 
-// A terminal goes only to a group of its session. The group's leader shows which that is.
+// A terminal goes only to a group of its session.
 Task check_new_foreground(Syscall& call, int& error) {
   const auto group = call.tracee.load<std::uint32_t>(call.arg(2));
   if (!group || *group == call.self.pgid().number) co_return;
@@ -190,13 +190,13 @@ Task check_new_foreground(Syscall& call, int& error) {
     error = *group == 0 ? ESRCH : EINVAL;
     co_return;
   }
-  Vproc::CallResult leader;
-  co_await call.ask([&] { call.self.inspect(*group); }, &leader);
-  if (!leader.error && leader.sid != call.self.sid().number) error = EPERM;
-  if (leader.error != Error::no_such_process) co_return;
-  // Its keys are sent with the job's rights, which the caller may have given up.
-  co_await call.ask([&] { call.self.kill(Scope::of(Pgid{*group}), 0); });
-  if (call.result() == -EPERM) error = EPERM;
+  // The leader is the quicker to ask. It cannot have left the session while its group has members.
+  Vproc::CallResult found;
+  co_await call.ask([&] { call.self.inspect(*group); }, &found);
+  if (found.error == Error::no_such_process)
+    co_await call.ask([&] { call.self.inspect_group(*group); }, &found);
+  if (!found.error && found.sid != call.self.sid().number) error = EPERM;
+  if (found.error == Error::no_such_process) error = ESRCH;
 }
 
 // The kernel knows only real groups. A terminal that no session of ours has taken seems to be the caller's.

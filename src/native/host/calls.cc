@@ -41,8 +41,6 @@ void StandIn::act(const bridge::SetParentDeathSignal& change) {
   self_->set_parent_death_signal(is_signal(change.signal) ? change.signal : 0);
 }
 
-void StandIn::act(const bridge::SetSubreaper& change) { self_->set_subreaper(change.is_subreaper); }
-
 // If the core has discarded that signal meanwhile, it is as if the process had taken it first.
 void StandIn::act(const bridge::TookSignal& taken) {
   ++state_.signals_taken;
@@ -174,6 +172,8 @@ void StandIn::start_call(const bridge::Call& call) {
                           self.migrate(0, is_valid(move.to) ? move.to : self.node());
                         },
                         [&](const calls::Inspect& query) { self.inspect(query.pid); },
+                        [&](const calls::InspectGroup& query) { self.inspect_group(query.pgid); },
+                        [&](const calls::SetSubreaper& change) { self.set_subreaper(change.is_subreaper); },
                         [&](const calls::AskForPpid&) { self.ask_for_ppid(); },
                         [&](const calls::AskIfOrphaned&) { self.ask_if_orphaned(); },
                         [&](const Sought& sought) { self.seek(sought); }},

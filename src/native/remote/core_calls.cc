@@ -82,7 +82,9 @@ void RemoteVproc::set_parent_death_signal(int signal) {
   tell(bridge::SetParentDeathSignal{key_, static_cast<std::uint8_t>(signal)});
 }
 
-void RemoteVproc::set_subreaper(bool is_subreaper) { tell(bridge::SetSubreaper{key_, is_subreaper}); }
+void RemoteVproc::set_subreaper(bool is_subreaper) {
+  tell(bridge::Call{key_, bridge::call::SetSubreaper{is_subreaper}});
+}
 
 void RemoteVproc::set_user(const UserIds& user) { tell(bridge::SetUser{key_, user}); }
 
@@ -128,6 +130,10 @@ void RemoteVproc::setsid() { tell(bridge::Call{key_, bridge::call::SetSession{}}
 void RemoteVproc::migrate(std::uint32_t pid, NodeId to) {
   if (pid != 0) not_for_programs();
   tell(bridge::Call{key_, bridge::call::Migrate{to}});
+}
+
+void RemoteVproc::inspect_group(std::uint32_t pgid) {
+  tell(bridge::Call{key_, bridge::call::InspectGroup{pgid}});
 }
 
 void RemoteVproc::inspect(std::uint32_t pid) { tell(bridge::Call{key_, bridge::call::Inspect{pid}}); }

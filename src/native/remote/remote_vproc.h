@@ -74,6 +74,7 @@ class RemoteVproc final : public Vproc {
   void setsid() override;
   void migrate(std::uint32_t pid, NodeId to) override;
   void inspect(std::uint32_t pid) override;
+  void inspect_group(std::uint32_t pgid) override;
   void ask_for_ppid() override;
   void ask_if_orphaned() override;
   void note(TieNews news) override;

@@ -58,6 +58,15 @@ Outcome wait_for_each(Invocation& call) {
     const std::string_view operand = call.operands[progress.done];
     const Number number = job_to_wait_for(process, operand);
     const ShellJob* job = jobs.find(number);
+    if (job == nullptr && jobs.has_shed() && count_operand(operand) != 0 &&
+        !jobs.remembers(count_operand(operand))) {
+      const auto shed = jobs.take_shed(count_operand(operand));
+      if (!shed) process.unset(names::wait_reason);
+      progress.status = shed ? report(process, shed->status) : not_a_child;
+      ++progress.done;
+      process.yield();  // The search is long.
+      return Outcome::Kind::again;
+    }
     if (job == nullptr) {
       const std::optional<Status> status = jobs.take_retired(count_operand(operand));
       if (!status) process.unset(names::wait_reason);
@@ -78,6 +87,10 @@ Outcome wait_for_next(Invocation& call, const std::optional<Name>& variable) {
   Process& process = call.process;
   JobTable& jobs = process.jobs();
   process.effort.add(2 * call.operands.size());
+  if (const auto shed = call.operands.empty() ? jobs.take_shed(0) : std::nullopt) {
+    if (variable) process.assign(*variable, Text::of(shed->pid));
+    return report(process, shed->status);
+  }
   std::uint32_t retired = call.operands.empty() ? jobs.first_retired() : 0;
   Number done = call.operands.empty() ? jobs.first_done() : 0;
   bool hopeful = call.operands.empty() && may_finish(process);

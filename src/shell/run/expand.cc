@@ -166,6 +166,10 @@ std::optional<Text> look_up(Process& process, const Parameter& parameter) {
     case Kind::options: return Text(state.options.letters());
     case Kind::shell_pid: return Text::of(state.settings->shell_pid);
     case Kind::last_background:
+      if (state.jobs != nullptr) {
+        if (ShellJob* job = state.jobs->find(state.jobs->number_of(state.last_background)))
+          job->is_named = true;
+      }
       return state.last_background != 0 ? std::optional(Text::of(state.last_background)) : std::nullopt;
     case Kind::line: return Text::of(process.line());
     case Kind::own_pid: return Text::of(process.self.pid().number);

@@ -178,9 +178,12 @@ Flow fork_site(Process& process, const ForkSite& site, bool tested) {
   }
   State& state = process.state;
   // Each keeps its PID from our other children, as a zombie would, and a node has few more.
-  constexpr std::size_t most_unwaited = 1'000'000;
-  if (site.kind == Kind::background && state.jobs != nullptr && state.jobs->remembered() >= most_unwaited)
-    raise_error("Cannot fork: a million children have not been waited for");
+  constexpr std::size_t many_unwaited = 900'000, most_unwaited = 1'000'000, shed_at_once = 16;
+  if (state.jobs != nullptr && state.jobs->remembered() >= many_unwaited) {
+    for (std::size_t i = 0; i < shed_at_once; ++i) state.jobs->shed_oldest();
+    if (site.kind == Kind::background && state.jobs->remembered() >= most_unwaited)
+      raise_error("Cannot fork: the PIDs of a million children that have not been waited for are in use");
+  }
   ShellJob job{.command = site.command, .pipefail = process.has(Option::pipefail)};
   fork_stages(process, site, tested, job);
   if (site.kind != Kind::background) {
@@ -212,6 +215,9 @@ bool reap(Process& process) {
     const Result<std::optional<Waited>> news = process.self.wait({.stopped = monitor, .continued = monitor});
     if (!news || !*news) return true;
     const auto& [pid, status, usage] = **news;
+    // It was stopped together with this script, and may only be the later to be continued.
+    if (status.kind == Status::Kind::stopped && state.waits_through_stops && !process.is_interactive())
+      continue;
     if (usage != Usage{}) process.jobs().usage.add(usage);
     if (state.foreground != nullptr) charge_search(&state.foreground->job);
     if (state.foreground != nullptr && state.foreground->job.record(pid.number, status)) continue;
@@ -227,9 +233,7 @@ void give_terminal_to(Process& process, std::uint32_t group, ForegroundStep step
   process.scratch().effects.push_back({Io::set_foreground(process.state.terminal, group, step, true)});
 }
 
-bool heeds_stops(const Process& process) {
-  return process.has(Option::monitor) && (process.is_interactive() || !process.state.waits_through_stops);
-}
+bool heeds_stops(const Process& process) { return process.has(Option::monitor); }
 
 Flow await_foreground(Process& process) {
   State& state = process.state;

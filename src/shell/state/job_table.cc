@@ -101,6 +101,22 @@ void JobTable::retire(Number number) {
   retired_in_order_.push_back(job.members.back().pid);
 }
 
+void JobTable::shed_oldest() {
+  const Number number = first_done();
+  if (number == 0) return;
+  if (find(number)->is_named) return retire(number);
+  const ShellJob job = take(number);
+  shed_.push_back({job.members.back().pid, job.status()});
+}
+
+std::optional<ShellJob::Member> JobTable::take_shed(std::uint32_t pid) {
+  const auto found = pid == 0 ? shed_.begin() : std::ranges::find(shed_, pid, &ShellJob::Member::pid);
+  if (found == shed_.end()) return std::nullopt;
+  const ShellJob::Member member = *found;
+  shed_.erase(found);
+  return member;
+}
+
 std::uint32_t JobTable::first_retired() {
   while (!retired_in_order_.empty() && !retired_.contains(retired_in_order_.front()))
     retired_in_order_.pop_front();
@@ -132,6 +148,7 @@ bool JobTable::has_running() const { return unfinished_ > stopped_; }
 void JobTable::forget_finished() {
   while (const Number number = first_done()) take(number);
   retired_.clear();
+  shed_.clear();
   retired_in_order_.clear();
 }
 
@@ -156,7 +173,7 @@ std::pair<JobTable::Number, JobTable::Number> JobTable::current_and_previous() c
 void JobTable::write(Writer& out) const {
   out(jobs_.size());
   for (const Number number : numbers()) out(number, jobs_.at(number));
-  out(retired_, retired_in_order_, done_, clock_, usage);
+  out(retired_, retired_in_order_, done_, shed_, clock_, usage);
 }
 
 void JobTable::read(Reader& in) {
@@ -168,7 +185,7 @@ void JobTable::read(Reader& in) {
       return in.reject();
     insert(number, std::move(job));
   }
-  in(retired_, retired_in_order_, done_, clock_, usage);
+  in(retired_, retired_in_order_, done_, shed_, clock_, usage);
 }
 
 }  // namespace vproc::shell

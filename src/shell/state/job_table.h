@@ -31,6 +31,7 @@ struct ShellJob {
   std::uint32_t group = 0;    // 0 without job control.
   std::uint32_t recency = 0;  // When it last started or stopped.
   bool pipefail = false;
+  bool is_named = false;                 // The script has had its PID from `$!`.
   bool changed = false;                  // Since the user was last told.
   std::uint32_t ended = 0, stopped = 0;  // How many of the members. Only `record` changes a status.
 };
@@ -55,6 +56,13 @@ class JobTable {
   std::size_t remembered() const { return numbers_.size() + retired_.size(); }
   bool has_ended(std::uint32_t pid);  // And is remembered.
 
+  // A node has only so many PIDs. This lets the job that ended first give up its own, unless the script has
+  // had that from `$!`. Its status stays.
+  void shed_oldest();
+  // The oldest of those with that PID, or with 0 of all.
+  std::optional<ShellJob::Member> take_shed(std::uint32_t pid);
+  bool has_shed() const { return !shed_.empty(); }
+
   Number first_done();
   bool has_unfinished() const { return unfinished_ > 0; }
   bool has_running() const;
@@ -62,7 +70,7 @@ class JobTable {
   std::vector<Number> numbers() const;  // Rising.
   std::pair<Number, Number> current_and_previous() const;
   std::size_t size() const { return jobs_.size(); }
-  std::size_t footprint() const { return 128 * jobs_.size() + 24 * retired_.size(); }
+  std::size_t footprint() const { return 128 * jobs_.size() + 24 * retired_.size() + 8 * shed_.size(); }
 
   void write(Writer& out) const;
   void read(Reader& in);
@@ -79,6 +87,7 @@ class JobTable {
   std::deque<std::uint32_t> retired_in_order_;  // Those taken since are skipped, not erased.
   // Numbers and first PIDs, in the order that the jobs ended. Those taken since are skipped, not erased.
   std::deque<std::pair<Number, std::uint32_t>> done_;
+  std::deque<ShellJob::Member> shed_;
   Number highest_ = 0;
   std::uint32_t unfinished_ = 0, stopped_ = 0, clock_ = 0;
 };

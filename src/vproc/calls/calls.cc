@@ -175,7 +175,7 @@ void Calls::run(Resident& caller) {
           },
           [&](const Call::SignalEach& kill) { signal_each(caller, id, kill, done); },
           [&](const Call::SetGroup& change) {
-            courier_.send(change.child, request::SetGroup{pv.calls, pv.sid, change.pgid},
+            courier_.send(change.child, request::SetGroup{pv.pid, pv.calls, pv.sid, change.pgid},
                           [done](const request::Answer& answer, NodeId) { done({answer.error}); });
           },
           [&](const Call::Migrate& move) {
@@ -196,6 +196,7 @@ void Calls::run(Resident& caller) {
               }
             });
           },
+          [&](const Call::InspectGroup& query) { groups_.inspect(query.group, done); },
           [&](const Call::AskForPpid&) {
             parents_.find_living(Parents::succession_of(caller),
                                  [done](Pid parent) { done({.ppid = parent.number}); });

@@ -86,19 +86,23 @@ void Dispatcher::serve(Resident& target, const request::Any& request, ReturnAddr
                  },
                  [&](const request::Signal& signal) {
                    const auto error = kills_.receive(target, signal);
+                   if (error == Error::unavailable) return courier_.bounce(back);
                    if (error || !Stops::is_awaited(signal.info.signal)) return answer({error});
                    stops_.once_changed(target.pv.pid, [this, back] { courier_.answer(back, {}); });
                  },
                  [&](const request::Reparent& news) { reparent(target, news, back); },
                  [&](const request::Adopt& orphan) { children_.on_orphan(target, orphan.report, back); },
-                 [&](const request::Deposit& deposit) { answer({children_.on_deposit(target, deposit)}); },
+                 [&](const request::Entrust& news) {
+                   children_.on_deposit(target, news);
+                   answer({});
+                 },
+                 [&](const request::Offer& offer) { answer({children_.on_offer(target, offer)}); },
                  [&](const request::Withdraw& withdrawal) {
-                   children_.on_withdrawal(target, withdrawal);
+                   if (target.extras) target.extras->deposits.erase(withdrawal.child);
                    answer({});
                  },
                  [&](const request::NewSubreaper& news) {
-                   parents_.add_subreaper(target, news);
-                   answer({});
+                   parents_.add_subreaper(target, news, [this, back] { courier_.answer(back, {}); });
                  },
                  [&](const request::Move& move) { moves_.begin(target, move, back); },
                  [&](const request::SetGroup& change) { groups_.on_request(target, change, back); },

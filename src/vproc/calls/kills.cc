@@ -3,6 +3,12 @@
 #include "base/invariant.h"
 
 namespace vproc {
+namespace {
+
+constexpr Duration overdraft_period = 100ms;
+constexpr std::size_t most_overdrafts = 100;
+
+}  // namespace
 
 Kills::Kills(Timers& timers, Users& users, const Presences& presences, Courier& courier, Resolver& resolver,
              Signals& signals, ActiveWaves& active_waves, WaveSender& wave_sender)
@@ -15,7 +21,8 @@ Kills::Kills(Timers& timers, Users& users, const Presences& presences, Courier& 
           timers, presences, users,
           [this](RequestId id, const Kill& request, SignalLanes::Measured measured, SignalLanes::Done done) {
             wave_sender_.signal(id, request, std::move(measured), std::move(done));
-          }) {}
+          }),
+      overdraft_timer_(timers, [this] { overdrafts_.clear(); }) {}
 
 void Kills::kill(RequestId id, const Kill& request, std::function<void(Result<>)> done) {
   const auto& [target, info, interrupt, begun_in] = request;
@@ -48,8 +55,12 @@ std::optional<Error> Kills::receive(Resident& target, const request::Signal& sig
     return target.extras->marks.was_refused(signal.id) ? std::optional(Error::queue_full) : std::nullopt;
   }
   if (!signals_.has_room(target, signal.info.signal, signal.interrupt)) return Error::queue_full;
-  if (target.extras && target.extras->marks.is_swollen() && signal.info.signal != SIGKILL)
-    return Error::queue_full;
+  if (target.extras && target.extras->marks.is_swollen() && signal.info.signal != SIGKILL) {
+    if (signal.info.signal != SIGSTOP && signal.info.signal != SIGCONT) return Error::queue_full;
+    // These two are never refused. They are slowed instead, since each may leave another mark.
+    overdraft_timer_.set_within(overdraft_period);
+    if (++overdrafts_[target.job().uid] > most_overdrafts) return Error::unavailable;
+  }
   signals_.deliver(target, signal.info, signal.interrupt);
   target.ensure_extras().marks.add(signal.id);
   target.extras->marks.charge_to(target.memory());

@@ -30,6 +30,8 @@ class Kills {
   ActiveWaves& active_waves_;
   WaveSender& wave_sender_;
   SignalLanes lanes_;
+  std::map<Uid, std::size_t> overdrafts_;  // Marks left lately although their user's memory was full.
+  Timer overdraft_timer_;
 };
 
 }  // namespace vproc

@@ -3,11 +3,12 @@
 
 namespace vproc {
 
-Slices::Slices(Scheduler& scheduler, const Residents& residents, Debts& debts, Exits& exits, Signals& signals,
-               Children& children, const Newborns& newborns, Moves& moves)
+Slices::Slices(Scheduler& scheduler, const Residents& residents, Debts& debts, Parents& parents, Exits& exits,
+               Signals& signals, Children& children, const Newborns& newborns, Moves& moves)
     : scheduler_(scheduler),
       residents_(residents),
       debts_(debts),
+      parents_(parents),
       exits_(exits),
       signals_(signals),
       children_(children),
@@ -24,6 +25,7 @@ void Slices::step(Resident& resident) {
   if (resident.state.is(Stage::frozen)) return moves_.advance(resident);
   if (!resident.state.is(Stage::settled) || resident.state.hold() != ProcessState::Hold::none) return;
 
+  parents_.renew_deposits(resident);
   const bool held = resident.must_yield();
   if (resident.pproc_stopped != held) {
     resident.pproc_stopped = held;
@@ -34,6 +36,7 @@ void Slices::step(Resident& resident) {
     }
   }
   if (held) return resident.pproc->on_woken_while_stopped();
+  if (resident.awaited_kin != 0) return;
   // A real program can act where we cannot hold it back, so it does not start while it has a debt.
   if (resident.debt != 0 && !resident.can_bear_debt() && debts_.holds_up(resident, Debts::IfStalled::wait))
     return;

@@ -14,8 +14,8 @@ namespace vproc {
 
 class Slices final : public Scheduler::Runner {
  public:
-  Slices(Scheduler& scheduler, const Residents& residents, Debts& debts, Exits& exits, Signals& signals,
-         Children& children, const Newborns& newborns, Moves& moves);
+  Slices(Scheduler& scheduler, const Residents& residents, Debts& debts, Parents& parents, Exits& exits,
+         Signals& signals, Children& children, const Newborns& newborns, Moves& moves);
 
   void step(Resident& resident) override;
   bool must_end_turn() const override;
@@ -27,6 +27,7 @@ class Slices final : public Scheduler::Runner {
   Scheduler& scheduler_;
   const Residents& residents_;
   Debts& debts_;
+  Parents& parents_;
   Exits& exits_;
   Signals& signals_;
   Children& children_;

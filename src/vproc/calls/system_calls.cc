@@ -13,7 +13,9 @@ class SystemCalls::Caller final : public Resident {
     pproc.reset();
   }
 
-  bool is_sure_of_ppid() const override { return !parts_.parents_.is_in_doubt(pv.parent.pid); }
+  bool is_sure_of_ppid() const override {
+    return !awaits_adoption && !parts_.parents_.is_in_doubt(pv.parent.pid);
+  }
 
   Pgid kin_group(std::uint32_t number) const override {
     for (const Pgid group : {pv.pgid, group_led_by(pv.pid), pv.parent.pgid}) {
@@ -67,11 +69,18 @@ class SystemCalls::Caller final : public Resident {
 
   void set_subreaper(bool is_subreaper) override {
     PvprocExtras& own = ensure_extras();
+    const Finisher done = parts_.calls_.finisher(*this);
     const bool was_one = std::exchange(own.is_subreaper, is_subreaper);
-    if (!is_subreaper || was_one) return;
+    if (!is_subreaper) own.deposits.clear();
+    if (!is_subreaper || was_one || state.has_died() || !state.is_resident()) return done({});
     if (!children) own.no_strays_in = parts_.roster_.view().number;
-    if (std::exchange(own.has_been_subreaper, true)) return;
-    parts_.parents_.tell_of_subreaper(*this, {pv.pid, static_cast<std::uint32_t>(own.subreapers.size())});
+    if (std::exchange(own.has_been_subreaper, true)) return done({});
+    ++awaited_kin;
+    parts_.parents_.tell_of_subreaper(*this, pv.pid, [this, done] {
+      --awaited_kin;
+      wake();
+      done({});
+    });
   }
 
   void add_notice(const Notice& notice) override { parts_.job_notices_.add_for(*this, notice); }
@@ -112,6 +121,10 @@ class SystemCalls::Caller final : public Resident {
 
   void inspect(std::uint32_t pid) override {
     parts_.calls_.start(*this, {Call::Inspect{pid == 0 ? pv.pid : Pid{pid}}});
+  }
+
+  void inspect_group(std::uint32_t pgid) override {
+    parts_.calls_.start(*this, {Call::InspectGroup{{pgid}}});
   }
 
   void ask_if_orphaned() override { parts_.calls_.start(*this, {Call::AskIfOrphaned{}}); }

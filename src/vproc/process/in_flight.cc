@@ -26,6 +26,11 @@ InFlight::Token InFlight::begin_exit(const Resident& ended) {
   return begin(Kind::exit, {.withdrawn = &ended});
 }
 
+InFlight::Token InFlight::begin_exit(const Child& zombie, JobId job) {
+  return begin(Kind::exit, {.scopes = {Scope::of(zombie.pid), Scope::of(zombie.pgid), Scope::of(zombie.sid),
+                                       Scope::of(job), Scope::cluster()}});
+}
+
 InFlight::Token InFlight::begin_join(Pgid group) { return begin(Kind::join, {.scopes = {Scope::of(group)}}); }
 
 InFlight::Token InFlight::begin_fate(Pid parent) { return begin(Kind::fate, {.pinned = parent}); }
@@ -80,7 +85,11 @@ bool InFlight::holds_up(const Awaited& what, std::uint64_t up_to_order) const {
   const Scope carriers = presence != nullptr ? Scope::of(presence->job->id) : scope;
 
   const auto is_carrier = [&](const Item& item) { return is_or_may_fork_in(*item.withdrawn, carriers); };
-  const auto is_member = [&](const Item& item) { return item.withdrawn->is_in(scope); };
+  const auto is_member = [&](const Item& item) {
+    if (item.withdrawn != nullptr) return item.withdrawn->is_in(scope);
+    return std::ranges::any_of(item.scopes,
+                               [&](Scope own) { return own.kind == scope.kind && scope.id.matches(own.id); });
+  };
   const auto has_joined = [&](const Item& item) { return item.scopes.front() == scope; };
   const auto is_concerned = [&](const Item& item) { return concerns(item, scope); };
   if (what.departures && any_of(Kind::departure, up_to_order, is_carrier)) return true;

@@ -47,6 +47,7 @@ class InFlight {
   // The first two take a process that has been withdrawn. It must outlast its entry here.
   Token begin_departure(const Resident& copy);
   Token begin_exit(const Resident& ended);
+  Token begin_exit(const Child& zombie, JobId job);  // Its parent has ended, and it goes to a subreaper.
   Token begin_join(Pgid group);
   Token begin_fate(Pid parent);
   Token begin_stop(Pid process);
@@ -67,7 +68,7 @@ class InFlight {
   struct Item {
     const Resident* withdrawn = nullptr;
     std::optional<Pid> pinned;
-    std::vector<Scope> scopes;
+    std::vector<Scope> scopes;  // For a zombie, all that it is in.
   };
   struct Wait {
     Awaited what;

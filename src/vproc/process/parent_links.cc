@@ -43,6 +43,7 @@ void ParentLinks::saw(Pid parent, Sighting seen) {
 void ParentLinks::change_parent(Resident& child, const ParentInfo& parent) {
   unlink(child);
   child.pv.parent = parent;
+  child.pv.regrouped_by = 0;  // Each parent numbers its own calls.
   link(child, {});
 }
 

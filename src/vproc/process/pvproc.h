@@ -55,10 +55,13 @@ struct Call {
   struct Inspect {
     Pid process;
   };
+  struct InspectGroup {
+    Pgid group;
+  };
   struct AskIfOrphaned {};
   struct AskForPpid {};
 
-  std::variant<Signal, SetGroup, Migrate, Inspect, AskIfOrphaned, SignalEach, AskForPpid> what;
+  std::variant<Signal, SetGroup, Migrate, Inspect, AskIfOrphaned, SignalEach, AskForPpid, InspectGroup> what;
   Incarnation runs_at;  // If that is not alive, the caller's node starts the call again.
 };
 
@@ -96,18 +99,17 @@ struct Pvproc {
   Duration born{};                   // On the wall clock.
 };
 
-// The copies that a subreaper keeps of the statuses of one descendant's children: see relatives/children.h.
-struct Deposits {
-  struct Exit {
-    Pgid pgid;
-    Sid sid;
-    Status status;
-    Usage usage;
-    std::optional<UserIds> user;
-    Duration born{};
-  };
-  ViewNumber seen_in = 0;  // That descendant was alive in this view.
-  std::map<Pid, Exit> exits;
+// What a subreaper keeps of a descendant that is not its child: see relatives/children.h.
+struct Deposit {
+  Pgid pgid;
+  Sid sid;
+  Status status;  // Final once it has exited.
+  Usage usage;
+  std::optional<UserIds> user;
+  Duration born{};
+  bool has_execed = false;
+  std::vector<Pid> nearer;  // Those with a better right to it: its parent, and then the nearer subreapers.
+  ViewNumber seen_in = 0;   // In this view it was alive, or had a living parent.
 };
 
 // The parts of a pvproc that most processes never have.
@@ -126,9 +128,10 @@ struct PvprocExtras {
   bool has_been_subreaper = false;   // Its descendants know of it from then on.
   ViewNumber no_strays_in = 0;       // For a subreaper: see Strays.
   std::vector<Pid> subreapers;       // Those of its ancestors that have been, the nearest first.
-  std::map<Pid, Deposits> deposits;  // For a subreaper, by the parent.
+  std::vector<Pid> passed_over;      // Those that would not adopt it, of which its children still know.
+  std::optional<Pgid> deposited_in;  // The group that its own deposits name.
+  std::map<Pid, Deposit> deposits;   // For a subreaper.
   std::vector<Pid> ended_children;   // A subreaper's latest, so that it adopts none of them again.
-  std::map<Pid, Pid> keepers;        // For each of its zombies, the subreaper that may have a deposit.
   Box<Tenancy> tenancy;
   std::optional<UserIds> user;                    // If they are not the job's.
   std::map<std::uint32_t, UserIds> zombie_users;  // Of its zombies, likewise, by their numbers.

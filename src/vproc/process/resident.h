@@ -87,8 +87,10 @@ class Resident : public Vproc, public Runnable {
   std::uint8_t group_roles = 0;
   bool changing_group = false;   // It does not move meanwhile.
   bool awaits_adoption = false;  // By the subreaper that it names as its parent. It neither moves nor leaves.
-  bool asking_to_stop = false;   // It does not run until we know whether its group is orphaned.
-  bool awaits_review = false;    // It was stopped as it entered its group, which may be orphaned.
+  std::uint16_t awaited_kin =
+      0;  // Rounds of news for subreapers, or of one, that are unanswered. It stays here.
+  bool asking_to_stop = false;  // It does not run until we know whether its group is orphaned.
+  bool awaits_review = false;   // It was stopped as it entered its group, which may be orphaned.
 
   std::unique_ptr<Pproc> pproc;
   std::unique_ptr<Pproc>

@@ -81,10 +81,16 @@ void Children::on_orphan(Resident& subreaper, const request::Report& report, Ret
   if (known != nullptr && known->parent != &subreaper)
     return courier_.bounce(back);  // Its last parent is still here.
   if (known == nullptr && subreaper.extras) {
-    const auto& all = subreaper.extras->deposits;
-    const auto kept =
-        std::ranges::find_if(all, [&](const auto& each) { return each.second.exits.contains(report.child); });
-    if (kept != all.end()) adopt_deposit(subreaper, kept->first, report.child);
+    const auto kept = subreaper.extras->deposits.extract(report.child);
+    if (kept && kept.mapped().status.is_final()) {
+      kept.mapped().pgid = report.pgid;  // A parent can change its zombie's group.
+      adopt_deposit(subreaper, report.child, kept.mapped());
+    } else if (report.status.is_final() && subreaper.extras->is_subreaper) {
+      adopt_deposit(subreaper, report.child,
+                    {report.pgid, report.sid, report.status, report.usage, report.user, report.born,
+                     report.has_execed});
+    }
+    subreaper.pv.left_orphans |= report.left_orphans;
   }
   if (known == nullptr && !has_had(subreaper, report.child)) {
     if (!subreaper.extras || !subreaper.extras->is_subreaper) return courier_.answer(back, {Error::refused});
@@ -97,6 +103,7 @@ void Children::on_orphan(Resident& subreaper, const request::Report& report, Ret
                        .born = report.born};
     Entry& entry = child_tables_.enter(subreaper, orphan);
     entry.regrouped = true;
+    if (hooks_.adopted) hooks_.adopted(report.child, subreaper.pv.pid);
     if (report.status.kind == Status::Kind::stopped) subreaper.children->set_news(entry, report.status);
     scheduler_.wake(subreaper);
     check_alive(subreaper, entry);
@@ -104,70 +111,101 @@ void Children::on_orphan(Resident& subreaper, const request::Report& report, Ret
   answer(subreaper.pv.job, back, {std::nullopt, subreaper.as_parent()}, Urgency::prompt, origins);
 }
 
-std::optional<Error> Children::on_deposit(Resident& subreaper, const request::Deposit& deposit) {
-  if (!subreaper.extras || !subreaper.extras->is_subreaper) return Error::refused;
-  const request::Report& exit = deposit.report;
-  const auto [deposits, is_new] = subreaper.extras->deposits.try_emplace(deposit.parent);
-  deposits->second.exits[exit.child] = {exit.pgid, exit.sid, exit.status, exit.usage, exit.user, exit.born};
-  if (is_new) check_depositor(subreaper, deposit.parent);
+void Children::on_deposit(Resident& subreaper, const request::Entrust& news) {
+  const Entry* known = child_tables_.find(news.child);
+  if (!subreaper.extras || !subreaper.extras->is_subreaper || has_had(subreaper, news.child) ||
+      (known != nullptr && known->parent == &subreaper))
+    return;
+  subreaper.extras->deposits[news.child] = news.deposit;
+  check_deposit(subreaper, news.child);
+}
+
+// A parent that lives has the status or has had it, and sees to the deposits itself.
+std::optional<Error> Children::on_offer(Resident& heir, const request::Offer& offer) {
+  const std::vector<Pid>& nearer = offer.deposit.nearer;
+  if (has_had(heir, offer.child) || (!nearer.empty() && nearer.front() == heir.pv.pid)) return std::nullopt;
+  if (!heir.extras || !heir.extras->is_subreaper) return Error::refused;
+  const auto kept = heir.extras->deposits.extract(offer.child);
+  adopt_deposit(heir, offer.child, kept && kept.mapped().status.is_final() ? kept.mapped() : offer.deposit);
   return std::nullopt;
 }
 
-void Children::on_withdrawal(Resident& subreaper, const request::Withdraw& withdrawal) {
-  auto& all = subreaper.ensure_extras().deposits;
-  const auto deposits = all.find(withdrawal.parent);
-  if (deposits == all.end()) return;
-  deposits->second.exits.erase(withdrawal.child);
-  if (deposits->second.exits.empty()) all.erase(deposits);
-}
-
-// If so, the parent is woken when that is done.
-bool Children::awaits_withdrawal(Resident& parent, Pid child) {
-  if (!parent.extras || !parent.extras->keepers.contains(child)) return false;
-  if (!withdrawing_.insert(child).second) return true;
-  const auto withdrawn = [this, pid = parent.pv.pid, child](const request::Answer&, NodeId) {
+// The parent is woken when that is done.
+void Children::withdraw_deposits(const Resident& parent, Pid child) {
+  if (!withdrawing_.insert(child).second) return;
+  const WaitGroup withdrawn([this, pid = parent.pv.pid, child] {
     withdrawing_.erase(child);
-    Resident* waiting = residents_.find(pid);
-    if (waiting == nullptr) return;
-    waiting->extras->keepers.erase(child);
-    scheduler_.wake(*waiting);
-  };
-  courier_.send(parent.extras->keepers.at(child), request::Withdraw{parent.pv.pid, child}, withdrawn);
-  return true;
+    Entry* entry = child_tables_.find(child);
+    if (entry == nullptr) return;
+    if (entry->parent->pv.pid == pid) entry->child.has_deposits = false;
+    scheduler_.wake(*entry->parent);
+  });
+  for (const auto* keepers : {&parent.extras->subreapers, &parent.extras->passed_over}) {
+    for (const Pid keeper : *keepers) courier_.send(keeper, request::Withdraw{child}, withdrawn.add());
+  }
+  withdrawn.close();
 }
 
-// A parent that ends in any other way has handed over its zombies before it is one itself.
-void Children::check_depositor(const Resident& subreaper, Pid parent) {
-  if (subreaper.extras->deposits.at(parent).seen_in >= roster_.last_loss()) return;
-  const auto heard = [this, pid = subreaper.pv.pid, parent, view = roster_.view().number](
-                         const request::Answer& answer, NodeId) {
-    Resident* keeper = residents_.find(pid);
+// The question is not answered while the status is on its way to a parent.
+void Children::check_deposit(const Resident& subreaper, Pid child) {
+  const Deposit& deposit = subreaper.extras->deposits.at(child);
+  if (deposit.seen_in >= roster_.last_loss()) return;
+  const auto heard = [this, pid = subreaper.pv.pid, child, status = deposit.status,
+                      view = roster_.view().number](const request::Answer& answer, NodeId) {
+    if (answer.error) return offer_deposit(pid, child, 0, view);
+    Resident* keeper = wake_keeper(pid, child);
     if (keeper == nullptr) return;
-    scheduler_.wake(*keeper);
-    auto& all = keeper->extras->deposits;
-    const auto* row = std::get_if<ProcessRow>(&answer.detail);
-    if (row == nullptr || row->state == RunState::zombie) {
-      while (all.contains(parent)) adopt_deposit(*keeper, parent, all.at(parent).exits.begin()->first);
-    } else if (all.contains(parent)) {
-      all.at(parent).seen_in = std::max(all.at(parent).seen_in, view);
-    }
+    // One that has exited since may have found no parent.
+    Deposit& kept = keeper->extras->deposits.at(child);
+    if (kept.status == status) kept.seen_in = std::max(kept.seen_in, view);
   };
-  courier_.send(parent, request::Inspect{}, heard);
+  courier_.send(child, request::Inspect{}, heard);
 }
 
-void Children::adopt_deposit(Resident& subreaper, Pid parent, Pid child) {
-  const Deposits::Exit exit = subreaper.extras->deposits.at(parent).exits.at(child);
-  on_withdrawal(subreaper, {parent, child});
-  if (!subreaper.extras->is_subreaper || subreaper.state.has_finished() || has_had(subreaper, child)) return;
+// Nobody has the child. It is offered to those with a better right, from that one on.
+void Children::offer_deposit(Pid subreaper, Pid child, std::size_t heir, ViewNumber view) {
+  Resident* keeper = wake_keeper(subreaper, child);
+  if (keeper == nullptr) return;
+  auto& deposits = keeper->extras->deposits;
+  const Deposit& deposit = deposits.at(child);
+  if (heir >= deposit.nearer.size()) return adopt_deposit(*keeper, child, deposits.extract(child).mapped());
+  const auto answered = [=, this](const request::Answer& answer, NodeId) {
+    if (answer.error) return offer_deposit(subreaper, child, heir + 1, view);
+    Resident* same = wake_keeper(subreaper, child);
+    if (same == nullptr) return;
+    ViewNumber& seen_in = same->extras->deposits.at(child).seen_in;
+    seen_in = std::max(seen_in, view);
+  };
+  courier_.send(deposit.nearer[heir], request::Offer{child, deposit}, answered);
+}
+
+// Null if it has left, or no longer has that deposit. Its wait may have been held up by the doubt.
+Resident* Children::wake_keeper(Pid subreaper, Pid child) {
+  Resident* keeper = residents_.find(subreaper);
+  if (keeper == nullptr || keeper->state.has_died()) return nullptr;
+  scheduler_.wake(*keeper);
+  return keeper->extras->deposits.contains(child) ? keeper : nullptr;
+}
+
+void Children::adopt_deposit(Resident& subreaper, Pid child, Deposit deposit) {
   // Its number was free while nobody had it.
-  if (child_tables_.find(Pid{child.number}) != nullptr) return;
-  Entry& entry = child_tables_.enter(
-      subreaper,
-      {.pid = child, .pgid = exit.pgid, .sid = exit.sid, .where = {roster_.self()}, .born = exit.born});
+  if (has_had(subreaper, child) || child_tables_.find(Pid{child.number}) != nullptr) return;
+  if (!deposit.status.is_final()) {
+    RARE("subreaper adopts a process that was lost with its parent");
+    deposit.status = Status::node_failure();
+    subreaper.pv.left_orphans = true;
+  }
+  Entry& entry = child_tables_.enter(subreaper, {.pid = child,
+                                                 .pgid = deposit.pgid,
+                                                 .sid = deposit.sid,
+                                                 .where = {roster_.self()},
+                                                 .has_execed = deposit.has_execed,
+                                                 .born = deposit.born});
   entry.regrouped = true;
-  if (exit.usage != Usage{}) subreaper.children->usage[child.number] = exit.usage;
-  if (exit.user) subreaper.extras->zombie_users[child.number] = *exit.user;
-  record(subreaper, entry, exit.status);
+  if (hooks_.adopted) hooks_.adopted(child, subreaper.pv.pid);
+  if (deposit.usage != Usage{}) subreaper.children->usage[child.number] = deposit.usage;
+  if (deposit.user) subreaper.extras->zombie_users[child.number] = *deposit.user;
+  record(subreaper, entry, deposit.status);
 }
 
 void Children::on_exits(Resident& parent, const request::Exited& exited, ReturnAddress back) {
@@ -212,7 +250,7 @@ void Children::take(Resident& parent, const request::Report& report, NodeSet& un
   parent.pv.left_orphans |= report.left_orphans;
   if (report.usage != Usage{}) parent.children->usage[child.pid.number] = report.usage;
   if (report.user) parent.ensure_extras().zombie_users[child.pid.number] = *report.user;
-  if (report.keeper != init_pid) parent.ensure_extras().keepers[child.pid] = report.keeper;
+
   const bool changed = std::exchange(child.changes, report.changes) != report.changes;
   if (changed || report.status.is_final()) record(parent, *entry, report.status);
   // A report that was sent before a verdict may name the dead node.
@@ -257,8 +295,10 @@ void Children::record(Resident& parent, Entry& entry, Status news) {
     const Pid child = entry.child.pid;
     if (parent.extras) std::erase(parent.extras->ties.awaited, child);
     if (parent.extras && parent.extras->has_been_subreaper) note_ended(*parent.extras, child);
+    entry.child.has_deposits =
+        parent.has_subreapers() || (parent.extras && !parent.extras->passed_over.empty());
     if (!is_clones_end && (ignores || parent.pv.no_zombies)) {
-      if (awaits_withdrawal(parent, child)) parent.extras->keepers.erase(child);
+      if (entry.child.has_deposits) withdraw_deposits(parent, child);
       child_tables_.reap(parent, entry);
     }
     child_ended(parent, child);
@@ -308,7 +348,8 @@ Result<std::optional<Waited>> Children::wait(Resident& parent, const WaitFor& wh
   const auto usage = parent.children->usage.find(waited.pid.number);
   if (usage != parent.children->usage.end()) waited.usage = usage->second;
   if (what.peek) return waited;
-  if (awaits_withdrawal(parent, waited.pid)) return not_yet(what);
+  if (entry.child.has_deposits) withdraw_deposits(parent, waited.pid);
+  if (entry.child.has_deposits) return not_yet(what);
   if (waited.usage != Usage{}) parent.add_usage(waited.usage);
   if (entry.child.is_zombie()) {
     child_tables_.reap(parent, entry);
@@ -345,7 +386,7 @@ void Children::adopt(Resident& parent, const std::vector<Child>& table) {
 
 void Children::check_all_alive(Resident& parent) {
   if (parent.extras) {
-    for (const auto& [depositor, deposits] : parent.extras->deposits) check_depositor(parent, depositor);
+    for (const auto& [child, deposit] : parent.extras->deposits) check_deposit(parent, child);
   }
   if (!parent.children) return;
   auto& entries = parent.children->entries();
@@ -385,14 +426,20 @@ void Children::lose(Resident& parent, Entry& entry, NodeId node) {
   RARE("child is killed by node failure");
   parent.pv.left_orphans = true;
   if (hooks_.lost) hooks_.lost(entry.child.pid, parent.pv.job, node);
-  // It may have ended, and left its deposit, just before.
-  if (parent.has_subreapers()) parent.extras->keepers[entry.child.pid] = parent.extras->subreapers.front();
   record(parent, entry, Status::node_failure());
   if (parent.is_tenant() && hooks_.room != nullptr) hooks_.room->on_child_lost(parent);
 }
 
 void Children::on_view(const ViewChange& change) {
-  if (change.died.none()) return;
+  if (change.died.none()) {
+    if (roster_.last_loss() != roster_.view().number) return;
+    // A node may have come and gone in views that this one skipped.
+    for (const Resident* keeper : residents_.in_order()) {
+      if (!keeper->extras) continue;
+      for (const auto& [child, deposit] : keeper->extras->deposits) check_deposit(*keeper, child);
+    }
+    return;
+  }
   for (const auto& [token, fate] : std::exchange(fates_asked_, {})) in_flight_.end(fate);
   for (Resident* parent : residents_.in_order()) check_all_alive(*parent);
 }

@@ -1,8 +1,9 @@
 // The parent's side of the family: the children's reports, wait, and children lost with a node.
 //
-// A zombie's status would be lost with its parent's node. So one that has a subreaper above its parent first
-// leaves a *deposit* there, and the subreaper adopts it from that if the parent is lost. Invariant: a
-// parent's wait returns a status only once its deposit is withdrawn, so the two never both collect it.
+// A child's record would be lost with its parent's node. So it leaves a *deposit* with each subreaper above
+// its parent: before it first runs, after each change of group, and at its exit. After a node failure a
+// subreaper asks after each, and adopts those that nobody has and that no nearer one will take. Invariant: a
+// parent's wait returns a status only once its deposits are withdrawn, so two never collect it.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -41,8 +42,8 @@ class Children {
   void tell_withheld(Resident& parent);  // Once its debt is safe.
   void on_orphan(Resident& subreaper, const request::Report& report, ReturnAddress back);
   void on_exits(Resident& parent, const request::Exited& exited, ReturnAddress back);
-  std::optional<Error> on_deposit(Resident& subreaper, const request::Deposit& deposit);
-  static void on_withdrawal(Resident& subreaper, const request::Withdraw& withdrawal);
+  void on_deposit(Resident& subreaper, const request::Entrust& news);
+  std::optional<Error> on_offer(Resident& heir, const request::Offer& offer);
 
   // Tells its living children that it has changed group or session. `done` may run at once.
   void tell_children(Resident& parent, std::function<void()> done);
@@ -68,9 +69,11 @@ class Children {
               const NodeSet& unconfirmed);
   void regroup(Resident& parent, Entry& entry, const request::Report& report);
   void record(Resident& parent, Entry& entry, Status news);
-  bool awaits_withdrawal(Resident& parent, Pid child);
-  void check_depositor(const Resident& subreaper, Pid parent);
-  void adopt_deposit(Resident& subreaper, Pid parent, Pid child);
+  void withdraw_deposits(const Resident& parent, Pid child);
+  void check_deposit(const Resident& subreaper, Pid child);
+  void offer_deposit(Pid subreaper, Pid child, std::size_t heir, ViewNumber view);
+  Resident* wake_keeper(Pid subreaper, Pid child);
+  void adopt_deposit(Resident& subreaper, Pid child, Deposit deposit);
   void check_all_alive(Resident& parent);
   void check_alive(Resident& parent, Entry& entry);
   void lose(Resident& parent, Entry& entry, NodeId node);

@@ -50,11 +50,13 @@ void Groups::on_request(Resident& child, const request::SetGroup& request, Retur
       courier_.answer(back, {result.error});
     }
   };
+  if (request.parent != child.ppid()) return done({Error::no_such_process});
   // The call is made again if its node dies, and by then the child may have gone beyond its parent's reach.
   if (child.pv.regrouped_by >= request.call) return done({});
   if (child.pv.sid != request.parent_session) return done({Error::not_permitted});
   if (child.pv.has_execed) return done({Error::refused});
-  join(child, {.pid = child.pv.pid, .done = done, .parents_call = request.call}, request.pgid);
+  join(child, {.pid = child.pv.pid, .done = done, .parents_call = request.call, .parent = request.parent},
+       request.pgid);
 }
 
 void Groups::set_zombies_group(Resident& parent, Pid zombie, std::uint32_t pgid, std::uint64_t call,
@@ -64,8 +66,7 @@ void Groups::set_zombies_group(Resident& parent, Pid zombie, std::uint32_t pgid,
                      [=, this](Resident& same) { set_zombies_group(same, zombie, pgid, call, done); });
   }
   const ChildTable::Entry* entry = child_tables_.find(zombie);
-  // Nobody knows whether a child that was lost with its node had executed a program.
-  if (entry == nullptr || entry->child.news == Status::node_failure()) return done({Error::no_such_process});
+  if (entry == nullptr) return done({Error::no_such_process});
   const Child& child = entry->child;
   // The call has taken effect already. Its repeat still must not return before the parent can fork into the
   // group.
@@ -167,6 +168,13 @@ void Groups::found_session(Resident& leader, Change& change) {
   catch_up_and_enter(change, false);
 }
 
+void Groups::inspect(Pgid group, Finisher done) {
+  wave_sender_.probe_group(group, [done = std::move(done)](Pgid, bool, const JoinFindings& findings) {
+    if (!findings.session) return done({Error::no_such_process});
+    done({.sid = findings.session->number});
+  });
+}
+
 // A child that is born as an anchor stays on this node until a distant tracker has heard of that. Otherwise
 // the news of its exit could arrive first.
 void Groups::on_forked_into_group(Resident& child) {
@@ -201,7 +209,7 @@ void Groups::enter(Resident& process, Change& change) {
   if (change.zombie) return end(change, child_tables_.regroup_zombie(*change.zombie, *change.group));
   Pvproc& pv = process.pv;
   // A call can outlive its caller, but must do nothing once that may have been waited for.
-  if (change.parents_call != 0 && pv.parent.pid == init_pid) return end(change, Error::no_such_process);
+  if (change.parents_call != 0 && pv.parent.pid != change.parent) return end(change, Error::no_such_process);
   if (change.parents_call != 0 && parents_.is_in_doubt(pv.parent.pid)) {
     RARE("setpgid waits to hear that its caller lives");
     return parents_.check_alive(pv.parent.pid, [this, change](bool) { end(change, Error::unavailable); });

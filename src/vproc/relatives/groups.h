@@ -31,6 +31,7 @@ class Groups {
 
   void setpgid(Resident& process, std::uint32_t pgid, Finisher done);
   void setsid(Resident& process, Finisher done);
+  void inspect(Pgid group, Finisher done);
   void on_forked_into_group(Resident& child);
   void on_request(Resident& child, const request::SetGroup& request, ReturnAddress back);
   // The parent's node does it all, since the zombie is only an entry in its table.
@@ -46,7 +47,8 @@ class Groups {
     Presence* group = nullptr;
     Presence* session = nullptr;
     std::uint64_t parents_call = 0;  // If it is its parent that asks.
-    std::optional<Pid> zombie;       // If it is not the process that changes, but this child of it.
+    Pid parent;
+    std::optional<Pid> zombie;  // If it is not the process that changes, but this child of it.
   };
   using Step = std::function<void(Resident&, Change&)>;
 

@@ -44,6 +44,7 @@ void Exits::begin(Resident& process, Status status) {
 
 void Exits::finish(Resident& process) {
   if (process.state.has_finished()) return resume(process);
+  if (process.awaited_kin != 0) return;
   // The process's exit may orphan the group that it is stopping, which is owed a hang-up only if the stop
   // came first.
   if (process.children && process.is_sending_stop()) {
@@ -166,6 +167,7 @@ void Exits::leave(Resident& process, const KernelHooks::Confirm& closes) {
   INVARIANT(process.group_roles == 0, "process {} has ended, and its group still counts on it",
             pv.pid.number);
   const NodeId parent_node = parent_links_.node_of(pv.parent.pid);
+  const ViewNumber parent_seen_in = process.has_subreapers() ? parents_.last_seen(pv.parent.pid).view : 0;
   std::unique_ptr<Resident> ended = residents_.withdraw(process);
   process.next_pproc.reset();
   process.pproc.reset();
@@ -183,27 +185,18 @@ void Exits::leave(Resident& process, const KernelHooks::Confirm& closes) {
   const InFlight::Token token = in_flight_.begin_exit(process);
   Unsent unsent{pv.parent.pid, parent_node, token, std::move(report), &process};
   reporting_.emplace_hint(reporting_.end(), token.order, std::move(ended));
-  if (!closes) return deposit(std::move(unsent), 0);
+  if (!closes) return deposit(std::move(unsent), parent_seen_in);
   // The parent must not hear of the exit while the process's descriptors are open anywhere. If the process
   // has only just moved here, its source holds them until our claims are confirmed.
   const NodeSet origins = presences_.unconfirmed_origins(process.presence);
-  closes([=, this] { claims_.confirm(origins, [=, this] { deposit(unsent, 0); }); });
+  closes([=, this] { claims_.confirm(origins, [=, this] { deposit(unsent, parent_seen_in); }); });
 }
 
-// Leaves a copy of the status with the nearest subreaper above the parent, from that one on, and then
-// reports.
-void Exits::deposit(Unsent unsent, std::size_t subreaper) {
-  const Resident& ended = *unsent.process;
-  if (!ended.extras || subreaper == ended.extras->subreapers.size())
-    return unsent_.push_back(std::move(unsent));
-  const Pid keeper = ended.extras->subreapers[subreaper];
-  if (keeper == unsent.parent) return deposit(std::move(unsent), subreaper + 1);
-  const auto answered = [=, this](const request::Answer& answer, NodeId) mutable {
-    if (answer.error) return deposit(unsent, subreaper + 1);
-    unsent.report.keeper = keeper;
-    unsent_.push_back(unsent);
-  };
-  courier_.send(keeper, request::Deposit{unsent.parent, unsent.report}, answered);
+// Leaves a copy of the status with the subreapers above the parent, and then reports.
+void Exits::deposit(Unsent unsent, ViewNumber parent_seen_in) {
+  if (!unsent.process->has_subreapers()) return unsent_.push_back(std::move(unsent));
+  parents_.deposit(*unsent.process, unsent.report, parent_seen_in,
+                   [this, unsent] { unsent_.push_back(unsent); });
 }
 
 void Exits::send_reports() {

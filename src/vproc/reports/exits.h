@@ -78,7 +78,7 @@ class Exits {
 
   using Tokens = absl::InlinedVector<InFlight::Token, 8>;
 
-  void deposit(Unsent unsent, std::size_t subreaper);
+  void deposit(Unsent unsent, ViewNumber parent_seen_in);
   void send(std::span<Unsent> siblings);
   void on_acknowledged(const Tokens& tokens, NodeId parent_node);
 

@@ -13,15 +13,14 @@ request::Report exit_of(const Resident& parent, const Child& zombie) {
   const auto& usage = parent.children->usage;
   if (const auto used = usage.find(zombie.pid.number); used != usage.end()) exit.usage = used->second;
   if (parent.extras->zombie_users.contains(zombie.pid.number)) exit.user = parent.user_ids_of(zombie);
-  const auto& keepers = parent.extras->keepers;
-  if (const auto kept = keepers.find(zombie.pid); kept != keepers.end()) exit.keeper = kept->second;
   return exit;
 }
 
 }  // namespace
 
-Orphans::Orphans(const Roster& roster, const KernelHooks& hooks, ChildTables& child_tables, Courier& courier)
-    : roster_(roster), hooks_(hooks), child_tables_(child_tables), courier_(courier) {}
+Orphans::Orphans(const Roster& roster, const KernelHooks& hooks, ChildTables& child_tables,
+                 InFlight& in_flight, Courier& courier)
+    : roster_(roster), hooks_(hooks), child_tables_(child_tables), in_flight_(in_flight), courier_(courier) {}
 
 void Orphans::orphan_all(Resident& parent, std::function<void()> done) {
   if (!parent.children) return done();
@@ -30,12 +29,20 @@ void Orphans::orphan_all(Resident& parent, std::function<void()> done) {
   if (has_subreapers && parent.has_children()) families_[pid].subreapers = parent.extras->subreapers;
   child_tables_.withdraw(parent);
   for (const auto& entry : parent.children->entries()) {
+    if (entry.child.has_deposits) {
+      for (const Pid keeper : parent.extras->passed_over)
+        courier_.send(keeper, request::Withdraw{entry.child.pid}, [](const request::Answer&, NodeId) {});
+    }
     if (!entry.child.is_zombie()) {
       parent.pv.left_orphans = true;
       tell(pid, entry.child, parent.pv.job);
       child_tables_.release(entry, false);
     } else if (has_subreapers) {
-      hand_over(pid, exit_of(parent, entry.child), 0, [this, entry] { child_tables_.release(entry, false); });
+      const InFlight::Token token = in_flight_.begin_exit(entry.child, parent.pv.job);
+      hand_over(pid, exit_of(parent, entry.child), 0, [this, entry, token] {
+        child_tables_.release(entry, false);
+        in_flight_.end(token);
+      });
     } else {
       child_tables_.release(entry, true);
     }
@@ -73,12 +80,7 @@ void Orphans::hand_over(Pid parent, request::Report exit, std::size_t subreaper,
   };
   if (subreaper == family.subreapers.size()) return finish();
   const Pid heir = family.subreapers[subreaper];
-  // An heir that has the deposit takes the status from there. Any other must not keep it.
-  if (const Pid keeper = std::exchange(exit.keeper, init_pid); keeper != init_pid && keeper != heir) {
-    return courier_.send(
-        keeper, request::Withdraw{parent, exit.child},
-        [=, this](const request::Answer&, NodeId) { hand_over(parent, exit, subreaper, passed_on); });
-  }
+  exit.regrouped_by = 0;  // Each parent numbers its own calls.
   exit.where = {roster_.self()};
   exit.version = 1;
   const auto adopted = [=, this](const request::Answer& answer, NodeId node) {
@@ -86,9 +88,7 @@ void Orphans::hand_over(Pid parent, request::Report exit, std::size_t subreaper,
     courier_.send(
         heir, request::Exited{{exit}}, [finish](const request::Answer&, NodeId) { finish(); }, node);
   };
-  request::Report living{exit.child, 0, exit.pgid, exit.sid, exit.where, 0, Status::continued()};
-  living.born = exit.born;
-  courier_.send(heir, request::Adopt{living}, adopted);
+  courier_.send(heir, request::Adopt{exit}, adopted);
 }
 
 bool Orphans::is_at(Pid parent, Pid child, Step step) const {

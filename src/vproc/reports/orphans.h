@@ -1,7 +1,7 @@
 // Gives the children of an exiting parent to a subreaper or to init, and waits until each has its new parent.
 //
-// A living child is told, and asks for adoption itself. For one that has ended this node does so, as if it
-// still lived here, and then reports its exit. So the subreaper has the status once, whatever is sent again.
+// A living child is told, and asks for adoption itself. For one that has ended this node does so, with its
+// status, and then reports its exit. So the subreaper has the status once, whatever is sent again.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -9,6 +9,7 @@
 #include "link/roster.h"
 #include "vproc/kernel.h"
 #include "vproc/process/child_tables.h"
+#include "vproc/process/in_flight.h"
 #include "vproc/process/resident.h"
 #include "vproc/routing/courier.h"
 
@@ -16,7 +17,8 @@ namespace vproc {
 
 class Orphans {
  public:
-  Orphans(const Roster& roster, const KernelHooks& hooks, ChildTables& child_tables, Courier& courier);
+  Orphans(const Roster& roster, const KernelHooks& hooks, ChildTables& child_tables, InFlight& in_flight,
+          Courier& courier);
 
   // `done` runs, perhaps at once, when they all have their new parent.
   void orphan_all(Resident& parent, std::function<void()> done);
@@ -44,6 +46,7 @@ class Orphans {
   const Roster& roster_;
   const KernelHooks& hooks_;
   ChildTables& child_tables_;
+  InFlight& in_flight_;
   Courier& courier_;
   absl::btree_map<Pid, Family> families_;  // By parent.
 };

@@ -1,6 +1,7 @@
 #include "vproc/reports/parents.h"
 
 #include "base/invariant.h"
+#include "base/wait_group.h"
 #include "vproc/routing/relays.h"
 
 namespace vproc {
@@ -17,8 +18,8 @@ struct Parents::ParentMoved {
 };
 
 Parents::Parents(const Roster& roster, Timers& timers, Post& post, const Presences& presences,
-                 ParentLinks& parent_links, GroupRoles& group_roles, const Residents& residents,
-                 Courier& courier, OrphanedGroups& orphaned_groups)
+                 ParentLinks& parent_links, GroupRoles& group_roles, Residents& residents, Courier& courier,
+                 OrphanedGroups& orphaned_groups)
     : roster_(roster),
       post_(post),
       presences_(presences),
@@ -114,6 +115,7 @@ void Parents::ask_for_adoption(Resident& child) {
     Resident* orphan = residents_.find(pid);
     if (orphan == nullptr || orphan->ppid() != subreaper) return;
     const ParentInfo* info = std::get_if<ParentInfo>(&answer.detail);
+    if (answer.error == Error::refused) orphan->extras->passed_over.push_back(subreaper);
     if (info == nullptr || info->pid != subreaper) return find_new_parent(*orphan);
     parent_links_.saw(subreaper, {from, view});
     if (info->version >= orphan->pv.parent.version) orphan->pv.parent = *info;
@@ -137,18 +139,65 @@ void Parents::once_adopted(Pid child, std::function<void()> done) {
   waiting_[child].push_back(std::move(done));
 }
 
-void Parents::add_subreaper(Resident& descendant, const request::NewSubreaper& news) {
-  std::vector<Pid>& known = descendant.ensure_extras().subreapers;
-  if (known.size() >= PvprocExtras::most_subreapers || std::ranges::count(known, news.subreaper) != 0) return;
-  known.insert(known.end() - std::min<std::ptrdiff_t>(news.above, std::ssize(known)), news.subreaper);
-  tell_of_subreaper(descendant, news);
+void Parents::add_subreaper(Resident& descendant, const request::NewSubreaper& news,
+                            std::function<void()> done) {
+  PvprocExtras& extras = descendant.ensure_extras();
+  std::vector<Pid>& known = extras.subreapers;
+  std::ptrdiff_t place = 0;
+  for (const Pid next : news.all) {
+    if (const auto found = std::ranges::find(known, next); found != known.end()) {
+      place = found - known.begin() + 1;
+    } else if (known.size() < PvprocExtras::most_subreapers &&
+               std::ranges::count(extras.passed_over, next) == 0) {
+      known.insert(known.begin() + place++, next);
+      extras.deposited_in.reset();
+      residents_.wake(descendant.pv.pid);
+    }
+  }
+  if (std::ranges::count(known, news.subreaper) == 0) return done();
+  tell_of_subreaper(descendant, news.subreaper, std::move(done));
 }
 
-void Parents::tell_of_subreaper(const Resident& parent, const request::NewSubreaper& news) {
-  if (!parent.children) return;
+void Parents::tell_of_subreaper(const Resident& parent, Pid subreaper, std::function<void()> done) {
+  if (!parent.children) return done();
+  request::NewSubreaper news{subreaper, parent.extras->subreapers};
+  if (parent.extras->has_been_subreaper) news.all.insert(news.all.begin(), parent.pv.pid);
+  const WaitGroup told(std::move(done));
   for (const auto& entry : parent.children->entries()) {
-    if (!entry.child.is_zombie()) courier_.send(entry.child.pid, news, [](const request::Answer&, NodeId) {});
+    if (!entry.child.is_zombie()) courier_.send(entry.child.pid, news, told.add());
   }
+  told.close();
+}
+
+void Parents::deposit(const Resident& child, const request::Report& report, ViewNumber seen_in,
+                      std::function<void()> done) {
+  const WaitGroup stored(std::move(done));
+  Deposit deposit{report.pgid,         report.sid, report.status, report.usage, report.user, report.born,
+                  child.pv.has_execed, {},         seen_in};
+  for (const Pid keeper : succession_of(child)) {
+    if (keeper != child.ppid() || child.awaits_adoption)
+      courier_.send(keeper, request::Entrust{report.child, deposit}, stored.add());
+    deposit.nearer.push_back(keeper);
+  }
+  stored.close();
+}
+
+void Parents::renew_deposits(Resident& child) {
+  if (!child.has_subreapers() || child.ppid() == init_pid || child.awaited_kin != 0) return;
+  const Pvproc& pv = child.pv;
+  if (std::exchange(child.extras->deposited_in, pv.pgid) == pv.pgid) return;
+  if (succession_of(child).size() == 1 && !child.awaits_adoption) return;
+  ++child.awaited_kin;
+  const request::Report living{.child = pv.pid,
+                               .pgid = pv.pgid,
+                               .sid = pv.sid,
+                               .status = Status::continued(),
+                               .user = child.extras->user,
+                               .born = pv.born};
+  deposit(child, living, roster_.view().number, [this, &child] {
+    --child.awaited_kin;
+    residents_.wake(child.pv.pid);
+  });
 }
 
 void Parents::announce(const Resident& parent) {

@@ -25,7 +25,7 @@ namespace vproc {
 class Parents {
  public:
   Parents(const Roster& roster, Timers& timers, Post& post, const Presences& presences,
-          ParentLinks& parent_links, GroupRoles& group_roles, const Residents& residents, Courier& courier,
+          ParentLinks& parent_links, GroupRoles& group_roles, Residents& residents, Courier& courier,
           OrphanedGroups& orphaned_groups);
 
   Sighting last_seen(Pid parent) const;
@@ -39,8 +39,15 @@ class Parents {
   void learn(Resident& child, Pid parent, const ParentInfo& news);
   // `done` runs at once unless the child awaits adoption.
   void once_adopted(Pid child, std::function<void()> done);
-  void add_subreaper(Resident& descendant, const request::NewSubreaper& news);
-  void tell_of_subreaper(const Resident& parent, const request::NewSubreaper& news);
+  // For these two, `done` runs once all the descendants know, which may be at once.
+  void add_subreaper(Resident& descendant, const request::NewSubreaper& news, std::function<void()> done);
+  void tell_of_subreaper(const Resident& parent, Pid subreaper, std::function<void()> done);
+  // Leaves a deposit with each subreaper above the parent. `done` runs once they have it, which may be at
+  // once.
+  void deposit(const Resident& child, const request::Report& report, ViewNumber seen_in,
+               std::function<void()> done);
+  // Brings a living child's deposits up to date. It is woken when that is done.
+  void renew_deposits(Resident& child);
 
   // A parent has moved here. Its children's nodes are told, so that exits need no look-up.
   void announce(const Resident& parent);
@@ -73,7 +80,7 @@ class Parents {
   const Presences& presences_;
   ParentLinks& parent_links_;
   GroupRoles& group_roles_;
-  const Residents& residents_;
+  Residents& residents_;
   Courier& courier_;
   OrphanedGroups& orphaned_groups_;
 

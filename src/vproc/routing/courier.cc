@@ -12,11 +12,13 @@ constexpr Duration hint_lifetime = 10s;
 constexpr int eager_bounces = 4;
 
 // Whether a second copy may be sent while the first is unanswered. A late move or setpgid would undo a later
-// one, and a late adoption would bring back a child that had been waited for.
+// one, and a late adoption or deposit would bring back a child that had been waited for.
 bool may_repeat(const request::Any& request) {
   return !std::holds_alternative<request::Move>(request) &&
          !std::holds_alternative<request::SetGroup>(request) &&
-         !std::holds_alternative<request::Adopt>(request);
+         !std::holds_alternative<request::Adopt>(request) &&
+         !std::holds_alternative<request::Entrust>(request) &&
+         !std::holds_alternative<request::Offer>(request);
 }
 
 // Whether it is worth a broadcast. Children hear of their parent's moves, so if the parent's node is silent

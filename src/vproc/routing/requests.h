@@ -24,7 +24,6 @@ struct Report {
   Marks group_marks;            // While it changes group: its parent may fork into the new one.
   std::optional<UserIds> user;  // At its exit, if they are not the job's.
   Duration born{};
-  Pid keeper = init_pid;  // At its exit, the subreaper that has a deposit of it.
 };
 
 // Siblings that ended on one node in one round. A group signal makes most of them end so.
@@ -51,22 +50,27 @@ struct Adopt {
   Report report;
 };
 
-// A descendant has ended, and is about to tell its parent.
-struct Deposit {
-  Pid parent;
-  Report report;
+// A descendant is about to run, or to tell its parent that it has ended.
+struct Entrust {
+  Pid child;
+  Deposit deposit;
 };
 
-// That parent is about to collect the status.
+// A farther subreaper has found that nobody has this process. It adopts it unless the answer is success.
+struct Offer {
+  Pid child;
+  Deposit deposit;
+};
+
+// Its parent is about to collect the status.
 struct Withdraw {
-  Pid parent;
   Pid child;
 };
 
 // An ancestor has become a subreaper.
 struct NewSubreaper {
   Pid subreaper;
-  std::uint32_t above = 0;  // How many it has above itself.
+  std::vector<Pid> all;  // That the parent knows of, the nearest first. Several may have begun at once.
 };
 
 struct Move {
@@ -79,6 +83,7 @@ struct Move {
 };
 
 struct SetGroup {
+  Pid parent;
   std::uint64_t call = 0;  // The parent's.
   Sid parent_session;
   std::uint32_t pgid = 0;
@@ -95,7 +100,7 @@ struct CallReturns {
 };
 
 using Any = std::variant<Report, Signal, Reparent, Move, SetGroup, Inspect, AskParent, CallReturns, Exited,
-                         Bequest, Adopt, NewSubreaper, Deposit, Withdraw>;
+                         Bequest, Adopt, NewSubreaper, Entrust, Withdraw, Offer>;
 
 inline bool is_from_child(const Any& request) {
   return std::holds_alternative<Report>(request) || std::holds_alternative<Exited>(request);

@@ -53,7 +53,8 @@ Signals::Signals(Timers& timers, const KernelOptions& options, const KernelHooks
                for (const Pid pid : std::exchange(waiting_for_handlers_, {})) {
                  Resident* process = residents_.find(pid);
                  if (process == nullptr || !process->signals) continue;
-                 if (!process->state.is_leaving()) ++process->signals->ticks_waited;
+                 if (!process->state.is_leaving() && process->awaited_kin == 0)
+                   ++process->signals->ticks_waited;
                  scheduler_.wake(*process);
                }
              }),
