@@ -24,4 +24,7 @@ and the report took up to 9.9 s. So two pauses that make a coordinator a suspect
 an assured reader whose home is to move, a client that falls silent just after it has reconnected, and a pipeline at full speed that must meet moves. The older test at full speed, even with 1,000 lines, met none.
 A scenario's word for a process that dumped core is again "killed" and the signal.
 
+**Runs,** each with a fresh seed, and all held: 46 short campaigns, 4 more with six times as many of the two new clients, 1 with a hostile neighbour, 6 on the rig, and a short one of `farm_work.py`.
+The slowest report to which the 10 s applied took 5.4 s. The longer sizes were not run.
+
 **Cost.** None to the product, but for a handler of fatal signals in the daemon.
