@@ -11,9 +11,9 @@ That was not enough when the coordinators themselves stalled or changed. The cli
 The old node now looks twice within its second, and if a look ends late it waits 2 s and looks again, up to four times in all. The cases are `job-survives-a-reset-while-the-coordinators-stall`
 and `job-survives-a-reset-while-the-coordinators-change`. On a cluster whose ledger is slow, the hang-up of a client that has exited comes up to 6 s later.
 
-**Still open.** A client that is stopped when its connection is reset cannot come back within the second, and its node cannot tell that from its exit, so its job is hung up.
+A client that was stopped when its connection was reset could not come back at all. Its node cannot tell that from an exit, since a client that is killed with input unread resets its connection too.
+Such a client now has a witness on its machine: the child process `vp-standby`, which is not stopped with it and which the kernel kills when it ends. That keeps a connection of its own to the client's node,
+and replaces it at once if it is reset. The node hangs the job up only a second after the last such connection has gone, and a drain does not wait for that.
 
-The case for that is `stopped-client-keeps-its-job-when-its-connection-is-reset`. A client that is killed with input unread resets its connection too, and must count as
-vanished at once. Telling the two apart needs a witness on the client's machine, and we have not built one.
-
-A user sees: a job is hung up if its client, on a machine with no node, is stopped when a firewall resets its connection.
+The cases are `stopped-client-keeps-its-job-when-its-connection-is-reset` and `stopped-client-keeps-its-job-through-resets-until-it-is-killed`.
+A client on a machine with no node now costs a process and three connections, two of them to its own node. If the witness is stopped as well, as when a whole cgroup is frozen, a reset still looks like an exit.

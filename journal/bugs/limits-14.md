@@ -6,9 +6,10 @@ Such a client, and one on a machine with no node, now keeps a second connection 
 
 The case is `stopped-client-keeps-its-job-when-its-node-dies`. It costs such a client a thread and a TLS connection.
 
-**Still open.** If the second node dies too while the client is stopped, the job is hung up as before. The same holds if `client_timeout` is under 30 s.
+That left two ways to lose the job. A stopped client could open no further connection if the second node died too, and news every 10 s was too slow for a `client_timeout` under 30 s.
 
-The case for that is `stopped-client-keeps-its-job-when-its-second-node-dies-too`. A stopped client can open no further connection, so the cluster has no witness left, and
-a client whose machine is silent must be given up within 120 s.
+The connection is now kept by a child process, `vp-standby`, which is not stopped with the client ([faults-4](faults-4.md)). It pings its node every 2 s, and finds another if that dies or is silent for 4 s.
+The node reports the time of the last ping, at least five times in each `client_timeout`.
 
-A user sees: a client that SIGSTOP has stopped loses its job after two minutes if its machine has no daemon left and the second node to which it is connected has failed too.
+The cases are `stopped-client-keeps-its-job-when-its-second-node-dies-too`, which now looks for the connection in the client's children too, and `stopped-client-keeps-its-job-with-a-short-client-timeout`.
+The thread has become a process, for whose start and end the client waits.

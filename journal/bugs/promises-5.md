@@ -1,6 +1,9 @@
 # promises-5: `vp attach` was turned away
 
-A `vp attach` that meets the old client's reconnection can be refused; the next one works.
+A `vp attach` that met the old client's reconnection was refused with "another client has attached to the job", and the old client kept the job. The check of the promises met this once.
 
-The check of the promises met this once, and runs that were aimed at it did not. [Its journal](../promise-runs.md#on-the-last-fixes) has the record and the suspected cause.
-It is not fixed, no fix has been tried, and no test stages it yet.
+Both read the same record, and gave their attachments the same sequence number, so the higher node won. If both came to one node, the old client turned the new one out there, and the ledger could then turn out the old one too.
+
+A new client's attachment now raises the number by 256, and a reconnection by 1. A node also takes its own latest attachment into account, though the ledger may not have stored that yet.
+
+`TwoClientsAtOnce` in `tests/client` stages both ways. It has no cost.

@@ -1,6 +1,9 @@
 # promises-6: a job's status changed after it was told
 
-If a client's link comes back just as its job ends, `vp run` can give 0 while `vp jobs` then says 1, and that output was lost.
+A client's link came back just as its job ended. `vp run` got all the output and gave 0, and then `vp jobs` gave 1, with "some of the job's output was lost, as its client had gone". The check of the promises met this once.
 
-The check of the promises met this once, and runs that were aimed at it did not. [Its journal](../promise-runs.md#on-the-last-fixes) has the record and the suspected cause.
-It is not fixed, no fix has been tried, and no test stages it yet.
+Output that goes with a status or a move is on two nodes, and each sends it. One delivered it, and the job ended. The other was slower to find the client, learned that the job had ended, and took its spare copy for a loss.
+
+That notice has been removed. It could be given only after the job's end, and a job does not end before its output has been delivered, or has been passed with a notice of its own ([core-60](core-60.md)).
+
+`LostClient.ASpareCopyOfALineIsNotSaidToBeLostOnceItsJobHasEnded` in `tests/client` gave the same notice before the fix. It has no cost. A record still takes in a notice that comes after its end.

@@ -13,8 +13,5 @@ takes the terminal if no group has it.
 There are two new client requests, `terminal` and `recall-terminal`. `vp attach` at a terminal makes one more round trip, and
 waits 2 s for a silent node. The job's record was not used, so that its stored format is unchanged.
 
-**Still open.** If the old client is stopped and its node dies, the note is lost. After `vp attach`, a Ctrl-C is then the whole
-job's until the shell has run a command and prompted again.
-`attached-shell-survives-ctrl-c-though-its-old-clients-node-died` shows it.
-
-A user sees: if a stopped `vp shell` loses its node, a Ctrl-C at the first prompt after `vp attach` ends the shell and its frames.
+The note was lost if the old client was stopped and its node died. That node now gives the coordinators a copy, within 10 ms of each change, and they hand it on in each view until the job ends.
+`vp attach` takes the latest copy if the node does not answer. `attached-shell-survives-ctrl-c-though-its-old-clients-node-died` shows it. It costs a message to each coordinator whenever the terminal changes hands.

@@ -44,7 +44,7 @@ void Client::move_on() { uplink_->move_on(); }
 bool Client::is_out_of_touch() const { return uplink_->is_out_of_touch(); }
 void Client::yield_to(int fd) { uplink_->yield_to(fd); }
 bool Client::send(std::string_view frame) { return uplink_->send(frame); }
-void Client::keep_frame_elsewhere(std::string frame) { uplink_->keep_elsewhere(std::move(frame)); }
+void Client::keep_frame_elsewhere(const std::string& frame) { uplink_->keep_elsewhere(frame); }
 
 tl::unexpected<Failure> Client::damaged() {
   return failure(Error::outcome_unknown, "the node's answer was damaged");

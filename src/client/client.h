@@ -143,7 +143,7 @@ class Client {
   static tl::unexpected<Failure> damaged();
 
   bool send(std::string_view frame);
-  void keep_frame_elsewhere(std::string frame);
+  void keep_frame_elsewhere(const std::string& frame);
   void handle(std::string_view frame);
   bool needs_verdict() const;
   void reconnected();

@@ -97,8 +97,9 @@ struct ResumeJob {
   JobId job;
 };
 
-// On a second connection, to another node. For as long as that is open, the client has not vanished, though
-// it may be stopped and its own node dead. It is not answered.
+// On a further connection, to the client's own node or to another. For as long as that is open, the client
+// has not vanished, though it may be stopped, and its own connection reset or its node dead. It is not
+// answered.
 struct StandBy {
   static constexpr std::string_view name = "stand by";
   using Reply = Done;
@@ -120,14 +121,14 @@ struct ClientStops {
   bool stopped = true;
 };
 
-// A notice, after each change. The node keeps it for as long as this connection has the job.
+// A notice, after each change.
 struct NoteTerminal {
   static constexpr std::string_view name = "terminal";
   using Reply = Done;
   TerminalUse use;
 };
 
-// The last such notice from the job's present client. It is empty if that client's node does not answer.
+// The last such notice from the job's present client.
 struct RecallTerminal {
   static constexpr std::string_view name = "recall-terminal";
   using Reply = TerminalUse;

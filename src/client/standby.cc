@@ -2,45 +2,112 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
+#include <cerrno>
+#include <csignal>
+#include <cstring>
 #include <system_error>
 #include <thread>
 
+#include "client/node_requests.h"
 #include "net/socket.h"
+#include "os/fd.h"
 
 namespace vproc::client {
 namespace {
 
-constexpr Duration redial_delay = 5s;
+constexpr const char* title = "vp-standby";
+constexpr Duration ping_period = 2s;
+constexpr Duration first_pause = 50ms, longest_pause = 2s;  // A node gives us a second to come back.
+constexpr CallId ping_call = ~CallId{0};
 
-void hold(net::Channel& channel, int lifeline) {
-  std::array<pollfd, 2> waits{{{lifeline, POLLIN}, {channel.fd(), POLLIN}}};
-  while (waits[0].revents == 0 && channel.receive([](std::string_view) {}))
-    ::poll(waits.data(), waits.size(), -1);
+// Returns when the connection is closed, or has left a ping unanswered for twice the time between pings.
+void hold(net::Dialer& dialer, net::Channel& channel) {
+  const auto take = [&](std::string_view frame) {
+    const auto answer = decode<AnswerFrame>(frame);
+    if (!answer || answer->call != passport_call) return;
+    if (auto passport = decode<net::Passport>(answer->body)) dialer.take_passport(std::move(*passport));
+  };
+  for (int silences = 0; silences < 3;) {
+    pollfd input{channel.fd(), POLLIN};
+    if (::poll(&input, 1, ping_period / 1ms) > 0) {
+      if (!channel.receive(take)) return;
+      silences = 0;
+    } else if (++silences == 1) {
+      channel.send(request_frame(ping_call, Ping{}));
+    }
+  }
 }
 
-void stand_by(net::Dialer dialer, NodeId own_node, const std::string& frame, const net::Fd& lifeline) {
-  for (pollfd end{lifeline.get(), POLLIN}; end.revents == 0; ::poll(&end, 1, redial_delay / 1ms)) {
-    const auto dialed = dialer.connect({.avoid = {own_node}, .yield_to = lifeline.get()});
-    if (!dialed || dialed->node == own_node) continue;
-    net::make_patient(dialed->channel->fd());
-    dialed->channel->send(frame);
-    hold(*dialed->channel, lifeline.get());
+// A silent connection is kept until there is another, since it may be our own link that is down.
+[[noreturn]] void stand_by(net::Dialer dialer, const net::DialOptions& wanted, const std::string& frame) {
+  std::unique_ptr<net::Channel> channel;
+  for (Duration pause = first_pause;; pause = std::min(2 * pause, longest_pause)) {
+    auto dialed = dialer.connect(wanted);
+    if (dialed && std::ranges::count(wanted.avoid, dialed->node) == 0) {
+      net::make_patient(dialed->channel->fd());
+      dialed->channel->send(frame);
+      channel = std::move(dialed->channel);
+      const Instant began = net::now();
+      hold(dialer, *channel);
+      if (net::now() - began > pause) pause = first_pause;
+    }
+    std::this_thread::sleep_for(pause);
   }
+}
+
+// So that what looks for the client by its name or its arguments does not find two.
+void take_title() {
+  ::prctl(PR_SET_NAME, title);
+  const auto arguments = net::read_file("/proc/self/cmdline");
+  if (arguments && !arguments->empty()) std::strncpy(program_invocation_name, title, arguments->size() - 1);
+}
+
+[[noreturn]] void run_child(pid_t client, int lifeline, const net::Dialer& dialer, NodeId own_node,
+                            const std::string& frame) noexcept {
+  sigset_t all;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, nullptr);
+  if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != client) ::_exit(1);
+  ::setsid();
+  take_title();
+  os::close_all_but({lifeline});
+  for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) os::blank(standard);
+  if (::write(lifeline, "", 1) != 1) ::_exit(1);
+  try {
+    if (!dialer.directory().find(own_node))
+      std::thread(stand_by, dialer, net::DialOptions{.node = own_node}, frame).detach();
+  } catch (const std::system_error&) {
+    stand_by(dialer, {.avoid = {own_node}}, frame);
+  }
+  stand_by(dialer, {.avoid = {own_node}}, frame);
 }
 
 }  // namespace
 
-Standby::Standby(net::Dialer dialer, NodeId own_node, std::string frame) {
+Standby::Standby(const net::Dialer& dialer, NodeId own_node, const std::string& frame) {
   std::array<int, 2> ends{};
   if (::pipe2(ends.data(), O_CLOEXEC) != 0) return;
-  lifeline_ = net::Fd(ends[1]);
-  try {
-    std::thread(stand_by, std::move(dialer), own_node, std::move(frame), net::Fd(ends[0])).detach();
-  } catch (const std::system_error&) {
-    lifeline_ = net::Fd();  // A user who may have no more threads can still run a job.
+  lifeline_ = net::Fd(ends[0]);
+  const pid_t client = ::getpid();
+  child_ = ::fork();
+  if (child_ == 0) run_child(client, ends[1], dialer, own_node, frame);
+  ::close(ends[1]);
+  char ready = 0;
+  while (::read(lifeline_.get(), &ready, 1) < 0 && errno == EINTR) {
+  }
+}
+
+// If the child has ended and SIGCHLD is ignored, its PID may be another's by now.
+Standby::~Standby() {
+  if (child_ <= 0) return;
+  pollfd end{lifeline_.get(), POLLIN};
+  if (::poll(&end, 1, 0) <= 0) ::kill(child_, SIGKILL);
+  while (::waitpid(child_, nullptr, 0) < 0 && errno == EINTR) {
   }
 }
 

@@ -1,6 +1,12 @@
-// A second connection, to a node other than the client's own, on which one request is kept open. The kernel
-// keeps it alive while the client is stopped, and closes it when the client exits.
+// A child process that shows the cluster that the client has not exited, by keeping one request open at a
+// node other than the client's own. If that is on another machine, it keeps one open there too.
+//
+// A client that is stopped cannot replace a connection that is reset, or whose node dies. The child has a
+// session and a name of its own, so it is not stopped with the client. The kernel kills it when the client
+// ends.
 #pragma once
+
+#include <sys/types.h>
 
 #include <string>
 
@@ -10,11 +16,16 @@ namespace vproc::client {
 
 class Standby {
  public:
-  // Dialing blocks, so a thread does it, and again whenever the connection is lost.
-  Standby(net::Dialer dialer, NodeId own_node, std::string frame);
+  // Call it on the thread that lasts as long as the client. A user who may have no more processes does
+  // without.
+  Standby(const net::Dialer& dialer, NodeId own_node, const std::string& frame);
+  Standby(const Standby&) = delete;
+  Standby& operator=(const Standby&) = delete;
+  ~Standby();
 
  private:
-  net::Fd lifeline_;  // Closing it ends the thread.
+  pid_t child_ = -1;
+  net::Fd lifeline_;  // The child holds the other end.
 };
 
 }  // namespace vproc::client

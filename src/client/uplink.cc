@@ -104,11 +104,11 @@ void Uplink::take_passport(std::string_view bytes) {
 }
 
 // Another node of this machine could look for us here, so then there is no need.
-void Uplink::keep_elsewhere(std::string frame) {
+void Uplink::keep_elsewhere(const std::string& frame) {
   standby_.reset();
   const std::vector<NodeId> local = dialer_.directory().nodes();
   const bool has_neighbour = local.size() > 1 && std::ranges::count(local, node_) != 0;
-  if (dialer_.passport() && !has_neighbour) standby_.emplace(dialer_, node_, std::move(frame));
+  if (dialer_.passport() && !has_neighbour) standby_.emplace(dialer_, node_, frame);
 }
 
 void Uplink::await_input() {

@@ -33,7 +33,7 @@ class Uplink {
   bool has_input() const;
   bool move_on();  // False if no node answered.
   void take_passport(std::string_view bytes);
-  void keep_elsewhere(std::string frame);
+  void keep_elsewhere(const std::string& frame);
   bool is_out_of_touch() const { return is_out_of_touch_; }
   void yield_to(int fd) { yield_to_ = fd; }
 

@@ -19,7 +19,6 @@ constexpr Duration ledger_patience = 10s;
 constexpr Duration sighting_period = 10s;
 constexpr Duration unnoticed_silence =
     20s;  // A machine may have been gone this long before its connection shows it.
-constexpr Duration recall_patience = 2s;
 
 constexpr std::string_view machine_was_silent =
     "the job was hung up, and its later output lost, because its client's machine stopped answering";
@@ -44,22 +43,12 @@ struct AttachedClients::Client {
   bool is_watching_first_process = false;
   std::unique_ptr<Timer> sent_away, silence;
   bool is_left_behind = false;  // A drain waits for it no longer.
-  TerminalUse terminal;
 };
 
-struct AttachedClients::AskTerminal {
-  static constexpr std::string_view name = "AskTerminal";
-  std::uint64_t token;
-  JobId job;
-};
-struct AttachedClients::TellTerminal {
-  static constexpr std::string_view name = "TellTerminal";
-  std::uint64_t token;
-  TerminalUse use;
-};
-struct AttachedClients::Recall {
-  ClientCall<client::RecallTerminal> call;
-  Timer timer;
+// A connection that shows that a job's client has not exited.
+struct AttachedClients::Witness {
+  client::StandBy request;
+  Timer report;
 };
 
 // An attachment whose client has gone without a word.
@@ -69,6 +58,7 @@ struct AttachedClients::Vacancy {
   std::unique_ptr<Timer> timer;
   int looks = 0;
   Instant due{};
+  bool is_excused = false;  // By a witness. We look again when that goes.
 
   void look_again(Instant now, Duration delay) {
     ++looks;
@@ -84,7 +74,8 @@ AttachedClients::AttachedClients(Sessions& sessions, Ledger& ledger, Streams& st
       streams_(streams),
       interrupts_(interrupts),
       scratch_(scratch),
-      stalls_(stalls) {
+      stalls_(stalls),
+      terminals_(node_.roster(), node_.timers(), node_.post(), ledger) {
   sessions.on<client::StreamFrame>(
       [this](Session& session, client::StreamFrame frame, const auto&) {
         const auto attachment = attachments_.find(&session);
@@ -112,7 +103,7 @@ AttachedClients::~AttachedClients() = default;
 void AttachedClients::serve_terminals(Sessions& sessions) {
   sessions.on<client::NoteTerminal>(
       [this](Session& session, const client::NoteTerminal& note, const auto&) {
-        if (is_attached(session)) attachments_.at(&session)->terminal = note.use;
+        if (is_attached(session)) terminals_.note(attachments_.at(&session)->job, note.use);
       },
       Sessions::notices_only);
   sessions.on<client::RecallTerminal>(
@@ -121,28 +112,9 @@ void AttachedClients::serve_terminals(Sessions& sessions) {
                     [this, caller = session.caller(), call](const Result<JobRecord>& job) {
                       if (!job) return call.fail(job.error());
                       if (!caller.may_control(job->uid)) return call.fail(Error::not_permitted);
-                      recall_terminal(*job, call);
+                      terminals_.recall(*job, [call](const TerminalUse& use) { call.reply(use); });
                     });
       });
-  node_.post().on<AskTerminal>([this](Incarnation from, const AskTerminal& question) {
-    const auto last =
-        std::ranges::find(attachments_, question.job, [](const auto& entry) { return entry.second->job.id; });
-    node_.post().send(from, TellTerminal{question.token, last != attachments_.end() ? last->second->terminal
-                                                                                    : TerminalUse{}});
-  });
-  node_.post().on<TellTerminal>([this](Incarnation, const TellTerminal& answer) {
-    if (const auto recall = recalls_.extract(answer.token)) recall.mapped()->call.reply(answer.use);
-  });
-}
-
-void AttachedClients::recall_terminal(const JobRecord& job, const ClientCall<client::RecallTerminal>& call) {
-  if (job.ended || !node_.roster().is_alive(job.client.node)) return call.reply(TerminalUse{});
-  const auto give_up = [this, token = ++last_recall_] {
-    recalls_.extract(token).mapped()->call.reply(TerminalUse{});
-  };
-  recalls_[last_recall_] = std::unique_ptr<Recall>(new Recall{call, Timer(node_.timers(), give_up)});
-  recalls_[last_recall_]->timer.set(recall_patience);
-  node_.post().send(job.client.node, AskTerminal{last_recall_, job.id});
 }
 
 void AttachedClients::tell_end(const JobRecord& job, const JobCall& call) {
@@ -151,9 +123,10 @@ void AttachedClients::tell_end(const JobRecord& job, const JobCall& call) {
 }
 
 bool AttachedClients::is_needed() const {
-  return !vacancies_.empty() || std::ranges::any_of(attachments_, [](const auto& entry) {
-    return !entry.second->job.client.is_stopped() && !entry.second->is_left_behind;
-  });
+  return !std::ranges::all_of(vacancies_, &Vacancy::is_excused) ||
+         std::ranges::any_of(attachments_, [](const auto& entry) {
+           return !entry.second->job.client.is_stopped() && !entry.second->is_left_behind;
+         });
 }
 
 bool AttachedClients::has_job_without_retries(const Session& session, JobId job) const {
@@ -196,13 +169,32 @@ void AttachedClients::report_silence(Client& attachment) {
 
 void AttachedClients::stand_by(const Session& session, const client::StandBy& request,
                                const ClientCall<client::StandBy>& call) {
-  const auto report = [this, &session, request] {
-    if (session.silence() == Duration::zero())
-      ledger_.note_client(request.job, session.caller().uid, number_of(request.client), unnoticed_silence);
-    standing_by_.at(&session).set(sighting_period);
+  const Duration period = std::min(sighting_period, ledger_.options().silent_window / 5);
+  const auto report = [this, &session, request, period] {
+    if (session.silence() == Duration::zero()) {
+      ledger_.note_client(request.job, session.caller().uid, number_of(request.client),
+                          std::min(node_.timers().now() - session.last_request(), unnoticed_silence));
+    }
+    witnesses_.at(&session)->report.set(period);
   };
-  standing_by_.try_emplace(&session, node_.timers(), report).first->second.set(sighting_period);
-  call.on_abandoned([this, &session] { standing_by_.erase(&session); });
+  witnesses_[&session] = std::unique_ptr<Witness>(new Witness{request, Timer(node_.timers(), report)});
+  witnesses_[&session]->report.set(period);
+  call.on_abandoned([this, &session, job = request.job] {
+    witnesses_.erase(&session);
+    for (Vacancy& vacancy : vacancies_) {
+      if (vacancy.job.id != job || !std::exchange(vacancy.is_excused, false)) continue;
+      vacancy.looks = 0;
+      vacancy.look_again(node_.timers().now(), first_look);
+    }
+  });
+}
+
+bool AttachedClients::has_witness(const JobRecord& job) const {
+  return std::ranges::any_of(witnesses_, [&](const auto& entry) {
+    const client::StandBy& request = entry.second->request;
+    return request.job == job.id && number_of(request.client) == job.client.session &&
+           entry.first->caller().may_control(job.uid);
+  });
 }
 
 void AttachedClients::await_news(const Session& session, const JobRecord& known) {
@@ -216,12 +208,19 @@ void AttachedClients::await_news(const Session& session, const JobRecord& known)
   attachments_.at(&session)->questions.push_back(ledger_.await_news(known, on_news));
 }
 
-void AttachedClients::take_over(const Session& session, ClientToken client, const JobRecord& job,
+Result<JobRecord> AttachedClients::bring_up_to_date(Result<JobRecord> job) const {
+  for (const auto& [session, attachment] : attachments_) {
+    if (job && attachment->job.id == job->id) job->client = std::max(job->client, attachment->job.client);
+  }
+  return job;
+}
+
+void AttachedClients::take_over(const Session& session, const Attacher& client, const JobRecord& job,
                                 const JobCall& call) {
   const auto last =
       std::ranges::find(attachments_, job.id, [](const auto& entry) { return entry.second->job.id; });
-  if (last != attachments_.end()) turn_out(*last->first, client);
-  attach(session, ledger_.attach(job, attacher(session, client)), call, Attaching::again);
+  if (last != attachments_.end()) turn_out(*last->first, ClientToken{client.session});
+  attach(session, ledger_.attach(job, client), call, Attaching::again);
   watch_first_process(*attachments_.at(&session));
   send_away_if_draining();
 }
@@ -297,6 +296,9 @@ void AttachedClients::review(std::list<Vacancy>::iterator vacancy) {
     const bool retaken =
         std::ranges::any_of(attachments_, [&](const auto& entry) { return entry.second->job.id == ours.id; });
     if (job && !job->ended && !retaken && !job->client.supersedes(ours.client)) {
+      // A client that is stopped cannot replace a connection that was reset.
+      vacancy->is_excused = !vacancy->fell_silent && has_witness(ours);
+      if (vacancy->is_excused) return;
       const Instant now = node_.timers().now();
       const bool was_late = now - vacancy->due > late_look;
       if (vacancy->looks < (was_late ? most_looks : 2))

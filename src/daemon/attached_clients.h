@@ -7,6 +7,7 @@
 
 #include "client/job_requests.h"
 #include "daemon/sessions.h"
+#include "daemon/terminal_notes.h"
 #include "jobs/interrupts.h"
 #include "jobs/ledger.h"
 #include "jobs/scratch_folders.h"
@@ -38,16 +39,15 @@ class AttachedClients {
   static Attacher attacher(const Session& session, client::ClientToken client);
   // For a job that was opened, or attached, in this turn, with this session's client.
   void attach(const Session& session, const JobRecord& job, const JobCall& call, Attaching attaching);
-  // Takes an unfinished job over from its last client.
-  void take_over(const Session& session, client::ClientToken client, const JobRecord& job,
-                 const JobCall& call);
+  // A record from the ledger may lack an attachment that was made here since.
+  Result<JobRecord> bring_up_to_date(Result<JobRecord> job) const;
+  // Takes an unfinished job over from its last connection.
+  void take_over(const Session& session, const Attacher& client, const JobRecord& job, const JobCall& call);
 
  private:
   struct Client;
   struct Vacancy;
-  struct AskTerminal;
-  struct TellTerminal;
-  struct Recall;
+  struct Witness;
 
   void await_news(const Session& session, const JobRecord& known);
   void note_stop(const Session& session, bool stopped, const ClientCall<client::ClientStops>& call);
@@ -57,7 +57,7 @@ class AttachedClients {
   void report_silence(Client& attachment);
   void watch_first_process(Client& attachment);
   void serve_terminals(Sessions& sessions);
-  void recall_terminal(const JobRecord& job, const ClientCall<client::RecallTerminal>& call);
+  bool has_witness(const JobRecord& job) const;
   void turn_out(const Session& session, client::ClientToken successor);
   void detach(const Session& session, const ClientCall<client::DetachJob>& call);
   void vacate(const Session& session);
@@ -73,11 +73,10 @@ class AttachedClients {
   Interrupts& interrupts_;
   ScratchFolders& scratch_;
   Stalls& stalls_;
-  std::map<const Session*, Timer> standing_by_;
+  TerminalNotes terminals_;
+  std::map<const Session*, std::unique_ptr<Witness>> witnesses_;
   std::map<const Session*, std::unique_ptr<Client>> attachments_;
   std::list<Vacancy> vacancies_;
-  std::map<std::uint64_t, std::unique_ptr<Recall>> recalls_;
-  std::uint64_t last_recall_ = 0;
 };
 
 }  // namespace vproc

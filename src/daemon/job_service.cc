@@ -285,19 +285,23 @@ std::string JobService::turn_back(JobId job, const std::string& reason) {
 
 void JobService::attach(Session& session, AttachJob request, const ClientCall<AttachJob>& call) {
   ledger_.get(request.job, ledger_patience, [this, &session, request, call](const Result<JobRecord>& job) {
-    if (call.is_open()) take_over(session, request.client, job, call);  // Otherwise `session` may be gone.
+    if (!call.is_open()) return;  // `session` may be gone.
+    Attacher client = AttachedClients::attacher(session, request.client);
+    client.takes_over = job && job->client.session != client.session;
+    take_over(session, client, clients_.bring_up_to_date(job), call);
   });
 }
 
 // The signals that follow are for the job only if it is still this client's. But Ctrl-C must not wait long
 // for the ledger.
 void JobService::resume(Session& session, ResumeJob request, const ClientCall<ResumeJob>& call) {
-  const auto decide = [this, &session, request, call](const Result<JobRecord>& job) {
+  const auto decide = [this, &session, request, call](const Result<JobRecord>& stored) {
     if (!call.is_open()) return;
+    const Result<JobRecord> job = clients_.bring_up_to_date(stored);
     const bool is_anothers =
         job && !job->client.is_detached() && ClientToken{job->client.session} != request.client;
     if (is_anothers) return call.fail_and_dismiss({Error::refused, AttachedClients::taken_over});
-    take_over(session, request.client, job, call.as<AttachJob>());
+    take_over(session, AttachedClients::attacher(session, request.client), job, call.as<AttachJob>());
   };
   session.hold_requests(true);
   ledger_.get(request.job, longest_hold, [=, this, &session](const Result<JobRecord>& job) {
@@ -308,7 +312,7 @@ void JobService::resume(Session& session, ResumeJob request, const ClientCall<Re
   });
 }
 
-void JobService::take_over(Session& session, ClientToken client, const Result<JobRecord>& job,
+void JobService::take_over(Session& session, const Attacher& client, const Result<JobRecord>& job,
                            const AttachedClients::JobCall& call) {
   if (!job) return fail_to_find(call, job.error());
   if (!session.caller().may_control(job->uid)) return call.fail(Error::not_permitted);

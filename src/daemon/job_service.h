@@ -51,7 +51,7 @@ class JobService {
   bool takes_work() const;
   void attach(Session& session, client::AttachJob request, const ClientCall<client::AttachJob>& call);
   void resume(Session& session, client::ResumeJob request, const ClientCall<client::ResumeJob>& call);
-  void take_over(Session& session, client::ClientToken client, const Result<JobRecord>& job,
+  void take_over(Session& session, const Attacher& client, const Result<JobRecord>& job,
                  const AttachedClients::JobCall& call);
   void interrupt(Session& session, client::InterruptJob request,
                  const ClientCall<client::InterruptJob>& call);

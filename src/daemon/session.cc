@@ -112,6 +112,7 @@ void Session::work(const std::function<bool()>& is_over) {
 }
 
 void Session::handle(std::string_view frame) {
+  last_request_ = sessions_.node().timers().now();
   const auto version = Reader(frame).varint();
   const auto request = decode<client::RequestFrame>(frame);
   const auto route = request ? sessions_.routes_.find(request->name) : sessions_.routes_.end();

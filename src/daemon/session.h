@@ -66,6 +66,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::size_t backlog() const;
   bool is_remote() const { return line_ && line_->is_remote(); }
   Duration silence() const { return line_ ? line_->silence() : Duration(); }
+  Instant last_request() const { return last_request_; }
   bool was_given_up() const { return was_given_up_; }  // It ended because its machine stayed silent.
   bool is_open(client::CallId call) const { return calls_.contains(call); }
   void answer(client::CallId call, std::string frame, bool last);
@@ -100,6 +101,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::size_t inbox_bytes_ = 0, outbox_bytes_ = 0;
   std::map<client::CallId, OpenCall> calls_;
   std::map<std::string_view, std::size_t> open_by_request_;
+  Instant last_request_{};
   bool is_held_ = false;
   bool awake_ = false, reading_ = true, disconnected_ = false, dismissed_ = false, was_given_up_ = false;
 };

@@ -152,7 +152,8 @@ JobRecord Ledger::open(JobRecord job, std::optional<Attacher> client, std::funct
 }
 
 JobRecord Ledger::attach(JobRecord known, std::optional<Attacher> client, std::function<void()> done) {
-  known.client = {known.client.sequence + 1};
+  constexpr std::uint32_t many_reconnections = 256;
+  known.client = {known.client.sequence + (client && client->takes_over ? many_reconnections : 1)};
   if (client) {
     known.client.node = parts_->context.roster.self();
     known.client.session = client->session;

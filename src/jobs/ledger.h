@@ -20,7 +20,8 @@ struct JobPage {
 // A client of this node, as the ledger is told of it.
 struct Attacher {
   std::uint64_t session = 0;
-  bool is_local = false;  // It is on this machine.
+  bool is_local = false;    // It is on this machine.
+  bool takes_over = false;  // From another client, which may be reconnecting at this moment and must lose.
 };
 
 // Whether a user's records are beyond their allowance: those of unfinished jobs, or all that were lately

@@ -32,10 +32,6 @@ struct Streams::Parts {
         clients(roster, timers, post, hooks),
         queues(roster, timers, post, clients, holdings,
                {.has_processes = [&core](JobId job) { return core.has_processes(job); },
-                .output_lost =
-                    [&core](JobId job) {
-                      core.add_notice(job, {"some of the job's output was lost, as its client had gone"});
-                    },
                 .awaited = [this](JobId job) { loans.end(job, nullptr); },
                 .moved = std::bind_front(&LastWords::note_move, &last_words)}),
         last_words(roster, post, barrier, queues),

@@ -83,6 +83,44 @@ INSTANTIATE_TEST_SUITE_P(ByStatusAndByMove, LineOnADeadNode,
                          testing::Values("migrate 6; { migrate 3; sleep 1; echo line; } & wait; sleep 99",
                                          "migrate 3; sleep 1; echo line; migrate 6; sleep 99"));
 
+// The child's node keeps a copy of the line that went with its status. It is slow to find the client, which
+// gets the line from the parent's node and leaves.
+TEST_F(LostClient, ASpareCopyOfALineIsNotSaidToBeLostOnceItsJobHasEnded) {
+  start("{ migrate 3; sleep 12; echo line; } & wait");
+  cluster.run_for(400ms);
+  client.freeze();
+  cluster.crash(home);
+  cluster.run_for(15s);
+  cluster.pause(NodeId{3});
+  client.thaw();
+  client.move_on(third);
+  ASSERT_EQ(client.await_end(1s), Status::exited(0));
+  EXPECT_EQ(client.devices.output, "up\nline\n");
+  cluster.resume(NodeId{3});
+  cluster.run_for(3s);
+  FrameClient other(cluster, away);
+  const auto record = other.await<JobRecord>(other.start(WaitJob{*client.job}), Kind::reply);
+  EXPECT_EQ(record.value().notices.describe(), std::vector<std::string>());
+}
+
+// The old client reconnects through the second node, just as a new one attaches through the first.
+class TwoClientsAtOnce : public LostClient, public testing::WithParamInterface<std::pair<int, int>> {};
+
+TEST_P(TwoClientsAtOnce, TheNewOneGetsTheJob) {
+  start("sleep 5");
+  client.freeze();
+  FrameClient newer(cluster, NodeId(GetParam().first)), older(cluster, NodeId(GetParam().second));
+  cluster.stall_store(1s);
+  const CallId attach = newer.start(AttachJob{ClientToken{3}, *client.job});
+  cluster.run_for(10us);
+  const CallId resume = older.start(ResumeJob{ClientToken{7}, *client.job});
+  EXPECT_EQ(newer.await<Status>(attach, Kind::reply, 10s), Status::exited(0));
+  EXPECT_EQ(older.await<Failure>(resume, Kind::failure, 1s).value_or(Failure{}).error, Error::refused);
+}
+
+INSTANTIATE_TEST_SUITE_P(ThroughAnyNodes, TwoClientsAtOnce,
+                         testing::Values(std::pair(5, 6), std::pair(6, 5), std::pair(6, 6)));
+
 TEST_F(LostClient, OneThatVanishesBeforeItsNewSeatIsStoredIsMissed) {
   start("sleep 1000");
   cluster.crash(home);

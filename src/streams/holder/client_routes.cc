@@ -139,7 +139,7 @@ void ClientRoutes::answer(Route& route, Token token, Answer answer) {
   route.to_keep.erase(request.keeps);
   if (answer.credit) keeper_->on_credit(route.job, *answer.credit);
   if (!answer.loan.empty()) loan_(route.job, answer.loan);
-  if (request.last != 0) keeper_->on_delivered(route.job, request.last, answer.error);
+  if (request.last != 0) keeper_->on_delivered(route.job, request.last);
   const bool has_borrower_died = answer.borrower && !roster_.is_alive(*answer.borrower);
   if (answer.borrower) route.borrower = answer.borrower;
   const auto call = request.call.lock();

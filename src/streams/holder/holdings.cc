@@ -266,7 +266,7 @@ void Holdings::ask(const std::shared_ptr<Call>& call, Waiters& waiters) {
 }
 
 void Holdings::deliver(JobId job, std::shared_ptr<Holding> holding, Debt after, Debt last) {
-  if (holding->reference.failure != 0) return keeper_->on_delivered(job, last, 0);
+  if (holding->reference.failure != 0) return keeper_->on_delivered(job, last);
   if (holding->reference.is_file) count_timer_.set_within(count_patience);
   open({.holding = std::move(holding), .waiters = nullptr, .job = job, .after = after, .last = last});
 }
@@ -364,7 +364,7 @@ void Holdings::on_reply(Reply reply) {
   if (open->last != 0) {
     // Whoever can still read a lost stream is killed, so it is for nobody to say that its output is missing.
     if (reply.answer.error != 0) on_lost({holding.reference.end, reply.answer.error});
-    keeper_->on_delivered(open->job, open->last, 0);
+    keeper_->on_delivered(open->job, open->last);
     return resume_requests(holding);
   }
   const auto call = open->call.lock();

@@ -257,12 +257,13 @@ void Queues::wake_stalled() {
   for (const auto& changed : due) changed();
 }
 
-void Queues::on_delivered(JobId job, Debt last, int error) {
+// The client's route also ends a stretch when its job has ended. That calls for no notice: what is still here
+// then is a copy of what another node has delivered, or was passed with a notice of its own.
+void Queues::on_delivered(JobId job, Debt last) {
   if (!queues_.contains(job)) return;
   Queue& queue = *queues_.at(job);
   if (queue.bytes >= standing_credit / 2) queue.busy_until = timers_.now() + grant_life;
   queue.is_stranded = false;
-  bool had_output = false;
   std::vector<Target> done_with;  // A close asks about the backlog, so it must wait until that is in order.
   for (; !queue.entries.empty() && queue.entries.front().place <= last; queue.entries.pop_front()) {
     const Deferred& call = queue.entries.front().call;
@@ -272,13 +273,11 @@ void Queues::on_delivered(JobId job, Debt last, int error) {
       done_with.push_back(std::move(target));
       continue;
     }
-    had_output |= !call.output.empty();
     queue.bytes -= cost_of(call);
     if (call.name.node != roster_.self()) queue.carried_bytes -= cost_of(call);
   }
   if (!queue.entries.empty() && queue.entries.front().place > queue.sent) flush_soon(job, queue);
   const auto due = take_waiters(queue, 0, last);
-  if (error != 0 && had_output) hooks_.output_lost(job);
   tidy(job);
   done_with.clear();
   for (const auto& changed : due) changed();

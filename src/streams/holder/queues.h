@@ -19,7 +19,6 @@ class Queues final : public Backlogs, private BacklogKeeper {
   using Target = std::shared_ptr<Holding>;
   struct Hooks {
     std::function<bool(JobId)> has_processes;  // On this node.
-    std::function<void(JobId)> output_lost;    // Its client has gone.
     std::function<void(JobId)> awaited;        // Something is about to wait for the job's backlog.
     std::function<void(JobId, Debt, Incarnation)> moved;
   };
@@ -97,7 +96,7 @@ class Queues final : public Backlogs, private BacklogKeeper {
   void wake_stalled();
 
   Deliver delivery(JobId job, Debt after, Debt last) override;
-  void on_delivered(JobId job, Debt last, int error) override;
+  void on_delivered(JobId job, Debt last) override;
   void on_stalled(JobId job, Debt last, bool is_stranded) override;
   void on_credit(JobId job, const Credit& credit) override;
 

@@ -6,8 +6,10 @@ start job on 5 vp run --place here -c 'echo $$; until [ -e go ]; do sleep 0.5; d
 await said job .
 sleep 2
 client=$(pgrep -f '^vp run --place here')
-second=$(on 5 ss -Htnp state established | sed -n "s/.* 198\.18\.0\.\([0-9]\):[0-9]* *users:.*pid=$client,.*/\1/p" | head -n 1)
-on 1 vp migrate "$(cat job.out)" $((${second:-0} == 1 ? 2 : 1))
+family=$(echo "$client" $(pgrep -P "$client") | tr ' ' '|')
+second=$(on 5 ss -Htnp state established | sed -En "s/.* 198\.18\.0\.([0-9]):[0-9]* *users:.*pid=($family),.*/\1/p" | head -n 1)
+[ -n "$second" ] || fail "set-up: the client has no second connection"
+on 1 vp migrate "$(cat job.out)" $((second == 1 ? 2 : 1))
 signal STOP job
 for node in 5 $second; do trigger on "$node" vp cluster restart "$node" >/dev/null; done
 trigger on 5 vp cluster kill 5 >/dev/null
