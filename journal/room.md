@@ -89,7 +89,7 @@ filled the idle cores, gained the greatest lead, and had to work it off at the p
 | A share of the licences themselves | Not built: users with wider frames would get more cores, which is not what a share means |
 | **A standing for each counted thing, from the needs that take it** | All licences in use. Over 1,000 median frames the worst-served user gets 0.85 to 0.98 of the median's licensed work (three seeds) |
 
-Over 100 frames the worst can still get next to none. We believe that such a user is paying for a wide, long frame, which can be worth a median user's whole day; we did not trace it.
+Over 100 frames the worst can still get next to none. Such a user is paying for wide, long frames that began before those ([room-55](bugs/room-55.md)).
 
 Two tests of the new rule found ways for a licence to lie idle for ever. A kept node booked its need's licences while it waited for a long frame. It now books none, and has the first claim once it is empty.
 And a newcomer who could get no cores held the claim without end. An idle claim now counts as use.

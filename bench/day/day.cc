@@ -81,12 +81,15 @@ class Day {
     std::uint64_t shots = 0;
     Amount running, licensed;
     double share = 0, licensed_share = 0;  // Summed over the samples.
+    double licensed_all_day = 0;           // With the warm-up, for which a user may pay for hours.
   };
 
   void run_for(double frames) {
     constexpr int samples_per_frame = 20;
     for (int sample = 0; sample < frames * samples_per_frame; ++sample) {
       cluster_.run_for(std::chrono::duration_cast<Duration>(options_.frame * 1s / samples_per_frame));
+      for (User& user : users_)
+        user.licensed_all_day += std::max(cores_in(user.licensed), memory_in(user.licensed));
       if (is_measuring_) take_sample();
     }
   }
@@ -241,6 +244,8 @@ class Day {
       fmt::print(" licences%={:.1f} licensed_least/median={:.2f} licensed_most/median={:.2f}",
                  100 * (1 - idle_licences_ / samples_ / (options_.licences * options_.nodes)),
                  quantile(shares, 0) / quantile(shares, 0.5), quantile(shares, 1) / quantile(shares, 0.5));
+      for (int user = 0; user < artists; ++user) shares[user] = users_[user].licensed_all_day;
+      fmt::print(" all_day_least/median={:.2f}", quantile(shares, 0) / quantile(shares, 0.5));
     }
     fmt::print("\n");
   }

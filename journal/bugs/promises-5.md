@@ -6,4 +6,6 @@ Both read the same record, and gave their attachments the same sequence number, 
 
 A new client's attachment now raises the number by 256, and a reconnection by 1. A node also takes its own latest attachment into account, though the ledger may not have stored that yet.
 
-`TwoClientsAtOnce` in `tests/client` stages both ways. It has no cost.
+Two new clients could tie as well, if etcd stalled before the first one's attachment was stored, and the later then lost. The coordinators now give a client that attaches the latest attachment that they have heard of.
+
+`TwoClientsAtOnce` in `tests/client` stages all three. It has no cost.

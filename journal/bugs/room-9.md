@@ -12,6 +12,9 @@ The layout of a signal, and the image of a waiting `need`, have changed.
 
 SIGKILL and SIGTSTP for the group still missed the attempt's own group. An attempt that dies with its parent now takes the group that it leads with it. The retrier catches SIGTSTP, passes it on like any other signal, and then stops. The cases are `sigkill-for-a-retried-needs-group-ends-all-of-it` and `ctrl-z-for-a-retried-needs-group-stops-all-of-it`. SIGKILL for the retrier alone ends that group too.
 
-**Still open.** The retrier cannot catch SIGSTOP. To send it on from the daemon would race with the SIGCONT that follows, and could leave a frame stopped for good. `sigstop-for-a-retried-needs-group-stops-all-of-it` shows it.
+The retrier cannot catch SIGSTOP, so that left the command running. It now passes it on while it is stopped, as a call of its own, and so before any SIGCONT that it passes on.
+A SIGCONT that reaches the command directly could come first, so the retrier follows it with one of its own, and the command then gets two. SIGTTIN and SIGTTOU are passed on as SIGTSTP is.
+The cases are `sigstop-for-a-retried-needs-group-stops-all-of-it` and `every-stop-for-a-retried-need-reaches-its-command`. The command stops a moment after `kill` has returned.
+Each process's record now says to whom its SIGSTOP was sent.
 
-A user sees: SIGSTOP for `need --retry` alone, or for its group when the command has made a group of its own as `timeout` does, leaves the command running.
+A retrier that began with a signal blocked kept it for ever. It now unblocks all, and starts each attempt with the mask that it was given. The case is `retried-need-passes-on-a-signal-that-it-began-by-blocking`.

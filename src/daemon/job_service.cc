@@ -284,12 +284,13 @@ std::string JobService::turn_back(JobId job, const std::string& reason) {
 }
 
 void JobService::attach(Session& session, AttachJob request, const ClientCall<AttachJob>& call) {
-  ledger_.get(request.job, ledger_patience, [this, &session, request, call](const Result<JobRecord>& job) {
-    if (!call.is_open()) return;  // `session` may be gone.
-    Attacher client = AttachedClients::attacher(session, request.client);
-    client.takes_over = job && job->client.session != client.session;
-    take_over(session, client, clients_.bring_up_to_date(job), call);
-  });
+  ledger_.get_to_attach(request.job, ledger_patience,
+                        [this, &session, request, call](const Result<JobRecord>& job) {
+                          if (!call.is_open()) return;  // `session` may be gone.
+                          Attacher client = AttachedClients::attacher(session, request.client);
+                          client.takes_over = job && job->client.session != client.session;
+                          take_over(session, client, clients_.bring_up_to_date(job), call);
+                        });
 }
 
 // The signals that follow are for the job only if it is still this client's. But Ctrl-C must not wait long
@@ -304,11 +305,11 @@ void JobService::resume(Session& session, ResumeJob request, const ClientCall<Re
     take_over(session, AttachedClients::attacher(session, request.client), job, call.as<AttachJob>());
   };
   session.hold_requests(true);
-  ledger_.get(request.job, longest_hold, [=, this, &session](const Result<JobRecord>& job) {
+  ledger_.get_to_attach(request.job, longest_hold, [=, this, &session](const Result<JobRecord>& job) {
     if (!call.is_open()) return;
     session.hold_requests(false);
     if (job || !is_retryable(job.error())) return decide(job);
-    ledger_.get(request.job, ledger_patience, decide);
+    ledger_.get_to_attach(request.job, ledger_patience, decide);
   });
 }
 

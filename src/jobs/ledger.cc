@@ -171,6 +171,11 @@ Ledger::Token Ledger::get(JobId job, Duration patience, Answer done) {
   return parts_->ask_about_job({.kind = Question::Kind::client, .job = job}, patience, std::move(done));
 }
 
+Ledger::Token Ledger::get_to_attach(JobId job, Duration patience, Answer done) {
+  const Question question{.kind = Question::Kind::client, .job = job, .wants_unstored_client = true};
+  return parts_->ask_about_job(question, patience, std::move(done));
+}
+
 Ledger::Token Ledger::list(JobId from, Duration patience, std::function<void(Result<JobPage>)> done) {
   return parts_->query_sender.ask({.kind = Question::Kind::list, .job = from}, patience, std::move(done));
 }

@@ -68,7 +68,8 @@ class Ledger {
   // Questions from this node need not wait for that.
   JobRecord open(JobRecord job, std::optional<Attacher> client, std::function<void()> done);
   // Says that the job's client is now this one of ours, or with none that the job is detached.
-  // `known` is a recent record, from `get`. Gives the new one; `done` is called once that is in the store.
+  // `known` is a recent record, from `get` or `get_to_attach`. Gives the new one; `done` is called once that
+  // is in the store.
   JobRecord attach(JobRecord known, std::optional<Attacher> client, std::function<void()> done = nullptr);
   // Merges in a record that came from this class, and has since been added to.
   void amend(const JobRecord& record, std::function<void()> stored = nullptr);
@@ -77,6 +78,9 @@ class Ledger {
   // failed needs out.
   Token get(JobId job, Duration patience, Answer done);
   Token list(JobId from, Duration patience, std::function<void(Result<JobPage>)> done);
+  // As `get`, with the latest attachment that has been heard of, which a new one must supersede. Its client
+  // has the job already, though the store may have stalled.
+  Token get_to_attach(JobId job, Duration patience, Answer done);
   // Answers once no process of the job is left. The status is final: every later answer has the same.
   // Ask early, so that the answer is already on its way when the job ends.
   Token await_end(JobId job, Answer done);

@@ -21,6 +21,19 @@ bool may_be_in_series(StandardPipes one, StandardPipes other) {
   return !share_an_end && ((one.output != 0 && other.input != 0) || (one.input != 0 && other.output != 0));
 }
 
+// We cannot see through a FIFO, a socket or a file, and are told of only some of the queued processes' pipes.
+std::string name_blocked_holder(const std::map<Incarnation, Share>& shares) {
+  const auto has_queue = [](const auto& entry) { return entry.second.activity.queued != 0; };
+  const auto share =
+      std::ranges::find_if(shares, [](const auto& entry) { return entry.second.idlers.blocked.has_value(); });
+  if (share == shares.end() || std::ranges::none_of(shares, has_queue)) return {};
+  return fmt::format(
+      "room, while process {} on node {} holds some and has done nothing for seconds; if it waits for a "
+      "queued "
+      "process, put both under one need",
+      share->second.idlers.blocked->number, number_of(share->first.node));
+}
+
 std::string name_distant_partner(const std::map<Incarnation, Share>& shares) {
   std::map<Pid, StandardPipes> queued;
   for (const auto& [node, share] : shares) {
@@ -38,7 +51,7 @@ std::string name_distant_partner(const std::map<Incarnation, Share>& shares) {
       }
     }
   }
-  return {};
+  return name_blocked_holder(shares);
 }
 
 std::string name_hindrance(const std::map<Incarnation, Share>& shares) {

@@ -18,6 +18,7 @@ struct Idlers {
   std::set<Pid> stopped;
   std::map<Pid, StandardPipes> asleep;  // Needs on pipes, none of whose processes has run for a second.
   std::map<Pid, StandardPipes> queued;
+  std::optional<Pid> blocked;  // A need that has long done nothing, and is not waiting for a time to pass.
   bool operator==(const Idlers&) const = default;
 };
 

@@ -8,7 +8,7 @@ namespace {
 // A need's beginning and end are told at once, since this node's death would otherwise misstate them.
 constexpr Duration room_delay = 100ms;
 constexpr Duration use_delay = 1s;
-constexpr Duration idle_period = 1s;
+constexpr Duration idle_period = 1s, blocked_period = 5s;
 // A program that ends with this much untold is told of at once, for whoever looks as soon as the job has
 // ended.
 constexpr std::uint64_t notable_cpu_us = 50'000;
@@ -98,6 +98,16 @@ void Reporter::look_at_room(JobId job, Activity& activity) const {
   activity = {room_.queue().size_of(job), held.cores, held.memory, activity.memory};
 }
 
+bool Reporter::is_blocked(const room::Hold& hold) const {
+  const auto will_go_on = [this](Pid pid) {
+    Vproc& tenant = *kernel_.find(pid);
+    const std::string command = kernel_.pproc_of(tenant).command();
+    const std::string program = '/' + command.substr(0, command.find(' '));
+    return program.ends_with("/sleep") || Kernel::is_running(tenant);
+  };
+  return !hold.tenants.empty() && std::ranges::none_of(hold.tenants, will_go_on);
+}
+
 Idlers Reporter::find_idlers(JobId job, Entry& entry) const {
   Idlers idlers{.queued = room_.queue().first_on_pipes(job)};
   const std::map<HoldId, Rest> earlier = std::exchange(entry.rests, {});
@@ -111,11 +121,13 @@ Idlers Reporter::find_idlers(JobId job, Entry& entry) const {
       if (Kernel::is_stopped(tenant) && idlers.stopped.size() < Idlers::most) idlers.stopped.insert(pid);
       if (Kernel::tenancy_of(tenant)->pipes != StandardPipes()) on_pipes = &tenant;
     }
-    if (on_pipes == nullptr) continue;
     if (const auto last = earlier.find(id); last != earlier.end() && last->second.cpu_us == rest.cpu_us)
       rest = last->second;
     entry.rests[id] = rest;
-    if (timers_.now() - rest.since >= idle_period && idlers.asleep.size() < Idlers::most)
+    if (!idlers.blocked && timers_.now() - rest.since >= blocked_period && is_blocked(hold))
+      idlers.blocked = *hold.tenants.begin();
+    if (on_pipes != nullptr && timers_.now() - rest.since >= idle_period &&
+        idlers.asleep.size() < Idlers::most)
       idlers.asleep[on_pipes->pid()] = Kernel::tenancy_of(*on_pipes)->pipes;
   }
   return idlers;

@@ -27,7 +27,7 @@ class Reporter {
     Report news;
     Tally told;
     Activity shown;
-    std::map<HoldId, Rest> rests;  // Of its needs that are on pipes.
+    std::map<HoldId, Rest> rests;
     bool was_ever_told = false;
   };
 
@@ -37,6 +37,7 @@ class Reporter {
   void note_end(const Vproc& process, const std::string& command, Status status);
   void note_use(JobId job, std::uint64_t more_cpu_us, std::int64_t more_memory);
   void look_at_room(JobId job, Activity& activity) const;
+  bool is_blocked(const room::Hold& hold) const;
   Idlers find_idlers(JobId job, Entry& entry) const;
   void look_at_holders();
   void send_due();

@@ -27,7 +27,9 @@ Mover::Mover(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Holds& 
     if (move == moves_.end() || move->second.to != Incarnation{}) return;
     if (!answer.is_final) return ask(answer.hold);
     const NodeId to = move->second.reach.node;
-    const std::string need = holds_.find(answer.hold)->demand.need.describe();
+    Need wanted = holds_.find(answer.hold)->demand.need;
+    wanted.tags.insert(move->second.reach.tags.begin(), move->second.reach.tags.end());
+    const std::string need = wanted.describe();
     finish(answer.hold, refusal(to == no_node ? "no node has room for its need of " + need
                                               : fmt::format("node {} has no room for its need of {}",
                                                             number_of(to), need)));
@@ -47,6 +49,15 @@ bool Mover::is_tied(const Hold& hold) const {
   });
 }
 
+std::set<std::string> Mover::inner_tags(const Hold& hold) const {
+  std::set<std::string> all;
+  for (const Pid tenant : hold.tenants) {
+    const std::set<std::string>& tags = Kernel::tenancy_of(*kernel_.find(tenant))->tags;
+    all.insert(tags.begin(), tags.end());
+  }
+  return all;
+}
+
 // A move gives each program its own copy of the pages that it has shared with others since a fork.
 bool Mover::would_outgrow(const Hold& hold) const {
   std::uint64_t sum = 0, largest = 0;
@@ -61,7 +72,7 @@ bool Mover::would_outgrow(const Hold& hold) const {
 void Mover::move(HoldId id, NodeId to, bool force, Done done) {
   const Hold* hold = holds_.find(id);
   if (hold == nullptr || !hold->awaited.empty()) return done(std::nullopt);
-  Move move{.reach = {.node = to}, .force = force, .done = std::move(done)};
+  Move move{.reach = {.node = to, .tags = inner_tags(*hold)}, .force = force, .done = std::move(done)};
   if (to == no_node && (hold->demand.reach.machine || is_tied(*hold))) move.reach.machine = roster_.machine();
   begin(id, std::move(move));
   ask(id);
@@ -91,7 +102,8 @@ void Mover::ask(HoldId id) {
 void Mover::on(Incarnation from, const Grant& grant) {
   const Hold* hold = holds_.find(grant.hold);
   if (hold != nullptr && hold->awaited.empty() &&
-      kernel_.find(*hold->tenants.begin())->job().place != PlacePolicy::here)
+      kernel_.find(*hold->tenants.begin())->job().place != PlacePolicy::here &&
+      Reach{.tags = inner_tags(*hold)}.includes(*roster_.find(from.node)))
     begin(grant.hold, {});
   const auto found = moves_.find(grant.hold);
   if (found == moves_.end() || found->second.to != Incarnation{} || from == roster_.self() ||

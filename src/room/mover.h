@@ -44,6 +44,7 @@ class Mover {
   void step(HoldId id);
   void finish(HoldId id, const MoveResult& result);
   bool is_tied(const Hold& hold) const;
+  std::set<std::string> inner_tags(const Hold& hold) const;
   bool would_outgrow(const Hold& hold) const;
 
   Roster& roster_;

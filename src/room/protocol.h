@@ -10,6 +10,7 @@
 // A running need moves in the same way, with MoveWanted in place of Waiting.
 #pragma once
 
+#include <algorithm>
 #include <string_view>
 
 #include "base/timers.h"
@@ -21,9 +22,11 @@ namespace vproc::room {
 struct Reach {
   std::optional<std::string> machine;
   NodeId node = no_node;
+  std::set<std::string> tags;  // Of inner needs.
 
   bool includes(const Member& member) const {
-    return (!machine || *machine == member.machine) && (node == no_node || node == member.node);
+    return (!machine || *machine == member.machine) && (node == no_node || node == member.node) &&
+           std::ranges::includes(member.capacity.tags, tags);
   }
   auto operator<=>(const Reach&) const = default;
 };

@@ -126,8 +126,9 @@ Room::Answer Room::share(Vproc& process, Tenancy tenancy, const Need& need) {
     return {State::failed,
             fmt::format("it asks for {} inside a need of {}", need.describe(), outer.describe())};
   }
-  if (need.counts.empty()) return {State::granted};
-  // While the need is on two nodes, neither sees all its loans.
+  if (need.counts.empty() && std::ranges::includes(hold->demand.need.tags, need.tags))
+    return {State::granted};
+  // While the need is on two nodes, neither sees all its loans, and it may end on either.
   if (!hold->awaited.empty()) {
     borrowers_.push_back(process.pid());
     borrow_timer_.set_within(borrow_pause);
@@ -139,7 +140,8 @@ Room::Answer Room::share(Vproc& process, Tenancy tenancy, const Need& need) {
       return {State::failed,
               fmt::format("it asks for {}={}, and the need around it has {} left", name, count, left[name])};
   }
-  tenancy.loans.push_back({process.pid(), need.counts});
+  if (!need.counts.empty()) tenancy.loans.push_back({process.pid(), need.counts});
+  tenancy.tags.insert(need.tags.begin(), need.tags.end());
   Kernel::set_tenancy(process, tenancy);
   return {State::granted};
 }

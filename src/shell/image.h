@@ -29,11 +29,13 @@ struct Wish {
   std::uint32_t attempt = 0;  // The PID of the one under way.
   Status last_status;
   std::map<int, Disposition> ignored;  // As `need` began. Each attempt begins so, though `need` catches them.
+  SignalMask blocked = 0;              // Likewise.
   std::vector<StreamMark> marks;       // Of the attempt that is under way, or about to be.
   bool must_rewind = false;
   bool is_told_to_end = false;
-  bool is_told_to_stop = false;  // By a SIGTSTP that it is passing on.
-  bool is_signalling = false;    // A kill awaits its result.
+  std::uint8_t told_to_stop_by = 0;           // A signal that it is passing on.
+  std::optional<vproc::Scope> stopped_heirs;  // To whom it has passed a SIGSTOP, and no SIGCONT since.
+  bool is_signalling = false;                 // A kill awaits its result.
 };
 
 struct NeedState {

@@ -60,11 +60,7 @@ bool is_on_path(Process& process, std::string_view name) {
   return found || found.error() != ENOENT;
 }
 
-// The other signals that stop a process are left to do so.
-bool is_passed_on(int signal) {
-  if (signal == SIGTSTP) return true;
-  return signal != SIGKILL && signal != SIGCHLD && default_action(signal) != DefaultAction::stop;
-}
+bool is_caught(int signal) { return signal != SIGKILL && signal != SIGSTOP && signal != SIGCHLD; }
 
 bool asks_to_end(int signal) {
   return signal == SIGINT || signal == SIGTERM || signal == SIGHUP || signal == SIGQUIT;
@@ -216,24 +212,52 @@ std::optional<vproc::Scope> Retrier::heirs_of(const SignalInfo& signal) {
   return vproc::Scope::of(self_->kin_group(wish_.attempt));
 }
 
+void Retrier::send(vproc::Scope heirs, const SignalInfo& signal) {
+  wish_.is_signalling = true;
+  self_->kill(heirs, signal.signal, signal.value);
+}
+
+bool Retrier::is_sending() {
+  if (wish_.is_signalling && self_->take_result()) wish_.is_signalling = false;
+  return wish_.is_signalling;
+}
+
+// SIGSTOP cannot be caught, so it is passed on from the stop. Our calls take turns, so no SIGCONT overtakes
+// it.
+void Retrier::on_woken_while_stopped() {
+  const std::optional<SignalInfo::Audience> audience = Kernel::sigstop_of(*self_);
+  if (!audience || is_sending()) return;
+  const std::optional<vproc::Scope> heirs = heirs_of({.audience = *audience});
+  if (!heirs || heirs == wish_.stopped_heirs) return;
+  wish_.stopped_heirs = heirs;
+  send(*heirs, {.signal = SIGSTOP});
+}
+
 void Retrier::pass_on_signals() {
-  if (wish_.attempts != 0 && self_->disposition(SIGTSTP) != Disposition::caught)  // It has been stopped.
-    self_->set_disposition(SIGTSTP, Disposition::caught);
-  while (true) {
-    if (wish_.is_signalling && !self_->take_result()) return;
-    wish_.is_signalling = false;
-    if (std::exchange(wish_.is_told_to_stop, false) && (self_->pending() & bit_of(SIGCONT)) == 0) {
-      self_->set_disposition(SIGTSTP, Disposition::default_action);
-      return self_->raise({.signal = SIGTSTP, .uid = self_->job().uid});
+  for (const int stop : {SIGTSTP, SIGTTIN, SIGTTOU}) {  // It may have been stopped by one.
+    if (wish_.attempts != 0 && self_->disposition(stop) != Disposition::caught)
+      self_->set_disposition(stop, Disposition::caught);
+  }
+  while (!is_sending()) {
+    const std::uint8_t stop = std::exchange(wish_.told_to_stop_by, 0);
+    if (stop != 0 && (self_->pending() & bit_of(SIGCONT)) == 0) {
+      self_->set_disposition(stop, Disposition::default_action);
+      return self_->raise({.signal = stop, .uid = self_->job().uid});
     }
     const std::optional<SignalInfo> signal = self_->take_signal();
-    if (!signal) return;
-    wish_.is_told_to_end |= asks_to_end(signal->signal) && !wish_.ignored.contains(signal->signal);
-    wish_.is_told_to_stop = signal->signal == SIGTSTP && !wish_.ignored.contains(SIGTSTP);
+    if (!signal && !wish_.stopped_heirs) return;
+    if (!signal) {  // What continued us was sent to the heirs too, but may have come before our SIGSTOP.
+      send(*std::exchange(wish_.stopped_heirs, std::nullopt), {.signal = SIGCONT});
+      continue;
+    }
+    const bool is_heeded = !wish_.ignored.contains(signal->signal);
+    wish_.is_told_to_end |= is_heeded && asks_to_end(signal->signal);
+    if (is_heeded && default_action(signal->signal) == DefaultAction::stop)
+      wish_.told_to_stop_by = signal->signal;
     const std::optional<vproc::Scope> heirs = heirs_of(*signal);
     if (!heirs) continue;
-    wish_.is_signalling = true;
-    self_->kill(*heirs, signal->signal, signal->value);
+    if (signal->signal == SIGCONT) wish_.stopped_heirs.reset();
+    send(*heirs, *signal);
   }
 }
 
@@ -260,13 +284,16 @@ void Retrier::start_attempt() {
   // So that the attempt's status is kept, even if our parent ignored SIGCHLD.
   self_->set_disposition(SIGCHLD, Disposition::default_action);
   for (int signal = 1; signal <= max_signal; ++signal) {
-    if (!is_passed_on(signal)) continue;
+    if (!is_caught(signal)) continue;
     if (is_ignoring(self_->disposition(signal))) wish_.ignored[signal] = self_->disposition(signal);
     const auto ignored = wish_.ignored.find(signal);
     attempt.set_disposition(signal,
                             ignored != wish_.ignored.end() ? ignored->second : Disposition::default_action);
     self_->set_disposition(signal, Disposition::caught);
   }
+  wish_.blocked |= self_->blocked();
+  attempt.set_blocked(wish_.blocked);
+  self_->set_blocked(0);
 }
 
 }  // namespace vproc::shell

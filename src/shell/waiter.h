@@ -44,12 +44,15 @@ class Retrier final : public Waiter {
   std::string command() const override { return "need --retry " + command_words(); }
   std::optional<std::string> waits_for() const override { return std::nullopt; }
   void run() override;
+  void on_woken_while_stopped() override;
   Freeze freeze(NodeId to) override;
 
  private:
   bool prepare_streams();
   void start_attempt();
   void pass_on_signals();
+  void send(vproc::Scope heirs, const SignalInfo& signal);
+  bool is_sending();
   std::optional<vproc::Scope> heirs_of(const SignalInfo& signal);
 
   Rewind rewind_;

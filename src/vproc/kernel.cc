@@ -160,8 +160,17 @@ const Ties* Kernel::ties_of(const Vproc& resident) {
 
 Ties& Kernel::change_ties(Vproc& resident) { return static_cast<Resident&>(resident).ensure_extras().ties; }
 
+bool Kernel::is_running(const Vproc& resident) {
+  const auto& process = static_cast<const Resident&>(resident);
+  return process.is_linked() || process.pproc->is_busy();
+}
+
 bool Kernel::is_stopped(const Vproc& resident) {
   return static_cast<const Resident&>(resident).pv.stopped_by != 0;
+}
+
+std::optional<SignalInfo::Audience> Kernel::sigstop_of(const Vproc& resident) {
+  return static_cast<const Resident&>(resident).pv.sigstop;
 }
 
 std::uint64_t Kernel::birth_order_of(const Vproc& resident) {

@@ -181,7 +181,10 @@ class Kernel {
   // It is higher than that of its parent, of its elder siblings, and of all that its first node forked
   // earlier.
   static std::uint64_t birth_order_of(const Vproc& resident);
+  static bool is_running(const Vproc& resident);
   static bool is_stopped(const Vproc& resident);
+  // To whom the SIGSTOP that holds the process was sent, if one does.
+  static std::optional<SignalInfo::Audience> sigstop_of(const Vproc& resident);
   static const Tenancy* tenancy_of(const Vproc& resident);  // Null for most processes.
   static void set_tenancy(Vproc& resident, std::optional<Tenancy> tenancy);
   // Whether its job has had Ctrl-C, or the like.

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -36,8 +37,9 @@ struct StandardPipes {
 
 struct Tenancy {
   HoldId hold;
-  std::vector<Loan> loans;  // The outermost first.
-  std::uint32_t asker = 0;  // The PID of the innermost need that it belongs to.
+  std::vector<Loan> loans;     // The outermost first.
+  std::uint32_t asker = 0;     // The PID of the innermost need that it belongs to.
+  std::set<std::string> tags;  // That inner needs have asked of the node.
   // These are set only in the process that asked, and are not inherited.
   bool is_on_its_way = false;  // It has been granted the room, and its command has not begun.
   std::optional<std::string> command;

@@ -40,7 +40,7 @@ class LostClient : public testing::Test {
 TEST_F(LostClient, OneThatChangesNodeTwiceWhileTheStoreIsSlowStillGetsItsOutput) {
   start("sleep 3; echo late");
   cluster.stall_store(2s);
-  for (const NodeId node : {third, away}) {  // Both take the same sequence number, and the first wins.
+  for (const NodeId node : {third, away}) {
     client.move_on(node);
     cluster.run_for(200ms);
   }
@@ -103,10 +103,10 @@ TEST_F(LostClient, ASpareCopyOfALineIsNotSaidToBeLostOnceItsJobHasEnded) {
   EXPECT_EQ(record.value().notices.describe(), std::vector<std::string>());
 }
 
-// The old client reconnects through the second node, just as a new one attaches through the first.
+// The client that should get the job comes through the first node, and its rival through the second.
 class TwoClientsAtOnce : public LostClient, public testing::WithParamInterface<std::pair<int, int>> {};
 
-TEST_P(TwoClientsAtOnce, TheNewOneGetsTheJob) {
+TEST_P(TwoClientsAtOnce, ANewOneGetsTheJobThoughTheOldOneIsReconnecting) {
   start("sleep 5");
   client.freeze();
   FrameClient newer(cluster, NodeId(GetParam().first)), older(cluster, NodeId(GetParam().second));
@@ -116,6 +116,19 @@ TEST_P(TwoClientsAtOnce, TheNewOneGetsTheJob) {
   const CallId resume = older.start(ResumeJob{ClientToken{7}, *client.job});
   EXPECT_EQ(newer.await<Status>(attach, Kind::reply, 10s), Status::exited(0));
   EXPECT_EQ(older.await<Failure>(resume, Kind::failure, 1s).value_or(Failure{}).error, Error::refused);
+}
+
+TEST_P(TwoClientsAtOnce, TheLaterOfTwoNewOnesGetsTheJobThoughTheStoreHasNeither) {
+  start("sleep 5");
+  client.freeze();
+  FrameClient later(cluster, NodeId(GetParam().first)), earlier(cluster, NodeId(GetParam().second));
+  cluster.stall_store(3s);
+  const CallId first = earlier.start(AttachJob{ClientToken{4}, *client.job});
+  ASSERT_TRUE(earlier.await<JobEvent>(first, Kind::item, 1s));
+  cluster.run_for(1s);
+  const CallId second = later.start(AttachJob{ClientToken{3}, *client.job});
+  EXPECT_EQ(later.await<Status>(second, Kind::reply, 10s), Status::exited(0));
+  EXPECT_EQ(earlier.await<Failure>(first, Kind::failure, 1s).value_or(Failure{}).error, Error::refused);
 }
 
 INSTANTIATE_TEST_SUITE_P(ThroughAnyNodes, TwoClientsAtOnce,

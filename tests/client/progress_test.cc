@@ -1,6 +1,8 @@
 // Counts of a job's needs, through moves and failures.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "base/callbacks.h"
 #include "roaming_client.h"
 #include "support/seeds.h"
 
@@ -61,6 +63,30 @@ TEST(Progress, TheCountsAreThoseThatTheParentSawWhicheverNodesDieOrDrain) {
     for (const Member& member : cluster.view().members)
       EXPECT_EQ(cluster.layers<Services>(member.node).clients.jobs().progress_entries(), 0U);
   });
+}
+
+// Expected to fail: room-72.
+TEST(Progress, ANeedThatEndsAsItsNodeDiesIsCountedAsItsParentSawIt) {
+  int misstated = 0;
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    ServedCluster cluster({.nodes = 7, .seed = seed});
+    ASSERT_TRUE(cluster.await_ready());
+    RoamingClient client(cluster);
+    client.run("need sleep 2 & echo up; wait $!; echo =$?", NodeId{7}, PlacePolicy::here);
+    ASSERT_TRUE(client.await_output("up\n"));
+    for (const NodeId id : cluster.nodes()) {
+      if (id == NodeId{7}) continue;
+      cluster.on(id, [&cluster, id](Node& node) {
+        add_listener(node.room().hooks().ended,
+                     [&cluster, id](Vproc&, const std::string&, Status) { cluster.crash(id); });
+      });
+    }
+    ASSERT_EQ(client.await_end(60s), Status::exited(0));
+    cluster.run_for(20s);
+    const Progress progress = row_of(cluster, NodeId{7}, *client.job).record.progress.or_blank();
+    misstated += progress.total.done != count_of(client.devices.output, "=0\n") ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misstated, 0), "misstated");
 }
 
 TEST(Progress, AJobWithNoNeedAndNoRealProgramIsNeverReported) {

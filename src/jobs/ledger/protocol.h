@@ -81,6 +81,7 @@ struct Question {
   JobId job;  // Or where a list begins.
   ClientAttachment after;
   std::optional<std::uint32_t> prompt_notices;  // With `client`: also answer once it has more than this many.
+  bool wants_unstored_client = false;
 };
 struct Reply {
   static constexpr std::string_view name = "LedgerReply";
@@ -88,7 +89,7 @@ struct Reply {
   Ledger::Token token;
   // No record means that the job is not listed here. The question then stays open, as its record may be on
   // its way.
-  JobPage page;  // Only what the store holds.
+  JobPage page;  // Only what the store holds, unless the question says otherwise.
   // The coordinator has heard more of this job (to a question about its end: that it has ended), and will
   // reply again when that is stored.
   bool has_heard_more = false;

@@ -116,8 +116,8 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
   child.debt = caller.debt;
   if (options.group == ForkOptions::Group::join || options.as_sibling) groups_.on_forked_into_group(child);
   if (caller.is_tenant() && hooks_.room != nullptr) {
-    child.ensure_extras().tenancy =
-        Tenancy{caller.extras->tenancy->hold, caller.extras->tenancy->loans, caller.extras->tenancy->asker};
+    const Tenancy& tenancy = *caller.extras->tenancy;
+    child.ensure_extras().tenancy = Tenancy{tenancy.hold, tenancy.loans, tenancy.asker, tenancy.tags};
     hooks_.room->on_entered(child);
   } else if (options.place) {
     newborns_.add(child, caller, options);

@@ -89,6 +89,8 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
   if (info.signal == SIGKILL) {
     exits_.begin(target, Status::killed(SIGKILL));
   } else if (info.signal == SIGSTOP) {
+    target.pv.sigstop = info.audience;
+    if (target.pv.stopped_by != 0) scheduler_.wake(target);  // It may have to pass this on.
     stops_.begin(target, SIGSTOP, info.anchor == target.pv.pid, info.is_suspension);
     if (info.sender == target.pv.job.number && info.sender == target.pv.pid.number &&
         target.is_stopped_for_client())

@@ -1,0 +1,9 @@
+# room-72: a need that ends as its node dies can be counted wrongly
+
+A need's node tells the parent of its end, and tells the coordinators apart from that. If it dies with only one of the two sent, the count in `vp jobs` and the list of `vp failures` differ from what `wait` gave.
+The script's own statuses are right.
+
+**Still open.** The parent's node would have to do the counting, and init's for orphans. No fix has been tried.
+`Progress.ANeedThatEndsAsItsNodeDiesIsCountedAsItsParentSawIt` in `tests/client` shows it, and is marked as expected to fail.
+
+A user sees: a frame that ends in the instant in which its node dies can be counted as lost although `wait` gave 0, or the other way round.
