@@ -8,4 +8,6 @@ An attempt now fails as a whole. Parents move before their children. So the dest
 
 The cases are `retried-frame-does-not-run-beside-its-first-attempt` and `frame-is-retried-when-its-node-fails-in-mid-move`.
 
+`Mixtures.AnAttemptThatIsLostInAMoveIsRetriedAndNeverRunsBesideTheNext` crashes either node at random moments of such moves.
+
 The messages of room have two more fields.

@@ -42,6 +42,11 @@ Matcher::Choice Matcher::choose(const NodeBook& node) {
   struct Passed {
     Backlog* backlog;
     double standing, obstacles;
+
+    bool is_overdue() const {
+      return static_cast<double>(backlog->cores_passed) >=
+             backlog->demand->need.cores * obstacles * passes_per_obstacle;
+    }
   };
   std::vector<Passed> passed;
   for (const auto& [account, standing] : turns_.contenders()) {
@@ -61,20 +66,21 @@ Matcher::Choice Matcher::choose(const NodeBook& node) {
       };
       const auto strongest = std::ranges::max_element(passed, {}, claim);
       if (strongest != passed.end() && claim(*strongest) > 0) return {strongest->backlog, true};
-      if (own && static_cast<double>(own->backlog->cores_passed) >=
-                     own->backlog->demand->need.cores * own->obstacles * passes_per_obstacle)
-        return {own->backlog, true};
+      if (own && own->is_overdue()) return {own->backlog, true};
       return {backlog};
     }
+    if (own && own->is_overdue()) return {own->backlog, true};
     if (own) passed.push_back(*own);
   }
   return {};
 }
 
-void Matcher::note_passing(const Backlog& served, const NodeBook& node) {
+// It counts though the earlier need could not have run just there or then. The later work may always land on
+// small nodes, and a need has the claim on its counted things only for moments.
+void Matcher::note_passing(const Backlog& served) {
   for (Backlog* passed : turns_.lineup_of(served.demand->user)) {
     if (passed == &served) return;
-    if (could_run(*passed, node)) passed->cores_passed += served.demand->need.cores;
+    passed->cores_passed += served.demand->need.cores;
   }
 }
 

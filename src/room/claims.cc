@@ -5,10 +5,13 @@
 namespace vproc::room {
 namespace {
 
-std::uint32_t wanted_by(const Backlog& backlog, const std::string& name) {
-  const Counts& counts = backlog.demand->need.counts;
+std::uint32_t count_in(const Counts& counts, const std::string& name) {
   const auto found = counts.find(name);
   return found == counts.end() ? 0 : found->second;
+}
+
+std::uint32_t wanted_by(const Backlog& backlog, const std::string& name) {
+  return count_in(backlog.demand->need.counts, name);
 }
 
 }  // namespace
@@ -27,7 +30,8 @@ bool Claims::could_claim(const Backlog& backlog) const {
 const Backlog* Claims::first_of(const Account& account, const std::string& name) const {
   const Backlog* first = nullptr;
   for (const Backlog* backlog : account.lineup) {
-    if (first != nullptr && first->idle_claims <= backlog->idle_claims) continue;
+    if (first != nullptr && count_in(first->idle_claims, name) <= count_in(backlog->idle_claims, name))
+      continue;
     if (wanted_by(*backlog, name) != 0 && backlog->available > backlog->kept.size() && could_claim(*backlog))
       first = backlog;
   }
@@ -59,14 +63,17 @@ const Backlog* Claims::next_for(const std::string& name) {
 // A claim on several stays, or what has been saved up for it would be lost.
 bool Claims::review() {
   bool has_changed = false;
-  for (const auto& [name, total] : books_.totals()) {
+  for (const auto& total : books_.totals()) {
+    const std::string& name = total.first;
     const Backlog* next = next_for(name);
-    const Backlog*& claimant = claims_[name];
-    if (claimant != nullptr && wanted_by(*claimant, name) > 1 && could_claim(*claimant)) continue;
-    has_changed |= claimant != next;
-    claimant = next;
+    const auto claim = std::ranges::find_if(claims_, [&](const auto& one) { return one.first == name; });
+    const Backlog* claimant = claim != claims_.end() ? claim->second : nullptr;
+    if (claimant == next || (claimant != nullptr && wanted_by(*claimant, name) > 1 && could_claim(*claimant)))
+      continue;
+    has_changed = true;
+    if (claimant != nullptr) claims_.erase(claim);
+    if (next != nullptr) claims_.emplace_back(name, next);
   }
-  std::erase_if(claims_, [](const auto& claim) { return claim.second == nullptr; });
   return has_changed;
 }
 

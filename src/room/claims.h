@@ -31,8 +31,9 @@ class Claims {
   const Roster& roster_;
   Turns& turns_;
   const Books& books_;
-  // A claimant yields only to those before it here, so two that want the same things cannot block each other.
-  std::map<std::string, const Backlog*> claims_;
+  // The oldest first. A claimant yields only to those before it, so two that want the same things cannot
+  // block each other, and one that has been served goes behind the others.
+  std::vector<std::pair<std::string, const Backlog*>> claims_;
 };
 
 }  // namespace vproc::room

@@ -194,7 +194,7 @@ bool Matcher::fill(NodeBook& node, bool may_keep) {
       claims_.drop(*choice.backlog);
       on_kept(node.member->node, true);
     } else {
-      note_passing(*choice.backlog, node);
+      note_passing(*choice.backlog);
       grant(node, *choice.backlog);
     }
   }

@@ -48,7 +48,7 @@ class Matcher {
 
   bool could_run(const Backlog& backlog, const NodeBook& node) const;
   Choice choose(const NodeBook& node);
-  void note_passing(const Backlog& served, const NodeBook& node);
+  void note_passing(const Backlog& served);
 
   void grant_wishes();
   bool take_from_kept_node(NodeBook& node, bool has_other_use);

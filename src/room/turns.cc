@@ -83,9 +83,7 @@ void Turns::offer(Backlog& backlog) {
   Account& account = change(backlog.demand->user);
   account.is_newcomer = false;
   for (const auto& [name, count] : backlog.demand->need.counts) {
-    for (Backlog* other : account.lineup) {
-      if (other->demand->need.counts.contains(name)) other->idle_claims = 0;
-    }
+    for (Backlog* other : account.lineup) other->idle_claims.erase(name);
   }
   ++backlog.sources.at(backlog.next_source).offered;
   --backlog.available;
@@ -173,7 +171,7 @@ void Turns::charge(const Demand& demand, const std::string& count, Duration span
   const Amount amount{demand.need.cores, demand.need.memory};
   Account& account = change(demand.user);
   account.was_charged = true;
-  ++account.backlogs.at(demand).idle_claims;
+  ++account.backlogs.at(demand).idle_claims[count];
   account.by_count[count].lead += share_of(amount) * seconds_in(span);
 }
 

@@ -21,8 +21,8 @@ struct Backlog {
   std::map<NodeId, Source> sources;
   std::vector<NodeId> kept;        // Nodes that are being emptied for it.
   std::uint64_t cores_passed = 0;  // To its user's later work, since it was last served.
-  // How often it has left counted things idle, since its user was last given any of them.
-  std::uint32_t idle_claims = 0;
+  // How often it has left each counted thing idle, since its user was last given any of that.
+  Counts idle_claims;
   // Up to date while it is in a lineup.
   std::uint32_t available = 0;
   NodeId next_source = no_node;

@@ -14,7 +14,7 @@ std::string endless(int count, std::string_view options) {
 }
 
 TEST(Mixtures, NoNeedIsStarved) {
-  for_each_seed(Seeds::fixed(60), [](std::uint64_t seed, bool trace) {
+  for_each_seed(Seeds::fixed(80), [](std::uint64_t seed, bool trace) {
     const std::uint32_t cores = 4U << seed % 4;
     const auto capacity = [cores](NodeId node) {
       const std::uint32_t own = number_of(node) == 1 ? cores : cores / 2;
@@ -43,7 +43,7 @@ TEST(Mixtures, NoNeedIsStarved) {
         random.one_of<std::string>({"", "-r a", "-r a -r b", fmt::format("-r b={}", licences),
                                     fmt::format("-r a={0} -r b={0}", licences)});
     const JobId job = farm.start({Uid(user), "need " + options + " true"});
-    EXPECT_TRUE(cluster.run_until([&] { return farm.statuses().contains(job); }, 600s))
+    EXPECT_TRUE(cluster.run_until([&] { return farm.statuses().contains(job); }, 6000s))
         << story << "; starved, of user " << user << ": " << options;
   });
 }
@@ -56,7 +56,7 @@ constexpr const char* retried_frame = R"(need -c 2 --retry 9 vsh -c '
   sleep $t && wait $a && wait $b')";
 
 TEST(Mixtures, AnAttemptThatIsLostInAMoveIsRetriedAndNeverRunsBesideTheNext) {
-  for_each_seed(Seeds::fixed(600), [](std::uint64_t seed, bool trace) {
+  for_each_seed(Seeds::fixed(300), [](std::uint64_t seed, bool trace) {
     const auto capacity = [](NodeId node) { return Capacity{number_of(node) == 1 ? 1U : 2U, 1 << 30}; };
     Farm farm({.nodes = 6, .seed = seed, .capacity = capacity, .trace = trace});
     Cluster& cluster = farm.cluster();

@@ -152,6 +152,15 @@ TEST_F(Turns, NeedsThatWantTheSameTwoThingsDoNotBlockEachOther) {
   EXPECT_TRUE(ends_within(first, 60s) && ends_within(second, 20s));
 }
 
+TEST_F(Turns, ANeedForOneThingIsNotStarvedByWorkThatWantsItAndAnother) {
+  build(3, 8);
+  farm_->set_count("a", 1);
+  farm_->set_count("b", 1);
+  start(1, frames(2000, "-r a=1 -r b=1 sleep 1"));
+  EXPECT_TRUE(ends_within(start(2, "need -r a=1 true"), 10s));
+  EXPECT_TRUE(ends_within(start(3, "need -r b=1 true"), 10s));
+}
+
 TEST_F(Turns, ALicenceIsNotSavedForWorkThatGetsNoCores) {
   build(2, 4);
   farm_->set_count("lic", 1);
