@@ -1,4 +1,6 @@
 // Random mixtures of work, for the promises that room makes to one need among them.
+#include <gtest/gtest-spi.h>
+
 #include "sim/farm/farm.h"
 #include "support/seeds.h"
 
@@ -13,39 +15,55 @@ std::string endless(int count, std::string_view options) {
       options, count);
 }
 
+struct Work {
+  int user;
+  std::string options;
+};
+
+// The first node has `cores`, and two more have half as many. There are `licences` of each of a and b.
+bool is_starved(std::uint64_t seed, std::uint32_t cores, int licences, const std::vector<Work>& shots,
+                const Work& need) {
+  const auto capacity = [cores](NodeId node) {
+    const std::uint32_t own = number_of(node) == 1 ? cores : cores / 2;
+    return Capacity{own, std::uint64_t{own} << 21};
+  };
+  Farm farm({.nodes = 3, .seed = seed, .capacity = capacity, .membership_slowdown = 10});
+  Cluster& cluster = farm.cluster();
+  EXPECT_TRUE(cluster.await_ready(10min));
+  farm.set_count("a", licences);
+  farm.set_count("b", licences);
+  for (const Work& shot : shots)
+    farm.start({Uid(shot.user), endless(static_cast<int>(3 * cores), shot.options)});
+  cluster.run_for(20s);
+  const JobId job = farm.start({Uid(need.user), "need " + need.options + " true"});
+  return !cluster.run_until([&] { return farm.statuses().contains(job); }, 6000s);
+}
+
 TEST(Mixtures, NoNeedIsStarved) {
-  for_each_seed(Seeds::fixed(80), [](std::uint64_t seed, bool trace) {
+  for_each_seed(Seeds::fixed(80), [](std::uint64_t seed, bool) {
+    Random random(seed);
     const std::uint32_t cores = 4U << seed % 4;
-    const auto capacity = [cores](NodeId node) {
-      const std::uint32_t own = number_of(node) == 1 ? cores : cores / 2;
-      return Capacity{own, std::uint64_t{own} << 21};
-    };
-    Farm farm({.nodes = 3, .seed = seed, .capacity = capacity, .membership_slowdown = 10, .trace = trace});
-    Cluster& cluster = farm.cluster();
-    Random& random = cluster.random();
-    ASSERT_TRUE(cluster.await_ready(10min));
     const int licences = random.between(1, 6);
-    farm.set_count("a", licences);
-    farm.set_count("b", licences);
-    std::string story = fmt::format("{} cores, {} licences", cores, licences);
-    for (int shots = random.between(1, 6); shots > 0; --shots) {
-      const int user = random.between(1, 4);
-      const std::string options = random.one_of<std::string>({"", "", "-c 2", "-m 1M", "-m 4M"}) + ' ' +
-                                  random.one_of<std::string>({"", "", "", "-r a", "-r b", "-r a -r b"});
-      story += fmt::format("; user {}: {}", user, options);
-      farm.start({Uid(user), endless(static_cast<int>(3 * cores), options), cluster.any_node()});
+    std::vector<Work> shots(random.between(1, 6));
+    for (Work& shot : shots) {
+      shot = {random.between(1, 4), random.one_of<std::string>({"", "", "-c 2", "-m 1M", "-m 4M"})};
+      shot.options += random.one_of<std::string>({"", "", "", " -r a", " -r b", " -r a -r b"});
     }
-    cluster.run_for(20s);
-    const int user = random.between(1, 5);
-    const std::string options =
-        random.one_of<std::string>({"", fmt::format("-c {}", cores), fmt::format("-m {}M", 2 * cores)}) +
-        ' ' +
-        random.one_of<std::string>({"", "-r a", "-r a -r b", fmt::format("-r b={}", licences),
-                                    fmt::format("-r a={0} -r b={0}", licences)});
-    const JobId job = farm.start({Uid(user), "need " + options + " true"});
-    EXPECT_TRUE(cluster.run_until([&] { return farm.statuses().contains(job); }, 6000s))
-        << story << "; starved, of user " << user << ": " << options;
+    Work need{random.between(1, 5), random.one_of<std::string>(
+                                        {"", fmt::format("-c {}", cores), fmt::format("-m {}M", 2 * cores)})};
+    need.options += random.one_of<std::string>({"", " -r a", " -r a -r b", fmt::format(" -r b={}", licences),
+                                                fmt::format(" -r a={0} -r b={0}", licences)});
+    EXPECT_FALSE(is_starved(seed, cores, licences, shots, need)) << need.options;
   });
+}
+
+// Expected to fail: room-75.
+TEST(Mixtures, ANeedForEveryLicenceIsNotStarvedByItsUsersUseOfSpareOnes) {
+  const std::vector<Work> shots{{2, "-c 2"}, {2, "-m 1M"}, {2, "-r a -r b"}, {1, "-r a -r b"}};
+  int starved = 0;
+  for (std::uint64_t seed = 1; seed <= 3; ++seed)
+    starved += is_starved(seed, 4, 6, shots, {1, "-c 4 -r b=6"}) ? 1 : 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(starved, 0), "starved");
 }
 
 // The frame fails if any of its processes is lost. Each names its attempt in the time for which it sleeps.
