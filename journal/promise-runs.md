@@ -102,6 +102,9 @@ These were run by someone who wrote none of the fixes, on four cores of their ow
 | 610104 | 513b4df | Both rigs, 7x2, `--seconds 60 --workers 1000` | 99 | 2,463 | Valid. **P11 and P25** ([promises-11](bugs/promises-11.md)), **P19, P20 and P72** (promises-6), **P87** (faults-4), **P99, P106 and P113 broke.** A false alarm for P143 |
 | 610105 | 513b4df | Machines, 10x1, `--crowd --seconds 100 --workers 1000` | 68 | 1,429 | Valid. **P20** ([promises-13](bugs/promises-13.md)), **P11, P25, P99, P106 and P113 broke** |
 | 610106 | 513b4df | Machines, 7x2; ties and clashes, with drains and crashes | 18 | 25 | No breach |
+| 610107 | 12cf55f | Machines, 6x3, `--seconds 90 --workers 1000` | 60 | 1,515 | Valid. **P12, P13 and P18** (promises-3), **P19, P20 and P72** (promises-6), **P11, P25, P99, P106 and P113 broke** |
+| 610108 | 12cf55f | Local, 18 nodes, `--seconds 70 --workers 1000` | 47 | 1,064 | Valid. **P11, P25, P99 and P106 broke** |
+| 610109 | 99fc882 | Machines, 7x2, `--seconds 70 --workers 1000` | 61 | 1,293 | Valid. **P11, P25, P99 and P113 broke** |
 
 **Runs were void by the check's own fault.**
 - *Starvation.* One loop both scanned `/proc` and timed itself, and the scan alone could take over a second beside the check's other threads. It also took the kernel's sum of a daemon's waits for one long wait.
