@@ -105,6 +105,11 @@ These were run by someone who wrote none of the fixes, on four cores of their ow
 | 610107 | 12cf55f | Machines, 6x3, `--seconds 90 --workers 1000` | 60 | 1,515 | Valid. **P12, P13 and P18** (promises-3), **P19, P20 and P72** (promises-6), **P11, P25, P99, P106 and P113 broke** |
 | 610108 | 12cf55f | Local, 18 nodes, `--seconds 70 --workers 1000` | 47 | 1,064 | Valid. **P11, P25, P99 and P106 broke** |
 | 610109 | 99fc882 | Machines, 7x2, `--seconds 70 --workers 1000` | 61 | 1,293 | Valid. **P11, P25, P99 and P113 broke** |
+| 610110 | 765ae4b | Machines, 6x3, `--seconds 70 --workers 1000` | 55 | 1,299 | Valid. **P73** (promises-5), **P11, P25, P99, P106 and P113 broke** |
+| 610111 | 79abac9 | Machines, 7x2, `--crowd --seconds 50 --workers 1000` | | | **Void:** it was stopped after 11 minutes, and not judged. Two logs and one `sums` outlasted the check's patience, which would break **P13 and P18** |
+
+Seed 610111 became several times slower after about 200 s, and the machine's load average was 155 on 32 cores when we looked. Two of those three jobs were still printing, and the third had no process left.
+We do not know whether that load or the build is to blame. Six full runs were valid, and **no full run was clean.**
 
 **Runs were void by the check's own fault.**
 - *Starvation.* One loop both scanned `/proc` and timed itself, and the scan alone could take over a second beside the check's other threads. It also took the kernel's sum of a daemon's waits for one long wait.
