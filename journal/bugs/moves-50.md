@@ -14,4 +14,4 @@ Tests: `real-programs-open-one-log-on-the-server`, `threads-on-several-machines-
 Cost: each such open waits for a round trip, the first time on a node, and for a question to the file server. Away from the keeper every open and write is a round trip, all of the program's writes are trapped until it has a shortcut,
 and the log shares the fate of any far file. There are two new messages between an agent and its daemon.
 
-Different jobs still have different keepers, so their appends to one file behave as on NFS. So do those through a descriptor that gets `O_APPEND` only after it was opened.
+[streams-80](streams-80.md) has what this fix broke, [streams-82](streams-82.md) a descriptor that gets `O_APPEND` later, and [streams-83](streams-83.md) different jobs.

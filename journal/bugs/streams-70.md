@@ -17,4 +17,4 @@ Those run on a simulated disk that caches sizes as NFS does, through drains, mov
 
 Cost: a second call to the agent for each `>>` on a farm, and a question to the file server whenever a file that appends is measured.
 
-An opening whose name another machine has changed meanwhile cannot be opened again at the keeper, and is written where it is.
+An opening whose name another machine has changed meanwhile cannot be opened again at the keeper: see [streams-81](streams-81.md).

@@ -26,3 +26,11 @@
   attempt reads through several children, from a file or from the client's stdin.
 - **By reading:** `vp run --retry` cuts its stdout back only if its size and offset are what the client's own writes made them, so it takes nobody else's bytes.
   Each notice of a real program that is called harmless either explains a failed call or status, or names something that the program cannot see.
+
+## The keepers of real programs' logs
+
+- **Tests that were changed:** the file server of the cases can stage a slow flush and a missed name, and the simulated disk can cache sizes. Both are off unless asked for, so older tests are as strict.
+- **Broke, and was mended:** locks, offsets and attributes of a log's proxy ([streams-80](../bugs/streams-80.md)), a name that the keeper misses ([streams-81](../bugs/streams-81.md)) and `fdopen` ([streams-82](../bugs/streams-82.md)).
+- **Broke, and is open:** two jobs on one log ([streams-83](../bugs/streams-83.md)).
+- **Held,** away from the keeper: appends by bash, `cat`, `tee`, `dd`, awk, perl, Python's logging and `posix_spawn`; a read of the same opening; `cat log >>log`; and `flock 9` of an inherited log.
+  `/proc/self/fd` shows the proxy as a pipe. A program with no descriptor to spare fails its job aloud.

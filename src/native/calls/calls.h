@@ -166,9 +166,13 @@ Task socket_option(Syscall& call);
 Task use_socket(Syscall& call);
 
 // logs.cc
-Task gather_log(Syscall& call, int flags);  // For an open that has given a descriptor.
-// For a record lock on the proxy of a log. If the file can be opened here, the call is made again on that.
-Task take_log_back(Syscall& call, const OpenFileStatus& log);
+Task gather_log(Syscall& call, int fd, int flags);  // For a call that has returned.
+Task begin_to_append(Syscall& call);  // For an fcntl that may set O_APPEND on a real descriptor.
+// These answer a call on a proxy only if that is a shared log's, and the log can be opened here.
+Task take_log_back(Syscall& call,
+                   Stream log);  // The call is made again, with a real descriptor in its place.
+Task use_log_here(Syscall& call, Stream log,
+                  int index);  // It is made on another opening, and the proxy stays.
 
 // making.cc
 Task make(Syscall& call);

@@ -106,6 +106,12 @@ void answer_sized(Syscall& call, int index, const T& value) {
   call.answer_with<socklen_t>(call.arg(index + 1), sizeof value);
 }
 
+// For a call that any opening of the file will serve. `index` is that of its descriptor.
+Task reopen_or_go_home(Syscall& call, Stream file, int index, int error, std::string_view what) {
+  co_await use_log_here(call, file, index);
+  if (!call.is_answered()) co_await go_home(call, file, error, what);
+}
+
 }  // namespace
 
 std::shared_ptr<Proxy> proxy_for(const Syscall& call, std::uint32_t type, int index) {
@@ -188,7 +194,7 @@ Task open_far_file(Syscall& call, int path_index) {
 Task status_flags(Syscall& call) {
   constexpr int homes_flags = O_ACCMODE | O_APPEND;
   const auto proxy = proxy_for(call, S_IFREG);
-  if (proxy == nullptr) co_return;
+  if (proxy == nullptr) co_return co_await begin_to_append(call);
   std::optional<OpenFileStatus> found;
   co_await describe(call, proxy->stream(), found);
   if (!found) co_return;
@@ -231,13 +237,17 @@ Task count_rest_of_file(Syscall& call, Stream file) {
 
 Task change_file(Syscall& call) {
   if (const auto proxy = proxy_for(call, S_IFREG))
-    co_await go_home(call, proxy->stream(), EOPNOTSUPP, "change the attributes or the blocks of a file");
+    co_await reopen_or_go_home(call, proxy->stream(), 0, EOPNOTSUPP,
+                               "change the attributes or the blocks of a file");
 }
 
 Task map(Syscall& call) {
   const int flags = call.int_arg(3);
-  if (const auto proxy = (flags & MAP_ANONYMOUS) == 0 ? proxy_for(call, S_IFREG, 4) : nullptr)
+  if (const auto proxy = (flags & MAP_ANONYMOUS) == 0 ? proxy_for(call, S_IFREG, 4) : nullptr) {
+    if ((flags & MAP_SHARED) == 0 || call.int_arg(2) == PROT_READ)
+      co_return co_await reopen_or_go_home(call, proxy->stream(), 4, ENODEV, "map a file");
     co_return co_await go_home(call, proxy->stream(), ENODEV, "map a file");
+  }
   if ((flags & MAP_SHARED) != 0) co_await share_memory(call);
   if ((flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED && (call.int_arg(2) & PROT_WRITE) != 0)
     co_await map_shared_file(call);

@@ -107,26 +107,37 @@ std::string if_local(const Syscall& call, const std::string& path) {
 }
 
 // NFS says so in its options. FUSE leaves locks to the kernel unless its server asks for them, and does not
-// say.
-bool may_keep_locks_to_itself(const Syscall& call) {
-  const pid_t tid = call.tracee.tid();
-  const std::string info = procfs::read(tid, fmt::format("fdinfo/{}", call.int_arg(0)));
-  const std::string start = fmt::format("{} ", procfs::field(info, "mnt_id:"));
-  const std::string mounts = procfs::read(tid, "mountinfo");
-  const std::string_view own_option = call.number() == SYS_flock ? ",local_lock=flock" : ",local_lock=posix";
-  return std::ranges::any_of(procfs::split(mounts, '\n'), [&](std::string_view line) {
-    const auto has = [&](std::string_view word) { return line.find(word) != line.npos; };
-    return line.starts_with(start) &&
-           (has(" - fuse") || has(",nolock") || has(",local_lock=all") || has(own_option));
-  });
+// say. The mount is found by the path, since a file that the agent opened has a mount's ID from elsewhere.
+bool may_keep_locks_to_itself(const Syscall& call, const std::string& path) {
+  constexpr std::size_t place_of_folder = 4;
+  std::string escaped;
+  for (const char each : path + '/')
+    escaped += std::string_view(" \t\n\\").find(each) != path.npos ? fmt::format("\\{:03o}", int{each})
+                                                                   : std::string(1, each);
+  const std::string mounts = procfs::read(call.tracee.tid(), "mountinfo");
+  std::string_view mount;
+  std::size_t longest = 0;
+  for (const std::string_view line : procfs::split(mounts, '\n')) {
+    const auto fields = procfs::split(line, ' ');
+    if (fields.size() <= place_of_folder) continue;
+    std::string folder(fields[place_of_folder]);
+    if (folder != "/") folder += '/';
+    if (folder.size() < longest || !escaped.starts_with(folder)) continue;
+    longest = folder.size();
+    mount = line;
+  }
+  const auto has = [&](std::string_view word) { return mount.find(word) != mount.npos; };
+  return has(" - fuse") || has(",nolock") || has(",local_lock=all") ||
+         has(call.number() == SYS_flock ? ",local_lock=flock" : ",local_lock=posix");
 }
 
 // Empty if a lock on the file needs no claim.
-std::string name_to_claim(const Syscall& call) {
-  std::string path = name_of(call, call.int_arg(0));
+std::string name_to_claim(const Syscall& call, const std::string& path) {
   if (path.empty() || call.process.services().places->is_local(path)) return if_local(call, path);
-  return may_keep_locks_to_itself(call) ? path : "";
+  return may_keep_locks_to_itself(call, path) ? path : "";
 }
+
+std::string name_to_claim(const Syscall& call) { return name_to_claim(call, name_of(call, call.int_arg(0))); }
 
 // Answers nothing.
 Task seek(Syscall& call, Aim aim, std::string path, bool& is_elsewhere) {
@@ -154,11 +165,12 @@ Task lock_among_machines(Syscall& call, Aim aim, bool waits, Task (*take)(Syscal
   std::string path = name_to_claim(call);
   if (const auto proxy =
           call.process.services().places && call.number() == SYS_flock ? file_proxy_in(call) : nullptr) {
-    // Another node of this machine may have a local file open for the process.
+    // Another node of this machine may have a local file open for the process. A log comes here to be locked.
     std::optional<OpenFileStatus> found;
     co_await describe(call, proxy->stream(), found);
     if (call.is_answered()) co_return;
-    path = found ? if_local(call, found->path) : "";
+    if (found)
+      path = (found->flags & O_APPEND) != 0 ? name_to_claim(call, found->path) : if_local(call, found->path);
   }
   if (path.empty()) co_return co_await take(call);
   bool is_elsewhere = false;
@@ -263,13 +275,9 @@ Task flock_here(Syscall& call) {
 Task lock_record_here(Syscall& call) {
   const int command = call.int_arg(1);
   if (const auto proxy = file_proxy_in(call)) {
-    const Traits& traits = call.process.traits;
-    std::optional<OpenFileStatus> found;
-    if (call.process.services().places && !traits.has_own_filter && command != F_OFD_SETLK &&
-        command != F_OFD_SETLKW)
-      co_await describe(call, proxy->stream(), found);
-    if (found && (found->flags & O_APPEND) != 0 && !call.process.services().places->is_local(found->path))
-      co_await take_log_back(call, *found);
+    // An open file's lock must last as long as an opening that the program has only inherited.
+    if ((command != F_OFD_SETLK && command != F_OFD_SETLKW) || call.process.traits.log_filters.writable_file)
+      co_await take_log_back(call, proxy->stream());
     if (!call.is_answered()) co_await go_home(call, proxy->stream(), ENOLCK, "take a record lock on a file");
     co_return;
   }

@@ -32,10 +32,9 @@ bool send_descriptor(const RealFd& socket, const RealFd& sent) {
   return sendmsg(socket.get(), &parcel.message, MSG_DONTWAIT) == 0;
 }
 
-// Puts `given` in the place of the program's descriptor `fd`. For a call that has returned.
-Task replace_descriptor(Syscall& call, int fd, RealFd given, bool& is_done) {
+// Sets `received` to the program's number for it, if that can be done. For a call that has returned.
+Task give_descriptor(Syscall& call, RealFd given, int& received) {
   using Pair = std::array<int, 2>;
-  const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", fd));
   const Address pair_at = call.stash(Pair{});
   auto make = RemoteCall::to(SYS_socketpair, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0, pair_at);
   co_await call.inject(make);
@@ -54,10 +53,17 @@ Task replace_descriptor(Syscall& call, int fd, RealFd given, bool& is_done) {
   if (is_sent) co_await call.inject(receive);
   parcel = call.tracee.load<Parcel>(at).value_or(Parcel{});
   co_await call.inject(close_receiver);
-  if (parcel.part().cmsg_type != SCM_RIGHTS) co_return;
+  if (parcel.part().cmsg_type == SCM_RIGHTS) received = parcel.descriptor();
+}
 
-  auto put = RemoteCall::to(SYS_dup3, parcel.descriptor(), fd, procfs::field(info, "flags:", 8) & O_CLOEXEC);
-  auto close_copy = RemoteCall::to(SYS_close, parcel.descriptor());
+// Puts `given` in the place of the program's descriptor `fd`.
+Task replace_descriptor(Syscall& call, int fd, RealFd given, bool& is_done) {
+  const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", fd));
+  int copy = -1;
+  co_await give_descriptor(call, std::move(given), copy);
+  if (copy < 0) co_return;
+  auto put = RemoteCall::to(SYS_dup3, copy, fd, procfs::field(info, "flags:", 8) & O_CLOEXEC);
+  auto close_copy = RemoteCall::to(SYS_close, copy);
   co_await call.inject(put);
   co_await call.inject(close_copy);
   is_done = put.result == fd;
@@ -117,12 +123,59 @@ Task learn_size(Syscall& call, int fd, const std::string& lane) {
   co_await call.await(start);
 }
 
+// To close any descriptor of that file would end the lock.
+bool has_record_lock(const Syscall& call, const procfs::Inode& file) {
+  const pid_t tid = call.tracee.tid();
+  if (call.process.services().unlisted_locks.has(file, call.process.real_pid())) return true;
+  return std::ranges::any_of(procfs::numbers_in(tid, "fd"), [&](int fd) {
+    return procfs::read(tid, fmt::format("fdinfo/{}", fd)).find(" POSIX ") != std::string::npos &&
+           procfs::inode_behind(tid, fd) == file;
+  });
+}
+
+// Leaves `file` empty unless `stream` is a shared log, and its path leads to it here.
+Task open_log_here(Syscall& call, Stream stream, RealFd& file) {
+  Services& services = call.process.services();
+  std::optional<OpenFileStatus> found;
+  if (services.places && !call.process.traits.has_own_filter) co_await describe(call, stream, found);
+  if (!found || (found->flags & O_APPEND) == 0 || services.places->is_local(found->path)) co_return;
+  const auto opened = std::make_shared<RealFd>();
+  const auto open = [opened, log = *found] {
+    RealFd anew = RealFd::open(log.path, log.flags & (O_ACCMODE | O_APPEND | O_SYNC));
+    struct stat status {};
+    if (fstat(anew.get(), &status) == 0 && status.st_ino == log.file.inode) *opened = std::move(anew);
+    return OrErrno<bool>(true);
+  };
+  const auto start = [&](const std::function<void()>& done) {
+    services.agent.workers().run(std::hash<std::string>{}(found->path), open,
+                                 [done](const OrErrno<bool>&) { done(); });
+  };
+  co_await call.await(start);
+  file = std::move(*opened);
+}
+
+// The one behind the stream, if its home is here. `other` is an opening of the same file.
+RealFd very_opening(const Syscall& call, const Stream& log, const RealFd& other) {
+  RemoteStreams& streams = call.process.services().streams;
+  const auto file = procfs::inode_behind(getpid(), other.get());
+  for (const int home : streams.homes()) {
+    if (procfs::inode_behind(getpid(), home) == file && streams.find_file(home, fcntl(home, F_GETFL)) == log)
+      return RealFd(fcntl(home, F_DUPFD_CLOEXEC, 0));
+  }
+  return RealFd();
+}
+
+// Others can be injected only once a call has returned.
+Task skip(Syscall& call) {
+  call.rewrite(RemoteCall::to(SYS_getuid));
+  co_await call.run();
+}
+
 }  // namespace
 
-Task gather_log(Syscall& call, int flags) {
+Task gather_log(Syscall& call, int fd, int flags) {
   if ((flags & (O_APPEND | O_PATH)) != O_APPEND || (flags & O_ACCMODE) == O_RDONLY) co_return;
   Services& services = call.process.services();
-  const auto fd = static_cast<int>(call.result());
   const auto file = procfs::inode_behind(call.tracee.tid(), fd);
   const std::string path = procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", fd));
   const bool is_nameless = (flags & O_TMPFILE) == O_TMPFILE || path.starts_with("/memfd:");
@@ -139,6 +192,7 @@ Task gather_log(Syscall& call, int flags) {
   };
   co_await call.await(seek);
   if (*is_here) co_return co_await learn_size(call, fd, path);
+  if (has_record_lock(call, *file)) co_return;  // As after take_log_back.
   bool is_done = false;
   co_await put_proxy_in_place(call, fd, flags, is_done);
   if (is_done) co_return;
@@ -148,28 +202,57 @@ Task gather_log(Syscall& call, int flags) {
       path)});
 }
 
+// As fdopen does for "a". A locked opening must stay the one that it is.
+Task begin_to_append(Syscall& call) {
+  if (call.int_arg(1) != F_SETFL || (call.int_arg(2) & O_APPEND) == 0 || !call.process.services().places)
+    co_return;
+  const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", call.int_arg(0)));
+  const auto flags = static_cast<int>(procfs::field(info, "flags:", 8));
+  if ((flags & O_APPEND) != 0 || info.find("lock:") != info.npos) co_return;
+  co_await call.run();
+  if (call.result() == 0) co_await gather_log(call, call.int_arg(0), flags | O_APPEND);
+}
+
 // A file server's clients look at a file afresh when they lock it, so such a program needs no keeper. The
 // lock is the process's own, and so may be taken through another opening.
-Task take_log_back(Syscall& call, const OpenFileStatus& log) {
-  const auto opened = std::make_shared<RealFd>();
-  const auto open = [opened, log] {
-    RealFd file = RealFd::open(log.path, log.flags & (O_ACCMODE | O_APPEND | O_SYNC));
-    struct stat found {};
-    if (fstat(file.get(), &found) == 0 && found.st_ino == log.file.inode) *opened = std::move(file);
-    return OrErrno<bool>(true);
-  };
-  const auto start = [&](const std::function<void()>& done) {
-    call.process.services().agent.workers().run(std::hash<std::string>{}(log.path), open,
-                                                [done](const OrErrno<bool>&) { done(); });
-  };
-  co_await call.await(start);
-  if (!*opened) co_return;
-  call.rewrite(RemoteCall::to(SYS_getuid));  // Others can be injected only once it has returned.
-  co_await call.run();
+Task take_log_back(Syscall& call, Stream log) {
+  RealFd file;
+  co_await open_log_here(call, log, file);
+  if (!file) co_return;
+  const auto proxy = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
+  if (proxy && call.process.services().once_locked.contains(*proxy)) {
+    file = very_opening(call, log, file);  // No other has its flock.
+    if (!file) co_return;
+  } else {
+    IoResult offset;
+    co_await call.perform(Io::seek(log, 0, SEEK_CUR), false, offset);
+    if (offset.error == EINTR || call.is_running() || call.was_interrupted()) co_return call.restart();
+    if (offset.error != 0 || ::lseek(file.get(), static_cast<off_t>(offset.count), SEEK_SET) < 0) co_return;
+  }
+  co_await skip(call);
   bool is_done = false;
-  co_await replace_descriptor(call, call.int_arg(0), std::move(*opened), is_done);
+  co_await replace_descriptor(call, call.int_arg(0), std::move(file), is_done);
   if (is_done) co_return call.restart();
   call.fail(ENOLCK);
+}
+
+Task use_log_here(Syscall& call, Stream log, int index) {
+  RealFd file;
+  co_await open_log_here(call, log, file);
+  if (!file) co_return;
+  const auto inode = procfs::inode_behind(getpid(), file.get());
+  if (!inode || has_record_lock(call, *inode)) co_return;
+  co_await skip(call);
+  int fd = -1;
+  co_await give_descriptor(call, std::move(file), fd);
+  if (fd < 0) co_return call.fail(EMFILE);
+  auto use = RemoteCall::to(call.number(), call.arg(0), call.arg(1), call.arg(2), call.arg(3), call.arg(4),
+                            call.arg(5));
+  use.arguments.at(index) = fd;
+  auto close_it = RemoteCall::to(SYS_close, fd);
+  co_await call.inject(use);
+  co_await call.inject(close_it);
+  call.answer(use.result);
 }
 
 }  // namespace vproc::native::calls

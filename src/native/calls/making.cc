@@ -558,7 +558,7 @@ Task create(Syscall& call, int folder_index, int path_index, int flags) {
   const Duration began = time_for_files();
   if (call.is_answered() && !is_local) co_return co_await note_miss_through_link(call, given);
   if (!call.is_answered()) co_await run_open(call, path);
-  if (call.result() >= 0) co_await gather_log(call, flags);
+  if (call.result() >= 0) co_await gather_log(call, static_cast<int>(call.result()), flags);
   if (call.result() == -ENXIO && (flags & O_NONBLOCK) != 0) co_return co_await seek_reader(call, path);
   if (call.result() == -ENOENT && (flags & O_CREAT) != 0) {
     LocalName name;

@@ -254,6 +254,7 @@ void trap_terminal(Rules& rules) {
 void trap_making(Rules& rules) {
   for (const int call : making_calls) rules.trap({call});
   for (const int call : looking_calls) rules.trap({call});
+  rules.trap({SYS_fcntl}, {int_is(1, F_SETFL), {2, SCMP_CMP_MASKED_EQ, O_APPEND, O_APPEND}});
   rules.trap({SYS_open, SYS_openat});
   rules.trap({SYS_newfstatat}, {{3, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, 0}});
   rules.trap({SYS_statx}, {{2, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, 0}});

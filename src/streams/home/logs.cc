@@ -10,6 +10,7 @@ namespace vproc::streams {
 namespace {
 
 constexpr Duration sweep_interval = 250ms, retry_interval = 10ms;
+constexpr int most_misses = 3;
 constexpr std::size_t most_lent = 1 << 12;  // Of a job's logs here that only its real programs may have.
 
 }  // namespace
@@ -155,21 +156,35 @@ void Logs::on(const Keeper& keeper) {
 }
 
 // The keeper may have given the log up meanwhile. But a home that arrives asks again.
-void Logs::send(const Key& key, const std::shared_ptr<Home>& home, NodeId keeper) {
-  const auto if_refused = [this, key, id = home->id] {
+void Logs::send(const Key& key, const std::shared_ptr<Home>& home, NodeId keeper, int misses) {
+  const auto if_refused = [=, this, id = home->id] {
     const auto log = homes_.find(id);
     if (log == nullptr) return;
     const int error = std::exchange(log->open->immovable, 0);
     if (error == 0 || error == EAGAIN) return seek_soon(key, id);
-    // With these the keeper has another file under that name.
-    if (error != ENOENT && error != ESTALE) {
-      hooks_.notify(key.first, {fmt::format("appends to {} from two machines may overwrite each other, since "
-                                            "one machine could not make them all: {}",
-                                            log->open->path, describe_errno(error))});
-    }
-    settle_here(*log);
+    // It may have been renamed on its way, and each offer has its latest name.
+    if ((error == ENOENT || error == ESTALE) && misses < most_misses)
+      return send(key, log, keeper, misses + 1);
+    keep_apart(log, error);
   };
   if (!handover_.send_file(home, keeper, if_refused)) seek_soon(key, home->id);
+}
+
+// Nothing is lost if the file has been removed.
+void Logs::keep_apart(const std::shared_ptr<Home>& home, int error) {
+  home->open->file->locate(
+      lifetime_.guard([this, error, weak = std::weak_ptr(home)](const OrErrno<FilePlace>& place) {
+        const auto log = weak.lock();
+        if (log == nullptr) return;
+        homes_.deputies().check_flush(*log, place);
+        if (place || (error != ENOENT && error != ESTALE)) {
+          hooks_.notify(log->open->job.id,
+                        {fmt::format("appends to {} from two machines may overwrite each other, since "
+                                     "one machine could not make them all: {}",
+                                     place ? place->path : log->open->path, describe_errno(error))});
+        }
+        settle_here(*log);
+      }));
 }
 
 // A lock must not be lost with a node that has nothing to do with its holder, as after `exec 9>>lock`. And a

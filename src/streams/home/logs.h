@@ -48,7 +48,8 @@ class Logs {
   void answer(Incarnation asker, const Claim& claim);
   void on(const Keeper& keeper);
   void join(const std::shared_ptr<Home>& home, Kept& kept);
-  void send(const Key& key, const std::shared_ptr<Home>& home, NodeId keeper);
+  void send(const Key& key, const std::shared_ptr<Home>& home, NodeId keeper, int misses = 0);
+  void keep_apart(const std::shared_ptr<Home>& home, int error);
   bool give_back(const std::shared_ptr<Home>& home, Incarnation locker, std::function<void()> again);
   void settle_here(Home& home);
   bool keeps(const Key& key, NodeId asker);

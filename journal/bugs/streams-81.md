@@ -1,0 +1,7 @@
+# streams-81: a log that its keeper could not find by name was written on two machines
+
+If the keeper's open failed with `ENOENT` or found another file, the opening stayed where it was, and nothing was said. Its lines could overwrite the keeper's, with status 0.
+
+The offer is now made up to three more times, each with the name that the file then has. If the keeper still cannot open a file that exists, `vp run` names it and does not exit 0. That is left for a log that another machine renames just as it is opened.
+
+Test: the case `log-is-whole-though-its-name-is-missed-or-changed`. Cost: such a rotation fails the job even if no line was lost.
