@@ -13,3 +13,7 @@ The binary is stripped, so the table is found by its size among the addresses th
 Tests: `ctrl-c-leaves-its-grace-to-a-program-that-ignores-it`, `ctrl-c-sends-sigterm-to-a-background-bash-script`, `ctrl-c-leaves-its-grace-to-a-dash-frame-that-ignores-it`, `ctrl-c-leaves-its-grace-to-a-bash-frame-that-ignores-it`, `ctrl-c-ends-a-background-program-that-only-borrows-sigint`. The last guards against errors of the new rules.
 Later tests: `ctrl-c-leaves-its-grace-to-a-bash-frame-whose-library-ignores-it`, `ctrl-c-tells-a-real-shells-background-from-its-trap` and `moved-bash-keeps-its-grace-by-a-later-trap`.
 Each program that a background dash executes costs a read of dash's code, 80 KB, and each `&` of bash's a private copy of one page. This is also K12.
+
+**The breakpoint undid `trap '' TRAP`.** The kernel forces a breakpoint's SIGTRAP through, by resetting its action and unblocking it. A bash that ignores or blocks that signal now gets no breakpoint, or loses it, and so keeps its grace like one without the function: `background-bash-that-ignores-sigtrap-goes-on-ignoring-it`.
+
+**A program that ignored SIGINT itself lost its grace at its next `system`,** which took back the program's own call along with its own. Only the latest call is now taken back, and never for `vfork`, which Python uses and `system` does not: `ctrl-c-leaves-its-grace-to-a-program-that-ignores-it-and-calls-system`.

@@ -14,6 +14,6 @@ They also said that a long handler has the next start inside it. That stays: han
 **Effects inside a handler.** While a program was really inside a handler, a signal that it catches still waited, and the handler could see that signal's effects meanwhile. Delivering it at once would break the order of signals, since the first handler may not have begun.
 Now, while a signal is kept back, the program's threads stop after every call. If the result may be news of another process (a read, a poll or a wait that found something, `EPIPE`, `ESRCH`), the signal is delivered inside the handler before the call returns, as on Linux.
 Another thread that could take the signal waits for it instead. Tests: `handler-sees-no-effect-of-a-caught-signal-before-it-comes`, `handler-gets-no-news-of-a-caught-signal-before-it-comes`.
-It costs three more stops for each call that a program makes while signals are queued for it. That was not measured. What a handler reads from shared memory or finds in a folder is not watched.
+It costs three more stops for each call that a program makes while signals are queued for it. On a crowded machine, 3,000 queued signals whose handler writes a byte took 12 s, where they had taken 3 to 4 s, and threads that do nothing but make calls almost stand still meanwhile. What a handler reads from shared memory or finds in a folder is not watched.
 
 K22 is no bug beyond this. The contract promises a real program count and order at the handler, and those hold; Linux nests handlers too. A signal that comes just as a write begins could have come just before it on Linux.

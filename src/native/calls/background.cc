@@ -3,6 +3,7 @@
 #include <elf.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <cstring>
 
@@ -13,6 +14,7 @@ namespace vproc::native::calls {
 namespace {
 
 constexpr std::size_t largest_dash = 1 << 20, largest_bash = 16 << 20;
+constexpr std::uint8_t int3 = 0xcc;
 constexpr std::array<std::uint8_t, 2> as_for_a_child{SIGINT, SIGQUIT};
 
 bool is_in_background(const Process& process) {
@@ -101,16 +103,23 @@ const Prologue* prologue_in(std::uint32_t code) {
   return found == prologues.end() ? nullptr : found;
 }
 
+bool put_code(const Tracee& tracee, Address at, std::uint8_t byte) {
+  const RealFd memory = RealFd::open(procfs::path(tracee.tid(), "mem"), O_WRONLY);
+  return pwrite(memory.get(), &byte, 1, static_cast<off_t>(at)) == 1;
+}
+
 // A bash that began with SIGINT ignored makes no call for a trap on it, and keeps no note of one. So it gets
 // a breakpoint, which its forks inherit and a move carries like any other change to its memory.
+// It gets none while it ignores or blocks SIGTRAP, since the kernel would undo that at the breakpoint.
 bool watch_for_trap(const Syscall& call) {
   Breakpoint& breakpoint = call.process.traits.breakpoint;
   if (breakpoint.at != 0) return true;
+  const procfs::ThreadStatus status = procfs::status(call.tracee.tid());
+  if (((status.ignored | status.blocked) & bit_of(SIGTRAP)) != 0) return false;
   const Address at = find_ignore_signal(call);
   const std::uint32_t original = call.tracee.load<std::uint32_t>(at).value_or(0);
   if (prologue_in(original) == nullptr) return false;
-  const RealFd memory = RealFd::open(procfs::path(call.tracee.tid(), "mem"), O_WRONLY);
-  if (pwrite(memory.get(), "\xcc", 1, static_cast<off_t>(at)) == 1) breakpoint = {at, original};
+  if (put_code(call.tracee, at, int3)) breakpoint = {at, original};
   return breakpoint.at != 0;
 }
 
@@ -186,6 +195,8 @@ void follow_interrupts(const Syscall& call, Address handler, const procfs::Threa
              (!awaits_child(before) || (before.blocked & bit_of(SIGINT)) != 0)) {
     lineage.ignores_interrupts_again = call.arg(2) != 0;
     set_in_background(call.process, false);
+  } else {
+    lineage.ignores_interrupts_again = false;  // An earlier call was its own choice, whatever this one is.
   }
   lineage.has_set_interrupts |= handler != default_handler;
 }
@@ -237,11 +248,15 @@ bool pass_breakpoint(Process& process, const Tracee& tracee) {
   const Prologue* prologue = prologue_in(breakpoint.original);
   Registers registers = tracee.registers();
   if (prologue == nullptr || registers.rip != breakpoint.at + 1) return false;
+  // After a prologue of one byte, a signal that somebody has sent may find the program at the same place.
+  if (prologue->size == 1 && tracee.signal_info().si_code != SI_KERNEL) return false;
   registers.rip = breakpoint.at + prologue->size;
   if (prologue->pushed != nullptr)
     tracee.store(registers.rsp -= sizeof(Address), registers.*prologue->pushed);
   tracee.set_registers(registers);
-  if (registers.int_arg(0) != SIGINT) return true;
+  if (registers.int_arg(0) != SIGINT && registers.int_arg(0) != SIGTRAP) return true;
+  if (put_code(tracee, breakpoint.at, static_cast<std::uint8_t>(breakpoint.original)))
+    process.traits.breakpoint = {};
   process.traits.is_background_bash = false;
   process.lineage.began_to_ignore_interrupts = false;
   set_in_background(process, false);
@@ -262,9 +277,10 @@ void make_up_for_interrupt(Process& process) {
   process.signals().deliver();
 }
 
-// `system` ignores both signals, and then spawns its shell.
+// `system` ignores both signals, and then spawns its shell. It uses `clone`, whereas Python uses `vfork`.
 void note_spawn(const Syscall& call) {
-  if (call.process.lineage.last_ignored == as_for_a_child) take_back(call.process);
+  if (call.number() != SYS_vfork && call.process.lineage.last_ignored == as_for_a_child)
+    take_back(call.process);
 }
 
 void note_execve(const Syscall& call) {
