@@ -1,5 +1,7 @@
-# programs-75: a poll does not see that the job's reader has gone
+# programs-75: a poll did not see that the job's reader had gone
 
-**Still open.** The documents gave this as a difference, but it is not what Linux does. The client learns that its stdout is closed only by writing to it. No fix was built. `program-hears-that-the-jobs-reader-has-gone` shows it.
+`vp run tail -f log | head -n 1` did not end until `tail` wrote again. The client learned that its stdout was closed only by writing to it, and the agent watched only pipes between processes for a hang-up.
 
-A user sees: `vp run tail -f log | head -n 1` does not end until `tail` writes again.
+The client now looks at its pipe when it is asked about room, and the agent treats the job's output like any other pipe. Test: `program-hears-that-the-jobs-reader-has-gone`.
+
+A poll that watches the job's output only for a hang-up now costs a round trip to the client, or a quarter of a second if that is silent. One that waits asks four times a second.

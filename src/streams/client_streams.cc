@@ -228,7 +228,7 @@ class ClientStreams::Home {
         Overloaded{[&](const Read& op) { return read(channel, op); },
                    [&](const Write& op) { return write(channel, op.data); },
                    [&](const Await& op) {
-                     return op.direction == Direction::in ? await_input(channel) : await_room(channel);
+                     return op.direction == Direction::in ? await_input(channel) : await_output(channel);
                    },
                    [&](const Seek& op) { return seek(op, is_file); },
                    [&](const Lock&) { return Answer{.error = ENOLCK}; },
@@ -320,6 +320,12 @@ class ClientStreams::Home {
     if (error_of(channel) != 0) return {.count = 1};
     place.was_full |= place.queued >= capacity;
     return {.error = place.queued >= capacity ? EAGAIN : 0};
+  }
+
+  // As a poll does, this sees that a pipe's reader has gone before any write has failed.
+  Answer await_output(Channel channel) {
+    if (devices_.is_pipe(channel) && devices_.probe(channel) == true) return {.count = 1};
+    return {.error = await_room(channel).error, .count = error_of(channel) == EPIPE};
   }
 
   Answer write(Channel channel, std::string_view data) {

@@ -152,7 +152,9 @@ class Watches {
   }
   static bool is_own_side_of_pipe(const Watch& watch) {
     const Stream& stream = watch.proxy->stream();
-    return stream->kind() == Description::Kind::pipe && watch.direction == side_of(stream);
+    const bool is_clients_output = stream->kind() == Description::Kind::client && !stream->is_readable();
+    return (stream->kind() == Description::Kind::pipe || is_clients_output) &&
+           watch.direction == side_of(stream);
   }
 
   // `tail -f` watches its output for nothing else than the reader's end.
