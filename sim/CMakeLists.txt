@@ -14,5 +14,9 @@ endforeach()
 foreach(file costs large)  # An odd seed adds no fault.
   add_test(NAME sim.${file} COMMAND vpsim scenarios ${CMAKE_CURRENT_SOURCE_DIR}/scenarios/${file}.txt --runs 1 --from 1)
 endforeach()
+# It shows an open bug, so it passes only by failing in that way.
+add_test(NAME sim.adopted-zombie-is-found
+         COMMAND vpsim scenarios ${CMAKE_CURRENT_SOURCE_DIR}/scenarios/open.txt adopted-zombie-is-found --runs 1 --from 1)
+set_tests_properties(sim.adopted-zombie-is-found PROPERTIES PASS_REGULAR_EXPRESSION "getpgid found no such process")
 add_test(NAME sim.replay COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/replays-exactly $<TARGET_FILE:vpsim>)
 add_test(NAME sim.plants_fit COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/plants/run --check)

@@ -8,5 +8,6 @@ An orphan's `getppid` also asks, while its adoption is undecided, and so no long
 The case is `subreaper-gets-an-orphan-that-is-made-as-its-call-returns`, and the simulator holds every subreaper to it.
 
 A process that a nearer subreaper adopts during the call may miss the news; that has not been staged.
-A `getppid` that overlaps both the call and its parent's exit can answer 1 just before the subreaper adopts the caller. The model rejects that about once in 10,000 schedules of `--subreapers`, and it is not mended.
+A `getppid` that overlapped both the call and its parent's exit could answer 1 although the subreaper adopted the caller. It now asks again if its answer is not the parent that the caller has by then.
+The scenario is `adopted-while-asking`.
 The limit of eight subreapers is [programs-76](programs-76.md).

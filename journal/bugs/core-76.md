@@ -4,4 +4,4 @@ The simulator found it once its model knew subreapers. A new subreaper told its 
 
 Each parent now passes on its whole list, and a child merges that with its own. It has no cost.
 
-`vpsim random --subreapers` showed it once in 25,000 schedules. It needs two messages to cross on their way to a process that moves, and a scenario that tried that passed without the fix.
+`vpsim random --subreapers` showed it once in 25,000 schedules. In the scenario `subreapers-cross` the two messages cross because a process between moves. The plant `subreaper-placed-by-count` puts the bug back.

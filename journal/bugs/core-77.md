@@ -6,4 +6,4 @@ A node that skips a view must assume that another may have died in it. That put 
 
 A zombie was handed to a subreaper as if it lived, and its status followed. If its parent's node died in between, the status was wrong. It now comes with the request.
 
-Only `vpsim random --subreapers` shows them; there is no fixed scenario. Neither fix has a cost.
+The scenarios are `subreaper-skips-a-view` and `zombie-half-handed-over`, and the plants `skipped-view-unasked` and `zombie-adopted-alive` put the bugs back. Neither fix has a cost.

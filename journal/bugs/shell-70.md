@@ -2,8 +2,11 @@
 
 Under `set -m`, its `wait` hung for a stopped child. A stop of the whole job must not end a script's waits, and the shell kept that rule for the rest of its life.
 
-It now passes over only the stops that it finds when it is continued. The case is `script-that-was-stopped-sees-a-later-child-stop`.
+It now keeps the rule only until it forks while it has no living child. The case is `script-that-was-stopped-sees-a-later-child-stop`.
 
-**Still open.** It cannot tell those from the stop of one child alone that came while it was stopped itself. The case is `script-sees-a-child-that-stopped-while-it-was-stopped`.
+A first attempt passed over only the stops that the shell found when it was continued. But a report can come later than that, and then `wait` gave 147 after `vp kill -s STOP --job` and `CONT`.
+It was undone. `StoppedJob.ALateReportOfAStopEndsNoWait` shows that.
 
-A user sees: under `set -m`, `wait` does not return for a child that stopped while the script was stopped too, until that child is continued and ends.
+**Still open.** The shell cannot tell a stop of the whole job from that of one child alone. For that, the report would have to say which it is. The case is `script-sees-a-child-that-stopped-while-it-was-stopped`.
+
+A user sees: under `set -m`, a script that has been stopped and continued, and has had a living child ever since, does not return from `wait` when a child stops.

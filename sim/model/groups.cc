@@ -69,11 +69,10 @@ bool Groups::maybe_allowed(const Process& caller, const Regrouping& change, Stam
   const Process& target = *change.target;
   const Pid session = caller.session.latest();
   // Only its own node may have known of a lost child's exec, or its new session.
-  if (&target != &caller && (world_.is_at_risk(target) || target.adopted_at != never) &&
-      !world_.surely_lives(target) && !world_.is_calm())
-    return true;
-  if (change.had_execed) return false;
-  if (session == target.pid || !target.session.maybe_in(session, call)) return false;
+  const bool may_be_lost = &target != &caller && (world_.is_at_risk(target) || target.adopted_at != never) &&
+                           !world_.surely_lives(target) && !world_.is_calm();
+  if (!may_be_lost && (change.had_execed || session == target.pid || !target.session.maybe_in(session, call)))
+    return false;
   if (change.group == target.pid.number) return true;
   return std::ranges::any_of(
       world_.possible_members(group_numbered(change.group), call), [&](const Process* member) {

@@ -17,6 +17,7 @@ using client::SendSignal;
 
 constexpr Duration list_patience = 20s;  // Well past a silent node's verdict, after which a list is whole.
 constexpr Duration partial_list_patience = 2s;
+constexpr Duration dying_interval = 100ms;
 constexpr std::size_t rows_per_item = 4096;
 
 // `request` as the caller's own, so that no user can spend the request IDs of another.
@@ -116,19 +117,49 @@ void kill(Kernel& kernel, Reruns& reruns, KillTargets& targets, const Session& s
   });
 }
 
-void migrate(Kernel& kernel, const Caller& caller, const Migrate& request, const ClientCall<Migrate>& call) {
-  if (!is_valid(request.to)) return call.fail(Error::no_such_node);
-  kernel.migrate(
-      caller.uid, request.pid, request.to,
-      [call](MoveResult result) {
-        if (result) {
-          call.reply();
-        } else {
-          call.fail(result.error().error, result.error().reason);
-        }
-      },
-      request.force);
-}
+// A dying process turns a move away, but its end may yet wait a long time, for its last output say. The
+// client is told that it has gone only when a listing agrees.
+class Migrations {
+ public:
+  explicit Migrations(Node& node) : kernel_(node.kernel()), timer_(node.timers(), [this] { try_again(); }) {}
+
+  void start(Uid caller, const Migrate& request, const ClientCall<Migrate>& call) {
+    if (!is_valid(request.to)) return call.fail(Error::no_such_node);
+    const auto answered = [=, this](const MoveResult& result) {
+      if (result) return call.reply();
+      const MoveError& failure = result.error();
+      if (failure.error != Error::no_such_process) return call.fail(failure.error, failure.reason);
+      kernel_.list(Scope::of(request.pid), list_patience, false, [=, this](const Result<Listing>& listing) {
+        if (shows_end(listing)) return call.fail(failure.error, failure.reason);
+        put_off_.push_back({caller, request, call});
+        timer_.set_within(dying_interval);
+      });
+    };
+    kernel_.migrate(caller, request.pid, request.to, answered, request.force);
+  }
+
+ private:
+  struct Migration {
+    Uid caller;
+    Migrate request;
+    ClientCall<Migrate> call;
+  };
+
+  static bool shows_end(const Result<Listing>& listing) {
+    if (!listing) return listing.error() == Error::no_such_process;
+    return std::ranges::all_of(listing->rows, [](const auto& row) { return row.state == RunState::zombie; });
+  }
+
+  void try_again() {
+    for (const auto& [caller, request, call] : std::exchange(put_off_, {})) {
+      if (call.is_open()) start(caller, request, call);
+    }
+  }
+
+  Kernel& kernel_;
+  std::vector<Migration> put_off_;
+  Timer timer_;
+};
 
 }  // namespace
 
@@ -136,6 +167,7 @@ void serve_processes(Sessions& sessions, Reruns& reruns) {
   Kernel& kernel = sessions.node().kernel();
   const auto listings = std::make_shared<ListingQueue>(sessions.node());
   const auto targets = std::make_shared<KillTargets>(sessions.node().roster(), sessions.node().post());
+  const auto migrations = std::make_shared<Migrations>(sessions.node());
   sessions.on<ListProcesses>(
       [listings, &kernel](Session& session, auto request, auto call) {
         list_in_turn(kernel, *listings, session.caller().uid, request, call);
@@ -146,9 +178,9 @@ void serve_processes(Sessions& sessions, Reruns& reruns) {
   sessions.on<SendSignal>([&, targets](Session& session, auto request,
                                        auto call) { kill(kernel, reruns, *targets, session, request, call); },
                           client::max_calls_at_once);
-  sessions.on<Migrate>(
-      [&](Session& session, auto request, auto call) { migrate(kernel, session.caller(), request, call); },
-      client::max_calls_at_once);
+  sessions.on<Migrate>([migrations](Session& session, auto request,
+                                    auto call) { migrations->start(session.caller().uid, request, call); },
+                       client::max_calls_at_once);
 }
 
 }  // namespace vproc

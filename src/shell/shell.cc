@@ -48,7 +48,6 @@ void Shell::run_slice() {
     if (services_.options.restore_every_step) process.fuel = 1;
     const std::int64_t fuel = process.fuel;
     if ((state_.foreground != nullptr || state_.jobs != nullptr) && !reap(process)) return self_->wake();
-    state_.waits_through_stops = false;
     if (excess_ != Excess::none && !is_held_up()) fail_for_memory(process);
     flow = interpret(process);
     if (process.has_ended) return;

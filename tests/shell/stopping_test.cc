@@ -1,4 +1,4 @@
-// A shell dies inside a `kill -STOP` of several PIDs, and so orphans their groups. The signal came first.
+// Shells and SIGSTOP.
 #include <gtest/gtest.h>
 
 #include "sim/shells/shell_cluster.h"
@@ -6,6 +6,7 @@
 namespace vproc {
 namespace {
 
+// A shell dies inside a `kill -STOP` of several PIDs, and so orphans their groups. The signal came first.
 class DyingStopper : public testing::Test {
  protected:
   static constexpr NodeId shell_node{4};
@@ -45,6 +46,24 @@ TEST_F(DyingStopper, ItsGrandchildrenAreHungUpIfItIsKilled) {
   begin_to_stop("{ migrate 4; member $1 & echo $! >pid; migrate $1; wait; } & sleep 1; read pid <pid");
   farm.signal(Scope::of(shell), SIGKILL);
   expect_hang_ups();
+}
+
+// The script is continued before the report of its child's stop has reached it.
+TEST(StoppedJob, ALateReportOfAStopEndsNoWait) {
+  sim::ShellCluster farm{{.nodes = 3, .balancing = false}};
+  farm.start("set -m; { migrate 2; sleep 5; } & wait $!; echo $?");
+  farm.cluster().run_for(1s);
+  farm.cluster().network().slow(NodeId{2}, NodeId{1}, 300ms);
+  for (const std::uint8_t signal : {std::uint8_t{SIGSTOP}, std::uint8_t{SIGCONT}}) {
+    bool has_returned = false;
+    farm.cluster().on(NodeId{3}, [&](Node& node) {
+      node.kernel().kill({signal, 1}, {Scope::of(farm.job()), {.signal = signal}},
+                         [&](Result<>) { has_returned = true; });
+    });
+    ASSERT_TRUE(farm.cluster().run_until([&] { return has_returned; }, 3s));
+  }
+  EXPECT_TRUE(farm.finish(60s));
+  EXPECT_EQ(farm.devices.output, "0\n");
 }
 
 }  // namespace

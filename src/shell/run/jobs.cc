@@ -40,6 +40,10 @@ std::string describe_status(Status status) {
 // Adds a child to `job`, in the job's own process group if `grouped`.
 Vproc& fork_member(Process& process, std::unique_ptr<Pproc> child, ShellJob& job, bool grouped, bool place) {
   refresh_ties(process);
+  State& state = process.state;
+  // The report of a stop may come at any time, but only from a child that there was then.
+  if (job.members.empty() && state.foreground == nullptr && (!state.jobs || !state.jobs->has_unfinished()))
+    state.waits_through_stops = false;
   // A pipeline's stages start together, so that its bytes cross no network.
   ForkOptions options{.place = place, .follows_sibling = !job.members.empty()};
   if (grouped) options.group = job.group == 0 ? ForkOptions::Group::lead : ForkOptions::Group::join;
@@ -215,9 +219,6 @@ bool reap(Process& process) {
     const Result<std::optional<Waited>> news = process.self.wait({.stopped = monitor, .continued = monitor});
     if (!news || !*news) return true;
     const auto& [pid, status, usage] = **news;
-    // It was stopped together with this script, and may only be the later to be continued.
-    if (status.kind == Status::Kind::stopped && state.waits_through_stops && !process.is_interactive())
-      continue;
     if (usage != Usage{}) process.jobs().usage.add(usage);
     if (state.foreground != nullptr) charge_search(&state.foreground->job);
     if (state.foreground != nullptr && state.foreground->job.record(pid.number, status)) continue;
@@ -233,7 +234,9 @@ void give_terminal_to(Process& process, std::uint32_t group, ForegroundStep step
   process.scratch().effects.push_back({Io::set_foreground(process.state.terminal, group, step, true)});
 }
 
-bool heeds_stops(const Process& process) { return process.has(Option::monitor); }
+bool heeds_stops(const Process& process) {
+  return process.has(Option::monitor) && (process.is_interactive() || !process.state.waits_through_stops);
+}
 
 Flow await_foreground(Process& process) {
   State& state = process.state;

@@ -65,7 +65,7 @@ struct State {
   bool is_exiting = false;  // The EXIT trap has started.
   bool is_subshell = false;
   bool forked_in_function = false, forked_in_loop = false;
-  // This shell has been stopped since it last looked at its children, and they probably along with it.
+  // This shell may have been stopped along with children that it still has, so their stops say nothing.
   bool waits_through_stops = false;
   // It is placed when its work begins, once it has opened its log.
   bool awaits_placement = false;

@@ -25,6 +25,11 @@ const Call::SetGroup* setpgid_of(const Resident& caller) {
                                               : nullptr;
 }
 
+bool asks_for_ppid(const Resident& caller) {
+  return caller.extras && caller.extras->call &&
+         std::holds_alternative<Call::AskForPpid>(caller.extras->call->what);
+}
+
 // A process that asks for its own move is held up by that move.
 bool acts_on_others(const Call& call, Pid caller) {
   const auto* move = std::get_if<Call::Migrate>(&call.what);
@@ -91,6 +96,9 @@ void Calls::finish(Resident& caller, const Vproc::CallResult& result) {
 
 void Calls::on_return(Resident& caller, const request::CallReturns& returned) {
   if (returned.call != caller.pv.calls) return;
+  // It may have heard of another subreaper since it asked.
+  if (asks_for_ppid(caller) && caller.has_subreapers() && returned.result.ppid != caller.ppid().number)
+    return caller.ppid() == init_pid ? finish(caller, {.ppid = init_pid.number}) : run(caller);
   if (returned.result.error != Error::no_such_process || setpgid_of(caller) == nullptr)
     return finish(caller, returned.result);
   caller.extras->call->runs_at = {};
