@@ -17,7 +17,7 @@ using client::SendSignal;
 
 constexpr Duration list_patience = 20s;  // Well past a silent node's verdict, after which a list is whole.
 constexpr Duration partial_list_patience = 2s;
-constexpr Duration dying_interval = 100ms;
+constexpr Duration dying_interval = 100ms, dying_patience = 20s;
 constexpr std::size_t rows_per_item = 4096;
 
 // `request` as the caller's own, so that no user can spend the request IDs of another.
@@ -121,21 +121,11 @@ void kill(Kernel& kernel, Reruns& reruns, KillTargets& targets, const Session& s
 // client is told that it has gone only when a listing agrees.
 class Migrations {
  public:
-  explicit Migrations(Node& node) : kernel_(node.kernel()), timer_(node.timers(), [this] { try_again(); }) {}
+  explicit Migrations(Node& node) : node_(node), timer_(node.timers(), [this] { try_again(); }) {}
 
   void start(Uid caller, const Migrate& request, const ClientCall<Migrate>& call) {
     if (!is_valid(request.to)) return call.fail(Error::no_such_node);
-    const auto answered = [=, this](const MoveResult& result) {
-      if (result) return call.reply();
-      const MoveError& failure = result.error();
-      if (failure.error != Error::no_such_process) return call.fail(failure.error, failure.reason);
-      kernel_.list(Scope::of(request.pid), list_patience, false, [=, this](const Result<Listing>& listing) {
-        if (shows_end(listing)) return call.fail(failure.error, failure.reason);
-        put_off_.push_back({caller, request, call});
-        timer_.set_within(dying_interval);
-      });
-    };
-    kernel_.migrate(caller, request.pid, request.to, answered, request.force);
+    attempt({caller, request, call, node_.timers().now() + dying_patience});
   }
 
  private:
@@ -143,7 +133,27 @@ class Migrations {
     Uid caller;
     Migrate request;
     ClientCall<Migrate> call;
+    Instant deadline;
   };
+
+  void attempt(const Migration& move) {
+    const auto answered = [this, move](const MoveResult& result) {
+      if (result) return move.call.reply();
+      if (result.error().error == Error::no_such_process) return confirm_end(move);
+      move.call.fail(result.error().error, result.error().reason);
+    };
+    node_.kernel().migrate(move.caller, move.request.pid, move.request.to, answered, move.request.force);
+  }
+
+  void confirm_end(const Migration& move) {
+    const auto listed = [this, move](const Result<Listing>& listing) {
+      if (shows_end(listing)) return move.call.fail(Error::no_such_process);
+      if (node_.timers().now() > move.deadline) return move.call.fail(Error::unavailable, "it is ending");
+      put_off_.push_back(move);
+      timer_.set_within(dying_interval);
+    };
+    node_.kernel().list(Scope::of(move.request.pid), list_patience, false, listed);
+  }
 
   static bool shows_end(const Result<Listing>& listing) {
     if (!listing) return listing.error() == Error::no_such_process;
@@ -151,12 +161,12 @@ class Migrations {
   }
 
   void try_again() {
-    for (const auto& [caller, request, call] : std::exchange(put_off_, {})) {
-      if (call.is_open()) start(caller, request, call);
+    for (const Migration& move : std::exchange(put_off_, {})) {
+      if (move.call.is_open()) attempt(move);
     }
   }
 
-  Kernel& kernel_;
+  Node& node_;
   std::vector<Migration> put_off_;
   Timer timer_;
 };
