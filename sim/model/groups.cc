@@ -40,15 +40,18 @@ void Groups::end_setpgid(Process& caller, Stamp call, std::optional<Error> error
   }
   // A child that has left no record may have changed first, if the answer was lost with a node.
   const bool may_be_lost = world_.is_at_risk(target) || (!world_.is_calm() && !world_.surely_exists(target));
-  if (*error != Error::no_such_process || !may_be_lost) target.group.reject(call);
+  // So may one whose zombie the repeated call cannot let in.
+  const bool is_lost = target.reported == Status::node_failure();
+  if (!is_lost && (*error != Error::no_such_process || !may_be_lost)) target.group.reject(call);
   PROMISE(world_, !surely_allowed(caller, change, call), "{} was kept out of group {}: {}",
           name_of(target.pid), name_of(Pid{change.group}), describe(*error));
 }
 
 // Zombies count, but one that was lost with its node while it changed group may be in either.
 Stamp Groups::surely_in_since(const Process& process, const Scope& group) const {
-  const bool is_in_doubt = world_.is_at_risk(process) && process.group.is_changing();
-  return world_.surely_exists(process) && !is_in_doubt ? world_.member_since(process, group) : never;
+  if (!world_.surely_exists(process)) return never;
+  const Stamp in_doubt_until = world_.is_at_risk(process) ? process.group.last_answer() : 0;
+  return std::max(world_.member_since(process, group), in_doubt_until);
 }
 
 bool Groups::surely_allowed(const Process& caller, const Regrouping& change, Stamp call) const {
@@ -76,7 +79,8 @@ bool Groups::maybe_allowed(const Process& caller, const Regrouping& change, Stam
   if (change.group == target.pid.number) return true;
   return std::ranges::any_of(
       world_.possible_members(group_numbered(change.group), call), [&](const Process* member) {
-        const bool was_in = member != &target || target.group.maybe_in({change.group, 0}, call, call - 1);
+        const bool was_in =
+            member != &target || target.group.maybe_in({change.group, 0}, may_be_lost ? 0 : call, call - 1);
         return was_in && world_.maybe_member(*member, Scope::of(session_led_by(session)), call);
       });
 }

@@ -95,8 +95,9 @@ Stamp World::joined_at(const Process& process, const Scope& scope) {
 
 bool World::maybe_member(const Process& process, const Scope& scope, Stamp from, Stamp until) const {
   if (process.born > until || process.gone < from) return false;
-  // A change that was lost with the process's node may be unknown to the parent that holds its zombie.
-  if (process.reported == Status::node_failure() && process.group.is_changing()) from = 0;
+  // A change that was lost with the process's node may be unknown to the parent that holds its zombie, until
+  // the parent's own call is answered.
+  if (process.reported == Status::node_failure() && process.group.last_answer() >= from) from = 0;
   if (scope.kind == Scope::Kind::group) return process.group.maybe_in(scope.id, from, until);
   if (scope.kind == Scope::Kind::session) return process.session.maybe_in(scope.id, from, until);
   return member_since(process, scope) != never;
@@ -133,7 +134,8 @@ void World::expect_left(Process& process, const Scope& scope, Stamp from, const 
   if (process.born > from || member_since(process, scope) > from) return;
   // The zombie of a process that was lost with its node may be in a group that the process had left.
   const bool changeable = scope.kind == Scope::Kind::group || scope.kind == Scope::Kind::session;
-  if (changeable && is_at_risk(process) && process.group.is_changing()) return expect_dead(process, answer);
+  if (changeable && is_at_risk(process) && process.group.last_answer() >= from)
+    return expect_dead(process, answer);
   expect_gone(process, answer);
 }
 
