@@ -8,6 +8,8 @@ Under `need`, `if not isdir(out): makedirs(out)` or `shutil.copy(picture, "/tmp/
 For a folder, an empty one with the same mode is made here. The frame then knows what it would know on one machine, and may overwrite the file. Whatever needs the older bytes or names still fails the job: reading
 the file, or listing the folder while home's holds anything. So do `rename` and `link` of such a file, which used to fail in silence. A program with mounts or rights of its own gets none of this.
 
+The empty folder at first gave wrong answers of its own ([files-80](files-80.md)).
+
 **Shown by** `frames-that-look-before-they-write-can-be-run-again` and `frame-that-cannot-go-home-sees-that-an-older-file-exists`.
 
 **Cost.** Each miss in a local place reads the program's rights and namespaces. The file has device 0, one link, and one time for all three.

@@ -19,4 +19,4 @@ An exec that misses a program which its user has at home now goes there, or fail
 not in the kernel's cache. A shell that is away asks its agent once more for each such open or program. A folder in `/tmp` that users share, and that different users happened to make on two machines,
 sends a frame home, or fails it.
 
-**Limits.** An open that creates its file can still meet one that was planted in the instant after the walk. The loader that an ELF file names is not walked.
+Opens that create a file, renames and a program's loader came later, with [files-83](files-83.md).

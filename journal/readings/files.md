@@ -16,3 +16,12 @@ short locks failed a job (files-53). Locks and WAL databases still lost updates 
 
 Two doubts were only read. The notice about a killed process's slow files does not forbid success, which agrees with "SIGKILL never waits for this". Each exit that
 leaves something on another machine walks the residents of its machine's nodes once or twice; that was not timed.
+
+## A later reading: planted files, stand-ins, the TMPDIR's marker and locks
+
+- `test_the_folder_is_removed_although_the_jobs_first_node_died` expected one name, and now expects just the folder and its marker. It still demands that nothing is left, so it is as strict.
+- `machines` in the cases' library takes a number of nodes, and is the same without one. `ties_test.cc` only has one more stub.
+
+Six attempts broke a fix: files-80 to files-84, and files-87. Staging inotify and `fuser` gave files-85 and files-86, and a sibling of files-80 gave files-88. `SO_PEERCRED` held.
+Only read, with no fault found: the walk's own `ENOENT` under `chroot`, other mounts and a changed user; the order in which the marker is removed; presumed claims.
+A program that passes over one "database is locked" and gets in later no longer fails its job (files-71). We left that, since SQLite may give that answer on one machine too.

@@ -564,8 +564,29 @@ std::string marker_text(const std::string& folder) {
   return fmt::format("to remove {}", fs::path(folder).filename().native());
 }
 
+// It is a small file where there can be no links.
+int make_marker(const std::string& path, const std::string& text) {
+  if (symlink(text.c_str(), path.c_str()) == 0) return 0;
+  if (errno != EPERM && errno != EOPNOTSUPP && errno != ENOSYS) return errno;
+  Handle file(AT_FDCWD, path, O_WRONLY | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR);
+  if (file.error() != 0) return file.error();
+  const int error = write(file.fd(), text.data(), text.size()) < 0 ? errno : file.close_now();
+  if (error != 0) unlink(path.c_str());
+  return error;
+}
+
+bool is_marked(const local::Remove& removal) {
+  const auto marker = status_at(AT_FDCWD, removal.marker);
+  if (!marker || !is_ours(*marker)) return false;
+  const std::string text = marker_text(removal.path);
+  if (S_ISREG(marker->stx_mode))
+    return read_at(Handle(AT_FDCWD, removal.marker, O_RDONLY), 0, text.size() + 1) == text;
+  std::error_code ignored;
+  return fs::read_symlink(removal.marker, ignored) == text;
+}
+
 Outcome carry_out(const local::MakeFolder& folder) {
-  if (symlink(marker_text(folder.path).c_str(), folder.marker.c_str()) != 0) return failure();
+  if (const int error = make_marker(folder.marker, marker_text(folder.path))) return failure(error);
   if (mkdir(folder.path.c_str(), S_IRWXU) != 0) {
     const int error = errno;
     unlink(folder.marker.c_str());
@@ -603,11 +624,7 @@ int empty_out(const local::Remove& removal) {
 // The marker goes before the folder's name is free, and after its contents, so a crash costs an empty folder
 // at most.
 Outcome carry_out(const local::Remove& removal) {
-  const auto marker = status_at(AT_FDCWD, removal.marker);
-  std::error_code ignored;
-  const bool is_marked =
-      marker && is_ours(*marker) && fs::read_symlink(removal.marker, ignored) == marker_text(removal.path);
-  if (!is_marked && !removal.inode) return {};
+  if (!removal.inode && !is_marked(removal)) return {};
   const int error = empty_out(removal);
   unlink(removal.marker.c_str());
   if (error != 0) return error == ENOENT ? Outcome() : failure(error);

@@ -164,12 +164,11 @@ void Locality::follow_rename(Vproc& process, const std::string& from, const std:
 void Locality::on(Vproc& process, const Looked& look) {
   const bool is_listing = look.how == Looked::How::listed;
   if (look.path.size() > longest_name || look.pattern.size() > longest_name) return;
-  if (look.how == Looked::How::stood_in) return void(looks_.note(process, look));
-  if (is_listing && !look.is_by_shell && looks_.has_stood_in(process.job().id, look.path) &&
-      looks_.note(process, look)) {
-    for (const char* pattern : {"*", ".*"})
-      on(process, Looked{look.path, look.how, pattern, /*is_by_shell=*/true});
-  }
+  if (look.how == Looked::How::stood_in) return check_stand_in(process, look);
+  // It may have been only a file that was to take the place of home's.
+  if (look.how == Looked::How::removed && looks_.has_heard_of(process.job().id, look.path) &&
+      looks_.note(process, look))
+    expect_none_at_home(process, {look.path}, /*only_older=*/true);
   if (is_listing ? is_in_whole_folder(process, look.path + '/')
                  : look.how != Looked::How::removed && is_familys(process, look.path))
     return;
@@ -188,6 +187,29 @@ void Locality::on(Vproc& process, const Looked& look) {
     told();
   };
   ask_home(process, {look.path, look.pattern, /*of_any_user=*/!is_listing}, answered);
+}
+
+// The process has changed a folder that stands in for home's, or with a pattern may have listed it. Each
+// question is asked once.
+void Locality::check_stand_in(const Vproc& process, const Looked& use) {
+  if (!looks_.note(process, {use.path + "/" + use.pattern, Looked::How::stood_in})) return;
+  // What it writes there now replaces nothing.
+  looks_.note(process, {use.path, use.pattern.empty() ? Looked::How::missed : Looked::How::listed});
+  if (use.pattern.empty()) return expect_none_at_home(process, {use.path}, /*only_older=*/false);
+  for (const char* pattern : {"*", ".*"})
+    expect_none_at_home(process, {use.path, pattern, /*of_any_user=*/true}, /*only_older=*/false);
+}
+
+void Locality::expect_none_at_home(const Vproc& process, const local::Match& match, bool only_older) {
+  if (!is_away(process)) return;
+  const JobId job = process.job().id;
+  const auto answered = [=, this, home = home_of(process), began = process.job().began_ns,
+                         told = kernel_.expect_notice(job)](const OrErrno<local::Reply>& reply) {
+    if (!reply || (!reply->entries.empty() && (!only_older || reply->entries.front().born_ns < began)))
+      tell_of_absence(job, match.path, home);
+    told();
+  };
+  ask_home(process, match, answered);
 }
 
 void Locality::ask_home(const Vproc& process, local::Match match, FileCallback<local::Reply> done) {
@@ -393,12 +415,13 @@ std::optional<bool> Locality::is_at_home(Vproc& process, const std::string& path
 }
 
 // A name that is missing is reported as such, since it could be planted before the kernel looks.
-std::optional<int> Locality::objection_to(Vproc& process, const local::Vet& use, bool may_be_missing) {
+std::optional<int> Locality::objection_to(Vproc& process, const local::Vet& use, bool creates,
+                                          bool may_be_missing) {
   if (!is_away(process)) return 0;
   if (const std::string name = normal_path(use.path); is_installed(name) && !places_.is_local(name)) return 0;
   Answers& answers = answers_of(process);
   const std::string question =
-      fmt::format("{:d}{:d}{:d}{}", use.runs, use.follows_last, may_be_missing, use.path);
+      fmt::format("{:d}{:d}{:d}{:d}{}", use.runs, use.follows_last, creates, may_be_missing, use.path);
   if (answers.vetted == question) {
     if (answers.objection) answers.vetted.clear();
     return answers.objection;
@@ -419,12 +442,14 @@ std::optional<int> Locality::objection_to(Vproc& process, const local::Vet& use,
     if (error == EINTR || asker == nullptr) known->second.vetted.clear();
     if (asker != nullptr && !is_on_its_way) asker->wake();
   };
-  const auto found = [=, this, runs = use.runs](const OrErrno<local::Reply>& reply) {
+  const auto found = [=, this, runs = use.runs,
+                      is_local = places_.ties(normal_path(use.path))](const OrErrno<local::Reply>& reply) {
     if (!reply) return conclude(reply.error());
-    const bool is_missing =
-        !may_be_missing && !reply->paths.empty() && places_.is_inside(reply->paths.front());
-    vet_each(pid, reply->entries, runs,
-             [=](int error) { conclude(error == 0 && is_missing ? ENOENT : error); });
+    const bool is_missing = !may_be_missing && !reply->paths.empty() && (!creates || reply->exist.empty()) &&
+                            places_.is_inside(reply->paths.front());
+    const bool is_free = !may_be_missing && creates && is_local && std::ranges::count(reply->exist, 0) != 0;
+    const int otherwise = is_missing ? ENOENT : is_free ? name_is_free : 0;
+    vet_each(pid, reply->entries, runs, [=](int error) { conclude(error != 0 ? error : otherwise); });
   };
   context_.files.tend(process.job(), use, lifetime_.guard(found));
   return std::nullopt;
@@ -612,7 +637,10 @@ void Locality::seek_at_home(Vproc& process, const Sought& sought, const OnFound&
     if (is_file && sought.aim == Aim::overwrite) return done({}, {});
     if (is_file && (sought.aim == Aim::remove || (sought.aim == Aim::unlink && is_older)))
       return remove_at_home(*caller, missed, done);
-    if (is_older && (is_file || is_folder) && sought.aim == Aim::describe) return done({}, facts_of(missed));
+    if (is_older && (is_file || is_folder) && sought.aim == Aim::describe) {
+      if (is_file) looks_.note(*caller, {path, Looked::How::stood_in});
+      return done({}, facts_of(missed));
+    }
     if (is_older && !(is_folder && sought.aim == Aim::test))
       tell_of_absence(caller->job().id, path, home_of(*caller));
     done({}, {});
@@ -667,11 +695,12 @@ void Locality::claim_lock(const Vproc& process, const Sought& sought,
                            : sought.aim == Sought::Aim::write_lock ? Locks::Mode::write
                                                                    : Locks::Mode::read;
   looks_.note(process, {sought.thing.name, Looked::How::locked});
-  locks_.claim(process, sought.thing.name, mode, [=, this, pid = process.pid()](NodeId holder) {
+  const auto claimed = [=, this, pid = process.pid()](NodeId holder) {
     const Vproc* caller = kernel_.find(pid);
     if (caller != nullptr && mode == Locks::Mode::database && roster_.is_up(holder)) travel(*caller, holder);
     done(holder != no_node);
-  });
+  };
+  locks_.claim(process, sought.thing.name, mode, /*only_asks=*/sought.cannot_move, claimed);
 }
 
 // A port is no name of the job's own: the caller may well mean some service of its machine.

@@ -29,8 +29,10 @@ class Locality final : public TieKeeper {
   // process is then woken.
   std::optional<bool> is_at_home(Vproc& process, const std::string& path);
   // For a shell that is about to open or execute a path: the errno with which that must fail, or 0. Empty
-  // until that is known; the process is then woken. Each answer is given once.
-  std::optional<int> objection_to(Vproc& process, const local::Vet& use, bool may_be_missing);
+  // until that is known; the process is then woken. Each answer is given once. `name_is_free` asks for
+  // O_EXCL, since a file could be planted before the kernel looks.
+  static constexpr int name_is_free = -1;
+  std::optional<int> objection_to(Vproc& process, const local::Vet& use, bool creates, bool may_be_missing);
   // The process itself has asked to be here, so it means this machine's files from now on.
   void make_home(Vproc& process) const { Kernel::change_ties(process).home = roster_.machine(); }
   // A file could not be made for want of its folder. Names the cause, if that may be that the process is
@@ -80,6 +82,9 @@ class Locality final : public TieKeeper {
   void on(Vproc& process, Surroundings now);
   void on(Vproc& process, const Made& made);
   void on(Vproc& process, const Looked& look);
+  void check_stand_in(const Vproc& process, const Looked& use);
+  // Fails the job if home has a match, and with `only_older` if that is from before the job.
+  void expect_none_at_home(const Vproc& process, const local::Match& match, bool only_older);
   void on(Vproc& process, const OpeningFifo& opening) { is_ready_for_fifo(process, opening.path); }
   void on(Vproc& process, const TriedLock& lock) { locks_.tried(process, lock.path); }
   void on(Vproc& process, const Executed& program);

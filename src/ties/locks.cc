@@ -117,12 +117,12 @@ Locks::Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kerne
   });
 }
 
-void Locks::claim(const Vproc& process, const std::string& path, Mode mode, Done done) {
+void Locks::claim(const Vproc& process, const std::string& path, Mode mode, bool only_asks, Done done) {
   // A user with no memory left waits for idle claims to be swept.
   if (process.memory().is_full() && ours_.size() > most_idle_claims &&
       !ours_.contains({process.job().id, path, mode}))
     return done(roster_.here());
-  requests_[++last_token_] = {{process.job().id, path, mode}, process.pid(), std::move(done)};
+  requests_[++last_token_] = {{process.job().id, path, mode}, process.pid(), only_asks, std::move(done)};
   take(last_token_);
 }
 
@@ -136,7 +136,7 @@ void Locks::take(std::uint64_t token) {
     claim->second.after_test.emplace_back([this, token](bool) { take(token); });
     return;
   }
-  claim->second.takers.insert(request->second.process);
+  if (!request->second.only_asks) claim->second.takers.insert(request->second.process);
   requests_.extract(request).mapped().done(no_node);
 }
 

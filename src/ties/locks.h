@@ -27,8 +27,8 @@ class Locks {
   Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, FileSystem& files);
 
   // Gives a node of another machine where the lock is held. After no_node, the process counts as holding it
-  // until it has `tried`, or has left this node.
-  void claim(const Vproc& process, const std::string& path, Mode mode, Done done);
+  // until it has `tried`, or has left this node, unless it `only_asks`.
+  void claim(const Vproc& process, const std::string& path, Mode mode, bool only_asks, Done done);
   void tried(const Vproc& process, const std::string& path);
 
   std::size_t size() const {
@@ -54,6 +54,7 @@ class Locks {
   struct Request {
     Key key;
     Pid process;
+    bool only_asks = false;
     Done done;
   };
   // For a job's processes on the other nodes of this machine.

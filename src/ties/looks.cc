@@ -53,8 +53,6 @@ bool Looks::is_sure_to_have_made(JobId job, std::string_view folder) const {
   return record != jobs_.end() && record->second.hashes.contains(hash_of(How::made_folder, folder));
 }
 
-bool Looks::has_stood_in(JobId job, std::string_view path) const { return has(job, How::stood_in, path); }
-
 void Looks::sweep() {
   std::erase_if(jobs_, [this](const auto& entry) { return !kernel_.has_processes(entry.first); });
   if (!jobs_.empty()) sweep_timer_.set(sweep_interval);

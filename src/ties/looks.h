@@ -20,8 +20,8 @@ class Looks {
   bool has_missed(JobId job, std::string_view path) const { return has(job, Looked::How::missed, path); }
   bool has_tried_to_remove(JobId job, std::string_view path) const;
   bool has_locked(JobId job, std::string_view path) const { return has(job, Looked::How::locked, path); }
-  // Whether it has made that folder, empty, in place of the one at home.
-  bool has_stood_in(JobId job, std::string_view path) const;
+  // Whether it has been told of home's file of that name.
+  bool has_heard_of(JobId job, std::string_view path) const { return has(job, Looked::How::stood_in, path); }
   bool is_sure_to_have_made(JobId job, std::string_view folder) const;
   std::size_t size() const { return jobs_.size(); }
 

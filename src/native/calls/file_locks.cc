@@ -139,9 +139,9 @@ std::string name_to_claim(const Syscall& call, const std::string& path) {
 
 std::string name_to_claim(const Syscall& call) { return name_to_claim(call, name_of(call, call.int_arg(0))); }
 
-// Answers nothing.
-Task seek(Syscall& call, Aim aim, std::string path, bool& is_elsewhere) {
-  const Sought sought{aim, {Thing::Kind::file, std::move(path)}};
+// Answers nothing. One that only asks about a lock says that it cannot move, and is not taken to hold it.
+Task seek(Syscall& call, Aim aim, std::string path, bool& is_elsewhere, bool only_asks = false) {
+  const Sought sought{.aim = aim, .thing = {Thing::Kind::file, std::move(path)}, .cannot_move = only_asks};
   while (!call.process.can_ask()) co_await call.changed();
   const auto reply = call.process.ask([&] { call.self.seek(sought); });
   while (!*reply) co_await call.changed();
@@ -190,12 +190,11 @@ Task test_among_machines(Syscall& call, struct flock lock) {
   for (const Aim aim : {Aim::read_lock, Aim::write_lock}) {
     if (path.empty() || (aim == Aim::write_lock && lock.l_type != F_WRLCK)) co_return;
     bool is_elsewhere = false;
-    co_await seek(call, aim, path, is_elsewhere);
+    co_await seek(call, aim, path, is_elsewhere, /*only_asks=*/true);
     if (is_elsewhere) {
       lock = {.l_type = static_cast<short>(aim == Aim::read_lock ? F_WRLCK : F_RDLCK), .l_whence = SEEK_SET};
       co_return call.answer_with(call.arg(2), lock);
     }
-    call.self.note(TriedLock{path});
   }
 }
 

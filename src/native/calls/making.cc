@@ -1,11 +1,13 @@
 // Calls that make or look for a thing of the machine's own. They run as they were made, and the core is told
 // what came of them. They are trapped only on a cluster that may have several machines.
+#include <linux/magic.h>
 #include <linux/openat2.h>
 #include <netinet/in.h>
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
+#include <sys/vfs.h>
 
 #include <cstring>
 #include <filesystem>
@@ -16,6 +18,7 @@
 #include "native/process/process.h"
 #include "native/process/surroundings.h"
 #include "native/trace/filter.h"
+#include "native/trace/name_calls.h"
 
 namespace vproc::native::calls {
 namespace {
@@ -25,6 +28,9 @@ using Use = Bond::Use;
 
 constexpr int no_folder_argument = -1;
 constexpr Duration usual_open = 50ms;  // One that takes longer may be waiting at a FIFO.
+// A stand-in is known by this time of access, under any name and on any node. Reading leaves a time in the
+// future alone.
+constexpr timespec mark_of_stand_in{.tv_sec = INT32_MAX - 1, .tv_nsec = 0};
 
 const ties::Places& places_of(const Syscall& call) { return *call.process.services().places; }
 
@@ -118,6 +124,7 @@ Task off_thread(Syscall& call, const std::string& lane, Work work, T& result) {
 struct LocalName {
   std::string path;        // Empty unless it ties.
   std::uint32_t mode = 0;  // 0 if nothing has it.
+  bool is_stand_in = false;
 };
 
 LocalName find_local_name(const ties::Places& places, std::string path) {
@@ -126,7 +133,8 @@ LocalName find_local_name(const ties::Places& places, std::string path) {
                            path.substr(ties::folder_of(path).size()));
   if (!places.is_inside(path) || places.is_untied(path)) return {};
   struct stat status {};
-  return {path, lstat(path.c_str(), &status) == 0 ? status.st_mode : 0};
+  if (lstat(path.c_str(), &status) != 0) return {path};
+  return {path, status.st_mode, S_ISDIR(status.st_mode) && status.st_atim.tv_sec == mark_of_stand_in.tv_sec};
 }
 
 Task locate(Syscall& call, std::string path, LocalName& found) {
@@ -134,6 +142,29 @@ Task locate(Syscall& call, std::string path, LocalName& found) {
   const std::string lane(ties::folder_of(path));
   const auto work = [places = places_of(call), path] { return find_local_name(places, path); };
   co_await off_thread(call, lane, work, found);
+}
+
+// Without waiting for a file server.
+bool surely_has_no_link(const std::string& path) {
+  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS | RESOLVE_CACHED};
+  const long fd = syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how);
+  if (fd < 0) return errno == ENOENT;
+  close(static_cast<int>(fd));
+  return true;
+}
+
+bool may_lead_to_local_place(const Syscall& call, const std::string& given) {
+  const std::string path = ties::normal_path(given);
+  return path.starts_with('/') &&
+         (places_of(call).is_local(path) || (!ties::is_installed(path) && !surely_has_no_link(given)));
+}
+
+Task vet(Syscall& call, int folder_index, int path_index, local::Vet what, bool creates,
+         bool* is_free = nullptr);
+
+// Home will not hear of what the call has done to a stand-in.
+void note_change(const Syscall& call, const LocalName& before) {
+  if (before.is_stand_in && call.result() == 0) call.self.note(Looked{before.path, Looked::How::stood_in});
 }
 
 // For a call that has failed for want of a name, which may be `path`.
@@ -157,11 +188,25 @@ Task make_name(Syscall& call, std::string path, std::string source = "") {
 
 // What takes the place of an older thing is no more the caller's to have removed than that was.
 Task rename(Syscall& call, std::string from, std::string to, int flags) {
-  LocalName older, source, target;
-  if (places_of(call).is_local(ties::normal_path(to))) co_await locate(call, to, older);
-  co_await call.run();
+  LocalName older, moved, source, target;
+  const bool has_folders = call.number() != SYS_rename;
+  for (const int end : {0, 1}) {
+    const local::Vet name{.path = end == 0 ? from : to, .follows_last = false};
+    if (!call.is_answered() && may_lead_to_local_place(call, name.path))
+      co_await vet(call, has_folders ? 2 * end : no_folder_argument, has_folders ? 2 * end + 1 : end, name,
+                   /*creates=*/end == 1);
+  }
+  if (call.is_answered() && call.result() != -ENOENT) co_return;
+  if (!call.is_answered()) {
+    if (may_lead_to_local_place(call, to)) co_await locate(call, to, older);
+    if (may_lead_to_local_place(call, from)) co_await locate(call, from, moved);
+    co_await call.run();
+  }
+  note_change(call, older);
+  note_change(call, moved);
   if (call.result() == -ENOENT) co_return co_await seek_source(call, std::move(from));
   if (call.result() != 0) co_return;
+  if (S_ISREG(moved.mode)) call.self.note(Looked{moved.path, Looked::How::removed});
   co_await locate(call, to, target);
   if (target.path.empty()) co_return;
   co_await locate(call, from, source);
@@ -237,12 +282,32 @@ bool unlinks(const Syscall& call) {
   return call.number() == SYS_unlink || (call.number() == SYS_unlinkat && call.int_arg(2) == 0);
 }
 
-// Answers a stat or an access as home would.
-void answer_as_home(Syscall& call, const FileAtHome& file) {
+bool uses_name(const Syscall& call) {
+  if (call.number() == SYS_utimensat) return call.arg(1) != 0;
+  return std::ranges::count(altering_calls, call.number()) != 0 ||
+         std::ranges::count(consulting_calls, call.number()) != 0;
+}
+
+bool reads_link(const Syscall& call) {
+  return call.number() == SYS_readlink || call.number() == SYS_readlinkat;
+}
+
+// Whether the call needs no more than stat gives.
+bool only_tests(const Syscall& call) {
+  return !uses_name(call) ? is_look(call) : reads_link(call) || call.number() == SYS_chdir;
+}
+
+timespec time_of(const FileAtHome& file) {
   constexpr std::int64_t billion = 1'000'000'000;
+  return {file.modified_ns / billion, file.modified_ns % billion};
+}
+
+// Answers a call that only tests a regular file as home would.
+void answer_as_home(Syscall& call, const FileAtHome& file) {
   constexpr int block = 512;
   const long number = call.number();
-  const timespec time{file.modified_ns / billion, file.modified_ns % billion};
+  const timespec time = time_of(file);
+  if (uses_name(call)) return call.fail(reads_link(call) ? EINVAL : ENOTDIR);
   if (number == SYS_statx) {
     struct statx status {};
     status.stx_mask = STATX_BASIC_STATS;
@@ -279,7 +344,7 @@ void answer_as_home(Syscall& call, const FileAtHome& file) {
 
 // Makes an empty folder in place of home's, and those above it, so that what the program writes there can be
 // brought home. Has the call made again if it succeeds.
-Task stand_in(Syscall& call, std::string path, std::uint32_t mode) {
+Task stand_in(Syscall& call, std::string path, FileAtHome real) {
   const std::string above(ties::folder_of(path));
   LocalName folder;
   co_await locate(call, above, folder);
@@ -287,16 +352,18 @@ Task stand_in(Syscall& call, std::string path, std::uint32_t mode) {
     std::optional<FileAtHome> found;
     const Sought sought{Sought::Aim::describe, {Kind::file, above}};
     co_await seek(call, sought, &found);
-    if (found && S_ISDIR(found->mode)) co_await stand_in(call, above, found->mode);
+    if (found && S_ISDIR(found->mode)) co_await stand_in(call, above, *found);
     co_return;
   }
-  const auto make = [path, mode] {
+  const auto make = [path, real] {
     if (mkdir(path.c_str(), S_IRWXU) != 0) return false;
-    std::ignore = fchmodat(AT_FDCWD, path.c_str(), mode & ALLPERMS, AT_SYMLINK_NOFOLLOW);
+    const std::array times{mark_of_stand_in, time_of(real)};
+    utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW);
+    std::ignore = fchownat(AT_FDCWD, path.c_str(), geteuid(), real.gid, AT_SYMLINK_NOFOLLOW);
+    std::ignore = fchmodat(AT_FDCWD, path.c_str(), real.mode & ALLPERMS, AT_SYMLINK_NOFOLLOW);
     return true;
   };
   bool is_new = false;
-  call.self.note(Looked{path, Looked::How::stood_in});
   co_await off_thread(call, above, make, is_new);
   LocalName made;
   co_await locate(call, path, made);
@@ -311,7 +378,7 @@ Task note_look(Syscall& call, std::string path, Looked::How how, bool is_plain =
   const bool overwrites = has_missed && is_to_overwrite(call, path);
   if (has_missed && !ties::is_systems(path)) {
     using Aim = Sought::Aim;
-    Aim aim = how == Looked::How::found && is_look(call) ? Aim::test : Aim::find;
+    Aim aim = how == Looked::How::found && only_tests(call) ? Aim::test : Aim::find;
     if (is_plain && (aim == Aim::test || unlinks(call)) && is_unconfined(call.process))
       aim = aim == Aim::test ? Aim::describe : Aim::unlink;
     if (overwrites) aim = how == Looked::How::removed ? Aim::remove : Aim::overwrite;
@@ -326,7 +393,7 @@ Task note_look(Syscall& call, std::string path, Looked::How how, bool is_plain =
     } else if (found && S_ISREG(found->mode)) {
       co_return answer_as_home(call, *found);
     } else if (found) {
-      co_await stand_in(call, path, found->mode);
+      co_await stand_in(call, path, *found);
       if (is_restart(call.result())) co_return;
     }
   }
@@ -341,15 +408,6 @@ Task note_miss_through_link(Syscall& call, std::string given) {
   std::string path;
   co_await off_thread(call, lane, follow, path);
   if (places_of(call).ties(path)) co_await note_look(call, std::move(path), Looked::How::found);
-}
-
-// Without waiting for a file server.
-bool surely_has_no_link(const std::string& path) {
-  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS | RESOLVE_CACHED};
-  const long fd = syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how);
-  if (fd < 0) return errno == ENOENT;
-  close(static_cast<int>(fd));
-  return true;
 }
 
 // Whether the kernel will go by the names that the agent makes of that argument. A folder's path can lead
@@ -369,17 +427,15 @@ std::function<bool()> agreement_on(const Syscall& call, int folder_index, int pa
 
 // Anybody may have put a file here under the name of one that the user has at home. Answers unless the call
 // is to be made. A name that is missing is reported as such, since it could be planted before the kernel
-// looks.
-Task vet(Syscall& call, int folder_index, int path_index, local::Vet what, bool creates) {
+// looks. For the same reason, one that is to be made and `is_free` needs O_EXCL.
+Task vet(Syscall& call, int folder_index, int path_index, local::Vet what, bool creates, bool* is_free) {
   const ties::Places& places = places_of(call);
   const std::string path = ties::normal_path(what.path);
-  if (!path.starts_with('/')) co_return;
-  if (!places.is_local(path) && (ties::is_installed(path) || (!what.runs && surely_has_no_link(what.path))))
-    co_return;
+  if (!path.starts_with('/') || (!places.is_local(path) && ties::is_installed(path))) co_return;
   const auto look = [what, root = procfs::path(call.tracee.tid(), "root"),
                      agrees = agreement_on(call, folder_index, path_index)] {
     local::Reply reply = files::find_planted(what, root);
-    if (!reply.paths.empty() && !agrees()) reply.paths.clear();
+    if (!reply.paths.empty() && !agrees()) reply = {.entries = reply.entries};
     return std::optional(reply);
   };
   std::optional<local::Reply> found;
@@ -399,7 +455,9 @@ Task vet(Syscall& call, int folder_index, int path_index, local::Vet what, bool 
     if (error == Error::interrupted) co_return co_await await_departure(call);
     if (error) co_return call.fail(error == Error::not_permitted ? EACCES : EIO);
   }
-  if (!creates && !found->paths.empty() && places.is_inside(found->paths.front())) call.fail(ENOENT);
+  if (is_free != nullptr) *is_free = creates && std::ranges::count(found->exist, 0) != 0;
+  if (creates && !found->exist.empty()) co_return;
+  if (!found->paths.empty() && places.is_inside(found->paths.front())) call.fail(ENOENT);
 }
 
 Duration time_for_files() {
@@ -432,6 +490,53 @@ void note_written(const Syscall& call, const std::string& given, int flags, Dura
                           : only_reads ? Use::open
                                        : Use::touched,
                    .truncates = truncates});
+}
+
+// Whoever has a folder open can list it.
+void note_if_stand_in(const Syscall& call) {
+  const std::string link = fmt::format("fd/{}", call.result());
+  const std::string path = procfs::read_link(call.tracee.tid(), link);
+  struct statx file {};
+  if (places_of(call).ties(path) &&
+      statx(AT_FDCWD, procfs::path(call.tracee.tid(), link).c_str(), AT_STATX_DONT_SYNC,
+            STATX_TYPE | STATX_ATIME, &file) == 0 &&
+      S_ISDIR(file.stx_mode) && file.stx_atime.tv_sec == mark_of_stand_in.tv_sec)
+    call.self.note(Looked{path, Looked::How::stood_in, "*"});
+}
+
+Task warn_watcher(Syscall& call, std::string path) {
+  const auto look = [path] {
+    constexpr std::array<std::uint32_t, 5> servers{NFS_SUPER_MAGIC, FUSE_SUPER_MAGIC, CIFS_SUPER_MAGIC,
+                                                   SMB2_SUPER_MAGIC, CEPH_SUPER_MAGIC};
+    struct statfs mount {};
+    return statfs(path.c_str(), &mount) == 0 &&
+           std::ranges::count(servers, static_cast<std::uint32_t>(mount.f_type)) != 0;
+  };
+  bool is_on_server = false;
+  co_await off_thread(call, path, look, is_on_server);
+  if (is_on_server)
+    call.process.complain(
+        "is told only of changes made on its own machine; `vp run --place here` keeps a job on one");
+}
+
+// Only a miss counts as a look, since programs do this to the files that they have just written.
+Task use_name(Syscall& call) {
+  const long number = call.number();
+  const bool has_folder = number == SYS_fchmodat || number == SYS_fchownat || number == SYS_futimesat ||
+                          number == SYS_utimensat || number == SYS_readlinkat;
+  const std::string given =
+      has_folder ? path_argument(call, 0, 1)
+                 : path_argument(call, no_folder_argument, number == SYS_inotify_add_watch ? 1 : 0);
+  if (number == SYS_inotify_add_watch) co_await warn_watcher(call, given);
+  if (!may_lead_to_local_place(call, given)) co_return;
+  LocalName before;
+  if (std::ranges::count(altering_calls, number) != 0) co_await locate(call, given + "/.", before);
+  co_await call.run();
+  note_change(call, before);
+  if (call.result() != -ENOENT) co_return;
+  const std::string path = ties::normal_path(given);
+  if (!places_of(call).is_local(path)) co_return co_await note_miss_through_link(call, given);
+  if (places_of(call).ties(path)) co_await note_look(call, path, Looked::How::found, path == given);
 }
 
 Task make_numbered(Syscall& call, Kind kind) {
@@ -552,12 +657,23 @@ Task create(Syscall& call, int folder_index, int path_index, int flags) {
   const bool writes = (flags & (O_CREAT | O_TRUNC)) != 0 || (flags & O_ACCMODE) == O_WRONLY;
   const bool may_wait = (flags & (O_NONBLOCK | O_DIRECTORY | O_PATH)) == 0 && !ties::is_installed(path);
   const local::Vet opened{.path = given, .follows_last = (flags & O_NOFOLLOW) == 0};
-  co_await vet(call, folder_index, path_index, opened, (flags & O_CREAT) != 0);
-  const bool is_plain = !is_local && !writes && !may_wait && (flags & O_APPEND) == 0;
+  const bool creates = (flags & O_CREAT) != 0;
+  const bool may_be_local = may_lead_to_local_place(call, given);
+  bool is_free = false;
+  if (may_be_local) co_await vet(call, folder_index, path_index, opened, creates, &is_free);
+  const bool is_plain = !may_be_local && !writes && !may_wait && (flags & O_APPEND) == 0;
   if (call.is_answered() ? call.result() != -ENOENT : is_plain) co_return;
   const Duration began = time_for_files();
-  if (call.is_answered() && !is_local) co_return co_await note_miss_through_link(call, given);
+  if (call.is_answered() && !is_local && !creates) co_return co_await note_miss_through_link(call, given);
+  const bool insists = is_free && is_local && (flags & O_EXCL) == 0 && call.number() != SYS_openat2;
+  if (insists && call.number() == SYS_creat) {
+    call.rewritten.set_call(SYS_open);
+    call.rewritten.set_arg(2, call.arg(1));
+  }
+  if (insists) call.rewritten.set_arg(path_index + 1, flags | O_EXCL);
   if (!call.is_answered()) co_await run_open(call, path);
+  if (insists && call.result() == -EEXIST) co_return call.restart();
+  if (may_be_local && call.result() >= 0 && (flags & O_PATH) == 0 && !writes) note_if_stand_in(call);
   if (call.result() >= 0) co_await gather_log(call, static_cast<int>(call.result()), flags);
   if (call.result() == -ENXIO && (flags & O_NONBLOCK) != 0) co_return co_await seek_reader(call, path);
   if (call.result() == -ENOENT && (flags & O_CREAT) != 0) {
@@ -589,6 +705,7 @@ Task seek_program(Syscall& call) {
 }
 
 bool is_look(const Syscall& call) {
+  if (uses_name(call)) return true;
   if (call.number() == SYS_newfstatat) return (call.int_arg(3) & AT_EMPTY_PATH) == 0;
   if (call.number() == SYS_statx) return (call.int_arg(2) & AT_EMPTY_PATH) == 0;
   return std::ranges::count(looking_calls, call.number()) != 0;
@@ -596,6 +713,7 @@ bool is_look(const Syscall& call) {
 
 Task look(Syscall& call) {
   if (!call.process.services().places) co_return;
+  if (uses_name(call)) co_return co_await use_name(call);
   const long number = call.number();
   const bool removes = number == SYS_unlink || number == SYS_unlinkat || number == SYS_rmdir;
   const bool has_folder = number != SYS_stat && number != SYS_lstat && number != SYS_access &&
@@ -603,9 +721,15 @@ Task look(Syscall& call) {
   const std::string given =
       has_folder ? path_argument(call, 0, 1) : path_argument(call, no_folder_argument, 0);
   std::string path = ties::normal_path(given);
-  const bool seems_shared =
-      path.starts_with('/') && !places_of(call).is_local(path) && !ties::is_installed(path);
-  if (seems_shared && !removes && !surely_has_no_link(given)) {
+  LocalName before;
+  const bool removes_folder = removes && !unlinks(call);
+  if (removes_folder && may_lead_to_local_place(call, given)) co_await locate(call, given, before);
+  if (before.is_stand_in) {
+    co_await call.run();
+    note_change(call, before);
+    co_return;
+  }
+  if (!removes && !places_of(call).is_local(path) && may_lead_to_local_place(call, given)) {
     co_await call.run();
     if (call.result() == -ENOENT) co_await note_miss_through_link(call, given);
     co_return;

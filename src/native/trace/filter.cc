@@ -24,6 +24,8 @@
 #include "native/trace/pins.h"
 #include "native/trace/real_fd.h"
 
+#include "native/trace/name_calls.h"
+
 namespace vproc::native {
 namespace {
 
@@ -255,6 +257,11 @@ void trap_making(Rules& rules) {
   for (const int call : making_calls) rules.trap({call});
   for (const int call : looking_calls) rules.trap({call});
   rules.trap({SYS_fcntl}, {int_is(1, F_SETFL), {2, SCMP_CMP_MASKED_EQ, O_APPEND, O_APPEND}});
+  for (const int call : consulting_calls) rules.trap({call}, {has_no_pass});
+  for (const int call : altering_calls) {
+    if (call != SYS_utimensat) rules.trap({call}, {has_no_pass});
+  }
+  rules.trap({SYS_utimensat}, {{1, SCMP_CMP_NE, 0, 0}, has_no_pass});
   rules.trap({SYS_open, SYS_openat});
   rules.trap({SYS_newfstatat}, {{3, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, 0}});
   rules.trap({SYS_statx}, {{2, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, 0}});

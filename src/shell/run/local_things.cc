@@ -200,7 +200,7 @@ int objection_to(Process& process, std::string_view path, int flags, bool runs) 
       path.starts_with('/') || std::ranges::count(places.local, process.state.settings->folder.path) != 0;
   const std::optional<int> error =
       locality->objection_to(process.self, {process.absolute(path), runs, (flags & O_NOFOLLOW) == 0},
-                             (flags & O_CREAT) != 0 || !is_exact);
+                             (flags & O_CREAT) != 0, !is_exact);
   if (!error) throw Suspended{};
   return *error;
 }

@@ -163,7 +163,9 @@ const Answer& Process::open_once(std::string_view path, int flags) {
   if (scratch().io && has_signal()) scratch().io.interrupt();
   if (asked_ == scratch().answers.size() && !scratch().io) {
     go_to(*this, absolute(path));
-    if (const int error = objection_to(*this, path, flags)) remember(IoResult{.error = error});
+    const int error = objection_to(*this, path, flags);
+    if (error == ties::Locality::name_is_free) flags |= O_EXCL;
+    if (error > 0) remember(IoResult{.error = error});
   }
   const Answer& opened = ask_about(path, [&] {
     Io io = Io::open(reach(path), flags, 0666 & ~state.settings->umask, state.descriptors);
@@ -175,6 +177,7 @@ const Answer& Process::open_once(std::string_view path, int flags) {
 }
 
 const Answer& Process::open(std::string_view path, int flags) {
+  constexpr int most_tries_to_open = 100;
   // As on Linux, /dev/stdin of a regular file is opened anew, if the file's own path leads to it here.
   const Stream named =
       flags == O_RDONLY ? state.descriptors.get(descriptor_named_by(path).value_or(-1)) : nullptr;
@@ -205,10 +208,13 @@ const Answer& Process::open(std::string_view path, int flags) {
     }
   }
   const bool is_new = !tries_new && is_about_to_make(*this, place, flags);
-  const std::size_t first = asked_;
+  int error = open_once(path, flags).error;
+  // A name that was free has been taken meanwhile.
+  for (int tries = 1; error == EEXIST && tries_new && tries < most_tries_to_open; ++tries)
+    error = open_once(path, flags).error;
+  const std::size_t first = asked_ - 1;
   // A link may lead to one of our descriptors, which the agent does not have.
-  if (const int error = open_once(path, flags).error;
-      (error == ELOOP || error == ENOENT) && (flags & O_NOFOLLOW) == 0) {
+  if ((error == ELOOP || error == ENOENT) && (flags & O_NOFOLLOW) == 0) {
     const std::vector<std::string> ends = ask([&] { return Io::follow({absolute(path)}); }).names;
     if (!ends.empty() && ends.front().starts_with("/proc/self/fd/")) return open_once(ends.front(), flags);
   }

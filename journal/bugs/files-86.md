@@ -1,0 +1,9 @@
+# files-86: fuser and lsof miss a job's writer on another machine
+
+They read the descriptors in `/proc`, which has only those of their own machine. `vp run` says so, but the script has its answer, and the status is 0. The same is true of two machines that share NFS.
+
+No fix was tried. The descriptors of other machines' processes would have to be shown in `/proc`, with this machine's device numbers.
+
+**Still open.** `fuser-finds-the-jobs-writer-on-another-machine` is expected to fail.
+
+A user sees: `fuser` and `lsof` say that nobody has a shared file open while the job's frame on another machine has; `vp run` warns of it, and exits 0.
