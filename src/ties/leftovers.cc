@@ -162,11 +162,14 @@ Things::iterator Leftovers::thing_at(const std::string& path) {
   return things_->end();
 }
 
-// A folder that others merely put their own files in is not thereby theirs. A table that is shared has at
-// most one holder who answers for a thing in it.
+// A folder that others merely put their own files in is not thereby theirs, or their children's. A table
+// that is shared has at most one holder who answers for a thing in it.
 bool Leftovers::is_needed_here() const {
   std::size_t steps_left = Dependents::most_steps;
   std::map<const Things*, int> holders;
+  const auto is_answered_for = [this](const Bond& bond) {
+    return bond.owner != pid_ && bond.is_left_by(bond.owner) && context_.kernel.find(bond.owner) != nullptr;
+  };
   const auto shares_a_thing = [&](const Vproc* other) {
     const Ties* ties = Kernel::ties_of(*other);
     if (other->job().id != job_.id || other->must_yield() || ties == nullptr || ties->things() == nullptr ||
@@ -178,8 +181,7 @@ bool Leftovers::is_needed_here() const {
     steps_left -= fewer.size();
     return std::ranges::any_of(fewer, [&](const auto& entry) {
       const auto their = theirs.find(entry.first);
-      return their != theirs.end() && things_->contains(entry.first) &&
-             !their->second.is_left_by(other->pid());
+      return their != theirs.end() && things_->contains(entry.first) && !is_answered_for(their->second);
     });
   };
   return std::ranges::any_of(context_.kernel.residents(), shares_a_thing);
