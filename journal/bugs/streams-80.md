@@ -10,7 +10,9 @@ To take a log back for a record lock ended its `flock`. The program now gets the
 
 **A log that was taken back began at offset 0.** It now keeps its offset. The case is `log-keeps-its-offset-when-it-is-locked`.
 
-**`fchmod`, `fchown`, `futimens`, `fallocate` and `mmap` failed** in a program that could not go to the keeper. They are now made on another opening, which the program has for that one call. A shared mapping that can be written still needs the keeper's node.
+**`fchmod`, `fchown`, `futimens`, `fallocate` and `mmap` failed** in a program that could not go to the keeper. They are now made on another opening, which the program has for that one call. One that holds a record lock on the file takes the log back instead. A shared mapping that can be written still needs the keeper's node.
 The case is `frame-that-cannot-move-changes-its-logs-mode`. An open file's record lock on a log now takes it back too, in a program that has opened a log itself; no case shows that.
 
 Cost: away from the keeper, an open for appending reads the status of each of the program's descriptors.
+
+A record lock on an opening that has an `flock` fails with `ENOLCK` if that opening is on another node and the program cannot go there.

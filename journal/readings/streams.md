@@ -34,3 +34,4 @@
 - **Broke, and is open:** two jobs on one log ([streams-83](../bugs/streams-83.md)).
 - **Held,** away from the keeper: appends by bash, `cat`, `tee`, `dd`, awk, perl, Python's logging and `posix_spawn`; a read of the same opening; `cat log >>log`; and `flock 9` of an inherited log.
   `/proc/self/fd` shows the proxy as a pipe. A program with no descriptor to spare fails its job aloud.
+- **Held too:** bash, `vsh` and Python threads that append, lock and fork under a timer's signals, while the log is rotated and they are moved. No line was lost; only a record lock on top of an `flock` was sometimes refused aloud.

@@ -134,11 +134,13 @@ bool has_record_lock(const Syscall& call, const procfs::Inode& file) {
 }
 
 // Leaves `file` empty unless `stream` is a shared log, and its path leads to it here.
-Task open_log_here(Syscall& call, Stream stream, RealFd& file) {
+Task open_log_here(Syscall& call, Stream stream, RealFd& file, std::string missed = "") {
   Services& services = call.process.services();
   std::optional<OpenFileStatus> found;
   if (services.places && !call.process.traits.has_own_filter) co_await describe(call, stream, found);
-  if (!found || (found->flags & O_APPEND) == 0 || services.places->is_local(found->path)) co_return;
+  if (!found || (found->flags & O_APPEND) == 0 || services.places->is_local(found->path) ||
+      found->path == missed)
+    co_return;
   const auto opened = std::make_shared<RealFd>();
   const auto open = [opened, log = *found] {
     RealFd anew = RealFd::open(log.path, log.flags & (O_ACCMODE | O_APPEND | O_SYNC));
@@ -152,6 +154,7 @@ Task open_log_here(Syscall& call, Stream stream, RealFd& file) {
   };
   co_await call.await(start);
   file = std::move(*opened);
+  if (!file) co_await open_log_here(call, stream, file, found->path);  // It may have been renamed just now.
 }
 
 // The one behind the stream, if its home is here. `other` is an opening of the same file.
@@ -241,7 +244,10 @@ Task use_log_here(Syscall& call, Stream log, int index) {
   co_await open_log_here(call, log, file);
   if (!file) co_return;
   const auto inode = procfs::inode_behind(getpid(), file.get());
-  if (!inode || has_record_lock(call, *inode)) co_return;
+  if (!inode || has_record_lock(call, *inode)) {
+    if (index == 0) co_await take_log_back(call, log);
+    co_return;
+  }
   co_await skip(call);
   int fd = -1;
   co_await give_descriptor(call, std::move(file), fd);

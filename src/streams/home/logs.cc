@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/callbacks.h"
+#include "streams/home/reopening.h"
 
 namespace vproc::streams {
 namespace {
@@ -170,20 +171,30 @@ void Logs::send(const Key& key, const std::shared_ptr<Home>& home, NodeId keeper
   if (!handover_.send_file(home, keeper, if_refused)) seek_soon(key, home->id);
 }
 
-// Nothing is lost if the file has been removed.
+// A file that the keeper cannot find may have been removed, or may only share a number with the keeper's. But
+// if its name no longer leads to it here either, it has been renamed.
 void Logs::keep_apart(const std::shared_ptr<Home>& home, int error) {
-  home->open->file->locate(
-      lifetime_.guard([this, error, weak = std::weak_ptr(home)](const OrErrno<FilePlace>& place) {
+  const std::function<void(bool)> conclude =
+      lifetime_.guard([this, error, weak = std::weak_ptr(home)](bool is_at_risk) {
         const auto log = weak.lock();
         if (log == nullptr) return;
-        homes_.deputies().check_flush(*log, place);
-        if (place || (error != ENOENT && error != ESTALE)) {
+        if (is_at_risk) {
           hooks_.notify(log->open->job.id,
                         {fmt::format("appends to {} from two machines may overwrite each other, since "
                                      "one machine could not make them all: {}",
-                                     place ? place->path : log->open->path, describe_errno(error))});
+                                     log->open->path, describe_errno(error))});
         }
         settle_here(*log);
+      });
+  if (error != ENOENT && error != ESTALE) return conclude(true);
+  home->open->file->locate(
+      lifetime_.guard([this, conclude, weak = std::weak_ptr(home)](const OrErrno<FilePlace>& place) {
+        const auto log = weak.lock();
+        if (log == nullptr) return;
+        homes_.deputies().check_flush(*log, place);
+        if (!place) return conclude(false);
+        reopen(files_, log->open->job, *place,
+               [conclude](const OrErrno<std::shared_ptr<File>>& again) { conclude(!again); });
       }));
 }
 

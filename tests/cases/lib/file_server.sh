@@ -1,8 +1,9 @@
 # file_server MACHINE...: each sees /mnt/server as /mnt/files, through a mount of its own with NFS's caching. Data is trusted
 # until the next open, and an open file's size for three seconds.
 # With `staged=1`, a machine runs its /tmp/at-flush during its next flush, and its /tmp/deny makes its next lookup fail.
+# With `own_numbers=1`, each machine numbers the inodes itself.
 file_server() {
-	gcc -O1 -DSTAGED="${staged:-0}" -D_GNU_SOURCE -I/usr/include/fuse3 -o view -x c - -lfuse3 <<'END'
+	gcc -O1 -DSTAGED="${staged:-0}" -DOWN_NUMBERS="${own_numbers:-0}" -D_GNU_SOURCE -I/usr/include/fuse3 -o view -x c - -lfuse3 <<'END'
 #define FUSE_USE_VERSION 31
 #include <errno.h>
 #include <fcntl.h>
@@ -14,7 +15,7 @@ static int server;
 #define AT(path) server, (path[1] ? path + 1 : ".")
 static int result(long value) { return value < 0 ? -errno : value; }
 static void* begin(struct fuse_conn_info* link, struct fuse_config* config) {
-	config->entry_timeout = 0, config->attr_timeout = 3, config->use_ino = config->hard_remove = 1;
+	config->entry_timeout = 0, config->attr_timeout = 3, config->use_ino = !OWN_NUMBERS, config->hard_remove = 1;
 	return NULL;
 }
 static int look(const char* path, struct stat* s, Open* f) {
