@@ -4,10 +4,10 @@ A shared file outlives the node that opened it, and calls wait for the verdict a
 Node 13 was drained and killed. Each program lost one line, and the job gave 1 with "output to a file was lost with the node that had opened it". The programs ignore a failed write, so the judge saw a skipped step and named P1.
 Unlike in [promises-1](promises-1.md), the line is not in the log, and nothing was in doubt.
 
-The fix of [moves-50](moves-50.md) brought it to real programs, whose openings now go to the log's keeper. The cause is from reading, and was not traced.
-`Handover::conclude` lets the old home depart as soon as the keeper has adopted the opening, and the old home keeps no record. The keeper appoints a deputy only when it hears of that departure.
-If it dies in between, `Arbiter::decide` has no candidate and rules the stream lost. The old home could keep the record that it offered, as the first deputy's copy.
+The fix of [moves-50](moves-50.md) brought it to real programs, whose openings now go to the log's keeper.
+`Handover::conclude` let the old home depart as soon as the keeper had adopted the opening, and the old home kept no record. The keeper appointed a deputy only when it heard of that departure.
+If it died in between, `Arbiter::decide` had no candidate and ruled the stream lost.
 
-**Still open.** The case `frames-append-to-a-log-whose-keeper-dies` failed three times of three on ff86d24. Its control passes, and so does the case on 513b4df.
+A former home that holds the log is now its deputy from the start, with the record that it offered. The keeper answers no call before that deputy has a later one.
 
-A user sees: if the node that keeps a shared log is lost just as a frame on another machine opens that log, the frame's first write gives an I/O error, its line is missing, and the job fails.
+Tests: the cases `frames-append-to-a-log-whose-keeper-dies` and `log-outlives-a-keeper-that-has-just-taken-it`. Cost: one more flag in the answer to an offer.

@@ -71,6 +71,11 @@ void Deputies::appoint(const std::shared_ptr<Home>& home) {
   refresh(home);
 }
 
+void Deputies::appoint_former_home(const std::shared_ptr<Home>& home) {
+  home->open->copies.deputies.push_back({*home->moved_from});
+  files_[home->id] = home;
+}
+
 void Deputies::note_lent(const std::shared_ptr<Home>& home) {
   if (home->open && home->open->log) home->open->log->is_lent = true;
   if (!home->has_regular_file() || home->open->record.is_lent) return;
@@ -270,6 +275,15 @@ void Deputies::on_update(Incarnation from, Update update) {
           std::move(update.account),
           roster_.is_on_this_machine(from.node)};
   for (const RequestName& oldest : update.oldest) copy.record.forget_before(oldest);
+}
+
+void Deputies::keep_offered_record(const Home& former, Incarnation new_home) {
+  const OpenFile& open = *former.open;
+  Copy& copy = copies_[former.id];
+  if (copy.moves > former.moves) return;
+  copy = {new_home,       former.moves + 1,
+          open.job,       {.place = open.record.place, .error = 0, .answers = open.record.answers},
+          former.account, roster_.is_on_this_machine(new_home.node)};
 }
 
 absl::btree_map<StreamId, Deputies::Copy> Deputies::take_copies_of_dead_homes() {

@@ -3,6 +3,7 @@
 // Invariant: before a call on a file with deputies is answered, its bytes have been flushed to the file
 // server, and each deputy has a record that includes it. So any deputy can take the home's place. The first
 // other node that holds the file is a deputy. If that is on the home's machine, so is the first that is not.
+// A log that a holder has sent to its keeper has that holder for a deputy from the start.
 // A deputy is never replaced while it and the home live, so no living deputy's record is out of date.
 #pragma once
 
@@ -17,7 +18,8 @@ class Deputies {
 
   // At a home. Each of these does nothing for a stream that is not a regular file.
   void appoint(const std::shared_ptr<Home>& home);
-  void refresh(const std::shared_ptr<Home>& home);  // The file may have changed without a call.
+  void appoint_former_home(const std::shared_ptr<Home>& home);  // Which has the record that it offered.
+  void refresh(const std::shared_ptr<Home>& home);              // The file may have changed without a call.
   void note_lent(const std::shared_ptr<Home>& home);
   void await_record(const std::shared_ptr<Home>& home, RecordCopies::Waiter waiter);
   // A file outlives its home only once a deputy has its record, so a process waits for this before it leaves.
@@ -38,6 +40,7 @@ class Deputies {
     Account account;
     bool is_on_this_machine = false;  // Its home.
   };
+  void keep_offered_record(const Home& former, Incarnation new_home);
   absl::btree_map<StreamId, Copy> take_copies_of_dead_homes();
 
   std::size_t size() const { return files_.size() + copies_.size(); }

@@ -34,6 +34,7 @@ struct Handover::Adopted {
   static constexpr std::string_view name = "StreamAdopted";
   StreamId id;
   int error = 0;
+  bool makes_deputy = false;  // Of the former home.
 };
 struct Handover::Departed {
   static constexpr std::string_view name = "StreamDeparted";
@@ -180,8 +181,10 @@ void Handover::send_offer(Home& home, const OrErrno<FilePlace>& place) {
             home.open->path);
   Adopt offer{home.id,    roster_.view().number, home.moves + 1,      home.holders,
               home.bytes, home.served,           home.charge.payer(), home.account};
-  if (home.open)
+  if (home.open) {
+    home.open->record.place = *place;
     offer.contents = Adopt::File{home.open->job, *place, home.open->record.answers, home.open->is_for_lock};
+  }
   post_.send(to, offer);
 }
 
@@ -197,10 +200,12 @@ void Handover::adopt(Incarnation from, Adopt offer) {
                                           .holders = std::move(offer.holders),
                                           .account = std::move(offer.account),
                                           .moved_from = from});
-  const auto accept = [this, home, from] {
+  const auto accept = [this, home, from, is_log] {
     PROTOCOL_INVARIANT(homes_.find(home->id) == nullptr, "a stream is adopted by the node that is its home");
+    const bool makes_deputy = is_log && home->holders.in.contains(from);
+    if (makes_deputy) homes_.deputies().appoint_former_home(home);
     homes_.arrive(home);
-    post_.send(from, Adopted{home->id});
+    post_.send(from, Adopted{home->id, 0, makes_deputy});
   };
   if (auto* bytes = std::get_if<ByteQueue>(&offer.contents)) {
     home->bytes = std::move(*bytes);
@@ -236,6 +241,7 @@ void Handover::conclude(Incarnation to, const Adopted& outcome) {
   INVARIANT(home->moving_to == to, "a home has served again while it was on offer");
   if (outcome.error == 0) {
     post_.send(to, Departed{outcome.id});
+    if (outcome.makes_deputy) homes_.deputies().keep_offered_record(*home, to);
     homes_.depart(*home, {to, home->moves + 1});
   } else {
     if (home->open) home->open->immovable = outcome.error;
