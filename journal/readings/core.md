@@ -6,6 +6,8 @@ Somebody who wrote none of them read the changes of d45fcb7a, and tried to break
 
 - [shell-70](../bugs/shell-70.md) had made `wait` give 147 after a job was stopped and continued over a slow link. That part is undone. Ctrl-Z was not affected, since no parent hears of it.
 - The race of `getppid` in [core-71](../bugs/core-71.md) was staged and mended. That of `getpgid` was staged, and is open as [core-80](../bugs/core-80.md).
+- The model rejected a right listing after [core-72](../bugs/core-72.md), so `sim.job_control` failed now and then.
+- The model's check of subreapers looked at every child at each `wait`. That made `big-origin-flooded` four times slower, and on a busy machine it passed its limit. It now skips a parent that has no subreaper.
 
 ## What was only read
 
@@ -17,6 +19,7 @@ Somebody who wrote none of them read the changes of d45fcb7a, and tried to break
 
 - The model let `setpgid` put a lost child into any group. That was looser than [core-72](../bugs/core-72.md) needs. It now excuses only the child's exec and session, and judges the group as before.
 - The model's other changes take effect only once a process has been a subreaper, so the two older workloads are judged as strictly as before.
+- This reading changed the model's excuses for a lost child whose group was changing: see core-72. Nobody else has read that.
 - `liar_test` lost `SetSubreaper`, which is now one of the kinds of `Call` that it draws. The plants `pause-counts` and `setpgid-from-the-grave` only quote the new lines.
 
 ## The new plants

@@ -72,6 +72,8 @@ void Adoptions::adopt(Process& child, Process& subreaper, ViewNumber view) {
 }
 
 void Adoptions::wait(Process& parent, const WaitFor& what, const Result<std::optional<Waited>>& answer) {
+  // Then no child of its is owed to anybody, and it may have very many.
+  if (parent.guardians.empty() && !parent.has_been_subreaper) return;
   for (Process* child : parent.children) {
     const bool is_meant = what.kind != WaitFor::Kind::child || what.number == child->pid.number;
     child->may_be_collected |= is_meant && !what.peek && !child->is_news;
