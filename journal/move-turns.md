@@ -17,3 +17,11 @@ In a plain line, a process that moves itself several times under a flood would w
 
 **Measured, in the simulator.** The test of seed 268 fails without the line, and passes with it, as do 300 seeds of the test that it came from. But that seed also passed when lines were only handed over and not obeyed,
 so it depends on the luck of the schedule. A second test floods one process with moves on slow routes: without the line it fails at its second seed, and with it 100 seeds pass.
+
+## Two limits that are no bugs
+
+**Requests beyond the line's 1,000 places** (K49) have no order among themselves, but each place that comes free goes to one of them, and none is dropped. 4,500 moves of one process, asked for at once, all gave `ok` within 20 s.
+Only a flood that for ever keeps more than 1,000 requests waiting for one process could starve one of its own. A line without a bound would let one user fill a node's memory.
+
+**`vp migrate` can say `unknown`, with status 69** (K27), if it loses every node in the middle of a move. The process may or may not have moved, so each of `ok`, `gone`, `refused` and `retry` could be a wrong answer.
+The four keep their meanings, and a script that knows only those sees a failure.

@@ -244,8 +244,16 @@ class Day {
       fmt::print(" licences%={:.1f} licensed_least/median={:.2f} licensed_most/median={:.2f}",
                  100 * (1 - idle_licences_ / samples_ / (options_.licences * options_.nodes)),
                  quantile(shares, 0) / quantile(shares, 0.5), quantile(shares, 1) / quantile(shares, 0.5));
+      const double median = quantile(shares, 0.5);
       for (int user = 0; user < artists; ++user) shares[user] = users_[user].licensed_all_day;
-      fmt::print(" all_day_least/median={:.2f}", quantile(shares, 0) / quantile(shares, 0.5));
+      const double all_day_median = quantile(shares, 0.5);
+      double least_of_owed = median;  // Among those who have no lead to pay for.
+      for (int user = 0; user < artists; ++user) {
+        if (users_[user].licensed_all_day <= all_day_median)
+          least_of_owed = std::min(least_of_owed, users_[user].licensed_share);
+      }
+      fmt::print(" all_day_least/median={:.2f} owed_least/median={:.2f}",
+                 quantile(shares, 0) / all_day_median, least_of_owed / median);
     }
     fmt::print("\n");
   }

@@ -6,3 +6,4 @@ The measure was wrong, since it left out the day's first 30 frames' time. We tra
 held them while everyone else waited, and then paid for that. Over the whole day those two had 1.35 and 2.44 times the median user's licensed cores. That is what equal shares over time means, so the matcher is unchanged.
 
 `farm-day` now also gives the figure for the whole day, which was 0.77 to 0.97 for seeds 1 to 6. `Day.test_every_user_gets_licences` in `tests/room/test_day.py` holds that to the same bound, for the same seeds.
+It also holds the old figure to that bound, for every user who had no more than the median over the whole day.

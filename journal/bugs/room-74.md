@@ -9,4 +9,5 @@ Random mixtures of endless shots were run in the simulator, with one more need a
 
 The tests are `Turns.ANeedForOneThingIsNotStarvedByWorkThatWantsItAndAnother` and `Mixtures.NoNeedIsStarved`. The longest wait in those 300 mixtures is now 390 frames' time, for a whole node behind the same user's narrow frames.
 
-Nodes are kept somewhat sooner. The day on 40 nodes had 97.2 to 97.7% of the cores running, and on 8 nodes 94.2 to 95.2%. The spread on 40 nodes was 1.7, 2.1 and 13% (seeds 1 to 3).
+Nodes are kept somewhat sooner. The day on 40 nodes had 97.2 to 97.7% of the cores running, and on 8 nodes 94.2 to 95.2%. Over seeds 1 to 10 the mean spread on 40 nodes rose from 3.2 to 3.8%.
+Only seed 2 misses the target of 10%, and it did before: it had 11.8%, and has 13.2%. With three seeds each, on 8 and 16 nodes and with 10-minute frames, no spread changed by more than 2.5 points, either way.

@@ -23,3 +23,25 @@
 - `vp kill --job` on a `--retry` job whose first process was on a silent coordinator, for each of the three; and Ctrl-C when the client's own node was the silent one.
 - 240 short jobs, and 80 at once, from clients that keep a second connection: every status was right.
 - Below a subreaper, with children placed at random: 100 children reaped with `WNOHANG` in a handler while a timer ran, and then vsh's `wait` and `wait -n`, orphans, and bash.
+
+# A second reading of the fixes to stopped clients, attaching and room
+
+## Tests that the fixes changed
+
+- **`tests/room/test_day.py`** came to judge the whole day, which alone would excuse any want in its last part. The verdict of [room-55](../bugs/room-55.md) holds only for a user who has a lead to pay for.
+  So the test now judges the last part too, for every other user, with the same bound and seeds.
+- **`stopped-client-keeps-its-job-when-its-second-node-dies-too`** looks for the second connection in the client's child too, and now fails if there is none. It is stricter.
+
+## What broke
+
+- A client that came back to a job that had been hung up gave 0 without its output ([terminal-80](../bugs/terminal-80.md)), and so did one whose job's agent stalled ([room-83](../bugs/room-83.md)). Both are older than [promises-6](../bugs/promises-6.md),
+  whose notice was given in neither.
+- `need` from a real program, and default needs: [room-80](../bugs/room-80.md), [room-81](../bugs/room-81.md) and [room-82](../bugs/room-82.md).
+- The figures of a farm's day in `docs/room.md` were out of date before [room-74](../bugs/room-74.md), which changed them little.
+
+## What held
+
+- On a machine with no node, `vp-standby` was not left behind and held none of the client's descriptors: in `$(...)`, in a pipeline, with closed standard streams, with SIGCHLD ignored, below a subreaper,
+  under `timeout` with SIGINT, SIGTERM, SIGHUP and SIGKILL, and with 60 clients at once.
+- It is not stopped by SIGTSTP for the client's group, nor caught by 30 pairs of SIGSTOP and SIGCONT at each of 40 starts. To kill it harms no running client.
+- A client that was killed, alone or with its group, had its job hung up after 1.1 s.

@@ -183,6 +183,7 @@ void AttachedClients::stand_by(const Session& session, const client::StandBy& re
     witnesses_.erase(&session);
     for (Vacancy& vacancy : vacancies_) {
       if (vacancy.job.id != job || !std::exchange(vacancy.is_excused, false)) continue;
+      vacancy.fell_silent = session.was_given_up() && !has_witness(vacancy.job);
       vacancy.looks = 0;
       vacancy.look_again(node_.timers().now(), first_look);
     }

@@ -67,6 +67,11 @@ void add_stall(JobRow& row, const Stalls::Table& stalls) {
   row.waiting_for += (row.waiting_for.empty() ? "" : "; ") + stall->second.describe();
 }
 
+// The record of such a hang-up has no notice, since a client that has exited misses nothing.
+bool was_taken_for_exited(const JobRecord& job) {
+  return job.client.is_detached() && job.kill_after && !job.background && job.notices.exit_code(0) == 0;
+}
+
 }  // namespace
 
 template <class Request>
@@ -302,6 +307,11 @@ void JobService::resume(Session& session, ResumeJob request, const ClientCall<Re
     const bool is_anothers =
         job && !job->client.is_detached() && ClientToken{job->client.session} != request.client;
     if (is_anothers) return call.fail_and_dismiss({Error::refused, AttachedClients::taken_over});
+    if (job && was_taken_for_exited(*job) && session.caller().may_control(job->uid)) {
+      Notices loss;
+      loss.add({"the job was hung up, and its later output lost, because its client's connection broke"});
+      call.send(loss);
+    }
     take_over(session, AttachedClients::attacher(session, request.client), job, call.as<AttachJob>());
   };
   session.hold_requests(true);

@@ -60,8 +60,6 @@ bool is_on_path(Process& process, std::string_view name) {
   return found || found.error() != ENOENT;
 }
 
-bool is_caught(int signal) { return signal != SIGKILL && signal != SIGSTOP && signal != SIGCHLD; }
-
 bool asks_to_end(int signal) {
   return signal == SIGINT || signal == SIGTERM || signal == SIGHUP || signal == SIGQUIT;
 }
@@ -92,6 +90,7 @@ std::unique_ptr<Pproc> start_need(Process& process, std::span<const Text> operan
       !(is_program && is_on_path(process, command.front()));
   state.arguments = make_arguments(command);
   if (is_program && !is_own) share_with_other_waiters(state, process.services);
+  if (is_program && is_own) process.self.set_disposition(SIGCHLD, Disposition::default_action);
   set_code(state, process.services, is_own ? R"("$@")" : R"(exec -- "$@")");
   return make_waiter(process.services,
                      {std::move(state), {.need = std::move(options->need), .retries = options->retries}});
@@ -281,15 +280,14 @@ void Retrier::start_attempt() {
   wish_.attempt = attempt.pid().number;
   for (StreamMark& mark : wish_.marks) mark.attempt = wish_.attempt;
   ++wish_.attempts;
-  // So that the attempt's status is kept, even if our parent ignored SIGCHLD.
-  self_->set_disposition(SIGCHLD, Disposition::default_action);
   for (int signal = 1; signal <= max_signal; ++signal) {
-    if (!is_caught(signal)) continue;
+    if (signal == SIGKILL || signal == SIGSTOP) continue;
     if (is_ignoring(self_->disposition(signal))) wish_.ignored[signal] = self_->disposition(signal);
     const auto ignored = wish_.ignored.find(signal);
     attempt.set_disposition(signal,
                             ignored != wish_.ignored.end() ? ignored->second : Disposition::default_action);
-    self_->set_disposition(signal, Disposition::caught);
+    // The attempt's status must be kept, even if our parent ignored SIGCHLD.
+    self_->set_disposition(signal, signal == SIGCHLD ? Disposition::default_action : Disposition::caught);
   }
   wish_.blocked |= self_->blocked();
   attempt.set_blocked(wish_.blocked);

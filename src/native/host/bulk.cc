@@ -83,6 +83,7 @@ void JobAgent::allow(bridge::StreamKey key) {
                                                             });
   }
   granted.is_owed_allowance = false;
+  granted.has_had_allowance |= bytes != 0;
   if (bytes != 0)
     may_write_behind_ = std::min(may_write_behind_ + bytes + most_overdrawn, most_written_behind);
   link_->send(bridge::Allowance{key, bytes});
@@ -125,7 +126,19 @@ void JobAgent::find_pipe_users(int descriptor, StreamHooks::PipeUsers found) {
 }
 
 void JobAgent::on(const bridge::PipeUsers& users) {
+  ++answers_;
   if (const auto look = looks_.extract(users.id)) look.mapped()(users.has_reader, users.has_writer);
+}
+
+// Any question will do, since the agent sends all that it holds ahead of an answer.
+std::uint64_t JobAgent::ask_for_answer() {
+  link_->send(bridge::FindPipeUsers{services_->new_key(), -1});
+  return answers_;
+}
+
+bool JobAgent::may_hold_output(std::uint64_t mark) const {
+  return answers_ == mark &&
+         std::ranges::any_of(granted_, [](const auto& entry) { return entry.second.has_had_allowance; });
 }
 
 }  // namespace vproc::stand_in

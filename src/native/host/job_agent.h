@@ -57,6 +57,9 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   }
   void find_pipe_users(int descriptor, StreamHooks::PipeUsers found);
   void on(const bridge::PipeUsers& users);
+  // Asks for a sign of life. If none has come since that mark, the agent may hold what its programs wrote.
+  std::uint64_t ask_for_answer();
+  bool may_hold_output(std::uint64_t mark) const;
 
   void on(const bridge::Probe& probe);
   void on(const bridge::SeekKeeper& question);
@@ -81,7 +84,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
     Stream stream;
     std::uint64_t grants = 0;
     std::vector<Debt> unacknowledged;  // Of what was written behind to it.
-    bool is_owed_allowance = false;
+    bool is_owed_allowance = false, has_had_allowance = false;
   };
 
   JobId job() const { return link_->job().id; }
@@ -102,6 +105,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   std::shared_ptr<Intake> intake_;
   bridge::Borrow borrowed_;
   std::map<std::uint64_t, StreamHooks::PipeUsers> looks_;
+  std::uint64_t answers_ = 0;                                                // To those.
   std::shared_ptr<const bool> terminal_signals_ = std::make_shared<bool>();  // Shared by those under way.
   std::set<std::pair<Vproc*, Debt>> waiters_;
   std::size_t probes_ = 0, keepers_sought_ = 0;  // That have no answer yet.

@@ -347,9 +347,15 @@ bool StandIn::awaits_intake() const {
 void StandIn::on_timer() {
   self_->wake();
   if (is_gone_ || state_.order != Order::finish) return;
-  is_gone_ = has_asked_spawner_;
-  if (!has_asked_spawner_ && real_pid_ > 0) agent_->link().kill(real_pid_);
-  has_asked_spawner_ = true;
+  is_gone_ = std::exchange(has_asked_spawner_, true);
+  if (!is_gone_) {
+    if (real_pid_ > 0) agent_->link().kill(real_pid_);
+    agents_answers_ = agent_->ask_for_answer();
+  } else if (agent_->may_hold_output(agents_answers_)) {
+    // The agent can say what was lost only when it answers again, and the job's status may be told by then.
+    self_->add_notice(
+        {"a program was killed while its agent was not answering, so its last output may be missing"});
+  }
 }
 
 Pproc::Freeze StandIn::freeze_state() const {

@@ -183,6 +183,7 @@ class StandIn final : public Pproc {
 
   Timer timer_;  // For a start that must wait, or for an end that is overdue.
   bool has_asked_spawner_ = false;
+  std::uint64_t agents_answers_ = 0;  // By then.
   Instant next_look_;
 };
 

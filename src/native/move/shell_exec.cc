@@ -41,6 +41,18 @@ std::string executed_path(Process& process) {
   return {};
 }
 
+// fexecve and execveat reach a program through a descriptor. If that was closed by the call, it is no script.
+std::string without_descriptor(const Process& process, std::string path) {
+  for (const std::string_view folder : {"/dev/fd/", "/proc/self/fd/"}) {
+    if (!path.starts_with(folder)) continue;
+    const std::size_t end = std::min(path.find('/', folder.size()), path.size());
+    const std::string opened =
+        procfs::read_link(process.real_pid(), "fd/" + path.substr(folder.size(), end - folder.size()));
+    return opened.empty() ? procfs::read_link(process.real_pid(), "exe") : opened + path.substr(end);
+  }
+  return path;
+}
+
 // The idle class may be the daemon's doing, and then lasts only while the program yields to a need here.
 std::string to_pass_on(Scheduling scheduling) {
   if (scheduling.policy == SCHED_IDLE) scheduling.policy = SCHED_OTHER;
@@ -57,13 +69,14 @@ bool is_need(const Process& process) {
 std::vector<std::string> under_job_need(Process& process) {
   const ProgramNeeds& needs = process.self().job().needs;
   if (needs.empty() || process.self().is_tenant()) return {};
-  const std::string path = executed_path(process);
-  const auto options = needs.find(std::string(last_component(path)));
+  const std::string given = executed_path(process), path = without_descriptor(process, given);
+  auto options = needs.find(std::string(last_component(given)));
+  if (options == needs.end()) options = needs.find(std::string(last_component(path)));
   std::vector<std::string> command = procfs::strings_in(process.real_pid(), "cmdline");
   if (options == needs.end() || command.empty()) return {};
   // For a script, the kernel has put its interpreter, and perhaps an option, in front of its path.
   const auto reach = command.begin() + std::min<std::ptrdiff_t>(3, std::ssize(command));
-  const auto script = std::find(command.begin() + 1, reach, path);
+  const auto script = std::find(command.begin() + 1, reach, given);
   if (script != reach && last_component(command.front()) != options->first)
     command.erase(command.begin(), script);
   command.front() = path.find('/') == std::string::npos ? "./" + path : path;

@@ -15,7 +15,10 @@ Variable variable_of(const Name& name, std::string_view value, bool exported = f
   return {name.text, Text(value), name.hash, true, exported};
 }
 
-VariableTable initial_variables(const Program& program) {
+// It is a shell only for our convenience, and must hand on what it was given, as `nice` would.
+bool is_need(std::string_view name) { return last_component(name) == "need"; }
+
+VariableTable initial_variables(const Program& program, std::string_view name) {
   VariableTable table;
   table.add(variable_of(names::path, default_path));
   table.add(variable_of(names::ps1, "$ "));
@@ -26,9 +29,13 @@ VariableTable initial_variables(const Program& program) {
     if (equals == std::string_view::npos) continue;
     table.put(variable_of(Name(entry.substr(0, equals)), entry.substr(equals + 1), true));
   }
-  table.put(variable_of(names::ifs, default_ifs));
-  table.put(variable_of(names::optind, "1"));
-  table.put(variable_of(names::ppid, "1"));
+  const auto reset = [&](const Name& variable, std::string_view value) {
+    if (!is_need(name) || table.find(variable.text, variable.hash) == nullptr)
+      table.put(variable_of(variable, value));
+  };
+  reset(names::ifs, default_ifs);
+  reset(names::optind, "1");
+  reset(names::ppid, "1");
   if (table.find(names::pwd.text, names::pwd.hash) == nullptr)
     table.add(variable_of(names::pwd, program.directory, true));
   return table;
@@ -95,7 +102,7 @@ CommandLine read_command_line(Process& process) {
   const State& state = process.state;
   CommandLine result{.name = state.settings->name};
   std::span<const Text> words = state.arguments.list();
-  if (last_component(result.name) == "need") return calling_need(result.name, state.arguments);
+  if (is_need(result.name)) return calling_need(result.name, state.arguments);
   bool has_text = false, chose_monitor = false;
   words = words.subspan(parse_options(words, result.options, [&](char letter, bool) {
     has_text = has_text || letter == 'c';
@@ -155,12 +162,12 @@ State initial_state(Program program, Services& services) {
                                                       .limits = program.limits,
                                                       .niceness = program.niceness,
                                                       .scheduling = program.scheduling});
-  State state{
-      .variables = Variables(initial_variables(program), services.environments, services.recent_environments),
-      .arguments = make_arguments(std::span(words).subspan(1)),
-      .functions = std::make_shared<Functions>(),
-      .settings = std::move(settings),
-      .descriptors = std::move(program.descriptors)};
+  State state{.variables = Variables(initial_variables(program, words.front()), services.environments,
+                                     services.recent_environments),
+              .arguments = make_arguments(std::span(words).subspan(1)),
+              .functions = std::make_shared<Functions>(),
+              .settings = std::move(settings),
+              .descriptors = std::move(program.descriptors)};
   if (words.size() > 1 && words[1] == "--") words.erase(words.begin() + 1);
   state.settings->command = Text(join(words, max_listed_command));
   return state;
@@ -176,18 +183,21 @@ Flow start_shell(Process& process) {
   if (heeds_ties) note_program(process, process.self, command_line.arguments.list(), true);
 
   Settings& settings = unshare(state.settings);
+  const bool hands_on = is_need(settings.name);
   settings.name = command_line.name;
   settings.briefing = {};
   settings.shell_pid = process.self.pid().number;
   // To ignore SIGCHLD would be to lose our children's statuses.
-  process.self.set_disposition(SIGCHLD, Disposition::default_action);
+  if (!hands_on) process.self.set_disposition(SIGCHLD, Disposition::default_action);
   for (int signal = 1; signal <= max_signal; ++signal) {
-    if (process.self.disposition(signal) == Disposition::ignored) settings.ignored_on_entry |= bit_of(signal);
+    if (signal != SIGCHLD && process.self.disposition(signal) == Disposition::ignored)
+      settings.ignored_on_entry |= bit_of(signal);
   }
   if (process.value_of(names::pwd) != directory) process.assign(names::pwd, Text(directory));
   settings.folder = std::move(folder);
   settings.folder.logical_path = std::move(directory);
-  if (process.self.ppid() != init_pid) process.assign(names::ppid, Text::of(process.self.ppid().number));
+  if (!hands_on && process.self.ppid() != init_pid)
+    process.assign(names::ppid, Text::of(process.self.ppid().number));
   const std::uint32_t outside = process.services.options.outside_parent;
   if (outside != init_pid.number && process.self.pid() == leader_of(process.self.job().id))
     process.assign(names::ppid, Text::of(outside));
