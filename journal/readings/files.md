@@ -25,3 +25,5 @@ leaves something on another machine walks the residents of its machine's nodes o
 Six attempts broke a fix: files-80 to files-84, and files-87. Staging inotify and `fuser` gave files-85 and files-86, and a sibling of files-80 gave files-88. `SO_PEERCRED` held.
 Only read, with no fault found: the walk's own `ENOENT` under `chroot`, other mounts and a changed user; the order in which the marker is removed; presumed claims.
 A program that passes over one "database is locked" and gets in later no longer fails its job (files-71). We left that, since SQLite may give that answer on one machine too.
+
+`Bringing.DoesNotHoldUpSigkill` failed because the simulator's files did not know the call that sends a long write ahead, so its large file was never written. They now do, and the test is unchanged.

@@ -67,6 +67,22 @@ class MemoryFiles::OpenFile final : public File {
     files_.answer(std::move(done), data.size());
   }
 
+  void write_within(std::optional<std::uint64_t>, std::string data, RestOfWrite rest,
+                    FileCallback<std::size_t> done) override {
+    if (rest.size == 0) return write(std::move(data), std::move(done));
+    const auto ahead = aside_.extract(rest.id);
+    if (!ahead || ahead.mapped().size() != rest.size)
+      return files_.answer(std::move(done), tl::unexpected(rest_is_missing));
+    write(data + ahead.mapped(), std::move(done));
+  }
+
+  void call(FileCall call, FileCallback<std::string> done) override {
+    if (call.kind != FileCall::Kind::set_aside) return File::call(std::move(call), std::move(done));
+    if (std::string& bytes = aside_[call.size]; bytes.size() >= call.offset)
+      bytes.replace(call.offset, bytes.npos, call.data);
+    files_.answer(std::move(done), std::string());
+  }
+
   void seek(std::int64_t offset, int whence, FileCallback<std::uint64_t> done) override {
     place_.offset = offset + (whence == SEEK_CUR   ? place_.offset
                               : whence == SEEK_END ? inode_->bytes.size()
@@ -87,6 +103,7 @@ class MemoryFiles::OpenFile final : public File {
   MemoryFiles& files_;
   std::shared_ptr<Disk::Inode> inode_;
   FilePlace place_;
+  std::map<std::uint64_t, std::string> aside_;  // Each RestOfWrite that has come ahead.
 };
 
 void MemoryFiles::open(const Job&, std::string path, int flags, std::uint32_t,
