@@ -2,8 +2,10 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <fnmatch.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -113,6 +115,16 @@ bool is_mount_point(const struct statx& status) {
 bool is_same_inode(const struct statx& status, const Entry& entry) {
   return status.stx_ino == entry.inode && birth_of(status).count() == entry.born_ns;
 }
+// Every tmpfs counts its inodes from 1, so two machines can give one number to two things in one tick of the
+// clock. This tells them apart, and goes in the `target` of an entry that is no link. Empty on other mounts.
+std::string volume_of(const Handle& thing) {
+  struct statfs mount {};
+  if (fstatfs(thing.fd(), &mount) != 0 || mount.f_type != TMPFS_MAGIC) return {};
+  return {reinterpret_cast<const char*>(&mount.f_fsid), sizeof mount.f_fsid};
+}
+bool is_the_original(const Handle& thing, const struct statx& status, const Entry& entry) {
+  return is_same_inode(status, entry) && (S_ISLNK(entry.mode) || volume_of(thing) == entry.target);
+}
 bool has_same_size_and_time(const struct statx& status, const Entry& entry) {
   return status.stx_size == entry.size && time_of(status.stx_mtime).count() == entry.modified_ns;
 }
@@ -201,7 +213,7 @@ Entry describe(const std::string& path, std::uint64_t mount, bool may_be_mount_p
     entry.is_in_use = file.error() == 0 && is_open_elsewhere(file);
   }
   if (S_ISSOCK(entry.mode)) entry.is_in_use = is_bound(path);
-  if (S_ISLNK(entry.mode)) entry.target = target_of(spot).value_or("");
+  entry.target = S_ISLNK(entry.mode) ? target_of(spot).value_or("") : volume_of(thing);
   return entry;
 }
 
@@ -378,7 +390,7 @@ OrErrno<Arrival> publish(const Spot& spot, const Handle& draft, const local::Put
   const auto older = status_of(other);
   if (!older || !S_ISREG(older->stx_mode) || older->stx_uid != entry.uid) return failure(EEXIST);
   const bool has_same_bytes = older->stx_size == entry.size && have_same_bytes(draft, other);
-  if (is_same_inode(*older, entry) && (has_same_bytes || entry.born_ns != 0)) return Arrival::same;
+  if (is_the_original(other, *older, entry) && (has_same_bytes || entry.born_ns != 0)) return Arrival::same;
   if (has_same_bytes && has_same_size_and_time(*older, entry)) return Arrival::merged;  // An earlier copy.
   // An empty file keeps its inode, which somebody may be about to lock.
   int error = has_same_bytes && entry.size == 0 ? EEXIST : replace(spot, draft, other, *older, put);
@@ -428,7 +440,7 @@ OrErrno<Arrival> merge(const Spot& spot, const local::Put& put) {
   if (S_ISLNK(entry.mode) && target_of(spot) != entry.target) return failure(EEXIST);
   if (S_ISDIR(entry.mode) ? !is_as_private(*older, entry) : older->stx_uid != entry.uid)
     return failure(EEXIST);
-  if (is_same_inode(*older, entry)) return Arrival::same;
+  if (is_the_original(thing, *older, entry)) return Arrival::same;
   if (S_ISDIR(entry.mode) && put.replaces && birth_of(*older).count() < put.made_after_ns &&
       names_in(thing.path()) != std::vector<std::string>{})
     return failure(EEXIST);
