@@ -10,6 +10,10 @@
 
 **Cost.** A true root must enter that namespace, or use a ticket or another account.
 
+**Why that cost is kept.** A confined root that shares the daemon's files could read the secret anyway, as its owner. But the socket is abstract, so a container that shares only the machine's network reaches it too.
+Before the fix, a root with no capability in such a container, to which the secret was hidden, ran a job as true root outside it: `root-in-a-container-beside-the-daemons-gains-nothing`.
+That is worse than a refusal which names its remedy. The daemon cannot tell the two callers apart, since the kernel gives it the same IDs for both and no PID.
+
 **The rest of K38, and K35 and K39,** were read and not staged.
 
 - A user can take the port or socket name of a node that is stopped, as of any service on Linux. The daemon fails aloud, and no living node or job is harmed. A port below 1024 cannot be taken.

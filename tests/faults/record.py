@@ -154,6 +154,8 @@ class Record:
 
     def could_be_away(self, node, start, end):
         """Whether a fault of this node's own, or the lack of a majority, could have kept it from serving a client."""
+        if not self.faults_between(start, end):
+            return False
         for fault in self.faults:
             if fault.kind != "clock jump" and fault.start <= end and node in (*fault.nodes, *getattr(fault, "far", ())):
                 has_returned = any(fault.t < canary.perched < start for canary in self.canaries[node])

@@ -79,6 +79,11 @@ class Excuses(unittest.TestCase):
         self.assert_excused(checks.only_faults_fail_calls, events, [fault("crash", [VICTIM], 15, 20)],
                             [[fault("crash", [BYSTANDER], 15, 20)], [fault("clock jump", [VICTIM], 15, 20)]])
 
+    def test_a_node_that_stays_away_long_after_the_last_fault_is_not_excused(self):
+        events = [*job("crowd"), call("ps", 75, 25, 25.1, node=VICTIM)]
+        self.assert_excused(checks.only_faults_fail_calls, events, [fault("crash", [VICTIM], 15, 20)],
+                            [[fault("crash", [VICTIM], 1, 2)]])
+
     def test_a_clock_jump_fails_no_call(self):
         events = [*job("crowd"), call("ps", 75, 1, 21)]
         self.assert_excused(checks.only_faults_fail_calls, events, [fault("partition", [BYSTANDER], 1, 21)],
