@@ -299,6 +299,20 @@ bool Coordinator::may_change_seats_by_choice() const {
   return is_calm || context_.now() - calm_at_ >= timing.verdict * 5 / 2;
 }
 
+// One new coordinator restores a majority. So of two that are silent, the one heard last keeps its seat: if
+// it is only paused, its vote comes seconds before a successor's can. Just after a change of seats neither is
+// spared, or the two sides of a cut could take over from each other for ever.
+NodeSet Coordinator::suspects_to_unseat() const {
+  NodeSet suspects = watch_.suspects();
+  std::vector<NodeId> others = context_.charter.coordinators;
+  std::erase(others, context_.here());
+  const bool have_seats_lasted = std::ranges::all_of(
+      context_.charter.former, [this](const FormerTerm& term) { return former_terms_.has_expired(term); });
+  if (others.size() < 2 || !have_seats_lasted || !watch_.hears_half_the_members()) return suspects;
+  const auto silence_of = [this](NodeId node) { return watch_.members().at(node).silence; };
+  return suspects.reset(number_of(std::ranges::min(others, {}, silence_of)));
+}
+
 void Coordinator::apply_succession(Charter& next) const {
   NodeSet candidates;
   NodeSet unfit;
@@ -319,7 +333,7 @@ void Coordinator::apply_succession(Charter& next) const {
   }
   if (takeover_.is_due()) {
     RARE("a coordinator took over from a lost majority");
-    unfit |= watch_.suspects();
+    unfit |= suspects_to_unseat();
   }
   // Nobody votes on itself, so of fewer than three, one that is to be removed must first give up its seat.
   if (next.coordinators.size() < most_coordinators) unfit |= next.cut_off();

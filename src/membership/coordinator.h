@@ -44,6 +44,7 @@ class Coordinator {
   bool apply_verdicts(Charter& next) const;
   bool apply_wishes(Charter& next) const;
   bool apply_joins(Charter& next) const;
+  NodeSet suspects_to_unseat() const;
   void apply_succession(Charter& next) const;
   bool is_condemned(NodeId node) const;
   bool is_admissible(NodeId node, const Applicant& applicant) const;

@@ -228,6 +228,46 @@ TEST_F(LedgerTest, NoJobThatKeepsMovingIsTakenToHaveEndedWhileOneNodeAfterAnothe
   });
 }
 
+TEST_F(LedgerTest, NoJobEndsBeforeItsLossIsToldOfWhileOneNodeAfterAnotherFails) {
+  for_each_seed(Seeds::fixed(120), [this](std::uint64_t seed, bool trace) {
+    form({.nodes = 12, .seed = seed, .weather = {.straggle_percent = 20}, .trace = trace});
+    Random& random = cluster->random();
+    const NodeId asker = others.back();
+    std::vector<NodeId> victims(others.begin(), others.begin() + 5);
+    if (seed % 2 == 0) victims[random.below(5)] = random.pick(coordinators);
+    const Duration period = random.between(1s, 3500ms), first = cluster->now() + 2s;
+    for (int count = 0; count < 12; ++count) {
+      // Its child never exits, so only node failure can end the job.
+      const JobId job = start(cluster->any_node(), {random.any_scale(12s), 0, 1h}, std::nullopt);
+      at(asker, [=, this](Office& office) {
+        office.ledger.await_end(job, [job](const Result<JobRecord>& record) {
+          EXPECT_TRUE(record.value().status == Status::node_failure() || !record->notices.all().empty())
+              << "job " << job.number;
+        });
+        cluster->node(asker)->kernel().list(Scope::of(job), 1s, false, [=, this](Result<Listing> found) {
+          Random& dice = cluster->random();
+          for (int moves = 0; moves < 12; ++moves) {
+            const Duration when = first + dice.between(0, 4) * period + dice.between(-10ms, 5ms);
+            cluster->after(when - cluster->now(), [=, this, pid = dice.pick(found.value().rows).pid] {
+              cluster->on(asker, [=, to = cluster->any_node()](Node& node) {
+                node.kernel().migrate(root_uid, pid, to, [](const MoveResult&) {});
+              });
+            });
+          }
+        });
+      });
+      cluster->run_for(50ms);
+    }
+    cluster->run_for(first - cluster->now());
+    for (const NodeId victim : victims) {
+      cluster->crash(victim);
+      cluster->run_for(period);
+    }
+    cluster->run_for(15s);
+    cluster.reset();
+  });
+}
+
 TEST_F(LedgerTest, AClientsTimeDoesNotStartAgainWhenTheCoordinatorsChange) {
   form({.nodes = 7});
   const JobId job = start(others[0], {.leader_lives = 1h});

@@ -320,6 +320,26 @@ TEST_F(MembershipTest, MostNodesOutliveACutFromAllTheCoordinatorsIfTheyReachTheS
   });
 }
 
+TEST_F(MembershipTest, ACrashedCoordinatorHasItsVerdictInTimeThoughAnotherPausesOnceOrTwice) {
+  for_each_seed(Seeds::fixed(200), [this](std::uint64_t seed, bool trace) {
+    form({.nodes = 6, .seed = seed, .trace = trace});
+    Random& random = fleet->random();
+    fleet->run_for(random.between(0s, 500ms));
+    const NodeId crashed = coordinators()[seed % 3], paused = coordinators()[(seed + 1 + seed % 2) % 3];
+    Duration at = random.between(0s, 4s);
+    for (int pauses = random.between(1, 2); pauses > 0; --pauses) {
+      fleet->after(at, [=, this] { fleet->pause(paused); });
+      fleet->after(at += 2400ms, [=, this] { fleet->resume(paused); });
+      at += random.between(500ms, 2s);
+    }
+    fleet->crash(crashed);
+    EXPECT_TRUE(is_dropped(crashed, 9800ms));
+    fleet->run_for(10s);
+    EXPECT_TRUE(becomes_whole(1s));
+    EXPECT_EQ(fleet->expulsions(), 0);
+  });
+}
+
 TEST_F(MembershipTest, ReplayedDatagramsNeitherKeepADeadNodeAliveNorBringItBack) {
   for (const bool seats_change : {false, true}) {
     form({.nodes = 7});

@@ -1,6 +1,7 @@
 #include "vproc/moves/departures.h"
 
 #include "base/invariant.h"
+#include "vproc/process/orphan_count.h"
 
 namespace vproc {
 
@@ -45,6 +46,7 @@ void Departures::send(Incarnation to, move::Commit commit, const std::vector<Res
       debts_.backlogs().note_move(process->pv.job, process->debt, to);
       kept_jobs_.keep(*process, to.node);
     }
+    if (process->is_orphan()) change_orphan_count(hooks_, *process, +1);  // Until it has landed.
     child_tables_.withdraw(*process);
     departure.copies.push_back(residents_.withdraw(*process));
     departure.tokens.push_back(in_flight_.begin_departure(*process));
@@ -101,6 +103,7 @@ void Departures::end(std::uint64_t token) {
     if (unreported && roster_.is_alive(departure.to) && entry->child.where.moving_to == departure.to) {
       entry->child.where = {departure.to};
     }
+    if (copy->is_orphan()) change_orphan_count(hooks_, *copy, -1);
     child_tables_.let_go(*copy);
     residents_.let_go(*copy);
   }

@@ -1,5 +1,7 @@
 #include "vproc/process/parent_links.h"
 
+#include "vproc/process/orphan_count.h"
+
 namespace vproc {
 
 ParentLinks::ParentLinks(const KernelHooks& hooks) : hooks_(hooks) {}
@@ -13,11 +15,7 @@ void ParentLinks::link(Resident& child, Sighting seen) {
 }
 
 void ParentLinks::count_orphan(const Resident& process, int change) {
-  if (process.pv.pid == leader_of(process.pv.job)) return;
-  std::uint32_t& orphans = process.presence[Resident::in_job]->orphans;
-  const bool had_some = orphans != 0;
-  orphans += change;
-  if (had_some != (orphans != 0) && hooks_.orphans_changed) hooks_.orphans_changed(process.pv.job, !had_some);
+  if (process.pv.pid != leader_of(process.pv.job)) change_orphan_count(hooks_, process, change);
 }
 
 void ParentLinks::unlink(const Resident& child) {

@@ -2,6 +2,7 @@
 
 #include "base/invariant.h"
 #include "base/wait_group.h"
+#include "vproc/process/orphan_count.h"
 
 namespace vproc {
 namespace {
@@ -100,7 +101,16 @@ void Exits::conclude(Resident& process, const KernelHooks::Confirm& closes) {
     return leave(process, closes);
   }
   const WaitGroup told([this, &process, closes] { leave(process, closes); });
-  orphans_.orphan_all(process, told.add());
+  if (process.pv.pid == leader_of(process.pv.job) && process.has_children()) {
+    // Until they have heard, only this node would know that one of them had been lost.
+    change_orphan_count(hooks_, process, +1);
+    orphans_.orphan_all(process, [this, &process, done = told.add()] {
+      change_orphan_count(hooks_, process, -1);
+      done();
+    });
+  } else {
+    orphans_.orphan_all(process, told.add());
+  }
   orphaned_groups_.follow_up(process, told.add());
   announce(process);
   told.close();
