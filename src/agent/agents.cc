@@ -162,7 +162,12 @@ Channel::Hooks Agents::hooks_for(AgentLink& link) {
           .message =
               [this, &link](Kind kind, std::string_view bytes) {
                 const auto held = link.shared_from_this();
-                return handlers_.handle(link, kind, bytes);
+                try {
+                  return handlers_.handle(link, kind, bytes);
+                } catch (const std::exception& error) {  // No error in one job's call may end the daemon.
+                  link.dismiss(fmt::format("its node could not serve it: {}", error.what()));
+                  return true;
+                }
               },
           .failed = [&link](Channel::Failure failure) { link.dismiss(reason_for(failure)); },
           .most_unsent = most_unsent};

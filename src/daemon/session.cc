@@ -102,7 +102,11 @@ void Session::work(const std::function<bool()>& is_over) {
     const std::string frame = std::move(inbox_.front());
     inbox_.pop_front();
     inbox_bytes_ -= frame.size() + frame_overhead;
-    handle(frame);
+    try {
+      handle(frame);
+    } catch (const std::exception& error) {  // No error in one client's request may end the daemon.
+      dismiss({Error::unavailable, fmt::format("the node could not serve a request: {}", error.what())});
+    }
     if (is_over()) break;
   }
   buffers_changed();

@@ -571,9 +571,10 @@ Outcome carry_out(const local::TestLock& test) {
   return Reply{.exist = {static_cast<std::uint8_t>(is_held)}};
 }
 
-// Nobody else can have moved a link of the user's with this text to a marker's name.
-std::string marker_text(const std::string& folder) {
-  return fmt::format("to remove {}", fs::path(folder).filename().native());
+// Nobody else can have moved a link of the user's with this text to a marker's name. Anybody can read it
+// before the folder is made, so it must not name that.
+std::string marker_text(const std::string& marker) {
+  return fmt::format("marker {}", fs::path(marker).filename().native());
 }
 
 // It is a small file where there can be no links.
@@ -590,7 +591,7 @@ int make_marker(const std::string& path, const std::string& text) {
 bool is_marked(const local::Remove& removal) {
   const auto marker = status_at(AT_FDCWD, removal.marker);
   if (!marker || !is_ours(*marker)) return false;
-  const std::string text = marker_text(removal.path);
+  const std::string text = marker_text(removal.marker);
   if (S_ISREG(marker->stx_mode))
     return read_at(Handle(AT_FDCWD, removal.marker, O_RDONLY), 0, text.size() + 1) == text;
   std::error_code ignored;
@@ -598,7 +599,7 @@ bool is_marked(const local::Remove& removal) {
 }
 
 Outcome carry_out(const local::MakeFolder& folder) {
-  if (const int error = make_marker(folder.marker, marker_text(folder.path))) return failure(error);
+  if (const int error = make_marker(folder.marker, marker_text(folder.marker))) return failure(error);
   if (mkdir(folder.path.c_str(), S_IRWXU) != 0) {
     const int error = errno;
     unlink(folder.marker.c_str());

@@ -366,8 +366,8 @@ OrErrno<FilePlace> Locate::perform(Descriptor& file) const {
   std::error_code error;
   const auto path = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd), error);
   if (error || status.st_nlink == 0) return tl::unexpected(ENOENT);
-  return FilePlace{without_false_mark(path, status), flags, status.st_ino, offset,
-                   static_cast<std::uint64_t>(status.st_size)};
+  return FilePlace{without_false_mark(path, status),           flags,        status.st_ino, offset,
+                   static_cast<std::uint64_t>(status.st_size), status.st_uid};
 }
 
 std::string_view path_of(const PathOperation& operation) {

@@ -35,6 +35,7 @@ struct FilePlace {
   std::uint64_t inode = 0;
   std::uint64_t offset = 0;
   std::uint64_t size = 0;
+  std::uint32_t owner = 0;
 };
 
 inline bool is_kernels_file(std::string_view path) {

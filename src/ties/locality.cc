@@ -627,6 +627,8 @@ void Locality::seek_at_home(Vproc& process, const Sought& sought, const OnFound&
   ask_home(process, {path}, [=, this, pid = process.pid()](const OrErrno<local::Reply>& reply) {
     Vproc* caller = kernel_.find(pid);
     if (caller == nullptr || !reply || reply->entries.empty()) return done({}, {});
+    // One that is about to make that name here only wants to know who may use home's.
+    if (sought.aim == Aim::describe && sought.cannot_move) return done({}, facts_of(reply->entries.front()));
     // The argument that it has missed means home's file.
     if (bond_to(*caller, path) != nullptr)
       Kernel::change_ties(*caller).remove({Kind::file, path}, caller->memory());

@@ -22,6 +22,8 @@ struct Heard {
   std::size_t holds = 0;
 };
 
+struct Impossible {};
+
 class Liar : public testing::Test {
  protected:
   Liar() {
@@ -155,6 +157,13 @@ TEST_F(Liar, CannotKeepAKilledProcessAliveBySayingNothing) {
   EXPECT_EQ(ends[liars_user], Status::killed(SIGKILL));
 }
 
+TEST_F(Liar, IsDismissedIfServingItThrows) {
+  agents.on<Impossible>([](agent::AgentLink&, Impossible) { throw std::bad_alloc(); });
+  lie(Impossible{});
+  EXPECT_EQ(ends.at(liars_user), Status::killed(SIGKILL));
+  expect_bystander_unharmed();
+}
+
 TEST_F(Liar, HarmsNoOtherJobWhateverItSays) {
   std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the same lies in every run.
   for (int lies = 0; lies < 20'000; ++lies) {
@@ -163,7 +172,9 @@ TEST_F(Liar, HarmsNoOtherJobWhateverItSays) {
                   b::SetParentDeathSignal, b::SetUser, b::AddNotice, b::Note, b::TookSignal, b::TakeSignal,
                   b::Raise, b::Identify, b::Fork, b::Wait, b::WhichEnded, b::Probe, b::Call, b::BecomeShell,
                   b::Exit, b::AddUsage, b::Finished, b::MoveReply, b::WantChunk, b::Chunk, b::WantAllowance,
-                  b::WroteBehind, b::Borrow, b::ReadBorrowed, b::PipeUsers>(random);
+                  b::WroteBehind, b::Borrow, b::ReadBorrowed, b::PipeUsers, b::OpenTerminal,
+                  b::TerminalSignal, b::NoteLock, b::SeekKeeper, b::Metered, b::Stays, b::Weighed,
+                  b::VisitHome, b::Halted, b::WroteAstray, b::Copied>(random);
     if (ends.contains(liars_user) || liar().channel == nullptr) start(liars_user);
   }
   expect_bystander_unharmed();

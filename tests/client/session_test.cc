@@ -33,6 +33,18 @@ TEST_F(SessionTest, AnOlderClientIsServedOnlyWhatHasNotChanged) {
   EXPECT_NE(dismissal().find("protocol 3"), std::string::npos);
 }
 
+struct Impossible : Ping {
+  static constexpr std::string_view name = "impossible";
+};
+
+TEST_F(SessionTest, ARequestThatThrowsEndsOnlyItsConnection) {
+  cluster.layers<Services>(NodeId{1}).clients.sessions().on<Impossible>(
+      [](Session&, auto, const auto&) { throw std::bad_alloc(); });
+  client.start(Impossible{});
+  EXPECT_NE(dismissal().find("could not serve"), std::string::npos);
+  EXPECT_TRUE(is_served(bystander));
+}
+
 TEST_F(SessionTest, ALapsedTicketServesOnlyItsOwnJob) {
   const auto start = [](FrameClient& some) {
     const CallId run = some.start(StartJob{.launch = shell_text("sleep 1000")});

@@ -145,7 +145,9 @@ Task open_log_here(Syscall& call, Stream stream, RealFd& file, std::string misse
   const auto open = [opened, log = *found] {
     RealFd anew = RealFd::open(log.path, log.flags & (O_ACCMODE | O_APPEND | O_SYNC));
     struct stat status {};
-    if (fstat(anew.get(), &status) == 0 && status.st_ino == log.file.inode) *opened = std::move(anew);
+    // The caller may have given up our rights, and have led the path to another file system.
+    if (fstat(anew.get(), &status) == 0 && status.st_ino == log.file.inode && status.st_uid == log.file.uid)
+      *opened = std::move(anew);
     return OrErrno<bool>(true);
   };
   const auto start = [&](const std::function<void()>& done) {

@@ -167,6 +167,42 @@ void note_change(const Syscall& call, const LocalName& before) {
   if (before.is_stand_in && call.result() == 0) call.self.note(Looked{before.path, Looked::How::stood_in});
 }
 
+// For something new that only its owner may use. It stays so if its group would be the wrong one.
+void give_rights_of(const FileAtHome& model, const RealFd& thing) {
+  struct stat made {};
+  if (fstat(thing.get(), &made) != 0 || made.st_uid != geteuid() ||
+      ((made.st_mode ^ model.mode) & S_IFMT) != 0)
+    return;
+  const bool is_alike_for_all = (model.mode >> 3 & S_IRWXO) == (model.mode & S_IRWXO);
+  if (fchown(thing.get(), made.st_uid, model.gid) == 0 || is_alike_for_all)
+    fchmod(thing.get(),
+           (model.mode & (S_ISDIR(model.mode) ? ALLPERMS : ACCESSPERMS)) | (made.st_mode & S_IRWXU));
+}
+
+void give_folder_rights_of(const FileAtHome& model, const std::string& path) {
+  give_rights_of(model, RealFd::open(path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW));
+}
+
+// For a call that is about to make a name, where at home it would find the user's own file or folder. If that
+// is closed to others, it is given as `model`, and the call makes something private.
+Task keep_private(Syscall& call, std::string path, int mode_index, mode_t type,
+                  std::optional<FileAtHome>& model) {
+  if ((call.arg(mode_index) & (S_IRWXG | S_IRWXO)) == 0 || call.process.traits.has_changed_user ||
+      !places_of(call).ties(ties::normal_path(path)))
+    co_return;
+  LocalName name;
+  co_await locate(call, std::move(path), name);
+  if (name.path.empty() || name.mode != 0) co_return;
+  const Sought sought{.aim = Sought::Aim::describe, .thing = {Kind::file, name.path}, .cannot_move = true};
+  while (!call.process.can_ask()) co_await call.changed();
+  const auto reply = call.process.ask([&] { call.self.seek(sought); });
+  while (!*reply) co_await call.changed();
+  const std::optional<FileAtHome>& found = (*reply)->file;
+  if (!found || (found->mode & S_IFMT) != type || (found->mode & S_IROTH) != 0) co_return;
+  model = found;
+  call.rewritten.set_arg(mode_index, call.arg(mode_index) & S_IRWXU);
+}
+
 // For a call that has failed for want of a name, which may be `path`.
 Task seek_source(Syscall& call, std::string path) {
   LocalName name;
@@ -224,16 +260,19 @@ Task rename(Syscall& call, std::string from, std::string to, int flags) {
 
 // A folder that only its owner may enter is taken to be for the maker alone, as those of mkdtemp are. One
 // that was there already is no less needed than if it had been made.
-Task make_folder(Syscall& call, std::string path, int mode) {
+Task make_folder(Syscall& call, std::string path, int mode_index) {
+  std::optional<FileAtHome> model;
+  co_await keep_private(call, path, mode_index, S_IFDIR, model);
   co_await call.run();
   if (call.result() != 0 && call.result() != -EEXIST) co_return;
   LocalName name;
   co_await locate(call, std::move(path), name);
   if (name.path.empty()) co_return;
   const bool is_new = call.result() == 0;
+  if (is_new && model) give_folder_rights_of(*model, name.path);
   note_made(call, {.thing = {Kind::file, std::move(name.path)},
                    .use = is_new ? Use::made : Use::touched,
-                   .whole = is_new && (mode & 077) == 0,
+                   .whole = is_new && (call.arg(mode_index) & 077) == 0,
                    .is_folder = true});
 }
 
@@ -359,8 +398,7 @@ Task stand_in(Syscall& call, std::string path, FileAtHome real) {
     if (mkdir(path.c_str(), S_IRWXU) != 0) return false;
     const std::array times{mark_of_stand_in, time_of(real)};
     utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW);
-    std::ignore = fchownat(AT_FDCWD, path.c_str(), geteuid(), real.gid, AT_SYMLINK_NOFOLLOW);
-    std::ignore = fchmodat(AT_FDCWD, path.c_str(), real.mode & ALLPERMS, AT_SYMLINK_NOFOLLOW);
+    give_folder_rights_of(real, path);
     return true;
   };
   bool is_new = false;
@@ -663,16 +701,21 @@ Task create(Syscall& call, int folder_index, int path_index, int flags) {
   if (may_be_local) co_await vet(call, folder_index, path_index, opened, creates, &is_free);
   const bool is_plain = !may_be_local && !writes && !may_wait && (flags & O_APPEND) == 0;
   if (call.is_answered() ? call.result() != -ENOENT : is_plain) co_return;
+  std::optional<FileAtHome> model;
+  if (!call.is_answered() && (flags & (O_CREAT | O_EXCL)) == O_CREAT && call.number() != SYS_openat2)
+    co_await keep_private(call, given, path_index + (call.number() == SYS_creat ? 1 : 2), S_IFREG, model);
   const Duration began = time_for_files();
   if (call.is_answered() && !is_local && !creates) co_return co_await note_miss_through_link(call, given);
   const bool insists = is_free && is_local && (flags & O_EXCL) == 0 && call.number() != SYS_openat2;
   if (insists && call.number() == SYS_creat) {
     call.rewritten.set_call(SYS_open);
-    call.rewritten.set_arg(2, call.arg(1));
+    call.rewritten.set_arg(2, call.rewritten.arg(1));
   }
   if (insists) call.rewritten.set_arg(path_index + 1, flags | O_EXCL);
   if (!call.is_answered()) co_await run_open(call, path);
   if (insists && call.result() == -EEXIST) co_return call.restart();
+  if (call.result() >= 0 && model)
+    give_rights_of(*model, RealFd::borrow(call.process.real_pid(), static_cast<int>(call.result())));
   if (may_be_local && call.result() >= 0 && (flags & O_PATH) == 0 && !writes) note_if_stand_in(call);
   if (call.result() >= 0) co_await gather_log(call, static_cast<int>(call.result()), flags);
   if (call.result() == -ENXIO && (flags & O_NONBLOCK) != 0) co_return co_await seek_reader(call, path);
@@ -770,8 +813,8 @@ Task make(Syscall& call) {
   switch (call.number()) {
     case SYS_creat: return create(call, none, 0, O_WRONLY | O_CREAT | O_TRUNC);
     case SYS_openat2: return create(call, 0, 1, call.tracee.load<int>(call.arg(2)).value_or(0));
-    case SYS_mkdir: return make_folder(call, path_argument(call, none, 0), call.int_arg(1));
-    case SYS_mkdirat: return make_folder(call, path_argument(call, 0, 1), call.int_arg(2));
+    case SYS_mkdir: return make_folder(call, path_argument(call, none, 0), 1);
+    case SYS_mkdirat: return make_folder(call, path_argument(call, 0, 1), 2);
     case SYS_mknod: return make_node(call, path_argument(call, none, 0), call.int_arg(1));
     case SYS_mknodat: return make_node(call, path_argument(call, 0, 1), call.int_arg(2));
     case SYS_link: return make_name(call, path_argument(call, none, 1), path_argument(call, none, 0));

@@ -15,7 +15,8 @@ struct Reopened {
   std::uint64_t size = 0;
 };
 
-// The inode tells whether the path means the same file here as it did there.
+// The inode tells whether the path means the same file here as it did there. But a process that has given up
+// root can choose its file's number, and have the path lead to root's file on another file system.
 void open_at(FileSystem& files, const Job& job, const FilePlace& place, FileCallback<Reopened> done) {
   const int flags = place.flags & ~(O_CREAT | O_EXCL | O_TRUNC);
   files.open(job, place.path, flags, 0, [=](OrErrno<std::shared_ptr<File>> file) {
@@ -24,6 +25,8 @@ void open_at(FileSystem& files, const Job& job, const FilePlace& place, FileCall
     (*file)->locate([=](const OrErrno<FilePlace>& found) {
       if (!found || found->inode != place.inode || found->offset != place.offset)
         return done(tl::unexpected(ESTALE));
+      if (job.uid == root_uid && Uid{place.owner} != root_uid && found->owner != place.owner)
+        return done(tl::unexpected(EPERM));
       done(Reopened{*file, found->size});
     });
   });

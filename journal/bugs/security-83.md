@@ -1,0 +1,15 @@
+# security-83: a private file or folder in /tmp was open to others on the machine where a frame wrote it
+
+**How it showed.** A user had `/tmp/plate` with mode 600 at home, and a folder with mode 700. A frame on another machine overwrote the one and wrote into the other. Until it ended, anybody on that machine could read both.
+And a folder that stood in for one of a project's group, with mode 770, was open to the user's primary group.
+
+**Cause.** On one machine the frame would have found the older file, with its mode. Away from home it made a new one by its umask. A folder that stands in was given home's mode but not its group.
+
+**Fix.** Before a real program makes a local name with `mkdir`, or with an `open` that would accept an older file, its home is asked. If the user has something of that kind there which others may not read,
+the new one is made private, and then gets that group and mode. A folder that stands in gets them in the same way. Where the group cannot be given, the thing stays private.
+
+**Tests.** `private-file-is-not-readable-where-a-frame-writes-it` and `folder-that-stands-in-for-a-projects-keeps-its-group`.
+
+**Cost.** Each such call asks the daemon, and away from home it waits for home's answer, unless it is in a folder that its family made with mode 700. This was not timed.
+
+ACLs are not copied, and home is not asked for `openat2` or for a program that has changed its user. SECURITY.md says so.
