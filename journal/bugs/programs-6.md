@@ -17,3 +17,6 @@ Another thread that could take the signal waits for it instead. Tests: `handler-
 It costs three more stops for each call that a program makes while signals are queued for it. On a crowded machine, 3,000 queued signals whose handler writes a byte took 12 s, where they had taken 3 to 4 s, and threads that do nothing but make calls almost stand still meanwhile. What a handler reads from shared memory or finds in a folder is not watched.
 
 K22 is no bug beyond this. The contract promises a real program count and order at the handler, and those hold; Linux nests handlers too. A signal that comes just as a write begins could have come just before it on Linux.
+
+The stop after each call at first made every short transfer look interrupted, so it was taken up again: a write that had met a size limit or its reader's end then raised SIGXFSZ or SIGPIPE, and a socket's timeout never came.
+A result now stands unless the agent really interrupted the thread during the call: `short-transfer-in-a-handler-stays-short`.

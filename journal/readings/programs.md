@@ -21,14 +21,16 @@ room-2, 3, 5, 6, 7, 10 and 11, limits-16, programs-1 and 7, core-10 and core-13 
 ## The later fixes for real programs
 They changed no existing test. In `test_agent.py`, the reference run on plain Linux now has a session of its own; what it must print is the same.
 
+Watching threads made transfers go on that Linux ends early (programs-6), which also showed programs-80. Both are mended.
 The breakpoint in bash undid an ignored or blocked SIGTRAP, and `system` cost a program the grace that it had asked for. Both are mended, in limits-5. Watching threads slows a storm of signals about threefold (programs-6).
 A program that has heard of an edge on a pipe to its child no longer moves, as moves-52 says.
 
 These held:
 - A bash that passes its breakpoint without pause, through 40 moves, stops and real SIGTRAPs.
 - Ctrl-C for a background dash or bash that is stopped, has moved, or blocks SIGINT.
-- Handlers that read and poll, under 3,000 queued signals and 80 moves, in a program with one thread. With more threads the run was too slow to finish.
+- Handlers that read and poll, under 3,000 queued signals and 80 moves, in a program with one thread. So do whole transfers in two other threads, under 600 signals and moves.
 - Forty `flock`s in a row and at once under each shell: no close waited out its second.
+- Forks, execs, new threads, timed waits and interrupted calls inside a handler while signals are queued.
 - `stty`, `tostop` and `fg` under `script` with bash and dash, and `stty` under `tmux`.
 - `make software`, and moves of a Node.js that is busy with timers, files and its output.
 

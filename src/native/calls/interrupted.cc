@@ -340,6 +340,10 @@ Task resume_in_kernel(Syscall& call) {
     if (progress.needs_trap()) progress.resumes_before = call.entry.rip;
     call.answer(restart_unless_handled);
   } else if (done > 0) {
+    if (result <= 0 || call.number() != SYS_recvmmsg) {  // The next stop must not take it up again.
+      call.thread.has_final_result = true;
+      call.tracee.interrupt();
+    }
     call.answer(static_cast<long>(done));
   } else if (is_unfinished || result == -EALREADY) {
     call.fail(original.error_at_timeout());

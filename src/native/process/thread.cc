@@ -76,7 +76,7 @@ void Thread::end_call() {
     tracee.interrupt();
   if (!is_asked && result && process_.signals().keeps_back() && brings_news(call_->number(), *result)) {
     has_news_ = true;
-    tracee.interrupt();
+    park_after_call();
   }
   forget_call();
   io = {};                       // One that was set aside, if another thread has closed its descriptor since.
@@ -112,6 +112,7 @@ void Thread::handle(const Stop& stop) {
   if (birth) complete_birth();
   if (own_mask_ && stop.kind != Stop::Kind::executed) tracee.set_blocked(*own_mask_);
   own_mask_.reset();
+  const bool is_final = stop.kind != Stop::Kind::call_boundary && std::exchange(has_final_result, false);
   if (stop.kind == Stop::Kind::signalled || stop.kind == Stop::Kind::parked) {
     is_watched_ = false;
     calls::take_back_pass(process_, tracee);
@@ -122,7 +123,7 @@ void Thread::handle(const Stop& stop) {
     case Stop::Kind::signalled: return on_signal(stop.signal);
     case Stop::Kind::parked:
       parked_ = true;
-      hide_interruption();
+      if (!is_final || tracee.registers().result() <= 0) hide_interruption();
       return note_news();
     case Stop::Kind::executed:
       forget_call();
@@ -151,8 +152,13 @@ void Thread::on_boundary(Stop::Kind kind) {
   const bool is_entry = registers.call() != Registers::no_call && registers.result() == -ENOSYS;
   if (is_entry && !is_watched_) return on_trap(false);
   // A watched thread parks after each call, since this stop may have used up an interruption.
-  if (is_watched_ && !is_entry) tracee.interrupt();
+  if (is_watched_ && !is_entry) park_after_call();
   resume();
+}
+
+void Thread::park_after_call() {
+  has_final_result |= !tracee.was_disturbed();
+  tracee.interrupt();
 }
 
 // The `syscall` instruction leaves the address after itself in rcx, which tells a call's return from the

@@ -68,6 +68,7 @@ class Thread {
     Address id_word = 0;
   };
   std::optional<Birth> birth;
+  bool has_final_result = false;  // If its call has done only a part, so would Linux. It is about to park.
 
  private:
   void handle(const Stop& stop);
@@ -75,6 +76,7 @@ class Thread {
   void on_boundary(Stop::Kind kind);
   void on_trap(bool is_asked);
   void end_call();
+  void park_after_call();
   void note_news();
   bool awaits_signal();
   void on_signal(int signal);

@@ -59,6 +59,7 @@ void Tracee::resume_to_call_boundary(int signal) const {
 }
 
 void Tracee::interrupt() const {
+  was_disturbed_ = true;
   is_interrupted_ = ptrace(PTRACE_INTERRUPT, target(), nullptr, nullptr) == 0;
 }
 
@@ -74,6 +75,7 @@ void Tracee::on_collected(Stop::Kind kind) {
 }
 
 void Tracee::report(const Stop& stop) {
+  if (stop.kind == Stop::Kind::parked || stop.kind == Stop::Kind::signalled) was_disturbed_ = false;
   if (stop.kind == Stop::Kind::executed) is_replaced_ = false;
   if (stop.kind == Stop::Kind::asked) {
     const bool is_quick = std::chrono::steady_clock::now() - answered_at_ < Listeners::quick;

@@ -74,6 +74,8 @@ class Tracee {
   void interrupt() const;
   // Whether it has been interrupted since it was last let go. It then runs no more of its program.
   bool is_interrupted() const { return is_interrupted_; }
+  // The same since it last parked or took a signal. If not, we have not cut its call short.
+  bool was_disturbed() const { return was_disturbed_; }
   // Its last stop was `asked`. Without a result, the kernel runs the call.
   void answer(std::optional<long> result);
 
@@ -131,7 +133,7 @@ class Tracee {
   bool is_exiting_ = false;
   bool is_reaped_ = false;
   bool is_replaced_ = false;  // By an exec that has yet to be reported.
-  mutable bool is_interrupted_ = false;
+  mutable bool is_interrupted_ = false, was_disturbed_ = false;
   unsigned quick_questions_ = 0;  // In a row.
 };
 
