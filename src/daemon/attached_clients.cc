@@ -15,6 +15,7 @@ constexpr Duration late_look = 250ms, look_after_stall = 2s;
 constexpr int most_looks = 4;
 // For a client to leave a draining node. One that has not by then is stopped, or its link is down.
 constexpr Duration leaving_patience = 2s;
+constexpr Duration retiring_patience = 2s;
 constexpr Duration ledger_patience = 10s;
 constexpr Duration sighting_period = 10s;
 constexpr Duration unnoticed_silence =
@@ -31,8 +32,9 @@ std::uint64_t number_of(ClientToken client) { return static_cast<std::uint64_t>(
 }  // namespace
 
 struct AttachedClients::Client {
-  ~Client() {
-    for (const Ledger::Token question : questions) ledger.cancel(question);
+  ~Client() { cancel_questions(); }
+  void cancel_questions() {
+    for (const Ledger::Token question : std::exchange(questions, {})) ledger.cancel(question);
   }
 
   Ledger& ledger;
@@ -78,8 +80,9 @@ AttachedClients::AttachedClients(Sessions& sessions, Ledger& ledger, Streams& st
       terminals_(node_.roster(), node_.timers(), node_.post(), ledger) {
   sessions.on<client::StreamFrame>(
       [this](Session& session, client::StreamFrame frame, const auto&) {
-        const auto attachment = attachments_.find(&session);
-        if (attachment == attachments_.end() || attachment->second->streams->receive(frame.bytes)) return;
+        const auto& clients = retiring_.contains(&session) ? retiring_ : attachments_;
+        const auto attachment = clients.find(&session);
+        if (attachment == clients.end() || attachment->second->streams->receive(frame.bytes)) return;
         session.dismiss({Error::invalid, "the node got a damaged stream frame"});
       },
       Sessions::notices_only);
@@ -201,7 +204,8 @@ bool AttachedClients::has_witness(const JobRecord& job) const {
 void AttachedClients::await_news(const Session& session, const JobRecord& known) {
   const auto on_news = [this, &session, ours = known.client](Result<JobRecord> later) {
     if (!later || later->ended) return;
-    if (later->client.supersedes(ours)) return turn_out(session, ClientToken{later->client.session});
+    if (later->client.supersedes(ours))
+      return turn_out(session, ClientToken{later->client.session}, later->client.node.node);
     attachments_.at(&session)->call.send(later->notices);
     later->client = ours;
     await_news(session, *later);
@@ -220,8 +224,10 @@ void AttachedClients::take_over(const Session& session, const Attacher& client, 
                                 const JobCall& call) {
   const auto last =
       std::ranges::find(attachments_, job.id, [](const auto& entry) { return entry.second->job.id; });
-  if (last != attachments_.end()) turn_out(*last->first, ClientToken{client.session});
+  if (last != attachments_.end()) turn_out(*last->first, ClientToken{client.session}, node_.roster().here());
   attach(session, ledger_.attach(job, client), call, Attaching::again);
+  if (client.takes_over && !job.client.is_detached())
+    attachments_.at(&session)->streams->succeed(job.client.node);
   watch_first_process(*attachments_.at(&session));
   send_away_if_draining();
 }
@@ -252,11 +258,19 @@ void AttachedClients::record_stop(Client& attachment, bool stopped, std::functio
 }
 
 // A client's earlier request may have lain in a paused node, and overtaken its latest. It then tries again.
-void AttachedClients::turn_out(const Session& session, ClientToken successor) {
-  const auto attachment = std::move(attachments_.extract(&session).mapped());
+void AttachedClients::turn_out(const Session& session, ClientToken successor, NodeId its_node) {
+  auto attachment = std::move(attachments_.extract(&session).mapped());
   if (number_of(successor) == attachment->job.client.session || successor == ClientToken{})
     return attachment->call.fail(Error::unavailable);
-  attachment->call.fail_and_dismiss({Error::refused, taken_over});  // Its signals are no longer for the job.
+  // It prints what it has been sent, so its answers are awaited, or its successor would print that too.
+  Client& old = *(retiring_[&session] = std::move(attachment));
+  old.cancel_questions();
+  old.sent_away.reset();
+  old.call.serve_only(client::StreamFrame::name);  // Its signals are no longer for the job.
+  old.streams->retire(
+      its_node, old.job.client.is_stopped() ? Duration() : retiring_patience, [this, &session] {
+        retiring_.extract(&session).mapped()->call.fail_and_dismiss({Error::refused, taken_over});
+      });
 }
 
 void AttachedClients::detach(const Session& session, const ClientCall<client::DetachJob>& call) {
@@ -278,6 +292,7 @@ void AttachedClients::detach(const Session& session, const ClientCall<client::De
 }
 
 void AttachedClients::vacate(const Session& session) {
+  retiring_.erase(&session);
   const auto attachment = attachments_.extract(&session);
   if (!attachment) return;
   const auto vacancy =

@@ -58,7 +58,7 @@ class AttachedClients {
   void watch_first_process(Client& attachment);
   void serve_terminals(Sessions& sessions);
   bool has_witness(const JobRecord& job) const;
-  void turn_out(const Session& session, client::ClientToken successor);
+  void turn_out(const Session& session, client::ClientToken successor, NodeId its_node);
   void detach(const Session& session, const ClientCall<client::DetachJob>& call);
   void vacate(const Session& session);
   void review(std::list<Vacancy>::iterator vacancy);
@@ -76,6 +76,8 @@ class AttachedClients {
   TerminalNotes terminals_;
   std::map<const Session*, std::unique_ptr<Witness>> witnesses_;
   std::map<const Session*, std::unique_ptr<Client>> attachments_;
+  // Those that have been replaced, and have yet to say what output they have taken.
+  std::map<const Session*, std::unique_ptr<Client>> retiring_;
   std::list<Vacancy> vacancies_;
 };
 

@@ -129,6 +129,7 @@ void Session::handle(std::string_view frame) {
                                      version, client::protocol_version)});
   }
   if (!request || is_open(request->call)) return dismiss({Error::invalid, "the node got a damaged request"});
+  if (!only_request.empty() && request->name != only_request) return;
 
   const auto refuse = [&](std::string why) { queue(failure_frame(request->call, {Error::invalid, why})); };
   if (route == sessions_.routes_.end()) return refuse("this node does not know that request: upgrade it");

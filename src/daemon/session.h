@@ -59,7 +59,8 @@ class Session : public std::enable_shared_from_this<Session> {
   Restrictions restrictions;
   std::optional<JobId> own_job;  // The last that it was attached to.
   Uid owner_of_own_job{};
-  bool has_passport = false;  // From this node.
+  bool has_passport = false;      // From this node.
+  std::string_view only_request;  // Unless it is empty, all others are dropped. For one that is about to end.
 
   // The rest is for handlers, which run inside a turn.
   const Caller& caller() const { return caller_; }
@@ -125,6 +126,11 @@ class ClientCall {
   void fail_and_dismiss(const client::Failure& why) const {
     fail(why.error, why.message);
     if (const auto session = session_.lock()) session->dismiss(why);
+  }
+
+  // Until then, it may go on with just one kind of request.
+  void serve_only(std::string_view request) const {
+    if (const auto session = session_.lock()) session->only_request = request;
   }
 
   // For requests that are answered alike.

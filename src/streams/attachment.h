@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "base/timers.h"
 
 namespace vproc {
 
@@ -46,6 +47,11 @@ class Attachment {
   virtual bool receive(std::string_view frame) = 0;
   // Whether the client has stopped answering while the job has questions for it.
   virtual bool is_silent() const = 0;
+  // Another client has taken over, at that node. This one is sent nothing more. `done` is called in a later
+  // step, when it has answered all that it was sent, or after `patience`. Then destroy this.
+  virtual void retire(NodeId successor, Duration patience, std::function<void()> done) = 0;
+  // It has taken over from a client at that node, and is to be sent nothing that that one has taken.
+  virtual void succeed(Incarnation predecessor) = 0;
 
   std::function<void()> on_silence = [] {};
 };

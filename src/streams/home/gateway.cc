@@ -8,12 +8,26 @@
 namespace vproc::streams {
 
 constexpr Duration client_patience = 250ms;
+constexpr Duration predecessor_patience = 3s;
 constexpr std::size_t longest_answer = 4 * chunk_size;
 
 // Sent to ourselves, so that it is handled after all the requests that this turn has brought.
 struct Gateway::SendFrame {
   static constexpr std::string_view name = "SendClientFrame";
   JobId job;
+};
+
+// To the gateway of a client that has been replaced. It answers when that has gone.
+struct Gateway::AskTaken {
+  static constexpr std::string_view name = "AskOutputTaken";
+  JobId job;
+};
+
+// Output can be on two nodes, which both send it. So a new client must know what the last one has had.
+struct Gateway::Taken {
+  static constexpr std::string_view name = "OutputTaken";
+  JobId job;
+  std::vector<RequestName> last_calls;  // Of each node's.
 };
 
 // Who was alive in one view.
@@ -34,22 +48,53 @@ class Gateway::Client final : public Attachment {
         job_(job),
         send_(std::move(send)),
         may_lack_words_(attaching == Attaching::again),
-        silence_(gateway.timers_, [this] { report_silence(); }) {}
+        silence_(gateway.timers_, [this] { report_silence(); }),
+        hold_(gateway.timers_, [this] { end_hold(); }),
+        retirement_(gateway.timers_, [this] { std::exchange(on_retired_, nullptr)(); }) {}
   ~Client() override { detach(); }
 
   void forward(Incarnation from, std::string_view request) {
+    Owed& owed = owed_[from];
+    ++owed.replies;
+    owed.last = Reader(request).take<Token>();
+    if (!silence_.is_set()) silence_.set(client_patience);
+    if (successor_) return;
+    asked_.push_back({{from, owed.last}, last_calls_in(request)});
     if (frames_.empty()) gateway_->post_.send(gateway_->roster_.here(), SendFrame{job_});
     const auto& living = gateway_->living();
     if (frames_.empty() || frames_.back().is_full() || frames_.back().living != living)
       frames_.push_back({living});
     Writer out(frames_.back().bytes);
     out(FrameToClient{from, request});
-    Owed& owed = owed_[from];
-    ++owed.replies;
-    owed.last = Reader(request).take<Token>();
-    asked_.push_back({from, owed.last});
-    if (!silence_.is_set()) silence_.set(client_patience);
+    ++frames_.back().requests;
     if (frames_.back().is_full()) send_frame();
+  }
+
+  void retire(NodeId successor, Duration patience, std::function<void()> done) override {
+    on_retired_ = std::move(done);
+    for (const Frame& unsent : std::exchange(frames_, {})) asked_.resize(asked_.size() - unsent.requests);
+    retirement_.set(asked_.empty() ? Duration() : patience);
+    if (gateway_ == nullptr) return;
+    successor_ = successor;
+    if (asked_.empty() || !gateway_->retiring_.try_emplace(job_, this).second) return detach();
+    gateway_->clients_.erase(job_);
+  }
+
+  void succeed(Incarnation predecessor) override {
+    if (!gateway_->roster_.is_alive(predecessor) || gateway_->roster_.is_suspect(predecessor.node)) return;
+    predecessor_ = predecessor;
+    hold_.set(predecessor_patience);
+    gateway_->post_.send(predecessor, AskTaken{job_});
+  }
+
+  // The client is given those calls without their output, and so takes their copies for repetitions.
+  void note_taken(Incarnation from, const std::vector<RequestName>& last_calls) {
+    if (from != predecessor_) return;
+    Deliver delivery;
+    for (const RequestName& name : last_calls) delivery.calls.push_back({.name = name});
+    note_taken(last_calls);
+    if (!last_calls.empty()) send_(encode(FrameToClient{{}, encode(ClientRequest{.operation = delivery})}));
+    end_hold();
   }
 
   // Last words go where their writer's death falls among the frames. A later frame may tell of that death,
@@ -112,6 +157,7 @@ class Gateway::Client final : public Attachment {
       if (item.reply && item.reply->answer.data.size() + item.reply->answer.loan.size() > longest_answer)
         return false;
       if (!settle(item)) continue;
+      if (on_retired_ && asked_.empty()) retirement_.set(Duration());
       gateway_->post_.send(item.to, FromClient{job_, std::move(item.reply)}, Urgency::prompt,
                            Bearing::of(job_));
     }
@@ -123,7 +169,16 @@ class Gateway::Client final : public Attachment {
     if (gateway_ == nullptr) return;
     for (const auto& [node, owed] : owed_) gateway_->post_.send(node, ClientNotHere{job_});
     for (const auto& [node, round] : successors_) gateway_->post_.send(node, RoundConfirmed{job_, round});
-    std::exchange(gateway_, nullptr)->clients_.erase(job_);
+    if (successor_) {
+      Taken taken{job_};
+      for (const auto& [node, token] : taken_) taken.last_calls.push_back({node, token});
+      gateway_->post_.send(*successor_, taken);
+    }
+    for (auto* clients : {&gateway_->clients_, &gateway_->retiring_}) {
+      if (const auto entry = clients->find(job_); entry != clients->end() && entry->second == this)
+        clients->erase(entry);
+    }
+    gateway_ = nullptr;
   }
 
   void abandon() { gateway_ = nullptr; }
@@ -132,7 +187,12 @@ class Gateway::Client final : public Attachment {
   struct Frame {
     std::shared_ptr<const Living> living;  // In the view in which all of it came.
     std::string bytes;
+    std::size_t requests = 0;
     bool is_full() const { return bytes.size() >= 4 * chunk_size; }
+  };
+  struct Asked {
+    RequestName name;
+    std::vector<RequestName> last_calls;
   };
   struct Owed {
     std::size_t replies = 0;
@@ -145,6 +205,28 @@ class Gateway::Client final : public Attachment {
     NodeSet awaited;
   };
 
+  static std::vector<RequestName> last_calls_in(std::string_view bytes) {
+    std::vector<RequestName> names;
+    const auto request = decode<ClientRequest>(bytes);
+    const auto* delivery = request ? std::get_if<Deliver>(&request->operation) : nullptr;
+    if (delivery == nullptr) return names;
+    for (const Deferred& call : delivery->calls) {
+      if (!names.empty() && names.back().node == call.name.node) names.pop_back();
+      names.push_back(call.name);
+    }
+    return names;
+  }
+
+  void note_taken(const std::vector<RequestName>& calls) {
+    for (const RequestName& call : calls) taken_[call.node] = std::max(taken_[call.node], call.token);
+  }
+
+  void end_hold() {
+    predecessor_.reset();
+    hold_.cancel();
+    if (gateway_ != nullptr) send_frame();
+  }
+
   template <class Question>
   void ask_members() {
     round_ = Round{++gateway_->last_round_, std::is_same_v<Question, ConfirmBacklog>, {}};
@@ -156,8 +238,8 @@ class Gateway::Client final : public Attachment {
 
   // On a first connection, or one that has caught up, what a move has passed is ahead of any word of a death.
   bool must_wait(const Frame& frame) const {
-    return may_lack_words_ && gateway_->awaits_last_words_ &&
-           frame.living->last_loss > gateway_->has_words_up_to_;
+    return predecessor_ || (may_lack_words_ && gateway_->awaits_last_words_ &&
+                            frame.living->last_loss > gateway_->has_words_up_to_);
   }
 
   absl::btree_map<LastWordsName, std::string> take_owed_words() {
@@ -187,7 +269,8 @@ class Gateway::Client final : public Attachment {
     if (entry == owed_.end()) return false;
     Owed& owed = entry->second;
     if (item.reply) {
-      if (asked_.empty() || asked_.front() != RequestName{item.to, item.reply->token}) return false;
+      if (asked_.empty() || asked_.front().name != RequestName{item.to, item.reply->token}) return false;
+      if (item.reply->answer.error == 0) note_taken(asked_.front().last_calls);
       asked_.pop_front();
       --owed.replies;
       owed.wake_up |= item.reply->answer.is_wait();
@@ -208,8 +291,12 @@ class Gateway::Client final : public Attachment {
   std::vector<Frame> frames_;                       // Not yet sent.
   bool owes_last_words_ = true;
   absl::btree_map<Incarnation, Owed> owed_;
-  std::deque<RequestName> asked_;  // And not yet answered.
-  Timer silence_;
+  std::deque<Asked> asked_;                    // And not yet answered.
+  absl::btree_map<Incarnation, Token> taken_;  // The last of each node's deferred calls.
+  std::optional<Incarnation> predecessor_;     // Until it has said what its client took.
+  std::optional<NodeId> successor_;
+  std::function<void()> on_retired_;
+  Timer silence_, hold_, retirement_;
   bool was_heard_ = false;  // Since that last fired.
 };
 
@@ -240,19 +327,28 @@ Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
   post.on<ForgetLastWords>(
       [this](Incarnation, ForgetLastWords message) { last_words_.erase(message.words); });
   post.on<ConfirmNoClient>([this](Incarnation from, ConfirmNoClient message) {
-    const auto client = clients_.find(message.job);
-    if (client == clients_.end() || from == roster_.self())
+    Client* client = recipient(message.job);
+    if (client == nullptr || from == roster_.self())
       return post_.send(from, RoundConfirmed{message.job, message.round});
-    client->second->confirm_on_detach(from, message.round);
+    client->confirm_on_detach(from, message.round);
   });
   post.on<RoundConfirmed>([this](Incarnation from, RoundConfirmed message) {
     if (const auto client = clients_.find(message.job); client != clients_.end())
       client->second->note_confirmation(from.node, message.round);
   });
   post.on<ToClient>([this](Incarnation from, ToClient message) {
-    const auto client = clients_.find(message.job);
-    if (client == clients_.end()) return post_.send(from, ClientNotHere{message.job});
-    client->second->forward(from, message.request);
+    Client* client = recipient(message.job);
+    if (client == nullptr) return post_.send(from, ClientNotHere{message.job});
+    client->forward(from, message.request);
+  });
+  post.on<AskTaken>([this](Incarnation from, AskTaken message) {
+    const bool has_old_client =
+        from == roster_.self() ? retiring_.contains(message.job) : recipient(message.job) != nullptr;
+    if (!has_old_client) post_.send(from, Taken{message.job});
+  });
+  post.on<Taken>([this](Incarnation from, const Taken& message) {
+    if (const auto client = clients_.find(message.job); client != clients_.end())
+      client->second->note_taken(from, message.last_calls);
   });
   post.on<SendFrame>([this](Incarnation, SendFrame message) {
     if (const auto client = clients_.find(message.job); client != clients_.end())
@@ -262,6 +358,14 @@ Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
 
 Gateway::~Gateway() {
   for (const auto& [job, client] : clients_) client->abandon();
+  for (const auto& [job, client] : retiring_) client->abandon();
+}
+
+Gateway::Client* Gateway::recipient(JobId job) const {
+  for (const auto* clients : {&retiring_, &clients_}) {
+    if (const auto entry = clients->find(job); entry != clients->end()) return entry->second;
+  }
+  return nullptr;
 }
 
 const std::shared_ptr<const Gateway::Living>& Gateway::living() {

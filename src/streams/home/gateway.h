@@ -25,8 +25,11 @@ class Gateway {
   class Client;
   struct Living;
   struct SendFrame;
+  struct AskTaken;
+  struct Taken;
 
   const std::shared_ptr<const Living>& living();
+  Client* recipient(JobId job) const;
   void resume();
   void ask_for_last_words();
   void note_words_given();
@@ -37,6 +40,8 @@ class Gateway {
   Post& post_;
   std::shared_ptr<const Living> living_;
   absl::btree_map<JobId, Client*> clients_;
+  // These still collect their jobs' requests. The nodes repeat to the successors what is left unanswered.
+  absl::btree_map<JobId, Client*> retiring_;
   absl::btree_map<LastWordsName, std::string> last_words_;  // Each is a frame.
   Token last_round_ = 0;
   bool awaits_last_words_ = false;  // From a node's death until the view has settled.
