@@ -106,10 +106,10 @@ These were run by someone who wrote none of the fixes, on four cores of their ow
 | 610108 | 12cf55f | Local, 18 nodes, `--seconds 70 --workers 1000` | 47 | 1,064 | Valid. **P11, P25, P99 and P106 broke** |
 | 610109 | 99fc882 | Machines, 7x2, `--seconds 70 --workers 1000` | 61 | 1,293 | Valid. **P11, P25, P99 and P113 broke** |
 | 610110 | 765ae4b | Machines, 6x3, `--seconds 70 --workers 1000` | 55 | 1,299 | Valid. **P73** (promises-5), **P11, P25, P99, P106 and P113 broke** |
-| 610111 | 79abac9 | Machines, 7x2, `--crowd --seconds 50 --workers 1000` | | | **Void:** it was stopped after 11 minutes, and not judged. Two logs and one `sums` outlasted the check's patience, which would break **P13 and P18** |
+| 610111 | 79abac9 | Machines, 7x2, `--crowd --seconds 50 --workers 1000` | | | **Void** at the time: it was stopped after 11 minutes, and was judged only later (see below). Two logs and one `sums` outlasted the check's patience, which would break **P13 and P18** |
 
 Seed 610111 became several times slower after about 200 s, and the machine's load average was 155 on 32 cores when we looked. Two of those three jobs were still printing, and the third had no process left.
-We do not know whether that load or the build is to blame. Six full runs were valid, and **no full run was clean.**
+The next section shows that the load was to blame. Six full runs were valid, and **no full run was clean.**
 
 **Runs were void by the check's own fault.**
 - *Starvation.* One loop both scanned `/proc` and timed itself, and the scan alone could take over a second beside the check's other threads. It also took the kernel's sum of a daemon's waits for one long wait.
@@ -126,3 +126,23 @@ A line that goes to both an old client and a new one breaks P99, unless the old 
 Twenty-one promises still have no judge. Faults can touch P50, P131, P132, P141, P145 and P148 of those.
 
 **The false alarms.** For P23, a crash came 1.4 s after its record, and a canary was told to exit in between. The judge now goes by when a daemon died. For P143, `VP_NODE` named a node that had been stopped, so the job never began.
+
+## On the merged fixes
+
+These were run by another person who wrote none of the fixes, on four cores of a busy machine. The check is as in the last section, but for its `PATH`: see [the reading](readings/promise-check.md).
+
+| Seed | Build | Options | Faults | Jobs | Result |
+|---|---|---|---|---|---|
+| 610111 | 79abac9 | The record of the run above, which had reached its end | 57 | 2,124 | **P1** ([promises-20](bugs/promises-20.md)), **P11, P25, P99, P106 and P113 broke.** P13 and P18 broke for three slow jobs |
+| 610111 | 8a7372a | The same options again | 70 | 2,035 | **Void:** starvation excused 27%, and three judges saw nothing. **P1** (promises-20), **P98** ([promises-21](bugs/promises-21.md)), **P11, P25, P99, P106 and P113 broke.** P13 and P18 broke for eight slow jobs |
+| 620101 | 3d95463 | Both rigs, 6x3, `--seconds 60 --workers 1000` | 96 | 2,427 | Valid. **P1** (promises-20), **P110** ([promises-22](bugs/promises-22.md)), **P18, P33, P63 and P98** ([promises-23](bugs/promises-23.md)), **P15, P31** (see below), **P99, P106 and P113 broke** |
+
+**Seed 610111 was slow because its machine was.** Beside the repeat, a fixed loop was timed every 15 s on the same cores. While the load average was over 140, it mostly took 80 to 120 ms of *processor* time, and the run ended about 200 calls in 20 s, from its first minute.
+At 630 s the loop fell to 50 ms, and the same daemons at once ended about 600 calls in 20 s, as 513b4df did in seed 610105. A profile of the slow part had no function above 2%.
+Of the repeat's eight slow jobs, seven had printed within 6 s of being called stuck. The eighth, `torrent-4251`, prints nothing while it works. It was given up at 81 s, when others of its kind took 28 to 72 s, so a hang is not ruled out.
+
+**P15 and P31 in seed 620101 are a cost of [moves-50](bugs/moves-50.md).** Four real canaries answered signals over 4 s late. Such a canary answers between its appends to a shared file, and all four had fallen silent 2 s before the first of those signals, while a fifth went on.
+By reading, an opening for appending must go to the log's keeper, which it can do only in a settled view, and three overlapping failures kept the view unsettled for 7 s. So any node's failure can now hold up such an `open`, although the keeper is healthy.
+We take it that the signals themselves were not late, but the record cannot show that. The judge is unchanged, and will say so again.
+
+The check's real programs ignore a failed write, so a line that is lost with `EIO` and a notice is named as a breach of P1, and not of P106.
