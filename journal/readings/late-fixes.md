@@ -7,3 +7,17 @@ A log with two keepers is [streams-70](../bugs/streams-70.md), and an orphan's o
 
 Somebody else read cad4ee4, which mends those first two findings, and found no fault in what it does. `is_unconfined` also refuses a process that has changed its user, so it covers the test that it
 replaced. The commit left behind one comment about the merging that it took out, in `src/ties/looks.h`, which has gone since.
+
+## The mends to files and logs
+
+Somebody who wrote none of them read the changes behind streams-80 to streams-82 and files-80 to files-89: `making.cc`, `logs.cc`, `file_locks.cc` and `distant.cc` in `src/native/calls`, the filter,
+`src/ties`, `src/files`, `src/streams`, and the shell's opens. The handover of a log's deputy was only read.
+
+**Found.** `make` lost its output: [files-95](../bugs/files-95.md), mended. A log that was once locked has no keeper: [files-96](../bugs/files-96.md), open.
+
+**Tried once, with no fault.** A frame that could not go home worked in a new folder of `/tmp`, and in a stand-in for a private one. It ran `mkdir -p`, `cd`, `cp -a`, `mv`, `tar`, `install`, `git`, `make`, `sed -i`,
+Python's `tempfile`, rotating logs and SQLite. It wrote through a dangling link, renamed and created in missing folders, and had four shells race to create and remove one name.
+Its output, and the names and modes that reached home, were those of plain Linux. `git` drew notices that folders were looked for, which failed nothing.
+
+**Doubted, not staged.** `fchmod`, `futimens` and `fallocate` on a log's proxy are made on this machine, so the keeper may go by the older mode, time or size while its mount caches them.
+A program that copies a stand-in's time of access to another folder makes that a stand-in too. No way was found to make the added `O_EXCL` restart an open for ever.

@@ -3,6 +3,7 @@
 // proxy in its place.
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/kcmp.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -133,6 +134,22 @@ bool has_record_lock(const Syscall& call, const procfs::Inode& file) {
   });
 }
 
+// Whether another descriptor has the same opening. A standard one is taken to be shared, without a search.
+bool is_shared(const Syscall& call, int fd) {
+  const auto is_held_by = [&](pid_t holder, const auto& descriptors) {
+    return std::ranges::any_of(descriptors, [&](int other) {
+      return (holder != call.process.real_pid() || other != fd) &&
+             syscall(SYS_kcmp, call.tracee.tid(), holder, KCMP_FILE, fd, other) == 0;
+    });
+  };
+  Services& services = call.process.services();
+  if (fd <= STDERR_FILENO || is_held_by(getpid(), services.streams.homes())) return true;
+  return std::ranges::any_of(services.processes, [&](const auto& entry) {
+    const Process& other = *entry.second;
+    return other.is_running() && is_held_by(other.real_pid(), procfs::numbers_in(other.real_pid(), "fd"));
+  });
+}
+
 // Leaves `file` empty unless `stream` is a shared log, and its path leads to it here.
 Task open_log_here(Syscall& call, Stream stream, RealFd& file, std::string missed = "") {
   Services& services = call.process.services();
@@ -207,13 +224,15 @@ Task gather_log(Syscall& call, int fd, int flags) {
       path)});
 }
 
-// As fdopen does for "a". A locked opening must stay the one that it is.
+// As fdopen does for "a". A locked opening must stay the one that it is. So must a shared one, or its other
+// descriptors would write over what the keeper has appended.
 Task begin_to_append(Syscall& call) {
   if (call.int_arg(1) != F_SETFL || (call.int_arg(2) & O_APPEND) == 0 || !call.process.services().places)
     co_return;
   const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", call.int_arg(0)));
   const auto flags = static_cast<int>(procfs::field(info, "flags:", 8));
-  if ((flags & O_APPEND) != 0 || info.find("lock:") != info.npos) co_return;
+  if ((flags & O_APPEND) != 0 || info.find("lock:") != info.npos || is_shared(call, call.int_arg(0)))
+    co_return;
   co_await call.run();
   if (call.result() == 0) co_await gather_log(call, call.int_arg(0), flags | O_APPEND);
 }
