@@ -136,6 +136,7 @@ These were run by another person who wrote none of the fixes, on four cores of a
 | 610111 | 79abac9 | The record of the run above, which had reached its end | 57 | 2,124 | **P1** ([promises-20](bugs/promises-20.md)), **P11, P25, P99, P106 and P113 broke.** P13 and P18 broke for three slow jobs |
 | 610111 | 8a7372a | The same options again | 70 | 2,035 | **Void:** starvation excused 27%, and three judges saw nothing. **P1** (promises-20), **P98** ([promises-21](bugs/promises-21.md)), **P11, P25, P99, P106 and P113 broke.** P13 and P18 broke for eight slow jobs |
 | 620101 | 3d95463 | Both rigs, 6x3, `--seconds 60 --workers 1000` | 96 | 2,427 | Valid. **P1** (promises-20), **P110** ([promises-22](bugs/promises-22.md)), **P18, P33, P63 and P98** ([promises-23](bugs/promises-23.md)), **P15, P31** (see below), **P99, P106 and P113 broke** |
+| 620102 | 8a24290 | Machines, 7x2, `--crowd --seconds 50 --workers 1000` | 54 | 1,054 | Valid. **P18, P63 and P98** (promises-23), **P1** (see below), **P99, P106 and P113 broke** |
 
 **Seed 610111 was slow because its machine was.** Beside the repeat, a fixed loop was timed every 15 s on the same cores. While the load average was over 140, it mostly took 80 to 120 ms of *processor* time, and the run ended about 200 calls in 20 s, from its first minute.
 At 630 s the loop fell to 50 ms, and the same daemons at once ended about 600 calls in 20 s, as 513b4df did in seed 610105. A profile of the slow part had no function above 2%.
@@ -146,3 +147,7 @@ By reading, an opening for appending must go to the log's keeper, which it can d
 We take it that the signals themselves were not late, but the record cannot show that. The judge is unchanged, and will say so again.
 
 The check's real programs ignore a failed write, so a line that is lost with `EIO` and a notice is named as a breach of P1, and not of P106.
+One such line was lost in seed 620102, after the fix of promises-20. Its writer was leaving node 4 as that node and three others were killed within 0.8 s, and the job gave the notice for a lost file.
+We suspect that the log's keeper and its deputy both died, but did not trace it, and it has no case.
+
+**No run was clean.** P11 and P25 held in the last two, which have the fix of [promises-11](bugs/promises-11.md). No run has the fix of promises-10.

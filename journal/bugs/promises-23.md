@@ -5,7 +5,7 @@ Each request to move the parent then took 10 s and gave `retry`, and several of 
 
 The cause is from reading. A freeze is refused for such a child, but its parent's is begun, and cannot end while the parent is in `vfork`. The parent could be refused as well.
 
-That parent never stopped either, so `vp shell` never prompted again (P98). We believe that Linux does the same to a shell whose child is stopped before its `exec`, but did not try it. The time in which that can happen is longer here.
+That parent never stopped either, so `vp shell` never prompted again (P98). Seed 620102 met it again. Linux does the same: of 250 stops of a dash that ran `sleep` in a loop, 2 were not reported within 0.15 s on plain Linux, 1 on d050656 and none on 513b4df.
 
 **Still open.** The case `move-of-a-parent-whose-vfork-child-is-stopped-gets-a-final-answer` fails on 7142052 and on 513b4df, and its control passes. No case shows the missing prompt.
 
