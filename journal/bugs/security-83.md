@@ -12,4 +12,8 @@ the new one is made private, and then gets that group and mode. A folder that st
 
 **Cost.** Each such call asks the daemon, and away from home it waits for home's answer, unless it is in a folder that its family made with mode 700. This was not timed.
 
-ACLs are not copied, and home is not asked for `openat2` or for a program that has changed its user. SECURITY.md says so.
+**Still open.** ACLs are not copied, so the copy's group gets what the ACL's mask allowed. Home is not asked for `openat2`, or for a program that has changed its user. No fix was tried. The cases are
+`file-that-an-acl-closes-is-not-readable-where-a-frame-writes-it`, `private-file-is-not-readable-where-a-frame-writes-it-by-openat2` and `private-file-is-not-readable-where-a-frame-that-gave-up-root-writes-it`.
+Nor is a file of the job's first machine asked after once the `migrate` builtin has given a process another home.
+
+A user sees: while a frame on another machine rewrites a private file in `/tmp`, others on that machine can read it, if an ACL kept them out, if the frame uses `openat2`, or if it has given up root.
