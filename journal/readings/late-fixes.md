@@ -13,7 +13,8 @@ replaced. The commit left behind one comment about the merging that it took out,
 Somebody who wrote none of them read the changes behind streams-80 to streams-82 and files-80 to files-89: `making.cc`, `logs.cc`, `file_locks.cc` and `distant.cc` in `src/native/calls`, the filter,
 `src/ties`, `src/files`, `src/streams`, and the shell's opens. The handover of a log's deputy was only read.
 
-**Found.** `make` lost its output: [files-95](../bugs/files-95.md), mended. A log that was once locked has no keeper: [files-96](../bugs/files-96.md), open.
+**Found.** `make` lost its output: [files-95](../bugs/files-95.md), mended. So did a program that locked its log and had two descriptors of it: [files-97](../bugs/files-97.md), mended.
+A log that was once locked has no keeper: [files-96](../bugs/files-96.md), open.
 
 **Tried once, with no fault.** A frame that could not go home worked in a new folder of `/tmp`, and in a stand-in for a private one. It ran `mkdir -p`, `cd`, `cp -a`, `mv`, `tar`, `install`, `git`, `make`, `sed -i`,
 Python's `tempfile`, rotating logs and SQLite. It wrote through a dangling link, renamed and created in missing folders, and had four shells race to create and remove one name.

@@ -70,6 +70,17 @@ Task replace_descriptor(Syscall& call, int fd, RealFd given, bool& is_done) {
   is_done = put.result == fd;
 }
 
+// The program's other descriptors of `proxy` become copies of `fd`.
+Task replace_copies(Syscall& call, procfs::Inode proxy, int fd) {
+  const pid_t tid = call.tracee.tid();
+  for (const int other : procfs::numbers_in(tid, "fd")) {
+    if (procfs::inode_behind(tid, other) != proxy) continue;
+    const std::string info = procfs::read(tid, fmt::format("fdinfo/{}", other));
+    auto put = RemoteCall::to(SYS_dup3, fd, other, procfs::field(info, "flags:", 8) & O_CLOEXEC);
+    co_await call.inject(put);
+  }
+}
+
 // Unless the program has that filter already. It is too long to go below the stack.
 Task trap_use_of_logs(Syscall& call, bool DistantKinds::*kind, bool& has_failed) {
   if (call.process.traits.log_filters.*kind) co_return;
@@ -256,6 +267,7 @@ Task take_log_back(Syscall& call, Stream log) {
   co_await skip(call);
   bool is_done = false;
   co_await replace_descriptor(call, call.int_arg(0), std::move(file), is_done);
+  if (is_done && proxy) co_await replace_copies(call, *proxy, call.int_arg(0));
   if (is_done) co_return call.restart();
   call.fail(ENOLCK);
 }
