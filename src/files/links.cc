@@ -43,7 +43,8 @@ std::string walk(const std::string& root, const local::Vet& vet, local::Reply& f
     if (lstat((root + next).c_str(), &thing) != 0) {
       if (errno != ENOENT) return {};
       found.paths.push_back(next);
-      if (ahead.empty()) found.exist = {static_cast<std::uint8_t>(has_followed_last)};
+      found.lacks_only_last = ahead.empty();
+      found.is_free = ahead.empty() && !has_followed_last;
       return {};
     }
     if (may_be_planted(thing, folder)) found.entries.push_back({.path = next, .uid = thing.st_uid});

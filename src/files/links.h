@@ -12,7 +12,7 @@ namespace vproc::files {
 std::string follow_links(const std::string& path);
 
 // As local::Vet says. `root` goes before each path, for a process that may have mounts of its own. It may
-// wait for a file server. If only the last name is missing, Reply::exist says whether a link there led to it.
+// wait for a file server.
 local::Reply find_planted(const local::Vet& vet, const std::string& root = "");
 
 }  // namespace vproc::files

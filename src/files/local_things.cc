@@ -116,14 +116,14 @@ bool is_same_inode(const struct statx& status, const Entry& entry) {
   return status.stx_ino == entry.inode && birth_of(status).count() == entry.born_ns;
 }
 // Every tmpfs counts its inodes from 1, so two machines can give one number to two things in one tick of the
-// clock. This tells them apart, and goes in the `target` of an entry that is no link. Empty on other mounts.
+// clock. This tells them apart. Empty on other mounts.
 std::string volume_of(const Handle& thing) {
   struct statfs mount {};
   if (fstatfs(thing.fd(), &mount) != 0 || mount.f_type != TMPFS_MAGIC) return {};
   return {reinterpret_cast<const char*>(&mount.f_fsid), sizeof mount.f_fsid};
 }
 bool is_the_original(const Handle& thing, const struct statx& status, const Entry& entry) {
-  return is_same_inode(status, entry) && (S_ISLNK(entry.mode) || volume_of(thing) == entry.target);
+  return is_same_inode(status, entry) && (S_ISLNK(entry.mode) || volume_of(thing) == entry.volume);
 }
 bool has_same_size_and_time(const struct statx& status, const Entry& entry) {
   return status.stx_size == entry.size && time_of(status.stx_mtime).count() == entry.modified_ns;
@@ -213,7 +213,8 @@ Entry describe(const std::string& path, std::uint64_t mount, bool may_be_mount_p
     entry.is_in_use = file.error() == 0 && is_open_elsewhere(file);
   }
   if (S_ISSOCK(entry.mode)) entry.is_in_use = is_bound(path);
-  entry.target = S_ISLNK(entry.mode) ? target_of(spot).value_or("") : volume_of(thing);
+  if (S_ISLNK(entry.mode)) entry.target = target_of(spot).value_or("");
+  entry.volume = volume_of(thing);
   return entry;
 }
 

@@ -26,6 +26,7 @@ struct Entry {
   std::int64_t modified_ns = 0;
   Duration age{};      // Since it was made.
   std::string target;  // Of a link.
+  std::string volume;  // Which tmpfs it is on, if any.
   bool is_in_use = false;
   int error = 0;  // Why it, or a folder's contents, cannot be read.
   std::uint32_t uid = 0, gid = 0;
@@ -144,6 +145,8 @@ struct Reply {
   Arrival arrival = Arrival::made;
   std::int64_t now_ns = 0;  // By this machine's clock.
   std::uint64_t inode = 0;
+  bool lacks_only_last = false;  // For a Vet: no other name on the way is missing.
+  bool is_free = false;          // And it was not a dangling link that led there.
 };
 
 }  // namespace vproc::local

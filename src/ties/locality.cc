@@ -445,9 +445,9 @@ std::optional<int> Locality::objection_to(Vproc& process, const local::Vet& use,
   const auto found = [=, this, runs = use.runs,
                       is_local = places_.ties(normal_path(use.path))](const OrErrno<local::Reply>& reply) {
     if (!reply) return conclude(reply.error());
-    const bool is_missing = !may_be_missing && !reply->paths.empty() && (!creates || reply->exist.empty()) &&
-                            places_.is_inside(reply->paths.front());
-    const bool is_free = !may_be_missing && creates && is_local && std::ranges::count(reply->exist, 0) != 0;
+    const bool is_missing = !may_be_missing && !reply->paths.empty() &&
+                            (!creates || !reply->lacks_only_last) && places_.is_inside(reply->paths.front());
+    const bool is_free = !may_be_missing && creates && is_local && reply->is_free;
     const int otherwise = is_missing ? ENOENT : is_free ? name_is_free : 0;
     vet_each(pid, reply->entries, runs, [=](int error) { conclude(error != 0 ? error : otherwise); });
   };
@@ -628,7 +628,7 @@ void Locality::seek_at_home(Vproc& process, const Sought& sought, const OnFound&
     Vproc* caller = kernel_.find(pid);
     if (caller == nullptr || !reply || reply->entries.empty()) return done({}, {});
     // One that is about to make that name here only wants to know who may use home's.
-    if (sought.aim == Aim::describe && sought.cannot_move) return done({}, facts_of(reply->entries.front()));
+    if (sought.aim == Aim::describe && sought.only_asks) return done({}, facts_of(reply->entries.front()));
     // The argument that it has missed means home's file.
     if (bond_to(*caller, path) != nullptr)
       Kernel::change_ties(*caller).remove({Kind::file, path}, caller->memory());
@@ -702,7 +702,7 @@ void Locality::claim_lock(const Vproc& process, const Sought& sought,
     if (caller != nullptr && mode == Locks::Mode::database && roster_.is_up(holder)) travel(*caller, holder);
     done(holder != no_node);
   };
-  locks_.claim(process, sought.thing.name, mode, /*only_asks=*/sought.cannot_move, claimed);
+  locks_.claim(process, sought.thing.name, mode, sought.only_asks, claimed);
 }
 
 // A port is no name of the job's own: the caller may well mean some service of its machine.

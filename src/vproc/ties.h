@@ -143,6 +143,7 @@ struct Sought {
   Thing thing;
   std::uint32_t owner = 0;
   bool cannot_move = false;  // As between a vfork and an exec.
+  bool only_asks = false;    // The caller is not to be moved for the answer, or taken to hold the lock.
 };
 
 // One of the user's own.

@@ -139,9 +139,9 @@ std::string name_to_claim(const Syscall& call, const std::string& path) {
 
 std::string name_to_claim(const Syscall& call) { return name_to_claim(call, name_of(call, call.int_arg(0))); }
 
-// Answers nothing. One that only asks about a lock says that it cannot move, and is not taken to hold it.
+// Answers nothing.
 Task seek(Syscall& call, Aim aim, std::string path, bool& is_elsewhere, bool only_asks = false) {
-  const Sought sought{.aim = aim, .thing = {Thing::Kind::file, std::move(path)}, .cannot_move = only_asks};
+  const Sought sought{.aim = aim, .thing = {Thing::Kind::file, std::move(path)}, .only_asks = only_asks};
   while (!call.process.can_ask()) co_await call.changed();
   const auto reply = call.process.ask([&] { call.self.seek(sought); });
   while (!*reply) co_await call.changed();

@@ -193,7 +193,7 @@ Task keep_private(Syscall& call, std::string path, int mode_index, mode_t type,
   LocalName name;
   co_await locate(call, std::move(path), name);
   if (name.path.empty() || name.mode != 0) co_return;
-  const Sought sought{.aim = Sought::Aim::describe, .thing = {Kind::file, name.path}, .cannot_move = true};
+  const Sought sought{.aim = Sought::Aim::describe, .thing = {Kind::file, name.path}, .only_asks = true};
   while (!call.process.can_ask()) co_await call.changed();
   const auto reply = call.process.ask([&] { call.self.seek(sought); });
   while (!*reply) co_await call.changed();
@@ -493,8 +493,8 @@ Task vet(Syscall& call, int folder_index, int path_index, local::Vet what, bool 
     if (error == Error::interrupted) co_return co_await await_departure(call);
     if (error) co_return call.fail(error == Error::not_permitted ? EACCES : EIO);
   }
-  if (is_free != nullptr) *is_free = creates && std::ranges::count(found->exist, 0) != 0;
-  if (creates && !found->exist.empty()) co_return;
+  if (is_free != nullptr) *is_free = creates && found->is_free;
+  if (creates && found->lacks_only_last) co_return;
   if (!found->paths.empty() && places.is_inside(found->paths.front())) call.fail(ENOENT);
 }
 
