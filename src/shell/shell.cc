@@ -1,6 +1,7 @@
 #include "shell/shell.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/invariant.h"
 #include "shell/image.h"
@@ -71,7 +72,9 @@ bool Shell::takes_long_steps() const { return has_taken_long_step_ || state_.mos
 // No unit of fuel allocates much, so weighing this seldom keeps both its cost and the overshoot small.
 bool Shell::is_due_for_weighing() const {
   const std::size_t may_have_gained = std::size_t{unweighed_fuel_} * Process::bytes_per_fuel;
-  const std::size_t slack = std::max<std::size_t>(state_.most_kib, 16) * 1024 / 2;
+  // Thousands of shells may share one long string, so its size must not be each one's slack.
+  const std::size_t worth_a_walk = std::max<std::size_t>(std::size_t{1} << walked_bits_, 128 << 10);
+  const std::size_t slack = std::min(std::max<std::size_t>(state_.most_kib, 16) * 1024, worth_a_walk) / 2;
   // Taking its own copy of what it shared costs no fuel.
   const bool has_copied =
       !state_.settings->charge.own.has_account() || !state_.functions->charge.own.has_account();
@@ -83,6 +86,7 @@ void Shell::weigh() {
   MemoryAccount& account = self_->memory();
   Scales scales(account, services_.weighings);
   scales.add(state_);
+  walked_bits_ = static_cast<std::uint8_t>(std::bit_width(scales.walked()));
   if (scales.own() > uncharged_bytes && !charge_.has_account()) charge_ = Charge(&account);
   charge_.set(scales.own() - std::min(scales.own(), uncharged_bytes));
 
@@ -90,6 +94,7 @@ void Shell::weigh() {
   const auto kib = static_cast<std::uint32_t>(scales.reach() / 1024 + 1);
   // One that has shrunk must answer for growing again, or many could each return to an old size unchecked.
   if (kib < state_.most_kib / 2 && state_.most_kib > large_kib) state_.most_kib = std::max(kib, large_kib);
+  state_.most_kib = std::min(state_.most_kib, kib + large_kib);
   if (kib <= state_.most_kib) return;
   state_.most_kib = kib;
   const ShellOptions& limits = services_.options;

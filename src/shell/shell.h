@@ -61,8 +61,9 @@ class Shell : public Pproc {
     of_shell,
     of_job,
     of_user
-  } excess_ = Excess::none;    // Not yet reported.
-  std::uint8_t warnings_ = 0;  // How many times in a row an interactive shell has grown beyond a limit.
+  } excess_ = Excess::none;       // Not yet reported.
+  std::uint8_t warnings_ = 0;     // How many times in a row an interactive shell has grown beyond a limit.
+  std::uint8_t walked_bits_ = 0;  // The width of Scales::walked, at the last weighing.
   LongLook long_look_ = LongLook::none;
   bool weighs_when_bound_ = false;
   bool has_taken_long_step_ = false;  // In its last slice.

@@ -29,6 +29,7 @@ void Scales::add_shared(const T* object, long holders) {
   charge.own.set(part.own());
   if (is_remembered) charge.reach = part.reach();
   shared_ += part.reach();
+  walked_ += part.walked();
 }
 template void Scales::add_shared(const FrozenVariables*, long);
 template void Scales::add_shared(const Environment*, long);

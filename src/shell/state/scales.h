@@ -18,6 +18,8 @@ class Scales {
   void add(const State& state);
   std::size_t own() const { return own_; }
   std::size_t reach() const { return own_ + shared_; }  // Which also bounds the size of its image.
+  // What the weighing has had to go through, which leaves out long strings and what was remembered.
+  std::size_t walked() const { return own_ + walked_; }
 
   // For the parts of a State that weigh themselves.
   void add(std::span<const Variable> variables);
@@ -58,7 +60,7 @@ class Scales {
   MemoryAccount& account_;
   std::uint32_t& weighings_;
   std::uint32_t weighing_;
-  std::size_t own_ = 0, shared_ = 0;
+  std::size_t own_ = 0, shared_ = 0, walked_ = 0;
 };
 
 }  // namespace vproc::shell
