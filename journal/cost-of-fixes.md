@@ -27,3 +27,22 @@ On a farm of several machines every `open`, `stat`, `access` and `unlink` is now
 ([files-3](bugs/files-3.md)). Output goes in smaller pieces, so that no small write is torn. We take those for the causes, but have not profiled them.
 
 Each bug's own file has its other costs, most of which were not measured. The figures in [the documents](../docs/performance.md) are from before the fixes.
+
+## With the later fixes
+
+We compared 0.2.0 with a78541f in the same way. Every status was right again. The real programs' shot was not timed this time.
+
+| In ms | 0.2.0 | With the fixes | Ratio of the medians |
+|---|---|---|---|
+| The main job, Ctrl-C to prompt: median of 15 trials | 22.7, 20.8, 26.9 | 24.9, 22.4, 28.2 | 1.1 |
+| The main job, launch | 69, 64, 73 | 78, 71, 86 | 1.1 |
+| `cat` of 5,000 empty files | 170, 134, 121 | 1,297, 1,460, 2,517 | 11 |
+| `stat` of 5,000 files | 1,414, 1,315, 1,149 | 4,981, 5,882, 6,669 | 4.5 |
+| `chmod` of 5,000 files | 67, 75, 61 | 1,291, 1,759, 1,794 | 26 |
+| Making 2,000 files in `/tmp` | 640, 566, 569 | 982, 1,495, 1,237 | 2.2 |
+| 200 MiB of output to the client | 556, 559, 530 | 1,112, 1,169, 998 | 2.0 |
+| Starting `/bin/true` 500 times | 2,140, 1,755, 1,638 | 1,679, 2,403, 2,125 | 1.2 |
+| Six bashes, placed at random, that each open one log 300 times to append | 229, 171, 163 | 1,334, 2,506, 3,563 | 15 |
+
+`chmod` and its kin are trapped since [files-81](bugs/files-81.md), and a real program's appends go to the log's keeper since [moves-50](bugs/moves-50.md).
+By reading, such an open can also wait for as long as a view is unsettled. The promise check saw 7 s.
