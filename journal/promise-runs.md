@@ -151,3 +151,28 @@ One such line was lost in seed 620102, after the fix of promises-20. Its writer 
 We suspect that the log's keeper and its deputy both died, but did not trace it, and it has no case.
 
 **No run was clean.** P11 and P25 held in the last two, which have the fix of [promises-11](bugs/promises-11.md). No run has the fix of promises-10.
+
+## On the source of 5ce6a9b
+
+These were run by a third person who wrote none of the fixes, each on six cores of their own, with the check unchanged. No run had a spell of starvation.
+
+| Seed | Options | Faults | Jobs | Result |
+|---|---|---|---|---|
+| 630101 | Machines, 6x3, `--seconds 60 --workers 1000` | 57 | 1,334 | Valid. **P110** (see below) **and P113** (promises-12, three times, each with a killed reader) **broke** |
+| 630102 | Machines, 7x2, `--crowd --seconds 50 --workers 1000` | 58 | 1,413 | Valid. **P98** (see below), **P106** (promises-1, once) **and P113** (promises-12, once in each of its ways) **broke** |
+| 630103 | Local, 18 nodes, `--seconds 45 --workers 1000` | 32 | 991 | Valid. **P106 broke** (promises-1, once) |
+
+**No run was clean.** P11, P25 and P99 held in all three, so neither promises-10 nor promises-11 came again. The first two runs had 105 attachments each.
+The breaches of P106 and P113 were matched to their bugs by their symptoms, and were not traced. P42 was not exercised on separate machines.
+
+**P110 in seed 630101 is not explained, and has no case.** The reader of `dry_pipe-2868`, a managed shell, had emptied its pipe at 105.0 s, just after a stall of every node. It was on node 4 by 107.8 s.
+The pipe had been made on node 17, where its writer, a real program, still was. That node began to drain at 108.8 s and was killed 0.1 s later, while two other nodes were paused.
+The reader was moved to node 15 at 110.1 s, after the verdict, and was killed for lost input by 110.5 s, as the last pause ended.
+That is the symptom of [promises-22](bugs/promises-22.md), but not its order of events, since this reader was elsewhere for at least a second before the node died.
+It may be that a move does not carry the assurance that a pipe is empty, or that the drain exposed the pipe again as it began to move the writer. Neither was shown.
+One attempt to stage the first gave the reader its end of file, on this build and on 513b4df, but its move had not been answered after 2 s. So we do not know whether this is older than the fixes.
+
+**P98 in seed 630102 is very probably a client that Ctrl-Z had stopped.** The first process of a `vp shell` was killed by node failure, and the check pressed Ctrl-Z 0.08 s after the client had said so.
+The job was listed as finished within 2 s, but the client had not ended 105 s later. With no shell left, Ctrl-Z stops the whole job and the client, as it does for `vp run`, and the check never continues that client.
+Staged by hand, the client was stopped two times of two, and gave 137 once it was continued, both on this build and on 513b4df. Without the key it ended by itself.
+The record does not hold the client's state. The check is unchanged, and will say so again if its key falls there.
