@@ -623,6 +623,7 @@ void Locality::inquire(Vproc& process, const Sought& sought, OnFound done) {
 void Locality::seek_at_home(Vproc& process, const Sought& sought, const OnFound& done) {
   using Aim = Sought::Aim;
   const std::string& path = sought.thing.name;
+  if (sought.only_asks && !is_away(process)) return done(Error::refused, {});  // It need not ask again.
   if (path.size() > longest_name || !is_away(process) || is_familys(process, path)) return done({}, {});
   ask_home(process, {path}, [=, this, pid = process.pid()](const OrErrno<local::Reply>& reply) {
     Vproc* caller = kernel_.find(pid);

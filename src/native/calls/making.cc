@@ -188,7 +188,7 @@ void give_folder_rights_of(const FileAtHome& model, const std::string& path) {
 Task keep_private(Syscall& call, std::string path, int mode_index, mode_t type,
                   std::optional<FileAtHome>& model) {
   if ((call.arg(mode_index) & (S_IRWXG | S_IRWXO)) == 0 || call.process.traits.has_changed_user ||
-      !places_of(call).ties(ties::normal_path(path)))
+      call.process.is_known_to_be_home || !places_of(call).ties(ties::normal_path(path)))
     co_return;
   LocalName name;
   co_await locate(call, std::move(path), name);
@@ -197,6 +197,7 @@ Task keep_private(Syscall& call, std::string path, int mode_index, mode_t type,
   while (!call.process.can_ask()) co_await call.changed();
   const auto reply = call.process.ask([&] { call.self.seek(sought); });
   while (!*reply) co_await call.changed();
+  if ((*reply)->error == Error::refused) call.process.is_known_to_be_home = true;
   const std::optional<FileAtHome>& found = (*reply)->file;
   if (!found || (found->mode & S_IFMT) != type || (found->mode & S_IROTH) != 0) co_return;
   model = found;
@@ -469,6 +470,7 @@ std::function<bool()> agreement_on(const Syscall& call, int folder_index, int pa
 Task vet(Syscall& call, int folder_index, int path_index, local::Vet what, bool creates, bool* is_free) {
   const ties::Places& places = places_of(call);
   const std::string path = ties::normal_path(what.path);
+  if (call.process.is_known_to_be_home) co_return;
   if (!path.starts_with('/') || (!places.is_local(path) && ties::is_installed(path))) co_return;
   const auto look = [what, root = procfs::path(call.tracee.tid(), "root"),
                      agrees = agreement_on(call, folder_index, path_index)] {

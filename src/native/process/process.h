@@ -165,6 +165,7 @@ class Process final : public Pproc {
 
   Traits traits;
   Accounts accounts;
+  bool is_known_to_be_home = false;  // The daemon has said so. Only a move could change that.
   Lineage lineage;
   Seats seats{*this};
   int clones_under_way =
