@@ -179,7 +179,9 @@ void Foreground::on_event(const client::JobEvent& event) {
 void Foreground::on_frame(std::string_view frame) {
   if (!streams_.receive(frame)) status_ = complain(final_no, "damaged output");
   share_terminal_use();
-  relay_.send_kept_stop();
+  const auto steps = streams_.take_shell_steps();
+  if (steps.has_read) relay_.on_shell_has_read();
+  relay_.send_kept_stop(steps.has_continued);
   // A script that sends itself SIGSTOP expects some other process to continue it.
   const int stop = streams_.take_stop();
   if (stop == SIGTSTP || (stop == SIGSTOP && group_for_keys())) relay_.follow_stop();

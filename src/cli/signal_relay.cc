@@ -92,7 +92,8 @@ void SignalRelay::take(int signal, bool from_terminal) {
   if (!job_ && ends) hooks_.interrupted();
   if (!job_) return hold(signal);
   if (signal == SIGTERM || signal == SIGHUP) return interrupt(signal);
-  if (signal == SIGTSTP && !has_kept_stop_ && hooks_.handover() != Handover::none) return keep_stop();
+  if (signal == SIGTSTP && kept_stop_ != KeptStop::for_any_command && hooks_.handover() != Handover::none)
+    return keep_stop();
   if (const auto group = hooks_.foreground(signal))
     return signal == SIGINT ? interrupt_group(*group) : send_in_turn(Scope::of(*group), signal);
   if (signal == SIGINT) return interrupt(signal);
@@ -114,29 +115,43 @@ void SignalRelay::interrupt_group(Pgid group) {
 
 // A round trip to the shell shows how slow the cluster is just now.
 void SignalRelay::keep_stop() {
-  has_kept_stop_ = true;
-  const Instant pressed = std::chrono::steady_clock::now();
-  const Instant due = busy_since_.value_or(pressed) + longest_handover;
+  kept_stop_ = KeptStop::for_any_command;
+  const Instant pressed = stop_pressed_ = std::chrono::steady_clock::now();
   client::send_signal(cluster_, {fresh_request(), Scope::of(leader_of(job_->job)), 0},
                       [=, this](const auto&) {
                         const Instant now = std::chrono::steady_clock::now();
-                        kept_stop_deadline_.expires_after(
-                            std::max(due - now, std::min(10 * (now - pressed), longest_handover)));
-                        kept_stop_deadline_.async_wait([this](boost::system::error_code cancelled) {
-                          if (!cancelled && hooks_.handover() == Handover::busy) has_kept_stop_ = false;
-                        });
+                        if (pressed == stop_pressed_)
+                          let_stop_lapse_at(now + std::min(10 * (now - pressed), longest_handover));
                       });
-  kept_stop_deadline_.cancel();
 }
 
-void SignalRelay::send_kept_stop() {
+void SignalRelay::let_stop_lapse_at(Instant earliest) {
+  kept_stop_deadline_.expires_at(earliest);
+  kept_stop_deadline_.async_wait([this, pressed = stop_pressed_](boost::system::error_code cancelled) {
+    if (cancelled || pressed != stop_pressed_ || kept_stop_ != KeptStop::for_any_command) return;
+    if (hooks_.handover() != Handover::busy) return;
+    const Instant due = busy_since_.value_or(pressed) + longest_handover;
+    if (std::chrono::steady_clock::now() < due) return let_stop_lapse_at(due);
+    kept_stop_ = pressed < due ? KeptStop::for_fg : KeptStop::none;
+  });
+}
+
+// Until now it was editing the line, and not acting on it.
+void SignalRelay::on_shell_has_read() {
+  busy_since_.reset();
+  if (kept_stop_ == KeptStop::for_fg) kept_stop_ = KeptStop::none;
+}
+
+void SignalRelay::send_kept_stop(bool has_continued) {
   const Handover handover = hooks_.handover();
   if (handover != Handover::busy) {
     busy_since_.reset();
   } else if (!busy_since_) {
     busy_since_ = std::chrono::steady_clock::now();
   }
-  if (handover == Handover::none && std::exchange(has_kept_stop_, false)) take(SIGTSTP, true);
+  if (handover != Handover::none) return;
+  const KeptStop kept = std::exchange(kept_stop_, KeptStop::none);
+  if (kept == KeptStop::for_any_command || (kept == KeptStop::for_fg && has_continued)) take(SIGTSTP, true);
 }
 
 // A pager leaves its screen at SIGTSTP, and draws it again when it is continued.

@@ -16,7 +16,7 @@ class SignalRelay {
  public:
   // While a shell hands the terminal over, a Ctrl-Z would be lost. It is kept until `send_kept_stop`, and
   // another goes at once. A shell that is only `busy` may be in a builtin such as `wait` instead, so the key
-  // is not kept for long.
+  // is not kept for long, unless it came with the line and that turns out to be `fg`.
   enum class Handover : std::uint8_t { none, busy, awaits_continue };
 
   struct Hooks {
@@ -39,7 +39,8 @@ class SignalRelay {
   void aim(const client::Attached& job);
   // The node that kept the grace is lost, so the new one must keep it.
   void on_reconnect();
-  void send_kept_stop();  // Unless it would still be lost.
+  void on_shell_has_read();
+  void send_kept_stop(bool has_continued);  // Unless it would still be lost.
   void on_out_of_touch();
   void follow_stop();                              // The job has stopped itself.
   bool had_ctrl_c() const { return had_ctrl_c_; }  // From the terminal.
@@ -54,6 +55,7 @@ class SignalRelay {
   void interrupt(int signal);
   void interrupt_group(Pgid group);
   void keep_stop();
+  void let_stop_lapse_at(Instant earliest);
   void warn_of_stop();
   void suspend();
   void announce_stop();
@@ -76,7 +78,8 @@ class SignalRelay {
   Instant killed_at_{};
   bool had_ctrl_c_ = false;
   int undelivered_ = 0;  // Ctrl-Cs for a foreground group.
-  bool has_kept_stop_ = false;
+  enum class KeptStop : std::uint8_t { none, for_any_command, for_fg } kept_stop_ = KeptStop::none;
+  Instant stop_pressed_;
   std::optional<Instant> busy_since_;  // See Handover.
   boost::asio::steady_timer kept_stop_deadline_;
   bool is_warning_ = false;  // A full-screen program has a moment to tidy up before it is stopped.

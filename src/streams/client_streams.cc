@@ -282,6 +282,7 @@ class ClientStreams::Home {
         ready.error != 0)
       return ready;
     typed_.is_at_end = false;
+    shell_steps_.has_read = true;
     return {.data = typed_.bytes.take(op.limit, op.until)};
   }
 
@@ -390,6 +391,7 @@ class ClientStreams::Home {
       return control(GetTerminal{});
     }
     if (op.step != ForegroundStep::after_continue) hand_over(op);
+    shell_steps_.has_continued |= op.step == ForegroundStep::after_continue && op.group.number != 0;
     awaits_continue_ = op.step == ForegroundStep::before_continue;
     wake_all();
     return {};
@@ -477,6 +479,7 @@ class ClientStreams::Home {
   std::optional<TerminalModes> shells_modes_;  // As a shell last gave the terminal away.
   int stop_ = 0;
   bool awaits_continue_ = false;
+  ShellSteps shell_steps_;
   bool hung_up_ = false;
 };
 
@@ -514,6 +517,7 @@ void ClientStreams::take_over(const TerminalUse& earlier) {
 
 bool ClientStreams::awaits_continue() const { return home_->use_.foreground && home_->awaits_continue_; }
 bool ClientStreams::is_input_awaited() const { return home_->was_empty_; }
+ClientStreams::ShellSteps ClientStreams::take_shell_steps() { return std::exchange(home_->shell_steps_, {}); }
 void ClientStreams::discard_input() { home_->discard_input(); }
 
 int ClientStreams::lost_output() const {

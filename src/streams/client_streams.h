@@ -89,6 +89,12 @@ class ClientStreams {
   // The foreground group is stopped, and its shell is about to continue it.
   bool awaits_continue() const;
   bool is_input_awaited() const;  // A process has found nothing to read, and nothing has come since.
+  // What a shell has done since the last call.
+  struct ShellSteps {
+    bool has_read = false;       // From the terminal.
+    bool has_continued = false;  // The group that it gave the terminal to.
+  };
+  ShellSteps take_shell_steps();
   // As Ctrl-C does: forgets what was typed and has not been read.
   void discard_input();
 

@@ -202,7 +202,7 @@ Task ioctl(Syscall& call);
 bool is_on_own_terminal(const Syscall& call);
 Task read_own_terminal(Syscall& call);
 Task write_own_terminal(Syscall& call);
-Task finish_handing_over(Syscall& call);  // Answers nothing.
+Task finish_handing_over(Syscall& call, Pgid continued);  // Answers nothing.
 Task open(Syscall& call, int path_index);
 Task prepare_for_session(Syscall& call);  // It may have the call made again.
 

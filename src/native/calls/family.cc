@@ -90,7 +90,7 @@ rusage plus(rusage used, const Usage& more) {
 // Leaves `child` empty after an error, which it answers, or if there is nothing to report yet.
 Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>& child) {
   if (call.process.accounts.is_handing_over && (options & WNOHANG) == 0) {
-    co_await finish_handing_over(call);
+    co_await finish_handing_over(call, Pgid{});
     co_return call.restart();
   }
   what.continued = (options & WCONTINUED) != 0;

@@ -329,12 +329,13 @@ Task write_own_terminal(Syscall& call) {
 }
 
 // A real shell does not say that it has done with `fg`. Its SIGCONT shows that, or else its next wait.
-Task finish_handing_over(Syscall& call) {
+Task finish_handing_over(Syscall& call, Pgid continued) {
   const auto terminal = call.process.services().proxies.terminal();
   IoResult result;
   if (terminal != nullptr)
-    co_await call.perform(Io::set_foreground(terminal->stream(), 0, ForegroundStep::after_continue, false),
-                          true, result);
+    co_await call.perform(
+        Io::set_foreground(terminal->stream(), continued.number, ForegroundStep::after_continue, false), true,
+        result);
   call.process.accounts.is_handing_over = result.error == EINTR;
 }
 
