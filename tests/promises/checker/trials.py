@@ -7,6 +7,7 @@ import time
 from .farm import ARTIST, ETCD, ETCD_PORT
 from .nemesis import Nemesis
 from .record import now
+from .tap import Tap
 from .world import Job
 
 SETTLING_SECONDS = 12  # By then the cluster has given its verdicts.
@@ -34,6 +35,19 @@ class Trials(Nemesis):
 
     def plot_deaf_coordinator(self, draw):
         return [(0, self.deafen_coordinator, {})] * (self.farm.rig == "machines")
+
+    def plot_clock_jumps(self, draw):
+        return [(0, self.jump_clocks, {})]
+
+    def plot_no_work(self, draw):
+        return [(0, self.make_a_workstation, {})]
+
+    def plot_replays(self, draw):
+        return [(0, self.replay_heartbeats, {})] * (self.farm.rig == "machines")
+
+    def plain_node(self, draw):
+        seats = self.seats(draw)
+        return draw.choice([node for node in self.farm.nodes if node not in seats])
 
     def finish_later(self, *jobs):
         self.world.lingering += [self.world.thread(job.finish, 10) for job in jobs]
@@ -194,3 +208,41 @@ class Trials(Nemesis):
         for job in set(jobs) - set(ready):
             job.press(signal.SIGINT)
         self.finish_later(*jobs)
+
+    def jump_clocks(self, draw):
+        """The daemons' wall clocks are set wrong, and then right. This is recorded as no fault, so that it excuses nothing."""
+        for leads in ((30, -30, 7200, -7200), (0,)):
+            for machine in self.farm.machines:
+                self.farm.set_clock(machine, draw.choice(leads))
+            time.sleep(6)
+
+    def make_a_workstation(self, draw):
+        """A node comes back as one that takes no work, starts detached jobs, and is switched off under them."""
+        farm, node = self.farm, self.plain_node(draw)
+        before = farm.configure(node, "takes_work = false\nroot_squash = false\n")
+        with self.fault("no work", out=[node], doomed=[node], drained=[node]):
+            farm.restart(node)
+            place = farm.machine_of[node], node
+            jobs = [Job(self.world, draw, "detached", 0, options=["--detach", "--output", "OUTPUT"], place=place, workless=node) for _ in range(4)]
+            for job in jobs:
+                if job.wait(PATIENCE_SECONDS) and job.status == 0 and job.lines:
+                    job.begun(int(job.lines[0]))
+            for _ in range(3):
+                self.world.ask(draw, "ps", "--json", workless=node)
+            farm.crash(node)
+            for job in jobs:
+                if job.job:
+                    self.world.insist(draw, "wait", "--json", job.job, about=job.number)
+                job.finish(5, "output")
+            farm.file_of(node).write_text(before)
+            farm.restart(node, "--no-wait")
+
+    def replay_heartbeats(self, draw):
+        """The switch is tapped. Then a node crashes, and all the datagrams that were seen are sent again, whole and damaged."""
+        node = self.plain_node(draw)
+        tap = Tap([f"port{machine}" for machine in self.farm.machines], 2)
+        self.history.write("tapped", segments=tap.segments, datagrams=len(tap.datagrams), legible=tap.legible[:3])
+        with self.fault("crash", out=[node], doomed=[node], crashed=[node], replayed=True):
+            self.farm.crash(node)
+            tap.replay(draw, SETTLING_SECONDS + 1)
+            self.farm.restart(node, "--no-wait")

@@ -533,17 +533,89 @@ static void run_talk(char** unused) {
   leave(0);
 }
 
+// swell MIB: it ends only if it is killed.
+static void run_swell(char** arguments) {
+  const size_t size = (size_t)atoi(arguments[0]) << 20;
+  hello();
+  volatile char* bytes = malloc(size);
+  for (size_t k = 0; k < size; k += 4096) bytes[k] = 1;
+  say("swollen");
+  for (;;) pause();
+}
+
+// span MS
+static void run_span(char** arguments) {
+  say("began %.6f", now());
+  nap(atoi(arguments[0]));
+  say("ended %.6f", now());
+  _exit(0);
+}
+
+struct contest {
+  pthread_mutex_t mutex;
+  atomic_int inside, errors;
+};
+
+static void* take_turns(void* argument) {
+  struct contest* contest = argument;
+  for (int k = 0; k < 15; ++k) {
+    contest->errors += pthread_mutex_lock(&contest->mutex) != 0;
+    contest->errors += ++contest->inside != 1;
+    nap(20);
+    --contest->inside;
+    contest->errors += pthread_mutex_unlock(&contest->mutex) != 0;
+  }
+  return NULL;
+}
+
+static void* die_holding(void* argument) {
+  struct contest* contest = argument;
+  contest->errors += pthread_mutex_lock(&contest->mutex) != 0;
+  contest->inside = 1;
+  nap(700);
+  return NULL;
+}
+
+// Three threads take turns at a robust mutex, without and with priority inheritance. Then its owner ends.
+static void run_contend(char** unused) {
+  hello();
+  for (int round = 0; round < 4; ++round) {
+    struct contest contest = {0};
+    pthread_mutexattr_t kind;
+    pthread_mutexattr_init(&kind);
+    pthread_mutexattr_setrobust(&kind, PTHREAD_MUTEX_ROBUST);
+    pthread_mutexattr_setprotocol(&kind, round % 2 ? PTHREAD_PRIO_INHERIT : PTHREAD_PRIO_NONE);
+    pthread_mutex_init(&contest.mutex, &kind);
+    pthread_t others[2];
+    for (int k = 0; k < 2; ++k) {
+      if (pthread_create(&others[k], NULL, take_turns, &contest) != 0) leave(9);
+    }
+    take_turns(&contest);
+    for (int k = 0; k < 2; ++k) pthread_join(others[k], NULL);
+    if (pthread_create(&others[0], NULL, die_holding, &contest) != 0) leave(9);
+    while (!contest.inside) nap(20);
+    const int result = pthread_mutex_lock(&contest.mutex);
+    pthread_join(others[0], NULL);
+    pthread_mutex_consistent(&contest.mutex);
+    contest.errors += pthread_mutex_unlock(&contest.mutex) != 0;
+    if (contest.errors || result != EOWNERDEAD)
+      say("wrong mutex round %d had %d errors, and its owner's end gave %d", round, contest.errors, result);
+    say("checked mutex");
+  }
+  leave(0);
+}
+
 int main(int count, char** words) {
   static const struct {
     const char* name;
     void (*run)(char**);
-  } modes[] = {{"receive", run_receive}, {"send", run_send},     {"work", run_work},
-               {"hop", run_hop},         {"tick", run_tick},     {"reap", run_reap},
-               {"nap", run_nap},         {"orphan", run_orphan}, {"groups", run_groups},
-               {"churn", run_churn},     {"write", run_write},   {"lines", run_lines},
-               {"pour", run_pour},       {"drink", run_drink},   {"hold", run_hold},
-               {"leave", run_leave},     {"keep", run_keep},     {"outlive", run_outlive},
-               {"serve", run_serve},     {"call", run_call},     {"talk", run_talk}};
+  } modes[] = {
+      {"receive", run_receive}, {"send", run_send},       {"work", run_work},   {"hop", run_hop},
+      {"tick", run_tick},       {"reap", run_reap},       {"nap", run_nap},     {"orphan", run_orphan},
+      {"groups", run_groups},   {"churn", run_churn},     {"write", run_write}, {"lines", run_lines},
+      {"pour", run_pour},       {"drink", run_drink},     {"hold", run_hold},   {"leave", run_leave},
+      {"keep", run_keep},       {"outlive", run_outlive}, {"serve", run_serve}, {"call", run_call},
+      {"talk", run_talk},       {"swell", run_swell},     {"span", run_span},   {"contend", run_contend}};
   if (count < 5) return 2;
   snprintf(name, sizeof name, "%s", words[2]);
   snprintf(parent, sizeof parent, "%s", words[3]);

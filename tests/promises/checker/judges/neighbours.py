@@ -114,3 +114,39 @@ def partial_listings_name_their_gaps(story, findings):
             if canary.ready_before(call.start) and call.end < min(moved, lives.existed.get((job.id, canary.pid), 0)):
                 findings.expect(65, canary.pid in listed or node in gaps,
                                 lambda: f"{call} leaves out {canary.pid} on node {node}, and said: {call.complaints or 'nothing'}")
+
+
+@judge(57, between_machines=True)
+def outsiders_start_no_job(story, findings):
+    for call in story.of_kind("outsider"):
+        if call.out or not call.was_killed:
+            findings.expect(57, call.status != 0 and not call.out, lambda: f"{call} ran a job of a user who is on no access list, through node "
+                            f"{call.facts['via']}. " + story.describe_faults(call.start, call.end))
+
+
+@judge(60, between_machines=True)
+def the_network_reads_and_forges_nothing(story, findings):
+    """A dead node's old heartbeats must not keep it alive, nor may damaged ones harm another."""
+    for event in story.events["tapped"]:
+        if event["segments"]:
+            findings.expect(60, not event["legible"], f"at {event['t']:.1f} the switch could read {event['legible']}")
+    for fault in story.faults:
+        for call in story.commands("nodes") if fault.of("replayed") else ():
+            if call.rows and fault.start + 10.5 < call.start and call.end < fault.end - 1 and story.faults_in(fault.start, call.end) == [fault]:
+                down = [row[0] for row in call.rows if row[1] == "down"]
+                findings.expect(60, down == fault.of("crashed"), f"{call}: datagrams were replayed during {fault}, and the nodes {down} are down")
+
+
+@judge(145)
+def no_work_nodes_hold_nothing(story, findings):
+    """The first process of a job that it starts is there until it has left, but does not run."""
+    for call in story.commands("ps"):
+        if "workless" in call.facts and call.rows is not None:
+            there = [row for row in call.rows if row.node == call.facts["workless"] and row.pid not in (1, row.job)]
+            findings.expect(145, not there, f"{call}: node {call.facts['workless']} takes no work, and has {there[:3]}")
+    for job in story.of_script("detached"):
+        rows = [call.rows[0] for call in job.about if call.rows and not call.facts.get("killed")]
+        if "workless" in job.facts and rows and not was_starved(story, job.start, job.gone):
+            is_whole = len(job.processes) == 4 and all(process.said("exit") for process in job.processes.values())
+            findings.expect(145, is_whole and rows[0].get("status") == 0 and "node failure" not in rows[0].get("notices", ""),
+                            f"{job}: node {job.facts['workless']} took no work, and was switched off under it. Its record is {rows[0]}")
