@@ -176,3 +176,24 @@ One attempt to stage the first gave the reader its end of file, on this build an
 The job was listed as finished within 2 s, but the client had not ended 105 s later. With no shell left, Ctrl-Z stops the whole job and the client, as it does for `vp run`, and the check never continues that client.
 Staged by hand, the client was stopped two times of two, and gave 137 once it was continued, both on this build and on 513b4df. Without the key it ended by itself.
 The record does not hold the client's state. The check is unchanged, and will say so again if its key falls there.
+
+## With thirteen more promises judged
+
+These were run by a fourth person who wrote none of the fixes, on four cores of a machine whose load average was 120 to 180.
+
+| Seed | Build | Options | Faults | Jobs | Result |
+|---|---|---|---|---|---|
+| 710101 | 65b4eea | Machines, 6x3, `--seconds 60 --workers 1000`, before the changes below | 54 | 1,745 | **Void:** starvation excused 50%. **P98** (promises-23) **and P113** (promises-12, three times) **broke** |
+| 710110 | 65b4eea | Machines, 7x2; the new clients and plots, with crashes | 7 | 113 | No breach |
+| 710102 | 65b4eea | Machines, 7x2, `--crowd --seconds 50 --workers 1000` | 62 | 1,823 | **P106 broke** (promises-1, twice). **Also void,** since no drain finished within 4 s, which left `drained_nodes_stay_empty` idle |
+
+In seed 710101 the check itself got almost no processor for six minutes, while no daemon was starved. We did not find what had taken it. Since seed 710102, the second and third tries of the lasting drain may take 10 and 30 s.
+
+**New judges** look at P29, P50, P57, P60, P90, P94, P131, P132, P134, P141, P145, P147 and P148. With them came three plots: the daemons' wall clocks jump, a node that takes no work is switched off under its detached jobs,
+and a tap on the switch reads the traffic and replays a dead node's heartbeats, whole and damaged. A jump of the clocks is recorded as no fault, so it excuses nothing. One sender of signals now goes through the Python client.
+`check --selftest` plants 119 errors for the 80 judges. Its new record is that of seed 710110. P16, P17, P34, P61, P142, P144, P146 and P149 still have no judge.
+
+**P15 and P31 in seed 620101 were no false alarm.** The handler itself runs late, which is [promises-40](bugs/promises-40.md). The judge stays as it was.
+
+**P98 in seed 630102 was the check's fault.** With no shell left, Ctrl-Z stops the whole job and its client, as P82 promises, and the check never said `fg`.
+Now it continues the client, but only if the client has said that the first process was killed and is seen stopped, and only once for each Ctrl-Z that the shell never answered. The client must then end within the same time as before.

@@ -141,9 +141,9 @@ class Trials(Nemesis):
 
     def keep_drained(self, draw):
         """Nodes are tried until one can be emptied. It is left so for a few seconds of other people's launches and moves."""
-        for node in draw.sample(self.farm.nodes, 3):
+        for node, seconds in zip(draw.sample(self.farm.nodes, 3), (4, 10, 30)):
             with self.fault("drain", drained=[node]):
-                is_empty = self.world.ask(draw, "drain", "--timeout", 4, node).status == 0
+                is_empty = self.world.ask(draw, "drain", "--timeout", seconds, node).status == 0
                 for _ in range(6 * is_empty):
                     self.world.ask(draw, "ps", "--json", emptied=node)
                     time.sleep(0.5)
