@@ -30,6 +30,11 @@ def sleepers(count):
     return f"i=0; while [ $i -lt {count} ]; do sleep 1000 & i=$((i + 1)); done; echo ready; wait"
 
 
+def until_there_is(name):
+    """Shell text that waits for that file."""
+    return f"until [ -e {name} ]; do sleep 0.05; done"
+
+
 def eventually(probe, what, patience=PATIENCE):
     """The first true value that `probe` gives."""
     deadline = time.monotonic() + patience
@@ -62,7 +67,8 @@ class Output:
         deadline = time.monotonic() + patience
         while not (match := re.search(pattern, self.unread, re.MULTILINE)):
             if not self._fill(deadline):
-                raise AssertionError(f"expected {pattern!r}, and got {self.unread[-2000:]!r}")
+                then = "the end" if self.ended else "silence"
+                raise AssertionError(f"expected {pattern!r}, and got {self.unread[-2000:]!r} and then {then}")
         self.unread = self.unread[match.end():]
         return match
 

@@ -1,4 +1,5 @@
 """Users' work is done by their jobs' agents, so that what befalls one job's files is no trouble of another's."""
+import contextlib
 import os
 import re
 import resource
@@ -110,7 +111,8 @@ class Agents(OnNode, ClusterTest):
                 def has_failed():  # An agent that is killed between two calls is simply replaced.
                     for pid, name in descendants(daemon).items():
                         if name == victim:
-                            os.kill(pid, signal.SIGKILL)
+                            with contextlib.suppress(ProcessLookupError):  # The last one killed may still be listed.
+                                os.kill(pid, signal.SIGKILL)
                     return client.process.poll() is not None
                 daemon = self.daemon()
                 eventually(has_failed, "a call to fail")

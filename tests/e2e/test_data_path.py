@@ -1,9 +1,10 @@
 """Machines whose heartbeats pass while their data does not, as behind a firewall or with a wrong MTU."""
+import contextlib
 import signal
+import subprocess
 import time
 
 from faults import KILLED, PROMISED, REPORT, child_on
-from harness import eventually
 from rig import RigTest, address
 
 LARGE = {"LARGE": "x" * 5000}  # In the environment, it makes every fork to another node a large packet.
@@ -14,10 +15,15 @@ class DataPathTest(RigTest):
         return self.rig.ask("nodes", node=via)[node - 1]
 
     def await_removal(self, nodes, via):
-        def all_down():
-            rows = self.rig.ask("nodes", node=via)
+        """A listing has the states of the moment when it began, and may then take a second. So one begins at the deadline."""
+        def all_down(**how):
+            rows = self.rig.ask("nodes", node=via, **how)
             return all(rows[node - 1]["state"] == "down" for node in nodes)
-        eventually(all_down, f"the removal of {nodes}", PROMISED)
+        deadline = time.monotonic() + PROMISED
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            while not all_down(timeout=deadline - time.monotonic()):
+                time.sleep(0.05)
+        self.assertTrue(all_down(), f"{nodes} were not removed in time")
         for node in nodes:
             self.assertRegex(self.row(node, via)["why"], "^no data path")
 

@@ -1,7 +1,7 @@
 """What a child leaves in a local place is on its parent's machine when `wait` returns, or is named."""
 import os
 
-from harness import eventually
+from harness import eventually, until_there_is
 from ties import FRAMES, MANAGER, PYTHON, TiesTest
 
 USER = 4242
@@ -84,25 +84,28 @@ class LeftBehind(TiesTest):
                 self.assertRan(done, 0, "scene\n" * 6)
 
     def test_work_that_was_done_meanwhile_is_not_overwritten(self):
-        self.write("there", "echo child >/tmp/out; echo; sleep 1")
-        done = self.rig.vp("run", "-c", "(migrate 2; dash there) | { read _; sleep 0.2; echo parent >/tmp/out; }; cat /tmp/out", node=1)
+        self.write("there", f"echo child >/tmp/out; echo; {until_there_is('rewritten')}")
+        meanwhile = "read _; sleep 0.2; echo parent >/tmp/out; : >rewritten"
+        done = self.rig.vp("run", "-c", f"(migrate 2; dash there) | {{ {meanwhile}; }}; cat /tmp/out", node=1)
         self.assertRan(done, 1, "parent\n", "/tmp/out stays on machine 198.18.0.2")
 
     def test_the_parent_goes_to_what_a_living_process_uses(self):
-        done = self.away("exec 3>/tmp/log; echo early >&3; { sleep 1; echo late >&3; } &", "sleep 1.5; cat /tmp/log")
+        there = f"exec 3>/tmp/log; echo early >&3; {{ {until_there_is('returned')}; echo late >&3; : >logged; }} &"
+        done = self.away(there, f": >returned; {until_there_is('logged')}; sleep 0.5; cat /tmp/log")
         self.assertRan(done, 0, "early\nlate\n", "^$")
 
     def test_what_a_living_process_uses_is_named_if_the_parent_cannot_go_to_it(self):
-        self.write("there", "exec 3>/tmp/log; sleep 2 & echo early >&3; sleep 0.5")
-        done = self.rig.vp("run", "-c", "(migrate 2; dash there) & : >/tmp/tie; wait", node=1)
+        self.write("there", f"exec 3>/tmp/log; {until_there_is('waited')} & echo early >&3; {until_there_is('tied')}")
+        done = self.rig.vp("run", "-c", "(migrate 2; dash there) & : >/tmp/tie; : >tied; wait; : >waited", node=1)
         self.assertRan(done, 1, "", "/tmp/log stays on machine 198.18.0.2.*living process")
         self.assertEqual(self.rig.on(2).sh("cat /tmp/log").stdout, "early\n")
 
     def test_a_caller_that_cannot_go_to_its_jobs_socket_is_told_why(self):
         self.write("server.py", "import socket, sys\ns = socket.socket(socket.AF_UNIX)\ns.bind('\\0farm')\ns.listen()\n"
                    "print(flush=True)\nsys.stdin.read()")
-        self.write("caller.py", "import os, socket\nsocket.socket(socket.AF_UNIX).connect('\\0farm')\nprint(os.uname()[1])")
-        job = f"sleep 2 | {PYTHON} server.py | {{ read _; migrate 3; %s {PYTHON} caller.py; }}"
+        self.write("caller.py", f"import atexit, os, socket\natexit.register(os.mkdir, '{self.rig.files}/called')\n"
+                   "socket.socket(socket.AF_UNIX).connect('\\0farm')\nprint(os.uname()[1])")
+        job = f"{{ {until_there_is('called')}; rmdir called; }} | {PYTHON} server.py | {{ read _; migrate 3; %s {PYTHON} caller.py; }}"
         self.assertRan(self.rig.vp("run", "-c", job % "", node=1), 0, "render1\n", "^$")
         self.assertRan(self.rig.vp("run", "-c", job % "cd /tmp; cp $OLDPWD/caller.py .;", node=1), 1, "",
                        "could not connect to @farm, which is on machine 198.18.0.1.*tied")

@@ -1,7 +1,7 @@
 """A process stays with the things of its machine's own that it needs, and only for as long as it needs them."""
 import re
 
-from harness import eventually
+from harness import eventually, until_there_is
 from ties import FRAMES, MANAGER, PYTHON, TiesTest
 
 
@@ -141,7 +141,8 @@ print(ctypes.string_at(counters).decode())""")
 
     def test_a_cause_that_cannot_be_foreseen_is_named(self):
         self.write("server.py", "import socket, sys\ns = socket.create_server(('127.0.0.1', 7878))\nprint(flush=True)\nsys.stdin.read()")
-        done = self.rig.vp("run", "-c", f"sleep 3 | {PYTHON} server.py | {{ read _; migrate 3; bash -c ': </dev/tcp/127.0.0.1/7878'; }}", node=1)
+        caller = "read _; migrate 3; bash -c 'trap \": >called\" EXIT; : </dev/tcp/127.0.0.1/7878'"
+        done = self.rig.vp("run", "-c", f"{until_there_is('called')} | {PYTHON} server.py | {{ {caller}; }}", node=1)
         self.assertRan(done, 1, stderr="port 7878 .* refused on machine 198.18.0.2; the job listens there on machine 198.18.0.1")
 
 

@@ -151,9 +151,10 @@ class Placement(ClusterTest):
         self.cluster.await_all_up()
         self.cluster.must("balance", "off")
         # 16 MiB hold 8,192 processes at most.
-        filler = self.job("for batch in $(seq 200); do for i in $(seq 200); do sleep 1000 & done; kill -0 0; done; echo ready; wait",
+        filler = self.job("for batch in $(seq 200); do for i in $(seq 200); do sleep 1000 & done; kill -0 0; echo $batch; done; wait",
                           "--place", "random", node=1)
-        filler.expect("ready")
+        for batch in range(1, 201):
+            self.assertEqual(filler.line(), str(batch))
         self.assertEqual(placed_on_2(), 0)
         self.cluster.must("kill", "-s", "KILL", "--job", filler.job, node=1)
         eventually(placed_on_2, "children to be placed there again")
