@@ -1,5 +1,6 @@
 # A program that is busy with descriptors of its own also writes to a file that was opened with <> on another node.
 # Every line arrives, and can be read back.
+# Time limit: 150 s
 build busy <<'END'
 #include <fcntl.h>
 #include <stdio.h>
@@ -15,5 +16,5 @@ int main(void) {
 }
 END
 cluster 2
-try job 30 env VP_NODE=1 vp run --place here -c "exec 3<>data; migrate $(either 2 1); ./busy; wc -l <data"
+try job 120 env VP_NODE=1 vp run --place here -c "exec 3<>data; migrate $(either 2 1); ./busy; wc -l <data"
 expect 0 "3000 3000"

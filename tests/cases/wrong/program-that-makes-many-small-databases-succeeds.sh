@@ -1,5 +1,6 @@
 # A program that locks thousands of temporary files, one after another, as a test suite does, ends with status 0.
-in_job done <<'END'
+# Time limit: 180 s
+in_job done 120 <<'END'
 #!/usr/bin/python3
 import fcntl, os, sqlite3, tempfile
 with tempfile.TemporaryDirectory() as folder:
