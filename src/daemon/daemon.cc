@@ -362,7 +362,7 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, const n
   if (!has_lease() || net::now() < thawed_at_ + time_to_thaw)
     return refuse("is out of touch with the cluster");
   // Whoever asks for a ticket after a reload must not get one of the old secret.
-  if (client.wants_passport && reloader_.is_reading()) return refuse("is reloading its credentials");
+  if (client.wants_passport && reloader_.is_under_way()) return refuse("is reloading its credentials");
   if (services_->sessions().count() >= most_clients) return refuse("has too many clients");
 
   const View& view = services_->node().roster().view();

@@ -1,9 +1,21 @@
 #include "daemon/reloader.h"
 
+#include <atomic>
 #include <boost/asio/post.hpp>
+#include <csignal>
+#include <utility>
 
 namespace vproc {
 namespace {
+
+// Set by the signal's handler, since the loop may serve a later client before it turns to the signal.
+std::atomic<bool> is_asked_for{false};
+sighandler_t tell_loop = nullptr;
+
+void on_signal(int signal) {
+  is_asked_for = true;
+  tell_loop(signal);
+}
 
 net::Outcome<Reloaded> read_all(const std::filesystem::path& path) {
   const auto config =
@@ -20,8 +32,14 @@ net::Outcome<Reloaded> read_all(const std::filesystem::path& path) {
 
 Reloader::Reloader(boost::asio::io_context& loop, std::filesystem::path config, Apply apply)
     : loop_(loop), config_(std::move(config)), apply_(std::move(apply)), signals_(loop, SIGHUP) {
+  struct sigaction action {};
+  sigaction(SIGHUP, nullptr, &action);
+  tell_loop = std::exchange(action.sa_handler, on_signal);
+  sigaction(SIGHUP, &action, nullptr);
   await_signal();
 }
+
+bool Reloader::is_under_way() const { return is_asked_for || reader_.joinable(); }
 
 void Reloader::await_signal() {
   signals_.async_wait([this](boost::system::error_code cancelled, int) {
@@ -30,6 +48,7 @@ void Reloader::await_signal() {
 }
 
 void Reloader::begin() {
+  is_asked_for = false;
   const auto finish = [this](net::Outcome<Reloaded> outcome) {
     reader_ = {};
     apply_(std::move(outcome));

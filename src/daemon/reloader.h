@@ -18,12 +18,13 @@ struct Reloaded {
   EtcdKeys etcd_keys;
 };
 
+// A process has only one.
 class Reloader {
  public:
   using Apply = std::function<void(net::Outcome<Reloaded>)>;
   Reloader(boost::asio::io_context& loop, std::filesystem::path config, Apply apply);
 
-  bool is_reading() const { return reader_.joinable(); }
+  bool is_under_way() const;  // From the moment of the signal.
 
  private:
   void await_signal();
