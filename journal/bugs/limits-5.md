@@ -17,3 +17,10 @@ Each program that a background dash executes costs a read of dash's code, 80 KB,
 **The breakpoint undid `trap '' TRAP`.** The kernel forces a breakpoint's SIGTRAP through, by resetting its action and unblocking it. A bash that ignores or blocks that signal now gets no breakpoint, or loses it, and so keeps its grace like one without the function: `background-bash-that-ignores-sigtrap-goes-on-ignoring-it`.
 
 **A program that ignored SIGINT itself lost its grace at its next `system`,** which took back the program's own call along with its own. Only the latest call is now taken back, and never for `vfork`, which Python uses and `system` does not: `ctrl-c-leaves-its-grace-to-a-program-that-ignores-it-and-calls-system`.
+
+**A program that ignored SIGINT and SIGQUIT itself, and then called `popen` or `posix_spawn`, looked like `system`.** The actions that `system` sets have no flags, and those of `signal` have, which now tells them apart: `ctrl-c-leaves-its-grace-to-a-program-that-ignores-it-and-calls-popen`.
+
+**Still open.** A program that makes exactly the calls of `system`, by `sigaction` with no flags and asking for the old actions, is still taken for it: `ctrl-c-leaves-its-grace-to-a-program-that-ignores-it-as-system-does`. The two differ only at the wait that follows, and the child's treatment must be settled before that.
+A background bash that ignores or blocks SIGTRAP gets no SIGTERM: `ctrl-c-sends-sigterm-to-a-background-bash-that-ignores-sigtrap`. A breakpoint that raised another signal would only move the gap to that signal.
+
+A user sees: At Ctrl-C a background bash that ignores SIGTRAP runs on until the grace ends, and a background program that ignores SIGINT with the very calls of `system`, and then spawns a child, gets SIGTERM.

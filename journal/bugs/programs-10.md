@@ -13,7 +13,9 @@ A program that `need` or `vsh` starts in such a session, on the terminal's node,
 
 A background group that changes such a terminal, takes it, or writes to it under `TOSTOP` now gets SIGTTOU: `background-change-of-a-programs-own-terminal-is-stopped`, `background-calls-on-a-programs-own-terminal-are-stopped`.
 
-**Still open.** `TCSETS2` or `tcdrain` may go by untrapped. A fully redirected program does not reach `/dev/tty` if none of `vp run`'s own three streams is a terminal. `vsh` itself does not know such a terminal: it cannot open it as `/dev/tty`, nor can a program that it starts on another node, and the foreground group that it sets is not followed. `managed-shell-reaches-a-programs-own-terminal` shows that.
-A terminal that a session's leader makes only after its `setsid` does not become its own by being opened: `session-takes-a-terminal-that-it-made-after-setsid`. Seeing that would take a trap on every open of every daemon.
+A terminal that a session's leader made only after its `setsid`, or that it had closed by then, did not become its own by being opened. Whoever makes a pseudo-terminal must unlock it, so that call is now trapped. Opens are trapped from then on in a session's leader, and in any descendant that becomes one: `session-takes-a-terminal-that-it-made-after-setsid`, `session-takes-a-terminal-that-its-parent-made`.
 
-A user sees: Under `script`, `expect` or `tmux` inside a job, `vsh` cannot open `/dev/tty`, nor can a program that made its terminal after `setsid` and only opened it.
+**Still open.** `TCSETS2` or `tcdrain` may go by untrapped. A fully redirected program does not reach `/dev/tty` if none of `vp run`'s own three streams is a terminal. `vsh` itself does not know such a terminal: it cannot open it as `/dev/tty`, nor can a program that it starts on another node, and the foreground group that it sets is not followed. `managed-shell-reaches-a-programs-own-terminal` shows that.
+A leader that has never held a terminal, and whose ancestors made none, does not take one by opening it.
+
+A user sees: Under `script`, `expect` or `tmux` inside a job, `vsh` cannot open `/dev/tty`.

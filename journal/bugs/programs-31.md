@@ -6,7 +6,9 @@ Test: `semaphore-and-signal-name-the-right-process`. It costs a trap for that on
 
 A process's usage now has its page faults, blocks and switches (`wait-counts-a-childs-page-faults`), which adds six numbers to each exit's report. `shmctl` and `msgctl` are trapped when they give a status, and name the job's PIDs (`shared-memory-and-queues-name-the-jobs-pids`).
 
-**Still open.** `tgkill`, `setpriority` and `sched_getaffinity` fail on another process's thread, as `another-processs-thread-can-be-signalled` shows. SIGCHLD gives no times, and `__WNOTHREAD` is ignored.
+`tgkill`, `setpriority`, `sched_getaffinity` and their kin failed on a later thread of another process. That process's agent now makes the call, on any node. The core first says whether the caller may signal it. A call that names only the thread costs two listings of the job, since a thread's ID is unique only in its process. If two processes have that ID the call is refused, and `vp run` says why. Tests: `another-processs-thread-can-be-signalled` and `another-processs-thread-can-be-named-on-any-node`.
+
+**Still open.** Another job's later threads cannot be named. SIGCHLD gives no times, as `sigchld-gives-the-childs-times` shows, and `__WNOTHREAD` is ignored.
 `pidfd_open` fails once the caller's first thread has ended, and `splice` from a pidfd waits. `O_NOFOLLOW` fails on `/proc/self/maps`.
 
-A user sees: Calls that name a later thread of another process fail with `ESRCH`, and SIGCHLD gives no times.
+A user sees: SIGCHLD gives no times, and calls that name a later thread of another job's process fail.

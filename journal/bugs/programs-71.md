@@ -1,5 +1,7 @@
-# programs-71: a slowed timer counts too few expiries
+# programs-71: a slowed timer counted too few expiries
 
-**Still open.** The documents gave this as a difference, but it is not what Linux does. Each signal costs a traced program two stops, so a timer that leaves it no time is slowed (programs-13). The overruns are then those of the slower timer. No fix was built. `fast-timer-counts-all-its-expiries` shows it.
+Each signal costs a traced program two stops, so a timer that leaves it no time is slowed (programs-13). The overruns were then those of the slower timer.
 
-A user sees: A timer that is faster than 1 ms, and than its handler, reports too few overruns.
+The agent now counts them itself for such a timer, from the time since its last signal was taken, and carries the remainder to the next. The count is put in the signal, however that is taken, and `timer_getoverrun` gives it too.
+
+Test: `fast-timer-counts-all-its-expiries`. It costs nothing beyond programs-70.

@@ -1,5 +1,7 @@
-# programs-73: FIONREAD gives 1 for any amount of input
+# programs-73: FIONREAD gave 1 for any amount of input
 
-**Still open.** The documents gave this as a difference, but it is not what Linux does. A pipe's home, or the client, says only whether a read would wait. No fix was built. `program-can-count-the-bytes-in-the-jobs-input` shows it.
+A pipe's home, or the client, said only whether a read would wait. While input was lent to another node, the answer was 0.
 
-A user sees: `FIONREAD` gives 1 for any amount of input in the job's stdin, or in a pipe of another node's.
+There is now a request for the count. A home adds what it holds to what the kernel's pipe holds, and a client asks its device. The request may wait for a loan to end, but never for a writer. The next read may give fewer bytes than were counted, if a shell has read ahead in a kernel's pipe.
+
+Tests: `program-can-count-the-bytes-in-the-jobs-input` and `program-can-count-the-bytes-in-a-far-pipe`. The request is new between nodes, between a daemon and its agent, and between a daemon and a client.

@@ -7,6 +7,7 @@
 #include <pwd.h>
 #include <sched.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -333,6 +334,12 @@ OrErrno<std::string> Apply::perform(Descriptor& file) const {
 }
 
 OrErrno<bool> Probe::perform(Descriptor& file) const { return file.probe(direction); }
+
+OrErrno<std::uint64_t> CountInput::perform(Descriptor& file) const {
+  int unread = 0;
+  if (ioctl(file.fd(), FIONREAD, &unread) != 0) return last_error();
+  return std::max(unread, 0);
+}
 
 // A writer that has come and gone shows as POLLHUP. One that is silent shows only to a read, which fails
 // with EAGAIN rather than finding the end; tee asks that question without taking any data.

@@ -81,13 +81,16 @@ struct Probe {
   Direction direction = Direction::in;
   OrErrno<bool> perform(Descriptor& file) const;
 };
+struct CountInput {
+  OrErrno<std::uint64_t> perform(Descriptor& file) const;
+};
 struct AwaitWriter {
   OrErrno<void> perform(Descriptor& file) const;  // EAGAIN for a FIFO that no writer has opened yet.
 };
 struct Locate {
   OrErrno<FilePlace> perform(Descriptor& file) const;
 };
-using FileOperation = std::variant<Read, Write, Seek, Lock, Apply, Probe, AwaitWriter, Locate>;
+using FileOperation = std::variant<Read, Write, Seek, Lock, Apply, Probe, AwaitWriter, Locate, CountInput>;
 
 // Its result is no plain data, so it is in neither variant.
 struct Open {

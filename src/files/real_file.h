@@ -33,6 +33,7 @@ class RealFile : public File {
   void check(Direction direction, FileCallback<bool> done) final {
     ask(Probe{direction}, decoding(std::move(done)));
   }
+  void count_input(FileCallback<std::uint64_t> done) final { ask(CountInput{}, decoding(std::move(done))); }
   void check_writer(FileCallback<void> done) final { ask(AwaitWriter{}, decoding(std::move(done))); }
   void locate(FileCallback<FilePlace> done) final { ask(Locate{}, decoding(std::move(done))); }
 

@@ -213,6 +213,10 @@ OrErrno<bool> StandardDevices::probe(Channel channel) {
   return state_->watch_if_blocked(device, Direction::in, device.descriptor.probe(Direction::in));
 }
 
+std::size_t StandardDevices::unread(Channel channel) {
+  return files::CountInput{}.perform(state_->device(channel).descriptor).value_or(0);
+}
+
 OrErrno<std::size_t> StandardDevices::write(Channel channel, std::string_view data) {
   auto& device = state_->device(channel);
   OrErrno<std::size_t> count;

@@ -32,6 +32,7 @@ class StandardDevices : public ClientDevices {
   OrErrno<std::string> read(Channel channel, std::size_t limit, Until until) override;
   std::string peek(std::size_t limit) override;
   OrErrno<bool> probe(Channel channel) override;
+  std::size_t unread(Channel channel) override;
   OrErrno<std::size_t> write(Channel channel, std::string_view data) override;
   bool is_input_a_file() const override;
   OrErrno<std::uint64_t> seek(std::int64_t offset, int whence) override;

@@ -49,6 +49,7 @@ struct Adjustment {
   std::int64_t call = 0;
   std::array<std::uint64_t, 4> arguments{};
   std::string input;
+  std::uint32_t thread = 0;          // The only one that it is for, as the program knows it. 0 for the first.
   bool is_for_every_thread = false;  // Of each process, so that a managed one makes it fail.
 };
 

@@ -230,6 +230,7 @@ class ClientStreams::Home {
                    [&](const Await& op) {
                      return op.direction == Direction::in ? await_input(channel) : await_output(channel);
                    },
+                   [&](const CountInput&) { return count_input(channel); },
                    [&](const Seek& op) { return seek(op, is_file); },
                    [&](const Lock&) { return Answer{.error = ENOLCK}; },
                    [&](const FileCall& op) { return is_file ? look(op) : Answer{.error = ESPIPE}; },
@@ -271,6 +272,14 @@ class ClientStreams::Home {
     const auto is_over = devices_.probe(channel);
     if (is_terminal && is_over == true) return await_typing(channel, chunk_size);
     return is_over ? Answer{.count = *is_over} : no_input(is_over.error());
+  }
+
+  // A device that cannot count still has at least a byte if it is ready.
+  Answer count_input(Channel channel) {
+    const Answer ready = await_input(channel);
+    if (ready.error != 0) return {.error = ready.error == EAGAIN ? 0 : ready.error};
+    const std::size_t typed = devices_.is_terminal(channel) ? typed_.bytes.size() : 0;
+    return {.count = std::max<std::size_t>(typed + devices_.unread(channel), ready.count == 0 ? 1 : 0)};
   }
 
   Answer read(Channel channel, const Read& op) {

@@ -36,6 +36,7 @@ class ClientDevices {
   virtual OrErrno<std::string> read(Channel channel, std::size_t limit, Until until) = 0;
   // For poll, and takes nothing. EAGAIN if a read would give that; otherwise whether the writer has gone.
   virtual OrErrno<bool> probe(Channel channel) = 0;
+  virtual std::size_t unread(Channel /*channel*/) { return 0; }  // As FIONREAD gives it.
   // What reads of the standard input would give now, taking nothing. Empty if that cannot be seen.
   virtual std::string peek(std::size_t /*limit*/) { return {}; }
   virtual OrErrno<std::size_t> write(Channel channel, std::string_view data) = 0;

@@ -98,6 +98,7 @@ class File {
   virtual void call(FileCall /*call*/, FileCallback<std::string> done) { done(tl::unexpected(ESPIPE)); }
   // EAGAIN if a read or write would give that now. Otherwise, whether the other end is closed.
   virtual void check(Direction /*direction*/, FileCallback<bool> done) { done(false); }
+  virtual void count_input(FileCallback<std::uint64_t> done) { done(0); }  // FIONREAD
   // After EAGAIN: calls `ready` once, later, when it is worth trying again. Replaces the last for
   // `direction`.
   virtual void watch(Direction direction, std::function<void()> ready) = 0;

@@ -53,6 +53,8 @@ Io Io::await(Stream stream, Direction direction) { return Io({Await{direction}},
 Io Io::seek(Stream stream, std::int64_t offset, int whence) {
   return Io({Seek{offset, whence}}, std::move(stream));
 }
+Io Io::count_input(Stream stream) { return Io({CountInput{}}, std::move(stream)); }
+
 Io Io::mark(Stream stream) { return seek(std::move(stream), 0, whence_of_use); }
 Io Io::lock(Stream stream, int how) { return Io({Lock{how}}, std::move(stream)); }
 Io Io::on_file(Stream stream, FileCall call) {

@@ -59,6 +59,8 @@ class Io {
   // For poll: ends when a read, or a write of PIPE_BUF bytes, would not wait. It takes and raises nothing.
   // `count` is 1 if that is because the other end is closed.
   static Io await(Stream stream, Direction direction);
+  // FIONREAD: `count` is how many bytes there are to be read. It never waits for a writer.
+  static Io count_input(Stream stream);
   static Io seek(Stream stream, std::int64_t offset, int whence);
   // Gives a file's offset as `count`, and `data` for Streams::use_between.
   static Io mark(Stream stream);

@@ -62,6 +62,7 @@ struct Write {
 struct Await {
   Direction direction = Direction::in;
 };
+struct CountInput {};  // FIONREAD
 struct Seek {
   std::int64_t offset = 0;
   int whence = 0;
@@ -126,7 +127,7 @@ struct Credit {
 };
 
 using Operation = std::variant<Read, Write, Await, Seek, AwaitWriter, GetTerminal, SetForeground, SetModes,
-                               SetWindow, HangUp, Keep, Lock, FileCall, Deliver, FirstGroupStops>;
+                               SetWindow, HangUp, Keep, Lock, FileCall, Deliver, FirstGroupStops, CountInput>;
 
 // A home answers every request at once. With EAGAIN or `background` it has done nothing, and will tell the
 // asking node when to try again.

@@ -130,6 +130,7 @@ struct Write {
 struct Await {
   Direction direction = Direction::in;
 };
+struct CountInput {};
 struct Seek {
   std::int64_t offset = 0;
   int whence = 0;
@@ -154,7 +155,7 @@ struct SetWindow {
 
 struct IoRequest {
   StreamKey stream = 0;
-  std::variant<io::Read, io::Write, io::Await, io::Seek, io::Lock, FileCall, io::GetTerminal,
+  std::variant<io::Read, io::Write, io::Await, io::CountInput, io::Seek, io::Lock, FileCall, io::GetTerminal,
                io::SetForeground, io::SetModes, io::SetWindow>
       operation;
   bool may_wait = true;

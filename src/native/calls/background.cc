@@ -277,9 +277,11 @@ void make_up_for_interrupt(Process& process) {
   process.signals().deliver();
 }
 
-// `system` ignores both signals, and then spawns its shell. It uses `clone`, whereas Python uses `vfork`.
+// `system` ignores both signals, and then spawns its shell. It uses `clone`, whereas Python uses `vfork`. Its
+// actions have no flags, whereas those of `signal` have.
 void note_spawn(const Syscall& call) {
-  if (call.number() != SYS_vfork && call.process.lineage.last_ignored == as_for_a_child)
+  const Lineage& lineage = call.process.lineage;
+  if (call.number() != SYS_vfork && lineage.last_ignored == as_for_a_child && lineage.ignores_plainly)
     take_back(call.process);
 }
 

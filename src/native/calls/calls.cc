@@ -126,6 +126,7 @@ Task dispatch(Syscall& call) {
     case SYS_timer_settime: return set_timer(call);
     case SYS_getitimer:
     case SYS_timer_gettime: return get_timer(call);
+    case SYS_timer_getoverrun: return get_overruns(call);
     case SYS_timer_delete: return delete_timer(call);
     case SYS_pkey_alloc:
     case SYS_pkey_free: return protection_key(call);

@@ -45,6 +45,9 @@ void forget_own_id(
 pid_t known_pid(const Syscall& call, pid_t real);
 // The same, for a process on any node of this machine. It gives -EAGAIN if a node does not answer.
 Task find_known_pid(Syscall& call, pid_t& pid);
+// Of the job's processes. Answers the call only if it fails.
+Task find_owner_of_thread(Syscall& call, std::uint32_t thread, int& pid);
+Task signal_thread_of(Syscall& call, int pid, std::uint32_t thread, SignalInfo info);  // Answers the call.
 Task semaphores_last_pid(Syscall& call);
 Task status_of_ipc(Syscall& call);
 Task own_id(Syscall& call);
@@ -92,6 +95,9 @@ Task create_timer(Syscall& call);
 Task set_timer(Syscall& call);
 Task get_timer(Syscall& call);
 Task delete_timer(Syscall& call);
+Task get_overruns(Syscall& call);
+void count_expiries(Process& process, siginfo_t& info);  // For a timer's signal that the program is taking.
+void doubt_expiries(Process& process);
 // Before a signal's action changes. If a timer needs a new pace, has the call made again.
 Task pace_timers(Syscall& call, int signal, bool is_to_be_ignored);
 // At rt_sigreturn. If a timer leaves the program no time, slows it, and has the call made again.

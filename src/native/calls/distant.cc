@@ -174,18 +174,33 @@ Task status(Syscall& call) {
 // As on Linux, the file is opened anew: by its own path if that will do, or else at its home. Where neither
 // is possible the program gets the proxy again.
 Task open_far_file(Syscall& call, int path_index) {
-  const bool only_reads = (call.int_arg(path_index + 1) & (O_ACCMODE | O_NOFOLLOW)) == O_RDONLY;
-  const auto proxy = only_reads ? file_named_by(call, call.arg(path_index)) : nullptr;
+  const int flags = call.int_arg(path_index + 1);
+  const bool writes = (flags & O_ACCMODE) != O_RDONLY;
+  const auto proxy = (flags & O_NOFOLLOW) == 0 ? file_named_by(call, call.arg(path_index)) : nullptr;
   if (proxy == nullptr) co_return;
   std::optional<OpenFileStatus> found;
   co_await describe(call, proxy->stream(), found);
   if (!found) co_return;
+  // Two openings that only append cannot be told apart.
+  const bool appends = (flags & (O_ACCMODE | O_APPEND | O_TRUNC)) == (O_WRONLY | O_APPEND);
+  if (appends && (found->flags & O_APPEND) != 0) co_return;
+  if (writes &&
+      call.process.services().places) {  // Or the home's machine might store its older bytes over ours.
+    const FileCall sync{FileCall::Kind::sync};
+    IoResult result;
+    co_await on_file(call, proxy->stream(), sync, result);
+    if (call.is_running() || call.was_interrupted()) co_return call.restart();  // It has dozed meanwhile.
+    if (result.error != 0) co_return call.answer(outcome_of(result));
+  }
   co_await identify(call, *found);
   std::array<char, 88> path{};
   if (found->file.inode != 0 && found->path.size() < path.size()) {
     found->path.copy(path.data(), path.size());
     call.rewritten.set_arg(path_index, call.stash(path));
-    co_return co_await call.run();
+    co_await call.run();
+    if (call.result() >= 0 && call.process.services().places)
+      co_await gather_log(call, static_cast<int>(call.result()), flags);
+    co_return;
   }
   if (!call.self.visit_home(proxy->stream())) co_await await_departure(call);
 }

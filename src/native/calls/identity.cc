@@ -6,6 +6,7 @@
 #include <sys/shm.h>
 #include <sys/syscall.h>
 
+#include "base/wire.h"
 #include "native/calls/calls.h"
 #include "native/process/process.h"
 #include "procview/real_proc.h"
@@ -75,21 +76,35 @@ Task adjust_many(Syscall& call, procview::Adjustment adjustment, std::uint32_t g
   }
 }
 
+// With no outcome, the job has no such real program.
+Task adjust_one(Syscall& call, procview::Adjustment adjustment, int pid,
+                std::optional<procview::Outcome>& outcome) {
+  const Services& services = call.process.services();
+  // What we have may be a copy whose move is yet to be given up, and the signal would be lost with it.
+  if (adjustment.call != signal_thread || !services.agent.is_fenced())
+    outcome = services.adjustments.make_here(pid, adjustment);
+  procview::Ask ask;
+  ask.pid = pid;
+  ask.adjustment = adjustment;
+  if (!outcome && services.agent.is_fenced()) co_await ask_agents(call, ask, outcome);
+}
+
 // An agent makes the call even for a process on this node, which might begin to move before the caller ran.
 Task adjust(Syscall& call, const CallShape* shape, int pid) {
-  Services& services = call.process.services();
   procview::Adjustment adjustment;
+  if (std::cmp_greater(pid, init_pid.number) && std::cmp_less(pid, lowest_pid)) {
+    adjustment.thread = pid;
+    co_await find_owner_of_thread(call, pid, pid);
+    if (call.is_answered()) co_return;
+  }
   adjustment.call = call.number();
   for (int i = 0; i < std::ssize(adjustment.arguments); ++i) adjustment.arguments.at(i) = call.arg(i);
   if (shape->input >= 0 && call.arg(shape->input) != 0) {
     adjustment.input.resize(shape->size_in(adjustment));
     if (!call.tracee.read(call.arg(shape->input), adjustment.input)) co_return call.fail(EFAULT);
   }
-  auto outcome = services.adjustments.make_here(pid, adjustment);
-  procview::Ask ask;
-  ask.pid = pid;
-  ask.adjustment = adjustment;
-  if (!outcome) co_await ask_agents(call, ask, outcome);
+  std::optional<procview::Outcome> outcome;
+  co_await adjust_one(call, adjustment, pid, outcome);
   if (!outcome) co_return co_await fail_out_of_reach(call, pid);
   call.answer(outcome->result);
   if (shape->output < 0 || outcome->output.empty()) co_return;
@@ -139,6 +154,41 @@ Task find_known_pid(Syscall& call, pid_t& pid) {
   std::optional<procview::Outcome> outcome;
   co_await adjust_many(call, question, 0, outcome);
   if (outcome) pid = static_cast<pid_t>(outcome->result);
+}
+
+// A thread's ID is unique only in its process, so the job is asked twice: the second time for any other
+// owner.
+Task find_owner_of_thread(Syscall& call, std::uint32_t thread, int& pid) {
+  procview::Adjustment question;
+  question.call = who_has_thread;
+  question.thread = thread;
+  std::optional<procview::Outcome> owner, other;
+  co_await adjust_many(call, question, 0, owner);
+  if (!owner || owner->result <= 0)
+    co_return call.answer(owner && owner->result < 0 ? owner->result : -ESRCH);
+  question.arguments[0] = owner->result;
+  co_await adjust_many(call, question, 0, other);
+  if (other && other->result < 0) co_return call.answer(other->result);
+  if (other && other->result > 0)
+    co_return call.refuse(EPERM, "named a thread by an ID that threads of two of the job's processes have");
+  pid = static_cast<int>(owner->result);
+}
+
+Task signal_thread_of(Syscall& call, int pid, std::uint32_t thread, SignalInfo info) {
+  co_await call.ask(
+      [&] { call.self.kill(Scope::of(Pid{static_cast<std::uint32_t>(pid)}), 0); });  // For the right.
+  if (call.result() == -EINTR) co_return call.restart();
+  if (call.result() != 0) co_return;
+  procview::Adjustment order;
+  order.call = signal_thread;
+  order.thread = thread;
+  order.input = encode(info);
+  std::optional<procview::Outcome> outcome;
+  co_await adjust_one(call, order, pid, outcome);
+  if (outcome) co_return call.answer(outcome->result);
+  Vproc::CallResult found;
+  co_await call.ask([&] { call.self.inspect(pid); }, &found);
+  if (!found.error) call.fail(found.is_zombie ? ESRCH : EPERM);
 }
 
 Task semaphores_last_pid(Syscall& call) {

@@ -107,10 +107,12 @@ Task pidfd_send_signal(Syscall& call) {
   if (pid.matches(call.self.pid())) call.process.signals().deliver_at_once(call.thread, signal);
 }
 
-// Threads have no name outside their process, so another's signal can go only to its first.
+// The core knows no threads. So a signal for another process's first goes to the whole process, and one for a
+// later thread is sent by that process's agent.
 Task kill_thread(Syscall& call) {
   const int first = call.number() == SYS_tkill ? 0 : 1;
-  const int pid = call.int_arg(0), id = call.int_arg(first), signal = call.int_arg(first + 1);
+  int pid = call.int_arg(0);
+  const int id = call.int_arg(first), signal = call.int_arg(first + 1);
   if (pid <= 0 || id <= 0 || !is_signal_or_probe(signal)) co_return call.fail(EINVAL);
   if (call.number() == SYS_tgkill && std::cmp_equal(pid, call.process.own_pid()))
     co_await count_own_question(call);
@@ -124,8 +126,19 @@ Task kill_thread(Syscall& call) {
 
   const bool is_own = call.number() == SYS_tkill || std::cmp_equal(pid, call.process.own_pid());
   const Thread* thread = is_own ? call.process.find_thread(id) : nullptr;
-  if (thread == nullptr && pid != id) co_return call.fail(ESRCH);
-  if (thread != nullptr && signal != SIGKILL && signal != SIGSTOP && signal != SIGCONT) {
+  const bool is_for_all = signal == SIGKILL || signal == SIGSTOP || signal == SIGCONT;
+  const bool is_later = std::cmp_greater(id, init_pid.number) && std::cmp_less(id, lowest_pid);
+  if (thread == nullptr && is_later && call.number() == SYS_tkill) {
+    co_await find_owner_of_thread(call, id, pid);
+    if (call.is_answered()) co_return;
+  }
+  if (thread == nullptr && pid != id) {
+    if (!is_later || std::cmp_equal(pid, call.process.own_pid())) co_return call.fail(ESRCH);
+    co_await signal_thread_of(call, pid, id,
+                              call.process.signals().from(call.thread, is_for_all ? 0 : signal, value));
+    if (call.result() != 0 || !is_for_all) co_return;
+  }
+  if (thread != nullptr && !is_for_all) {
     co_return call.answer(-call.process.signals().send_to(*thread, signal, value));
   }
   const Pid target = thread != nullptr ? call.self.pid() : Pid{static_cast<std::uint32_t>(pid)};
@@ -146,6 +159,8 @@ Task sigaction(Syscall& call) {
   if (discards) call.process.signals().discard(signal);
   co_await follow_action(call, signal, action->handler);
   if (call.result() != 0) co_return;
+  constexpr Address has_restorer = 0x04000000;  // SA_RESTORER, which the C library adds to every action.
+  call.process.lineage.ignores_plainly = (action->flags & ~has_restorer) == 0;
   const auto note = [&](SignalMask& signals, Address flag) {
     signals = (signals & ~bit_of(signal)) | ((action->flags & flag) != 0 ? bit_of(signal) : 0);
   };

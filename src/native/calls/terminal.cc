@@ -259,14 +259,24 @@ Task open_slave(Syscall& call, int flags) {
   if (!is_master) co_await give_to_session(call, slave);
 }
 
+// The job's own session has the client's terminal, or none.
+Task note_new_terminal(Syscall& call) {
+  call.process.traits.has_made_terminal = true;
+  const std::uint32_t session = call.self.sid().number;
+  if (session != call.self.pid().number || session == call.self.job().id.number) co_return;
+  call.process.traits.may_open_terminal = true;
+  co_await trap_opens(call);
+}
+
 }  // namespace
 
 // Most new sessions never have a terminal, so opens are trapped only in those whose leader holds an end of
-// one.
+// one, or comes of a program that has made one.
 Task prepare_for_session(Syscall& call) {
   if (call.self.pgid().number == call.self.pid().number) co_return;  // Its setsid will fail.
   const std::vector<int> descriptors = procfs::numbers_in(call.tracee.tid(), "fd");
   call.process.traits.may_open_terminal =
+      call.process.traits.has_made_terminal ||
       std::ranges::any_of(descriptors, [&](int fd) { return is_own_pseudo_terminal(call, fd); });
   if (call.process.traits.may_open_terminal) co_await trap_opens(call);
 }
@@ -274,6 +284,7 @@ Task prepare_for_session(Syscall& call) {
 Task ioctl(Syscall& call) {
   const int request = call.int_arg(1);
   if (request == FIOSETOWN || request == SIOCSPGRP) co_return call.fail(EPERM);
+  if (request == TIOCSPTLCK) co_return co_await note_new_terminal(call);
   const auto proxy = call.process.services().proxies.behind(call.tracee.tid(), call.int_arg(0));
   if (proxy == nullptr || !proxy->stream()->is_terminal()) {
     if (changes_terminal(request) && is_in_background_of_own_terminal(call))

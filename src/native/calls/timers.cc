@@ -8,6 +8,7 @@
 
 #include "native/calls/calls.h"
 #include "native/move/setting.h"
+#include "native/move/timers.h"
 #include "native/process/process.h"
 
 namespace vproc::native::calls {
@@ -97,9 +98,7 @@ std::optional<int> timer_in(const Syscall& call) {
 // 0 if it sends none. "ID: 0\nsignal: 23/0000000000000000\nnotify: signal/pid.42\n..."
 int signal_of(const Syscall& call, int timer) {
   if (timer == alarm_clock) return SIGALRM;
-  const std::string all = procfs::read(call.process.real_pid(), "timers");
-  const std::string_view entry =
-      std::string_view(all).substr(std::min(all.find(fmt::format("ID: {}\n", timer)), all.size()));
+  const std::string entry = describe_timer(call.process.real_pid(), timer);
   if (entry.find("notify: ") == entry.find("notify: none")) return 0;
   return static_cast<int>(procfs::field(entry, "signal:"));
 }
@@ -148,7 +147,11 @@ Task set_timer(Syscall& call) {
   if (call.number() == SYS_setitimer) note_alarm(call, call.int_arg(0), setting);
   if (!timer) co_return;
   const int signal = is_fast(setting, *timer) ? signal_of(call, *timer) : 0;
-  if (!is_signal(signal) && !timers.contains(*timer)) co_return;
+  const Duration period = std::clamp<std::int64_t>(setting.interval_seconds, 0, INT_MAX) * 1s +
+                          std::clamp<Duration>(setting.interval_fraction * 1ns, 0s, 1s);
+  const bool has_overruns = *timer != alarm_clock && period > 0s;
+  call.process.accounts.last_overruns.erase(*timer);
+  if (!is_signal(signal) && !timers.contains(*timer) && !has_overruns) co_return;
 
   const procfs::ThreadStatus status = procfs::status(call.tracee.tid());
   const bool slows =
@@ -160,8 +163,10 @@ Task set_timer(Syscall& call) {
   if (call.result() != 0) co_return;
   hide_slowness(call, *timer, call.arg(index + 1));
   timers.erase(*timer);
-  if (!is_signal(signal)) co_return;
   Duration first = first_of(setting, *timer);
+  if (has_overruns)
+    note_first_expiry(call.process, *timer, first, period, (call.int_arg(1) & TIMER_ABSTIME) != 0);
+  if (!is_signal(signal)) co_return;
   if (timer != alarm_clock && (call.int_arg(1) & TIMER_ABSTIME) != 0) {
     const Address left = call.stash(TimerSetting{});
     auto ask = RemoteCall::to(SYS_timer_gettime, *timer, left);
@@ -181,7 +186,40 @@ Task get_timer(Syscall& call) {
 
 Task delete_timer(Syscall& call) {
   if (const std::optional<int> timer = timer_in(call)) call.process.accounts.fast_timers.erase(*timer);
+  call.process.accounts.last_overruns.erase(call.int_arg(0));
+  call.process.timers_told_until.erase(call.int_arg(0));
   co_return;
+}
+
+// The kernel's count is that of the slower timer, or began at the last move.
+Task get_overruns(Syscall& call) {
+  const auto& known = call.process.accounts.last_overruns;
+  co_await call.run();
+  if (call.result() >= 0 && known.contains(call.int_arg(0))) call.answer(known.at(call.int_arg(0)));
+}
+
+// The signal of a slowed timer stands for all the expiries that the program's own would have had.
+void count_expiries(Process& process, siginfo_t& info) {
+  const auto told = process.timers_told_until.find(info.si_timerid);
+  if (told == process.timers_told_until.end()) return;
+  const Duration now = read_clock(CLOCK_MONOTONIC), passed = now - std::exchange(told->second, now);
+  if (const auto found = process.accounts.fast_timers.find(info.si_timerid);
+      found != process.accounts.fast_timers.end()) {
+    FastTimer& fast = found->second;
+    if (fast.is_slowed || fast.handled_interval != fast.interval) {
+      fast.uncounted += passed;
+      const std::int64_t expiries = std::max<std::int64_t>(fast.uncounted / fast.interval, 1);
+      fast.uncounted -= expiries * fast.interval;
+      info.si_overrun = static_cast<int>(std::min<std::int64_t>(expiries - 1, INT_MAX));
+    }
+  }
+  process.accounts.last_overruns[info.si_timerid] = info.si_overrun;
+}
+
+// Some timer's signal may have been taken, and nothing says whose.
+void doubt_expiries(Process& process) {
+  for (auto& [timer, told] : process.timers_told_until) told = std::max(told, read_clock(CLOCK_MONOTONIC));
+  process.accounts.last_overruns.clear();
 }
 
 Task pace_timers(Syscall& call, int signal, bool is_to_be_ignored) {
@@ -252,6 +290,8 @@ std::optional<Alarm> alarm_left(const Process& process) {
 }
 
 void forget_posix_timers(Process& process) {
+  process.accounts.last_overruns.clear();
+  process.timers_told_until.clear();
   std::erase_if(process.accounts.fast_timers, [](const auto& entry) { return entry.first != alarm_clock; });
 }
 

@@ -310,7 +310,7 @@ Task write_at(Syscall& call) {
   call.answer(count > 0 ? static_cast<long>(count) : failure(result.error));
 }
 
-// FIONREAD. A home says only whether there is anything to read, so the count is the least that it could be.
+// FIONREAD. It waits only for input that has been lent to another node.
 Task count_input(Syscall& call) {
   const auto proxy = proxy_in(call);
   if (proxy == nullptr || !proxy->stream()->is_readable()) co_return;
@@ -318,9 +318,9 @@ Task count_input(Syscall& call) {
     co_return co_await count_rest_of_file(call, proxy->stream());
   call.process.services().inflow.close(*proxy);
   IoResult result;
-  co_await call.perform(Io::await(proxy->stream(), Direction::in).without_waiting(), false, result);
-  if (result.error != 0 && result.error != EAGAIN) co_return call.answer(failure(result.error));
-  call.answer_with(call.arg(2), result.error == 0 && result.count == 0 ? 1 : 0);
+  co_await call.perform(Io::count_input(proxy->stream()), false, result);
+  if (result.error != 0) co_return call.answer(result.error == EINTR ? restart_always : -result.error);
+  call.answer_with(call.arg(2), static_cast<int>(result.count));
 }
 
 bool was_only_asking(const Process& process, const Tracee& tracee, const Registers& registers) {

@@ -219,6 +219,7 @@ Task sigtimedwait(Syscall& call) {
   if (call.result() <= 0) co_return;
   siginfo_t info = call.tracee.load<siginfo_t>(call.arg(1)).value_or(siginfo_t{});
   info.si_signo = static_cast<int>(call.result());
+  if (call.arg(1) == 0) doubt_expiries(call.process);
   call.process.signals().on_taken(info);
   if (call.arg(1) != 0) call.tracee.store(call.arg(1), info);
 }

@@ -19,6 +19,7 @@ Io make_io(const Stream& stream, bridge::IoRequest request) {
           [&](io::Await& op) {
             return Io::await(stream, op.direction == Direction::in ? Direction::in : Direction::out);
           },
+          [&](io::CountInput&) { return Io::count_input(stream); },
           [&](io::Seek& op) { return Io::seek(stream, op.offset, op.whence); },
           [&](io::Lock& op) { return Io::lock(stream, op.how); },
           [&](FileCall& op) { return Io::on_file(stream, std::move(op)); },
@@ -59,6 +60,7 @@ void RelayedIos::on(bridge::PollIo poll, Debt debt) {
     const Stream stream = agent_.stream(poll.request->stream);  // A null one gives EBADF.
     const auto* on_file = std::get_if<FileCall>(&poll.request->operation);
     const bool only_looks = std::holds_alternative<bridge::io::Await>(poll.request->operation) ||
+                            std::holds_alternative<bridge::io::CountInput>(poll.request->operation) ||
                             (on_file != nullptr && on_file->kind == FileCall::Kind::describe);
     Io io = make_io(stream, std::move(*poll.request));
     Charge charge = agent_.charge(self_.memory(), cost_of_a_call + io.footprint());

@@ -429,6 +429,8 @@ Task Departure::ask_process(Injector& injector, Snapshot& snapshot) {
   CallTable rearming = injector.new_table();
   add_timers(rearming, snapshot, {});
   if (!rearming.empty()) co_await injector.run(leader_, rearming);
+  if (posix_timers.would_lose_overruns)
+    throw PassingRefusal("the signal of a timer on its processor time is pending");
   note_mapped_files(table, looks, snapshot);
 }
 

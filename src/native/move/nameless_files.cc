@@ -26,6 +26,7 @@ constexpr const char* spare_folder = "/var/tmp";
 constexpr Address lowest_window = Address{1} << 46;  // Far above where the copy is worked on.
 constexpr std::uint64_t largest_write = 64 << 20;
 constexpr std::uint64_t most_pages_asked_about = Injector::scratch_size / 2;
+constexpr std::uint64_t most_own_pages = 256;  // They travel in the image.
 
 std::uint64_t whole_pages(std::uint64_t size) { return (size + page_size - 1) / page_size * page_size; }
 
@@ -121,8 +122,9 @@ NamelessCapture::NamelessCapture(const Process& process, DescriptorImage& descri
     : process_(process), descriptors_(descriptors) {
   for (Mapping& mapping : mappings) {
     if (!mapping.name.ends_with(deleted) || is_kernels(mapping.name)) continue;
-    if (mapping.shared) take_shared(mapping);
-    mapping.is_copied_whole = !mapping.shared;
+    take_view(mapping);
+    mapping.is_copied_whole =
+        !mapping.shared;  // So the destination must have room for all that it may write.
     mapping.has_own_pages = false;
     mapping.name.clear();
     mapping.offset = 0;
@@ -132,11 +134,14 @@ NamelessCapture::NamelessCapture(const Process& process, DescriptorImage& descri
 
 bool NamelessCapture::is_needed() const { return !descriptors_.nameless.empty(); }
 
-void NamelessCapture::take_shared(Mapping& mapping) {
+void NamelessCapture::take_view(const Mapping& mapping) {
   std::vector<NamelessFile>& files = descriptors_.nameless;
   auto file = std::ranges::find_if(files, [&](const NamelessFile& known) {
     return known.inode == mapping.inode && known.name == mapping.name;
   });
+  // Only a descriptor shows what lies under the pages that the program has written, and may yet give up.
+  if (!mapping.shared && (file == files.end() || !descriptors_.number_of_nameless(file - files.begin())))
+    throw Refusal(fmt::format("it has mapped {}", mapping.name));
   if (file == files.end()) {
     if (may_have_name(mapping, process_.services().local_places()) ||
         is_open_elsewhere(process_, mapping.inode, mapping.name) ||
@@ -145,7 +150,38 @@ void NamelessCapture::take_shared(Mapping& mapping) {
     }
     file = files.insert(files.end(), {.name = mapping.name, .inode = mapping.inode});
   }
-  file->views.push_back({{mapping.start, mapping.size()}, mapping.offset, mapping.protection});
+  file->views.push_back(
+      {{mapping.start, mapping.size()}, mapping.offset, mapping.protection, !mapping.shared});
+}
+
+void NamelessCapture::add_own_pages(NamelessFile& file, std::uint64_t& pages_left) const {
+  constexpr std::uint64_t exists = std::uint64_t{3} << 62, is_files = std::uint64_t{1} << 61;
+  constexpr std::uint64_t largest_searched = std::uint64_t{4} << 30;
+  const auto refusal = [&] { return Refusal(fmt::format("it has a private copy of {}", file.name)); };
+  const auto read = [&](const char* name, std::uint64_t at, std::span<std::byte> into) {
+    const RealFd source = RealFd::open(procfs::path(process_.real_pid(), name), O_RDONLY);
+    if (pread(source.get(), into.data(), into.size(), static_cast<off_t>(at)) != std::ssize(into))
+      throw refusal();
+  };
+  for (const NamelessFile::View& view : file.views) {
+    if (!view.is_private) continue;
+    if (view.place.size > largest_searched) {
+      const Mappings all = procfs::mappings(process_.real_pid());
+      const auto mapping = std::ranges::find(all, view.place.start, &Mapping::start);
+      if (mapping == all.end() || mapping->has_own_pages) throw refusal();
+      continue;
+    }
+    std::vector<std::uint64_t> entries(view.place.size / page_size);
+    read("pagemap", view.place.start / page_size * sizeof entries[0],
+         std::as_writable_bytes(std::span(entries)));
+    for (std::size_t i = 0; i < entries.size(); ++i) {
+      if ((entries[i] & exists) == 0 || (entries[i] & is_files) != 0) continue;
+      if (pages_left-- == 0) throw refusal();
+      const Address at = view.place.start + i * page_size;
+      std::string& page = file.own_pages[at] = std::string(page_size, '\0');
+      read("mem", at, std::as_writable_bytes(std::span(page)));
+    }
+  }
 }
 
 // To read a page of shared memory that does not exist would make it.
@@ -197,10 +233,12 @@ Window NamelessCapture::finish(const CallTable& table, Mappings& mappings) {
     taken.insert(open.numbers.begin(), open.numbers.end());
   Window window;
   int workbench = STDERR_FILENO;
+  std::uint64_t own_pages_left = most_own_pages;
   for (std::size_t index = 0; index < descriptors_.nameless.size(); ++index) {
     NamelessFile& file = descriptors_.nameless[index];
     if (const std::optional<int> fd = descriptors_.number_of_nameless(index)) {
       add_from_descriptor(window, file, *fd);
+      add_own_pages(file, own_pages_left);
     } else {
       add_from_memory(window, index, table);
     }
@@ -277,15 +315,28 @@ void add_filling(CallTable& table, const std::vector<NamelessFile>& files, Exten
     table.add(file.name, SYS_fchmod, file.workbench, file.mode);
     const bool is_frozen = (file.seals & F_SEAL_WRITE) != 0;
     if (is_frozen) table.add(file.name, SYS_fcntl, file.workbench, F_ADD_SEALS, file.seals);
-    for (const auto& [place, offset, protection] : file.views) {
-      table.add(file.name, SYS_mmap, place.start, place.size, protection, MAP_SHARED | MAP_FIXED,
-                file.workbench, offset);
+    for (const auto& [place, offset, protection, is_private] : file.views) {
+      const int kind = is_private ? MAP_PRIVATE | MAP_NORESERVE : MAP_SHARED;
+      table.add(file.name, SYS_mmap, place.start, place.size, protection, kind | MAP_FIXED, file.workbench,
+                offset);
     }
     if (!is_frozen && file.seals != 0)
       table.add(file.name, SYS_fcntl, file.workbench, F_ADD_SEALS, file.seals);
     table.add("close", SYS_close, file.workbench);
   }
   if (window.size != 0) table.add("munmap", SYS_munmap, window.start, window.size);
+}
+
+// Through /proc, since a page may have been made read-only.
+void write_own_pages(pid_t copy, const std::vector<NamelessFile>& files) {
+  RealFd memory;
+  for (const NamelessFile& file : files) {
+    for (const auto& [at, page] : file.own_pages) {
+      if (!memory) memory = RealFd::open(procfs::path(copy, "mem"), O_WRONLY);
+      if (pwrite(memory.get(), page.data(), page.size(), static_cast<off_t>(at)) != std::ssize(page))
+        throw Refusal(fmt::format("cannot give it its private copy of {}", file.name));
+    }
+  }
 }
 
 }  // namespace vproc::native

@@ -19,10 +19,11 @@ struct DescriptorImage;
 struct Services;
 
 struct NamelessFile {
-  struct View {  // A shared mapping.
+  struct View {  // A mapping.
     Extent place;
     std::uint64_t offset = 0;
     int protection = 0;
+    bool is_private = false;
   };
   std::string name;  // As /proc shows it.
   std::uint64_t inode = 0, size = 0;
@@ -31,7 +32,8 @@ struct NamelessFile {
   int seals = 0;
   std::vector<Extent> data;  // By their offsets in the file.
   std::vector<View> views;
-  int workbench = 0;  // The descriptor by which the copy fills it.
+  std::map<Address, std::string> own_pages;  // Those of its private views that the program has written.
+  int workbench = 0;                         // The descriptor by which the copy fills it.
 
   // Of the right size, and all holes. Throws Refusal.
   RealFd make(Services& services) const;
@@ -69,7 +71,8 @@ class NamelessCapture {
     NamelessFile::View view;
     Address answer = 0;  // 0 if any page may have data.
   };
-  void take_shared(procfs::Mapping& mapping);
+  void take_view(const procfs::Mapping& mapping);
+  void add_own_pages(NamelessFile& file, std::uint64_t& pages_left) const;
   void add_from_descriptor(Window& window, NamelessFile& file, int fd) const;
   void add_from_memory(Window& window, std::size_t file, const CallTable& table);
 
@@ -80,5 +83,7 @@ class NamelessCapture {
 
 // Fills the copy's files from the window, and maps them.
 void add_filling(CallTable& table, const std::vector<NamelessFile>& files, Extent window);
+// Once that has run. Throws Refusal.
+void write_own_pages(pid_t copy, const std::vector<NamelessFile>& files);
 
 }  // namespace vproc::native

@@ -189,6 +189,7 @@ class Restoration {
       CallTable table = injector_.new_table();
       add_filling(table, blueprint_.descriptors.nameless, snapshot_.window);
       co_await injector_.run(leader_, table);
+      write_own_pages(leader_.tid(), blueprint_.descriptors.nameless);
     }
     for (std::size_t i = 1; i < snapshot_.threads.size(); ++i) co_await clone_thread(snapshot_.threads[i].id);
     for (std::size_t i = snapshot_.threads.size(); i-- > 0;) {

@@ -212,10 +212,29 @@ void arm_timer_files(pid_t copy, const TimerFiles& files) {
   }
 }
 
+std::string describe_timer(pid_t pid, int timer) {
+  const std::string all = '\n' + procfs::read(pid, "timers");
+  return all.substr(std::min(all.find(fmt::format("\nID: {}\n", timer)), all.size()));
+}
+
+void note_first_expiry(Process& process, int timer, Duration first, Duration interval, bool is_absolute) {
+  process.timers_told_until.erase(timer);
+  const std::string entry = describe_timer(process.real_pid(), timer);
+  if (entry.find("ClockID: ") == entry.find("ClockID: -")) return;  // It counts processor time.
+  if (is_absolute) {
+    const auto clock = static_cast<int>(procfs::field(entry, "ClockID:"));
+    first -= lead_of(process.real_pid(), clock);
+    first -= read_clock(clock);
+  }
+  process.timers_told_until[timer] = read_clock(CLOCK_MONOTONIC) + first - interval;
+}
+
 PosixTimerReader::PosixTimerReader(const Process& process, CallTable& table)
-    : timers(list_timers(process)), pid_(process.real_pid()) {
+    : timers(list_timers(process)), process_(process), pid_(process.real_pid()) {
   for (const PosixTimer& timer : timers) {
-    const Readings& at = readings_.emplace_back(Readings{table.put(itimerspec{}), table.put(timespec{})});
+    const Readings& at = readings_.emplace_back(
+        Readings{table.put(timespec{}), table.put(itimerspec{}), table.put(timespec{})});
+    table.add("clock_gettime", SYS_clock_gettime, CLOCK_MONOTONIC, at.before);
     table.add("timer_gettime", SYS_timer_gettime, timer.id, at.setting);
     table.add("clock_gettime", SYS_clock_gettime, CLOCK_MONOTONIC, at.now);
   }
@@ -229,7 +248,18 @@ void PosixTimerReader::note(const CallTable& table) {
         is_cpu_clock(timers[i].clock) ? 0ns : length_of(table.get<timespec>(readings_[i].now));
     timers[i].countdown = {left > 0ns ? std::optional(now + left) : std::nullopt,
                            length_of(setting.it_interval)};
+    readings_[i].earliest_due = length_of(table.get<timespec>(readings_[i].before)) + left;
   }
+}
+
+// Before the one that is due. Linux gives the count only to whoever takes the signal, so it is worked out
+// from the time when the last was taken. An expiry that is in doubt is left out, since none may be counted
+// twice.
+std::int64_t PosixTimerReader::untold_expiries(std::size_t index) const {
+  const Duration interval = timers[index].countdown.interval;
+  const auto told = process_.timers_told_until.find(timers[index].id);
+  if (interval == 0ns || told == process_.timers_told_until.end()) return 0;
+  return (readings_[index].earliest_due - lead_of(pid_, CLOCK_MONOTONIC) - told->second - 1ns) / interval;
 }
 
 // A timer queues no second signal while its last is pending, so a periodic one must queue that itself: it is
@@ -238,7 +268,14 @@ bool PosixTimerReader::absorb(const siginfo_t& pending) {
   const auto timer = std::ranges::find(timers, pending.si_timerid, &PosixTimer::id);
   if (pending.si_code != SI_TIMER || timer == timers.end() || timer->signal != pending.si_signo) return false;
   auto& [due, interval] = timer->countdown;
+  would_lose_overruns |= is_cpu_clock(timer->clock) && interval > 0ns;
   if (!due || is_cpu_clock(timer->clock)) return false;
+  const std::size_t index = timer - timers.begin();
+  if (const std::int64_t untold = untold_expiries(index); untold > 0) {
+    *due -= untold * interval;
+    readings_[index].earliest_due -= untold * interval;
+    return true;
+  }
   const Duration now = monotonic_time_of(pid_);
   if (*due <= now) return true;
   if (interval == 0ns || *due - interval > now) return false;  // It has been set again since.
@@ -246,7 +283,7 @@ bool PosixTimerReader::absorb(const siginfo_t& pending) {
   return true;
 }
 
-void add_posix_timers(CallTable& table, const Process& copy, const std::vector<PosixTimer>& timers) {
+void add_posix_timers(CallTable& table, Process& copy, const std::vector<PosixTimer>& timers) {
   if (timers.empty()) return;
   static const bool may_choose_ids = prctl(restore_timer_ids, restore_query, 0, 0, 0) >= 0;
   if (may_choose_ids) table.add(setting_timers, SYS_prctl, restore_timer_ids, restore_on, 0, 0, 0);
@@ -255,6 +292,8 @@ void add_posix_timers(CallTable& table, const Process& copy, const std::vector<P
     if (!may_choose_ids) add_skipping(table, next_id, timer.id);
     add_creation(table, copy, timer);
     add_arming(table, copy.real_pid(), timer);
+    if (const auto& [due, interval] = timer.countdown; due && !is_cpu_clock(timer.clock))
+      copy.timers_told_until[timer.id] = on_our_clock(CLOCK_MONOTONIC, copy.real_pid(), *due) - interval / 2;
     next_id = timer.id + 1;
   }
   if (may_choose_ids) table.add(setting_timers, SYS_prctl, restore_timer_ids, restore_off, 0, 0, 0);

@@ -46,6 +46,11 @@ struct PosixTimer {
   Countdown countdown;
 };
 
+// What /proc says of that POSIX timer, and of those after it. Empty if there is none.
+std::string describe_timer(pid_t pid, int timer);
+// Of a periodic timer that has just been set, with `first` as the call gave it.
+void note_first_expiry(Process& process, int timer, Duration first, Duration interval, bool is_absolute);
+
 // The timers are read before the pending signals, so no expiry falls between the two.
 class PosixTimerReader {
  public:
@@ -56,16 +61,21 @@ class PosixTimerReader {
   bool absorb(const siginfo_t& pending);
 
   std::vector<PosixTimer> timers;
+  bool would_lose_overruns = false;  // Of a timer on processor time, which cannot be set back.
 
  private:
   struct Readings {
-    Address setting = 0, now = 0;
+    Address before = 0, setting = 0, now = 0;
+    Duration earliest_due{};
   };
+  std::int64_t untold_expiries(std::size_t index) const;
+
+  const Process& process_;
   pid_t pid_;
   std::vector<Readings> readings_;
 };
 
 // Once the copy has all its threads. Throws Refusal.
-void add_posix_timers(CallTable& table, const Process& copy, const std::vector<PosixTimer>& timers);
+void add_posix_timers(CallTable& table, Process& copy, const std::vector<PosixTimer>& timers);
 
 }  // namespace vproc::native

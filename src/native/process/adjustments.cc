@@ -6,6 +6,7 @@
 
 #include <cstring>
 
+#include "base/wire.h"
 #include "native/process/process.h"
 #include "procview/real_proc.h"
 
@@ -55,13 +56,22 @@ procview::Outcome make_call(procview::Adjustment adjustment, pid_t real_pid) {
   return outcome;
 }
 
-procview::Outcome make_on(const Process& process, const procview::Adjustment& adjustment) {
+procview::Outcome make_on(Process& process, const procview::Adjustment& adjustment) {
   if (adjustment.call == who_has_real_pid) {
     const bool has_it = std::cmp_equal(adjustment.arguments[0], process.real_pid()) &&
                         adjustment.input == procview::this_machine();
     return {has_it ? process.self().pid().number : 0};
   }
-  procview::Outcome outcome = make_call(adjustment, process.real_pid());
+  const std::uint32_t pid = process.self().pid().number;
+  const Thread* named = process.find_thread(adjustment.thread != 0 ? adjustment.thread : pid);
+  if (adjustment.call == who_has_thread)
+    return {named != nullptr && pid != adjustment.arguments[0] ? pid : 0};
+  if (named == nullptr) return {-ESRCH};
+  if (adjustment.call == signal_thread) {
+    const std::optional<SignalInfo> info = decode<SignalInfo>(adjustment.input);
+    return {info ? -process.signals().send_to(*named, *info) : -EINVAL};
+  }
+  procview::Outcome outcome = make_call(adjustment, named->tracee.tid());
   for (const auto& thread : std::span(process.threads()).subspan(1)) {
     if (!adjustment.is_for_every_thread) break;
     if (const auto more = make_call(adjustment, thread->tracee.tid()); more.result != -ESRCH)

@@ -26,6 +26,10 @@ struct CallShape {
 // No system call. Its first argument is a real PID on the machine that its input names, and it gives the PID
 // of the program that has it, or 0.
 inline constexpr long who_has_real_pid = -1;
+// Nor is this. It gives the PID of a program that has the thread, unless that is its first argument, or 0.
+inline constexpr long who_has_thread = -2;
+// Nor this, whose input is an encoded SignalInfo for the thread. Signal 0 only asks whether there is one.
+inline constexpr long signal_thread = -3;
 
 class Adjustments {
  public:

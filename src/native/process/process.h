@@ -75,7 +75,8 @@ struct Traits {
   bool has_advised = false;             // Some mapping may have advice that a move must keep.
   bool has_bare_filter = false;         // Beneath its real one, since its memory was copied ahead.
   bool has_opens_filter = false;        // Above its real one, since its session may have its own terminal.
-  bool may_open_terminal = false;       // It held an end of a pseudo-terminal when it called setsid.
+  bool may_open_terminal = false;       // It leads a session, and has held or made a pseudo-terminal.
+  bool has_made_terminal = false;       // A pseudo-terminal. Or its ancestor has.
   bool had_own_terminal = false;        // Its session, or an ancestor's, has taken one.
   DistantKinds log_filters;        // Above its real one, since it has opened a log that is kept elsewhere.
   std::uint8_t added_filters = 0;  // For those.
@@ -104,6 +105,7 @@ struct FastTimer {
   Duration handled_interval{};  // What the kernel has otherwise.
   Duration begins_at{};         // On the wall clock.
   std::uint32_t lateness = 0;   // Rises while the next tick is due before each handler has returned.
+  Duration uncounted{};  // While it is slowed: the time whose expiries the program has not been told of.
 };
 
 // What the real kernel does not know of a process. A child inherits none of it.
@@ -118,6 +120,7 @@ struct Accounts {
   std::array<Duration, 2> used_at_timers{};  // The processor time when those of `alarm` were set.
   bool has_unseen_interrupt = false;  // Ctrl-C's SIGINT has left the core, and the program has not had it.
   std::map<int, FastTimer> fast_timers;
+  std::map<int, int> last_overruns;            // By POSIX timer, for timer_getoverrun.
   std::uint64_t copied_again = 0;              // Bytes that its last move sent twice.
   std::uint64_t nameless_bytes = 0;            // That it sent of nameless files.
   std::vector<std::string> refused_databases;  // It waited in vain for these, and has not got in since.
@@ -133,6 +136,7 @@ struct Lineage {
   // It ignored SIGINT only for `&`, and has ignored it again itself, asking for the old action.
   bool ignores_interrupts_again = false;
   std::array<std::uint8_t, 2> last_ignored{};  // By its last two changes of an action, if they were such.
+  bool ignores_plainly = false;                // The last of those had no flags, as those of `system` have.
   bool borrows_memory = false;                 // After vfork.
   bool lender_has_threads = false;
   bool is_real_parent = false;  // It is the first of a PID namespace, and the kernel reaps its real children.
@@ -167,6 +171,8 @@ class Process final : public Pproc {
   Accounts accounts;
   bool is_known_to_be_home = false;  // The daemon has said so. Only a move could change that.
   Lineage lineage;
+  // By POSIX timer, on our monotonic clock: the program has been told of no expiry later than this.
+  std::map<int, Duration> timers_told_until;
   Seats seats{*this};
   int clones_under_way =
       0;  // Until they have returned, which after vfork is when the child has executed a program.

@@ -2,6 +2,7 @@
 
 #include <sys/syscall.h>
 
+#include "native/calls/calls.h"
 #include "native/process/process.h"
 
 namespace vproc::native {
@@ -257,14 +258,21 @@ void SignalGate::send(const SignalInfo& info, const procfs::ThreadStatus& status
   restart_wait();
 }
 
-int SignalGate::send_to(const Thread& thread, int signal, std::optional<std::uint64_t> value) {
+SignalInfo SignalGate::from(const Thread& sender, int signal, std::optional<std::uint64_t> value) const {
   const Vproc& self = process_.self();
   const Uid user =
-      process_.traits.has_changed_user ? procfs::user_ids(thread.tracee.tid()).real : self.job().uid;
-  siginfo_t packed = pack_signal(
-      {.signal = static_cast<std::uint8_t>(signal), .sender = self.pid().number, .uid = user, .value = value},
-      SI_TKILL);
-  return syscall(SYS_rt_tgsigqueueinfo, process_.real_pid(), thread.tracee.tid(), signal, &packed) == 0
+      process_.traits.has_changed_user ? procfs::user_ids(sender.tracee.tid()).real : self.job().uid;
+  return {
+      .signal = static_cast<std::uint8_t>(signal), .sender = self.pid().number, .uid = user, .value = value};
+}
+
+int SignalGate::send_to(const Thread& thread, int signal, std::optional<std::uint64_t> value) {
+  return send_to(thread, from(thread, signal, value));
+}
+
+int SignalGate::send_to(const Thread& thread, const SignalInfo& info) {
+  siginfo_t packed = pack_signal(info, SI_TKILL);
+  return syscall(SYS_rt_tgsigqueueinfo, process_.real_pid(), thread.tracee.tid(), info.signal, &packed) == 0
              ? 0
              : errno;
 }
@@ -323,6 +331,13 @@ void SignalGate::on_taken(signalfd_siginfo& read) {
   info.si_errno = read.ssi_errno;
   info.si_code = read.ssi_code;
   info.si_pid = static_cast<pid_t>(read.ssi_pid);
+  if (info.si_code == SI_TIMER) {
+    info.si_timerid = static_cast<int>(read.ssi_tid);
+    info.si_overrun = static_cast<int>(read.ssi_overrun);
+    on_taken(info);
+    read.ssi_overrun = info.si_overrun;
+    return;
+  }
   on_taken(info);
   read.ssi_errno = info.si_errno;
   read.ssi_pid = info.si_pid;
@@ -340,6 +355,8 @@ void SignalGate::discard(int signal) {
 void SignalGate::unpack(siginfo_t& info) const {
   if (info.si_code == SI_QUEUE && info.si_errno >> 16 == packed_mark) {
     info.si_code = static_cast<std::int16_t>(std::exchange(info.si_errno, 0));
+  } else if (info.si_code == SI_TIMER) {
+    calls::count_expiries(process_, info);
   } else if (info.si_code == SI_USER ||
              info.si_code == SI_TKILL) {  // A real PID means nothing to the program.
     info.si_pid = info.si_pid == process_.real_pid() ? static_cast<pid_t>(process_.self().pid().number) : 0;

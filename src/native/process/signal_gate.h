@@ -44,6 +44,9 @@ class SignalGate {
   void deliver_at_once(const Thread& sender, int signal);
   // Sends one thread a signal of its process's own. Gives an errno, or 0.
   int send_to(const Thread& thread, int signal, std::optional<std::uint64_t> value = {});
+  int send_to(const Thread& thread, const SignalInfo& info);  // Or another's.
+  // What a signal that the thread sends says of itself.
+  SignalInfo from(const Thread& sender, int signal, std::optional<std::uint64_t> value) const;
 
   enum class Fate : std::uint8_t { dropped, handled, left_to_kernel };
   Fate on_delivery(Thread& thread, int signal);

@@ -43,6 +43,7 @@ class Io {
   static Io await(Stream stream, Direction direction) {
     return {std::move(stream), bridge::io::Await{direction}};
   }
+  static Io count_input(Stream stream) { return {std::move(stream), bridge::io::CountInput{}}; }
   static Io seek(Stream stream, std::int64_t offset, int whence) {
     return {std::move(stream), bridge::io::Seek{offset, whence}};
   }

@@ -91,7 +91,7 @@ void trap_processes(Rules& rules) {
               SYS_ioprio_get,    SYS_ioprio_set,      SYS_nanosleep,
               SYS_alarm,         SYS_timer_create,    SYS_timer_settime,
               SYS_timer_gettime, SYS_timer_delete,    SYS_getitimer,
-              SYS_ptrace});
+              SYS_ptrace,        SYS_timer_getoverrun});
   rules.trap({SYS_set_tid_address, SYS_getrusage, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo, SYS_setpriority,
               SYS_setitimer},
              {has_no_pass});
@@ -113,6 +113,7 @@ void trap_processes(Rules& rules) {
   for (const int request : {TIOCGPGRP, TIOCSPGRP, TIOCGSID, TIOCSCTTY, FIOSETOWN, SIOCSPGRP}) {
     rules.trap({SYS_ioctl}, {int_is(1, request)});
   }
+  rules.trap({SYS_ioctl}, {int_is(1, TIOCSPTLCK)});  // Whoever makes a pseudo-terminal must unlock it.
   rules.trap({SYS_getsockopt}, {int_is(1, SOL_SOCKET), int_is(2, SO_PEERCRED)});
   rules.trap({SYS_semctl}, {int_is(2, GETPID)});
   for (const int command : {IPC_STAT, SHM_STAT, SHM_STAT_ANY}) rules.trap({SYS_shmctl}, {int_is(1, command)});
@@ -212,6 +213,11 @@ void trap_distant(Rules& rules, const DistantKinds& held) {
     rules.trap({SYS_mmap}, {{3, SCMP_CMP_MASKED_EQ, MAP_ANONYMOUS | MAP_DENYWRITE, 0}});  // Not ld.so's.
   }
   if (held.writable_file) rules.trap({SYS_pwrite64, SYS_pwritev, SYS_ftruncate});
+  for (const unsigned access : {O_WRONLY, O_RDWR}) {
+    if (!held.writable_file || held.readable_file) break;
+    rules.trap({SYS_open}, {{1, SCMP_CMP_MASKED_EQ, O_ACCMODE, access}});  // For the sake of /dev/stdout.
+    rules.trap({SYS_openat}, {{2, SCMP_CMP_MASKED_EQ, O_ACCMODE, access}});
+  }
   if (held.readable_file || held.writable_file) {
     rules.trap({SYS_fsync, SYS_fdatasync});
     for (const int command : {F_GETFL, F_SETFL}) rules.trap({SYS_fcntl}, {int_is(1, command)});

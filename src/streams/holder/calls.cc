@@ -48,8 +48,9 @@ std::optional<int> local_verdict(Call& call) {
                                  return is_file ? std::nullopt : std::optional(ESPIPE);
                                },
                                [&]<class Op>(const Op&) -> std::optional<int> {
-                                 if (std::is_same_v<Op, Await> || std::is_same_v<Op, Seek> ||
-                                     std::is_same_v<Op, AwaitWriter> || std::is_same_v<Op, Lock>) {
+                                 if (std::is_same_v<Op, Await> || std::is_same_v<Op, CountInput> ||
+                                     std::is_same_v<Op, Seek> || std::is_same_v<Op, AwaitWriter> ||
+                                     std::is_same_v<Op, Lock>) {
                                    return is_null ? std::optional(0) : std::nullopt;
                                  }
                                  return stream->is_terminal() ? std::nullopt : std::optional(ENOTTY);

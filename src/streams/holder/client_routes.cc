@@ -15,7 +15,8 @@ constexpr Duration route_life = 10s;
 
 Answer answer_without_client(State state, const Operation& operation) {
   const auto credit = state == State::gone ? std::optional(Credit{}) : std::nullopt;
-  if (std::holds_alternative<Read>(operation) || std::holds_alternative<Await>(operation))
+  if (std::holds_alternative<Read>(operation) || std::holds_alternative<Await>(operation) ||
+      std::holds_alternative<CountInput>(operation))
     return {.credit = credit};
   const auto* write = std::get_if<Write>(&operation);
   const bool is_output = write != nullptr || std::holds_alternative<Deliver>(operation);

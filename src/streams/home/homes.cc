@@ -219,7 +219,9 @@ void Homes::serve_pipe(const std::shared_ptr<Home>& pipe, Incarnation from, Requ
     return give_kept(pipe, from, request);
   if (is_for_intake(request) && !admit_intake(*pipe, from, request)) return;
   if (side == Direction::in && waits_for_loan(*pipe, from, request)) return;
-  if (pipe->in_kernel && (side == Direction::out || pipe->bytes.empty()))
+  const bool counts = std::holds_alternative<CountInput>(request.operation);
+  if (pipe->in_kernel &&
+      (side == Direction::out || pipe->bytes.empty() || (counts && pipe->in_kernel->ends.in != nullptr)))
     return perform_in_kernel(pipe, from, std::move(request));
   const std::size_t before = pipe->bytes.size();
   Answer answer = perform_on_pipe(*pipe, request.operation);
@@ -267,7 +269,8 @@ void Homes::answer_for_pipe(Home& pipe, Incarnation to, const Request& request, 
     *loan->taken += answer.data.size();
   }
   if (answer.is_wait()) add_watcher(pipe, side_of(request.operation), to);
-  if (!answer.is_wait() && !std::holds_alternative<Await>(request.operation))
+  if (!answer.is_wait() && !std::holds_alternative<Await>(request.operation) &&
+      !std::holds_alternative<CountInput>(request.operation))
     pipe.served[to] = std::max(pipe.served[to], request.token);
   exposure_.review(pipe);
   reply(to, request.token, std::move(answer));
@@ -342,6 +345,7 @@ Answer Homes::perform_on_pipe(Home& pipe, const Operation& operation) const {
                    const bool only_the_end = is_over && (side == Direction::out || !is_usable);
                    return is_usable || is_over ? Answer{.count = only_the_end} : wait;
                  },
+                 [&](const CountInput&) { return Answer{.count = pipe.bytes.size()}; },
                  [](const Seek&) { return Answer{.error = ESPIPE}; },
                  [](const auto&) { return Answer{.error = ENOTTY}; }},
       operation);
@@ -377,38 +381,37 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
     return read_and_lend(home, name, *read, record);
   File& file = *home->open->file;
   std::visit(
-      Overloaded{[&](Read& op) { file.read(std::min<std::size_t>(op.limit, chunk_size), op.until, done); },
-                 [&](Write& op) { file.write_within(op.size_limit, std::move(op.data), request.rest, done); },
-                 [&](Deliver& op) { deliver_to_file(home, from, op, record); },
-                 [&](Await& op) { file.check(op.direction, done); },
-                 [&](Seek& op) {
-                   if (op.whence != whence_of_use) return file.seek(op.offset, op.whence, done);
-                   file.seek(0, SEEK_CUR,
-                             [give, use = encode(home->account.use)](const OrErrno<std::uint64_t>& offset) {
-                               give(offset ? Answer{.count = *offset, .data = use}
-                                           : Answer{.error = offset.error()});
-                             });
-                 },
-                 [&](Lock& op) {
-                   file.lock(op.how, [=, this](const OrErrno<void>& result) {
-                     const auto still_open = weak.lock();
-                     if (still_open != nullptr && result) note_lock(*still_open, op.how != LOCK_UN);
-                     done(result);
-                   });
-                 },
-                 [&](FileCall& op) {
-                   if (op.kind == FileCall::Kind::read)
-                     op.size = std::min<std::uint64_t>(op.size, chunk_size);
-                   if (!op.only_looks()) return file.call(std::move(op), done);
-                   file.call(std::move(op),
-                             [give](OrErrno<std::string> seen) { give(answer_for(std::move(seen))); });
-                 },
-                 [&](AwaitWriter&) {
-                   file.check_writer([this, from, token = request.token, weak](OrErrno<void> found) {
-                     if (!weak.expired()) reply(from, token, answer_for(found));
-                   });
-                 },
-                 [&](auto&) { reply(from, request.token, {.error = ENOTTY}); }},
+      Overloaded{
+          [&](Read& op) { file.read(std::min<std::size_t>(op.limit, chunk_size), op.until, done); },
+          [&](Write& op) { file.write_within(op.size_limit, std::move(op.data), request.rest, done); },
+          [&](Deliver& op) { deliver_to_file(home, from, op, record); },
+          [&](Await& op) { file.check(op.direction, done); }, [&](CountInput&) { file.count_input(done); },
+          [&](Seek& op) {
+            if (op.whence != whence_of_use) return file.seek(op.offset, op.whence, done);
+            file.seek(
+                0, SEEK_CUR, [give, use = encode(home->account.use)](const OrErrno<std::uint64_t>& offset) {
+                  give(offset ? Answer{.count = *offset, .data = use} : Answer{.error = offset.error()});
+                });
+          },
+          [&](Lock& op) {
+            file.lock(op.how, [=, this](const OrErrno<void>& result) {
+              const auto still_open = weak.lock();
+              if (still_open != nullptr && result) note_lock(*still_open, op.how != LOCK_UN);
+              done(result);
+            });
+          },
+          [&](FileCall& op) {
+            if (op.kind == FileCall::Kind::read) op.size = std::min<std::uint64_t>(op.size, chunk_size);
+            if (!op.only_looks()) return file.call(std::move(op), done);
+            file.call(std::move(op),
+                      [give](OrErrno<std::string> seen) { give(answer_for(std::move(seen))); });
+          },
+          [&](AwaitWriter&) {
+            file.check_writer([this, from, token = request.token, weak](OrErrno<void> found) {
+              if (!weak.expired()) reply(from, token, answer_for(found));
+            });
+          },
+          [&](auto&) { reply(from, request.token, {.error = ENOTTY}); }},
       request.operation);
 }
 

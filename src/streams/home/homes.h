@@ -107,6 +107,7 @@ class Homes {
     Direction side;
     Answer answer;
     std::function<void(Answer)> give;
+    bool is_count = false;  // It includes the bytes that have been taken out of the kernel.
   };
   void give_after(Debt debt, const std::shared_ptr<Home>& pipe, KernelAnswer due);
   void give_kept(const std::shared_ptr<Home>& pipe, Incarnation from, const Request& request);

@@ -24,7 +24,8 @@ void perform(File& end, Direction side, const Operation& operation, const std::f
       Overloaded{
           [&](const Read& op) { end.read(std::min<std::size_t>(op.limit, chunk_size), op.until, done); },
           [&](const Write& op) { end.write(op.data, done); }, [&](const Await&) { end.check(side, done); },
-          [&](const Seek&) { give({.error = ESPIPE}); }, [&](const auto&) { give({.error = ENOTTY}); }},
+          [&](const CountInput&) { end.count_input(done); }, [&](const Seek&) { give({.error = ESPIPE}); },
+          [&](const auto&) { give({.error = ENOTTY}); }},
       operation);
 }
 
@@ -137,9 +138,11 @@ void Homes::perform_in_kernel(const std::shared_ptr<Home>& pipe, Incarnation fro
           [this, side, give, from, asked, weak = std::weak_ptr(pipe)](Answer answer) {
             const auto home = weak.lock();
             if (home == nullptr) return;
+            const bool counts = std::holds_alternative<CountInput>(asked->operation);
+            if (counts) answer.count += home->bytes.size();
             const bool has_written = std::holds_alternative<Write>(asked->operation) && answer.count != 0;
             const Debt debt = answer.is_wait() || has_written ? 0 : debt_of_programs(home->in_kernel->job);
-            give_after(debt, home, {{from, asked->token}, side, std::move(answer), give});
+            give_after(debt, home, {{from, asked->token}, side, std::move(answer), give, counts});
           });
 }
 
@@ -166,7 +169,7 @@ void Homes::give_after(Debt debt, const std::shared_ptr<Home>& pipe, KernelAnswe
     return wake_all(*pipe, Direction::in);  // The caller's next request awaits the debt.
   }
   const bool overtakes =
-      due.side == Direction::in && !pipe->bytes.empty();  // Those of a read that was undone.
+      due.side == Direction::in && !due.is_count && !pipe->bytes.empty();  // Those of a read that was undone.
   if (!can_undo || (standing == Standing::safe && !overtakes)) return due.give(std::move(due.answer));
   pipe->bytes.push(due.answer.data);
   buffered_ += due.answer.data.size();
