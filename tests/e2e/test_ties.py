@@ -155,6 +155,8 @@ class RealSoftware(TiesTest):
                           "a compiler")
         self.addCleanup(self.rig.must, "undrain", node)
         self.assertIn(self.rig.vp("drain", "--timeout", 20, node).returncode, (0, 1, 75))
+        for unit in range(1, 25):
+            eventually(lambda: (self.rig.files / f"unit{unit}.o").exists() or make.process.poll() is not None, f"unit {unit}")
         self.assertEqual(make.finish(), (0, ""))
         self.assertEqual(self.rig.sh("nm unit*.o | grep -c ' T '").stdout, "3600\n")
 
