@@ -66,10 +66,13 @@ class Workstation(RigTest):
 
     def test_it_is_listed_and_serves_clients_but_is_given_nothing(self):
         self.assertEqual([row["node"] for row in self.rig.ask("nodes") if row["role"] == "no-work"], [5])
-        script = "whereami; for i in 1 2 3 4 5 6 7 8 9 10 11 12; do whereami & done; wait"
-        for place in ("auto", "random"):
-            self.assertEqual(set(self.rig.must("run", "--place", place, "-c", script, node=5).split()), set("1234"))
-        self.assertNotIn("5", self.rig.must("run", "--place", "here", "-c", script, node=5))
+
+        def nodes_used(place, children):
+            script = f"whereami; while [ $((i += 1)) -le {children} ]; do whereami & done; wait"
+            return set(self.rig.must("run", "--place", place, "-c", script, node=5).split())
+        self.assertEqual(nodes_used("auto", 12), set("1234"))
+        self.assertEqual(nodes_used("random", 100), set("1234"))  # Twelve would miss a node once in forty runs.
+        self.assertNotIn("5", nodes_used("here", 12))
         self.assertRan(self.rig.vp("run", "-c", "migrate 5", node=1), 1, "", "takes no work")
 
     def test_it_can_be_switched_off_under_a_detached_job(self):
