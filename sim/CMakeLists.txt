@@ -6,17 +6,14 @@ vproc_program(vpsim SOURCES main.cc USES vproc_sim_scenario)
 
 add_test(NAME sim.random COMMAND vpsim random --runs 10000)
 add_test(NAME sim.job_control COMMAND vpsim random --job-control --runs 10000)
+add_test(NAME sim.subreapers COMMAND vpsim random --subreapers --runs 2000 --from 1)
 add_test(NAME sim.sick_node COMMAND vpsim random --sick-node --runs 200 --from 1)
-set_tests_properties(sim.random sim.job_control sim.sick_node PROPERTIES RUN_SERIAL ON)  # They take every core.
+set_tests_properties(sim.random sim.job_control sim.subreapers sim.sick_node PROPERTIES RUN_SERIAL ON)  # They take every core.
 foreach(file exits groups moves signals)
   add_test(NAME sim.${file} COMMAND vpsim scenarios ${CMAKE_CURRENT_SOURCE_DIR}/scenarios/${file}.txt --runs 100 --workers 1)
 endforeach()
 foreach(file costs large)  # An odd seed adds no fault.
   add_test(NAME sim.${file} COMMAND vpsim scenarios ${CMAKE_CURRENT_SOURCE_DIR}/scenarios/${file}.txt --runs 1 --from 1)
 endforeach()
-# It shows an open bug, so it passes only by failing in that way.
-add_test(NAME sim.adopted-zombie-is-found
-         COMMAND vpsim scenarios ${CMAKE_CURRENT_SOURCE_DIR}/scenarios/open.txt adopted-zombie-is-found --runs 1 --from 1)
-set_tests_properties(sim.adopted-zombie-is-found PROPERTIES PASS_REGULAR_EXPRESSION "getpgid found no such process")
 add_test(NAME sim.replay COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/replays-exactly $<TARGET_FILE:vpsim>)
 add_test(NAME sim.plants_fit COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/plants/run --check)

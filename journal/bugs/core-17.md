@@ -14,5 +14,7 @@ That ended a script that never waits. Now, beyond 900,000, the children that end
 those whose `$!` the script never expanded, which POSIX would even let it forget. `wait -n` still returns each, and so does `wait PID` until a later child has that PID.
 Test: `shell-goes-on-past-a-million-unwaited-children`. The shell's image has one more list.
 
-`&` still fails if a script has taken `$!` for a million children and waited for none. Nothing is forgotten then. Each of those PIDs must go on naming one child, and the node has no others,
-so the fork fails as it does on Linux when zombies hold every PID.
+**Still open.** `&` still fails if a script has taken `$!` for a million children and waited for none. Nothing is forgotten then. Each of those PIDs must go on naming one child, and the node has no others,
+so the fork fails as it does on Linux when zombies hold every PID. To reuse them gave `wait` a wrong status, as above. The case is `shell-goes-on-past-a-million-children-whose-pids-it-has-read`.
+
+A user sees: a script that has read `$!` for a million children, and waited for none of them, ends with "Cannot fork" at its next `&`.

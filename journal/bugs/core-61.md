@@ -8,8 +8,11 @@ Until a notice is stored, it now goes with each exit report and each move of the
 **Orphans that die with every coordinator.** The coordinators kept the list of nodes with orphans only in memory. The first one now copies it to the store, 250 ms after a change, and reads it back when it is new.
 Since the copy may be that much behind, the notice says "probably". The case is `orphan-lost-with-all-coordinators-is-told-of`. It costs at most four writes a second, to the new keys `orphans/`.
 
-**Still open.** An orphan that the store has not heard of yet is still not named, as when etcd stalls. `orphan-lost-with-all-coordinators-while-etcd-stalls-is-told-of` shows it.
+**While etcd stalls.** An orphan that the store had not heard of was still not named. Its node now tells the job's origin too, which gives the notice if that node dies and none of the coordinators that were told is left.
+The case is `orphan-lost-with-all-coordinators-while-etcd-stalls-is-told-of`. It costs one more message each time that a node's list changes, for each origin in it.
+
+**Still open.** The origin may die too. `orphan-lost-with-its-origin-and-all-coordinators-while-etcd-stalls-is-told-of` shows it.
 To close that, a parent's exit and an orphan's move would have to wait for etcd, through whose loss processes are promised to run on.
 A node that dies within moments of an orphan's exit may also be blamed for it, which has not been staged.
 
-A user sees: if a new orphan's node crashes together with every coordinator before etcd has heard of that orphan, `vp run` does not say that node failure killed one of the job's processes.
+A user sees: if a new orphan's node crashes together with every coordinator and the node on which the job was started, before etcd has heard of that orphan, `vp run` does not say that node failure killed one of the job's processes.

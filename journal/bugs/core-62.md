@@ -14,4 +14,4 @@ and that the wait for a deposit used up the time for which a fatal signal lets h
 Below a subreaper, a new process that is not its child starts one round trip later, or after the verdict if that one's node is silent. After a node failure a subreaper
 sends one question for each descendant, where it sent one for each parent. Other processes pay nothing. The requests `Entrust` and `Offer` replace `Deposit`.
 
-A process that is lost with its parent before it has ever run leaves no status, as if the fork had not happened. Between the failure and its adoption a lost process is not found: see [core-80](core-80.md).
+A process that is lost with its parent before it has ever run leaves no status, as if the fork had not happened. For the time between the failure and its adoption, see [core-80](core-80.md).

@@ -1,12 +1,15 @@
 # core-80: a process that was lost with its parent is not found for a moment, though a subreaper then collects it
 
-`vpsim random --subreapers` finds it about once in 50,000 schedules, which is why `make test` does not run that workload.
+`vpsim random --subreapers` found it about once in 50,000 schedules.
 
-A PID is found through its origin, which knows the nodes of the process and of its parent. When both have died it knows of nobody, since a subreaper's deposit ([core-62](core-62.md)) makes no claim.
-So `kill` and `getpgid` give "no such process" from the verdict until the origin has heard of the adoption. The subreaper's `wait` may show the zombie before then.
-The number is also free for that moment. Only a node that has almost no PIDs left would give it out again, and the simulator does not try subreapers on such nodes.
+A PID is found through its origin, which knows the nodes of the process and of its parent. When both had died it knew of nobody, since a subreaper's deposit ([core-62](core-62.md)) made no claim.
+So `kill` and `getpgid` gave "no such process" from the verdict until the origin had heard of the adoption, and the number was free for that moment.
 
-**Still open.** To hold the zombie back from `wait` until the origin has heard would satisfy the model, but leave the gap. A deposit would have to claim its three IDs, move those claims with
-the subreaper, and keep a question waiting while it is in doubt. That was not tried. The scenario `adopted-zombie-is-found` in `sim/scenarios/open.txt` shows the bug.
+A deposit now claims its PID, group and session while it is in doubt, and while its subreaper is moving. A parent that exits does the same for each child until that has its next parent.
+A view does not settle before those claims are in. The origin keeps a user's question waiting while there is one, and answers the core's own questions at once, since the adoption depends on them.
 
-A user sees: just after a node failure, `kill` or `getpgid` can say "no such process" of a process that was lost together with its parent, although a subreaper then collects it.
+The scenarios are `adopted-zombie-is-found` and `lost-orphan-is-found`, and `make test` runs 2,000 schedules with subreapers. The exiting parent's part was found by seed 2000000000103032.
+One other schedule of 30,000 failed, as it did before: the trial demanded a report of a lost process that a subreaper which ignores SIGCHLD had adopted and dropped. That is now excused.
+
+After a node failure a subreaper's node sends up to six more small messages for each descendant. Jobs without a subreaper pay a byte in `Locate`.
+By reading, a listing does not wait for those claims, so one that is taken between the verdict and the adoption can lack that zombie. That has not been staged.

@@ -19,7 +19,9 @@ The ID that `vp` prints after status 75 now ends with the birth of each target. 
 gets "no such process". They hand the table to each new coordinator. Such a kill costs a round trip to a majority of them, and waits while there is none.
 The cases are `repeated-kill-spares-the-next-owner-of-its-number`, `repeated-kill-spares-the-next-owner-though-coordinators-restart` and `kill-that-vp-named-spares-the-next-owner-of-its-number`.
 
-**Still open.** The table is in memory, and holds a user's latest 65,536 IDs. No table of a fixed size can tell every old ID from a new one. To keep it in etcd was rejected: `vp kill` would
-fail whenever etcd does, and any user could fill etcd's history. The case is `repeated-kill-spares-the-next-owner-though-all-coordinators-died`.
+The node that a kill was sent through keeps the answer too, and hands it to each new coordinator. The case is `repeated-kill-spares-the-next-owner-though-all-coordinators-died`.
 
-A user sees: a `vp kill` that is repeated under a `--request-id` of the user's own signals the next owner of a reused PID, if all the coordinators have died together or 65,536 later IDs were used meanwhile.
+**Still open.** The table is in memory, and holds a user's latest 65,536 IDs. No table of a fixed size can tell every old ID from a new one. To keep it in etcd was rejected: `vp kill` would
+fail whenever etcd does, and any user could fill etcd's history. The case is `repeated-kill-spares-the-next-owner-though-its-node-died-with-the-coordinators`.
+
+A user sees: a `vp kill` that is repeated under a `--request-id` of the user's own signals the next owner of a reused PID, if the node that it was sent through and all the coordinators have died together, or 65,536 later IDs were used meanwhile.

@@ -22,8 +22,13 @@ So we hold that it is not removed in the contract's sense. Without it, `vp ps` w
 **Busy nodes beyond the limit.** They must stay, and no view can settle without them, since only they know what they hold. Signals to other jobs, and those jobs' ends, no longer wait for a settled view (see core-14).
 The case is `ctrl-c-returns-beside-a-busy-machine-without-tcp`.
 
-**Still open.** All else that needs a settled view still waits until the network is mended or those daemons are stopped: listings give 75, and no room is granted. `need-is-granted-beside-a-busy-machine-without-tcp` shows it.
+**Room.** No room was granted until a view had settled. After 5 s the matcher now grants cores and memory on the nodes that have told it what they hold in this view. Each node guards its own room, so that is safe.
+The tests are `need-is-granted-beside-a-busy-machine-without-tcp` and `Unsettled.CoresAreGrantedButNoCountedThingThatTheSilentMayHold`. It costs a message from each idle node in a view that is so late.
+Users' shares leave out what they hold on the other nodes meanwhile.
+
+**Still open.** All else that needs a settled view still waits until the network is mended or those daemons are stopped: listings give 75, no need moves, and no counted thing is granted, since those nodes may hold it.
+`licence-is-granted-beside-a-busy-machine-without-tcp` shows it. By reading, no room is granted either if the matcher is on one of those nodes.
 A job also waits if it had a process on the one node that was removed, since that node may have passed it to one of those that cannot be asked.
 A box that acknowledges TCP and drops it still looks like a busy node, which must not be removed; and a node that is two relays away is still removed (K44).
 
-A user sees: if more busy nodes lose their data path at once than one or a tenth of the farm, listings give 75 and no `need` is granted until the network is mended or those daemons are stopped.
+A user sees: if more busy nodes lose their data path at once than one or a tenth of the farm, listings give 75 and no `need` for a licence is granted until the network is mended or those daemons are stopped.

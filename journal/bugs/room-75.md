@@ -3,7 +3,7 @@
 This was one of 900 random mixtures, after [room-74](room-74.md). A user's narrow frames took the licences that another user's waiting work left. That kept the user ahead in the use of that licence,
 so the claim never came to the user's earlier need for all six.
 
-**Still open.** The later work would have to yield to the earlier need, but only while that could really run. No fix has been tried.
-`Mixtures.ANeedForEveryLicenceIsNotStarvedByItsUsersUseOfSpareOnes` in `tests/room` shows it, and is marked as expected to fail.
+A need now has the claim out of turn once its user's later work has taken 32 times as many of that thing as it wants. It loses that right as soon as it leaves the things idle,
+so one that cannot run holds up the others only once in so many frames. To bar the later work from spare licences would have left them idle for as long as the need could not run.
 
-A user sees: a need for all of a licence can wait for as long as its user keeps smaller frames queued for that licence, if another user has some queued too.
+The test is `Mixtures.ANeedForEveryLicenceIsNotStarvedByItsUsersUseOfSpareOnes` in `tests/room`. Such a user gets one need more than its turn would give it, which counts as its use.

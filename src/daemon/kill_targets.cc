@@ -62,6 +62,7 @@ void KillTargets::on(Incarnation from, const Bound& answer) {
   const bool is_meant = answer.target == question.binding.target;
   question.agreed.set(number_of(from.node));
   if (is_meant && 2 * question.agreed.count() <= roster_.view().coordinators.size()) return;
+  note({question.binding.user, question.binding.call, answer.target});
   questions_.extract(found).mapped().done(is_meant);
 }
 

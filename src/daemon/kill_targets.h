@@ -2,6 +2,7 @@
 // would reach the next owner of that number.
 //
 // The coordinators keep the table in memory, and hand it to each new one. Any two majorities share a member.
+// A node also keeps the answers to its own questions, and hands those on too, in case all of them die.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

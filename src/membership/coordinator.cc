@@ -300,17 +300,26 @@ bool Coordinator::may_change_seats_by_choice() const {
 }
 
 // One new coordinator restores a majority. So of two that are silent, the one heard last keeps its seat: if
-// it is only paused, its vote comes seconds before a successor's can. Just after a change of seats neither is
-// spared, or the two sides of a cut could take over from each other for ever.
+// it is only paused, its vote comes seconds before a successor's can. Neither is spared if both have been
+// silent since a recent takeover, or the two sides of a cut could take over from each other for ever.
 NodeSet Coordinator::suspects_to_unseat() const {
   NodeSet suspects = watch_.suspects();
   std::vector<NodeId> others = context_.charter.coordinators;
   std::erase(others, context_.here());
-  const bool have_seats_lasted = std::ranges::all_of(
-      context_.charter.former, [this](const FormerTerm& term) { return former_terms_.has_expired(term); });
-  if (others.size() < 2 || !have_seats_lasted || !watch_.hears_half_the_members()) return suspects;
+  if (others.size() < 2 || !watch_.hears_half_the_members()) return suspects;
   const auto silence_of = [this](NodeId node) { return watch_.members().at(node).silence; };
-  return suspects.reset(number_of(std::ranges::min(others, {}, silence_of)));
+  const NodeId heard_last = std::ranges::min(others, {}, silence_of);
+  const auto was_unseated = [this](NodeId node) {
+    return context_.charter.find_alive(node) != nullptr && !context_.charter.is_coordinator(node);
+  };
+  const auto may_be_the_same_cut = [&](const FormerTerm& term) {
+    const bool was_heard_since =
+        watch_.members().at(heard_last).latest && silence_of(heard_last) < former_terms_.time_since(term);
+    return !former_terms_.has_expired(term) && !was_heard_since &&
+           std::ranges::any_of(term.coordinators, was_unseated);
+  };
+  if (std::ranges::any_of(context_.charter.former, may_be_the_same_cut)) return suspects;
+  return suspects.reset(number_of(heard_last));
 }
 
 void Coordinator::apply_succession(Charter& next) const {

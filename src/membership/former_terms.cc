@@ -30,9 +30,13 @@ void FormerTerms::note_view_of(Incarnation member, ViewNumber view) {
   }
 }
 
+Duration FormerTerms::time_since(const FormerTerm& term) const {
+  return context_.now() - known_.at(term.ended_by).ended;
+}
+
 bool FormerTerms::has_expired(const FormerTerm& term) const {
   const Duration mandate = MembershipTiming::with_lease(term.lease).mandate;
-  return context_.now() - known_.at(term.ended_by).ended >= MembershipTiming::outlasting(mandate);
+  return time_since(term) >= MembershipTiming::outlasting(mandate);
 }
 
 bool FormerTerms::have_grants_lapsed(const FormerTerm& term, NodeId coordinator) const {

@@ -14,6 +14,7 @@ class FormerTerms {
   // That live incarnation has `view`, so it grants nothing more in the terms that had ended by then.
   void note_view_of(Incarnation member, ViewNumber view);
 
+  Duration time_since(const FormerTerm& term) const;
   // Whether all its mandates have ended, and with them all its leases.
   bool has_expired(const FormerTerm& term) const;
   // Whether that coordinator stopped granting in the term so long ago that its grants have run out.

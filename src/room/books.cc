@@ -24,10 +24,16 @@ void Books::start_view(bool is_matcher) {
   bookings_.clear();
   kept_.clear();
   booked_.clear();
+  is_complete_ = false;
   if (!is_matcher) return;
   totals_ = counts_in(roster_.view());
   for (const Member& member : roster_.view().members)
     nodes_[member.node] = {&member, Amount::of(member.capacity)};
+}
+
+void Books::on_settled() {
+  is_complete_ = true;
+  for (auto& [id, node] : nodes_) node.has_reported = true;
 }
 
 NodeBook* Books::node(NodeId id) {
@@ -104,6 +110,7 @@ void Books::return_counts(const Counts& counts) {
 std::uint64_t Books::total_of(const std::string& name) const { return count_of(totals_, name); }
 
 std::uint64_t Books::free_of(const std::string& name) const {
+  if (!is_complete_) return 0;
   return total_of(name) - std::min(total_of(name), count_of(booked_, name));
 }
 

@@ -1,7 +1,8 @@
 // The matcher's copy of what every node holds, and of the nodes that it is emptying for wide needs.
 //
 // Invariant: once the view is settled, every hold on a live node is in these books. They may also list holds
-// whose release is on its way. So whatever they show as free is free.
+// whose release is on its way. So whatever they show as free is free. Until then they show no counted
+// thing as free, and are right only about the nodes that have reported.
 #pragma once
 
 #include "room/turns.h"
@@ -36,6 +37,7 @@ struct NodeBook {
   std::vector<Obstacle> movable;  // While it is kept.
   std::optional<HoldId> leaving;  // One at a time, since they share its network.
   bool is_short = false;          // Of memory, so it is given nothing.
+  bool has_reported = false;      // Its holds, in this view.
   Instant last_change;
   bool is_stuck =
       false;  // It was kept for long and nothing ended, so it is not kept again until something does.
@@ -50,6 +52,7 @@ class Books {
       : roster_(roster), timers_(timers), turns_(turns) {}
 
   void start_view(bool is_matcher);
+  void on_settled();
   Booking& add(HoldId id, const Demand& demand, NodeBook& node, Amount amount, Duration age);
   // Whether counted things have come free.
   bool remove(HoldId id, NodeBook& node);
@@ -79,6 +82,7 @@ class Books {
   std::map<HoldId, Booking> bookings_;
   std::vector<NodeBook*> kept_;  // The longest kept first.
   Counts totals_, booked_;
+  bool is_complete_ = false;
 };
 
 }  // namespace vproc::room

@@ -81,6 +81,9 @@ void Matcher::note_passing(const Backlog& served) {
   for (Backlog* passed : turns_.lineup_of(served.demand->user)) {
     if (passed == &served) return;
     passed->cores_passed += served.demand->need.cores;
+    for (const auto& [name, count] : served.demand->need.counts) {
+      if (passed->demand->need.counts.contains(name)) passed->counts_passed[name] += count;
+    }
   }
 }
 
@@ -126,7 +129,7 @@ void Matcher::grant_wishes() {
 }
 
 bool Matcher::take_from_kept_node(NodeBook& node, bool has_other_use) {
-  if (!may_move_) return false;
+  if (!may_move_ || !barrier_.is_settled()) return false;
   for (NodeBook* kept : books_.kept()) {
     if (kept->leaving || (has_other_use && timers_.now() - kept->kept_since < patience_with_obstacles))
       continue;

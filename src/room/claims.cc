@@ -5,6 +5,9 @@
 namespace vproc::room {
 namespace {
 
+// A need has the claim out of turn once its user's later work has taken this many times what it wants.
+constexpr std::uint64_t passes_before_claim = 32;
+
 std::uint32_t count_in(const Counts& counts, const std::string& name) {
   const auto found = counts.find(name);
   return found == counts.end() ? 0 : found->second;
@@ -45,6 +48,13 @@ const Backlog* Claims::next_for(const std::string& name) {
     const Backlog& wide = *node->kept_for;
     if (wanted_by(wide, name) != 0 && node->has_room_for(wide.demand->need) && could_claim(wide))
       return &wide;
+  }
+  // A user whose later work takes what others leave may never be next in turn.
+  for (const Turns::Contender& contender : contenders) {
+    for (const Backlog* backlog : contender.account->lineup) {
+      const std::uint32_t passed = count_in(backlog->counts_passed, name);
+      if (passed > passes_before_claim * wanted_by(*backlog, name) && could_claim(*backlog)) return backlog;
+    }
   }
   const Backlog* next = nullptr;
   std::pair<bool, double> best_rank;

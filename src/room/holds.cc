@@ -5,21 +5,29 @@
 namespace vproc::room {
 
 Holds::Holds(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
-    : roster_(roster), timers_(timers), post_(post) {
+    : roster_(roster), timers_(timers), post_(post), overdue_timer_(timers, [this] { report(); }) {
   post.on<Reserve>([this](Incarnation, const Reserve& order) { on(order); });
   post.on<HoldingsNoted>([this](Incarnation, HoldingsNoted noted) {
     if (noted.view == roster_.view().number && reported_) std::exchange(reported_, nullptr)();
   });
   roster.on_change([this](const ViewChange& change) { on(change); });
-  // The matcher grants nothing until the view is settled, and so until it has heard of every hold.
+  // Once the view is settled, the matcher has heard of every hold.
   barrier.add_participant([this](Barrier::Done done) {
-    if (holds_.empty()) return done();
-    Holdings holdings{roster_.view().number};
-    for (const auto& [id, hold] : holds_)
-      holdings.rows.push_back({id, hold.demand, hold.amount, timers_.now() - hold.since});
-    post_.send(matcher_of(roster_), holdings);
+    if (holds_.empty()) {
+      overdue_timer_.set(settling_patience);
+      return done();
+    }
+    report();
     reported_ = std::move(done);
   });
+  barrier.on_settled([this] { overdue_timer_.cancel(); });
+}
+
+void Holds::report() {
+  Holdings holdings{roster_.view().number};
+  for (const auto& [id, hold] : holds_)
+    holdings.rows.push_back({id, hold.demand, hold.amount, timers_.now() - hold.since});
+  post_.send(matcher_of(roster_), holdings);
 }
 
 const Hold* Holds::find(HoldId id) const {
@@ -51,6 +59,7 @@ void Holds::on(const Reserve& order) {
 // Nothing more arrives from a node once a view has declared it dead.
 void Holds::on(const ViewChange& change) {
   reported_ = nullptr;
+  overdue_timer_.cancel();
   if (change.died.none()) return;
   std::vector<HoldId> abandoned;
   for (auto& [id, hold] : holds_) {

@@ -41,6 +41,7 @@ class Holds {
  private:
   void on(const Reserve& order);
   void on(const ViewChange& change);
+  void report();
   void release_if_unused(HoldId id);
 
   Roster& roster_;
@@ -49,6 +50,7 @@ class Holds {
   std::map<HoldId, Hold> holds_;
   Amount held_;
   Barrier::Done reported_;
+  Timer overdue_timer_;  // For a node that had nothing to report as the view began.
 };
 
 }  // namespace vproc::room

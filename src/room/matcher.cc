@@ -48,6 +48,7 @@ Matcher::Matcher(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
   });
   roster.on_change([this](const ViewChange&) { start_view(); });
   barrier.on_settled([this] {
+    books_.on_settled();
     if (size() != 0 || !askers_.empty()) look_everywhere();
   });
 }
@@ -56,7 +57,12 @@ bool Matcher::is_current(ViewNumber view) const {
   return view == roster_.view().number && matcher_of(roster_) == roster_.here();
 }
 
+bool Matcher::may_grant() const {
+  return barrier_.is_settled() || timers_.now() - view_began_ >= settling_patience;
+}
+
 void Matcher::start_view() {
+  view_began_ = timers_.now();
   for (const NodeBook* node : books_.kept()) on_kept(node->member->node, false);
   turns_.start_view(is_current(roster_.view().number));
   books_.start_view(is_current(roster_.view().number));
@@ -70,6 +76,8 @@ void Matcher::on(NodeId from, const Holdings& holdings) {
   if (!is_current(holdings.view)) return;
   for (const Holdings::Row& row : holdings.rows)
     books_.add(row.hold, row.demand, *books_.node(from), row.amount, row.age);
+  books_.node(from)->has_reported = true;
+  look_at(from);
   post_.send(from, HoldingsNoted{holdings.view});
 }
 
@@ -115,7 +123,7 @@ void Matcher::stop_keeping(NodeBook& node) {
 
 void Matcher::tick() {
   const Duration span = std::min(timers_.now() - std::exchange(last_tick_, timers_.now()), 2 * tick_interval);
-  if (!barrier_.is_settled()) return tick_timer_.set(tick_interval);
+  if (!may_grant()) return tick_timer_.set(tick_interval);
   // At any moment, the needs that are running are on average about half over.
   const Duration frame = std::max(2 * books_.mean_age(), shortest_frame);
   claims_.pass_time(span);
@@ -146,15 +154,19 @@ void Matcher::look_everywhere() {
 // The fullest nodes are filled first, which leaves whole ones for wide needs. No node is kept for a need
 // until every node has been tried for it.
 void Matcher::match() {
-  if (!is_current(roster_.view().number) || !barrier_.is_settled()) return;
+  if (!is_current(roster_.view().number)) return;
+  if (!may_grant()) return round_timer_.set(view_began_ + settling_patience - timers_.now());
   tick_timer_.set_within(tick_interval);
-  for (const auto& [asker, round] : std::exchange(askers_, {}))
-    post_.send(asker, TellOccupancy{round, books_.occupancy()});
-  grant_wishes();
+  if (barrier_.is_settled()) {
+    for (const auto& [asker, round] : std::exchange(askers_, {}))
+      post_.send(asker, TellOccupancy{round, books_.occupancy()});
+    grant_wishes();
+  }
 
   std::vector<NodeBook*> nodes;
   const auto consider = [&](NodeBook& node) {
-    if (node.free.cores != 0 && !node.is_short && roster_.accepts_work(node.member->node))
+    if (node.has_reported && node.free.cores != 0 && !node.is_short &&
+        roster_.accepts_work(node.member->node))
       nodes.push_back(&node);
   };
   const std::set<NodeId> changed = std::exchange(changed_, {});

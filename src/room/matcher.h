@@ -30,6 +30,7 @@ class Matcher {
   };
 
   bool is_current(ViewNumber view) const;
+  bool may_grant() const;
   void start_view();
   void on(NodeId from, const Holdings& holdings);
   void on(NodeId from, const Waiting& waiting);
@@ -69,7 +70,7 @@ class Matcher {
   std::size_t grants_left_ = 0;    // In this round.
   std::map<HoldId, Wish> wishes_;  // Running needs whose nodes want them moved.
   std::vector<std::pair<Incarnation, std::uint64_t>> askers_;
-  Instant last_tick_, last_full_round_;
+  Instant view_began_, last_tick_, last_full_round_;
   NodeSet suspects_;  // At the last tick.
   Timer round_timer_, tick_timer_;
 };

@@ -68,6 +68,10 @@ struct Waiting {
   std::vector<HoldId> answered;  // Grants that the counts already allow for.
 };
 
+// A view that has not settled by then may not for hours. Room is then granted on the nodes that have sent
+// their Holdings, to needs that take no counted thing.
+constexpr Duration settling_patience = 5s;
+
 struct Holdings {
   static constexpr std::string_view name = "RoomHoldings";
   struct Row {

@@ -88,6 +88,7 @@ void Turns::offer(Backlog& backlog) {
   ++backlog.sources.at(backlog.next_source).offered;
   --backlog.available;
   backlog.cores_passed = 0;
+  backlog.counts_passed.clear();
 }
 
 void Turns::end_offer(const Demand& demand, NodeId source) {
@@ -171,7 +172,9 @@ void Turns::charge(const Demand& demand, const std::string& count, Duration span
   const Amount amount{demand.need.cores, demand.need.memory};
   Account& account = change(demand.user);
   account.was_charged = true;
-  ++account.backlogs.at(demand).idle_claims[count];
+  Backlog& backlog = account.backlogs.at(demand);
+  ++backlog.idle_claims[count];
+  backlog.counts_passed.erase(count);
   account.by_count[count].lead += share_of(amount) * seconds_in(span);
 }
 

@@ -23,6 +23,8 @@ struct Backlog {
   std::uint64_t cores_passed = 0;  // To its user's later work, since it was last served.
   // How often it has left each counted thing idle, since its user was last given any of that.
   Counts idle_claims;
+  // How much of each counted thing its user's later work has taken, since it was served or left that idle.
+  Counts counts_passed;
   // Up to date while it is in a lineup.
   std::uint32_t available = 0;
   NodeId next_source = no_node;

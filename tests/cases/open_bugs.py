@@ -16,9 +16,7 @@ def read():
 def exists(test):
     if "." not in test:
         return any(HERE.glob(f"*/{test}.*"))
-    suite, _, name = test.rpartition(".")
-    if suite == "sim":
-        return f"scenario {name}:" in (TOP / "sim/scenarios/open.txt").read_text()
+    name = test.rpartition(".")[2]
     return any(name in source.read_text() for pattern in ("*_test.cc", "test_*.py") for source in HERE.parent.rglob(pattern))
 
 

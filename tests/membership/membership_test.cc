@@ -340,6 +340,46 @@ TEST_F(MembershipTest, ACrashedCoordinatorHasItsVerdictInTimeThoughAnotherPauses
   });
 }
 
+TEST_F(MembershipTest, ACrashedCoordinatorHasItsVerdictInTimeThoughAnotherIsPausedAlready) {
+  for_each_seed(Seeds::fixed(200), [this](std::uint64_t seed, bool trace) {
+    form({.nodes = 6, .seed = seed, .trace = trace});
+    Random& random = fleet->random();
+    fleet->run_for(random.between(0s, 500ms));
+    const NodeId crashed = coordinators()[seed % 3], paused = coordinators()[(seed + 1 + seed % 2) % 3];
+    fleet->pause(paused);
+    fleet->after(2400ms, [=, this] { fleet->resume(paused); });
+    fleet->run_for(random.between(0s, 2400ms));
+    fleet->crash(crashed);
+    EXPECT_TRUE(is_dropped(crashed, 9800ms));
+  });
+}
+
+TEST_F(MembershipTest, ACrashedCoordinatorHasItsVerdictInTimeThoughAnotherPausesJustAfterAChangeOfSeats) {
+  for_each_seed(Seeds::fixed(200), [this](std::uint64_t seed, bool trace) {
+    form({.nodes = 7, .seed = seed, .trace = trace});
+    Random& random = fleet->random();
+    const std::vector<NodeId> first = coordinators();
+    const std::size_t place = random.below(3);
+    if (random.percent(50)) {
+      fleet->crash(first[place]);
+    } else {
+      for (const NodeId node : {first[place], first[(place + 1) % 3]}) {
+        fleet->pause(node);
+        fleet->after(2600ms, [=, this] { fleet->resume(node); });
+      }
+      fleet->run_for(2600ms);
+    }
+    fleet->run_until([&] { return coordinators() != first; }, 10s);
+    fleet->run_for(random.between(0s, 3s));
+    const NodeId crashed = coordinators()[seed % 3], paused = coordinators()[(seed + 1 + seed % 2) % 3];
+    const Duration at = random.between(0s, 4s);
+    fleet->after(at, [=, this] { fleet->pause(paused); });
+    fleet->after(at + 2400ms, [=, this] { fleet->resume(paused); });
+    fleet->crash(crashed);
+    EXPECT_TRUE(is_dropped(crashed, 9800ms));
+  });
+}
+
 TEST_F(MembershipTest, ReplayedDatagramsNeitherKeepADeadNodeAliveNorBringItBack) {
   for (const bool seats_change : {false, true}) {
     form({.nodes = 7});

@@ -1,5 +1,5 @@
 // Random mixtures of work, for the promises that room makes to one need among them.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "sim/farm/farm.h"
 #include "support/seeds.h"
@@ -57,13 +57,11 @@ TEST(Mixtures, NoNeedIsStarved) {
   });
 }
 
-// Expected to fail: room-75.
 TEST(Mixtures, ANeedForEveryLicenceIsNotStarvedByItsUsersUseOfSpareOnes) {
   const std::vector<Work> shots{{2, "-c 2"}, {2, "-m 1M"}, {2, "-r a -r b"}, {1, "-r a -r b"}};
-  int starved = 0;
-  for (std::uint64_t seed = 1; seed <= 3; ++seed)
-    starved += is_starved(seed, 4, 6, shots, {1, "-c 4 -r b=6"}) ? 1 : 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(starved, 0), "starved");
+  for_each_seed(Seeds::fixed(10), [&](std::uint64_t seed, bool) {
+    EXPECT_FALSE(is_starved(seed, 4, 6, shots, {1, "-c 4 -r b=6"}));
+  });
 }
 
 // The frame fails if any of its processes is lost. Each names its attempt in the time for which it sleeps.

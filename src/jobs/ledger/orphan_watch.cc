@@ -36,6 +36,10 @@ OrphanWatch::OrphanWatch(Context& context, Submitter& submitter, const RecordTab
     elsewhere_[from] = std::move(news.jobs);
     context_.post.send(from, Noted{news.telling}, Urgency::prompt, Bearing::none());
   });
+  context.post.on<Testimony>([this](Incarnation from, Testimony&& news) {
+    witnessed_.erase(from);
+    if (!news.jobs.empty()) witnessed_[from] = std::move(news);
+  });
   context.post.on<Noted>([this](Incarnation from, Noted noted) {
     if (noted.telling != last_telling_ || std::ranges::count(context_.coordinators(), from.node) == 0) return;
     noted_.set(number_of(from.node));
@@ -68,6 +72,7 @@ void OrphanWatch::expect_orphans(JobId job) {
 }
 
 void OrphanWatch::tell(const std::set<JobId>& jobs) {
+  tell_witnesses(jobs);
   if (!jobs.empty()) told_.insert(context_.coordinators().begin(), context_.coordinators().end());
   const Orphans news{++last_telling_, jobs};
   noted_.reset();
@@ -77,6 +82,31 @@ void OrphanWatch::tell(const std::set<JobId>& jobs) {
   if (!jobs.empty()) return;
   told_.clear();
   release_waiters();
+}
+
+void OrphanWatch::tell_witnesses(const std::set<JobId>& jobs) {
+  std::map<NodeId, Testimony> news;
+  for (const NodeId node : std::exchange(witnesses_, {})) news[node] = {};
+  for (const JobId job : jobs) news[job.origin()].jobs.insert(job);
+  for (auto& [node, testimony] : news) {
+    if (node == context_.roster.here() || !context_.roster.is_up(node)) continue;
+    if (!testimony.jobs.empty()) witnesses_.insert(node);
+    for (const NodeId coordinator : context_.coordinators())
+      testimony.coordinators.push_back(context_.roster.incarnation_of(coordinator));
+    context_.post.send(node, testimony, Urgency::prompt, Bearing::none());
+  }
+}
+
+void OrphanWatch::testify() {
+  const auto is_alive = [this](Incarnation node) { return context_.roster.is_alive(node); };
+  for (auto& [node, testimony] : witnessed_) {
+    if (is_alive(node) || std::ranges::any_of(testimony.coordinators, is_alive)) continue;
+    for (const JobId job : std::exchange(testimony.jobs, {})) {
+      JobRecord news{.id = job};
+      news.notices.add(probably_killed_with(node.node));
+      submitter_.submit(std::move(news));
+    }
+  }
 }
 
 void OrphanWatch::release_waiters() {
@@ -108,11 +138,13 @@ void OrphanWatch::recover(std::function<void()> done) {
 
 void OrphanWatch::on_settled() {
   archive_.note_change();
+  std::erase_if(witnessed_, [this](const auto& entry) { return !context_.roster.is_alive(entry.first); });
   std::erase_if(heard_, [this](Incarnation node) { return !context_.roster.is_alive(node); });
 }
 
 void OrphanWatch::on_view_change() {
   archive_.on_view_change();
+  testify();
   if (!here_.empty()) timer_.set_within(0ms);
   const auto is_dead = [this](const auto& entry) { return !context_.roster.is_alive(entry.first); };
   for (const auto& entry : elsewhere_) {

@@ -3,7 +3,8 @@
 // A node tells the coordinators which jobs have orphans on it, and they keep that in memory. When the node
 // dies, they put a notice on each of those jobs, before the view settles and so before any of them can end.
 // Until a majority has that news, the orphan's last parent or last node still answers for it.
-// If all of them die with the node, their successor has the OrphanArchive.
+// If all of them die with the node, their successor has the OrphanArchive. That may be behind, so each
+// job's origin is told too, as a witness.
 #pragma once
 
 #include <set>
@@ -26,14 +27,21 @@ class OrphanWatch {
   // Ahead of the status of a leader that leaves children: they may be here, and not know yet that they are
   // orphans.
   void expect_orphans(JobId job);
-  std::size_t size() const { return here_.size() + elsewhere_.size() + waiters_.size(); }
+  std::size_t size() const { return here_.size() + elsewhere_.size() + witnessed_.size() + waiters_.size(); }
 
  private:
   struct Orphans;
   struct Noted;
+  struct Testimony {
+    static constexpr std::string_view name = "OrphansToWitness";
+    std::set<JobId> jobs;                   // Of the receiver's origin. Each message replaces the last.
+    std::vector<Incarnation> coordinators;  // That were told.
+  };
 
   void note(JobId job, bool has_orphans);
   void tell(const std::set<JobId>& jobs);
+  void tell_witnesses(const std::set<JobId>& jobs);
+  void testify();
   void await_known(std::function<void()> done);
   void release_waiters();
 
@@ -48,7 +56,9 @@ class OrphanWatch {
   std::vector<std::function<void()>> waiters_;
   Timer timer_;
   OrphanArchive::Lists elsewhere_;
-  std::set<Incarnation> heard_;  // Of these we know better than the store does.
+  std::set<NodeId> witnesses_;
+  std::map<Incarnation, Testimony> witnessed_;  // A dead node's stays until a view has settled.
+  std::set<Incarnation> heard_;                 // Of these we know better than the store does.
   OrphanArchive archive_{context_, elsewhere_};
 };
 

@@ -351,7 +351,7 @@ void StandIn::on_timer() {
   if (!is_gone_) {
     if (real_pid_ > 0) agent_->link().kill(real_pid_);
     agents_answers_ = agent_->ask_for_answer();
-  } else if (agent_->may_hold_output(agents_answers_)) {
+  } else if (!has_sent_all_output_ && agent_->may_hold_output(agents_answers_)) {
     // The agent can say what was lost only when it answers again, and the job's status may be told by then.
     self_->add_notice(
         {"a program was killed while its agent was not answering, so its last output may be missing"});
@@ -458,6 +458,7 @@ void StandIn::on(const bridge::DropIo& drop) {
 
 void StandIn::on(const bridge::Exit& exit) {
   if (!is_own_end(exit.status)) return agent_->reject("an impossible exit status");
+  has_sent_all_output_ = true;
   if (is_gone_) return;
   const auto& was_killed_for_memory = services_->hooks.was_killed_for_memory;
   const bool is_unexplained = exit.status == Status::killed(SIGKILL) && state_.order != Order::finish;

@@ -184,6 +184,7 @@ class StandIn final : public Pproc {
   Timer timer_;  // For a start that must wait, or for an end that is overdue.
   bool has_asked_spawner_ = false;
   std::uint64_t agents_answers_ = 0;  // By then.
+  bool has_sent_all_output_ = false;  // The agent sends what it holds ahead of the news of an exit.
   Instant next_look_;
 };
 

@@ -96,7 +96,7 @@ void Dispatcher::serve(Resident& target, const request::Any& request, ReturnAddr
                    children_.on_deposit(target, news);
                    answer({});
                  },
-                 [&](const request::Offer& offer) { answer({children_.on_offer(target, offer)}); },
+                 [&](const request::Offer& offer) { children_.on_offer(target, offer, back); },
                  [&](const request::Withdraw& withdrawal) {
                    if (target.extras) target.extras->deposits.erase(withdrawal.child);
                    answer({});

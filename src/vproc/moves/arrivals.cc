@@ -229,6 +229,10 @@ NodeSet Arrivals::origins_to_confirm(const Resident& process, NodeId source) con
     if (pid.origin() != source) origins.set(number_of(pid.origin()));
   };
   note(process.pv.pid);
+  if (process.extras) {
+    for (const auto& [child, deposit] : process.extras->deposits)
+      std::ranges::for_each(deposit.ids_with(child), note);
+  }
   if (!process.children) return origins;
   for (const auto& entry : process.children->entries()) {
     note(entry.child.pid);

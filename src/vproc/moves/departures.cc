@@ -47,6 +47,10 @@ void Departures::send(Incarnation to, move::Commit commit, const std::vector<Res
       kept_jobs_.keep(*process, to.node);
     }
     if (process->is_orphan()) change_orphan_count(hooks_, *process, +1);  // Until it has landed.
+    if (process->extras) {
+      for (const auto& [child, deposit] : process->extras->deposits)
+        child_tables_.hold_deposit(deposit.ids_with(child));
+    }
     child_tables_.withdraw(*process);
     departure.copies.push_back(residents_.withdraw(*process));
     departure.tokens.push_back(in_flight_.begin_departure(*process));
@@ -104,6 +108,10 @@ void Departures::end(std::uint64_t token) {
       entry->child.where = {departure.to};
     }
     if (copy->is_orphan()) change_orphan_count(hooks_, *copy, -1);
+    if (copy->extras) {
+      for (const auto& [child, deposit] : copy->extras->deposits)
+        child_tables_.release_deposit(deposit.ids_with(child));
+    }
     child_tables_.let_go(*copy);
     residents_.let_go(*copy);
   }

@@ -80,4 +80,12 @@ void ChildTables::release(const Entry& entry, bool reaped) {
   presences_.release(*entry.session);
 }
 
+void ChildTables::hold_deposit(const std::array<Pid, 3>& ids) {
+  for (const Pid id : ids) claims_.hold({id, Role::deposit});
+}
+
+void ChildTables::release_deposit(const std::array<Pid, 3>& ids) {
+  for (const Pid id : ids) claims_.release({id, Role::deposit}, Urgency::prompt);
+}
+
 }  // namespace vproc

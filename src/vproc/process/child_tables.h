@@ -30,6 +30,10 @@ class ChildTables {
   void let_go(Resident& parent);
   void release(const Entry& entry, bool reaped);  // The second step, for one entry.
 
+  // A deposit claims its IDs while it is in doubt or on its way to another node.
+  void hold_deposit(const std::array<Pid, 3>& ids);
+  void release_deposit(const std::array<Pid, 3>& ids);
+
   std::size_t size() const { return entries_.size(); }
 
  private:

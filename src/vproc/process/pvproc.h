@@ -1,6 +1,7 @@
 // The pvproc: the one authoritative record of a process. All of it travels when the process moves.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <variant>
 
@@ -111,6 +112,8 @@ struct Deposit {
   bool has_execed = false;
   std::vector<Pid> nearer;  // Those with a better right to it: its parent, and then the nearer subreapers.
   ViewNumber seen_in = 0;   // In this view it was alive, or had a living parent.
+
+  std::array<Pid, 3> ids_with(Pid child) const { return {child, leader_of(pgid), leader_of(sid)}; }
 };
 
 // The parts of a pvproc that most processes never have.

@@ -121,13 +121,17 @@ void Children::on_deposit(Resident& subreaper, const request::Entrust& news) {
 }
 
 // A parent that lives has the status or has had it, and sees to the deposits itself.
-std::optional<Error> Children::on_offer(Resident& heir, const request::Offer& offer) {
+void Children::on_offer(Resident& heir, const request::Offer& offer, ReturnAddress back) {
   const std::vector<Pid>& nearer = offer.deposit.nearer;
-  if (has_had(heir, offer.child) || (!nearer.empty() && nearer.front() == heir.pv.pid)) return std::nullopt;
-  if (!heir.extras || !heir.extras->is_subreaper) return Error::refused;
+  if (has_had(heir, offer.child) || (!nearer.empty() && nearer.front() == heir.pv.pid))
+    return courier_.answer(back, {});
+  if (!heir.extras || !heir.extras->is_subreaper) return courier_.answer(back, {Error::refused});
   const auto kept = heir.extras->deposits.extract(offer.child);
   adopt_deposit(heir, offer.child, kept && kept.mapped().status.is_final() ? kept.mapped() : offer.deposit);
-  return std::nullopt;
+  // The farther subreaper lets go of these IDs when it has the answer.
+  NodeSet origins;
+  for (const Pid id : offer.deposit.ids_with(offer.child)) origins.set(number_of(id.origin()));
+  answer(heir.pv.job, back, {}, Urgency::prompt, origins);
 }
 
 // The parent is woken when that is done.
@@ -150,31 +154,39 @@ void Children::withdraw_deposits(const Resident& parent, Pid child) {
 void Children::check_deposit(const Resident& subreaper, Pid child) {
   const Deposit& deposit = subreaper.extras->deposits.at(child);
   if (deposit.seen_in >= roster_.last_loss()) return;
+  child_tables_.hold_deposit(deposit.ids_with(child));
+  const auto done = [this, ids = deposit.ids_with(child)] { child_tables_.release_deposit(ids); };
   const auto heard = [this, pid = subreaper.pv.pid, child, status = deposit.status,
-                      view = roster_.view().number](const request::Answer& answer, NodeId) {
-    if (answer.error) return offer_deposit(pid, child, 0, view);
-    Resident* keeper = wake_keeper(pid, child);
-    if (keeper == nullptr) return;
-    // One that has exited since may have found no parent.
-    Deposit& kept = keeper->extras->deposits.at(child);
-    if (kept.status == status) kept.seen_in = std::max(kept.seen_in, view);
+                      view = roster_.view().number, done](const request::Answer& answer, NodeId) {
+    if (answer.error) return offer_deposit(pid, child, 0, view, done);
+    if (Resident* keeper = wake_keeper(pid, child)) {
+      // One that has exited since may have found no parent.
+      Deposit& kept = keeper->extras->deposits.at(child);
+      if (kept.status == status) kept.seen_in = std::max(kept.seen_in, view);
+    }
+    done();
   };
-  courier_.send(child, request::Inspect{}, heard);
+  courier_.send(child, request::Inspect{.is_for_deposit = true}, heard);
 }
 
 // Nobody has the child. It is offered to those with a better right, from that one on.
-void Children::offer_deposit(Pid subreaper, Pid child, std::size_t heir, ViewNumber view) {
+void Children::offer_deposit(Pid subreaper, Pid child, std::size_t heir, ViewNumber view,
+                             const std::function<void()>& done) {
   Resident* keeper = wake_keeper(subreaper, child);
-  if (keeper == nullptr) return;
+  if (keeper == nullptr) return done();
   auto& deposits = keeper->extras->deposits;
   const Deposit& deposit = deposits.at(child);
-  if (heir >= deposit.nearer.size()) return adopt_deposit(*keeper, child, deposits.extract(child).mapped());
+  if (heir >= deposit.nearer.size()) {
+    adopt_deposit(*keeper, child, deposits.extract(child).mapped());
+    return done();
+  }
   const auto answered = [=, this](const request::Answer& answer, NodeId) {
-    if (answer.error) return offer_deposit(subreaper, child, heir + 1, view);
-    Resident* same = wake_keeper(subreaper, child);
-    if (same == nullptr) return;
-    ViewNumber& seen_in = same->extras->deposits.at(child).seen_in;
-    seen_in = std::max(seen_in, view);
+    if (answer.error) return offer_deposit(subreaper, child, heir + 1, view, done);
+    if (Resident* same = wake_keeper(subreaper, child)) {
+      ViewNumber& seen_in = same->extras->deposits.at(child).seen_in;
+      seen_in = std::max(seen_in, view);
+    }
+    done();
   };
   courier_.send(deposit.nearer[heir], request::Offer{child, deposit}, answered);
 }

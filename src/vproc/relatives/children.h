@@ -3,7 +3,8 @@
 // A child's record would be lost with its parent's node. So it leaves a *deposit* with each subreaper above
 // its parent: before it first runs, after each change of group, and at its exit. After a node failure a
 // subreaper asks after each, and adopts those that nobody has and that no nearer one will take. Invariant: a
-// parent's wait returns a status only once its deposits are withdrawn, so two never collect it.
+// parent's wait returns a status only once its deposits are withdrawn, so two never collect it. While a
+// subreaper is asking, it claims the deposit's IDs, so that no user is told that they do not exist.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -43,7 +44,7 @@ class Children {
   void on_orphan(Resident& subreaper, const request::Report& report, ReturnAddress back);
   void on_exits(Resident& parent, const request::Exited& exited, ReturnAddress back);
   void on_deposit(Resident& subreaper, const request::Entrust& news);
-  std::optional<Error> on_offer(Resident& heir, const request::Offer& offer);
+  void on_offer(Resident& heir, const request::Offer& offer, ReturnAddress back);
 
   // Tells its living children that it has changed group or session. `done` may run at once.
   void tell_children(Resident& parent, std::function<void()> done);
@@ -71,7 +72,8 @@ class Children {
   void record(Resident& parent, Entry& entry, Status news);
   void withdraw_deposits(const Resident& parent, Pid child);
   void check_deposit(const Resident& subreaper, Pid child);
-  void offer_deposit(Pid subreaper, Pid child, std::size_t heir, ViewNumber view);
+  void offer_deposit(Pid subreaper, Pid child, std::size_t heir, ViewNumber view,
+                     const std::function<void()>& done);
   Resident* wake_keeper(Pid subreaper, Pid child);
   void adopt_deposit(Resident& subreaper, Pid child, Deposit deposit);
   void check_all_alive(Resident& parent);

@@ -45,7 +45,6 @@ void Exits::begin(Resident& process, Status status) {
 
 void Exits::finish(Resident& process) {
   if (process.state.has_finished()) return resume(process);
-  if (process.awaited_kin != 0) return;
   // The process's exit may orphan the group that it is stopping, which is owed a hang-up only if the stop
   // came first.
   if (process.children && process.is_sending_stop()) {
@@ -58,8 +57,12 @@ void Exits::finish(Resident& process) {
   });
   if (!process.state.has_finished()) return;
   if (process.debt != 0) leave_debt(process);
-  if (!may_leave_things(process) || hooks_.ties == nullptr) return conclude(process, closes);
   const Pid pid = process.pv.pid;
+  if (!may_leave_things(process) || hooks_.ties == nullptr) {
+    if (process.awaited_kin == 0) return conclude(process, closes);
+    bequeathing_[pid] = {.closes = closes, .may_go = true, .is_settled = true};
+    return;
+  }
   bequeathing_[pid] = {closes, process.state.death() == Status::killed(SIGKILL)};
   hooks_.ties->bequeath(process, [this, pid] {
     const auto waiting = bequeathing_.find(pid);
@@ -84,7 +87,9 @@ void Exits::hurry(Resident& process) {
   scheduler_.wake(process);
 }
 
+// Its last deposit must not overtake one that is still on its way.
 void Exits::resume(Resident& process) {
+  if (process.awaited_kin != 0) return;
   const auto waiting = bequeathing_.find(process.pv.pid);
   if (waiting == bequeathing_.end() || !waiting->second.may_go) return;
   if (!waiting->second.is_settled) hooks_.ties->hurry(process.pv.pid, job_notices_.expect(process.pv.job));

@@ -16,6 +16,10 @@ request::Report exit_of(const Resident& parent, const Child& zombie) {
   return exit;
 }
 
+std::array<Pid, 3> ids_of(const Child& child) {
+  return {child.pid, leader_of(child.pgid), leader_of(child.sid)};
+}
+
 }  // namespace
 
 Orphans::Orphans(const Roster& roster, const KernelHooks& hooks, ChildTables& child_tables,
@@ -55,8 +59,11 @@ void Orphans::orphan_all(Resident& parent, std::function<void()> done) {
 
 void Orphans::tell(Pid parent, const Child& child, JobId job) {
   families_[parent].unsettled[child.pid] = Step::telling;
-  const auto told = [this, parent, child, job](const request::Answer& answer, NodeId) {
+  const bool has_heirs = !families_.at(parent).subreapers.empty();
+  if (has_heirs) child_tables_.hold_deposit(ids_of(child));  // It may have been lost before it made one.
+  const auto told = [=, this](const request::Answer& answer, NodeId) {
     if (answer.error && is_at(parent, child.pid, Step::telling)) on_not_found(parent, child, job);
+    if (has_heirs) child_tables_.release_deposit(ids_of(child));
     settle(parent, child.pid, Step::telling);
   };
   courier_.send(child.pid, request::Reparent{parent}, told, child.where.likeliest());
@@ -117,7 +124,8 @@ void Orphans::on_not_found(Pid parent, const Child& child, JobId job) {
                                .sid = child.sid,
                                .status = Status::node_failure(),
                                .born = child.born};
-    return hand_over(parent, loss, 0, [] {});
+    child_tables_.hold_deposit(ids_of(child));
+    return hand_over(parent, loss, 0, [this, ids = ids_of(child)] { child_tables_.release_deposit(ids); });
   }
 }
 

@@ -31,6 +31,13 @@ bool worth_seeking(const request::Any& request, bool has_lead) {
   return !has_lead || std::holds_alternative<request::Signal>(request);
 }
 
+Tracker::Asker asker_of(const request::Any& request) {
+  const auto* look = std::get_if<request::Inspect>(&request);
+  const bool is_users =
+      look != nullptr ? !look->is_for_deposit : std::holds_alternative<request::Signal>(request);
+  return is_users ? Tracker::Asker::user : Tracker::Asker::core;
+}
+
 Duration doubled(Duration first, int times) { return first * (1 << std::min(times, 5)); }
 
 }  // namespace
@@ -56,6 +63,7 @@ struct Courier::Locate {
   std::uint64_t token;
   Pid target;
   ViewNumber view;
+  Tracker::Asker asker;
 };
 struct Courier::Located {
   static constexpr std::string_view name = "Located";
@@ -139,7 +147,8 @@ void Courier::dispatch(std::uint64_t token, Errand& errand, NodeId node) {
 void Courier::locate(std::uint64_t token, Errand& errand) {
   const NodeId tracker = tracker_.tracker_of(errand.target.origin());
   errand.locating = true;
-  post_.send(tracker, Locate{token, errand.target, roster_.view().number}, Urgency::prompt, Bearing::none());
+  post_.send(tracker, Locate{token, errand.target, roster_.view().number, asker_of(errand.request)},
+             Urgency::prompt, Bearing::none());
   const bool hopeless = roster_.is_suspect(tracker) && errand.silences == 0;
   retry_in(errand, hopeless ? 0ms : doubled(patience, errand.silences));
 }
@@ -211,7 +220,7 @@ void Courier::on(Incarnation from, const NotHere& reply) {
 }
 
 void Courier::on(Incarnation from, const Locate& query) {
-  tracker_.locate(Scope::of(query.target), query.view, [=, this](Tracker::Location found) {
+  tracker_.locate(Scope::of(query.target), query.view, query.asker, [=, this](Tracker::Location found) {
     post_.send(from, Located{query.token, found.id, std::move(found.nodes)});
   });
 }

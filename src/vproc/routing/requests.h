@@ -89,7 +89,9 @@ struct SetGroup {
   std::uint32_t pgid = 0;
 };
 
-struct Inspect {};
+struct Inspect {
+  bool is_for_deposit = false;  // A subreaper asks whether anybody has the process.
+};
 
 // A child asks whether its parent is still alive.
 struct AskParent {};

@@ -10,6 +10,7 @@ namespace vproc {
 
 enum class Role : std::uint8_t {
   host,      // The process is here, or we hold its image or its status until another node has it.
+  deposit,   // A subreaper here may be about to adopt that process, or one of that group or session.
   parent,    // Its entry in a child table is here.
   group,     // Something here belongs to the group...
   session,   // ...or the session...

@@ -114,13 +114,17 @@ void Tracker::apply(NodeId from, const ClaimChange& change) {
   auto* const place = std::lower_bound(record.holders.begin(), record.holders.end(), holder);
   if (place == record.holders.end() || *place != holder) return;
   record.holders.erase(place);
-  const bool was_last = role > Role::parent && !record.has(role);
+  const bool was_last = !record.has(role);
   if (record.holders.empty() && record.is_counted) {
     --given_to_[record.user];
     --given_;
   }
   if (record.holders.empty()) records_.erase(found);
-  if (was_last) emptied(change.claim);
+  if (was_last && role > Role::parent) emptied(change.claim);
+  if (!was_last || role != Role::deposit) return;
+  if (const auto waiting = awaiting_adoption_.extract(id)) {
+    for (const auto& answer : waiting.mapped()) answer();
+  }
 }
 
 std::optional<Pid> Tracker::resolve(Pid id, Role role) const {
@@ -155,11 +159,22 @@ std::optional<Tracker::Location> Tracker::find(Scope scope) const {
   return found.nodes.empty() ? std::nullopt : std::optional(std::move(found));
 }
 
-void Tracker::locate(Scope scope, ViewNumber view, const std::function<void(Location)>& answer) {
+void Tracker::locate(Scope scope, ViewNumber view, Asker asker, const std::function<void(Location)>& answer) {
   if (auto found = find(scope)) return answer(std::move(*found));
-  when_settled(view, [=, this] {
+  const auto conclude = [=, this] {
     INVARIANT(barrier_.is_settled(), "ID {} may be called absent before all claims are in", scope.id.number);
     answer(find(scope).value_or(Location{{scope.id.number, never_born}}));
+  };
+  if (asker == Asker::core) return when_settled(view, conclude);
+  when_adopted(view, scope.id, conclude);
+}
+
+void Tracker::when_adopted(ViewNumber view, Pid id, std::function<void()> answer) {
+  when_settled(view, [this, id, answer = std::move(answer)] {
+    for (auto at = records_.lower_bound(id); at != records_.end() && id.matches(at->first); ++at) {
+      if (at->second.has(Role::deposit)) return awaiting_adoption_[at->first].push_back(answer);
+    }
+    answer();
   });
 }
 
@@ -231,6 +246,7 @@ void Tracker::on_view(const ViewChange& change) {
   surrogates_.clear();
   deferred_.clear();
   awaiting_whole_.clear();
+  awaiting_adoption_.clear();
   const bool has_skipped = std::exchange(last_view_, roster_.view().number) + 1 != roster_.view().number;
   absl::erase_if(tenures_, [&](const auto& entry) {
     return entry.first != roster_.here() && (has_skipped || tracker_of(entry.first) != roster_.here());

@@ -50,17 +50,23 @@ class Tracker {
     std::vector<NodeId> nodes;
   };
   // Calls `answer` at once if it is found. If not, once that is certain, in `view`; its birth is then
-  // `never_born`.
-  void locate(Scope scope, ViewNumber view, const std::function<void(Location)>& answer);
+  // `never_born`. A user's question also waits for the subreapers that may adopt what a node failure has left
+  // with nobody. The questions by which they find out must not.
+  enum class Asker : std::uint8_t { core, user };
+  void locate(Scope scope, ViewNumber view, Asker asker, const std::function<void(Location)>& answer);
   // Runs `answer` once this view is settled, if it is `view`. An asker asks again in each new view.
   void when_settled(ViewNumber view, std::function<void()> answer);
-  // The same, or as soon as that node set is known to be whole.
+  // The same, and once no subreaper is in doubt about a deposit that names this ID.
+  void when_adopted(ViewNumber view, Pid id, std::function<void()> answer);
+  // As when_settled, or as soon as that node set is known to be whole.
   void when_whole(ViewNumber view, Scope scope, std::function<void()> answer);
 
   Event<const Claim&, NodeId> claimed;  // A node has made a claim on a group, session or job.
   Event<const Claim&> emptied;          // The last claim in such a role has gone.
 
-  std::size_t size() const { return records_.size() + deferred_.size() + awaiting_whole_.size(); }
+  std::size_t size() const {
+    return records_.size() + deferred_.size() + awaiting_whole_.size() + awaiting_adoption_.size();
+  }
 
   void on_view(const ViewChange& change);
   void on_settled();
@@ -101,6 +107,7 @@ class Tracker {
   mutable absl::flat_hash_map<NodeId, NodeId> surrogates_;  // For this view.
   std::vector<std::function<void()>> deferred_;
   std::vector<std::pair<Scope, std::function<void()>>> awaiting_whole_;
+  absl::btree_map<Pid, std::vector<std::function<void()>>> awaiting_adoption_;
   absl::btree_map<NodeId, Tenure> tenures_;  // Each is made when it is first needed.
   ViewNumber last_view_ = 0;
   // As they were when the muster began.

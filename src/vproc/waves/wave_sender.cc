@@ -213,8 +213,10 @@ void WaveSender::consider(Incarnation from, const AskNodes& question) {
   if (wave.scope.kind == Scope::Kind::cluster || !wave.is<purpose::Signal>() || !delivers)
     return tracker_.when_settled(wave.view, answer);
   tracker_.when_whole(wave.view, wave.scope, [this, answer, wave] {
-    if (tracker_.resolve(wave.scope.id, role_of(wave.scope.kind)) && !active_waves_.retired(wave.id))
-      return answer();
+    const bool has_members = tracker_.resolve(wave.scope.id, role_of(wave.scope.kind)).has_value();
+    if (has_members && !active_waves_.retired(wave.id)) return answer();
+    // An adoption may be waiting for a hang-up.
+    if (!has_members && !wave.is_hang_up()) return tracker_.when_adopted(wave.view, wave.scope.id, answer);
     tracker_.when_settled(wave.view, answer);
   });
 }
