@@ -18,6 +18,8 @@
 namespace vproc::native {
 namespace {
 
+constexpr Duration vfork_patience = 5s, vfork_look_interval = 100ms;  // A move is given up after 10 s.
+
 constexpr std::array process_listers{"/ps",  "/pgrep",  "/pkill",   "/pidwait",
                                      "/top", "/pstree", "/killall", "/killall5"};
 // These say nothing of a process whose descriptors they may not see.
@@ -295,9 +297,10 @@ Pproc::Freeze Process::freeze(NodeId /*to*/) {
     return {Freeze::State::refused, std::move(why)};
   if (lineage.shares_state)
     return {Freeze::State::refused, "it shares memory or descriptors with another process"};
-  // Only `run` ends a stop, and that is not called until the freeze is over.
-  if (lineage.borrows_memory && stopped_)
-    return {Freeze::State::refused, "it is stopped between vfork and exec"};
+  if (is_stuck_before_exec()) return {Freeze::State::refused, "it is held up between vfork and exec"};
+  if (lends_to_stuck_child())
+    return {Freeze::State::refused, "it waits in vfork for a child that has not executed a program"};
+  if (lineage.borrows_memory || clones_under_way != 0) wake_within(vfork_look_interval);
 
   if (!freezing_) {
     throttle_ = {};
@@ -328,6 +331,19 @@ Pproc::Freeze Process::freeze(NodeId /*to*/) {
   if (!departure_->refusal().empty()) return {Freeze::State::refused, departure_->refusal()};
   take_nonblocking_along();
   return {};
+}
+
+// Only `run` ends a stop, and that is not called until a freeze is over. A child may also block, as in
+// opening a FIFO.
+bool Process::is_stuck_before_exec() const {
+  return lineage.borrows_memory &&
+         (stopped_ || services_->timers.now() - lineage.borrowed_at > vfork_patience);
+}
+
+bool Process::lends_to_stuck_child() const {
+  return clones_under_way != 0 && std::ranges::any_of(services_->processes, [this](const auto& entry) {
+           return entry.second->lineage.lender == self_->pid() && entry.second->is_stuck_before_exec();
+         });
 }
 
 // A program that makes a standard stream non-blocking puts that right before it ends. From another node it
@@ -478,6 +494,8 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   Lineage& born = child->lineage;
   born.is_forked = true;
   born.borrows_memory = (clone_flags & CLONE_VFORK) != 0;
+  born.lender = self_->pid();
+  born.borrowed_at = services_->timers.now();
   born.lender_has_threads = born.borrows_memory && is_memory_contended();
   born.shares_state = (clone_flags & (CLONE_FILES | CLONE_FS)) != 0 ||
                       ((clone_flags & CLONE_VM) != 0 && !born.borrows_memory);

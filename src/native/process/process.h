@@ -138,6 +138,8 @@ struct Lineage {
   std::array<std::uint8_t, 2> last_ignored{};  // By its last two changes of an action, if they were such.
   bool ignores_plainly = false;                // The last of those had no flags, as those of `system` have.
   bool borrows_memory = false;                 // After vfork.
+  Pid lender;
+  Instant borrowed_at;
   bool lender_has_threads = false;
   bool is_real_parent = false;  // It is the first of a PID namespace, and the kernel reaps its real children.
   std::optional<bool> holds_kernel_pipe;  // Known since its last fork.
@@ -248,6 +250,8 @@ class Process final : public Pproc {
   void pace();
   void hurry(bool hurried);
   Freeze await_parking();
+  bool is_stuck_before_exec() const;
+  bool lends_to_stuck_child() const;
   Freeze give_respite();
   bool is_in_respite();
   void retire(Thread& thread);
