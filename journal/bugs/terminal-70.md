@@ -2,7 +2,9 @@
 
 A stopped client's node dies, and the client is then killed before it has found another. Its job is hung up only after `client_timeout`, or after a day if Ctrl-Z had stopped it, unless a node of that machine comes back.
 
-**Still open.** The client's `vp-standby` ends with it, but the node that sees that connection close cannot tell it from a reset, and to guess would lose jobs ([faults-4](faults-4.md)).
-The child would have to outlive the client and say that it has gone. That has not been tried. The case is `job-is-hung-up-when-a-client-without-a-node-is-killed`.
+The client's `vp-standby` ended with it, but the node that sees that connection close cannot tell it from a reset, and to guess would lose jobs ([faults-4](faults-4.md)).
 
-A user sees: if a stopped client is killed after its machine's only daemon has died, its job lives on for two minutes, or for a day after Ctrl-Z.
+Now the child outlives the client for as long as it takes to send the new request `client exited`, if it has a connection just then. The node that gets it looks at the job's record 3 s later, and hangs the job up
+if that still names this client. A child that is killed with its client, or has no connection, says nothing, and the job is then given `client_timeout`, like that of a silent machine.
+
+The case is `job-is-hung-up-when-a-client-without-a-node-is-killed`. Cost: the child can outlive a killed client by half a second.

@@ -107,6 +107,12 @@ struct StandBy {
   JobId job;
 };
 
+// On a connection that stands by: its client has exited.
+struct ClientExited {
+  static constexpr std::string_view name = "client exited";
+  using Reply = Done;
+};
+
 // Leaves this connection's job to run with no client.
 struct DetachJob {
   static constexpr std::string_view name = "detach";

@@ -13,6 +13,7 @@
 #include <system_error>
 #include <thread>
 
+#include "client/job_requests.h"
 #include "client/node_requests.h"
 #include "net/socket.h"
 #include "os/fd.h"
@@ -23,18 +24,53 @@ namespace {
 constexpr const char* title = "vp-standby";
 constexpr Duration ping_period = 2s;
 constexpr Duration first_pause = 50ms, longest_pause = 2s;  // A node gives us a second to come back.
-constexpr CallId ping_call = ~CallId{0};
+constexpr CallId ping_call = ~CallId{0}, parting_call = 2;
+constexpr Duration parting_patience = 500ms;
+
+// While it lasts, this thread outlives the client, even if it was stopped, and must watch the lifeline.
+class Reprieve {
+ public:
+  explicit Reprieve(int lifeline) : lifeline_(lifeline) {
+    if (lifeline_ >= 0) ::prctl(PR_SET_PDEATHSIG, SIGCONT);
+  }
+  Reprieve(const Reprieve&) = delete;
+  Reprieve& operator=(const Reprieve&) = delete;
+  ~Reprieve() {
+    if (lifeline_ < 0) return;
+    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (pollfd end{lifeline_}; ::poll(&end, 1, 0) > 0) ::_exit(0);
+  }
+
+ private:
+  int lifeline_;
+};
+
+// A node cannot tell a closed connection from one that was reset.
+[[noreturn]] void tell_of_exit(net::Channel& channel) {
+  channel.send(request_frame(parting_call, ClientExited{}));
+  const auto take = [](std::string_view frame) {
+    const auto answer = decode<AnswerFrame>(frame);
+    if (answer && answer->call == parting_call) ::_exit(0);
+  };
+  for (pollfd input{channel.fd(), POLLIN}; ::poll(&input, 1, parting_patience / 1ms) > 0;) {
+    if (!channel.receive(take)) break;
+  }
+  ::_exit(0);
+}
 
 // Returns when the connection is closed, or has left a ping unanswered for twice the time between pings.
-void hold(net::Dialer& dialer, net::Channel& channel) {
+// `lifeline` is -1 if another thread watches it.
+void hold(net::Dialer& dialer, net::Channel& channel, int lifeline) {
+  const Reprieve reprieve(lifeline);
   const auto take = [&](std::string_view frame) {
     const auto answer = decode<AnswerFrame>(frame);
     if (!answer || answer->call != passport_call) return;
     if (auto passport = decode<net::Passport>(answer->body)) dialer.take_passport(std::move(*passport));
   };
   for (int silences = 0; silences < 3;) {
-    pollfd input{channel.fd(), POLLIN};
-    if (::poll(&input, 1, ping_period / 1ms) > 0) {
+    std::array<pollfd, 2> watched{{{channel.fd(), POLLIN}, {lifeline}}};
+    if (::poll(watched.data(), watched.size(), ping_period / 1ms) > 0) {
+      if (watched[1].revents != 0) tell_of_exit(channel);
       if (!channel.receive(take)) return;
       silences = 0;
     } else if (++silences == 1) {
@@ -44,7 +80,8 @@ void hold(net::Dialer& dialer, net::Channel& channel) {
 }
 
 // A silent connection is kept until there is another, since it may be our own link that is down.
-[[noreturn]] void stand_by(net::Dialer dialer, const net::DialOptions& wanted, const std::string& frame) {
+[[noreturn]] void stand_by(net::Dialer dialer, const net::DialOptions& wanted, const std::string& frame,
+                           int lifeline) {
   std::unique_ptr<net::Channel> channel;
   for (Duration pause = first_pause;; pause = std::min(2 * pause, longest_pause)) {
     auto dialed = dialer.connect(wanted);
@@ -53,7 +90,7 @@ void hold(net::Dialer& dialer, net::Channel& channel) {
       dialed->channel->send(frame);
       channel = std::move(dialed->channel);
       const Instant began = net::now();
-      hold(dialer, *channel);
+      hold(dialer, *channel, lifeline);
       if (net::now() - began > pause) pause = first_pause;
     }
     std::this_thread::sleep_for(pause);
@@ -80,11 +117,11 @@ void take_title() {
   if (::write(lifeline, "", 1) != 1) ::_exit(1);
   try {
     if (!dialer.directory().find(own_node))
-      std::thread(stand_by, dialer, net::DialOptions{.node = own_node}, frame).detach();
+      std::thread(stand_by, dialer, net::DialOptions{.node = own_node}, frame, -1).detach();
   } catch (const std::system_error&) {
-    stand_by(dialer, {.avoid = {own_node}}, frame);
+    stand_by(dialer, {.avoid = {own_node}}, frame, lifeline);
   }
-  stand_by(dialer, {.avoid = {own_node}}, frame);
+  stand_by(dialer, {.avoid = {own_node}}, frame, lifeline);
 }
 
 }  // namespace

@@ -2,8 +2,8 @@
 // node other than the client's own. If that is on another machine, it keeps one open there too.
 //
 // A client that is stopped cannot replace a connection that is reset, or whose node dies. The child has a
-// session and a name of its own, so it is not stopped with the client. The kernel kills it when the client
-// ends.
+// session and a name of its own, so it is not stopped with the client. When the client is killed, the child
+// says so if it has a connection, and ends too.
 #pragma once
 
 #include <sys/types.h>

@@ -13,6 +13,7 @@ constexpr Duration first_look = 700ms, second_look = 300ms;
 // A look that ends this late shows a stall, after which the client may have to find a node again.
 constexpr Duration late_look = 250ms, look_after_stall = 2s;
 constexpr int most_looks = 4;
+constexpr Duration look_for_another_node = 3s;
 // For a client to leave a draining node. One that has not by then is stopped, or its link is down.
 constexpr Duration leaving_patience = 2s;
 constexpr Duration retiring_patience = 2s;
@@ -90,6 +91,10 @@ AttachedClients::AttachedClients(Sessions& sessions, Ledger& ledger, Streams& st
     note_stop(session, request.stopped, call);
   });
   sessions.on<client::StandBy>(std::bind_front(&AttachedClients::stand_by, this), 1);
+  sessions.on<client::ClientExited>([this](Session& session, auto, const auto& call) {
+    note_exit(session);
+    call.reply();
+  });
   sessions.on<client::DetachJob>([this](Session& session, auto, const auto& call) { detach(session, call); });
   serve_terminals(sessions);
   streams_.hooks().locate_client = [this](JobId job, auto done) { locate_client(job, std::move(done)); };
@@ -295,14 +300,31 @@ void AttachedClients::vacate(const Session& session) {
   retiring_.erase(&session);
   const auto attachment = attachments_.extract(&session);
   if (!attachment) return;
-  const auto vacancy =
-      vacancies_.insert(vacancies_.end(), {attachment.mapped()->job, session.was_given_up()});
+  add_vacancy(attachment.mapped()->job, session.was_given_up(), first_look);
+}
+
+// The client's own node may be dead, or about to be declared so. If it is not, it will have acted before we
+// look.
+void AttachedClients::note_exit(const Session& witness) {
+  if (!witnesses_.contains(&witness)) return;
+  const client::StandBy request = witnesses_.at(&witness)->request;
+  ledger_.get(request.job, ledger_patience,
+              [this, request, caller = witness.caller()](const Result<JobRecord>& job) {
+                if (job && !job->ended && job->client.session == number_of(request.client) &&
+                    !job->client.is_detached() && job->client.node != node_.roster().self() &&
+                    caller.may_control(job->uid))
+                  add_vacancy(*job, false, look_for_another_node);
+              });
+}
+
+void AttachedClients::add_vacancy(const JobRecord& job, bool fell_silent, Duration delay) {
+  const auto vacancy = vacancies_.insert(vacancies_.end(), {job, fell_silent});
   vacancy->timer = std::make_unique<Timer>(node_.timers(), [this, vacancy] {
     // This adds nothing, but is confirmed only once the store has all that the coordinators have heard of the
     // job. The client's new attachment may be waiting for a store that has stalled.
     ledger_.amend(vacancy->job, [this, vacancy] { review(vacancy); });
   });
-  vacancy->look_again(node_.timers().now(), first_look);
+  vacancy->look_again(node_.timers().now(), delay);
 }
 
 void AttachedClients::review(std::list<Vacancy>::iterator vacancy) {

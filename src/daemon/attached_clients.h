@@ -60,7 +60,9 @@ class AttachedClients {
   bool has_witness(const JobRecord& job) const;
   void turn_out(const Session& session, client::ClientToken successor, NodeId its_node);
   void detach(const Session& session, const ClientCall<client::DetachJob>& call);
+  void note_exit(const Session& witness);
   void vacate(const Session& session);
+  void add_vacancy(const JobRecord& job, bool fell_silent, Duration delay);
   void review(std::list<Vacancy>::iterator vacancy);
   void abandon(JobRecord job, std::string_view why);
   void locate_client(JobId job, std::function<void(ClientPlace)> done);

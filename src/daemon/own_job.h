@@ -18,9 +18,14 @@ bool keeps_to_own_job(const Request& request, std::optional<JobId> own) {
   if constexpr (is_one_of<Request, InterruptJob, ExplainJob, WaitJob>) {
     return own && request.job.number == own->number;
   } else if constexpr (is_one_of<Request, SendSignal>) {
-    return own && request.target == Scope::of(*own);
+    // A terminal's keys go to its foreground group. Whose group that is, the handler must find out.
+    return own && (request.target == Scope::of(*own) || request.target == Scope::of(leader_of(*own)) ||
+                   request.target.kind == Scope::Kind::group);
+  } else if constexpr (is_one_of<Request, Resolve>) {
+    return own && request.scope.kind == Scope::Kind::group;
   } else {
-    return is_one_of<Request, Ping, StreamFrame, ClientStops, DetachJob, ListNodes>;
+    return is_one_of<Request, Ping, StreamFrame, ClientStops, NoteTerminal, DetachJob, ClientExited,
+                     ListNodes>;
   }
 }
 

@@ -17,6 +17,7 @@ using client::SendSignal;
 
 constexpr Duration list_patience = 20s;  // Well past a silent node's verdict, after which a list is whole.
 constexpr Duration partial_list_patience = 2s;
+constexpr Duration member_patience = 250ms;
 constexpr Duration dying_interval = 100ms, dying_patience = 20s;
 constexpr std::size_t rows_per_item = 4096;
 
@@ -94,6 +95,18 @@ void send(Kernel& kernel, Reruns& reruns, RequestId id, const SignalInfo& info, 
   });
 }
 
+// A group lies within one job, so any member shows which, and a silent node need not be waited for.
+void if_within(Kernel& kernel, Scope group, JobId job, const std::string& refusal,
+               const ClientCall<SendSignal>& call, const std::function<void()>& then) {
+  kernel.list(group, member_patience, true, [=, &kernel](const Result<Listing>& members) {
+    if (members && !members->rows.empty())
+      return members->rows.front().job == job.number ? then() : call.fail(Error::refused, refusal);
+    if (!members) return call.fail(members.error());
+    if (members->gaps.empty()) return call.fail(Error::no_such_process);
+    if (call.is_open()) if_within(kernel, group, job, refusal, call, then);
+  });
+}
+
 void kill(Kernel& kernel, Reruns& reruns, KillTargets& targets, const Session& session,
           const SendSignal& request, const ClientCall<SendSignal>& call) {
   if (request.target.kind >= Scope::Kind::cluster || request.signal > max_signal ||
@@ -107,6 +120,11 @@ void kill(Kernel& kernel, Reruns& reruns, KillTargets& targets, const Session& s
                                          request.target == Scope::of(*session.own_job)};
   const bool ends_job = may_stand_for_job(session, request.target) && Reruns::is_forbidden_by(request.signal);
   const Pid target = request.target.id;
+  const auto lapse = session.restrictions.lapse ? session.restrictions.lapse() : std::nullopt;
+  if (lapse && session.own_job && request.target.kind == Scope::Kind::group) {
+    return if_within(kernel, request.target, *session.own_job, *lapse, call,
+                     [=, &kernel, &reruns] { send(kernel, reruns, id, info, ends_job, request, call); });
+  }
   if (id.sequence != Marks::named_call || request.signal == 0 || target.is_bare() ||
       target.birth == never_born)
     return send(kernel, reruns, id, info, ends_job, request, call);

@@ -52,11 +52,16 @@ TEST_F(SessionTest, ALapsedTicketServesOnlyItsOwnJob) {
   };
   const JobId own = start(client), other = start(bystander);
   client.let_ticket_lapse();
-  for (const CallId call : {client.start(SendSignal{{1, 1}, Scope::of(other), SIGKILL}),
-                            client.start(InterruptJob{{2, 1}, other}), client.start(ListJobs{}),
-                            client.start(StartJob{.launch = shell_text(":")})}) {
+  for (const CallId call :
+       {client.start(SendSignal{{1, 1}, Scope::of(other), SIGKILL}),
+        client.start(SendSignal{{4, 1}, Scope::of(group_led_by(leader_of(other))), SIGKILL}),
+        client.start(SendSignal{{5, 1}, Scope::of(leader_of(other)), SIGKILL}),
+        client.start(InterruptJob{{2, 1}, other}), client.start(ListJobs{}),
+        client.start(StartJob{.launch = shell_text(":")})}) {
     EXPECT_EQ(client.await<Failure>(call, Kind::failure).value().message, "lapsed");
   }
+  const Scope own_group = Scope::of(group_led_by(leader_of(own)));
+  EXPECT_TRUE(client.await<Done>(client.start(SendSignal{{6, 1}, own_group, SIGSTOP}), Kind::reply));
   EXPECT_TRUE(client.await<Done>(client.start(SendSignal{{3, 1}, Scope::of(own), SIGKILL}), Kind::reply));
 }
 
