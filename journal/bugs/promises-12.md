@@ -1,12 +1,17 @@
-# promises-12: a write succeeds after `wait` has returned the pipe's last reader
+# promises-12: a write succeeded after `wait` had returned the pipe's last reader
 
-Such a write brings SIGPIPE (P113). The promise check's new judge saw it succeed six times in about 2,000, in seeds 610102 to 610104, in two ways.
+Such a write brings SIGPIPE (P113). The promise check saw it succeed six times in about 2,000, in seeds 610102 to 610104. There were three causes.
 
-- The reader was killed by node failure (twice). Its death is reported at the verdict, but its node's hold on the pipe is dropped only when the view has settled.
-- The reader exited by itself (four times, once with no fault). In the three that were looked into, the writer was a real program that had been moved while that reader lived. We do not know the cause, and four attempts to stage it failed.
+- The reader was killed by node failure. That is reported at the verdict, but its node's hold is dropped only when the view has settled, since it may have passed the end on.
+- The reader exited while a view had not settled. A pipe that has ever moved is then kept open for holders that the arbiter may yet name.
+- By reading, a real program's exit did not wait for the close of a read end that was a proxy (K21).
 
-K21 admitted the like for a reader that is a real program, but some of these readers were managed shells.
+Now a home tells writers to wait, and recalls its credit, while none of a pipe's known readers lives. A real program at the home writes to the kernel unseen, and to hold back its `wait` instead could break the 10 s of promise 5.
+So when it collects a child that node failure killed, and holds the write end of such a pipe, it adds the filter that traps all its writes, and those to that pipe wait.
+An agent gives back closed read ends before it tells of an exit, and a program's exit is reported once their homes have answered.
 
-**Still open.** No fix was attempted. The case `write-after-wait-finds-its-lost-reader-gone` shows the first way, and its control passes. Only the client `late_writes` of the promise check shows the second.
+The cases are `write-after-wait-finds-its-lost-reader-gone`, `write-after-wait-finds-its-lost-reader-gone-while-a-node-is-silent` and `write-after-wait-finds-its-reader-gone-while-a-node-is-silent`. None shows the third cause.
+Not covered are a program with a seccomp filter of its own, a write by `splice`, and another program at the home that hears of the death from the parent.
 
-A user sees: a write to a pipe just after `wait` has returned its last reader can succeed, and only a later one brings SIGPIPE.
+Cost: such a write waits until the view has settled, even if it is non-blocking. A program that has added the filter, and its descendants, keep it. Each close of a read end whose home is elsewhere is answered,
+and the exits of the job's programs on that node wait for the answer. The agent's question `ListHomes` has a new field.

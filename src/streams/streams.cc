@@ -226,6 +226,10 @@ std::vector<int> Streams::kernel_descriptors(JobId job) const {
   return parts_->descriptions.kernel_descriptors(job);
 }
 
+std::vector<int> Streams::read_ends_in_doubt(JobId job) const {
+  return parts_->descriptions.read_ends_in_doubt(job);
+}
+
 bool Streams::prepare_for_program(JobId job, std::span<const Stream> streams) {
   parts_->deferral.forget_file_contents(job);
   return std::ranges::all_of(streams, [this](const Stream& stream) {

@@ -58,6 +58,9 @@ class Streams {
   // For real programs. The descriptor, in the job's agent, of a stream whose home is this node, or -1.
   int kernel_descriptor(JobId job, const Stream& stream) const;
   std::vector<int> kernel_descriptors(JobId job) const;  // Of all the job's streams.
+  // Of its pipes that real programs may write to, and that only a settled view can show to have a reader
+  // elsewhere.
+  std::vector<int> read_ends_in_doubt(JobId job) const;
   // Tries to give a pipe whose home is this node such a descriptor.
   void put_in_kernel(JobId job, const Stream& stream, const MakePipe& make);
   // The job's open file, with its home here, that has this kernel descriptor; or null. One description
@@ -65,8 +68,8 @@ class Streams {
   Stream find_file(JobId job, int descriptor, int flags);
   // A real program here has locked the description of `file`, whose home is this node.
   void note_lock(const Stream& file);
-  // For Pproc::finish. The exit is reported only when the homes know of the locked files that the job has
-  // closed here.
+  // For Pproc::finish. The exit is reported only when the homes know of the locked files and read ends that
+  // the job has closed here.
   void watch_unlocks(JobId job);
   // An end of a kernel pipe, which must not block. Both ends have one home: `same_pipe` is a kernel
   // descriptor that it has, or -1 if there is none yet.

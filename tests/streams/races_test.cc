@@ -127,9 +127,10 @@ TEST_F(Races, ASilentHomeHoldsUpOnlyTheArrivalsThatUseIt) {
 
 TEST_F(Races, AReaderToldToWaitByAFormerHomeAsksTheNewOne) {
   auto [in, out] = node(1).descriptions.make_pipe();
-  node(1).homes.exposure().expose(*node(1).homes.all().begin()->second);  // So that no move waits for node 3.
   Stream on_two = copy_to(2, in);
   const Stream on_three = copy_to(3, in), writer = copy_to(4, out);
+  deliver();
+  node(1).homes.exposure().expose(*node(1).homes.all().begin()->second);  // So that no move waits for node 3.
   deliver();
   in.reset();
   out.reset();

@@ -67,6 +67,7 @@ struct OpenNull {
 // For the agent's descriptors that are behind the job's streams.
 struct ListHomes {
   using Answer = std::vector<int>;
+  bool only_in_doubt = false;  // See Streams::read_ends_in_doubt.
 };
 
 struct FindFile {

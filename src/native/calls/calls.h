@@ -194,6 +194,9 @@ Task add_filter(Syscall& call, Address filter, unsigned short length);  // In pl
 Task trap_all_transfers(Syscall& call);                                 // And then has the call made again.
 Task guard_direct(Syscall& call);
 Task add_own_filter(Syscall& call);
+Task inject_second_filter(Syscall& call);  // Once the call has returned.
+Task guard_pipes_in_doubt(Syscall& call);  // After a wait has collected a child. Answers nothing.
+Task write_while_in_doubt(Syscall& call);  // To a real descriptor.
 
 // shortcuts.cc
 // For a read or write on a real descriptor, or on a busy stream. It may have the call made again.

@@ -2,10 +2,24 @@
 // bring that about, the program adds a second filter, which traps them all.
 #include <sys/syscall.h>
 
+#include <boost/asio/post.hpp>
+
 #include "native/calls/calls.h"
 #include "native/process/process.h"
 
 namespace vproc::native::calls {
+namespace {
+
+constexpr Duration doubt_interval = 20ms;
+
+void ask_for_pipes_in_doubt(Services& services) {
+  services.pipes_in_doubt.clear();
+  for (const int end : services.daemon.ask(bridge::ListHomes{.only_in_doubt = true})) {
+    if (const auto pipe = procfs::inode_behind(procfs::self, end)) services.pipes_in_doubt.insert(*pipe);
+  }
+}
+
+}  // namespace
 
 Task add_filter(Syscall& call, Address filter, unsigned short length) {
   const Address program = filter - sizeof(sock_fprog);
@@ -21,6 +35,58 @@ Task trap_all_transfers(Syscall& call) {
   co_await add_filter(call, call.stash(second_filter), second_filter.size());
   if (call.result() != 0) co_return call.fail(EPERM);
   call.process.traits.untrapped = Untrapped::no_longer;
+  call.restart();
+}
+
+Task inject_second_filter(Syscall& call) {
+  const Address filter = call.stash(second_filter), program = filter - sizeof(sock_fprog);
+  call.tracee.store(program, sock_fprog{second_filter.size(), std::bit_cast<sock_filter*>(filter)});
+  auto add = RemoteCall::to(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+                            SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_SPEC_ALLOW, program);
+  co_await call.inject(add);
+  if (add.result != 0) co_return;
+  Traits& traits = call.process.traits;
+  if (std::exchange(traits.untrapped, Untrapped::no_longer) == Untrapped::no_longer)
+    ++traits.added_filters;  // Another thread was quicker.
+}
+
+// A write after `wait` has returned a pipe's last reader must bring SIGPIPE. But that reader's node may have
+// passed its end on, so we keep ours open until the view has settled. The report of a death must not wait for
+// that, and so the program's writes do.
+Task guard_pipes_in_doubt(Syscall& call) {
+  Services& services = call.process.services();
+  ask_for_pipes_in_doubt(services);
+  // The answer may have overtaken the order to close our end.
+  co_await call.await([&](auto done) { boost::asio::post(services.agent.loop(), std::move(done)); });
+  const auto is_written = [&](const procfs::Inode& pipe) {
+    return call.process.ends_held_of(pipe).contains(Direction::out);
+  };
+  const Traits& traits = call.process.traits;
+  if (traits.has_own_filter || std::ranges::none_of(services.pipes_in_doubt, is_written)) co_return;
+  call.doze();  // Another call can be made only once this one has returned.
+  if (call.is_running()) call.tracee.interrupt();
+  while (call.is_running()) co_await call.changed();
+  remove_shortcuts(call);
+  if (traits.untrapped == Untrapped::all || traits.untrapped == Untrapped::direct)
+    co_await inject_second_filter(call);
+}
+
+// A write that has waited is made again, by when our end is closed if it is to be.
+Task write_while_in_doubt(Syscall& call) {
+  Services& services = call.process.services();
+  const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
+  const auto is_in_doubt = [&] { return file && services.pipes_in_doubt.contains(*file); };
+  if (!is_in_doubt()) co_return ask_for_pipes_in_doubt(services);
+  if (call.was_asked()) {
+    call.thread.wants_trap = true;
+    co_return call.restart();
+  }
+  for (ask_for_pipes_in_doubt(services); is_in_doubt(); ask_for_pipes_in_doubt(services)) {
+    if (call.was_interrupted()) break;
+    call.doze();
+    call.process.wake_within(doubt_interval);
+    co_await call.changed();
+  }
   call.restart();
 }
 

@@ -113,14 +113,8 @@ Task trap_if_given_proxy(Syscall& call) {
   };
   const std::vector<procfs::Inode> files = files_carried(call);
   if (std::ranges::none_of(files, is_proxy)) co_return;
-  const Address filter = call.stash(second_filter), program = filter - sizeof(sock_fprog);
-  call.tracee.store(program, sock_fprog{second_filter.size(), std::bit_cast<sock_filter*>(filter)});
-  auto add = RemoteCall::to(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
-                            SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_SPEC_ALLOW, program);
-  co_await call.inject(add);
-  if (add.result != 0) co_return;
-  if (std::exchange(traits.untrapped, Untrapped::no_longer) == Untrapped::no_longer)
-    ++traits.added_filters;                                   // Another thread was quicker.
+  co_await inject_second_filter(call);
+  if (traits.untrapped != Untrapped::no_longer) co_return;
   traits.traps = std::max(traits.traps, TrapLevel::streams);  // For the polls that are trapped anyway.
 }
 

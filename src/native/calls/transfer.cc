@@ -234,6 +234,8 @@ Task write(Syscall& call) {
   call.thread.progress.resumes_before = 0;
   const auto proxy = proxy_in(call);
   if (proxy == nullptr && is_on_own_terminal(call)) co_return co_await write_own_terminal(call);
+  if (proxy == nullptr && !call.process.services().pipes_in_doubt.empty())
+    co_return co_await write_while_in_doubt(call);
   if (proxy == nullptr) co_return co_await count_needless_trap(call);
   if (call.number() == SYS_pwritev2 && (call.int_arg(5) & RWF_APPEND) != 0 && file_proxy_in(call) != nullptr)
     co_return co_await go_home(call, proxy->stream(), EOPNOTSUPP, "use RWF_APPEND on a file");

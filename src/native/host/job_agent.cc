@@ -155,8 +155,9 @@ bridge::OpenTerminal::Answer JobAgent::on(const bridge::OpenTerminal& /*question
   return grant(services_->streams.terminal());
 }
 
-bridge::ListHomes::Answer JobAgent::on(const bridge::ListHomes& /*question*/) {
+bridge::ListHomes::Answer JobAgent::on(const bridge::ListHomes& question) {
   if (!may_search()) return {};
+  if (question.only_in_doubt) return services_->streams.read_ends_in_doubt(job());
   return services_->streams.kernel_descriptors(job());
 }
 

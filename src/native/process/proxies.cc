@@ -201,7 +201,9 @@ void Proxies::drop_closed_files() {
   std::vector<procfs::Inode> inodes;
   std::vector<pollfd> ends;
   for (const auto& [inode, proxy] : by_inode_) {
-    if (RemoteStreams::type_of(proxy->stream()) != S_IFREG) continue;
+    const bool is_read_end =
+        proxy->stream()->kind() == Description::Kind::pipe && !proxy->stream()->is_writable();
+    if (RemoteStreams::type_of(proxy->stream()) != S_IFREG && !is_read_end) continue;
     inodes.push_back(inode);
     ends.push_back({.fd = proxy->our_end_.native_handle()});
   }

@@ -76,7 +76,8 @@ class Proxies {
   std::shared_ptr<Proxy> terminal() const;
   // Shows, for good, that the pipe's other end is closed. Programs then get POLLHUP or POLLERR.
   void hang_up(Proxy& proxy);
-  // At once, rather than when the event loop comes to them: those of regular files that no program has open.
+  // At once, rather than when the event loop comes to them: those of regular files, and of pipes' read ends,
+  // that no program has open.
   void drop_closed_files();
   // Before a write or an exit that they may have caused.
   void send_strays(Proxy& proxy);

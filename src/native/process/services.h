@@ -60,7 +60,8 @@ struct Services {
   // Files whose locked description we have held for processes elsewhere. Each has the time until which a
   // flock that it has refused is tried again, if there is one.
   std::map<procfs::Inode, std::optional<Instant>> lent_locks;
-  std::set<procfs::Inode> once_locked;  // By flock, or by an open file's record lock.
+  std::set<procfs::Inode> once_locked;     // By flock, or by an open file's record lock.
+  std::set<procfs::Inode> pipes_in_doubt;  // As the daemon last said: see calls/direct.cc.
   std::set<procfs::Inode>
       given_to_strangers;  // Through a socket. We cannot see whether they still have them.
   CloseWatchers close_watchers{agent, timers};

@@ -176,7 +176,8 @@ bool RemoteVproc::finish() {
   }
   process_.reset();
   services_.proxies.send_strays();
-  services_.proxies.drop_closed_files();  // A lock must be free by the time that the exit is reported.
+  // A lock must be free, and a pipe broken, by the time that the exit is reported.
+  services_.proxies.drop_closed_files();
   services_.daemon.tell(bridge::Finished{key_});
   return true;
 }

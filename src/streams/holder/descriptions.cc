@@ -124,6 +124,16 @@ std::vector<int> Descriptions::kernel_descriptors(JobId job) const {
   return all;
 }
 
+std::vector<int> Descriptions::read_ends_in_doubt(JobId job) const {
+  std::vector<int> ends;
+  for (const auto& [id, home] : homes_.all()) {
+    if (home->in_kernel && home->in_kernel->job == job && home->in_kernel->has_real_writer &&
+        homes_.may_be_broken(*home))
+      ends.push_back(home->in_kernel->descriptor(Direction::in));
+  }
+  return ends;
+}
+
 int Descriptions::kernel_descriptor(JobId job, const Description& stream) const {
   if (as_plain(stream) != nullptr) return -1;
   const End& end = reference_of(stream).end;
@@ -132,6 +142,7 @@ int Descriptions::kernel_descriptor(JobId job, const Description& stream) const 
   if (home->open && (home->account.loan || home->open->seeks_keeper)) return -1;
   if (const KernelPipe* pipe = home->in_kernel.get()) {
     if (pipe->job != job || pipe->fetching == KernelPipe::Fetching::everything) return -1;
+    if (end.side == Direction::out && homes_.may_be_broken(*home)) return -1;
     const bool is_real = end.side == Direction::in ? pipe->has_real_reader : pipe->has_real_writer;
     return is_real ? pipe->descriptor(end.side) : -1;
   }

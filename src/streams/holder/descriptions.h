@@ -41,6 +41,7 @@ class Descriptions {
   static std::uint32_t type_of(const Description& stream);
   void put_in_kernel(JobId job, const Description& stream, const MakePipe& make);
   std::vector<int> kernel_descriptors(JobId job) const;
+  std::vector<int> read_ends_in_doubt(JobId job) const;
   int kernel_descriptor(JobId job, const Description& stream) const;
 
   bool has_exact_offset(const Description& stream) const;

@@ -170,11 +170,12 @@ void Holdings::close(const Reference& reference) {
     return homes_.release(home, {reference.end, token});
   }
   const bool is_reader = reference.type == S_IFIFO && reference.readable;
-  if (!watched_ || !is_reader || !roster_.is_alive(home)) return send_release(reference.end, home);
+  if (!is_reader || !roster_.is_alive(home)) return send_release(reference.end, home);
   const auto pipe = home == roster_.self() ? homes_.find(reference.end.stream) : nullptr;
   if (pipe != nullptr && pipe->account.creditors.empty()) return send_release(reference.end, home);
-  const Token token = watched_->emplace_back(next_token_++);
-  holds_[token] = {reference.end, home};
+  const Token token = next_token_++;
+  if (watched_) watched_->push_back(token);
+  holds_[token] = {.end = reference.end, .home = home, .unlocks_for = reference.job};
   if (home == roster_.self()) return homes_.release(home, {reference.end, token});
   post_.send(home, Release{reference.end, token});
 }
@@ -194,7 +195,9 @@ void Holdings::send_hold(Token token, const Holding& holding) {
 void Holdings::send_claim(Token token, const Holding& holding) {
   const Reference& reference = holding.reference;
   Claim claim{token, roster_.view().number, reference.end, reference.address.moves};
-  claim.is_assured = holding.is_assured();
+  // A node that has never had an answer has read nothing. If the home lost one on its way here, the assurance
+  // of the pipe's heir lists that request as served.
+  claim.is_assured = holding.is_assured() || !holding.last_answer;
   for (const Token request : holding.unanswered) {
     const OpenRequest& open = requests_.at(request);
     const auto call = open.call.lock();
@@ -458,6 +461,7 @@ void Holdings::on_view_change() {
   std::vector<std::shared_ptr<Holding>> all;
   for (const auto& [end, holding] : holdings_) all.push_back(holding->shared_from_this());
   for (const std::shared_ptr<Holding>& holding : all) {
+    holding->credit = 0;  // Its readers may have been reported dead.
     if (!roster_.is_alive(holding->reference.address.home)) claim(*holding);
     resume_requests(*holding);
   }

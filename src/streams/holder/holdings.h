@@ -120,7 +120,7 @@ class Holdings {
     End end;
     Incarnation home;
     std::vector<std::function<void()>> on_answer;
-    std::optional<JobId> unlocks_for;  // It is the release of a locked file.
+    std::optional<JobId> unlocks_for;  // It is the release of a locked file, or of a pipe's read end.
     bool ends_lock = false;  // Unless it is answered, the lock may have gone before its holders did.
   };
 

@@ -57,7 +57,7 @@ std::optional<Credit> Homes::give_credit(Home& pipe, Incarnation to, std::uint32
   if (wanted == 0) return std::nullopt;
   const bool has_real_writer = pipe.in_kernel && pipe.in_kernel->has_real_writer;
   if (has_real_writer && wanted >= largest_window) look_for_real_users(pipe);
-  if (has_real_writer || pipe.is_broken() || pipe_capacity(pipe) < chunk_size ||
+  if (has_real_writer || pipe.is_broken() || may_be_broken(pipe) || pipe_capacity(pipe) < chunk_size ||
       debt_standing(pipe) == Backlogs::Standing::stalled)
     return Credit{};
   const std::size_t window = std::min(wanted, largest_window);
@@ -69,7 +69,9 @@ std::optional<Credit> Homes::give_credit(Home& pipe, Incarnation to, std::uint32
 // Whoever has waited for a pipe's last reader, and then writes, must get SIGPIPE. So that reader's close is
 // not acknowledged while any node may still write behind.
 void Homes::recall_credit(Home& pipe) {
-  if (pipe.account.creditors.empty() || !pipe.is_broken()) {
+  const auto is_alive = [this](Incarnation node) { return roster_.is_alive(node); };
+  if (std::ranges::none_of(pipe.account.creditors, is_alive) || !(pipe.is_broken() || may_be_broken(pipe))) {
+    pipe.is_recalling = false;
     for (const RequestName& close : std::exchange(pipe.unanswered_closes, {}))
       post_.send(close.node, Held{close.token});
   } else if (!pipe.is_recalling) {

@@ -67,7 +67,7 @@ void Exposure::assure(Home& pipe, Incarnation reader) {
   if (pipe.exposure.is_exposed) {
     pipe.exposure.has_had_early_look = false;
     review(pipe);
-    if (pipe.in_kernel) look_early(pipe);  // It is exposed whether or not it has bytes.
+    look_early(pipe);  // A reader that is leaving this node is then assured before it has gone.
     return;
   }
   if (reader == roster_.self() || !roster_.is_alive(reader)) return;

@@ -72,6 +72,12 @@ Homes::Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier, std::
     pipe->account.creditors.erase(from);
     recall_credit(*pipe);
   });
+  // The view cannot settle while a close waits for a dead node's credit.
+  roster.on_change([this](const ViewChange&) {
+    for (const auto& [id, home] : homes_) {
+      if (!home->open && !home->unanswered_closes.empty()) recall_credit(*home);
+    }
+  });
   barrier.on_settled([this] {
     for (const auto& [id, home] : Table(homes_)) drop_dead_holders(*home);
   });
@@ -219,6 +225,10 @@ void Homes::serve_pipe(const std::shared_ptr<Home>& pipe, Incarnation from, Requ
     return give_kept(pipe, from, request);
   if (is_for_intake(request) && !admit_intake(*pipe, from, request)) return;
   if (side == Direction::in && waits_for_loan(*pipe, from, request)) return;
+  if (std::holds_alternative<Write>(request.operation) && may_be_broken(*pipe)) {
+    add_watcher(*pipe, side, from);
+    return reply(from, request.token, Answer::held_up());
+  }
   const bool counts = std::holds_alternative<CountInput>(request.operation);
   if (pipe->in_kernel &&
       (side == Direction::out || pipe->bytes.empty() || (counts && pipe->in_kernel->ends.in != nullptr)))
@@ -284,6 +294,11 @@ bool Homes::is_read_only_here(const Home& home) const {
   if (home.open)
     return home.has_regular_file() && !home.open->record.is_lent && home.open->copies.deputies.empty();
   return !home.in_kernel || !home.in_kernel->has_real_reader;
+}
+
+bool Homes::may_be_broken(const Home& home) const {
+  const auto is_alive = [this](Incarnation node) { return roster_.is_alive(node); };
+  return !home.open && !home.is_closed(Direction::in) && std::ranges::none_of(home.holders.in, is_alive);
 }
 
 bool Homes::is_used_only_here(const Home& home) const {

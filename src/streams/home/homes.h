@@ -43,6 +43,8 @@ class Homes {
   bool is_used_only_here(const Home& home) const;
   Backlogs::Standing debt_standing(const Home& home) const;
   bool is_in_debt(const Home& home) const { return debt_standing(home) != Backlogs::Standing::safe; }
+  // Whether all of a pipe's known readers have gone. Only a settled view can show whether there is another.
+  bool may_be_broken(const Home& home) const;
   bool is_here(const Address& address) const { return address.home == roster_.self(); }
   ReadAhead& read_ahead() { return read_ahead_; }
   Exposure& exposure() { return exposure_; }

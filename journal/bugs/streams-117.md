@@ -1,0 +1,9 @@
+# streams-117: the reader of an empty pipe is killed if the home dies while the pipe is exposed
+
+P110 allows the kill only if a living writer's bytes were lost. But a home warns a pipe's readers whenever it *may* hold such bytes, and assures them again only when it has been quiet and empty for 25 to 50 ms.
+It cannot see into a pipe that is in the kernel without asking the agent, so the end or the move of any program of the job that has a pipe exposes it. K15 admitted this.
+
+**Still open.** No fix was built. The home could ask the agent before it warns, and not warn if the pipe is empty and no answer with bytes is on its way. That would mend the case
+`reader-of-an-empty-pipe-outlives-a-node-where-programs-keep-ending`, at a round trip for each exit, but not the 50 ms after a pipe has been emptied.
+
+A user sees: if a node dies within a twentieth of a second of a write to one of its pipes, or of the end of a program that could write to it, a reader elsewhere is killed for lost input although nothing was lost.
