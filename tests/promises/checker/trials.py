@@ -4,6 +4,7 @@ import shutil
 import signal
 import time
 
+from .clients import canaries
 from .farm import ARTIST, ETCD, ETCD_PORT
 from .nemesis import Nemesis
 from .record import now
@@ -15,6 +16,9 @@ PATIENCE_SECONDS = 30
 
 
 class Trials(Nemesis):
+    def plot_lone_pause(self, draw):
+        return [(0, self.add_canaries, {})] * 4 + [(2, self.pause, {"aim": "any"})]
+
     def plot_new_secret(self, draw):
         return [(0, self.change_the_secret, {})] * (self.farm.rig == "machines")
 
@@ -44,6 +48,10 @@ class Trials(Nemesis):
 
     def plot_replays(self, draw):
         return [(0, self.replay_heartbeats, {})] * (self.farm.rig == "machines")
+
+    def add_canaries(self, draw):
+        """A signal can be timed only if the node of its job's client is known."""
+        self.world.lingering.append(self.world.thread(canaries, self.world, draw, "stay", self.world.place(draw, 0, 1)))
 
     def plain_node(self, draw):
         seats = self.seats(draw)
