@@ -231,6 +231,8 @@ class Trials(Nemesis):
         with self.fault("no work", out=[node], doomed=[node], drained=[node]):
             farm.restart(node)
             place = farm.machine_of[node], node
+            script = f"whereami; for k in $(seq 60); do whereami & done; wait; migrate {node} 2>/dev/null; whereami"
+            self.world.ask(draw, "run", "--place", "random", "-c", script, place=place, workless=node)
             jobs = [Job(self.world, draw, "detached", 0, options=["--detach", "--output", "OUTPUT"], place=place, workless=node) for _ in range(4)]
             for job in jobs:
                 if job.wait(PATIENCE_SECONDS) and job.status == 0 and job.lines:

@@ -144,6 +144,9 @@ def no_work_nodes_hold_nothing(story, findings):
         if "workless" in call.facts and call.rows is not None:
             there = [row for row in call.rows if row.node == call.facts["workless"] and row.pid not in (1, row.job)]
             findings.expect(145, not there, f"{call}: node {call.facts['workless']} takes no work, and has {there[:3]}")
+    for call in story.commands("run"):
+        if "workless" in call.facts and call.out:
+            findings.expect(145, all(line != str(call.facts["workless"]) for _, line in call.out), f"{call} ran on a node that takes no work")
     for job in story.of_script("detached"):
         rows = [call.rows[0] for call in job.about if call.rows and not call.facts.get("killed")]
         if "workless" in job.facts and rows and not was_starved(story, job.start, job.gone):
