@@ -14,8 +14,8 @@ class LeftBehind(TiesTest):
         return self.rig.vp("run", "-c", f"{before}; (migrate 2; dash there); {here}", node=1, **how)
 
     def test_a_script_finds_what_its_frames_left_each_time_that_it_is_run(self):
-        self.write("frame", "#!/bin/sh\nsleep 0.3; echo $1$2 >/tmp/out.$1; hostname >&2\n", 0o755)
         for take in ("", "b"):
+            self.write("frame", f"#!/bin/sh\n{self.meeting()}; echo $1$2 >/tmp/out.$1; hostname >&2\n", 0o755)
             done = self.script("#!/bin/bash\nfor f in {1..8}; do ./frame $f $1 & done; wait; cat /tmp/out.*", take)
             self.assertRan(done, 0, FRAMES.replace("\n", f"{take}\n"))
             self.assertGreaterEqual(len(set(done.stderr.split())), 3)
@@ -140,10 +140,10 @@ class Scratch(TiesTest):
         done = self.script("""
             #!/bin/bash
             folder=$(mktemp -d)
-            for frame in {1..8}; do sh -c "sleep 0.3; hostname >$folder/$frame" & done
+            for frame in {1..8}; do sh -c "$1; hostname >$folder/$frame" & done
             wait
             cat $folder/*
-            """)
+            """, self.meeting())
         self.assertRan(done, 0, stderr="^$")
         self.assertEqual(len(done.stdout.split()), 8)
         self.assertGreaterEqual(len(set(done.stdout.split())), 3)

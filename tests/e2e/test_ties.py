@@ -235,6 +235,6 @@ class RealSoftware(TiesTest):
         done = self.script("""
             #!/bin/bash
             mkdir /tmp/hsperfdata_root
-            for i in {1..8}; do sh -c 'sleep 0.3; hostname' & done; wait
-            """)
+            for i in {1..8}; do sh -c "$1; hostname" & done; wait
+            """, self.meeting())
         self.assertGreaterEqual(len(set(done.stdout.split())), 3)

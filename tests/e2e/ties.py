@@ -1,5 +1,7 @@
 """What the tests of ties have in common."""
+import tempfile
 import textwrap
+from pathlib import Path
 
 from rig import RigTest
 
@@ -36,6 +38,13 @@ class TiesTest(RigTest):
         """Runs a file, which begins with `#!`, as a job."""
         path = self.write(self.id().split(".")[-1], textwrap.dedent(text).lstrip(), 0o755)
         return self.rig.vp("run", path, *arguments, **how)
+
+    def meeting(self):
+        """A command that ends once eight frames have begun it, so that none can take the place of another."""
+        path = Path(tempfile.mkdtemp(dir=self.rig.plain), "meet")
+        path.write_text('#!/bin/sh\n: >$0.$$\nuntil set -- $0.*; [ $# = 8 ]; do sleep 0.1; done\n')
+        path.chmod(0o755)
+        return path
 
     def held(self, *command, **how):
         """Starts a job that prints its PID, and then goes on at each line of input."""
