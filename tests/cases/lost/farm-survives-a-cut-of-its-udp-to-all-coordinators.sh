@@ -3,8 +3,7 @@
 # Time limit: 120 s
 machines 8
 sleep 7
-are_seated() { on 1 vp nodes --json | jq -e 'map(select(.role == "coordinator").node) == [1, 2, 3]' >/dev/null; }
-await are_seated
+on 1 vp nodes --json | jq -e 'map(select(.role == "coordinator").node) == [1, 2, 3]' >/dev/null
 start shot on 4 vp run --place here -c '
 	for n in 5 6 7 8; do { migrate $n && echo "on $n" && sleep 1000; } & done
 	wait -n; echo "a worker: $WAIT_REASON"'

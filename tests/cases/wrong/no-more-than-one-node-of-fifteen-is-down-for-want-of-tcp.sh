@@ -1,19 +1,7 @@
 # A firewall stops the TCP of one machine of five, which has three idle nodes. No more than one is shown as down, listings
 # work, and all are up again once the firewall is mended.
 # Time limit: 120 s
-farm() { # MACHINES NODES_EACH [OPTION...]
-	local n
-	ip link add name switch up type bridge
-	vp cluster plan /run/farm $(seq -f 198.18.0.%g "$1") --nodes-each "${@:2}" >/dev/null
-	for n in $(seq "$1"); do machine "$n"; done
-	for n in $(seq "$1"); do start "up$n" on "$n" vp cluster up; done
-	for n in $(seq "$1"); do
-		finish "up$n" 40
-		[ "$status" = 0 ] || fail "set-up: $seen"
-	done
-	await all_up $(($1 * $2))
-}
-farm 5 3
+machines 5 3
 start shot on 4 vp run --place here -c 'for n in 2 5 8; do { migrate $n && sleep 1000; } & done; echo started; wait'
 await said shot started
 trigger drop ip saddr 198.18.0.5 ip protocol tcp
