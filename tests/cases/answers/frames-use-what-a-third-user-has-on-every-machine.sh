@@ -11,7 +11,9 @@ for shell in "$(command -v vsh)" /bin/dash; do
 : >on-\$(hostname)
 until [ -e on-render1 -a -e on-render2 ]; do sleep 0.05; done
 [ \$(hostname) = render1 ] || read -r word </tmp/licence || exit
-/tmp/kit/tool
+/tmp/kit/tool || exit
+[ \$(hostname) = render1 ] || : >on-end
+until [ -e on-end ]; do sleep 0.05; done # It keeps home full.
 END
 	chmod +x frame
 	try shot 30 on 1 victim vp run -c "need -c $cores ./frame & one=\$!; need -c $cores ./frame && wait \$one"
