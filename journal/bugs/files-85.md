@@ -9,3 +9,8 @@ for three programs that it knew by name.
 `server-knows-the-pid-of-a-client-from-another-machine` needed no fix. For `fuser` and `lsof` see [files-86](files-86.md).
 
 **Cost.** Each new watch waits for a thread of the agent.
+
+**Still open.** A notice with status 0 is no answer. To carry the event, the watcher's node would have to hear of every change that the job makes below that folder on any machine, and put it into the kernel's queue, which takes
+only the kernel's own events. To fail the job instead would fail every program that watches a shared folder and needs no event from elsewhere. The case is `watcher-is-not-left-waiting-for-a-picture-from-another-machine`.
+
+A user sees: a program that watches a shared folder with inotify does not hear of what its job writes there on another machine; `vp run` warns of it, and exits 0.

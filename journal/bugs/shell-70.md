@@ -7,6 +7,9 @@ It now keeps the rule only until it forks while it has no living child. The case
 A first attempt passed over only the stops that the shell found when it was continued. But a report can come later than that, and then `wait` gave 147 after `vp kill -s STOP --job` and `CONT`.
 It was undone. `StoppedJob.ALateReportOfAStopEndsNoWait` shows that.
 
-**Still open.** The shell cannot tell a stop of the whole job from that of one child alone. For that, the report would have to say which it is. The case is `script-sees-a-child-that-stopped-while-it-was-stopped`.
+A `SIGSTOP` that is sent to the shell alone no longer brings the rule into force. The case is `script-sees-a-child-that-stopped-while-it-was-stopped`.
 
-A user sees: under `set -m`, a script that has been stopped and continued, and has had a living child ever since, does not return from `wait` when a child stops.
+**Still open.** After a stop of its group or job, the shell cannot tell a late report of that stop from the report of a new one. For that, the report would have to say which it is.
+The case is `script-sees-a-child-stop-after-its-whole-job-was-stopped`.
+
+A user sees: under `set -m`, a script whose job has been stopped and continued, and that has had a living child ever since, does not return from `wait` when a child stops.

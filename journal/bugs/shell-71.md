@@ -1,7 +1,9 @@
-# shell-71: `ulimit -t` does not bind a shell's own work
+# shell-71: `ulimit -t` did not bind a shell's own work
 
-A shell has no real process, and nothing adds up the time of its slices. For the same reason `times` leaves that time out, and the limits on memory and descriptors bind only real programs.
+A loop of builtins ran on past the limit, and `times` did not count it. A shell has no real process, and nothing added up the time of its slices.
 
-**Still open.** No fix has been tried. The case is `limit-on-processor-time-ends-a-shells-loop`.
+A shell now reads its thread's processor clock around a slice, and the sum moves with it. It gets `SIGXCPU` at the soft limit and `SIGKILL` at the hard one, and `times` and its parent's `wait4` count the sum.
+Where no limit is set, a slice that follows a wait is not timed, so a shell that does little between its waits seems to use nothing.
+The limits on memory and descriptors are for real programs; a shell has its own, which docs/shell.md gives.
 
-A user sees: a loop of builtins runs on past `ulimit -t`, and `times` does not count it.
+Tests: `limit-on-processor-time-ends-a-shells-loop` and `soft-limit-on-processor-time-runs-a-trap`. Cost: two system calls for each timed slice, and eight bytes in each shell and its image.

@@ -1,7 +1,8 @@
-# shell-72: a command substitution in `PS1`, `PS2`, `PS4` or `ENV` is empty
+# shell-72: a command substitution in `PS1`, `PS2`, `PS4` or `ENV` was empty
 
-Those are expanded inside one step, which cannot fork and wait.
+Those were expanded inside one step, which cannot fork and wait.
 
-**Still open.** No fix has been tried. The case is `prompt-runs-its-command-substitution`.
+A prompt that has a command substitution is now expanded and written by a subshell, for which the shell waits; `$?` is left alone. For `ENV`, the same commands give the file's name, and are run twice.
+What such a prompt assigns, as in `$((n += 1))`, is therefore lost with the subshell. Other prompts are expanded as before.
 
-A user sees: a command substitution in a prompt, in `PS4` or in `ENV` gives nothing.
+Tests: `prompt-runs-its-command-substitution`, and three scripts in `tests/shell/cases`. Cost: a child for each such prompt, and a changed field in a shell's image.

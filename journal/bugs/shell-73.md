@@ -1,7 +1,9 @@
-# shell-73: to a shell's redirections, `/proc/self` is the job's agent
+# shell-73: to a shell's redirections, `/proc/self` was the job's agent
 
-The agent opens a shell's files, and only `/proc/self/fd` is translated.
+`read </proc/self/stat` gave another process's line. The agent opens a shell's files, and only `/proc/self/fd` was translated.
 
-**Still open.** No fix has been tried. The case is `shell-finds-itself-in-proc-self`.
+`stat`, `statm`, `status`, `cmdline` and `comm` there now lead to those of the shell's own PID, and a path below `/proc/self/cwd` to its folder. A shell's `status` has gained the lines on rights and processors, which are its agent's.
+The other files are still the agent's: some, such as `mountinfo` and `cgroup`, are the same for both, and a shell has no `maps` or `exe` of its own.
+A job that has no `/proc` of its own has nothing to translate to: see [limits-6](limits-6.md).
 
-A user sees: in `vsh`, `read </proc/self/stat` gives another process's line, while `/proc/$VPID/stat` gives the shell's.
+Tests: `shell-finds-itself-in-proc-self` and `subshell-finds-itself-in-proc-self`. Cost: reading one of those five files asks the cluster.

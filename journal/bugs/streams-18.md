@@ -5,7 +5,10 @@ file there.
 
 Test: the case `grep-does-not-read-its-own-far-output`. Cost: a `stat` by the agent for each such call.
 
-**Still open.** The job's own stdout looks like a pipe ([streams-16](streams-16.md)), so `vp run grep -r ERROR . >out` still reads `out`. The case
-`grep-does-not-read-the-jobs-own-output` shows it.
+The job's own stdout looks like a pipe ([streams-16](streams-16.md)), so `vp run grep -r ERROR . >out` still read `out`. The client now tells the job which file that is, and `fstat` of descriptor 1
+shows it to `cat`, `grep`, `rg` and `tar`, with no question to the client. The cases are `grep-does-not-read-the-jobs-own-output` and `programs-pass-over-the-jobs-own-output`; `rg` was not run.
+Cost: in a job whose output is a file, each `fstat` of descriptor 1 is trapped, and the job's record carries the file's path. The client adds an entry to the job's environment, which the node removes.
 
-A user sees: `vp run grep -r ERROR . >out` reads its own output, and repeats lines with status 0.
+**Still open.** Other programs are shown a pipe, since one that takes its output for a file may seek in it, and would write a damaged file when that fails. The case is `program-knows-the-jobs-redirected-output`.
+
+A user sees: with `vp run gather >all`, a program other than `cat`, `grep`, `rg` and `tar` cannot tell that `all` is its own output, and may read it.

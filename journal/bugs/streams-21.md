@@ -9,7 +9,9 @@ again when it is frozen, and non-blocking if the move is given up.
 Test: the case `restored-blocking-mode-survives-a-move`. Cost: a trap for each such call. A relative that stays behind sees the flag cleared at the move, and
 not at the program's end.
 
-**Still open.** The flag is not shared between nodes, and one that was set through a higher descriptor stays behind.
-The case `blocking-mode-of-a-higher-descriptor-survives-a-move` shows it.
+The same now holds for a pipe under any higher descriptor, unless the process has forked since or another on its node has set the flag too, since that one may rely on it.
+The cases are `blocking-mode-of-a-higher-descriptor-survives-a-move` and `forked-worker-keeps-its-nonblocking-pipe-when-its-parent-moves`. Cost: the calls that set the flag are trapped on every descriptor, sockets too.
 
-A user sees: a pipe stays non-blocking for its next reader if a program set that mode through a descriptor above 2 and was moved before it restored it.
+**Still open.** The flag is not shared between nodes. It would have to be kept at the pipe's home, and be asked for by every read and every `fcntl`. The case is `blocking-mode-is-shared-between-nodes`.
+
+A user sees: when a program makes a shared pipe non-blocking, the processes that hold the same end on other nodes do not find it so.

@@ -9,7 +9,10 @@ Tests: the cases `dev-stdin-of-a-far-file-is-that-file` and `test-sees-the-size-
 
 `vsh` now opens such a file anew for reading too, by the path that its home gives, if that leads to the same file. The case is `shell-opens-dev-stdin-of-a-file-anew`.
 
-**Still open.** An open for writing, and one by a process that can neither find the file nor move, still duplicate the descriptor.
-The case `shell-opens-dev-fd-of-a-file-anew-for-writing` shows it.
+It does so for writing as well, and empties the file only once the path is known to lead to it. The cases are `shell-opens-dev-fd-of-a-file-anew-for-writing` and `shell-opens-dev-fd-of-a-far-file-anew`.
+The standard streams of a detached job, which append to its log, are left as they are: `echo >/dev/stderr` must not destroy the job's output, any more than it does a client's.
+The case is `detached-job-keeps-its-output-through-dev-stderr`.
 
-A user sees: in `vsh`, `>/dev/fd/3` of a redirected file goes on from where the script had written, where Linux empties the file and starts again at the top.
+**Still open.** If the file's path no longer leads to it, the shell duplicates the descriptor. Only the file's home could open it anew. The case is `shell-opens-dev-fd-of-a-removed-file-anew`.
+
+A user sees: in `vsh`, `/dev/fd/3` of a file that has been removed goes on from where the script had got to, where Linux starts again at the top.

@@ -116,6 +116,15 @@ Words files_among(const Words& arguments) {
   return paths;
 }
 
+void name_output_file(std::vector<std::string>& environment) {
+  struct stat file {};
+  if (fstat(STDOUT_FILENO, &file) != 0 || !S_ISREG(file.st_mode)) return;
+  std::error_code ignored;
+  environment.push_back(fmt::format("{}{} {} {}", client::output_file_variable,
+                                    files::volume_of(STDOUT_FILENO), file.st_ino,
+                                    fs::read_symlink("/proc/self/fd/1", ignored).native()));
+}
+
 int launch(Options& options, Words arguments, Keys keys) {
   client::Launch& launch = options.request.launch;
   launch.host = boost::asio::ip::host_name();
@@ -128,6 +137,7 @@ int launch(Options& options, Words arguments, Keys keys) {
     const bool is_pwd = std::string_view(*variable).starts_with("PWD=");
     launch.environment.push_back(is_pwd ? "PWD=" + launch.directory : *variable);
   }
+  if (!options.detach) name_output_file(launch.environment);
   if (const auto folder = files::identify_folder(AT_FDCWD, ".")) {
     const auto [volume, inode, birth] = folder->identity;
     launch.environment.push_back(fmt::format("{}{} {} {}", folder_identity_variable, volume, inode, birth));

@@ -55,6 +55,10 @@ struct MayStart {
   using Reply = Done;
 };
 
+// The entry of a job's environment that gives the volume, inode and path of the file that is the client's
+// stdout.
+inline constexpr std::string_view output_file_variable = "VP_OUTPUT_IDENTITY=";
+
 // A connection carries one job at a time. It is answered with the first process's status when no process is
 // left. A detached job gets `Attached` once its record is safe and it no longer depends on the node, and a
 // meaningless reply at once. Never repeat it, except after `unavailable`.

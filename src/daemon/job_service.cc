@@ -186,6 +186,7 @@ tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJ
   }
   const bool has_prologue = request.detached || is_from_afar || !takes_work();
   const Briefing briefing = take_briefing(request.launch, has_prologue);
+  OutputFile clients_output = take_output_file(request.launch);
   if (request.retries > 0 || request.attempt > 1)
     set_variable(request.launch.environment, "VP_ATTEMPT", request.attempt);
   room::Parsed<ProgramNeeds> needs = room::parse_program_needs(request.needs);
@@ -203,7 +204,9 @@ tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJ
                   .needs = std::move(*needs),
                   .has_terminal = std::ranges::count(request.layout.kinds, ClientLayout::Kind::terminal) != 0,
                   .home = std::move(home),
-                  .began_ns = Duration(std::chrono::system_clock::now().time_since_epoch()).count()};
+                  .began_ns = Duration(std::chrono::system_clock::now().time_since_epoch()).count(),
+                  .is_detached = request.detached,
+                  .clients_output = std::move(clients_output)};
   job.scratch = scratch_.choose(owner, request.launch.environment);
   Program program{.arguments = std::move(request.launch.arguments),
                   .environment = std::move(request.launch.environment),

@@ -23,5 +23,6 @@ void add_prologue(client::StartJob& request, bool has_default_output);
 
 // What the client has found out for the first process. One with a prologue may start on another machine.
 Briefing take_briefing(client::Launch& launch, bool has_prologue);
+OutputFile take_output_file(client::Launch& launch);  // After take_briefing.
 
 }  // namespace vproc

@@ -8,6 +8,7 @@
 #include "daemon/drain_duties.h"
 #include "net/socket.h"
 #include "os/machine.h"
+#include "os/self.h"
 
 namespace vproc {
 
@@ -43,7 +44,9 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
                                      : std::make_unique<Cgroups>(config.cgroup, node_.room(), programs_)),
       core_shares_(node_.timers(), node_.kernel(), node_.room().holds(), programs_.hooks()),
       shell_(node_.timers(), streams_, node_.room(), &programs_,
-             {.locality = locality_.get(), .roster = &node_.roster()}),
+             {.locality = locality_.get(),
+              .roster = &node_.roster(),
+              .processor_time = os::processor_time_of_thread}),
       clients_(node_, ledger_, streams_, directory_, shell_, scratch_,
                {boost::asio::ip::host_name(), config.places}),
       farm_(clients_.sessions(), Uid{::geteuid()}, std::bind_front(&Membership::set_setting, &membership)),

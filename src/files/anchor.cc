@@ -163,6 +163,8 @@ OrErrno<os::Fd> find(const WorkingFolder& folder, bool may_search) {
 
 }  // namespace
 
+std::uint64_t volume_of(int fd) { return identity_of(fd).volume; }
+
 OrErrno<WorkingFolder> identify_folder(int start, const char* path) {
   const os::Fd found(openat(start, path, folder_flags));
   if (!found) return tl::unexpected(errno);

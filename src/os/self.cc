@@ -71,4 +71,10 @@ OrErrno<Fd> execute_self(boost::asio::io_context& loop, std::string_view name,
   });
 }
 
+std::chrono::nanoseconds processor_time_of_thread() {
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
+}
+
 }  // namespace vproc::os

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/asio/io_context.hpp>
+#include <chrono>
 #include <string_view>
 #include <vector>
 
@@ -15,5 +16,7 @@ namespace vproc::os {
 // The result is a pidfd of the child, unless none could be made.
 OrErrno<Fd> execute_self(boost::asio::io_context& loop, std::string_view name,
                          const std::vector<int>& descriptors);
+
+std::chrono::nanoseconds processor_time_of_thread();
 
 }  // namespace vproc::os

@@ -54,16 +54,33 @@ StatLine real_stat(const Subject& subject) {
   return line;
 }
 
+// A managed process has the rights of its job's agent.
+std::string rights_in_status(const Entry& entry) {
+  constexpr std::array keys{"Uid:",        "Gid:",    "Groups:",      "Cap",
+                            "NoNewPrivs:", "Seccomp", "Cpus_allowed", "Mems_allowed"};
+  const bool is_init = entry.row.pid == init_pid;
+  if (is_init || entry.portrait || entry.row.state == RunState::zombie) {
+    return fmt::format("Uid:\t{0}\t{0}\t{0}\t{0}\nGid:\t{1}\t{1}\t{1}\t{1}\n",
+                       static_cast<std::uint32_t>(entry.row.uid), is_init ? 0 : getgid());
+  }
+  std::string text;
+  const std::string ours = read_real("self/status");
+  for (const auto piece : absl::StrSplit(ours, '\n')) {
+    const std::string line(piece);
+    if (std::ranges::any_of(keys, [&](const char* key) { return line.starts_with(key); }))
+      text += line + '\n';
+  }
+  return text;
+}
+
 // The lines of "status" that can be told without the real one.
 std::string bare_status(const Subject& subject) {
   StatLine line = real_stat(subject);
   return fmt::format(
-      "Name:\t{0}\nState:\nTgid:\nPid:\nPPid:\nTracerPid:\nUid:\t{1}\t{1}\t{1}\t{1}\nGid:\t{2}\t{2}\t{2}\t{2}"
-      "\n"
-      "NStgid:\nNSpid:\nNSpgid:\nNSsid:\nVmSize:\t{3:8} kB\nVmRSS:\t{4:8} kB\nThreads:\t{5}\n"
+      "Name:\t{0}\nState:\nTgid:\nPid:\nPPid:\nTracerPid:\n{1}"
+      "NStgid:\nNSpid:\nNSpgid:\nNSsid:\nVmSize:\t{2:8} kB\nVmRSS:\t{3:8} kB\nThreads:\t{4}\n"
       "voluntary_ctxt_switches:\t0\nnonvoluntary_ctxt_switches:\t0\n",
-      line[StatLine::name], static_cast<std::uint32_t>(subject.entry.row.uid),
-      subject.entry.row.pid == init_pid ? 0 : getgid(), line.number(StatLine::size) >> 10,
+      line[StatLine::name], rights_in_status(subject.entry), line.number(StatLine::size) >> 10,
       line.number(StatLine::resident) * page_size >> 10, line[StatLine::threads]);
 }
 

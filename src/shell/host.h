@@ -32,6 +32,7 @@ struct ShellOptions {
   // Where there is no cluster: kill(2), which gives an errno or 0, and the parent of the first shell.
   int (*kill_outside)(int target, int signal) = nullptr;
   std::uint32_t outside_parent = init_pid.number;
+  Duration (*processor_time)() = nullptr;  // Of the thread that runs the shells. Without it they use none.
   // For tests: before every step, each process is replaced by a copy restored from its image.
   bool restore_every_step = false;
 };

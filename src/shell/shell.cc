@@ -1,5 +1,7 @@
 #include "shell/shell.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -17,6 +19,11 @@ namespace {
 constexpr std::size_t uncharged_bytes = 1024;  // The core's charge for any process covers this much.
 constexpr std::uint32_t small_kib = 64, large_kib = 1024, huge_kib = 8192;
 constexpr std::int64_t fuel_of_long_step = 1 << 17;
+
+ResourceLimit* processor_limit(Settings& settings) {
+  const auto limit = std::ranges::find(settings.limits, RLIMIT_CPU, &ResourceLimit::resource);
+  return limit == settings.limits.end() || limit->soft == RLIM_INFINITY ? nullptr : &*limit;
+}
 
 }  // namespace
 
@@ -50,7 +57,7 @@ void Shell::run_slice() {
     const std::int64_t fuel = process.fuel;
     if ((state_.foreground != nullptr || state_.jobs != nullptr) && !reap(process)) return self_->wake();
     if (excess_ != Excess::none && !is_held_up()) fail_for_memory(process);
-    flow = interpret(process);
+    flow = interpret_timed(process);
     if (process.has_ended) return;
     unweighed_fuel_ += static_cast<std::uint32_t>(std::min<std::int64_t>(fuel - process.fuel, 1 << 30));
     has_taken_long_step_ = fuel - process.fuel > fuel_of_long_step;
@@ -64,6 +71,25 @@ void Shell::run_slice() {
     flow = Flow::again;
   }
   if (flow == Flow::again) self_->wake();
+}
+
+// Reading that clock costs as much as a short slice, so one that follows a wait is timed only under a limit.
+Flow Shell::interpret_timed(Process& process) {
+  const auto clock = services_.options.processor_time;
+  const bool is_timed = clock != nullptr && (is_computing_ || processor_limit(*state_.settings) != nullptr);
+  const Duration began = is_timed ? clock() : Duration{};
+  const Flow flow = interpret(process);
+  is_computing_ = flow == Flow::again;
+  if (!is_timed || process.has_ended) return flow;
+  state_.used_us += (clock() - began) / 1us;
+  const ResourceLimit* limit = processor_limit(*state_.settings);
+  const std::uint64_t seconds = state_.used_us / 1'000'000;
+  if (limit == nullptr || seconds < limit->soft) return flow;
+  const std::uint8_t signal = seconds >= limit->hard ? SIGKILL : SIGXCPU;
+  // As in Linux, the soft limit rises, so that the signal comes once a second.
+  if (signal == SIGXCPU) ++processor_limit(unshare(state_.settings))->soft;
+  self_->raise({signal, self_->pid().number, self_->job().uid});
+  return flow;
 }
 
 // Weighing a huge shell, or letting one of its tables grow, is long too, and burns no fuel.
@@ -148,6 +174,11 @@ bool Shell::has_output_in_flight() const {
                                 (!scratch->effects.empty() && scratch->effects.front().io.holds_up_stop()));
 }
 
+// A SIGSTOP that was sent to the shell alone has stopped none of its children.
+void Shell::stop() {
+  state_.waits_through_stops |= Kernel::sigstop_of(*self_) != SignalInfo::Audience::process;
+}
+
 void Shell::once_stopped(std::function<void()> then) {
   if (!has_output_in_flight()) return then();
   once_stopped_ = std::make_unique<std::function<void()>>(std::move(then));
@@ -174,6 +205,7 @@ bool Shell::finish() {
     if (!scratch.effects.empty()) services_.streams.lose_patience(scratch.effects.front().io);
     return false;
   }
+  if (state_.used_us != 0) self_->add_usage({.user_us = std::exchange(state_.used_us, 0)});
   state_.scratch.reset();
   state_.frames.clear();
   state_.descriptors.close_all();

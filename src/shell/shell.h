@@ -7,6 +7,7 @@
 namespace vproc::shell {
 
 class Process;
+enum class Flow : std::uint8_t;
 
 class Shell : public Pproc {
  public:
@@ -20,7 +21,7 @@ class Shell : public Pproc {
   void run() override;
   bool is_handling_signals() const override;
   bool remembers_child(std::uint32_t number) const override;
-  void stop() override { state_.waits_through_stops = true; }
+  void stop() override;
   void resume() override { end_stopping(); }
   void once_stopped(std::function<void()> then) override;
   void on_woken_while_stopped() override;
@@ -44,6 +45,7 @@ class Shell : public Pproc {
   enum class LongLook : std::uint8_t { none, due, taken };  // At its surroundings, for the move under way.
 
   void run_slice();
+  Flow interpret_timed(Process& process);
   void give_up(std::string_view why);
   bool is_due_for_weighing() const;
   void fail_for_memory(Process& process);
@@ -66,6 +68,7 @@ class Shell : public Pproc {
   std::uint8_t walked_bits_ = 0;  // The width of Scales::walked, at the last weighing.
   LongLook long_look_ = LongLook::none;
   bool weighs_when_bound_ = false;
+  bool is_computing_ = false;         // Its last slice did not end in a wait.
   bool has_taken_long_step_ = false;  // In its last slice.
   bool is_waiting_ = false;           // For something that may take any time.
 };

@@ -297,6 +297,11 @@ std::uint32_t Streams::type_of(const Stream& stream) const {
   return stream == nullptr ? 0 : Descriptions::type_of(*stream);
 }
 
+bool Streams::is_clients_output(const Stream& stream) {
+  const Plain* plain = as_plain(*stream);
+  return plain != nullptr && plain->fields.channel == Channel::output;
+}
+
 std::string_view Streams::path_of(const Stream& stream) {
   if (stream == nullptr || stream->kind() != Description::Kind::file) return {};
   return static_cast<const Holding&>(*stream).reference.path;

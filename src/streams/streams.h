@@ -92,6 +92,7 @@ class Streams {
   std::shared_ptr<Intake> take_ahead(JobId job, const Stream& stream, Intake::Hooks hooks);
   // The S_IFMT bits: a pipe or a client's stream is S_IFIFO, a terminal S_IFCHR.
   std::uint32_t type_of(const Stream& stream) const;
+  static bool is_clients_output(const Stream& stream);  // Its stdout, and not its stderr.
   // The path by which a file or FIFO was opened, if that is known.
   static std::string_view path_of(const Stream& stream);
   // The same for both ends of a pipe on every node, and most unlikely to be another's. 0 if it is no pipe.

@@ -21,6 +21,12 @@ enum class PlacePolicy : std::uint8_t { automatic, random, here };
 using ProgramNeeds = std::map<std::string, std::vector<std::string>>;
 
 // What every process of a job shares, fixed when the job starts.
+// A regular file that a job's standard output leads to.
+struct OutputFile {
+  std::string path;  // On the client's machine. Empty if there is no such file.
+  std::uint64_t volume = 0, inode = 0;
+};
+
 struct Job {
   JobId id;
   Uid uid{};
@@ -32,6 +38,8 @@ struct Job {
   bool has_terminal = false;  // Its first client was at one.
   std::string home;  // The machine where its first attempt began. May be empty if there can be only one.
   std::int64_t began_ns = 0;  // Since 1970, by the clock of the node that began it.
+  bool is_detached = false;   // From its start, so that its output is appended to a file.
+  OutputFile clients_output;  // Of its first client.
 };
 
 constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }

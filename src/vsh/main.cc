@@ -6,6 +6,7 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "os/self.h"
 #include "shell/signature.h"
 #include "vsh/lone_node.h"
 
@@ -30,6 +31,7 @@ int main(int /*count*/, char** arguments) {
   LoneNode node(front,
                 {.kill_outside = [](int target, int signal) { return kill(target, signal) == 0 ? 0 : errno; },
                  .outside_parent = parent,
+                 .processor_time = vproc::os::processor_time_of_thread,
                  .restore_every_step = std::getenv("VSH_RESTORE_EVERY_STEP") != nullptr});
   node.run(std::move(inheritance));
 }

@@ -38,6 +38,7 @@ struct Grant {
   Description::Kind kind = Description::Kind::null;
   bool readable = false, writable = false, terminal = false;
   std::uint32_t type = 0;  // The S_IFMT bits.
+  bool is_clients_output = false;
 };
 
 struct GiveBack {

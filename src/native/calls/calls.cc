@@ -3,6 +3,7 @@
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include "native/process/process.h"
@@ -16,9 +17,23 @@ Task let_run() { co_return; }
 
 void note_nonblocking(Syscall& call) {
   auto& has_set = call.process.traits.has_set_nonblocking;
-  if (call.arg(0) >= has_set.size()) return;
-  const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", call.arg(0)));
-  has_set.at(call.arg(0)) |= (procfs::field(info, "flags:", 8) & O_NONBLOCK) == 0;
+  const int fd = call.int_arg(0);
+  const bool is_standard = fd >= 0 && fd < std::ssize(has_set);
+  const auto pipe = is_standard ? std::nullopt : procfs::inode_behind(call.tracee.tid(), fd);
+  if (!is_standard && (!pipe || pipe->type != S_IFIFO)) return;
+  const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", fd));
+  const bool was_blocking = (procfs::field(info, "flags:", 8) & O_NONBLOCK) == 0;
+  if (is_standard) {
+    has_set.at(fd) |= was_blocking;
+  } else if (was_blocking) {
+    call.process.traits.nonblocking_pipes[fd] = pipe->number;
+  } else {
+    for (const auto& [vproc, other] : call.process.services().processes) {
+      if (other != &call.process)
+        std::erase_if(other->traits.nonblocking_pipes,
+                      [&](const auto& noted) { return noted.second == pipe->number; });
+    }
+  }
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
+#include "files/anchor.h"
 #include "files/operations.h"
 #include "native/calls/calls.h"
 #include "native/process/process.h"
@@ -19,6 +20,9 @@ namespace {
 constexpr Duration travel_patience = 20ms;
 constexpr std::int64_t nanoseconds = 1'000'000'000;
 constexpr std::uint64_t block_size = 512;
+
+// These compare their inputs with their output if that is a regular file, and never seek in it.
+constexpr std::array output_comparers{"/cat", "/grep", "/rg", "/tar"};
 
 long outcome_of(const IoResult& result) { return result.error == EINTR ? restart_always : -result.error; }
 
@@ -56,6 +60,33 @@ Task identify(Syscall& call, OpenFileStatus& found) {
       *here && (*here)->inode == file.inode && (!may_be_a_twin || (*here)->modified_ns == file.modified_ns);
   file.device = is_same ? (*here)->device : 0;
   if (!is_same) file.inode = 0;
+}
+
+// The client's stdout looks like a pipe, since it cannot be sought. A program that would read its own output
+// is shown the file instead, if the file's path leads to it here.
+Task identify_clients_output(Syscall& call, std::optional<OpenFileStatus>& found) {
+  const OutputFile output = call.self.job().clients_output;
+  if (output.path.empty() || call.arg(0) != STDOUT_FILENO) co_return;
+  const std::string program = procfs::read_link(call.tracee.tid(), "exe");
+  if (std::ranges::none_of(output_comparers, [&](const char* name) { return program.ends_with(name); }))
+    co_return;
+  Services& services = call.process.services();
+  const bool may_be_a_twin = services.places && services.places->is_local(output.path);
+  const auto find = [output, may_be_a_twin]() -> OrErrno<FileStatus> {
+    if (may_be_a_twin && files::volume_of(RealFd::open(output.path, O_PATH).get()) != output.volume)
+      return tl::unexpected(ENOENT);
+    return files::Stat{output.path, true}.perform();
+  };
+  const auto here = std::make_shared<FileStatus>();
+  const auto look = [&](const std::function<void()>& done) {
+    services.agent.workers().run(std::hash<std::string>{}(output.path), find,
+                                 [here, done](const OrErrno<FileStatus>& status) {
+                                   *here = status.value_or(FileStatus{});
+                                   done();
+                                 });
+  };
+  co_await call.await(look);
+  if (S_ISREG(here->mode) && here->inode == output.inode) found = {*here};
 }
 
 void show_as_stat(Syscall& call, Address at, const FileStatus& file) {
@@ -163,6 +194,7 @@ Task status(Syscall& call) {
   std::optional<OpenFileStatus> found;
   if (type == S_IFSOCK) found = {{.mode = S_IFSOCK | ACCESSPERMS}};
   if (type == S_IFREG) co_await describe(call, proxy->stream(), found);
+  if (RemoteStreams::is_clients_output(proxy->stream())) co_await identify_clients_output(call, found);
   if (!found) co_return;
   if (type == S_IFREG) co_await identify(call, *found);
   co_await call.run();

@@ -92,7 +92,8 @@ bridge::Grant JobAgent::grant(const Stream& stream) {
           stream->is_readable(),
           stream->is_writable(),
           stream->is_terminal(),
-          services_->streams.type_of(stream)};
+          services_->streams.type_of(stream),
+          Streams::is_clients_output(stream)};
 }
 
 Stream JobAgent::stream(bridge::StreamKey key) const {

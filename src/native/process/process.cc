@@ -346,14 +346,20 @@ bool Process::lends_to_stuck_child() const {
          });
 }
 
-// A program that makes a standard stream non-blocking puts that right before it ends. From another node it
-// cannot reach the description that it leaves to its relatives, so that is done now.
+// A program that makes a standard stream or a pipe non-blocking puts that right before it ends. From another
+// node it cannot reach the description that it leaves to its relatives, so that is done now.
 void Process::take_nonblocking_along() {
-  for (int fd = 0; fd < std::ssize(traits.has_set_nonblocking); ++fd) {
-    RealFd left = traits.has_set_nonblocking.at(fd) ? RealFd::borrow(real_pid(), fd) : RealFd();
+  const auto make_blocking = [this](int fd) {
+    RealFd left = RealFd::borrow(real_pid(), fd);
     const int flags = left ? fcntl(left.get(), F_GETFL) : 0;
     if ((flags & O_NONBLOCK) != 0 && fcntl(left.get(), F_SETFL, flags & ~O_NONBLOCK) == 0)
       made_blocking_.push_back(std::move(left));
+  };
+  for (int fd = 0; fd < std::ssize(traits.has_set_nonblocking); ++fd) {
+    if (traits.has_set_nonblocking.at(fd)) make_blocking(fd);
+  }
+  for (const auto& [fd, inode] : traits.nonblocking_pipes) {
+    if (procfs::inode_behind(real_pid(), fd).value_or(procfs::Inode{}).number == inode) make_blocking(fd);
   }
 }
 
@@ -491,6 +497,9 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   child->traits.lists_processes = false;
   child->traits.pins.erase(PinScope::process);
   child->traits.has_set_nonblocking = {};
+  child->traits.nonblocking_pipes.clear();
+  if ((clone_flags & CLONE_VFORK) == 0)
+    traits.nonblocking_pipes.clear();  // The child may rely on their mode.
   Lineage& born = child->lineage;
   born.is_forked = true;
   born.borrows_memory = (clone_flags & CLONE_VFORK) != 0;

@@ -87,8 +87,11 @@ struct Traits {
   bool is_background_bash = false, is_background_dash = false;
   Breakpoint breakpoint;
   std::array<bool, 3> has_set_nonblocking{};  // By descriptor: this very process, and on one that was not.
-  Address pi_routine = 0;                     // Where calls/locks.cc last mapped its code.
-  std::string given;                          // A local path that ties its program for life.
+  // The same for higher descriptors of pipes, each with its inode, while no other process is known to rely on
+  // it.
+  std::map<int, std::uint64_t> nonblocking_pipes;
+  Address pi_routine = 0;  // Where calls/locks.cc last mapped its code.
+  std::string given;       // A local path that ties its program for life.
   DeviceNumbers devices;
   std::uint32_t protection_keys = 0;     // A bit for each that it has allocated.
   std::map<PinScope, std::string> pins;  // Why it cannot move.

@@ -11,7 +11,8 @@ struct RemoteStreams::Granted final : Description {
       : Description(grant.kind, grant.readable, grant.writable, grant.terminal),
         streams(streams),
         key(grant.key),
-        type(grant.type) {}
+        type(grant.type),
+        is_clients_output(grant.is_clients_output) {}
   Granted(const Granted&) = delete;
   ~Granted() {
     streams.granted_.erase(key);
@@ -21,6 +22,7 @@ struct RemoteStreams::Granted final : Description {
   RemoteStreams& streams;
   const bridge::StreamKey key;
   const std::uint32_t type;
+  const bool is_clients_output;
   std::uint64_t grants = 0;
   bridge::Loan loan;
 };
@@ -46,6 +48,10 @@ bridge::StreamKey RemoteStreams::key_of(const Stream& stream) {
 
 std::uint32_t RemoteStreams::type_of(const Stream& stream) {
   return stream == nullptr ? 0 : static_cast<const Granted&>(*stream).type;
+}
+
+bool RemoteStreams::is_clients_output(const Stream& stream) {
+  return stream != nullptr && static_cast<const Granted&>(*stream).is_clients_output;
 }
 
 std::optional<IoResult> RemoteStreams::poll(Io& io, RemoteVproc& self) {

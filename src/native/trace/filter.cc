@@ -169,11 +169,10 @@ void trap_advice(Rules& rules) {
   rules.trap({SYS_mmap}, {{3, SCMP_CMP_MASKED_EQ, MAP_TYPE, map_droppable}});
 }
 
-// Whatever makes a standard stream non-blocking, which its process takes along if it moves.
+// Whatever makes a descriptor non-blocking, which its process takes along if it moves.
 void trap_nonblocking(Rules& rules) {
-  constexpr scmp_arg_cmp is_standard{0, SCMP_CMP_LE, STDERR_FILENO, 0};
-  rules.trap({SYS_fcntl}, {is_standard, int_is(1, F_SETFL), {2, SCMP_CMP_MASKED_EQ, O_NONBLOCK, O_NONBLOCK}});
-  rules.trap({SYS_ioctl}, {is_standard, int_is(1, FIONBIO)});
+  rules.trap({SYS_fcntl}, {int_is(1, F_SETFL), {2, SCMP_CMP_MASKED_EQ, O_NONBLOCK, O_NONBLOCK}});
+  rules.trap({SYS_ioctl}, {int_is(1, FIONBIO)});
 }
 
 // Whatever could free its number or put a proxy there.
@@ -228,6 +227,11 @@ void trap_distant(Rules& rules, const DistantKinds& held) {
     for (const int call : socket_calls) rules.trap({call}, {has_no_pass});
     rules.trap({SYS_getsockname, SYS_getpeername, SYS_getsockopt});
   }
+}
+
+// The statx of a shortcut has the pass in its descriptor, and so goes by.
+void trap_output_status(Rules& rules) {
+  rules.trap({SYS_fstat, SYS_newfstatat, SYS_statx}, {{0, SCMP_CMP_EQ, STDOUT_FILENO, 0}});
 }
 
 void trap_logs(Rules& rules, const DistantKinds& held) {
@@ -313,6 +317,8 @@ std::vector<sock_filter> compile(const Traps& traps) {
   for (const int call : timed_waits) rules.trap({call}, {is_set(timeout_argument)});
   if (level >= TrapLevel::streams) trap_streams(rules, traps);
   trap_distant(rules, traps.distant);
+  const bool has_status_traps = traps.devices || traps.distant != DistantKinds{};
+  if (traps.output_status && !has_status_traps) trap_output_status(rules);
   if (level >= TrapLevel::terminal) trap_terminal(rules);
   if (traps.making) trap_making(rules);
   return level >= TrapLevel::streams ? with_transfer_pass(rules.compile()) : rules.compile();

@@ -152,13 +152,14 @@ Outcome ulimit(Invocation& call) {
   return 0;
 }
 
-// Only real programs' time is measured.
+// A shell's own time all counts as the user's.
 Outcome times(Invocation& call) {
   const auto show = [](std::uint64_t us) {
     return fmt::format("{}m{}.{:06}s", us / 60'000'000, us / 1'000'000 % 60, us % 1'000'000);
   };
   const Usage& children = call.process.jobs().usage;
-  call.out = fmt::format("{0} {0}\n{1} {2}\n", show(0), show(children.user_us), show(children.system_us));
+  call.out = fmt::format("{} {}\n{} {}\n", show(call.process.state.used_us), show(0), show(children.user_us),
+                         show(children.system_us));
   return 0;
 }
 

@@ -126,7 +126,8 @@ struct Code {
   std::vector<ForkSite> forks;
   std::vector<FunctionSite> functions;
   Mentions mentions;
-  std::size_t footprint = 0;  // About how much memory all this takes.
+  bool omits_substitution = false;  // Of a prompt: see Compiler::compile_prompt.
+  std::size_t footprint = 0;        // About how much memory all this takes.
   SharedCharge charge;
 
   bool is_empty() const { return instructions.size() == 1; }

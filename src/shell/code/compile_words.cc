@@ -108,6 +108,7 @@ void Compiler::add_parts(Parts parts, Tildes tildes, Flags literal_flags) {
                    [&](const ast::Parameter& parameter) { add_parameter(parameter, flags, tildes); },
                    [&](const ast::Arithmetic& arithmetic) { add_arithmetic(arithmetic.expression, flags); },
                    [&](const ast::Substitution& substitution) {
+                     code_.omits_substitution |= in_prompt_;
                      if (in_prompt_) return;
                      fork(ForkSite::Kind::substitution, *substitution.body, 0);
                      emit(Op::add_output, flags);

@@ -5,7 +5,7 @@
 #include "shell/builtins/builtin.h"
 #include "shell/run/control.h"
 #include "shell/run/expand.h"
-#include "shell/run/interpreter.h"
+#include "shell/run/jobs.h"
 #include "shell/run/local_things.h"
 #include "shell/run/programs.h"
 #include "shell/run/redirect.h"
@@ -24,8 +24,7 @@ void trace(Process& process, std::string_view text) {
     if (replaced != scope->descriptors.end()) stream = replaced->stream;
   }
   process.burn(text.size());
-  std::string line = fmt::format("{}{}\n", expand_prompt(process, names::ps4), text);
-  process.scratch().effects.push_back({Io::write(std::move(stream), std::move(line))});
+  show_prompt(process, names::ps4, fmt::format("{}\n", text), stream);
 }
 
 // Assignments before a special builtin, or before no command, stay.
@@ -105,7 +104,8 @@ Flow dispatch(Process& process, const Instruction instruction) {
 void assign(Process& process, const Parameter& target, const Instruction& instruction) {
   const Name& name = target.name;
   if (!is_name(name.text)) raise_error("{}: bad variable name", name.text.view());
-  Text value = process.pop_word();
+  require_intact(!process.scratch().words.empty());
+  Text value = process.scratch().words.back();  // It stays there, since the trace may start us over.
   if (instruction.op == Op::append) {
     Text whole = value_of(process, target);
     process.check_size(whole.size() + value.size());
@@ -117,6 +117,7 @@ void assign(Process& process, const Parameter& target, const Instruction& instru
   if (process.has(Option::xtrace) && instruction.has(Instruction::traced)) {
     trace(process, fmt::format("{}={}", name.text.view(), value.view()));
   }
+  process.pop_word();
   if (instruction.op != Op::assign_scoped) return void(process.assign(name, std::move(value)));
   std::vector<Variable>& replaced = top_frame<Scope>(process.state).variables;
   process.effort.add(replaced.size() / 8);
@@ -151,16 +152,15 @@ Flow call_command(Process& process, const Instruction& instruction) {
     process.state.status = scratch.substitution_status;
     return Flow::next;
   }
-  if (!std::exchange(scratch.progress.begun, true)) {
+  if (!scratch.progress.begun) {
     // Words may share their text, but a command is free to copy each.
     std::size_t bytes = 0;
     for (const Text& word : scratch.words) bytes += word.size();
     process.check_size(bytes);
     process.burn(bytes + scratch.words.size() * sizeof(Text));
-    if (process.has(Option::xtrace)) {
-      trace(process, join(scratch.words));
-      return Flow::again;
-    }
+    if (process.has(Option::xtrace)) trace(process, join(scratch.words));
+    scratch.progress.begun = true;
+    if (process.has(Option::xtrace)) return Flow::again;
   }
   const Flow flow = dispatch(process, instruction);
   if (flow == Flow::next) clear_command(process);

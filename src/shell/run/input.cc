@@ -1,7 +1,6 @@
 #include "shell/run/input.h"
 
 #include "shell/run/control.h"
-#include "shell/run/interpreter.h"
 #include "shell/run/jobs.h"
 #include "shell/run/traps.h"
 
@@ -36,9 +35,11 @@ Flow read_file(Process& process, Input& input) {
 Flow read_line(Process& process, Input& input) {
   Scratch& scratch = process.scratch();
   if (process.is_interactive() && !scratch.progress.waited) {
-    scratch.progress.waited = true;
     if (unread(input).empty()) report_changed_jobs(process);
-    process.write(2, expand_prompt(process, unread(input).empty() ? names::ps1 : names::ps2));
+    if (!scratch.effects.empty()) return Flow::again;
+    show_prompt(process, unread(input).empty() ? names::ps1 : names::ps2, "",
+                process.state.descriptors.get(2));
+    process.scratch().progress.waited = true;
     return Flow::again;
   }
   std::optional<IoResult> result = read_interruptibly(process, process.state.descriptors.get(0));

@@ -11,6 +11,8 @@
 namespace vproc::shell {
 namespace {
 
+constexpr std::size_t max_prompt = 1 << 16;
+
 Flow jump(Process& process, std::uint32_t target) {
   process.state.at.next = target;
   return Flow::again;
@@ -222,7 +224,6 @@ void fail_command(Process& process, const ShellError& error) {
 }
 
 std::string expand_prompt(Process& process, const Name& variable) {
-  constexpr std::size_t max_prompt = 1 << 16;
   std::string text(process.value_of(variable).substr(0, max_prompt));
   if (text.find_first_of("$\\") == std::string::npos) return text;
   State& state = process.state;
@@ -243,6 +244,30 @@ std::string expand_prompt(Process& process, const Name& variable) {
   state.at = std::move(resume);
   state.scratch = std::move(set_aside);
   return text;
+}
+
+// A prompt is expanded as a here-document is.
+std::optional<std::string> script_for_prompt(Process& process, const Name& variable, std::string_view rest) {
+  constexpr std::string_view script = R"sh({{
+  vsh_text= vsh_gap=
+  while IFS= \command read -r vsh_line; do vsh_text=$vsh_text$vsh_gap$vsh_line vsh_gap='
+'; done
+  \command printf %s%s "$vsh_text" {}
+}} <<END_OF_THE_PROMPT
+{}
+END_OF_THE_PROMPT
+)sh";
+  std::string text(process.value_of(variable).substr(0, max_prompt));
+  if (text.find("$(") == text.npos && text.find('`') == text.npos) return std::nullopt;
+  process.effort.add(4 * text.size());
+  try {
+    if (!compile_prompt(text)->omits_substitution) return std::nullopt;
+  } catch (const SyntaxError&) {
+    return std::nullopt;
+  }
+  if ((text.size() - 1 - text.find_last_not_of('\\')) % 2 != 0) text += '\\';  // It must not join two lines.
+  process.effort.add_scan(rest.size());
+  return fmt::format(script, quote(rest), text);
 }
 
 }  // namespace vproc::shell

@@ -13,5 +13,8 @@ void fail_command(Process& process, const ShellError& error);
 
 // The value of a variable such as PS1, with its parameters and arithmetic expanded.
 std::string expand_prompt(Process& process, const Name& variable);
+// If that value has a command substitution: commands for a subshell, which print its expansion and then
+// `rest`.
+std::optional<std::string> script_for_prompt(Process& process, const Name& variable, std::string_view rest);
 
 }  // namespace vproc::shell

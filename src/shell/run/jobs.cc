@@ -8,6 +8,7 @@
 #include "shell/pattern.h"
 #include "shell/run/control.h"
 #include "shell/run/expand.h"
+#include "shell/run/interpreter.h"
 #include "shell/run/local_things.h"
 #include "shell/run/traps.h"
 #include "shell/shell.h"
@@ -17,6 +18,7 @@ namespace vproc::shell {
 namespace {
 
 using Kind = ForkSite::Kind;
+using Role = Foreground::Role;
 constexpr std::int64_t fuel_per_fork = 12;
 constexpr std::size_t cost_of_stage = 200;  // In Effort, with its pipe.
 constexpr std::size_t capture_size = 1 << 16;
@@ -64,16 +66,17 @@ Vproc& fork_member(Process& process, std::unique_ptr<Pproc> child, ShellJob& job
   return member;
 }
 
-void make_foreground(Process& process, ShellJob job, bool is_substitution) {
+void make_foreground(Process& process, ShellJob job, Role role) {
   give_terminal_to(process, job.group);
-  process.state.foreground = std::make_unique<Foreground>(Foreground{std::move(job), 0, is_substitution});
+  process.state.foreground = std::make_unique<Foreground>(Foreground{std::move(job), 0, role});
 }
 
 const Needs& needs_of(Process& process, const ForkSite& site) {
   static const Needs everything;
   const State& state = process.state;
   // An alias can change what a trap's action means, and the prompt of `set -x` may name any variable.
-  if (!state.settings->aliases.empty() || process.value_of(names::ps4).find('$') != std::string_view::npos) {
+  if (!state.settings->aliases.empty() ||
+      process.value_of(names::ps4).find_first_of("$`") != std::string_view::npos) {
     return everything;
   }
   const Function* also_called = nullptr;
@@ -138,6 +141,18 @@ void fork_stages(Process& process, const ForkSite& site, bool tested, ShellJob& 
   process.scratch().capture = std::move(input);
 }
 
+void fork_prompt(Process& process, std::string_view script, const Stream& output) {
+  if (process.has_signal()) throw Interrupted{};
+  State child = subshell_state(process, Needs{});
+  for (const Option option : {Option::xtrace, Option::errexit}) child.options.set(option, false);
+  child.descriptors.set(1, output);
+  child.frames.emplace_back(
+      Input{.kind = Input::Kind::eval, .file = child.settings->name, .text = Text(script)});
+  ShellJob job;
+  fork_member(process, std::make_unique<Shell>(process.services, std::move(child)), job, false, false);
+  make_foreground(process, std::move(job), Role::prompt);
+}
+
 // False until the substitution's output has ended.
 bool capture_output(Process& process) {
   Scratch& scratch = process.scratch();
@@ -191,7 +206,8 @@ Flow fork_site(Process& process, const ForkSite& site, bool tested) {
   ShellJob job{.command = site.command, .pipefail = process.has(Option::pipefail)};
   fork_stages(process, site, tested, job);
   if (site.kind != Kind::background) {
-    make_foreground(process, std::move(job), site.kind == Kind::substitution);
+    make_foreground(process, std::move(job),
+                    site.kind == Kind::substitution ? Role::substitution : Role::command);
     return Flow::next;
   }
   state.last_background = job.members.back().pid;
@@ -205,8 +221,19 @@ Vproc& fork_program(Process& process, std::unique_ptr<Pproc> child, std::string_
   const bool grouped = process.has(Option::monitor);
   ShellJob job{.command = Text(grouped ? command : "")};
   Vproc& member = fork_member(process, std::move(child), job, grouped, false);
-  make_foreground(process, std::move(job), false);
+  make_foreground(process, std::move(job), Role::command);
   return member;
+}
+
+void show_prompt(Process& process, const Name& variable, std::string_view rest, const Stream& stream) {
+  const std::optional<std::string> script = script_for_prompt(process, variable, rest);
+  try {
+    if (script) return fork_prompt(process, *script, stream);
+  } catch (const ShellError& error) {
+    process.complain(error.message);  // To fail the command would only bring the next prompt.
+  }
+  std::string line = expand_prompt(process, variable).append(rest);
+  if (!line.empty()) process.scratch().effects.push_back({Io::write(stream, std::move(line))});
 }
 
 bool reap(Process& process) {
@@ -247,9 +274,10 @@ Flow await_foreground(Process& process) {
       job_state == ShellJob::State::stopped && state.foreground->job.group != 0 && heeds_stops(process);
   if (job_state != ShellJob::State::done && !has_stopped) return Flow::blocked;
 
-  auto [job, number, is_substitution] = std::move(*std::exchange(state.foreground, nullptr));
+  auto [job, number, role] = std::move(*std::exchange(state.foreground, nullptr));
   const Status status = job.status();
-  (is_substitution ? process.scratch().substitution_status : state.status) = status.shell_code();
+  if (role == Role::command) state.status = status.shell_code();
+  if (role == Role::substitution) process.scratch().substitution_status = status.shell_code();
   const auto step = status.kind == Status::Kind::exited ? ForegroundStep::only : ForegroundStep::with_modes;
   if (job.group != 0) give_terminal_to(process, process.self.pgid().number, step);
   if (has_stopped) {

@@ -9,6 +9,9 @@ namespace vproc::shell {
 Flow fork_site(Process& process, const ForkSite& site, bool tested);
 // Starts `child` as the foreground job. No trap may be due.
 Vproc& fork_program(Process& process, std::unique_ptr<Pproc> child, std::string_view command);
+// Writes a prompt and then `rest`, before the next instruction. If the prompt has a command substitution, a
+// child does that, and this may throw Suspended or Interrupted.
+void show_prompt(Process& process, const Name& variable, std::string_view rest, const Stream& stream);
 State subshell_state(Process& process, const Needs& needs);
 
 // Takes the news of all our children from the core. Other processes would otherwise see zombies.

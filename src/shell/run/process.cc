@@ -18,6 +18,18 @@ std::optional<std::uint64_t> file_size_limit(const Settings& settings) {
   return limit->soft;
 }
 
+// In the other files of /proc/self, such as `mounts` and `cgroup`, a shell is like the agent that opens them.
+bool is_about_caller(std::string_view path) {
+  constexpr std::array names{"cmdline", "comm", "stat", "statm", "status"};
+  const std::string_view folder = path.substr(0, path.rfind('/'));
+  return (folder == "/proc/self" || folder == "/proc/thread-self") && folder != path &&
+         std::ranges::count(names, path.substr(folder.size() + 1)) != 0;
+}
+
+// Only a job's own /proc has this name, and the agent looks there only for a path that begins with a PID.
+constexpr std::string_view mark_of_jobs_proc = "/proc/1/../.real";
+constexpr std::string_view own_folder = "/proc/self/cwd";
+
 constexpr std::size_t max_spare_bytes = 1 << 16;
 constexpr std::size_t max_answers = 4096;
 constexpr std::size_t max_complaint = 1 << 16;
@@ -123,8 +135,10 @@ std::string Process::absolute(std::string_view path) const {
   // No file has an empty name, or this one.
   if (path.empty()) return "/dev/null/";
   path = path.substr(0, PATH_MAX);  // Which is as much too long as anything longer.
-  if (path.starts_with('/')) return std::string(path);
   const std::string& directory = state.settings->folder.path;
+  if (path.starts_with(own_folder) && path.substr(own_folder.size()).starts_with('/'))
+    return fmt::format("{}{}", directory, path.substr(own_folder.size()));
+  if (path.starts_with('/')) return std::string(path);
   return fmt::format("{}{}{}", directory, directory.ends_with('/') ? "" : "/", path);
 }
 
@@ -176,26 +190,46 @@ const Answer& Process::open_once(std::string_view path, int flags) {
   return opened;
 }
 
+// As on Linux, /dev/fd/N of a regular file is opened anew, if the file's own path leads to it here.
+const Answer* Process::open_anew(std::string_view path, int flags) {
+  const int fd = descriptor_named_by(path).value_or(-1);
+  const Stream named = state.descriptors.get(fd);
+  if (services.streams.type_of(named) != S_IFREG) return nullptr;
+  if ((flags & O_EXCL) != 0) {
+    if (asked_ == scratch().answers.size()) remember(IoResult{.error = EEXIST});
+    return &scratch().answers[asked_++];
+  }
+  const auto describe = [this](const Stream& file) {
+    return decode<OpenFileStatus>(ask([&] { return Io::on_file(file, {}); }).data).value_or(OpenFileStatus{});
+  };
+  const OpenFileStatus old = describe(named);
+  // `echo >/dev/stderr` leaves the earlier output of a job with a client alone, and so it does for one
+  // without.
+  const bool is_jobs_log = self.job().is_detached && fd <= STDERR_FILENO && (old.flags & O_APPEND) != 0;
+  if (is_jobs_log && flags != O_RDONLY) return nullptr;
+  // Nothing is made or emptied until the path is known to lead to that file.
+  const std::size_t index = asked_;
+  const Stream anew =
+      ask([&] { return Io::open(old.path, flags & ~(O_CREAT | O_TRUNC), 0, state.descriptors); }).stream;
+  const FileStatus found = anew != nullptr ? describe(anew).file : FileStatus{};
+  const ties::Locality* locality = services.options.locality;
+  const bool may_be_a_twin = locality != nullptr && locality->places().is_local(old.path);
+  if (found.inode == 0 || found.inode != old.file.inode ||
+      (may_be_a_twin && found.modified_ns != old.file.modified_ns))
+    return nullptr;
+  if ((flags & O_TRUNC) != 0) {
+    const Answer& emptied = ask([&] { return Io::on_file(anew, {FileCall::Kind::truncate}); });
+    if (emptied.error != 0) return &emptied;
+  }
+  return &scratch().answers[index];
+}
+
 const Answer& Process::open(std::string_view path, int flags) {
   constexpr int most_tries_to_open = 100;
-  // As on Linux, /dev/stdin of a regular file is opened anew, if the file's own path leads to it here.
-  const Stream named =
-      flags == O_RDONLY ? state.descriptors.get(descriptor_named_by(path).value_or(-1)) : nullptr;
-  if (services.streams.type_of(named) == S_IFREG) {
-    const auto describe = [this](const Stream& file) {
-      return decode<OpenFileStatus>(ask([&] { return Io::on_file(file, {}); }).data)
-          .value_or(OpenFileStatus{});
-    };
-    const OpenFileStatus old = describe(named);
-    const std::size_t index = asked_;
-    const Stream anew = ask([&] { return Io::open(old.path, flags, 0, state.descriptors); }).stream;
-    const FileStatus found = anew != nullptr ? describe(anew).file : FileStatus{};
-    const ties::Locality* locality = services.options.locality;
-    const bool may_be_a_twin = locality != nullptr && locality->places().is_local(old.path);
-    if (found.inode != 0 && found.inode == old.file.inode &&
-        (!may_be_a_twin || found.modified_ns == old.file.modified_ns))
-      return scratch().answers[index];
-  }
+  if (const Answer* anew = open_anew(path, flags)) return *anew;
+  if (is_about_caller(path) &&
+      ask([] { return Io::stat(std::string(mark_of_jobs_proc), true, {}); }).error == 0)
+    return open_once(fmt::format("/proc/{}{}", self.pid().number, path.substr(path.rfind('/'))), flags);
   const std::string place = go_through_links(*this, path, /*opens=*/true);
   // For a new local file, one call both opens it and shows that it is new. O_EXCL would not follow a link.
   const ties::Locality* locality = services.options.locality;

@@ -99,6 +99,7 @@ class Process {
  private:
   void remember(std::optional<IoResult> result);
   [[noreturn]] void fail_for_folder() const;
+  const Answer* open_anew(std::string_view path, int flags);  // Null if it cannot be.
   const Answer& open_once(std::string_view path, int flags);
 
   std::size_t asked_ = 0;

@@ -145,7 +145,9 @@ void become_interactive(Process& process) {
         {Io::set_foreground(input, process.self.pgid().number, ForegroundStep::only, true)});
   }
   if (process.value_of(names::env).empty()) return;
-  const std::string file = quote(expand_prompt(process, names::env));
+  const std::optional<std::string> script = script_for_prompt(process, names::env, "");
+  const std::string file =
+      script ? fmt::format("\"$({})\"", *script) : quote(expand_prompt(process, names::env));
   state.frames.emplace_back(Input{.kind = Input::Kind::eval,
                                   .file = state.settings->name,
                                   .text = Text(fmt::format("if [ -r {0} ]; then . {0}; fi", file))});

@@ -37,7 +37,8 @@ struct Trap {
 struct Foreground {
   ShellJob job;
   JobTable::Number number = 0;  // If `fg` brought it here.
-  bool is_substitution = false;
+  // Where its status goes: to $?, to the command that it is part of, or nowhere.
+  enum class Role : std::uint8_t { command, substitution, prompt } role = Role::command;
 };
 
 struct State {
@@ -52,7 +53,8 @@ struct State {
   Descriptors descriptors;
   std::unique_ptr<JobTable> jobs;
   std::unique_ptr<Foreground> foreground;
-  Stream terminal;  // Only in an interactive shell that has taken charge of it.
+  Stream terminal;            // Only in an interactive shell that has taken charge of it.
+  std::uint64_t used_us = 0;  // Of processor time, on all nodes.
   Options options;
   int status = 0;
   std::uint32_t last_background = 0;
