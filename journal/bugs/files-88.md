@@ -1,10 +1,13 @@
-# files-88: an older file stays at home when a frame has overwritten and removed its own
+# files-88: an older file stayed at home when a frame had overwritten and removed its own
 
 A frame on another machine truncates `/tmp/working`, and later removes or renames it. On one machine the older file of that name would be gone. Here it stays at home, since only what a frame leaves is brought.
 If the frame has first looked at the name, the job fails ([files-80](files-80.md)).
 
-No fix was tried. The removal would have to wait for home at every `unlink` of such a file.
+**Fix.** When a program away from home removes or renames a file that would have replaced home's, the call waits while home is asked. An older file there that is the user's, writable, and directly in a local place is removed.
+Any other older thing stays, and the job fails: on one machine the frame might have been stopped before it wrote, as by a folder that exists. One that has been written since the job began is taken to be a sibling's, and is left alone.
 
-**Still open.** `frame-that-writes-and-removes-a-file-leaves-no-older-one` is expected to fail.
+**Shown by** `frame-that-writes-and-removes-a-file-leaves-no-older-one` and `frame-that-renames-its-draft-leaves-no-older-one`.
 
-A user sees: an older file in `/tmp` is still there after a frame on another machine has written a file of that name and removed it again.
+**Cost.** Each local `unlink` or `rename` of a real program asks the daemon, unless it is known to be at home, and for such a file it waits for home. A frame that makes a folder, and writes and removes a file in it, now fails its job if an earlier run left that file at home.
+
+**Limits.** If home does not answer, its file stays and nothing is said.

@@ -1,9 +1,16 @@
-# files-96: appends bypass the keeper once a program has locked its log
+# files-96: appends bypassed the keeper once a program had locked its log
 
-A record lock on a log's proxy puts a real descriptor in its place ([streams-80](streams-80.md)). That stays after the lock has gone, so later appends are made with this machine's idea of the file's size.
-By reading, the same holds for a log that is opened while the program has a record lock on it, and for a shared opening that gets `O_APPEND` late ([files-95](files-95.md)).
+A record lock on a log's proxy puts a real descriptor in its place ([streams-80](streams-80.md)). Appends through that were made with this machine's idea of the file's size, and overwrote lines from another machine, with status 0.
+So were those to a log that was opened under a record lock, and those to an opening that had gone back to its holder for `flock` and been unlocked. And the keeper overwrote what was appended under a record lock.
 
-**Still open.** No fix was built. The proxy could be put back at the last unlock. But a lock also ends at the close of any descriptor of the file, and the real descriptor may have been copied or inherited meanwhile.
-To change only one of an opening's descriptors loses lines, as files-95 showed. The case is `frame-appends-to-a-log-that-it-once-locked`.
+**Fix.** The program keeps its real descriptor, but its writes stay trapped. Each append, with the lock or without, is made through a new opening, which goes to the keeper and learns the size there.
+This goes by the file, so copies and inherited descriptors need no care. An opening that `flock` took back seeks its keeper again when it is written without the lock.
 
-A user sees: a program that has once taken a record lock on a log on NFS, and later appends to it without the lock, can overwrite lines from another machine, with status 0.
+Putting the proxy back at the last unlock was not built: a lock also ends at any close, and to change only some of an opening's descriptors loses lines ([files-95](files-95.md)).
+
+**Shown by** `frame-appends-to-a-log-that-it-once-locked`, `frame-appends-to-a-log-that-it-once-flocked` and `appends-with-and-without-a-record-lock-are-all-kept`.
+
+**Cost.** Each such append costs as much as a shell's `>>` away from the keeper, and a move waits for it. The program loses its shortcuts. Its offset afterwards is the file's end, which may be past another writer's line unless it has the lock.
+One that has a filter of its own, and opens such a log under a record lock, now fails its job. This was not timed.
+
+[files-110](files-110.md) has what is left.

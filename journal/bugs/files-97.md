@@ -7,6 +7,6 @@ What was appended through the copy was then overwritten, with status 0.
 
 **Shown by** `frame-that-holds-its-logs-lock-appends-through-two-descriptors`.
 
-**Cost.** To take a log back looks at each of the program's descriptors. The copies now share in [files-96](files-96.md) once the lock has gone.
+**Cost.** To take a log back looks at each of the program's descriptors. [files-96](files-96.md) has what became of their appends.
 
 **Limits.** A second opening of the log, and another process's copy, stay proxies. Neither was staged.

@@ -6,6 +6,8 @@ But the handler itself is late, as the case shows by marking its own run.
 Since [moves-50](moves-50.md), a program that has opened a shared file with `O_APPEND` asks the job's registrar for the log's keeper (`gather_log`). It waits in `Syscall::await`, which keeps the thread stopped.
 The registrar is the node that began the job, and answers only in a settled view. So the wait lasts until the verdict if that node is silent, and for as long as any failures keep the view unsettled.
 
-**Still open.** `signal-reaches-a-frame-that-opens-a-log-while-its-origin-is-silent` fails. Its control opens the file without `O_APPEND` under the same fault, and passes.
+**Fix.** If the answer has taken 200 ms and a signal waits for a handler, the program is given a proxy, which is right at the keeper too. Its opening then seeks the keeper by itself, and the `open` returns.
 
-A user sees: A real program that opens a shared file for appending while a node is failing does not run its signal handlers until that node's verdict, although its own node is healthy.
+**Shown by** `signal-reaches-a-frame-that-opens-a-log-while-its-origin-is-silent`.
+
+**Limits.** A program with a seccomp filter of its own can have no proxy, and still waits. The first write to the log waits for the keeper, as a write to a file server does, and holds up handlers meanwhile.

@@ -12,8 +12,10 @@ the new one is made private, and then gets that group and mode. A folder that st
 
 **Cost.** Each such call asks the daemon, and away from home it waits for home's answer, unless it is in a folder that its family made with mode 700. This was not timed.
 
-**Still open.** ACLs are not copied, so the copy's group gets what the ACL's mask allowed. Home is not asked for `openat2`, or for a program that has changed its user. No fix was tried. The cases are
-`file-that-an-acl-closes-is-not-readable-where-a-frame-writes-it`, `private-file-is-not-readable-where-a-frame-writes-it-by-openat2` and `private-file-is-not-readable-where-a-frame-that-gave-up-root-writes-it`.
-Nor is a file of the job's first machine asked after once the `migrate` builtin has given a process another home.
+**What that left.** ACLs were not copied, so the copy's group got what the ACL's mask allowed. Home was not asked for `openat2`, or for a program that had changed its user. Now it is, and the new thing gets home's ACL,
+and a folder its default ACL too, with the rights of the program that made it. A file that is made under the name of another user's closed file stays private.
 
-A user sees: while a frame on another machine rewrites a private file in `/tmp`, others on that machine can read it, if an ACL kept them out, if the frame uses `openat2`, or if it has given up root.
+The cases are `file-that-an-acl-closes-is-not-readable-where-a-frame-writes-it`, `private-file-is-not-readable-where-a-frame-writes-it-by-openat2`, `private-file-is-not-readable-where-a-frame-that-gave-up-root-writes-it`
+and `private-folder-and-colleagues-file-stay-closed-where-a-frame-writes`. Home's answer is longer by those lists.
+
+**Limits.** The `migrate` builtin gives a process another home, whose files it then means, so the job's first machine is not asked. A folder that is made under the name of another user's gets only the umask.

@@ -1,8 +1,13 @@
-# streams-83: two jobs' appends to one log overwrite each other
+# streams-83: two jobs' appends to one log overwrote each other
 
-Each job has its own keeper for a log. Two jobs that were started on one machine may have them on two, and the file server then loses lines, as NFS does. Both jobs give status 0.
+Each job had its own keeper for a log. Two jobs that were started on one machine could have them on two, and the file server then lost lines. Both jobs gave status 0.
 
-**Still open.** No fix was built. One keeper for all jobs would make a job wait for another's node, and share its fate, which the promise to neighbours forbids between users.
-One keeper for each user would do, but registrars, the sweep and drains all count by job. The case is `two-jobs-append-to-one-log-on-the-server`.
+**Fix.** All the jobs that began on one machine, whoever's they are, have one keeper for a log. Their registrar is that machine's first node. Each opening is still made with its own job's rights.
+A claim for another job than the one that the keeper was named for goes by way of the keeper, which gives the log up if it is no longer in use. So a job that has ended draws no later job's log to its node.
 
-A user sees: if two jobs append to one file on NFS at the same time without locking it, lines can be lost, even though both were started on one machine.
+**Shown by** `two-jobs-append-to-one-log-on-the-server` and `two-users-programs-append-to-one-log-on-the-server`.
+
+**Cost.** A job's appends may wait for a node of another job that has the log open, or a file with the same inode number on another file system. A user who can choose such a number can so make another's appends slower,
+and can fail a job whose program can have no proxy. We took that for less harm than lost lines. The nodes' messages about logs have changed, and there is one more.
+
+**Limits.** Jobs that began on different machines have different keepers, and their appends are as on NFS.

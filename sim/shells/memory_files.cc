@@ -67,8 +67,7 @@ class MemoryFiles::OpenFile final : public File {
     files_.answer(std::move(done), data.size());
   }
 
-  void write_within(std::optional<std::uint64_t>, std::string data, RestOfWrite rest,
-                    FileCallback<std::size_t> done) override {
+  void write_within(WriteTerms, std::string data, RestOfWrite rest, FileCallback<std::size_t> done) override {
     if (rest.size == 0) return write(std::move(data), std::move(done));
     const auto ahead = aside_.extract(rest.id);
     if (!ahead || ahead.mapped().size() != rest.size)

@@ -129,9 +129,9 @@ bool has_same_size_and_time(const struct statx& status, const Entry& entry) {
   return status.stx_size == entry.size && time_of(status.stx_mtime).count() == entry.modified_ns;
 }
 
-std::string acl_of(const Handle& file) {
-  std::string acl(std::max<ssize_t>(getxattr(file.path().c_str(), acl_attribute, nullptr, 0), 0), '\0');
-  if (!acl.empty()) getxattr(file.path().c_str(), acl_attribute, acl.data(), acl.size());
+std::string acl_of(const Handle& file, const char* attribute = acl_attribute) {
+  std::string acl(std::max<ssize_t>(getxattr(file.path().c_str(), attribute, nullptr, 0), 0), '\0');
+  if (!acl.empty()) getxattr(file.path().c_str(), attribute, acl.data(), acl.size());
   return acl;
 }
 
@@ -257,6 +257,7 @@ Outcome carry_out(const local::Match& match) {
     const auto status = status_at(AT_FDCWD, path);
     if (status && (match.of_any_user || is_ours(*status))) {
       const Duration birth = birth_of(*status);
+      const Handle thing(AT_FDCWD, path, O_PATH);
       return Reply{
           .entries = {{.path = path,
                        .mode = status->stx_mode,
@@ -264,6 +265,8 @@ Outcome carry_out(const local::Match& match) {
                        .modified_ns = time_of(status->stx_mtime).count(),
                        .uid = status->stx_uid,
                        .gid = status->stx_gid,
+                       .acl = acl_of(thing),
+                       .default_acl = acl_of(thing, "system.posix_acl_default"),
                        .inode = status->stx_ino,
                        .born_ns = (birth != Duration{} ? birth : time_of(status->stx_ctime)).count()}}};
     }

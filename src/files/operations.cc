@@ -17,6 +17,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "files/acting_as.h"
 #include "os/fd.h"
 
 namespace vproc::files {
@@ -107,6 +108,18 @@ FileStatus status_from(const struct stat& found) {
                     found.st_dev,
                     found.st_ino,
                     found.st_mtim.tv_sec * 1'000'000'000 + found.st_mtim.tv_nsec};
+}
+
+// For a change to a file by a process that has given up root. The bits that it must lose are taken here,
+// since a file server goes by the rights with which the file was opened. So the change is safe even if this
+// thread cannot give up all of root's.
+ActingAs act_as_writer(const Descriptor& file, const std::optional<Maker>& maker) {
+  if (!maker || !ActingAs::is_root() || !S_ISREG(file.type())) return ActingAs(std::nullopt);
+  struct stat found {};
+  fstat(file.fd(), &found);
+  const mode_t lost = found.st_mode & (S_ISUID | ((found.st_mode & S_IXGRP) != 0 ? S_ISGID : 0));
+  if (lost != 0) fchmod(file.fd(), found.st_mode & ALLPERMS & ~lost);
+  return ActingAs(maker);
 }
 
 OrErrno<void> write_all_at(int fd, std::string_view data, off_t offset) {
@@ -268,11 +281,12 @@ OrErrno<std::size_t> Write::perform(Descriptor& file) const {
   std::string whole = file.take_aside(rest.id);
   if (whole.size() != rest.size) return tl::unexpected(rest_is_missing);
   std::string_view allowed = whole.empty() ? data : whole.insert(0, data);
-  if (size_limit && S_ISREG(file.type()) && !data.empty()) {
+  if (terms.size_limit && S_ISREG(file.type()) && !data.empty()) {
     const std::uint64_t start = offset_of_next_write(file.fd());
-    if (start >= *size_limit) return tl::unexpected(EFBIG);
-    allowed = allowed.substr(0, *size_limit - start);
+    if (start >= *terms.size_limit) return tl::unexpected(EFBIG);
+    allowed = allowed.substr(0, *terms.size_limit - start);
   }
+  const ActingAs writer = act_as_writer(file, terms.maker);
   const auto count = file.write(allowed);
   if (!count || !file.may_be_remote()) return count;
   return uninterrupted([&] { return file.flush(); }).map([&] { return *count; });
@@ -292,6 +306,7 @@ OrErrno<void> Lock::perform(Descriptor& file) const {
 OrErrno<std::string> Apply::perform(Descriptor& file) const {
   const int fd = file.fd();
   const auto offset = static_cast<off_t>(call.offset);
+  const ActingAs writer = act_as_writer(file, call.maker);
   switch (call.kind) {
     case FileCall::Kind::describe: {
       struct stat found {};

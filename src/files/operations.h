@@ -59,7 +59,7 @@ struct Read {
 };
 struct Write {
   std::string data;
-  std::optional<std::uint64_t> size_limit;
+  WriteTerms terms;
   std::vector<std::uint32_t> pieces;  // As for File::write_pieces, unless empty.
   RestOfWrite rest;
   OrErrno<std::size_t> perform(Descriptor& file) const;

@@ -15,13 +15,13 @@ class RealFile : public File {
   void write(std::string data, FileCallback<std::size_t> done) final {
     ask(Write{std::move(data)}, decoding(std::move(done)));
   }
-  void write_within(std::optional<std::uint64_t> size_limit, std::string data, RestOfWrite rest,
+  void write_within(WriteTerms terms, std::string data, RestOfWrite rest,
                     FileCallback<std::size_t> done) final {
-    ask(Write{std::move(data), size_limit, {}, rest}, decoding(std::move(done)));
+    ask(Write{std::move(data), terms, {}, rest}, decoding(std::move(done)));
   }
   void write_pieces(std::string data, const std::vector<std::uint32_t>& sizes,
                     FileCallback<std::size_t> done) final {
-    ask(Write{std::move(data), std::nullopt, sizes}, decoding(std::move(done)));
+    ask(Write{std::move(data), {}, sizes}, decoding(std::move(done)));
   }
   void seek(std::int64_t offset, int whence, FileCallback<std::uint64_t> done) final {
     ask(Seek{offset, whence}, decoding(std::move(done)));

@@ -42,6 +42,12 @@ inline bool is_kernels_file(std::string_view path) {
   return path.starts_with("/proc/") || path.starts_with("/sys/") || path.starts_with("/dev/");
 }
 
+// What binds the process that makes a write to a regular file.
+struct WriteTerms {
+  std::optional<std::uint64_t> size_limit;  // Its RLIMIT_FSIZE.
+  std::optional<Maker> maker;               // Its rights, unless they are the job's.
+};
+
 // What follows a write that is too long for one message. It is sent ahead by FileCall::Kind::set_aside.
 struct RestOfWrite {
   std::uint64_t id = 0, size = 0;
@@ -62,6 +68,7 @@ struct FileCall {
   Kind kind = Kind::describe;
   std::uint64_t offset = 0, size = 0;
   std::string data;
+  std::optional<Maker> maker;  // For `write` and `truncate`, as in WriteTerms.
   bool only_looks() const { return kind <= Kind::read; }
 };
 struct OpenFileStatus {
@@ -83,9 +90,9 @@ class File {
   // Nothing read means the end of the file.
   virtual void read(std::size_t limit, Until until, FileCallback<std::string> done) = 0;
   virtual void write(std::string data, FileCallback<std::size_t> done) = 0;
-  // As a process whose RLIMIT_FSIZE is `size_limit` would, but with no signal.
-  virtual void write_within(std::optional<std::uint64_t> /*size_limit*/, std::string data,
-                            RestOfWrite /*rest*/, FileCallback<std::size_t> done) {
+  // As such a process would, but with no signal.
+  virtual void write_within(WriteTerms /*terms*/, std::string data, RestOfWrite /*rest*/,
+                            FileCallback<std::size_t> done) {
     write(std::move(data), std::move(done));
   }
   // With one write for each piece, until one is not taken whole. `sizes` add up to the size of `data`.

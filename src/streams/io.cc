@@ -44,8 +44,8 @@ Io::Io(Task task, Stream stream) : call_(std::make_shared<Call>()) {
 Io Io::read(Stream stream, std::size_t limit, Until until) {
   return Io({Read{static_cast<std::uint32_t>(std::min(limit, chunk_size)), until}}, std::move(stream));
 }
-Io Io::write(Stream stream, std::string data, std::optional<std::uint64_t> size_limit, RestOfWrite rest) {
-  Io io({Write{std::move(data), size_limit}}, std::move(stream));
+Io Io::write(Stream stream, std::string data, WriteTerms terms, RestOfWrite rest) {
+  Io io({Write{std::move(data), terms}}, std::move(stream));
   io.call_->rest = rest;
   return io;
 }

@@ -52,10 +52,9 @@ class Io {
   static Io read(Stream stream, std::size_t limit, Until until = Until::any);
   // Ends when the stream's home has all of `data`, so whatever the process does next comes after it. Up
   // to PIPE_BUF bytes stay together. EPIPE, which a lost pipe gives too, raises SIGPIPE.
-  // A regular file takes nothing beyond the offset `size_limit`: that gives EFBIG, and raises SIGXFSZ.
+  // A regular file takes nothing beyond the limit in `terms`: that gives EFBIG, and raises SIGXFSZ.
   // With a `rest` that the caller has set aside, `data` must fit one request, and the count may be short.
-  static Io write(Stream stream, std::string data, std::optional<std::uint64_t> size_limit = std::nullopt,
-                  RestOfWrite rest = {});
+  static Io write(Stream stream, std::string data, WriteTerms terms = {}, RestOfWrite rest = {});
   // For poll: ends when a read, or a write of PIPE_BUF bytes, would not wait. It takes and raises nothing.
   // `count` is 1 if that is because the other end is closed.
   static Io await(Stream stream, Direction direction);

@@ -30,7 +30,8 @@ struct Entry {
   bool is_in_use = false;
   int error = 0;  // Why it, or a folder's contents, cannot be read.
   std::uint32_t uid = 0, gid = 0;
-  std::string acl;  // As its extended attribute has it.
+  std::string acl;          // As its extended attribute has it.
+  std::string default_acl;  // Of a folder that a Match has found.
   std::uint64_t inode = 0;
   std::int64_t born_ns = 0;  // 0 if the file system does not say.
   Duration unchanged_for{};

@@ -57,7 +57,7 @@ struct Read {
 };
 struct Write {
   std::string data;
-  std::optional<std::uint64_t> size_limit;  // The writer's RLIMIT_FSIZE.
+  WriteTerms terms;
 };
 struct Await {
   Direction direction = Direction::in;

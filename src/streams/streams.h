@@ -51,7 +51,7 @@ class Streams {
   Stream adopt(const Job& job, std::shared_ptr<File> file, int flags);
   // For a shared file that a real program here has opened for appending. If its keeper is this node, it stays
   // so while the job has real programs here.
-  void seek_keeper(JobId job, std::uint64_t inode, std::function<void(bool is_here)> done);
+  void seek_keeper(const Job& job, std::uint64_t inode, std::function<void(bool is_here)> done);
   // Descriptors 0, 1 and 2 for a job's first process. They lead to the client of whichever job uses them.
   Descriptors client_descriptors(const ClientLayout& layout);
 

@@ -51,7 +51,14 @@ std::string describe_absence(std::string_view path, std::string_view machine, st
 }
 
 FileAtHome facts_of(const local::Entry& file) {
-  return {file.mode, file.gid, file.size, file.inode, file.modified_ns};
+  return {file.mode, file.gid, file.size, file.inode, file.modified_ns, file.acl, file.default_acl};
+}
+
+// Who may use what `maker` is about to make in the place of that. Another user's file passes on no rights.
+std::optional<FileAtHome> model_for(std::uint32_t maker, const local::Entry& older) {
+  if (older.uid == maker) return facts_of(older);
+  if (!S_ISREG(older.mode) || ((older.mode & S_IROTH) != 0 && older.acl.empty())) return std::nullopt;
+  return FileAtHome{.mode = S_IFREG | S_IRUSR | S_IWUSR, .gid = older.gid};
 }
 
 std::size_t bytes_in(const std::vector<std::string>& words) {
@@ -613,6 +620,7 @@ void Locality::seek(Vproc& process, const Sought& sought, std::function<void(boo
 }
 
 void Locality::inquire(Vproc& process, const Sought& sought, OnFound done) {
+  if (sought.aim == Sought::Aim::clear) return clear_at_home(process, sought, done);
   if (sought.aim < Sought::Aim::use) return seek_at_home(process, sought, done);
   vet(process, sought, [done = std::move(done)](std::optional<Error> error) { done(error, {}); });
 }
@@ -625,27 +633,52 @@ void Locality::seek_at_home(Vproc& process, const Sought& sought, const OnFound&
   const std::string& path = sought.thing.name;
   if (sought.only_asks && !is_away(process)) return done(Error::refused, {});  // It need not ask again.
   if (path.size() > longest_name || !is_away(process) || is_familys(process, path)) return done({}, {});
+  const bool wants_model = sought.aim == Aim::describe && sought.only_asks;
+  ask_home(process, {path, "", /*of_any_user=*/wants_model},
+           [=, this, pid = process.pid()](const OrErrno<local::Reply>& reply) {
+             Vproc* caller = kernel_.find(pid);
+             if (caller == nullptr || !reply || reply->entries.empty()) return done({}, {});
+             // One that is about to make that name here only wants to know who may use home's.
+             if (wants_model) return done({}, model_for(sought.owner, reply->entries.front()));
+             // The argument that it has missed means home's file.
+             if (bond_to(*caller, path) != nullptr)
+               Kernel::change_ties(*caller).remove({Kind::file, path}, caller->memory());
+             if (!sought.cannot_move && !is_ready_for(*caller, path)) return done(Error::interrupted, {});
+             const local::Entry& missed = reply->entries.front();
+             const bool is_older = missed.born_ns < caller->job().began_ns;
+             const bool is_file = S_ISREG(missed.mode), is_folder = S_ISDIR(missed.mode);
+             if (is_file && sought.aim == Aim::overwrite) return done({}, {});
+             if (is_file && (sought.aim == Aim::remove || (sought.aim == Aim::unlink && is_older)))
+               return remove_at_home(*caller, missed, done);
+             if (is_older && (is_file || is_folder) && sought.aim == Aim::describe) {
+               if (is_file) looks_.note(*caller, {path, Looked::How::stood_in});
+               return done({}, facts_of(missed));
+             }
+             if (is_older && !(is_folder && sought.aim == Aim::test))
+               tell_of_absence(caller->job().id, path, home_of(*caller));
+             done({}, {});
+           });
+}
+
+// On one machine the older file would have gone with the process's own. It is removed only if nothing could
+// have stopped the process there, as a folder that exists might have. Otherwise the job fails.
+void Locality::clear_at_home(const Vproc& process, const Sought& sought, const OnFound& done) {
+  const std::string& path = sought.thing.name;
+  const Bond* bond = bond_to(process, path);
+  if (!is_away(process) || bond == nullptr || !bond->replaces || is_in_whole_folder(process, path) ||
+      looks_.has_heard_of(process.job().id, path))
+    return done({}, {});
+  const bool may_remove = !sought.only_asks && !bond->maker && !places_.is_inside(folder_of(path));
   ask_home(process, {path}, [=, this, pid = process.pid()](const OrErrno<local::Reply>& reply) {
-    Vproc* caller = kernel_.find(pid);
+    const Vproc* caller = kernel_.find(pid);
     if (caller == nullptr || !reply || reply->entries.empty()) return done({}, {});
-    // One that is about to make that name here only wants to know who may use home's.
-    if (sought.aim == Aim::describe && sought.only_asks) return done({}, facts_of(reply->entries.front()));
-    // The argument that it has missed means home's file.
-    if (bond_to(*caller, path) != nullptr)
-      Kernel::change_ties(*caller).remove({Kind::file, path}, caller->memory());
-    if (!sought.cannot_move && !is_ready_for(*caller, path)) return done(Error::interrupted, {});
-    const local::Entry& missed = reply->entries.front();
-    const bool is_older = missed.born_ns < caller->job().began_ns;
-    const bool is_file = S_ISREG(missed.mode), is_folder = S_ISDIR(missed.mode);
-    if (is_file && sought.aim == Aim::overwrite) return done({}, {});
-    if (is_file && (sought.aim == Aim::remove || (sought.aim == Aim::unlink && is_older)))
-      return remove_at_home(*caller, missed, done);
-    if (is_older && (is_file || is_folder) && sought.aim == Aim::describe) {
-      if (is_file) looks_.note(*caller, {path, Looked::How::stood_in});
-      return done({}, facts_of(missed));
-    }
-    if (is_older && !(is_folder && sought.aim == Aim::test))
-      tell_of_absence(caller->job().id, path, home_of(*caller));
+    const local::Entry& older = reply->entries.front();
+    const std::int64_t began = caller->job().began_ns;
+    if (older.born_ns >= began || (S_ISREG(older.mode) && older.modified_ns >= began))
+      return done({}, {});  // A sibling has that name there.
+    if (may_remove && S_ISREG(older.mode) && (older.mode & S_IWUSR) != 0)
+      return remove_at_home(*caller, older, done);
+    tell_of_absence(caller->job().id, path, home_of(*caller));
     done({}, {});
   });
 }

@@ -93,6 +93,7 @@ class Locality final : public TieKeeper {
   // Gives Deliveries::node_lost if no node is up there.
   void ask_home(const Vproc& process, local::Match match, FileCallback<local::Reply> done);
   void seek_at_home(Vproc& process, const Sought& sought, const OnFound& done);
+  void clear_at_home(const Vproc& process, const Sought& sought, const OnFound& done);
   void remove_at_home(const Vproc& process, const local::Entry& file, const OnFound& done);
   void vet(Vproc& process, const Sought& sought, std::function<void(std::optional<Error>)> done);
   void share(const Vproc& process, const Sought& sought, const std::function<void(bool is_moving)>& done);

@@ -134,6 +134,7 @@ struct Sought {
     unlink,     // As `find`. For such a caller, a file from before the job is removed there, and told of.
     overwrite,  // As `find`, for a program that does away with a file of that name whatever it holds.
     remove,     // The same, when that program removes it. If the caller cannot go home, that is done for it.
+    clear,      // The caller has removed or renamed a file here, which may have been meant to replace home's.
     // A name on the way to a file is that of `owner`, who may have put it there in place of the one at home.
     // These may also give `not_permitted`, or `unavailable` if home cannot tell.
     use,
@@ -143,7 +144,8 @@ struct Sought {
   Thing thing;
   std::uint32_t owner = 0;
   bool cannot_move = false;  // As between a vfork and an exec.
-  bool only_asks = false;    // The caller is not to be moved for the answer, or taken to hold the lock.
+  bool only_asks = false;  // The caller is not to be moved for the answer, or taken to hold the lock. Nothing
+                           // is removed for it.
 };
 
 // One of the user's own.
@@ -151,6 +153,7 @@ struct FileAtHome {
   std::uint32_t mode = 0, gid = 0;
   std::uint64_t size = 0, inode = 0;
   std::int64_t modified_ns = 0;
+  std::string acl, default_acl;  // As their extended attributes have them.
 };
 
 class Ties {

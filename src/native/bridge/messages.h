@@ -126,7 +126,7 @@ struct Read {
 };
 struct Write {
   std::string data;
-  std::optional<std::uint64_t> size_limit;
+  WriteTerms terms;
   RestOfWrite rest;
 };
 struct Await {

@@ -174,6 +174,11 @@ Task use_socket(Syscall& call);
 // logs.cc
 Task gather_log(Syscall& call, int fd, int flags);  // For a call that has returned.
 Task begin_to_append(Syscall& call);  // For an fcntl that may set O_APPEND on a real descriptor.
+// Whether the call's real descriptor appends to a log that has had its keeper elsewhere.
+bool appends_to_far_log(const Syscall& call);
+// For such a call: gives a new opening of that log, which goes to its keeper. Null if there can be none.
+Task open_at_keeper(Syscall& call, Stream& log);
+Task catch_up_with_keeper(Syscall& call, bool moves_offset);  // After a write to that opening.
 // These answer a call on a proxy only if that is a shared log's, and the log can be opened here.
 Task take_log_back(Syscall& call,
                    Stream log);  // The call is made again, with a real descriptor in its place.
@@ -181,6 +186,7 @@ Task use_log_here(Syscall& call, Stream log,
                   int index);  // It is made on another opening, and the proxy stays.
 
 // making.cc
+std::optional<Maker> maker_of(const Syscall& call);  // Empty if the caller has its job's rights.
 Task make(Syscall& call);
 bool is_look(const Syscall& call);
 Task look(Syscall& call);

@@ -265,7 +265,7 @@ Task truncate_or_sync(Syscall& call) {
   if (is_too_large) co_await describe(call, proxy->stream(), found);
   if (call.is_answered()) co_return;
   if (found && call.arg(1) > found->file.size) co_return refuse_for_size(call);
-  const FileCall what{.kind = kind, .size = call.arg(1)};
+  const FileCall what{.kind = kind, .size = call.arg(1), .maker = maker_of(call)};
   IoResult result;
   co_await on_file(call, proxy->stream(), what, result);
   call.answer(outcome_of(result));

@@ -1,6 +1,7 @@
 // Appends from two machines overwrite each other, so a job's are made at the log's keeper
 // (streams/home/logs.h). A program that opens a log there keeps the real descriptor. Anywhere else it gets a
-// proxy in its place.
+// proxy in its place. One that needs the real descriptor for a record lock has each append sent to the
+// keeper.
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/kcmp.h>
@@ -15,6 +16,8 @@
 
 namespace vproc::native::calls {
 namespace {
+
+constexpr Duration signal_patience = 200ms;
 
 // A message with no bytes and one descriptor.
 struct Parcel {
@@ -122,6 +125,63 @@ Task put_proxy_in_place(Syscall& call, int fd, int flags, bool& is_done) {
   if (proxy) co_await replace_descriptor(call, fd, std::move(proxy), is_done);
 }
 
+// For a program that is left a real descriptor away from the keeper.
+Task watch_appends(Syscall& call, procfs::Inode log, bool& is_done) {
+  bool has_failed = call.process.traits.has_own_filter;
+  if (!has_failed) co_await trap_use_of_logs(call, &DistantKinds::writable_file, has_failed);
+  if (has_failed) co_return;
+  call.process.services().far_logs.insert(log);
+  remove_shortcuts(call);
+  is_done = true;
+}
+
+void tell_of_risk(Syscall& call, int fd) {
+  call.self.add_notice({fmt::format(
+      "appends to {} from two machines may overwrite each other, since a program's could not be sent to the "
+      "machine that makes the others",
+      procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", fd)))});
+}
+
+bool is_for_appending(long flags) {
+  return (flags & (O_APPEND | O_PATH)) == O_APPEND && (flags & O_ACCMODE) != O_RDONLY;
+}
+
+// Gives `work` the opening behind the call's descriptor, on another thread. Nothing is done unless that
+// appends, since the program may have put one there that it can only read.
+Task with_own_log(Syscall& call, std::function<void(const RealFd& own, int flags)> work) {
+  const auto use = [work, pid = call.process.real_pid(), fd = call.int_arg(0)] {
+    const RealFd own = RealFd::borrow(pid, fd);
+    if (const int flags = fcntl(own.get(), F_GETFL); own && is_for_appending(flags)) work(own, flags);
+    return OrErrno<bool>(true);
+  };
+  const std::string lane = procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", call.int_arg(0)));
+  const auto start = [&](const std::function<void()>& done) {
+    call.process.services().agent.workers().run(std::hash<std::string>{}(lane), use,
+                                                [done](const OrErrno<bool>&) { done(); });
+  };
+  co_await call.await(start);
+}
+
+// The answer may wait for a silent node's verdict, and a signal must not. A proxy is right at the keeper too.
+Task seek_keeper(Syscall& call, std::uint64_t inode, bool& is_here) {
+  Services& services = call.process.services();
+  const auto answer = std::make_shared<std::optional<bool>>();
+  services.streams.seek_keeper(inode, [weak = std::weak_ptr(answer), &waiter = call.self](bool given) {
+    const auto still_wanted = weak.lock();
+    if (still_wanted == nullptr) return;
+    *still_wanted = given;
+    waiter.wake();
+  });
+  for (const Instant since = services.timers.now(); !*answer; co_await call.changed()) {
+    call.process.wake_within(signal_patience);
+    if (services.timers.now() - since < signal_patience || call.process.traits.has_own_filter) continue;
+    const procfs::ThreadStatus status = procfs::status(call.tracee.tid());
+    const SignalMask pending = status.pending_for_thread | status.pending_for_process | call.self.pending();
+    if ((pending & ~status.blocked & status.caught) != 0) co_return;
+  }
+  is_here = **answer;
+}
+
 // It may have been opened before an earlier keeper's last append.
 Task learn_size(Syscall& call, int fd, const std::string& lane) {
   const auto look = [link = procfs::path(call.tracee.tid(), fmt::format("fd/{}", fd))] {
@@ -207,7 +267,7 @@ Task skip(Syscall& call) {
 }  // namespace
 
 Task gather_log(Syscall& call, int fd, int flags) {
-  if ((flags & (O_APPEND | O_PATH)) != O_APPEND || (flags & O_ACCMODE) == O_RDONLY) co_return;
+  if (!is_for_appending(flags)) co_return;
   Services& services = call.process.services();
   const auto file = procfs::inode_behind(call.tracee.tid(), fd);
   const std::string path = procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", fd));
@@ -216,23 +276,46 @@ Task gather_log(Syscall& call, int fd, int flags) {
       services.places->is_local(path))
     co_return;
 
-  const auto is_here = std::make_shared<bool>();
-  const auto seek = [&](const std::function<void()>& done) {
-    services.streams.seek_keeper(file->number, [is_here, done](bool answer) {
-      *is_here = answer;
-      done();
-    });
-  };
-  co_await call.await(seek);
-  if (*is_here) co_return co_await learn_size(call, fd, path);
-  if (has_record_lock(call, *file)) co_return;  // As after take_log_back.
+  bool is_here = false;
+  co_await seek_keeper(call, file->number, is_here);
+  if (is_here) co_return co_await learn_size(call, fd, path);
   bool is_done = false;
-  co_await put_proxy_in_place(call, fd, flags, is_done);
-  if (is_done) co_return;
-  call.self.add_notice({fmt::format(
-      "appends to {} from two machines may overwrite each other, since a program's could not be sent to the "
-      "machine that makes the others",
-      path)});
+  if (has_record_lock(call, *file)) {
+    co_await watch_appends(call, *file, is_done);
+  } else {
+    co_await put_proxy_in_place(call, fd, flags, is_done);
+  }
+  if (!is_done) tell_of_risk(call, fd);
+}
+
+bool appends_to_far_log(const Syscall& call) {
+  const std::set<procfs::Inode>& logs = call.process.services().far_logs;
+  if (logs.empty() || !call.process.traits.log_filters.writable_file) return false;
+  const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
+  if (!file || !logs.contains(*file)) return false;
+  const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", call.int_arg(0)));
+  return is_for_appending(static_cast<long>(procfs::field(info, "flags:", 8)));
+}
+
+// The program's own opening may have a lock, and so cannot leave. And the keeper asks the server for the size
+// before a new opening is written, as a client does for one who has just taken a lock.
+Task open_at_keeper(Syscall& call, Stream& log) {
+  const auto anew = std::make_shared<RealFd>();
+  const auto reopen = [anew](const RealFd& own, int flags) {
+    *anew = RealFd::reopen(own.get(), O_WRONLY | O_NONBLOCK | (flags & (O_APPEND | O_SYNC)));
+  };
+  co_await with_own_log(call, reopen);
+  if (*anew) log = call.process.services().streams.adopt(std::move(*anew), S_IFREG, O_WRONLY | O_APPEND);
+  if (log == nullptr) tell_of_risk(call, call.int_arg(0));
+}
+
+Task catch_up_with_keeper(Syscall& call, bool moves_offset) {
+  const auto refresh = [moves_offset](const RealFd& own, int) {
+    struct statx file {};
+    statx(own.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &file);
+    if (moves_offset) ::lseek(own.get(), 0, SEEK_END);
+  };
+  co_await with_own_log(call, refresh);
 }
 
 // As fdopen does for "a". A locked opening must stay the one that it is. So must a shared one, or its other
@@ -248,8 +331,7 @@ Task begin_to_append(Syscall& call) {
   if (call.result() == 0) co_await gather_log(call, call.int_arg(0), flags | O_APPEND);
 }
 
-// A file server's clients look at a file afresh when they lock it, so such a program needs no keeper. The
-// lock is the process's own, and so may be taken through another opening.
+// The lock is the process's own, and so may be taken through another opening.
 Task take_log_back(Syscall& call, Stream log) {
   RealFd file;
   co_await open_log_here(call, log, file);
@@ -264,9 +346,11 @@ Task take_log_back(Syscall& call, Stream log) {
     if (offset.error == EINTR || call.is_running() || call.was_interrupted()) co_return call.restart();
     if (offset.error != 0 || ::lseek(file.get(), static_cast<off_t>(offset.count), SEEK_SET) < 0) co_return;
   }
+  const auto inode = procfs::inode_behind(getpid(), file.get());
   co_await skip(call);
-  bool is_done = false;
-  co_await replace_descriptor(call, call.int_arg(0), std::move(file), is_done);
+  bool is_watched = false, is_done = false;
+  if (inode) co_await watch_appends(call, *inode, is_watched);
+  if (is_watched) co_await replace_descriptor(call, call.int_arg(0), std::move(file), is_done);
   if (is_done && proxy) co_await replace_copies(call, *proxy, call.int_arg(0));
   if (is_done) co_return call.restart();
   call.fail(ENOLCK);

@@ -8,10 +8,12 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 #include <sys/vfs.h>
+#include <sys/xattr.h>
 
 #include <cstring>
 #include <filesystem>
 
+#include "files/acting_as.h"
 #include "files/links.h"
 #include "native/calls/calls.h"
 #include "native/move/setting.h"
@@ -45,21 +47,6 @@ std::string absolute(const Syscall& call, int folder, std::string path) {
 std::string path_argument(const Syscall& call, int folder_index, int path_index) {
   const int folder = folder_index == no_folder_argument ? AT_FDCWD : call.int_arg(folder_index);
   return absolute(call, folder, string_at(call, call.arg(path_index)));
-}
-
-std::optional<Maker> maker_of(const Syscall& call) {
-  if (!call.process.traits.has_changed_user || geteuid() != 0) return std::nullopt;
-  const std::string status = procfs::read(call.tracee.tid(), "status");
-  const auto for_files = [&](std::string_view key) {
-    const std::size_t end = status.find('\n', status.find(key));
-    const std::size_t last = end != std::string::npos ? status.rfind('\t', end) : std::string::npos;
-    return last != std::string::npos ? static_cast<std::uint32_t>(std::strtoul(&status[last], nullptr, 10))
-                                     : ~0U;
-  };
-  const Maker maker{for_files("Uid:"), for_files("Gid:")};
-  const bool has_our_capabilities = procfs::field(status, "CapEff:", 16) ==
-                                    procfs::field(procfs::read(procfs::self, "status"), "CapEff:", 16);
-  return maker.uid == 0 && has_our_capabilities ? std::nullopt : std::optional(maker);
 }
 
 void note_made(const Syscall& call, Made made) {
@@ -102,6 +89,15 @@ Task seek(Syscall& call, Sought sought, std::optional<FileAtHome>* file = nullpt
   call.answer(result);
   if (file != nullptr) *file = reply.file;
   if (reply.error == Error::interrupted) co_await await_departure(call);
+}
+
+// For a call that has taken that name from a file.
+Task clear_at_home(Syscall& call, std::string path, bool is_plain) {
+  if (call.process.is_known_to_be_home || ties::is_systems(path)) co_return;
+  const Sought sought{.aim = Sought::Aim::clear,
+                      .thing = {Kind::file, std::move(path)},
+                      .only_asks = !is_plain || !is_unconfined(call.process)};
+  co_await seek(call, sought);
 }
 
 // On another thread, since it may wait for a file server.
@@ -167,41 +163,61 @@ void note_change(const Syscall& call, const LocalName& before) {
   if (before.is_stand_in && call.result() == 0) call.self.note(Looked{before.path, Looked::How::stood_in});
 }
 
-// For something new that only its owner may use. It stays so if its group would be the wrong one.
-void give_rights_of(const FileAtHome& model, const RealFd& thing) {
+bool give_acl(const RealFd& thing, const char* attribute, const std::string& acl) {
+  return acl.empty() || fsetxattr(thing.get(), attribute, acl.data(), acl.size(), 0) == 0;
+}
+
+// For something new that only its owner may use. It stays so if its group would be the wrong one, or if it
+// cannot have the model's access lists.
+void give_rights_of(const FileAtHome& model, const RealFd& thing, const std::optional<Maker>& maker) {
+  const files::ActingAs owner(maker);
   struct stat made {};
-  if (fstat(thing.get(), &made) != 0 || made.st_uid != geteuid() ||
+  if (owner.error() != 0 || fstat(thing.get(), &made) != 0 || made.st_uid != files::ActingAs::user() ||
       ((made.st_mode ^ model.mode) & S_IFMT) != 0)
     return;
-  const bool is_alike_for_all = (model.mode >> 3 & S_IRWXO) == (model.mode & S_IRWXO);
-  if (fchown(thing.get(), made.st_uid, model.gid) == 0 || is_alike_for_all)
+  const bool is_alike_for_all = model.acl.empty() && (model.mode >> 3 & S_IRWXO) == (model.mode & S_IRWXO);
+  if ((fchown(thing.get(), made.st_uid, model.gid) == 0 || is_alike_for_all) &&
+      give_acl(thing, "system.posix_acl_default", model.default_acl) &&
+      give_acl(thing, "system.posix_acl_access", model.acl))
     fchmod(thing.get(),
            (model.mode & (S_ISDIR(model.mode) ? ALLPERMS : ACCESSPERMS)) | (made.st_mode & S_IRWXU));
 }
 
-void give_folder_rights_of(const FileAtHome& model, const std::string& path) {
-  give_rights_of(model, RealFd::open(path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW));
+void give_folder_rights_of(const FileAtHome& model, const std::string& path,
+                           const std::optional<Maker>& maker) {
+  give_rights_of(model, RealFd::open(path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW), maker);
 }
 
-// For a call that is about to make a name, where at home it would find the user's own file or folder. If that
-// is closed to others, it is given as `model`, and the call makes something private.
+// For a call that is about to make a name, where at home it would find a file, or the user's own folder. If
+// that may be closed to somebody, it is given as `model`, and the call makes something private.
 Task keep_private(Syscall& call, std::string path, int mode_index, mode_t type,
                   std::optional<FileAtHome>& model) {
-  if ((call.arg(mode_index) & (S_IRWXG | S_IRWXO)) == 0 || call.process.traits.has_changed_user ||
-      call.process.is_known_to_be_home || !places_of(call).ties(ties::normal_path(path)))
+  auto how = call.number() == SYS_openat2 ? call.tracee.load<open_how>(call.arg(2)) : std::nullopt;
+  if (how && (how->resolve & RESOLVE_IN_ROOT) != 0)
+    path = absolute(call, call.int_arg(0), "./" + string_at(call, call.arg(1)));
+  const std::uint64_t mode = how ? how->mode : call.arg(mode_index);
+  if ((mode & (S_IRWXG | S_IRWXO)) == 0 || call.process.is_known_to_be_home ||
+      !places_of(call).ties(ties::normal_path(path)))
     co_return;
   LocalName name;
   co_await locate(call, std::move(path), name);
   if (name.path.empty() || name.mode != 0) co_return;
-  const Sought sought{.aim = Sought::Aim::describe, .thing = {Kind::file, name.path}, .only_asks = true};
+  const Sought sought{.aim = Sought::Aim::describe,
+                      .thing = {Kind::file, name.path},
+                      .owner = maker_of(call).value_or(Maker{geteuid()}).uid,
+                      .only_asks = true};
   while (!call.process.can_ask()) co_await call.changed();
   const auto reply = call.process.ask([&] { call.self.seek(sought); });
   while (!*reply) co_await call.changed();
   if ((*reply)->error == Error::refused) call.process.is_known_to_be_home = true;
   const std::optional<FileAtHome>& found = (*reply)->file;
-  if (!found || (found->mode & S_IFMT) != type || (found->mode & S_IROTH) != 0) co_return;
+  if (!found || (found->mode & S_IFMT) != type) co_return;
+  if ((found->mode & S_IROTH) != 0 && found->acl.empty() && found->default_acl.empty()) co_return;
   model = found;
-  call.rewritten.set_arg(mode_index, call.arg(mode_index) & S_IRWXU);
+  if (!how) co_return call.rewritten.set_arg(mode_index, mode & S_IRWXU);
+  how->mode &= S_IRWXU;
+  call.rewritten.set_arg(2, call.stash(*how));
+  call.rewritten.set_arg(3, std::min<Address>(call.arg(3), sizeof *how));
 }
 
 // For a call that has failed for want of a name, which may be `path`.
@@ -243,6 +259,8 @@ Task rename(Syscall& call, std::string from, std::string to, int flags) {
   note_change(call, moved);
   if (call.result() == -ENOENT) co_return co_await seek_source(call, std::move(from));
   if (call.result() != 0) co_return;
+  if (S_ISREG(moved.mode) && flags != RENAME_EXCHANGE && moved.path != older.path)
+    co_await clear_at_home(call, moved.path, moved.path == from);
   if (S_ISREG(moved.mode)) call.self.note(Looked{moved.path, Looked::How::removed});
   co_await locate(call, to, target);
   if (target.path.empty()) co_return;
@@ -270,7 +288,7 @@ Task make_folder(Syscall& call, std::string path, int mode_index) {
   co_await locate(call, std::move(path), name);
   if (name.path.empty()) co_return;
   const bool is_new = call.result() == 0;
-  if (is_new && model) give_folder_rights_of(*model, name.path);
+  if (is_new && model) give_folder_rights_of(*model, name.path, maker_of(call));
   note_made(call, {.thing = {Kind::file, std::move(name.path)},
                    .use = is_new ? Use::made : Use::touched,
                    .whole = is_new && (call.arg(mode_index) & 077) == 0,
@@ -399,7 +417,7 @@ Task stand_in(Syscall& call, std::string path, FileAtHome real) {
     if (mkdir(path.c_str(), S_IRWXU) != 0) return false;
     const std::array times{mark_of_stand_in, time_of(real)};
     utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW);
-    give_folder_rights_of(real, path);
+    give_folder_rights_of(real, path, std::nullopt);
     return true;
   };
   bool is_new = false;
@@ -677,6 +695,21 @@ Task connect(Syscall& call) {
 
 }  // namespace
 
+std::optional<Maker> maker_of(const Syscall& call) {
+  if (!call.process.traits.has_changed_user || geteuid() != 0) return std::nullopt;
+  const std::string status = procfs::read(call.tracee.tid(), "status");
+  const auto for_files = [&](std::string_view key) {
+    const std::size_t end = status.find('\n', status.find(key));
+    const std::size_t last = end != std::string::npos ? status.rfind('\t', end) : std::string::npos;
+    return last != std::string::npos ? static_cast<std::uint32_t>(std::strtoul(&status[last], nullptr, 10))
+                                     : ~0U;
+  };
+  const Maker maker{for_files("Uid:"), for_files("Gid:")};
+  const bool has_our_capabilities = procfs::field(status, "CapEff:", 16) ==
+                                    procfs::field(procfs::read(procfs::self, "status"), "CapEff:", 16);
+  return maker.uid == 0 && has_our_capabilities ? std::nullopt : std::optional(maker);
+}
+
 // In pieces, since the page after the string may be unmapped.
 std::string string_at(const Syscall& call, Address at) {
   constexpr std::size_t piece_size = 256;
@@ -704,7 +737,7 @@ Task create(Syscall& call, int folder_index, int path_index, int flags) {
   const bool is_plain = !may_be_local && !writes && !may_wait && (flags & O_APPEND) == 0;
   if (call.is_answered() ? call.result() != -ENOENT : is_plain) co_return;
   std::optional<FileAtHome> model;
-  if (!call.is_answered() && (flags & (O_CREAT | O_EXCL)) == O_CREAT && call.number() != SYS_openat2)
+  if (!call.is_answered() && (flags & (O_CREAT | O_EXCL)) == O_CREAT)
     co_await keep_private(call, given, path_index + (call.number() == SYS_creat ? 1 : 2), S_IFREG, model);
   const Duration began = time_for_files();
   if (call.is_answered() && !is_local && !creates) co_return co_await note_miss_through_link(call, given);
@@ -717,7 +750,8 @@ Task create(Syscall& call, int folder_index, int path_index, int flags) {
   if (!call.is_answered()) co_await run_open(call, path);
   if (insists && call.result() == -EEXIST) co_return call.restart();
   if (call.result() >= 0 && model)
-    give_rights_of(*model, RealFd::borrow(call.process.real_pid(), static_cast<int>(call.result())));
+    give_rights_of(*model, RealFd::borrow(call.process.real_pid(), static_cast<int>(call.result())),
+                   maker_of(call));
   if (may_be_local && call.result() >= 0 && (flags & O_PATH) == 0 && !writes) note_if_stand_in(call);
   if (call.result() >= 0) co_await gather_log(call, static_cast<int>(call.result()), flags);
   if (call.result() == -ENXIO && (flags & O_NONBLOCK) != 0) co_return co_await seek_reader(call, path);
@@ -782,6 +816,7 @@ Task look(Syscall& call) {
   if (!places_of(call).is_inside(path) || places_of(call).is_untied(path)) co_return;
   co_await call.run();
   const bool is_plain = path == given;
+  if (unlinks(call) && call.result() == 0) co_await clear_at_home(call, path, is_plain);
   co_await note_look(call, std::move(path), removes ? Looked::How::removed : Looked::How::found, is_plain);
 }
 

@@ -142,6 +142,8 @@ Task read_much(Syscall& call, Stream file, bool is_at_offset) {
   call.answer(count > 0 ? static_cast<long>(count) : failure(result.error));
 }
 
+WriteTerms terms_of(const Syscall& call) { return {file_size_limit(call), maker_of(call)}; }
+
 // The file's home makes it with one call, so that it is never torn. All but its first piece is sent ahead.
 Task write_much(Syscall& call, Stream file, Buffers buffers) {
   if (call.was_asked()) co_return trap_instead(call);
@@ -162,11 +164,24 @@ Task write_much(Syscall& call, Stream file, Buffers buffers) {
   }
   std::string first = piece_from(0);
   if (first.empty()) co_return call.fail(EFAULT);
-  const std::optional<std::uint64_t> size_limit = file_size_limit(call);
-  co_await call.perform(Io::write(file, std::move(first), size_limit, rest).without_sigpipe(), false, result);
+  const WriteTerms terms = terms_of(call);
+  co_await call.perform(Io::write(file, std::move(first), terms, rest).without_sigpipe(), false, result);
   if (result.error == rest_is_missing || result.error == EINTR) co_return call.restart();
-  if (result.error == EFBIG && size_limit) co_return refuse_for_size(call);
+  if (result.error == EFBIG && terms.size_limit) co_return refuse_for_size(call);
   call.answer(result.error != 0 ? -result.error : static_cast<long>(result.count));
+}
+
+// A program that has locked its log has a real descriptor, but this machine does not know where the log ends.
+Task append_at_keeper(Syscall& call, bool moves_offset) {
+  if (call.was_asked()) co_return trap_instead(call);
+  const Buffers buffers(call.tracee, call.entry);
+  if (!buffers.is_valid() || buffers.size() == 0) co_return;
+  Stream log;
+  co_await open_at_keeper(call, log);
+  if (log == nullptr) co_return;
+  call.may_set_aside = false;  // A move would leave this opening behind, and make the write again.
+  co_await write_much(call, log, buffers);
+  if (call.result() > 0) co_await catch_up_with_keeper(call, moves_offset);
 }
 
 bool is_on_signalfd(const Syscall& call) {
@@ -234,6 +249,8 @@ Task write(Syscall& call) {
   call.thread.progress.resumes_before = 0;
   const auto proxy = proxy_in(call);
   if (proxy == nullptr && is_on_own_terminal(call)) co_return co_await write_own_terminal(call);
+  if (proxy == nullptr && appends_to_far_log(call))
+    co_return co_await append_at_keeper(call, !has_offset(call));
   if (proxy == nullptr && !call.process.services().pipes_in_doubt.empty())
     co_return co_await write_while_in_doubt(call);
   if (proxy == nullptr) co_return co_await count_needless_trap(call);
@@ -258,7 +275,7 @@ Task write(Syscall& call) {
   if (is_file && is_new && buffers.size() > largest_piece_of_file &&
       stream->kind() == Description::Kind::file)
     co_return co_await write_much(call, stream, buffers);
-  const std::optional<std::uint64_t> size_limit = is_file ? file_size_limit(call) : std::nullopt;
+  const WriteTerms terms = is_file ? terms_of(call) : WriteTerms{};
   IoResult result;
   while (written < buffers.size()) {
     std::string data(std::min(buffers.size() - written, is_file ? largest_piece_of_file : largest_piece),
@@ -268,7 +285,7 @@ Task write(Syscall& call) {
       result.error = EFAULT;
       break;
     }
-    co_await call.perform(as_opened(call, stream, Io::write(stream, std::move(data), size_limit)),
+    co_await call.perform(as_opened(call, stream, Io::write(stream, std::move(data), terms)),
                           stream->is_terminal(), result);
     written += result.count;
     if (result.count < size) break;
@@ -283,7 +300,7 @@ Task write(Syscall& call) {
   // A program that waits for an edge must be shown one when there is room again.
   if (result.error == EAGAIN || (result.error == 0 && written < buffers.size()))
     proxy->show_ready(Direction::out, false);
-  if (result.error == EFBIG && size_limit && written == 0) co_return refuse_for_size(call);
+  if (result.error == EFBIG && terms.size_limit && written == 0) co_return refuse_for_size(call);
   if (result.needs_sigpipe && !stream->is_terminal()) call.process.signals().send_to(call.thread, SIGPIPE);
   call.answer(written > 0 ? static_cast<long>(written) : failure(result.error));
 }
@@ -294,6 +311,7 @@ Task read_at(Syscall& call) {
 
 Task write_at(Syscall& call) {
   const auto proxy = proxy_for(call, S_IFREG);
+  if (proxy == nullptr && appends_to_far_log(call)) co_await append_at_keeper(call, /*moves_offset=*/false);
   if (proxy == nullptr) co_return;
   const Buffers buffers(call.tracee, call.entry);
   if (!buffers.is_valid()) co_return call.fail(EINVAL);
@@ -303,7 +321,7 @@ Task write_at(Syscall& call) {
   std::uint64_t count = 0;
   IoResult result;
   while (count < size && result.error == 0) {
-    FileCall piece{.kind = FileCall::Kind::write, .offset = call.arg(3) + count};
+    FileCall piece{.kind = FileCall::Kind::write, .offset = call.arg(3) + count, .maker = maker_of(call)};
     piece.data.resize(std::min(size - count, largest_request));
     if (!buffers.gather(count, piece.data)) co_return call.fail(EFAULT);
     co_await on_file(call, proxy->stream(), piece, result);

@@ -177,12 +177,13 @@ bridge::AdoptFile::Answer JobAgent::on(const bridge::AdoptFile& question) {
 void JobAgent::on(const bridge::SeekKeeper& question) {
   if (keepers_sought_ >= bridge::SeekKeeper::most_outstanding) return reject("too many questions about logs");
   ++keepers_sought_;
-  services_->streams.seek_keeper(job(), question.inode, [self = weak_from_this(), question](bool is_here) {
-    const auto agent = self.lock();
-    if (agent == nullptr) return;
-    --agent->keepers_sought_;
-    agent->link_->send(bridge::KeeperFound{question.id, is_here});
-  });
+  services_->streams.seek_keeper(link_->job(), question.inode,
+                                 [self = weak_from_this(), question](bool is_here) {
+                                   const auto agent = self.lock();
+                                   if (agent == nullptr) return;
+                                   --agent->keepers_sought_;
+                                   agent->link_->send(bridge::KeeperFound{question.id, is_here});
+                                 });
 }
 
 void JobAgent::on(const bridge::NoteLock& message) { services_->streams.note_lock(stream(message.file)); }

@@ -15,7 +15,7 @@ Io make_io(const Stream& stream, bridge::IoRequest request) {
   Io made = std::visit(
       Overloaded{
           [&](io::Read& op) { return Io::read(stream, op.limit); },
-          [&](io::Write& op) { return Io::write(stream, std::move(op.data), op.size_limit, op.rest); },
+          [&](io::Write& op) { return Io::write(stream, std::move(op.data), op.terms, op.rest); },
           [&](io::Await& op) {
             return Io::await(stream, op.direction == Direction::in ? Direction::in : Direction::out);
           },

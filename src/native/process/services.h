@@ -62,6 +62,7 @@ struct Services {
   std::map<procfs::Inode, std::optional<Instant>> lent_locks;
   std::set<procfs::Inode> once_locked;     // By flock, or by an open file's record lock.
   std::set<procfs::Inode> pipes_in_doubt;  // As the daemon last said: see calls/direct.cc.
+  std::set<procfs::Inode> far_logs;  // Kept elsewhere, though a program here has been left a real descriptor.
   std::set<procfs::Inode>
       given_to_strangers;  // Through a socket. We cannot see whether they still have them.
   CloseWatchers close_watchers{agent, timers};

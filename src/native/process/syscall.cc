@@ -127,6 +127,7 @@ Task Syscall::perform(Io io, bool on_terminal, IoResult& result) {
 }
 
 bool Syscall::must_set_aside(Instant began) const {
+  if (!may_set_aside) return false;
   if (state_ != State::asked) return thread.io.is_stalled() && process.is_freezing() && !is_running();
   return !thread.io.holds_up() && !thread.io.awaits_core() &&
          (process.is_held() || process.services().timers.now() - began >= longest_question);

@@ -28,6 +28,7 @@ class Syscall {
   const Registers entry;
   // What the kernel is to run.
   Registers rewritten;
+  bool may_set_aside = true;  // Its Io, for a freeze: see `perform`.
 
   long number() const { return entry.call(); }
   Address arg(int index) const { return entry.arg(index); }

@@ -36,9 +36,8 @@ class Io {
   ~Io();
 
   static Io read(Stream stream, std::size_t limit) { return {std::move(stream), bridge::io::Read{limit}}; }
-  static Io write(Stream stream, std::string data, std::optional<std::uint64_t> size_limit = std::nullopt,
-                  RestOfWrite rest = {}) {
-    return {std::move(stream), bridge::io::Write{std::move(data), size_limit, rest}};
+  static Io write(Stream stream, std::string data, WriteTerms terms = {}, RestOfWrite rest = {}) {
+    return {std::move(stream), bridge::io::Write{std::move(data), terms, rest}};
   }
   static Io await(Stream stream, Direction direction) {
     return {std::move(stream), bridge::io::Await{direction}};

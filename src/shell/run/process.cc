@@ -95,7 +95,7 @@ std::string_view Process::value_of(const Name& name, std::string_view if_unset) 
 void Process::write(int descriptor, std::string text, std::string_view builtin) {
   if (text.empty()) return;
   burn(text.size());
-  Io io = Io::write(state.descriptors.get(descriptor), std::move(text), file_size_limit(*state.settings));
+  Io io = Io::write(state.descriptors.get(descriptor), std::move(text), {file_size_limit(*state.settings)});
   scratch().effects.push_back({std::move(io), Text(builtin)});
 }
 

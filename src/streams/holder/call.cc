@@ -34,7 +34,7 @@ Operation Call::next_request() const {
   if (const auto* write = operation<Write>()) {
     const bool is_on_file = S_ISREG(Descriptions::type_of(*stream));
     return Write{write->data.substr(result.count, is_on_file ? longest_file_write : chunk_size),
-                 write->size_limit};
+                 write->terms};
   }
   return std::get<Operation>(task.what);
 }

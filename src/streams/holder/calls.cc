@@ -364,7 +364,7 @@ void Calls::conclude(Call& call, Vproc& self) {
   if (result.needs_sigpipe && call.task.raises_sigpipe)
     self.raise({SIGPIPE, self.pid().number, self.job().uid});
   if (const auto* write = call.operation<Write>();
-      write != nullptr && write->size_limit && result.error == EFBIG && call.task.raises_sigpipe)
+      write != nullptr && write->terms.size_limit && result.error == EFBIG && call.task.raises_sigpipe)
     self.raise({SIGXFSZ, self.pid().number, self.job().uid});
   result.terminal.session = self.job().id.number;
   if (result.terminal.foreground == 0) result.terminal.foreground = self.pgid().number;

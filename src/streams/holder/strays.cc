@@ -19,7 +19,8 @@ void Strays::write(JobId job, Stream stream, std::string data, std::function<voi
     return done();
   }
   const auto call = std::make_shared<Call>();
-  call->task.what = Operation(Write{std::move(data)});
+  // Their writer is not known, and may have given up root.
+  call->task.what = Operation(Write{std::move(data), {.maker = Maker{}}});
   call->stream = std::move(stream);
   call->job = job;
   call->wake = [this] { timer_.set_within(0s); };

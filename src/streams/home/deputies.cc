@@ -77,7 +77,7 @@ void Deputies::appoint_former_home(const std::shared_ptr<Home>& home) {
 }
 
 void Deputies::note_lent(const std::shared_ptr<Home>& home) {
-  if (home->open && home->open->log) home->open->log->is_lent = true;
+  if (home->open && home->open->log) home->open->log->borrowers.insert(home->open->job.id);
   if (!home->has_regular_file() || home->open->record.is_lent) return;
   home->open->record.is_lent = true;
   send_record(*home, {}, {});

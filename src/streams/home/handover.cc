@@ -192,7 +192,7 @@ void Handover::adopt(Incarnation from, Adopt offer) {
   const auto* offered = std::get_if<Adopt::File>(&offer.contents);
   const bool is_log = offered != nullptr && (offered->place.flags & O_APPEND) != 0;
   const bool is_welcome = roster_.is_open(roster_.here()) ||
-                          (is_log && homes_.keeps_log(offered->job.id, offered->place.inode, from.node));
+                          (is_log && homes_.keeps_log(offered->job, offered->place.inode, from.node));
   if (!is_welcome || offer.view != roster_.view().number || homes_.find(offer.id) != nullptr)
     return post_.send(from, Adopted{offer.id, EAGAIN});
   auto home = std::make_shared<Home>(Home{.id = offer.id,

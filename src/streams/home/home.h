@@ -43,7 +43,8 @@ struct PipeExposure {
 
 // See Logs.
 struct LogUse {
-  bool is_lent = false;  // A real program has been given the kernel's descriptor of one of its openings.
+  // The jobs whose real programs have been given the kernel's descriptor of one of its openings.
+  absl::btree_set<JobId> borrowers;
 };
 
 struct OpenFile {

@@ -139,6 +139,12 @@ void Homes::await_keeper(const StreamId& id, std::function<void()> done) {
   home->deferred.push_back([=, this] { await_keeper(id, done); });
 }
 
+// A supposed lock file is written without its lock. One that a real program may have must stay here.
+bool Homes::is_log_again(const OpenFile& file) const {
+  return file.is_for_lock && !file.is_locked &&
+         !(file.record.is_lent && jobs_with_programs().contains(file.job.id));
+}
+
 void Homes::serve(Incarnation from, Request request) {
   const auto home = find(request.stream);
   if (home == nullptr) {
@@ -160,6 +166,10 @@ void Homes::serve(Incarnation from, Request request) {
     return reply(from, request.token, {.error = out_of_turn});
   if (from != roster_.self() && could_show_debt(*home, request.operation))
     return await_debt(home, from, request);
+  if (home->open && std::holds_alternative<Write>(request.operation) && is_log_again(*home->open)) {
+    home->open->is_for_lock = false;
+    gather_log(home);
+  }
   if (home->open && home->open->seeks_keeper && needs_keeper(request.operation))
     return home->deferred.push_back([=, this] { serve(from, request); });
   if (home->open && home->open->log && std::holds_alternative<Lock>(request.operation) &&
@@ -398,7 +408,7 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
   std::visit(
       Overloaded{
           [&](Read& op) { file.read(std::min<std::size_t>(op.limit, chunk_size), op.until, done); },
-          [&](Write& op) { file.write_within(op.size_limit, std::move(op.data), request.rest, done); },
+          [&](Write& op) { file.write_within(op.terms, std::move(op.data), request.rest, done); },
           [&](Deliver& op) { deliver_to_file(home, from, op, record); },
           [&](Await& op) { file.check(op.direction, done); }, [&](CountInput&) { file.count_input(done); },
           [&](Seek& op) {

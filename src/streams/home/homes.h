@@ -33,7 +33,7 @@ class Homes {
   std::function<MemoryAccount&(Uid)> memory_of;
   // See Logs. The first is told of each file that has been opened here for appending.
   std::function<void(const std::shared_ptr<Home>&)> gather_log = [](const std::shared_ptr<Home>&) {};
-  std::function<bool(JobId, std::uint64_t inode, NodeId asker)> keeps_log;
+  std::function<bool(const Job&, std::uint64_t inode, NodeId asker)> keeps_log;
   // Before a lock is taken. If true, the file is being sent to `locker`, and `again` is called afterwards.
   std::function<bool(const std::shared_ptr<Home>&, Incarnation locker, std::function<void()> again)>
       return_log;
@@ -92,6 +92,7 @@ class Homes {
   static constexpr std::size_t bytes_per_pipe = 1024;  // Its records, at its home and at its holders.
 
   Home& add();
+  bool is_log_again(const OpenFile& file) const;
   bool admit_write(Home& file, Incarnation from, const Request& request);
   void end_far_write(const RequestName& name);
   bool answer_repetition(Home& home, Incarnation from, const Request& request);

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration sweep_interval = 250ms, retry_interval = 10ms;
 constexpr int most_misses = 3;
 constexpr std::size_t most_lent = 1 << 12;  // Of a job's logs here that only its real programs may have.
+constexpr std::size_t most_borrowers =
+    64;  // Of one log, before those that have no programs here are dropped.
 
 }  // namespace
 
@@ -21,6 +23,7 @@ struct Logs::Claim {
   static constexpr std::string_view name = "ClaimLog";
   ViewNumber view = 0;
   Key key;
+  JobId job;
   bool is_kept = false;  // By the sender, since an earlier view.
 };
 struct Logs::Keeper {
@@ -31,6 +34,15 @@ struct Logs::Keeper {
 struct Logs::Withdraw {
   static constexpr std::string_view name = "WithdrawLog";
   Key key;
+};
+
+// A claim for another job goes by way of the keeper, so that one which has no more use for the log does not
+// get it. That one sends the query back.
+struct Logs::Query {
+  static constexpr std::string_view name = "QueryKeeperOfLog";
+  Claim claim;
+  Incarnation asker;
+  bool is_returned = false;
 };
 
 Logs::Logs(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& homes, Handover& handover,
@@ -47,15 +59,16 @@ Logs::Logs(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& 
         for (const auto& [key, id] : std::exchange(put_off_, {})) seek(key, id);
       }) {
   homes.gather_log = std::bind_front(&Logs::gather, this);
-  homes.keeps_log = [this](JobId job, std::uint64_t inode, NodeId asker) {
-    return keeps({job, inode}, asker);
+  homes.keeps_log = [this](const Job& job, std::uint64_t inode, NodeId asker) {
+    return keeps({job.home, inode}, asker);
   };
   homes.return_log = std::bind_front(&Logs::give_back, this);
   post.on<Claim>([this](Incarnation from, const Claim& claim) { answer(from, claim); });
   post.on<Keeper>([this](Incarnation, const Keeper& keeper) { on(keeper); });
+  post.on<Query>([this](Incarnation, const Query& query) { on(query); });
   post.on<Withdraw>([this](Incarnation from, const Withdraw& withdrawal) {
     const auto entry = table_.find(withdrawal.key);
-    if (entry != table_.end() && entry->second == from.node) table_.erase(entry);
+    if (entry != table_.end() && entry->second.keeper == from.node) table_.erase(entry);
   });
   roster.on_change([this](const ViewChange&) { start_view(); });
   barrier.add_participant([this](Barrier::Done done) {
@@ -67,10 +80,11 @@ Logs::Logs(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& 
   });
 }
 
-NodeId Logs::registrar_of(JobId job) const {
-  const std::vector<Member>& members = roster_.view().members;
-  const auto next = std::ranges::lower_bound(members, job.origin(), {}, &Member::node);
-  return (next != members.end() ? *next : members.front()).node;
+NodeId Logs::registrar_of(const Key& key) const {
+  const auto rank = [&key](const Member& member) {
+    return std::pair(member.machine < key.first, std::string_view(member.machine));
+  };
+  return std::ranges::min_element(roster_.view().members, {}, rank)->node;
 }
 
 void Logs::gather(const std::shared_ptr<Home>& home) {
@@ -82,7 +96,7 @@ void Logs::gather(const std::shared_ptr<Home>& home) {
         if (log == nullptr) return;
         homes_.deputies().check_flush(*log, place);
         if (!place || files_.is_local(place->path) || is_kernels_file(place->path)) return settle_here(*log);
-        seek({log->open->job.id, place->inode}, log->id);
+        seek({log->open->job.home, place->inode}, log->id);
       }));
 }
 
@@ -90,27 +104,28 @@ void Logs::seek(const Key& key, const StreamId& id) {
   const auto home = homes_.find(id);
   if (home == nullptr || !home->open || !home->open->seeks_keeper) return;
   if (const auto kept = kept_.find(key); kept != kept_.end()) return join(home, kept->second);
-  ask_registrar(key, id);
+  ask_registrar(key, {home->open->job.id, id});
 }
 
-void Logs::seek_for_program(const Key& key, Found done) {
+void Logs::seek_for_program(const Key& key, JobId job, Found done) {
   const auto kept = kept_.find(key);
-  if (kept == kept_.end()) return ask_registrar(key, std::move(done));
+  if (kept == kept_.end()) return ask_registrar(key, {job, std::move(done)});
   kept->second.is_idle = false;
-  kept->second.use->is_lent = true;
+  kept->second.use->borrowers.insert(job);
   done(true);
 }
 
 void Logs::ask_registrar(const Key& key, Seeker seeker) {
   std::vector<Seeker>& seekers = seekers_[key];
   seekers.push_back(std::move(seeker));
-  if (seekers.size() == 1) post_.send(registrar_of(key.first), Claim{roster_.view().number, key});
+  if (seekers.size() == 1)
+    post_.send(registrar_of(key), Claim{roster_.view().number, key, seekers.front().job});
 }
 
 // The file may have been opened here before an earlier keeper's last append. Locating it finds its size anew.
 void Logs::join(const std::shared_ptr<Home>& home, Kept& kept) {
   kept.is_idle = false;
-  kept.use->is_lent |= home->open->record.is_lent;
+  if (home->open->record.is_lent) kept.use->borrowers.insert(home->open->job.id);
   home->open->log = kept.use;
   home->open->file->locate(
       lifetime_.guard([this, weak = std::weak_ptr(home)](const OrErrno<FilePlace>& place) {
@@ -130,7 +145,22 @@ void Logs::answer(Incarnation asker, const Claim& claim) {
   if (claim.view != roster_.view().number) return;
   if (!claim.is_kept && !barrier_.is_settled())
     return deferred_.push_back([this, asker, claim] { answer(asker, claim); });
-  post_.send(asker, Keeper{claim, table_.try_emplace(claim.key, asker.node).first->second});
+  const Listing listed = table_.try_emplace(claim.key, Listing{asker.node, claim.job}).first->second;
+  if (!claim.is_kept && listed.job != claim.job && listed.keeper != asker.node)
+    return post_.send(listed.keeper, Query{claim, asker});
+  post_.send(asker, Keeper{claim, listed.keeper});
+}
+
+void Logs::on(const Query& query) {
+  const Key& key = query.claim.key;
+  if (query.claim.view != roster_.view().number) return;
+  if (query.is_returned) return answer(query.asker, query.claim);
+  if (const auto kept = kept_.find(key); kept != kept_.end()) {
+    if (kept->second.use.use_count() > 1 || is_lent(kept->second, homes_.jobs_with_programs()))
+      return post_.send(query.asker, Keeper{query.claim, roster_.here()});
+    withdraw(key);
+  }
+  post_.send(registrar_of(key), Query{query.claim, query.asker, /*is_returned=*/true});
 }
 
 void Logs::on(const Keeper& keeper) {
@@ -152,8 +182,12 @@ void Logs::on(const Keeper& keeper) {
     const auto home = homes_.find(id);
     if (home != nullptr && home->open && home->open->seeks_keeper) send(key, home, keeper.node);
   };
-  const auto for_program = [&](const Found& done) { is_here ? seek_for_program(key, done) : done(false); };
-  for (const Seeker& seeker : seekers) std::visit(Overloaded{for_home, for_program}, seeker);
+  for (const Seeker& seeker : seekers) {
+    const auto for_program = [&](const Found& done) {
+      is_here ? seek_for_program(key, seeker.job, done) : done(false);
+    };
+    std::visit(Overloaded{for_home, for_program}, seeker.who);
+  }
 }
 
 // The keeper may have given the log up meanwhile. But a home that arrives asks again.
@@ -218,10 +252,12 @@ void Logs::settle_here(Home& home) {
 bool Logs::keeps(const Key& key, NodeId asker) {
   const auto kept = kept_.find(key);
   if (kept == kept_.end()) return false;
-  if (!roster_.is_open(asker) || homes_.jobs_with_programs().contains(key.first)) return true;
+  const absl::btree_set<JobId> jobs = homes_.jobs_with_programs();
+  if (!roster_.is_open(asker) || is_lent(kept->second, jobs)) return true;
   std::vector<std::shared_ptr<Home>> openings;
   for (const auto& [id, home] : homes_.all()) {
     if (!home->open || home->open->log != kept->second.use) continue;
+    if (jobs.contains(home->open->job.id)) return true;
     if (home->open->immovable != 0 && home->open->immovable != EAGAIN) return true;
     openings.push_back(home);
   }
@@ -230,9 +266,14 @@ bool Logs::keeps(const Key& key, NodeId asker) {
   return false;
 }
 
+bool Logs::is_lent(const Kept& kept, const absl::btree_set<JobId>& jobs_with_programs) {
+  return std::ranges::any_of(kept.use->borrowers,
+                             [&](JobId job) { return jobs_with_programs.contains(job); });
+}
+
 void Logs::withdraw(const Key& key) {
   kept_.erase(key);
-  post_.send(registrar_of(key.first), Withdraw{key});
+  post_.send(registrar_of(key), Withdraw{key});
 }
 
 // A real program that was given the kernel's descriptor is not counted as a holder.
@@ -241,9 +282,13 @@ void Logs::sweep() {
   absl::btree_map<JobId, std::size_t> lent;
   std::vector<Key> unused;
   for (auto& [key, kept] : kept_) {
-    if (kept.use.use_count() > 1) continue;
-    if (kept.use->is_lent && !jobs) jobs = homes_.jobs_with_programs();
-    if (kept.use->is_lent && jobs->contains(key.first) && ++lent[key.first] <= most_lent) continue;
+    absl::btree_set<JobId>& borrowers = kept.use->borrowers;
+    if (kept.use.use_count() > 1 && borrowers.size() <= most_borrowers) continue;
+    if (!borrowers.empty() && !jobs) jobs = homes_.jobs_with_programs();
+    if (borrowers.size() > most_borrowers)
+      absl::erase_if(borrowers, [&](JobId job) { return !jobs->contains(job); });
+    const auto has_it = [&](JobId job) { return jobs->contains(job) && ++lent[job] <= most_lent; };
+    if (kept.use.use_count() > 1 || std::ranges::any_of(borrowers, has_it)) continue;
     if (std::exchange(kept.is_idle, true)) unused.push_back(key);
   }
   for (const Key& key : unused) withdraw(key);
@@ -256,8 +301,9 @@ void Logs::start_view() {
   on_recovered_ = nullptr;
   const ViewNumber view = roster_.view().number;
   unlisted_ = kept_.size();
-  for (const auto& [key, kept] : kept_) post_.send(registrar_of(key.first), Claim{view, key, true});
-  for (const auto& [key, seekers] : seekers_) post_.send(registrar_of(key.first), Claim{view, key});
+  for (const auto& [key, kept] : kept_) post_.send(registrar_of(key), Claim{view, key, {}, true});
+  for (const auto& [key, seekers] : seekers_)
+    post_.send(registrar_of(key), Claim{view, key, seekers.front().job});
 }
 
 void Logs::finish_recovery() {

@@ -1,8 +1,8 @@
-// Appends from two machines overwrite each other on a file server. So all of a job's openings of one shared
-// file for appending have their homes on one node, the log's *keeper*. That is the first to open it, for as
-// long as the log is in use there.
+// Appends from two machines overwrite each other on a file server. So all openings of one shared
+// file for appending, by the jobs that began on one machine, have their homes on one node, the log's
+// *keeper*. That is the first to open it, for as long as the log is in use there.
 //
-// A job's *registrar* names the keepers. It is the node that began the job, or the next one that is up. Its
+// A *registrar* names the keepers. It is the first node that is up on that machine, or else on the next. Its
 // table is rebuilt in every view, and it names a new keeper only in a settled one.
 //
 // Invariant: a node gives a log up only when none of its openings there can write, and a new keeper asks the
@@ -16,8 +16,9 @@ namespace vproc::streams {
 
 class Logs {
  public:
-  // By inode, since a file may have several names. Two files with one number merely share a keeper.
-  using Key = std::pair<JobId, std::uint64_t>;
+  // By the jobs' home and by inode, since a file may have several names. Two files with one number merely
+  // share a keeper.
+  using Key = std::pair<std::string, std::uint64_t>;
   using Found = std::function<void(bool is_here)>;
   struct Hooks {
     std::function<bool()> are_machines_apart;  // Whether the cluster may have more than one.
@@ -27,32 +28,42 @@ class Logs {
   Logs(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& homes, Handover& handover,
        FileSystem& files, Hooks hooks);
 
-  void seek_for_program(const Key& key, Found done);  // As Streams::seek_keeper.
+  void seek_for_program(const Key& key, JobId job, Found done);  // As Streams::seek_keeper.
   std::size_t size() const { return kept_.size() + seekers_.size() + table_.size(); }
 
  private:
-  using Seeker = std::variant<StreamId, Found>;
+  struct Seeker {
+    JobId job;
+    std::variant<StreamId, Found> who;
+  };
   struct Claim;
   struct Keeper;
   struct Withdraw;
+  struct Query;
+  struct Listing {
+    NodeId keeper{};
+    JobId job;  // That it was named for.
+  };
   struct Kept {
     std::shared_ptr<LogUse> use = std::make_shared<LogUse>();  // Each of its homes here has a share.
     bool is_idle = false;                                      // Since the last sweep.
   };
 
-  NodeId registrar_of(JobId job) const;
+  NodeId registrar_of(const Key& key) const;
   void gather(const std::shared_ptr<Home>& home);
   void seek(const Key& key, const StreamId& id);
   void ask_registrar(const Key& key, Seeker seeker);
   void seek_soon(const Key& key, const StreamId& id);
   void answer(Incarnation asker, const Claim& claim);
   void on(const Keeper& keeper);
+  void on(const Query& query);
   void join(const std::shared_ptr<Home>& home, Kept& kept);
   void send(const Key& key, const std::shared_ptr<Home>& home, NodeId keeper, int misses = 0);
   void keep_apart(const std::shared_ptr<Home>& home, int error);
   bool give_back(const std::shared_ptr<Home>& home, Incarnation locker, std::function<void()> again);
   void settle_here(Home& home);
   bool keeps(const Key& key, NodeId asker);
+  static bool is_lent(const Kept& kept, const absl::btree_set<JobId>& jobs_with_programs);
   void withdraw(const Key& key);
   void sweep();
   void start_view();
@@ -72,7 +83,7 @@ class Logs {
   Barrier::Done on_recovered_;
   Timer sweep_timer_, retry_timer_;
 
-  absl::btree_map<Key, NodeId> table_;  // As a registrar.
+  absl::btree_map<Key, Listing> table_;  // As a registrar.
   std::vector<std::function<void()>> deferred_;
   Lifetime lifetime_;  // File calls may outlast us.
 };
