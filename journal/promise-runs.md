@@ -148,7 +148,7 @@ We take it that the signals themselves were not late, but the record cannot show
 
 The check's real programs ignore a failed write, so a line that is lost with `EIO` and a notice is named as a breach of P1, and not of P106.
 One such line was lost in seed 620102, after the fix of promises-20. Its writer was leaving node 4 as that node and three others were killed within 0.8 s, and the job gave the notice for a lost file.
-We suspect that the log's keeper and its deputy both died, but did not trace it, and it has no case.
+We suspect that the log's keeper and its deputy both died: see [streams-110](bugs/streams-110.md).
 
 **No run was clean.** P11 and P25 held in the last two, which have the fix of [promises-11](bugs/promises-11.md). No run has the fix of promises-10.
 
