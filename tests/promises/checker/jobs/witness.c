@@ -69,6 +69,8 @@ static double now(void) {
   return time.tv_sec + time.tv_nsec / 1e9;
 }
 
+static double open_seconds, write_seconds;  // Of the latest note.
+
 // Notes that this program is running, by a way that vproc does not see.
 static void note(const char* path, const char* word, long number) {
   char host[64], again[64], text[256];
@@ -79,8 +81,10 @@ static void note(const char* path, const char* word, long number) {
   const int size = sprintf(text, "%s %s %s %ld %.6f %s\n", name, attempt ? attempt : "1", word, number, time,
                            strcmp(host, again) == 0 ? host : "moving");
   const int fd = open(path, O_WRONLY | O_APPEND | O_CREAT, 0666);
+  open_seconds = now() - time;
   write_all(fd, text, size);
   close(fd);
+  write_seconds = now() - time - open_seconds;
 }
 
 static void on_signal(int number, siginfo_t* info, void* unused) {
@@ -179,7 +183,8 @@ static void run_tick(char** arguments) {
   catch (SIGUSR2);
   hello();
   for (long k = 1, pings = 0; !received[SIGUSR2]; ++k) {
-    for (; pings < received[SIGUSR1]; ++pings) say("ping");
+    for (; pings < received[SIGUSR1]; ++pings)
+      say("ping after %.1f s in an open and %.1f s in a write", open_seconds, write_seconds);
     note(arguments[0], "tick", k);
     if (k % 2 == 0) say("tick");
     nap(100);
