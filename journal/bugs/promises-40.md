@@ -10,4 +10,4 @@ The registrar is the node that began the job, and answers only in a settled view
 
 **Shown by** `signal-reaches-a-frame-that-opens-a-log-while-its-origin-is-silent`.
 
-**Limits.** A program with a seccomp filter of its own can have no proxy, and still waits. The first write to the log waits for the keeper, as a write to a file server does, and holds up handlers meanwhile.
+**Limits.** A program with a seccomp filter of its own can have no proxy, and still waits. The first write to the log waits for the keeper, as a write to a file server does, and holds up handlers meanwhile. See [promises-155](promises-155.md).

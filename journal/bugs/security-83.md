@@ -18,4 +18,4 @@ and a folder its default ACL too, with the rights of the program that made it. A
 The cases are `file-that-an-acl-closes-is-not-readable-where-a-frame-writes-it`, `private-file-is-not-readable-where-a-frame-writes-it-by-openat2`, `private-file-is-not-readable-where-a-frame-that-gave-up-root-writes-it`
 and `private-folder-and-colleagues-file-stay-closed-where-a-frame-writes`. Home's answer is longer by those lists.
 
-**Limits.** The `migrate` builtin gives a process another home, whose files it then means, so the job's first machine is not asked. A folder that is made under the name of another user's gets only the umask.
+**Limits.** The `migrate` builtin gives a process another home, whose files it then means, so the job's first machine is not asked. A folder that is made under the name of another user's gets only the umask: see [security-155](security-155.md).

@@ -8,6 +8,6 @@ A claim for another job than the one that the keeper was named for goes by way o
 **Shown by** `two-jobs-append-to-one-log-on-the-server` and `two-users-programs-append-to-one-log-on-the-server`.
 
 **Cost.** A job's appends may wait for a node of another job that has the log open, or a file with the same inode number on another file system. A user who can choose such a number can so make another's appends slower,
-and can fail a job whose program can have no proxy. We took that for less harm than lost lines. The nodes' messages about logs have changed, and there is one more.
+and can fail a job whose program can have no proxy. We took that for less harm than lost lines: see [streams-155](streams-155.md). The nodes' messages about logs have changed, and there is one more.
 
 **Limits.** Jobs that began on different machines have different keepers, and their appends are as on NFS.

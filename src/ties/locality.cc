@@ -676,7 +676,9 @@ void Locality::clear_at_home(const Vproc& process, const Sought& sought, const O
     const std::int64_t began = caller->job().began_ns;
     if (older.born_ns >= began || (S_ISREG(older.mode) && older.modified_ns >= began))
       return done({}, {});  // A sibling has that name there.
-    if (may_remove && S_ISREG(older.mode) && (older.mode & S_IWUSR) != 0)
+    // One that has been given this name meanwhile was never overwritten.
+    const bool is_unchanged = older.born_ns + (older.age - older.unchanged_for).count() < began;
+    if (may_remove && is_unchanged && S_ISREG(older.mode) && (older.mode & S_IWUSR) != 0)
       return remove_at_home(*caller, older, done);
     tell_of_absence(caller->job().id, path, home_of(*caller));
     done({}, {});
