@@ -259,19 +259,18 @@ Outcome carry_out(const local::Match& match) {
       const Duration changed = time_of(status->stx_ctime), present = now();
       const Duration birth = birth_of(*status) != Duration{} ? birth_of(*status) : changed;
       const Handle thing(AT_FDCWD, path, O_PATH);
-      return Reply{
-          .entries = {{.path = path,
-                       .mode = status->stx_mode,
-                       .size = status->stx_size,
-                       .modified_ns = time_of(status->stx_mtime).count(),
-                       .age = present - birth,
-                       .uid = status->stx_uid,
-                       .gid = status->stx_gid,
-                       .acl = acl_of(thing),
-                       .default_acl = acl_of(thing, "system.posix_acl_default"),
-                       .inode = status->stx_ino,
-                       .born_ns = birth.count(),
-                       .unchanged_for = present - changed}}};
+      return Reply{.entries = {{.path = path,
+                                .mode = status->stx_mode,
+                                .size = status->stx_size,
+                                .modified_ns = time_of(status->stx_mtime).count(),
+                                .age = present - birth,
+                                .uid = status->stx_uid,
+                                .gid = status->stx_gid,
+                                .acl = acl_of(thing),
+                                .default_acl = acl_of(thing, "system.posix_acl_default"),
+                                .inode = status->stx_ino,
+                                .born_ns = birth.count(),
+                                .unchanged_for = present - changed}}};
     }
   }
   return {};
