@@ -91,10 +91,8 @@ AttachedClients::AttachedClients(Sessions& sessions, Ledger& ledger, Streams& st
     note_stop(session, request.stopped, call);
   });
   sessions.on<client::StandBy>(std::bind_front(&AttachedClients::stand_by, this), 1);
-  sessions.on<client::ClientExited>([this](Session& session, auto, const auto& call) {
-    note_exit(session);
-    call.reply();
-  });
+  sessions.on<client::ClientExited>(
+      [this](Session& session, auto, const auto& call) { note_exit(session, call); }, 1);
   sessions.on<client::DetachJob>([this](Session& session, auto, const auto& call) { detach(session, call); });
   serve_terminals(sessions);
   streams_.hooks().locate_client = [this](JobId job, auto done) { locate_client(job, std::move(done)); };
@@ -305,15 +303,19 @@ void AttachedClients::vacate(const Session& session) {
 
 // The client's own node may be dead, or about to be declared so. If it is not, it will have acted before we
 // look.
-void AttachedClients::note_exit(const Session& witness) {
-  if (!witnesses_.contains(&witness)) return;
+void AttachedClients::note_exit(const Session& witness, const ClientCall<client::ClientExited>& call) {
+  if (!witnesses_.contains(&witness)) return call.reply();
   const client::StandBy request = witnesses_.at(&witness)->request;
   ledger_.get(request.job, ledger_patience,
-              [this, request, caller = witness.caller()](const Result<JobRecord>& job) {
+              [this, request, call, caller = witness.caller()](const Result<JobRecord>& job) {
+                const auto is_known = [&](const Vacancy& vacancy) {
+                  return vacancy.job.id == job->id && !job->client.supersedes(vacancy.job.client);
+                };
                 if (job && !job->ended && job->client.session == number_of(request.client) &&
                     !job->client.is_detached() && job->client.node != node_.roster().self() &&
-                    caller.may_control(job->uid))
+                    caller.may_control(job->uid) && std::ranges::none_of(vacancies_, is_known))
                   add_vacancy(*job, false, look_for_another_node);
+                call.reply();
               });
 }
 

@@ -60,7 +60,7 @@ class AttachedClients {
   bool has_witness(const JobRecord& job) const;
   void turn_out(const Session& session, client::ClientToken successor, NodeId its_node);
   void detach(const Session& session, const ClientCall<client::DetachJob>& call);
-  void note_exit(const Session& witness);
+  void note_exit(const Session& witness, const ClientCall<client::ClientExited>& call);
   void vacate(const Session& session);
   void add_vacancy(const JobRecord& job, bool fell_silent, Duration delay);
   void review(std::list<Vacancy>::iterator vacancy);

@@ -65,6 +65,27 @@ TEST_F(SessionTest, ALapsedTicketServesOnlyItsOwnJob) {
   EXPECT_TRUE(client.await<Done>(client.start(SendSignal{{3, 1}, Scope::of(own), SIGKILL}), Kind::reply));
 }
 
+TEST(Witnesses, OneThatTellsOfAnExitAgainAndAgainLeavesNoMoreToDo) {
+  ServedCluster cluster(6);
+  const ClientToken token{7};
+  FrameClient client(cluster, NodeId{5}), witness(cluster, NodeId{6});
+  const CallId run = client.start(StartJob{.client = token, .launch = shell_text("sleep 1000")});
+  witness.start(
+      StandBy{token, std::get<Attached>(client.await<StartJob::Item>(run, Kind::item).value()).job});
+  cluster.run_for(1s);
+  constexpr int times = 500;
+  for (int i = 0; i < times; ++i)
+    ASSERT_TRUE(witness.await<Done>(witness.start(ClientExited{}), Kind::reply));
+  cluster.run_for(10s);
+
+  int messages = 0;
+  cluster.node(NodeId{6})->post().observe([&](auto...) { ++messages; });
+  witness.vanish();
+  cluster.run_for(2s);
+  cluster.node(NodeId{6})->post().observe(nullptr);
+  EXPECT_LT(messages, times / 5);
+}
+
 TEST(Listings, AUsersListingsOfJobsAreMadeAFewAtATime) {
   ServedCluster cluster(3);
   FrameClient client(cluster, NodeId{1});

@@ -168,6 +168,64 @@ TEST_F(Races, AnAssuredReaderThatIsToldToWaitKeepsItsHomeUntilItHasHeard) {
   EXPECT_TRUE(static_cast<Holding&>(*on_three).waiters.empty()) << "the new home knows of no waiters";
 }
 
+// Node 4 has never had an answer, and so counts as assured. Node 3 is told of its read.
+TEST_F(Races, ANewcomerWhoseFirstAnswerWasLostWithTheHomeSeesNoEndOfFile) {
+  auto [in, out] = node(1).descriptions.make_pipe();
+  const Stream on_three = copy_to(3, in), on_four = copy_to(4, in);
+  Stream writer = copy_to(2, out);
+  deliver();
+  ask(2, writer, Write{"data\n"});
+  writer.reset();
+
+  held = {{1, 4}};
+  const auto read = ask(4, on_four, Read{9});
+  node(1).homes.exposure().look_early(*node(1).homes.all().begin()->second);
+  deliver();
+  ASSERT_TRUE(static_cast<Holding&>(*on_three).is_assured());
+  install({2, {member(2), member(3), member(4)}});
+  EXPECT_EQ(read->result.error, lost_answer);
+}
+
+TEST_F(Races, AReaderThatMovesInMidWriteIsAssuredOnlyOnceThePipeHasBeenDry) {
+  auto [in, out] = node(1).descriptions.make_pipe();
+  const Stream on_two = copy_to(2, in);
+  deliver();
+  ask(1, out, Write{"half"});
+  ask(2, on_two, Read{4});
+  const Stream on_three = copy_to(3, on_two);
+  deliver();
+  EXPECT_FALSE(static_cast<Holding&>(*on_three).is_assured());
+  ask(3, on_three, Read{4});
+  EXPECT_TRUE(static_cast<Holding&>(*on_three).is_assured());
+}
+
+// A dead node stands for unknown readers, which come and go while a slow writer's credit is being recalled.
+TEST_F(Races, NoCreditEscapesARecallThatIsUnderWay) {
+  auto [in, out] = node(1).descriptions.make_pipe();
+  const Stream slow = copy_to(2, out), quick = copy_to(3, out), lost = copy_to(4, in);
+  Stream reader = copy_to(3, in);
+  deliver();
+  in.reset();
+  const auto write_for_credit = [this](int number, const Stream& stream) {
+    static_cast<Holding&>(*stream).window = chunk_size;
+    ask(number, stream, Write{"line\n"});
+  };
+  write_for_credit(2, slow);
+
+  held = {{2, 1}, {2, 3}};
+  install({2, {member(1), member(2), member(3)}});
+  reader.reset();
+  deliver();
+  reader = copy_to(3, lost);
+  deliver();
+  write_for_credit(3, quick);
+  reader.reset();
+  deliver();
+  held.clear();
+  deliver();
+  EXPECT_EQ(node(3).holdings.unanswered(), 0) << "its closes have been answered";
+}
+
 TEST_F(Races, ANodeWhosePipesHoldTooMuchShrinksThemAndRefusesLongTexts) {
   Descriptions& streams = node(1).descriptions;
   const std::string big(1 << 20, 'x');

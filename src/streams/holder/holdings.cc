@@ -2,8 +2,6 @@
 
 #include <sys/stat.h>
 
-#include <climits>
-
 #include "base/callbacks.h"
 #include "base/invariant.h"
 #include "streams/home/arbiter.h"
@@ -94,6 +92,7 @@ Stream Holdings::share(const Reference& reference) {
   auto holding = known != nullptr ? known->shared_from_this() : std::make_shared<Holding>(*this, reference);
   holding->may_close = false;
   holding->reference.is_locked |= reference.is_locked;
+  holding->reference.is_in_mid_write |= reference.is_in_mid_write;
   if (known == nullptr) send_hold(holding->hold = next_token_++, *holding);
   if (watched_ && holds_.contains(holding->hold)) watched_->push_back(holding->hold);
   return holding;
@@ -197,7 +196,7 @@ void Holdings::send_claim(Token token, const Holding& holding) {
   Claim claim{token, roster_.view().number, reference.end, reference.address.moves};
   // A node that has never had an answer has read nothing. If the home lost one on its way here, the assurance
   // of the pipe's heir lists that request as served.
-  claim.is_assured = holding.is_assured() || !holding.last_answer;
+  claim.is_assured = holding.is_assured() || (!holding.last_answer && !reference.is_in_mid_write);
   for (const Token request : holding.unanswered) {
     const OpenRequest& open = requests_.at(request);
     const auto call = open.call.lock();
@@ -372,10 +371,10 @@ void Holdings::on_reply(Reply reply) {
   }
   const auto call = open->call.lock();
   if (call == nullptr) return;
-  if (const auto* read = call->operation<Read>(); read != nullptr && !reply.answer.is_wait()) {
-    const std::string& data = reply.answer.data;
-    holding.is_in_mid_write = data.size() == read->limit && data.size() < PIPE_BUF && !data.ends_with('\n');
-  }
+  if (const auto* read = call->operation<Read>(); read != nullptr && !reply.answer.is_wait())
+    holding.reference.is_in_mid_write = may_end_in_mid_write(*read, reply.answer.data);
+  if (reply.answer.is_wait() && !reply.answer.is_held_up() && !reply.answer.kept_as)
+    holding.reference.is_in_mid_write = false;  // The pipe is dry.
   // News of a later home can overtake this one's last reply, and that home knows of no waiters.
   if (reply.answer.is_wait() && open->home != open->holding->reference.address.home)
     return call->move_to(Call::Stage::ready);

@@ -25,6 +25,7 @@ struct Reference {
   bool is_locked = false;  // Or once was, as far as this node knows.
   std::string path;        // By which a file was opened.
   bool is_still_locked = false;
+  bool is_in_mid_write = false;  // The last read may have taken only part of a write that must stay whole.
 
   void note_lock(bool is_held) {
     is_locked |= is_held;
@@ -50,9 +51,8 @@ struct Holding final : Description, std::enable_shared_from_this<Holding> {
 
   // For a pipe's read end.
   std::unique_ptr<Assurance> assurance;
-  bool is_in_mid_write = false;  // Its last read may have taken only part of a write that must stay whole.
   bool is_assured() const {
-    return assurance && assurance->moves == reference.address.moves && !is_in_mid_write &&
+    return assurance && assurance->moves == reference.address.moves && !reference.is_in_mid_write &&
            reference.failure == 0;
   }
   std::function<void()> recall_intake;  // Set while there is one: other calls must wait for its end.

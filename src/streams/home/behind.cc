@@ -57,8 +57,8 @@ std::optional<Credit> Homes::give_credit(Home& pipe, Incarnation to, std::uint32
   if (wanted == 0) return std::nullopt;
   const bool has_real_writer = pipe.in_kernel && pipe.in_kernel->has_real_writer;
   if (has_real_writer && wanted >= largest_window) look_for_real_users(pipe);
-  if (has_real_writer || pipe.is_broken() || may_be_broken(pipe) || pipe_capacity(pipe) < chunk_size ||
-      debt_standing(pipe) == Backlogs::Standing::stalled)
+  if (has_real_writer || pipe.is_broken() || may_be_broken(pipe) || pipe.is_recalling ||
+      pipe_capacity(pipe) < chunk_size || debt_standing(pipe) == Backlogs::Standing::stalled)
     return Credit{};
   const std::size_t window = std::min(wanted, largest_window);
   if (pipe.size() >= window) return Credit{};

@@ -47,6 +47,10 @@ Direction side_of(const Operation& operation) {
   return std::holds_alternative<Write>(operation) ? Direction::out : Direction::in;
 }
 
+bool may_end_in_mid_write(const Read& read, std::string_view data) {
+  return data.size() == read.limit && data.size() < PIPE_BUF && !data.ends_with('\n');
+}
+
 Homes::Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier, std::size_t memory_budget)
     : roster_(roster),
       timers_(timers),
@@ -292,6 +296,12 @@ void Homes::answer_for_pipe(Home& pipe, Incarnation to, const Request& request, 
   if (!answer.is_wait() && !std::holds_alternative<Await>(request.operation) &&
       !std::holds_alternative<CountInput>(request.operation))
     pipe.served[to] = std::max(pipe.served[to], request.token);
+  // The rest of that write may be for a reader that cannot know of this read.
+  const auto* read = std::get_if<Read>(&request.operation);
+  const auto is_third = [&](Incarnation node) { return node != to && node != roster_.self(); };
+  if (read != nullptr && may_end_in_mid_write(*read, answer.data) &&
+      std::ranges::any_of(pipe.holders.in, is_third))
+    exposure_.expose(pipe);
   exposure_.review(pipe);
   reply(to, request.token, std::move(answer));
   wake_for_pipe(pipe);

@@ -13,7 +13,8 @@
 
 namespace vproc::streams {
 
-Direction side_of(const Operation& operation);  // Of a pipe.
+Direction side_of(const Operation& operation);                       // Of a pipe.
+bool may_end_in_mid_write(const Read& read, std::string_view data);  // Of a write that must stay whole.
 
 class Homes {
  public:
