@@ -262,6 +262,21 @@ class StalledMount(RigTest):
         self.rig.unstall()
         self.assertEqual(client.line(), "executed")
 
+    def test_ctrl_c_ends_a_background_dash_that_is_in_the_middle_of_an_exec(self):
+        """Its exec waits to close the copy that dash keeps of a redirected descriptor."""
+        script = (f"exec 3<>{self.rig.files}/kept;"
+                  "{ cd -P /proc/self/ns; echo $$ $PWD; cd /; read -r go; exec /bin/sleep 600; } 3>&-")
+        client = self.start("run", "--place", "here", "--grace", 600, "bash", "-c", f"dash -c '{script}' <&0 & wait",
+                            env={"PWD": str(self.rig.plain)})
+        pid, real_pid = client.expect(r"(\d+) .*/(\d+)/ns\n").groups()
+        self.rig.stall()
+        client.send("\n")
+        eventually(lambda: Path(f"/proc/{real_pid}/wchan").read_text() == "request_wait_answer", "the exec to wait")
+        client.signal(signal.SIGINT)
+        eventually(lambda: self.cluster.process(pid)["ppid"] == 1, "bash to end")
+        self.rig.unstall()
+        self.assertEqual(client.status(), 130)
+
     def test_a_program_that_waits_for_a_page_holds_up_no_other_and_yields_to_ctrl_c(self):
         client = self.stall_on_a_page(threads=1)
         client.signal(signal.SIGINT)

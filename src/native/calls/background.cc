@@ -270,7 +270,9 @@ void make_up_for_interrupt(Process& process) {
       process.signals().state().sent == SIGINT)
     return;
   const bool is_dash = process.traits.is_background_dash;
-  if (is_dash ? process.may_be_executing() : !is_in_background(process)) return;
+  const bool may_have_lost_table =
+      process.may_be_executing() || process.threads().front()->has_just_executed();
+  if (is_dash ? may_have_lost_table : !is_in_background(process)) return;
   process.accounts.has_unseen_interrupt = false;
   if (is_dash && has_trap_in_table(process.threads().front()->tracee).value_or(true)) return;
   process.self().raise({.signal = SIGTERM});

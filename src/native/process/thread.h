@@ -60,6 +60,8 @@ class Thread {
   // From its call of execve to its next stop. Many kernels close the descriptors that do not survive under a
   // lock which a look at the process needs too, and a close may wait for a file server.
   bool may_be_executing = false;
+  // The new program is there, but the process's traits are still the old one's.
+  bool has_just_executed() const { return unhandled_ && unhandled_->kind == Stop::Kind::executed; }
   bool is_wound_back() const { return unanswered || wants_trap; }
 
   // A new thread has the arguments of its parent's rewritten clone, and may have been told its real ID.
