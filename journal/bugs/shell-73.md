@@ -6,4 +6,6 @@
 The other files are still the agent's: some, such as `mountinfo` and `cgroup`, are the same for both, and a shell has no `maps` or `exe` of its own.
 A job that has no `/proc` of its own has nothing to translate to: see [limits-6](limits-6.md).
 
-Tests: `shell-finds-itself-in-proc-self` and `subshell-finds-itself-in-proc-self`. Cost: reading one of those five files asks the cluster.
+A path below `/proc/self/cwd` is taken as a relative one. At first it was joined to the folder's old path, and so found a stranger's file after a rename.
+
+Tests: `shell-finds-itself-in-proc-self`, `subshell-finds-itself-in-proc-self` and `proc-self-cwd-follows-a-renamed-folder`. Cost: reading one of those five files asks the cluster.

@@ -10,8 +10,10 @@ Test: the case `restored-blocking-mode-survives-a-move`. Cost: a trap for each s
 not at the program's end.
 
 The same now holds for a pipe under any higher descriptor, unless the process has forked since or another on its node has set the flag too, since that one may rely on it.
-The cases are `blocking-mode-of-a-higher-descriptor-survives-a-move` and `forked-worker-keeps-its-nonblocking-pipe-when-its-parent-moves`. Cost: the calls that set the flag are trapped on every descriptor, sockets too.
+`vfork` and `posix_spawn` count as forks: at first they did not, and a worker that had been handed the pipe found it blocking.
+The cases are `blocking-mode-of-a-higher-descriptor-survives-a-move`, `forked-worker-keeps-its-nonblocking-pipe-when-its-parent-moves` and `spawned-worker-keeps-its-nonblocking-pipe-when-its-parent-moves`. Cost: the calls that set the flag are trapped on every descriptor, sockets too.
 
 **Still open.** The flag is not shared between nodes. It would have to be kept at the pipe's home, and be asked for by every read and every `fcntl`. The case is `blocking-mode-is-shared-between-nodes`.
+So a parent or sibling that relies on the flag without setting it finds the pipe blocking once the setter has moved. And a program that sets it on a higher descriptor, starts a child and then moves cannot clear it.
 
 A user sees: when a program makes a shared pipe non-blocking, the processes that hold the same end on other nodes do not find it so.

@@ -10,8 +10,8 @@ Tests: the cases `dev-stdin-of-a-far-file-is-that-file` and `test-sees-the-size-
 `vsh` now opens such a file anew for reading too, by the path that its home gives, if that leads to the same file. The case is `shell-opens-dev-stdin-of-a-file-anew`.
 
 It does so for writing as well, and empties the file only once the path is known to lead to it. The cases are `shell-opens-dev-fd-of-a-file-anew-for-writing` and `shell-opens-dev-fd-of-a-far-file-anew`.
-The standard streams of a detached job, which append to its log, are left as they are: `echo >/dev/stderr` must not destroy the job's output, any more than it does a client's.
-The case is `detached-job-keeps-its-output-through-dev-stderr`.
+In a detached job, a file that is open for appending may be its log, under any descriptor, and is left as it is: `echo >/dev/stderr` must not destroy the job's output, any more than it does a client's.
+The cases are `detached-job-keeps-its-output-through-dev-stderr` and `detached-job-keeps-its-output-through-a-saved-descriptor`. A real program's `>/dev/stderr` does empty that log, as it would under `nohup`.
 
 **Still open.** If the file's path no longer leads to it, the shell duplicates the descriptor. Only the file's home could open it anew. The case is `shell-opens-dev-fd-of-a-removed-file-anew`.
 

@@ -79,8 +79,9 @@ Flow Shell::interpret_timed(Process& process) {
   const bool is_timed = clock != nullptr && (is_computing_ || processor_limit(*state_.settings) != nullptr);
   const Duration began = is_timed ? clock() : Duration{};
   const Flow flow = interpret(process);
+  if (process.has_ended) return flow;
   is_computing_ = flow == Flow::again;
-  if (!is_timed || process.has_ended) return flow;
+  if (!is_timed) return flow;
   state_.used_us += (clock() - began) / 1us;
   const ResourceLimit* limit = processor_limit(*state_.settings);
   const std::uint64_t seconds = state_.used_us / 1'000'000;

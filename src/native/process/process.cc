@@ -498,8 +498,7 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   child->traits.pins.erase(PinScope::process);
   child->traits.has_set_nonblocking = {};
   child->traits.nonblocking_pipes.clear();
-  if ((clone_flags & CLONE_VFORK) == 0)
-    traits.nonblocking_pipes.clear();  // The child may rely on their mode.
+  traits.nonblocking_pipes.clear();  // The child may rely on their mode.
   Lineage& born = child->lineage;
   born.is_forked = true;
   born.borrows_memory = (clone_flags & CLONE_VFORK) != 0;

@@ -227,11 +227,14 @@ std::string expand_prompt(Process& process, const Name& variable) {
   std::string text(process.value_of(variable).substr(0, max_prompt));
   if (text.find_first_of("$\\") == std::string::npos) return text;
   State& state = process.state;
+  const std::uint32_t line = process.line();
   Position resume = std::exchange(state.at, {});
   std::unique_ptr<Scratch> set_aside = std::exchange(state.scratch, std::make_unique<Scratch>());
   try {
     process.effort.add(4 * text.size());
-    for (state.at = {compile_prompt(text)}; state.at.code != nullptr;) {
+    const auto code = std::make_shared<Code>(*compile_prompt(text));
+    for (Instruction& instruction : code->instructions) instruction.line = line;  // For $LINENO.
+    for (state.at = {code}; state.at.code != nullptr;) {
       // What would have ended a slice counts against this one step.
       const std::int64_t fuel = process.fuel;
       run_instruction(process);
@@ -249,13 +252,14 @@ std::string expand_prompt(Process& process, const Name& variable) {
 // A prompt is expanded as a here-document is.
 std::optional<std::string> script_for_prompt(Process& process, const Name& variable, std::string_view rest) {
   constexpr std::string_view script = R"sh({{
+  \unset -f command
   vsh_text= vsh_gap=
   while IFS= \command read -r vsh_line; do vsh_text=$vsh_text$vsh_gap$vsh_line vsh_gap='
 '; done
-  \command printf %s%s "$vsh_text" {}
-}} <<END_OF_THE_PROMPT
-{}
-END_OF_THE_PROMPT
+  \command printf %s%s "$vsh_text" {0}
+}} <<END_{2}
+{1}
+END_{2}
 )sh";
   std::string text(process.value_of(variable).substr(0, max_prompt));
   if (text.find("$(") == text.npos && text.find('`') == text.npos) return std::nullopt;
@@ -267,7 +271,7 @@ END_OF_THE_PROMPT
   }
   if ((text.size() - 1 - text.find_last_not_of('\\')) % 2 != 0) text += '\\';  // It must not join two lines.
   process.effort.add_scan(rest.size());
-  return fmt::format(script, quote(rest), text);
+  return fmt::format(script, quote(rest), text, std::hash<std::string>{}(text));
 }
 
 }  // namespace vproc::shell

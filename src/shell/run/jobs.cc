@@ -40,14 +40,15 @@ std::string describe_status(Status status) {
 }
 
 // Adds a child to `job`, in the job's own process group if `grouped`.
-Vproc& fork_member(Process& process, std::unique_ptr<Pproc> child, ShellJob& job, bool grouped, bool place) {
+Vproc& fork_member(Process& process, std::unique_ptr<Pproc> child, ShellJob& job, bool grouped,
+                   ForkOptions options = {}) {
   refresh_ties(process);
   State& state = process.state;
   // The report of a stop may come at any time, but only from a child that there was then.
   if (job.members.empty() && state.foreground == nullptr && (!state.jobs || !state.jobs->has_unfinished()))
     state.waits_through_stops = false;
   // A pipeline's stages start together, so that its bytes cross no network.
-  ForkOptions options{.place = place, .follows_sibling = !job.members.empty()};
+  options.follows_sibling = !job.members.empty();
   if (grouped) options.group = job.group == 0 ? ForkOptions::Group::lead : ForkOptions::Group::join;
   options.join = job.group;
   const Result<Vproc*> forked = process.self.fork(std::move(child), options, process.state.in_handler);
@@ -131,7 +132,7 @@ void fork_stages(Process& process, const ForkSite& site, bool tested, ShellJob& 
     child.awaits_placement = may_leave && begins_by_appending(process, child.at);
     const bool place = may_leave && !child.awaits_placement;
     Vproc& member = fork_member(process, std::make_unique<Shell>(process.services, std::move(child)), job,
-                                grouped, place);
+                                grouped, {.place = place});
     if (!background || grouped) continue;
     for (const int signal : {SIGINT, SIGQUIT}) {
       if (member.disposition(signal) != Disposition::ignored)
@@ -146,10 +147,12 @@ void fork_prompt(Process& process, std::string_view script, const Stream& output
   State child = subshell_state(process, Needs{});
   for (const Option option : {Option::xtrace, Option::errexit}) child.options.set(option, false);
   child.descriptors.set(1, output);
-  child.frames.emplace_back(
-      Input{.kind = Input::Kind::eval, .file = child.settings->name, .text = Text(script)});
+  child.frames.emplace_back(Input{
+      .kind = Input::Kind::eval, .file = child.settings->name, .text = Text(script), .line = process.line()});
   ShellJob job;
-  fork_member(process, std::make_unique<Shell>(process.services, std::move(child)), job, false, false);
+  // A trap on SIGCHLD would bring the next prompt, and so on without end.
+  fork_member(process, std::make_unique<Shell>(process.services, std::move(child)), job, false,
+              {.exit_signal = 0});
   make_foreground(process, std::move(job), Role::prompt);
 }
 
@@ -220,7 +223,7 @@ Flow fork_site(Process& process, const ForkSite& site, bool tested) {
 Vproc& fork_program(Process& process, std::unique_ptr<Pproc> child, std::string_view command) {
   const bool grouped = process.has(Option::monitor);
   ShellJob job{.command = Text(grouped ? command : "")};
-  Vproc& member = fork_member(process, std::move(child), job, grouped, false);
+  Vproc& member = fork_member(process, std::move(child), job, grouped);
   make_foreground(process, std::move(job), Role::command);
   return member;
 }

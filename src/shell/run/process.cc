@@ -28,7 +28,14 @@ bool is_about_caller(std::string_view path) {
 
 // Only a job's own /proc has this name, and the agent looks there only for a path that begins with a PID.
 constexpr std::string_view mark_of_jobs_proc = "/proc/1/../.real";
-constexpr std::string_view own_folder = "/proc/self/cwd";
+constexpr std::string_view own_folder = "/proc/self/cwd/";
+
+// A path below /proc/self/cwd becomes relative, so that it follows a folder that has been renamed.
+std::string_view without_own_folder(std::string_view path) {
+  if (!path.starts_with(own_folder)) return path;
+  const std::size_t rest = path.find_first_not_of('/', own_folder.size());
+  return rest == path.npos ? "." : path.substr(rest);
+}
 
 constexpr std::size_t max_spare_bytes = 1 << 16;
 constexpr std::size_t max_answers = 4096;
@@ -134,11 +141,9 @@ void Process::fail_for_folder() const {
 std::string Process::absolute(std::string_view path) const {
   // No file has an empty name, or this one.
   if (path.empty()) return "/dev/null/";
-  path = path.substr(0, PATH_MAX);  // Which is as much too long as anything longer.
-  const std::string& directory = state.settings->folder.path;
-  if (path.starts_with(own_folder) && path.substr(own_folder.size()).starts_with('/'))
-    return fmt::format("{}{}", directory, path.substr(own_folder.size()));
+  path = without_own_folder(path).substr(0, PATH_MAX);  // Which is as much too long as anything longer.
   if (path.starts_with('/')) return std::string(path);
+  const std::string& directory = state.settings->folder.path;
   return fmt::format("{}{}{}", directory, directory.ends_with('/') ? "" : "/", path);
 }
 
@@ -150,14 +155,14 @@ std::string Process::reach(std::string_view path) {
 
 const Answer& Process::stat(std::string_view path, bool follow_link) {
   const bool is_news = asked_ == scratch().answers.size();
-  const Answer& answer =
-      ask_about(path, [&] { return Io::stat(reach(path), follow_link, state.descriptors); });
+  const Answer& answer = ask_about(without_own_folder(path),
+                                   [&] { return Io::stat(reach(path), follow_link, state.descriptors); });
   if (is_news) note_look(*this, path, answer.error);
   return answer;
 }
 
 const Answer& Process::list(std::string_view path) {
-  const Answer& listing = ask_about(path, [&] { return Io::list(reach(path)); });
+  const Answer& listing = ask_about(without_own_folder(path), [&] { return Io::list(reach(path)); });
   if (path != "/dev/fd/" && path != "/proc/self/fd/") return listing;
   Answer& own = scratch().answers[asked_ - 1] = {};
   for (const Descriptors::Entry& entry : state.descriptors.entries())
@@ -168,7 +173,9 @@ const Answer& Process::list(std::string_view path) {
 
 bool Process::can_access(std::string_view path, int mode) {
   const bool is_news = asked_ == scratch().answers.size();
-  const int error = ask_about(path, [&] { return Io::access(reach(path), mode, state.descriptors); }).error;
+  const int error = ask_about(without_own_folder(path), [&] {
+                      return Io::access(reach(path), mode, state.descriptors);
+                    }).error;
   if (is_news) note_look(*this, path, error);
   return error == 0;
 }
@@ -181,7 +188,7 @@ const Answer& Process::open_once(std::string_view path, int flags) {
     if (error == ties::Locality::name_is_free) flags |= O_EXCL;
     if (error > 0) remember(IoResult{.error = error});
   }
-  const Answer& opened = ask_about(path, [&] {
+  const Answer& opened = ask_about(without_own_folder(path), [&] {
     Io io = Io::open(reach(path), flags, 0666 & ~state.settings->umask, state.descriptors);
     if (has_signal()) io.interrupt();
     return io;
@@ -192,21 +199,20 @@ const Answer& Process::open_once(std::string_view path, int flags) {
 
 // As on Linux, /dev/fd/N of a regular file is opened anew, if the file's own path leads to it here.
 const Answer* Process::open_anew(std::string_view path, int flags) {
-  const int fd = descriptor_named_by(path).value_or(-1);
-  const Stream named = state.descriptors.get(fd);
+  const Stream named = state.descriptors.get(descriptor_named_by(path).value_or(-1));
   if (services.streams.type_of(named) != S_IFREG) return nullptr;
-  if ((flags & O_EXCL) != 0) {
-    if (asked_ == scratch().answers.size()) remember(IoResult{.error = EEXIST});
-    return &scratch().answers[asked_++];
-  }
   const auto describe = [this](const Stream& file) {
     return decode<OpenFileStatus>(ask([&] { return Io::on_file(file, {}); }).data).value_or(OpenFileStatus{});
   };
   const OpenFileStatus old = describe(named);
   // `echo >/dev/stderr` leaves the earlier output of a job with a client alone, and so it does for one
-  // without.
-  const bool is_jobs_log = self.job().is_detached && fd <= STDERR_FILENO && (old.flags & O_APPEND) != 0;
-  if (is_jobs_log && flags != O_RDONLY) return nullptr;
+  // without. The script may have put that under any descriptor.
+  const bool may_be_jobs_log = self.job().is_detached && (old.flags & O_APPEND) != 0;
+  if (may_be_jobs_log && flags != O_RDONLY) return nullptr;
+  if ((flags & O_EXCL) != 0) {
+    if (asked_ == scratch().answers.size()) remember(IoResult{.error = EEXIST});
+    return &scratch().answers[asked_++];
+  }
   // Nothing is made or emptied until the path is known to lead to that file.
   const std::size_t index = asked_;
   const Stream anew =
