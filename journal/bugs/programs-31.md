@@ -8,6 +8,8 @@ A process's usage now has its page faults, blocks and switches (`wait-counts-a-c
 
 `tgkill`, `setpriority`, `sched_getaffinity` and their kin failed on a later thread of another process. That process's agent now makes the call, on any node. The core first says whether the caller may signal it. A call that names only the thread costs two listings of the job, since a thread's ID is unique only in its process. If two processes have that ID the call is refused, and `vp run` says why. Tests: `another-processs-thread-can-be-signalled` and `another-processs-thread-can-be-named-on-any-node`.
 
+At first a SIGTSTP for such a thread could be overtaken by the SIGCONT that followed it, and the process stayed stopped. A signal that would stop the process now goes through the core, and SIGCONT also cancels a stop that is pending for one thread: `sigcont-undoes-a-stop-that-a-thread-has-not-yet-obeyed`.
+
 **Still open.** Another job's later threads cannot be named. SIGCHLD gives no times, as `sigchld-gives-the-childs-times` shows, and `__WNOTHREAD` is ignored.
 `pidfd_open` fails once the caller's first thread has ended, and `splice` from a pidfd waits. `O_NOFOLLOW` fails on `/proc/self/maps`.
 

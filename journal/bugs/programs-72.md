@@ -4,6 +4,12 @@ The bytes were carried, but not the file behind them. So a page that was given u
 
 If the program has the file open, the file moves as a nameless one. The copy now maps it privately, and is given the pages that the program had written, up to 256. If the program has closed the file, nothing shows what lies under those pages, so the move is refused and names the file.
 
-Tests: `dropped-page-of-a-deleted-file-is-read-again-after-a-move` and `private-mapping-of-a-nameless-file-stays-that-files-in-a-move`.
+That refusal at first kept every program whose library had been upgraded, and so held up the drain that follows an upgrade. Such programs had always moved. A closed file that is mapped as code, or that was under `/usr`, is now made again as a memfd, from what its mappings show. The copy maps that privately.
 
-It costs moves: a program whose library has been removed or upgraded since it was loaded stays on its node, and holds up a drain. So does one that unpacks a library, loads it and removes it. The image's format has changed.
+Tests: `dropped-page-of-a-deleted-file-is-read-again-after-a-move`, `private-mapping-of-a-nameless-file-stays-that-files-in-a-move` and `program-whose-libraries-were-upgraded-moves`.
+
+It costs the moves of a program that has mapped any other deleted file privately, and closed it. A removed library's pages are sent twice. The image's format has changed.
+
+**Still open.** The memfd has a library's written pages as they were at the move: `written-page-of-a-removed-library-is-read-again-after-a-move`. Every library has such pages, its relocations, so a refusal would be the one above. Only root may open a mapped file that has no name. `MREMAP_DONTUNMAP` on an unwritten page might give the program itself a clean view; that was not built.
+
+A user sees: A page of a removed library that a program wrote before a move, and gives up with `MADV_DONTNEED` after it, keeps the written bytes.

@@ -11,7 +11,8 @@ The time now begins when the shell last reads the terminal. And a key that is pr
 long the shell takes, so that no stall loses it. A real shell's second step of the handover names the group that it has continued, which
 tells `fg` from a new command.
 
-`ctrl-z-is-kept-for-a-slow-fg` shows it, and the first test is unchanged.
+`ctrl-z-is-kept-for-a-slow-fg` shows it, and the first test is unchanged. The case presses its early key only on a line that it has seen
+begin within 300 ms, and calls off any other.
 
 It costs this: a Ctrl-Z in the first 500 ms of a line such as `wait; fg` stops the command that the `fg` continues, where Linux would
 have given the key to the shell. As before, a shell that takes over 500 ms to start a new command misses a key that came with the line;

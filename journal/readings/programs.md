@@ -35,3 +35,18 @@ These held:
 - `make software`, and moves of a Node.js that is busy with timers, files and its output.
 
 The timers of processor time in `BecomeShell` are not clamped, but the daemon only hands them on to the job's own agent.
+
+## Timers, counts of input, private mappings, threads and the early Ctrl-Z
+These fixes (programs-70 to 74, 31 and 10, limits-5 and terminal-90) changed no existing test.
+
+The fix of programs-72 kept every program whose library had been upgraded on its node. That is mended, and a smaller part of the bug is open again.
+A SIGCONT could overtake a SIGTSTP for a later thread. That is mended, in programs-31, and so is an older race of the two, programs-135.
+`ctrl-z-is-kept-for-a-slow-fg` would have failed if its script had stalled for 500 ms before its early key. It now measures that before it presses the key, and it still fails without the fix.
+
+These held:
+- 600 queued signals for another process's later thread, once each and in order while that process moved. So did stopping, continuing and ending it by that thread, and the refusals to a sender that had given up root.
+- Calls on a process whose first thread had ended, or whose later thread had executed a program.
+- `>/dev/stderr` and `>>/dev/stderr` on another machine than the log's, on a mount that caches, and from three machines at once. The client's own output is a pipe to a program, and is never emptied.
+- `FIONREAD` while another node's reader waited for the pipe, or was stopped after reading some of it.
+- Moves of a session's leader that had made a pseudo-terminal, and of a Python whose C library and locale had been removed.
+- The two `EarlyCtrlZ` tests nine times, and the new cases that are not open four times or more, beside four busy processes to a core.

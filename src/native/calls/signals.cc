@@ -136,7 +136,8 @@ Task kill_thread(Syscall& call) {
     if (!is_later || std::cmp_equal(pid, call.process.own_pid())) co_return call.fail(ESRCH);
     co_await signal_thread_of(call, pid, id,
                               call.process.signals().from(call.thread, is_for_all ? 0 : signal, value));
-    if (call.result() != 0 || !is_for_all) co_return;
+    if (call.result() < 0 || (call.result() == 0 && !is_for_all)) co_return;
+    call.answer(0);
   }
   if (thread != nullptr && !is_for_all) {
     co_return call.answer(-call.process.signals().send_to(*thread, signal, value));

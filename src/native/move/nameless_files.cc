@@ -26,6 +26,7 @@ constexpr const char* spare_folder = "/var/tmp";
 constexpr Address lowest_window = Address{1} << 46;  // Far above where the copy is worked on.
 constexpr std::uint64_t largest_write = 64 << 20;
 constexpr std::uint64_t most_pages_asked_about = Injector::scratch_size / 2;
+constexpr std::size_t longest_memfd_name = 249;
 constexpr std::uint64_t most_own_pages = 256;  // They travel in the image.
 
 std::uint64_t whole_pages(std::uint64_t size) { return (size + page_size - 1) / page_size * page_size; }
@@ -50,6 +51,30 @@ bool may_have_name(const Mapping& mapping, const ties::Places& places) {
   return false;
 }
 
+// The path of a library or other installed file that has been removed, or of the memfd that an earlier move
+// made for it. Otherwise empty.
+std::string_view removed_library(const Mapping& mapping, const Mappings& all) {
+  std::string_view path = mapping.name;
+  if (path.starts_with(memfd)) path.remove_prefix(memfd.size());
+  bool is_library = path.starts_with("/usr/");
+  for (const Mapping& other : all) {
+    if (other.inode != mapping.inode || other.name != mapping.name) continue;
+    if (other.shared) return {};
+    is_library |= (other.protection & PROT_EXEC) != 0;
+  }
+  return is_library && path.starts_with('/') ? path : std::string_view();
+}
+
+// Nothing else shows such a file, so a memfd is given what its views show now, end to end.
+void add_view_of_library(std::vector<NamelessFile>& files, const Mapping& mapping, std::string_view path) {
+  const std::string name = fmt::format("{}{}", memfd, path);
+  auto file = std::ranges::find_if(
+      files, [&](const NamelessFile& known) { return known.inode == mapping.inode && known.name == name; });
+  if (file == files.end()) file = files.insert(files.end(), {.name = name, .inode = mapping.inode});
+  file->views.push_back({{mapping.start, mapping.size()}, file->size, mapping.protection, true});
+  file->size += mapping.size();
+}
+
 bool is_any_memory_swapped() {
   struct sysinfo machine {};
   return sysinfo(&machine) != 0 || machine.freeswap != machine.totalswap;
@@ -66,7 +91,8 @@ RealFd make_unnamed(const agent::Agent& agent, const std::string& folder) {
 RealFd make_in_memory(std::string_view name) {
   name.remove_prefix(name.starts_with(memfd) ? memfd.size() : name.rfind('/') + 1);
   if (name.ends_with(deleted)) name.remove_suffix(deleted.size());
-  return RealFd(memfd_create(std::string(name).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  return RealFd(
+      memfd_create(std::string(name.substr(0, longest_memfd_name)).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING));
 }
 
 void add_piece(Window& window, NamelessFile& file, Extent data, Window::Piece piece) {
@@ -120,11 +146,16 @@ bool is_nameless(pid_t pid, int fd, std::string_view name, const ties::Places& p
 
 NamelessCapture::NamelessCapture(const Process& process, DescriptorImage& descriptors, Mappings& mappings)
     : process_(process), descriptors_(descriptors) {
+  const auto is_view = [](const Mapping& one) {
+    return one.name.ends_with(deleted) && !is_kernels(one.name);
+  };
+  Mappings views;
+  std::ranges::copy_if(mappings, std::back_inserter(views), is_view);
+  for (const Mapping& view : views) take_view(view, views);
   for (Mapping& mapping : mappings) {
-    if (!mapping.name.ends_with(deleted) || is_kernels(mapping.name)) continue;
-    take_view(mapping);
-    mapping.is_copied_whole =
-        !mapping.shared;  // So the destination must have room for all that it may write.
+    if (!is_view(mapping)) continue;
+    // So the destination must have room for all that it may write.
+    mapping.is_copied_whole = !mapping.shared;
     mapping.has_own_pages = false;
     mapping.name.clear();
     mapping.offset = 0;
@@ -134,14 +165,17 @@ NamelessCapture::NamelessCapture(const Process& process, DescriptorImage& descri
 
 bool NamelessCapture::is_needed() const { return !descriptors_.nameless.empty(); }
 
-void NamelessCapture::take_view(const Mapping& mapping) {
+void NamelessCapture::take_view(const Mapping& mapping, const Mappings& views) {
   std::vector<NamelessFile>& files = descriptors_.nameless;
   auto file = std::ranges::find_if(files, [&](const NamelessFile& known) {
     return known.inode == mapping.inode && known.name == mapping.name;
   });
   // Only a descriptor shows what lies under the pages that the program has written, and may yet give up.
-  if (!mapping.shared && (file == files.end() || !descriptors_.number_of_nameless(file - files.begin())))
-    throw Refusal(fmt::format("it has mapped {}", mapping.name));
+  if (!mapping.shared && (file == files.end() || !descriptors_.number_of_nameless(file - files.begin()))) {
+    const std::string_view library = removed_library(mapping, views);
+    if (library.empty()) throw Refusal(fmt::format("it has mapped {}", mapping.name));
+    return add_view_of_library(files, mapping, library);
+  }
   if (file == files.end()) {
     if (may_have_name(mapping, process_.services().local_places()) ||
         is_open_elsewhere(process_, mapping.inode, mapping.name) ||
@@ -194,7 +228,7 @@ void NamelessCapture::add_questions(CallTable& table) {
     for (const NamelessFile::View& view : file.views) {
       Question& question = questions_.emplace_back(Question{index, view});
       const std::uint64_t pages = view.place.size / page_size;
-      if (is_swapping || !is_in_memory(file.name) || pages > pages_left) continue;
+      if (is_swapping || view.is_private || !is_in_memory(file.name) || pages > pages_left) continue;
       pages_left -= pages;
       question.answer = table.put_bytes(std::string(pages, '\0'));
       table.add("mincore", SYS_mincore, view.place.start, view.place.size, question.answer);
@@ -210,7 +244,7 @@ std::vector<NamelessCapture::Edge> NamelessCapture::edges() const {
     const auto goes_on = [end](const NamelessFile::View& view) {
       return end - view.offset < view.place.size;
     };
-    if (std::ranges::none_of(file.views, goes_on))
+    if (!question.view.is_private && std::ranges::none_of(file.views, goes_on))
       edges.push_back({question.view.place.end() - page_size, file.name});
   }
   return edges;

@@ -71,7 +71,7 @@ class NamelessCapture {
     NamelessFile::View view;
     Address answer = 0;  // 0 if any page may have data.
   };
-  void take_view(const procfs::Mapping& mapping);
+  void take_view(const procfs::Mapping& mapping, const Mappings& views);
   void add_own_pages(NamelessFile& file, std::uint64_t& pages_left) const;
   void add_from_descriptor(Window& window, NamelessFile& file, int fd) const;
   void add_from_memory(Window& window, std::size_t file, const CallTable& table);

@@ -56,6 +56,12 @@ procview::Outcome make_call(procview::Adjustment adjustment, pid_t real_pid) {
   return outcome;
 }
 
+bool would_stop(const Thread& thread, int signal) {
+  if (!is_signal(signal) || default_action(signal) != DefaultAction::stop) return false;
+  const procfs::ThreadStatus status = procfs::status(thread.tracee.tid());
+  return ((status.caught | status.ignored | status.blocked | thread.awaited_signals) & bit_of(signal)) == 0;
+}
+
 procview::Outcome make_on(Process& process, const procview::Adjustment& adjustment) {
   if (adjustment.call == who_has_real_pid) {
     const bool has_it = std::cmp_equal(adjustment.arguments[0], process.real_pid()) &&
@@ -69,7 +75,8 @@ procview::Outcome make_on(Process& process, const procview::Adjustment& adjustme
   if (named == nullptr) return {-ESRCH};
   if (adjustment.call == signal_thread) {
     const std::optional<SignalInfo> info = decode<SignalInfo>(adjustment.input);
-    return {info ? -process.signals().send_to(*named, *info) : -EINVAL};
+    if (!info || (info->signal != 0 && !is_signal(info->signal))) return {-EINVAL};
+    return {would_stop(*named, info->signal) ? 1 : -process.signals().send_to(*named, *info)};
   }
   procview::Outcome outcome = make_call(adjustment, named->tracee.tid());
   for (const auto& thread : std::span(process.threads()).subspan(1)) {

@@ -29,6 +29,8 @@ inline constexpr long who_has_real_pid = -1;
 // Nor is this. It gives the PID of a program that has the thread, unless that is its first argument, or 0.
 inline constexpr long who_has_thread = -2;
 // Nor this, whose input is an encoded SignalInfo for the thread. Signal 0 only asks whether there is one.
+// It sends nothing, and gives 1, if the signal would stop the process: only the core keeps that before a
+// SIGCONT.
 inline constexpr long signal_thread = -3;
 
 class Adjustments {

@@ -41,6 +41,10 @@ Duration time_used_for(const Process& process, const SignalGate::State& state) {
   return static_cast<std::int64_t>(ticks) * Duration(1s) / sysconf(_SC_CLK_TCK);
 }
 
+bool is_packed(const siginfo_t& info) {
+  return info.si_code == SI_QUEUE && info.si_errno >> 16 == packed_mark;
+}
+
 }  // namespace
 
 bool is_ignored(int signal, const procfs::ThreadStatus& status) {
@@ -246,9 +250,14 @@ void SignalGate::note_taken_from_core(const SignalInfo& info) const {
 void SignalGate::send(const SignalInfo& info, const procfs::ThreadStatus& status) {
   note_taken_from_core(info);
   const SignalMask bit = bit_of(info.signal);
+  if (info.signal == SIGCONT || (stop_signals & bit) != 0) are_stops_undone_ = info.signal == SIGCONT;
   const bool blocked = (status.blocked & bit) != 0;
   const bool ignored = is_ignored(info.signal, status);
-  const bool cancels_a_stop = info.signal == SIGCONT && (status.pending_for_process & stop_signals) != 0;
+  const auto awaits_stop = [](const auto& thread) {
+    const procfs::ThreadStatus own = procfs::status(thread->tracee.tid());
+    return ((own.pending_for_process | own.pending_for_thread) & stop_signals) != 0;
+  };
+  const bool cancels_a_stop = info.signal == SIGCONT && std::ranges::any_of(process_.threads(), awaits_stop);
   if (ignored && !blocked && !cancels_a_stop) return;  // The kernel would wake a tracee even for this.
   siginfo_t packed = pack_signal(info, SI_USER);
   // Over the user's limit on queued signals, it can still go without its sender.
@@ -271,6 +280,7 @@ int SignalGate::send_to(const Thread& thread, int signal, std::optional<std::uin
 }
 
 int SignalGate::send_to(const Thread& thread, const SignalInfo& info) {
+  if (info.signal != 0 && (stop_signals & bit_of(info.signal)) != 0) are_stops_undone_ = false;
   siginfo_t packed = pack_signal(info, SI_TKILL);
   return syscall(SYS_rt_tgsigqueueinfo, process_.real_pid(), thread.tracee.tid(), info.signal, &packed) == 0
              ? 0
@@ -285,6 +295,7 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
     return Fate::dropped;
   const bool was_sent = signal == state_.sent;
   if (was_sent) state_.sent = 0;
+  const bool is_undone = are_stops_undone_ && is_packed(info);
   unpack(info);
   thread.tracee.set_signal_info(info);
 
@@ -307,7 +318,7 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
   // A thread that is no longer stopped is ending already, and /proc may have forgotten its handlers.
   if ((core_signals & bit_of(signal)) != 0 || status.state != 't') return Fate::left_to_kernel;
   if ((stop_signals & bit_of(signal)) != 0) {
-    process_.stop_by(signal);
+    if (!is_undone) process_.stop_by(signal);
   } else {
     process_.kill_by(signal);  // So the core knows of its death even if its exit waits for a file server.
   }
@@ -353,7 +364,7 @@ void SignalGate::discard(int signal) {
 }
 
 void SignalGate::unpack(siginfo_t& info) const {
-  if (info.si_code == SI_QUEUE && info.si_errno >> 16 == packed_mark) {
+  if (is_packed(info)) {
     info.si_code = static_cast<std::int16_t>(std::exchange(info.si_errno, 0));
   } else if (info.si_code == SI_TIMER) {
     calls::count_expiries(process_, info);

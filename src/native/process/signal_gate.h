@@ -95,6 +95,8 @@ class SignalGate {
   Instant looked_at_;
   Duration processor_used_{};
   Duration used_before_handler_{};
+  // A SIGCONT has come since the last stop signal that we sent, which a thread may have taken just before it.
+  bool are_stops_undone_ = false;
 };
 
 }  // namespace vproc::native

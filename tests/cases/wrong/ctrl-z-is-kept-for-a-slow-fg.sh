@@ -2,7 +2,7 @@
 # the terminal. A key that is pressed well into a line does not stop a later `fg`. Control: bash on plain Linux, with the late key alone.
 cluster 2
 cat >artist.py <<'END'
-import os, pty, re, select, sys, time
+import itertools, os, pty, re, select, sys, time
 class Terminal:
     def __init__(self, *command):
         self.pid, self.fd = pty.fork()
@@ -21,23 +21,35 @@ class Terminal:
         if found: self.unread = self.unread[found.end():]
         return found
     def expect(self, pattern): return self.shows(pattern, 20) or sys.exit(f"set-up: no {pattern!r} in {self.screen[-150:]!r}")
-def press_before_fg(gate, after):
-    terminal.type(f"echo begun$((1 + 1)); until [ -e {gate} ]; do :; done; fg\n")
-    terminal.expect("begun2")
-    time.sleep(after)
+def begin_line(gate):
+    terminal.type(f"echo begun$((1 + 1)); until [ -e {gate} ]; do :; done; [ -e {gate}.off ] || fg\n")
+def press_before_fg(gate):
     terminal.type("\x1a")
     time.sleep(2)
     open(gate, "w").close()
+# A key comes with a line only if it is pressed within 500 ms, so a line that this script sees too late is called off.
+def has_just_begun(gate):
+    terminal.type(f"echo busy$((1 + 1)); until [ -e {gate}.read ]; do :; done\n")
+    terminal.expect("busy2")
+    begin_line(gate)
+    time.sleep(1)
+    allowed = time.monotonic()
+    open(f"{gate}.read", "w").close()
+    terminal.expect("begun2")
+    if time.monotonic() - allowed < 0.3: return True
+    for name in f"{gate}.off", gate: open(name, "w").close()
 terminal = Terminal(*sys.argv[2:], "bash", "--norc", "--noediting", "-i")
 terminal.type("sh -c 'echo $((6 * 7)); exec sleep 1000'\n")
 terminal.expect("42")
 terminal.type("\x1a")
 terminal.expect("Stopped")
 if sys.argv[1] == "early":
-    terminal.type("SECONDS=0; while ((SECONDS < 2)); do :; done\n")
-    press_before_fg("early", 0)
+    press_before_fg(next(filter(has_just_begun, map(str, itertools.count()))))
     if not terminal.shows("Stopped", 20): sys.exit("a Ctrl-Z that came with the line was lost")
-press_before_fg("late", 1.5)
+begin_line("late")
+terminal.expect("begun2")
+time.sleep(1.5)
+press_before_fg("late")
 terminal.expect("sleep 1000")
 if terminal.shows("Stopped", 1): sys.exit("a Ctrl-Z that came 1.5 s into the line stopped a later `fg`")
 END
