@@ -11,7 +11,11 @@ So when it collects a child that node failure killed, and holds the write end of
 An agent gives back closed read ends before it tells of an exit, and a program's exit is reported once their homes have answered.
 
 The cases are `write-after-wait-finds-its-lost-reader-gone`, `write-after-wait-finds-its-lost-reader-gone-while-a-node-is-silent` and `write-after-wait-finds-its-reader-gone-while-a-node-is-silent`. None shows the third cause.
-Not covered are a program with a seccomp filter of its own, a write by `splice`, and another program at the home that hears of the death from the parent.
 
 Cost: such a write waits until the view has settled, even if it is non-blocking. A program that has added the filter, and its descendants, keep it. Each close of a read end whose home is elsewhere is answered,
 and the exits of the job's programs on that node wait for the answer. The agent's question `ListHomes` has a new field.
+
+**Still open.** Only the program that collects the child adds the filter. Another at the home, whose writes are not trapped and which hears of the death from that one, still writes to the kernel's pipe until the view has settled.
+The case is `write-of-a-sibling-after-wait-finds-its-lost-reader-gone`. By reading, so do a program with a seccomp filter of its own, and a write by `splice`. To mend it, every such writer would have to be interrupted before the `wait` returns, which has not been tried.
+
+A user sees: just after a program has collected a pipe's last reader, which node failure killed, another program's write to that pipe can succeed, and only a later one brings SIGPIPE.

@@ -10,11 +10,13 @@ It covers promises-12, 21, 22 and 23, terminal-70, streams-115 and streams-116, 
 ## What broke
 
 [streams-145](../bugs/streams-145.md), which is older than these fixes, [streams-146](../bugs/streams-146.md) and [terminal-145](../bugs/terminal-145.md). All are mended.
+What [promises-12](../bugs/promises-12.md) does not cover now has a case, and is listed as open.
 
 ## What held when it was run
 
 - A newcomer whose first answer is lost with the home gets no end of file. That race is now a test.
 - Sixteen threads of a Python program, under a timer of 5 ms, each collected a lost reader by `waitpid` or `waitid` and then wrote. All got EPIPE, and the program could still be moved. Bash, its subshell and a later program did as on Linux.
+  Both ran with their output going to the client, and to a file of their node's, when writes are not trapped.
 - A killed client's job gets one SIGHUP, although two nodes now hear of it.
 
 ## Only read
