@@ -12,4 +12,7 @@ The scenarios are `adopted-zombie-is-found` and `lost-orphan-is-found`, and `mak
 One other schedule of 30,000 failed, as it did before: the trial demanded a report of a lost process that a subreaper which ignores SIGCHLD had adopted and dropped. That is now excused.
 
 After a node failure a subreaper's node sends up to six more small messages for each descendant. Jobs without a subreaper pay a byte in `Locate`.
-By reading, a listing does not wait for those claims, so one that is taken between the verdict and the adoption can lack that zombie. That has not been staged.
+
+At first a listing did not wait, and lacked that zombie, and `kill -0` said that its group did not exist. For a group or a session, both now wait at the origin as a signal does.
+A listing of a job or of the cluster waits at each node for the adoptions that are in doubt there, unless it is partial and its time is up. The scenario is `lost-orphan-is-listed`, and `Visit` has a byte more.
+`setpgid` into a group that has only such a zombie does not wait, since an adoption may be waiting for it, so it can give `EPERM` in that moment.

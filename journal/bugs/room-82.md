@@ -5,6 +5,7 @@ A default need was looked up only when an execution has succeeded, by the name o
 
 A real program's execution of `/bin/sh NAME` now counts as one of `NAME`. That is what the C library and dash do next, so it covers `xargs`, `env`, `timeout` and the like.
 The case is `default-need-holds-a-script-with-no-first-line`. A program that says `/bin/sh ./frame` of its own accord now waits for room too.
+At first a script whose first argument was `/bin/sh` was taken for an interpreter of that, and did not run: `default-need-runs-a-script-with-no-first-line-that-is-given-a-shells-path`.
 
 **Still open.** Bash executes nothing more. The call that fails would have to be turned into `need`, which would be wrong for a caller that wants the error.
 The case is `default-need-holds-a-script-with-no-first-line-under-bash`.

@@ -33,3 +33,18 @@ Somebody who wrote none of them read the changes of d45fcb7a, and tried to break
 
 One more admitted a joiner that fewer than a majority of the coordinators had invited. It changed some schedules of `--sick-node`, but none of 1,500 failed, so it was taken out.
 That workload demands only that a job gets on, which no longer needs a settled view. No plant shows yet that it can fail.
+
+## A reading of ae8a4990
+
+Three things broke, and are mended: a listing and `kill -0` of a group still missed a lost orphan ([core-80](../bugs/core-80.md)), frames were sent to a new node that could not fork
+([membership-7](../bugs/membership-7.md)), and a script whose first argument was `/bin/sh` did not run ([room-82](../bugs/room-82.md)). A matcher without a data path was staged, and is part of membership-7's remainder.
+
+These held: 15,000 fresh schedules with subreapers and 15,000 of the other workloads, 300 more seeds of each simulated test of membership, and 150 of `RoomUnderFaults` and of the new tests of room.
+With the mended listing, 20,000 schedules with subreapers also passed a model that did not excuse a process between its loss and its adoption.
+
+These were only read. A deposit's claims pair, since nothing changes a copy that has left. Holdings are sent once in a view, and a grant counts only in its own. The two sides of a lasting cut
+cannot take over in turn, since the second takeover spares nobody. An agent does send what it holds ahead of an exit.
+
+- The trial's new excuse was looser than it had to be: it also covered a process that had been adopted alive, long before its node failed. It now needs the process to have been lost by then.
+- The test of room-75 has the same mixture and judge as before, on more seeds, and now must pass.
+- `adopted-zombie-is-found` has the same steps as when it was expected to fail, and now runs under random faults too.

@@ -156,7 +156,8 @@ class RandomTrial {
     testbed_.run_for(limit);
     for (const Process* process : doomed) {
       // A subreaper that wants no zombies takes a lost process and drops it at once.
-      const bool was_dropped = process->adopted_at != never && process->may_be_discarded();
+      const bool was_dropped =
+          process->lost_in != 0 && process->adopted_at != never && process->may_be_discarded();
       const bool excused = was_dropped || !world_.is_at_risk(*process) || process->finished != never ||
                            !world_.surely_lives(*process->parent);
       PROMISE(world_, excused || process->reported, "Node failure: {} was not reported dead within {} s",

@@ -14,13 +14,16 @@ Holds::Holds(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
   // Once the view is settled, the matcher has heard of every hold.
   barrier.add_participant([this](Barrier::Done done) {
     if (holds_.empty()) {
-      overdue_timer_.set(settling_patience);
+      if (has_settled_) overdue_timer_.set(settling_patience);
       return done();
     }
     report();
     reported_ = std::move(done);
   });
-  barrier.on_settled([this] { overdue_timer_.cancel(); });
+  barrier.on_settled([this] {
+    has_settled_ = true;
+    overdue_timer_.cancel();
+  });
 }
 
 void Holds::report() {

@@ -50,7 +50,8 @@ class Holds {
   std::map<HoldId, Hold> holds_;
   Amount held_;
   Barrier::Done reported_;
-  Timer overdue_timer_;  // For a node that had nothing to report as the view began.
+  bool has_settled_ = false;  // Until a view has, this node gives out no PIDs, so it offers no room.
+  Timer overdue_timer_;       // For a node that had nothing to report as the view began.
 };
 
 }  // namespace vproc::room

@@ -82,7 +82,7 @@ std::vector<std::string> under_job_need(Process& process) {
   // For a script, the kernel has put its interpreter, and perhaps an option, in front of its path.
   const auto reach = command.begin() + std::min<std::ptrdiff_t>(3, std::ssize(command));
   const auto script = std::find(command.begin() + 1, reach, given);
-  if (script != reach && last_component(command.front()) != options->first)
+  if (!is_fallback && script != reach && last_component(command.front()) != options->first)
     command.erase(command.begin(), script);
   command.front() = path.find('/') == std::string::npos ? "./" + path : path;
   command.insert(command.begin(), "--");

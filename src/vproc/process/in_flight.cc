@@ -37,6 +37,10 @@ InFlight::Token InFlight::begin_fate(Pid parent) { return begin(Kind::fate, {.pi
 
 InFlight::Token InFlight::begin_stop(Pid process) { return begin(Kind::stop, {.pinned = process}); }
 
+InFlight::Token InFlight::begin_adoption(JobId job) {
+  return begin(Kind::adoption, {.scopes = {Scope::of(job), Scope::cluster()}});
+}
+
 InFlight::Token InFlight::begin(Kind kind, Item item) {
   INVARIANT(item.withdrawn == nullptr || !item.withdrawn->state.is_resident(),
             "process {} is handed over, but is still a member here", item.withdrawn->pv.pid.number);
@@ -95,6 +99,7 @@ bool InFlight::holds_up(const Awaited& what, std::uint64_t up_to_order) const {
   if (what.departures && any_of(Kind::departure, up_to_order, is_carrier)) return true;
   if (what.zombies && any_of(Kind::exit, up_to_order, is_member)) return true;
   if (what.joins && any_of(Kind::join, up_to_order, has_joined)) return true;
+  if (what.adoptions && any_of(Kind::adoption, up_to_order, is_member)) return true;
   if (what.fates && any_of(Kind::fate, last_order_, [](const Item&) { return true; })) return true;
   return what.stops && any_of(Kind::stop, last_order_, is_concerned);
 }

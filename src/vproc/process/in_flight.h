@@ -24,15 +24,16 @@ class InFlight {
     join,       // A process has entered a group, and its parent's node may not be in the group's node set.
     fate,       // One end of a child's move has died, and the other has not said what became of the child.
     stop,       // A stop has not been decided, or a parent has not heard that its child was continued.
+    adoption,   // A process may have been lost, and a subreaper may be about to get its status.
   };
-  static constexpr std::size_t kinds = 5;
+  static constexpr std::size_t kinds = 6;
   struct Token {
     Kind kind = Kind::departure;
     std::uint64_t order = 0;
   };
 
-  // What to wait for. Departures, exits and joins count only if they began before the wait did, or a stream
-  // of them could hold a wave up for ever.
+  // What to wait for. Departures, exits, joins and adoptions count only if they began before the wait did, or
+  // a stream of them could hold a wave up for ever.
   struct Awaited {
     Scope scope;
     bool departures = false;
@@ -40,6 +41,7 @@ class InFlight {
     bool joins = false;
     bool fates = false;  // Of any scope.
     bool stops = false;
+    bool adoptions = false;  // Only for a job or the cluster. The tracker has those of the narrower scopes.
   };
 
   InFlight(Timers& timers, const Presences& presences, const Residents& residents);
@@ -51,6 +53,7 @@ class InFlight {
   Token begin_join(Pgid group);
   Token begin_fate(Pid parent);
   Token begin_stop(Pid process);
+  Token begin_adoption(JobId job);
   // The process of a stop is leaving a group or a session, whose signal may be what it is acting on.
   void add_scope(Token stop, Scope left);
   void end(Token token);

@@ -155,7 +155,11 @@ void Children::check_deposit(const Resident& subreaper, Pid child) {
   const Deposit& deposit = subreaper.extras->deposits.at(child);
   if (deposit.seen_in >= roster_.last_loss()) return;
   child_tables_.hold_deposit(deposit.ids_with(child));
-  const auto done = [this, ids = deposit.ids_with(child)] { child_tables_.release_deposit(ids); };
+  const auto done = [this, ids = deposit.ids_with(child),
+                     token = in_flight_.begin_adoption(subreaper.pv.job)] {
+    child_tables_.release_deposit(ids);
+    in_flight_.end(token);
+  };
   const auto heard = [this, pid = subreaper.pv.pid, child, status = deposit.status,
                       view = roster_.view().number, done](const request::Answer& answer, NodeId) {
     if (answer.error) return offer_deposit(pid, child, 0, view, done);

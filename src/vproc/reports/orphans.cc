@@ -59,11 +59,20 @@ void Orphans::orphan_all(Resident& parent, std::function<void()> done) {
 
 void Orphans::tell(Pid parent, const Child& child, JobId job) {
   families_[parent].unsettled[child.pid] = Step::telling;
-  const bool has_heirs = !families_.at(parent).subreapers.empty();
-  if (has_heirs) child_tables_.hold_deposit(ids_of(child));  // It may have been lost before it made one.
+  std::function<void()> accounted_for = [] {};
+  if (!families_.at(parent).subreapers.empty()) {
+    child_tables_.hold_deposit(ids_of(child));  // It may have been lost before it made one.
+    accounted_for = [this, ids = ids_of(child), token = in_flight_.begin_adoption(job)] {
+      child_tables_.release_deposit(ids);
+      in_flight_.end(token);
+    };
+  }
   const auto told = [=, this](const request::Answer& answer, NodeId) {
-    if (answer.error && is_at(parent, child.pid, Step::telling)) on_not_found(parent, child, job);
-    if (has_heirs) child_tables_.release_deposit(ids_of(child));
+    if (answer.error && is_at(parent, child.pid, Step::telling)) {
+      on_not_found(parent, child, job, accounted_for);
+    } else {
+      accounted_for();
+    }
     settle(parent, child.pid, Step::telling);
   };
   courier_.send(child.pid, request::Reparent{parent}, told, child.where.likeliest());
@@ -114,19 +123,19 @@ void Orphans::settle(Pid parent, Pid child, Step step) {
 
 // The child was not found, and has sent no report. Its parent ended before the verdict that would have said
 // why.
-void Orphans::on_not_found(Pid parent, const Child& child, JobId job) {
+void Orphans::on_not_found(Pid parent, const Child& child, JobId job, std::function<void()> done) {
   for (const Incarnation end : {child.where.moving_to, child.where.at}) {
     if (end.node == no_node || roster_.is_alive(end)) continue;
     hooks_.perhaps_lost(job, end.node);
-    if (families_.at(parent).subreapers.empty()) return;
+    if (families_.at(parent).subreapers.empty()) break;
     const request::Report loss{.child = child.pid,
                                .pgid = child.pgid,
                                .sid = child.sid,
                                .status = Status::node_failure(),
                                .born = child.born};
-    child_tables_.hold_deposit(ids_of(child));
-    return hand_over(parent, loss, 0, [this, ids = ids_of(child)] { child_tables_.release_deposit(ids); });
+    return hand_over(parent, loss, 0, std::move(done));
   }
+  done();
 }
 
 }  // namespace vproc

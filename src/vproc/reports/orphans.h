@@ -41,7 +41,7 @@ class Orphans {
   void hand_over(Pid parent, request::Report exit, std::size_t subreaper, std::function<void()> passed_on);
   void settle(Pid parent, Pid child, Step step);
   bool is_at(Pid parent, Pid child, Step step) const;
-  void on_not_found(Pid parent, const Child& child, JobId job);
+  void on_not_found(Pid parent, const Child& child, JobId job, std::function<void()> done);
 
   const Roster& roster_;
   const KernelHooks& hooks_;

@@ -24,6 +24,14 @@ bool has_proof(const Wave& wave, Findings& findings) {
   return !wave.is<purpose::List>() && findings.outcome.is_known();
 }
 
+// Whether it must not miss a lost process that a subreaper is about to get. An adoption may be waiting for
+// any of the other kinds of wave. A listing of a whole job or more waits at each node.
+bool awaits_adoptions(const Wave& wave) {
+  if (wave.scope.kind == Scope::Kind::job || wave.scope.kind == Scope::Kind::cluster) return false;
+  return wave.is<purpose::List>() || wave.is<purpose::Probe>() ||
+         (wave.is<purpose::Signal>() && !wave.is_hang_up());
+}
+
 // A process that moved or exited meanwhile was seen more than once.
 std::vector<ProcessRow> once_each(std::vector<ProcessRow> rows) {
   std::ranges::stable_sort(rows, {}, [](const ProcessRow& row) { return row.pid.number; });
@@ -209,15 +217,20 @@ void WaveSender::ask_nodes(Key key, Sending& sending) {
 void WaveSender::consider(Incarnation from, const AskNodes& question) {
   const Wave& wave = question.wave;
   const auto answer = [this, from, question] { on(from, question); };
+  const auto once_settled = [this, answer, wave, round = question.round] {
+    const bool may_find_nobody =
+        round == Round::flush || !tracker_.resolve(wave.scope.id, role_of(wave.scope.kind));
+    if (may_find_nobody && awaits_adoptions(wave))
+      return tracker_.when_adopted(wave.view, wave.scope.id, answer);
+    answer();
+  };
   const bool delivers = question.round == Round::deliver || question.round == Round::linger;
   if (wave.scope.kind == Scope::Kind::cluster || !wave.is<purpose::Signal>() || !delivers)
-    return tracker_.when_settled(wave.view, answer);
-  tracker_.when_whole(wave.view, wave.scope, [this, answer, wave] {
+    return tracker_.when_settled(wave.view, once_settled);
+  tracker_.when_whole(wave.view, wave.scope, [this, answer, once_settled, wave] {
     const bool has_members = tracker_.resolve(wave.scope.id, role_of(wave.scope.kind)).has_value();
     if (has_members && !active_waves_.retired(wave.id)) return answer();
-    // An adoption may be waiting for a hang-up.
-    if (!has_members && !wave.is_hang_up()) return tracker_.when_adopted(wave.view, wave.scope.id, answer);
-    tracker_.when_settled(wave.view, answer);
+    tracker_.when_settled(wave.view, once_settled);
   });
 }
 
@@ -348,7 +361,7 @@ void WaveSender::glance(Key key, Sending& sending) {
   wave_tree_.cancel(sending.pass);
   sending.question = 0;
   active_waves_.activate(sending.wave);
-  sending.pass = wave_tree_.start(sending.wave, Round::collect, all_members(roster_), glance_time / 3,
+  sending.pass = wave_tree_.start(sending.wave, Round::glance, all_members(roster_), glance_time / 3,
                                   gather(key, [this, key](Sending&) { finish(key); }));
   sending.deadline->set(glance_time);
 }

@@ -10,14 +10,15 @@ Bearing bearing_of(Scope scope) {
   return scope.kind == Scope::Kind::job ? Bearing::of(job_led_by(scope.id)) : Bearing{};
 }
 
-InFlight::Awaited awaited_in(WaveTree::Round round, Scope scope) {
+InFlight::Awaited awaited_in(WaveTree::Round round, Scope scope, bool is_listing) {
   using enum WaveTree::Round;
   return {.scope = scope,
-          .departures = round != collect,
+          .departures = round != collect && round != glance,
           .zombies = round == flush,
           .joins = round == deliver,
           .fates = round != deliver,
-          .stops = round == linger};
+          .stops = round == linger,
+          .adoptions = is_listing && round != glance};
 }
 
 }  // namespace
@@ -41,7 +42,8 @@ WaveTree::WaveTree(const Roster& roster, Timers& timers, Post& post, const Kerne
   post.on<Visit>([this](Incarnation from, const Visit& visit) {
     if (visit.view != roster_.view().number) return;
     if (!visit.relay_to.empty()) return relay(from, visit);
-    in_flight_.await(awaited_in(visit.round, visit.scope), [this, from, visit] { answer(from, visit); });
+    in_flight_.await(awaited_in(visit.round, visit.scope, visit.is_listing),
+                     [this, from, visit] { answer(from, visit); });
   });
   post.on<Visited>([this](Incarnation, Visited&& reply) { on(std::move(reply)); });
 }
@@ -57,8 +59,8 @@ WaveTree::Token WaveTree::start(const Wave& wave, Round round, const NodeSet& ta
   // After Ctrl-C the user is waiting for the exits, which these answers should not hold up.
   const Urgency urgency =
       wave.signal() != nullptr && wave.signal()->interrupt ? Urgency::lazy : Urgency::prompt;
-  Pass& pass =
-      open({0, wave.id, wave.scope, round, roster_.view().number, urgency}, targets, std::move(progress));
+  Pass& pass = open({0, wave.id, wave.scope, round, roster_.view().number, urgency, wave.is<purpose::List>()},
+                    targets, std::move(progress));
   Visit visit = pass.visit;
   bool relayed = false;
   // A relay could let the search for an anchor overtake what the tracker has told a node before.
@@ -95,7 +97,7 @@ void WaveTree::relay(Incarnation asker, const Visit& visit) {
 }
 
 void WaveTree::answer(Incarnation asker, const Visit& visit) {
-  const bool with_rows = visit.round == Round::collect;
+  const bool with_rows = visit.round == Round::collect || visit.round == Round::glance;
   post_.send(asker, Visited{visit.token, {roster_.here()}, active_waves_.findings(visit.wave, with_rows)},
              visit.urgency, bearing_of(visit.scope));
 }

@@ -27,6 +27,7 @@ class WaveTree {
     flush,    // And for zombies in flight: afterwards, every member has been seen by some node.
     collect,  // Wait only for children in doubt, and bring back the rows.
     linger,   // After SIGSTOP or SIGCONT: wait until it has taken effect. See Stops.
+    glance,   // As collect, for a partial listing, which does not wait for adoptions.
   };
   using Token = std::uint64_t;
   using Progress = std::function<void(Findings&& findings, bool complete)>;
@@ -52,7 +53,8 @@ class WaveTree {
     Scope scope;
     Round round;
     ViewNumber view;
-    Urgency urgency;               // Of the answer.
+    Urgency urgency;  // Of the answer.
+    bool is_listing;
     std::vector<NodeId> relay_to;  // None: the receiver answers for itself.
   };
   struct Visited;
