@@ -186,6 +186,17 @@ These were run by a fourth person who wrote none of the fixes, on four cores of 
 | 710101 | 65b4eea | Machines, 6x3, `--seconds 60 --workers 1000`, before the changes below | 54 | 1,745 | **Void:** starvation excused 50%. **P98** (promises-23) **and P113** (promises-12, three times) **broke** |
 | 710110 | 65b4eea | Machines, 7x2; the new clients and plots, with crashes | 7 | 113 | No breach |
 | 710102 | 65b4eea | Machines, 7x2, `--crowd --seconds 50 --workers 1000` | 62 | 1,823 | **P106 broke** (promises-1, twice). **Also void,** since no drain finished within 4 s, which left `drained_nodes_stay_empty` idle |
+| 710103 | 65b4eea | Machines, 10x1, `--seconds 90 --workers 1000` | 74 | 1,757 | **P113 broke** (promises-12). A false alarm for P33. **Also void,** since `silent_nodes_hold_up_no_signal` saw nothing |
+| 710111 | 65b4eea | Machines, 7x2; twelve interactive shells and the new clients, with crashes | 45 | 136 | No breach |
+| 710104 | 65b4eea | Local, 18 nodes, `--seconds 70 --workers 1000` | 36 | 1,324 | Valid. **P106 broke** (promises-1, three times) |
+| 710112 | 65b4eea | Machines, 6x3; twenty idle pipes at a time, with drains, crashes and mixtures | 46 | 498 | No breach. The P110 of seed 630101 did not come again |
+| 710113 | 65b4eea | Machines, 7x2; programs that append as they move, with volleys and drains | 47 | 331 | No breach. The lost line of seed 620102 did not come again |
+| 710114, 710115 | 65b4eea | Machines, 7x2; the new clients, sabotaged on purpose (see below) | | | Broken, as they should be |
+| 710105 | 65b4eea | Machines, 6x3, `--seconds 90 --workers 400` | 67 | 2,435 | Valid. **P19, P20 and P72** ([promises-41](bugs/promises-41.md)), **P15 and P31** (see below), **P18, P33, P63 and P98** (promises-23) **and P106** (promises-1) **broke.** A false alarm for P13 and P18 |
+| 710106 | 65b4eea | Machines, 7x2, `--seconds 90 --workers 400` | 66 | 1,766 | Valid. **P15 and P31 broke** (see below) |
+| 720101 | ef3e65f | Machines, 6x3, `--seconds 80 --workers 400` | 50 | 1,856 | Valid. **P33** ([promises-42](bugs/promises-42.md)), **P13 and P18** (a slow log) **broke** |
+| 720102 | 96b9bb4 | Machines, 7x2, `--crowd --seconds 70 --workers 1000` | 56 | 1,925 | Valid. **P19, P20 and P72** (promises-41), **P33** (promises-42), **P13 and P18** (a slow log) **and P11** (see below) **broke** |
+| 720110 | 34e3487 | Machines, 6x1; logs, locks and appends, with drains and volleys. It shared its cores with seed 720102 | 30 | 71 | **P106 broke** (promises-1). A false alarm for P143 |
 
 In seed 710101 the check itself got almost no processor for six minutes, while no daemon was starved. We did not find what had taken it. Since seed 710102, the second and third tries of the lasting drain may take 10 and 30 s.
 
@@ -197,3 +208,22 @@ and a tap on the switch reads the traffic and replays a dead node's heartbeats, 
 
 **P98 in seed 630102 was the check's fault.** With no shell left, Ctrl-Z stops the whole job and its client, as P82 promises, and the check never said `fg`.
 Now it continues the client, but only if the client has said that the first process was killed and is seen stopped, and only once for each Ctrl-Z that the shell never answered. The client must then end within the same time as before.
+That happened once in seed 710111, among 37 shells that lost their first process, and the client gave 137.
+
+**Three more false alarms are mended.**
+- P33, seed 710103: a revoked ticket that was also older than the secret gave 75 and "does not know this ticket". No node can prove more to its holder. Only that answer to that user's ticket, after a change of the secret, is now let pass.
+- P13, seed 710105: the new job `backlog` lost its first process, which was to continue a stopped child. That child's group had been an orphan from the start, so no hang-up was due. The check now kills such a job, which must then end.
+- P143, seed 720110: the client's machine had one node, which had been drained and stopped, so the job never began. That is now treated as a `VP_NODE` that names a stopped node already was.
+
+**The new judges can fail on a real cluster.** In seed 710114 the rig or the jobs were sabotaged: no access lists, no `--need` that matches, no locking, a Python client that forgets its request ID, and so on. P57, P90, P94, P132, P134, P141 and P148 broke.
+P145 did not, although its node took work, since nothing had happened to be placed there. The trial now offers that node work, and P145 broke in seed 710115. The judges of P29, P50, P60, P131 and P147 have failed only on planted errors.
+Since seed 710103, the lone pause brings four jobs of canaries, so that some signal can be timed.
+
+**Not settled.**
+- *P15 and P31 in seeds 710105 and 710106.* Each late canary was a real program, whose appends paused for the same 4 to 5 s. The record does not say whether it was in its `open`, which is promises-40, or in its `write`.
+  Staged on 96b9bb4, a handler also waits behind a write to a log whose keeper is silent. The contract has such a call wait for the verdict, and Linux runs no handler during a write to a file either, so we do not list that as a bug.
+  But a write that waits only for a settled view would be one. The judge excuses neither, and a canary's answer now says how long its `open` and its `write` took.
+- *The slow logs* of seeds 720101 and 720102 had not hung. Each had 4,000 lines to write, and had printed within a second of being given up. Twenty lines took 0.4 s in their medians, against at most 0.24 s in three runs on 65b4eea.
+  But `vp nodes` was slower too, at 0.23 and 0.28 s against 0.12 to 0.20 s. So we suspect the machine, and have not ruled out the fixes.
+- *P11 in seed 720102.* A workstation's `vp jobs` began with the old ticket, took 5 s, and was told that the ticket was older than the secret. That was true, since the check had meanwhile taken the third step, 0.2 s after it replaced the ticket.
+  We take it for a false alarm. The judge is unchanged.

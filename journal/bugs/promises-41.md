@@ -6,6 +6,8 @@ The promise check met it in seed 710105, as a breach of P72. A job's client was 
 By reading, a process that dies on a draining node passes output that a silent client has not acknowledged (`Exits::awaits_debt`), and `Exits::leave_debt` then notes a doubt. A shell's `sleep` is probably enough, if it ends while the shell is leaving.
 Since [core-60](core-60.md) that notice forbids success on the record, and only a `vp run` that never reconnected sets it aside. That file counts this as a cost of SIGKILL, but an ordinary drain has it too, although the contract says that a drain hands such output to another node.
 
+Seed 720102 had the same two statuses with no drain: the client was stopped while three nodes were killed. That was not traced, and has no case.
+
 **Still open.** `job-has-one-status-after-a-drain-beside-its-stopped-client` and `job-has-one-status-after-a-drain-passes-a-killed-frames-line` fail. The first races, and failed six times of ten. The second failed every time. Their controls, which have no drain, pass.
 
 A user sees: If a node is drained while a job's `vp run` is stopped or cut off, `vp jobs` and `vp wait` can give status 1 and warn of missing output, although `vp run` got all of it and gave 0.
