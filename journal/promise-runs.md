@@ -197,6 +197,7 @@ These were run by a fourth person who wrote none of the fixes, on four cores of 
 | 720101 | ef3e65f | Machines, 6x3, `--seconds 80 --workers 400` | 50 | 1,856 | Valid. **P33** ([promises-42](bugs/promises-42.md)), **P13 and P18** (a slow log) **broke** |
 | 720102 | 96b9bb4 | Machines, 7x2, `--crowd --seconds 70 --workers 1000` | 56 | 1,925 | Valid. **P19, P20 and P72** (promises-41), **P33** (promises-42), **P13 and P18** (a slow log) **and P11** (see below) **broke** |
 | 720110 | 34e3487 | Machines, 6x1; logs, locks and appends, with drains and volleys. It shared its cores with seed 720102 | 30 | 71 | **P106 broke** (promises-1). A false alarm for P143 |
+| 720103 | 34e3487 | Machines, 6x3, `--seconds 45 --workers 400` | 56 | 2,181 | Valid, with some starvation. **P20** (a lost line: see below), **P106** (promises-1 once, and once with the notice for a lost file), **P13 and P18** (two logs, not looked into) **broke** |
 
 In seed 710101 the check itself got almost no processor for six minutes, while no daemon was starved. We did not find what had taken it. Since seed 710102, the second and third tries of the lasting drain may take 10 and 30 s.
 
@@ -220,6 +221,8 @@ P145 did not, although its node took work, since nothing had happened to be plac
 Since seed 710103, the lone pause brings four jobs of canaries, so that some signal can be timed.
 
 **Not settled.**
+- *A line was lost with status 0 and no fault* in seed 720103. Eight frames of `appends-154` each appended a line on a mount with NFS's caching, and the second frame's is missing.
+  No other run in this table showed that, and only seeds 720103 and 720110 have 9bc97cc, which changed how a log's keeper is chosen. It was not traced, and has no case.
 - *P15 and P31 in seeds 710105 and 710106.* Each late canary was a real program, whose appends paused for the same 4 to 5 s. The record does not say whether it was in its `open`, which is promises-40, or in its `write`.
   Staged on 96b9bb4, a handler also waits behind a write to a log whose keeper is silent. The contract has such a call wait for the verdict, and Linux runs no handler during a write to a file either, so we do not list that as a bug.
   But a write that waits only for a settled view would be one. The judge excuses neither, and a canary's answer now says how long its `open` and its `write` took.
