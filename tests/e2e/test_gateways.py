@@ -24,9 +24,13 @@ class Gateways(RigTest):
         self.assertEqual({row["state"] for row in self.rig.ask("nodes")}, {"up"})
 
     def test_a_shot_on_every_node_calls_few_of_them(self):
+        # How many of the first machine's nodes are called while the farm starts depends on the order of the joins.
+        before = [self.connected_nodes(machine) for machine in self.rig.machines]
         self.stop_a_shot_after(lambda: None)
-        for machine in self.rig.machines:  # A second gateway is called whenever a busy host makes the first slow.
-            self.assertLessEqual(len(self.connected_nodes(machine)), 3)
+        after = [self.connected_nodes(machine) for machine in self.rig.machines]
+        for old, new in zip(before, after):  # A second gateway is called whenever a busy host makes the first slow.
+            self.assertLessEqual(len(new - old), 2)
+        self.assertLessEqual(sum(map(len, after)), self.rig.size // 2)
 
     def test_ctrl_c_goes_round_a_break_between_two_machines(self):
         self.stop_a_shot_after(lambda: self.rig.drop(f"ip saddr {address(1)} ip daddr {address(4)} ip protocol tcp"))
