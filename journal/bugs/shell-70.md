@@ -8,6 +8,7 @@ A first attempt passed over only the stops that the shell found when it was cont
 It was undone. `StoppedJob.ALateReportOfAStopEndsNoWait` shows that.
 
 A `SIGSTOP` that is sent to the shell alone no longer brings the rule into force. The case is `script-sees-a-child-that-stopped-while-it-was-stopped`.
+A stop of the job that finds the shell stopped already still does. At first that was missed, and `wait` gave 147: `stopped-script-waits-through-a-stop-of-its-whole-job`.
 
 **Still open.** After a stop of its group or job, the shell cannot tell a late report of that stop from the report of a new one. For that, the report would have to say which it is.
 The case is `script-sees-a-child-stop-after-its-whole-job-was-stopped`.

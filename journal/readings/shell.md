@@ -34,6 +34,7 @@ What broke, and was mended:
 - A prompt with a command substitution, beside a trap on `CHLD` or a function named `command`, never ended. Its `$LINENO` was wrong (shell-72), as in any other prompt (shell-150).
 - `/proc/self/cwd` did not follow a renamed folder (shell-73).
 - `>/dev/fd/3` emptied a detached job's log after `exec 3>&1` (streams-23).
+- `wait` gave 147 if the script had been stopped alone before its job was stopped and continued (shell-70).
 - A spawned worker found its pipe blocking when its parent had moved (streams-21).
 
 What held:

@@ -186,6 +186,7 @@ void Shell::once_stopped(std::function<void()> then) {
 }
 
 void Shell::on_woken_while_stopped() {
+  stop();  // A second SIGSTOP may have been sent to its whole job.
   if (!has_output_in_flight()) end_stopping();
 }
 
