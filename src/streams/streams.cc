@@ -344,12 +344,15 @@ void Streams::save(Writer& image, const Stream& stream) const {
 
 Stream Streams::restore_stream(Reader& image) { return parts_->descriptions.restore(image); }
 
+// A descriptor with the same stream as the one before it, as after 2>&1, is only its number's complement.
 void Streams::save(Writer& image, const Descriptors& descriptors) const {
   image.shared(descriptors.table_, [&](const Descriptors::Table& table) {
     image.varint(table.entries.size());
+    const Description* last = nullptr;
     for (const Descriptors::Entry& entry : table.entries) {
-      image(entry.fd);
-      save(image, entry.stream);
+      const bool repeats = std::exchange(last, entry.stream.get()) == entry.stream.get();
+      image(repeats ? ~entry.fd : entry.fd);
+      if (!repeats) save(image, entry.stream);
     }
   });
 }
@@ -360,9 +363,12 @@ Descriptors Streams::restore_descriptors(Reader& image) {
     auto table = std::make_shared<Descriptors::Table>();
     table->entries.resize(image.length());
     int previous = -1;
+    Stream last;
     for (Descriptors::Entry& entry : table->entries) {
       image(entry.fd);
-      entry.stream = restore_stream(image);
+      if (entry.fd >= 0) last = restore_stream(image);
+      if (entry.fd < 0) entry.fd = ~entry.fd;
+      entry.stream = last;
       if (entry.stream == nullptr || entry.fd <= std::exchange(previous, entry.fd)) image.reject();
     }
     if (!image.ok()) table->entries.clear();
