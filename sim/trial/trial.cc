@@ -244,8 +244,6 @@ Violation run_random_trial(std::uint64_t seed, bool trace) {
                                                   : Climate::chaos;
   ClusterOptions options = draw_options(random, climate);
   options.trace = trace;
-  // A deposit does not keep its IDs from being given out again.
-  if (has_subreapers(seed)) options.node.kernel.serials = KernelOptions().serials;
   if (climate == Climate::sickness) options.node.kernel.serials = KernelOptions().serials;
   if (trace) {
     constexpr std::array climates{"calm", "stalls", "crashes", "chaos", "sickness"};
