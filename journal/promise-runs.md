@@ -222,7 +222,7 @@ Since seed 710103, the lone pause brings four jobs of canaries, so that some sig
 
 **Not settled.**
 - *A line was lost with status 0 and no fault* in seed 720103. Eight frames of `appends-154` each appended a line on a mount with NFS's caching, and the second frame's is missing.
-  No other run in this table showed that, and only seeds 720103 and 720110 have 9bc97cc, which changed how a log's keeper is chosen. It was not traced, and has no case.
+  No other run in this table showed that, and only seeds 720103 and 720110 have 9bc97cc, which changed how a log's keeper is chosen. It has since been traced to [streams-160](bugs/streams-160.md), and mended.
 - *P15 and P31 in seeds 710105 and 710106.* Each late canary was a real program, whose appends paused for the same 4 to 5 s. The record does not say whether it was in its `open`, which is promises-40, or in its `write`.
   Staged on 96b9bb4, a handler also waits behind a write to a log whose keeper is silent. The contract has such a call wait for the verdict, and Linux runs no handler during a write to a file either, so we do not list that as a bug.
   But a write that waits only for a settled view would be one. The judge excuses neither, and a canary's answer now says how long its `open` and its `write` took.

@@ -11,5 +11,5 @@ A lock that the `flock` program takes on a shell's log holds through three round
 **Only read.** A file that is made with `O_EXCL` or `O_APPEND`, or after a look at its name, or by `mv -n`, removes nothing at home. Nor is another user's file removed, even for root.
 If home's file has a second name, that keeps the old contents, where one machine would have overwritten them. Only root's agent acts on a write's `Maker`.
 
-**Not explained.** In seed 720103 of the promise check, one of eight frames' lines was missing from a log on the imitated NFS, with status 0. There were moves and a new view, but no fault. That build had the fix of streams-83.
-About 420 runs of the same job, under moves and mostly under drains too, some with stalled nodes, lost nothing. Nor did about 280 without these fixes. A reading of the keeper's messages found no way to two keepers. The cause is not known.
+**Explained later.** In seed 720103 of the promise check, one of eight frames' lines was missing from a log on the imitated NFS, with status 0. There were moves and a new view, but no fault. That build had the fix of streams-83.
+About 420 runs of the same job, under moves and mostly under drains too, some with stalled nodes, lost nothing. Nor did about 280 without these fixes. A reading of the keeper's messages found no way to two keepers. The cause was [streams-160](../bugs/streams-160.md).

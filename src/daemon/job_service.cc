@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/callbacks.h"
+#include "base/invariant.h"
 #include "client/limits.h"
 #include "daemon/need_program.h"
 #include "jobs/diagnosis.h"
@@ -231,9 +232,12 @@ tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJ
 
 JobRecord JobService::open(const JobRecord& job, std::optional<Attacher> client,
                            std::function<void()> prepared) {
-  const JobRecord owner{.id = job.id, .uid = job.uid, .scratch = job.scratch};
-  return ledger_.open(job, client,
-                      [this, owner, prepared = std::move(prepared)] { scratch_.make(owner, prepared); });
+  const JobRecord brief{.id = job.id, .uid = job.uid, .scratch = job.scratch};
+  const Vproc* leader = node_.kernel().find(leader_of(job.id));
+  INVARIANT(leader != nullptr, "a job's record is opened in a later turn than its first process began");
+  return ledger_.open(job, client, [this, brief, owner = leader->job(), prepared = std::move(prepared)] {
+    scratch_.make(brief, owner, prepared);
+  });
 }
 
 tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ended) {

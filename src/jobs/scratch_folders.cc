@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration removal_patience = 1s, list_patience = 30s, look_interval = 50ms;
 
+// Only for a job that has ended. Its agent keeps the Job that it was started with, and this one lacks much.
 Job owner_of(const JobRecord& job) {
   return {.id = job.id, .uid = job.uid, .gid = job.scratch->gid, .groups = job.scratch->groups};
 }
@@ -61,7 +62,7 @@ std::optional<JobScratch> ScratchFolders::choose(const Job& job, std::vector<std
   return JobScratch{path, job.gid, job.groups, roster_.self()};
 }
 
-void ScratchFolders::make(const JobRecord& job, std::function<void()> done) {
+void ScratchFolders::make(const JobRecord& job, const Job& owner, std::function<void()> done) {
   if (!job.scratch) return done();
   const auto made = [this, job, done = std::move(done)](const OrErrno<local::Reply>& reply) {
     if (reply) {
@@ -79,7 +80,7 @@ void ScratchFolders::make(const JobRecord& job, std::function<void()> done) {
     kernel_.kill(request_named(job.uid, next_secret()),
                  {Scope::of(job.id), {.signal = SIGKILL, .uid = job.uid}}, [done](Result<>) { done(); });
   };
-  files_.tend(owner_of(job), local::MakeFolder{job.scratch->path, marker_of(job)}, lifetime_.guard(made));
+  files_.tend(owner, local::MakeFolder{job.scratch->path, marker_of(job)}, lifetime_.guard(made));
 }
 
 void ScratchFolders::await_removal(const JobRecord& job, std::function<void()> done) {

@@ -24,7 +24,8 @@ class ScratchFolders {
   // Picks a folder for a job that is about to begin here, and puts it in the environment.
   std::optional<JobScratch> choose(const Job& job, std::vector<std::string>& environment);
   // Call once the record is in the store. If the folder cannot be made, the job is killed, with a notice.
-  void make(const JobRecord& job, std::function<void()> done);
+  // This may start the job's agent, so `owner` must be the very Job that its processes have.
+  void make(const JobRecord& job, const Job& owner, std::function<void()> done);
   // For an ended job. `done` waits for no file server that is slow, and is called at once if it had no
   // folder. Anybody may ask, so this never has a folder removed a second time.
   void await_removal(const JobRecord& job, std::function<void()> done);
