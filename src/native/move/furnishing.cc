@@ -57,8 +57,9 @@ Furnishing::Furnishing(SpawnRequest& request) {
   request.opens.clear();
   request.opens.push_back({RealFd(copys.release()), {STDIN_FILENO}});
   request.traps = {.is_bare = true};
-  std::erase_if(request.setting.limits,
-                [](const ResourceLimit& limit) { return limit.resource == RLIMIT_NOFILE; });
+  std::erase_if(request.setting.limits, [](const ResourceLimit& limit) {
+    return limit.resource == RLIMIT_NOFILE || limit.resource == RLIMIT_FSIZE;
+  });
 }
 
 Task Furnishing::furnish(Tracee& copy, Injector& injector, SpawnRequest request) {

@@ -9,6 +9,7 @@
 
 #include <boost/icl/interval_set.hpp>
 #include <cstring>
+#include <numeric>
 #include <set>
 
 #include "native/move/descriptors.h"
@@ -73,6 +74,27 @@ void add_view_of_library(std::vector<NamelessFile>& files, const Mapping& mappin
   if (file == files.end()) file = files.insert(files.end(), {.name = name, .inode = mapping.inode});
   file->views.push_back({{mapping.start, mapping.size()}, file->size, mapping.protection, true});
   file->size += mapping.size();
+}
+
+// The loader maps the gaps between a library's segments too, with no rights, and they may go beyond its end.
+std::uint64_t size_within_file(pid_t pid, const NamelessFile::View& view) {
+  if (!view.is_private || view.protection != PROT_NONE) return view.place.size;
+  const Memory memory(pid);
+  const auto exists = [&](std::uint64_t page) {
+    const Extent first_byte{view.place.start + page * page_size, 1};
+    char byte = 0;
+    return memory.read({&first_byte, 1}, &byte);
+  };
+  std::uint64_t within = 0, beyond = view.place.size / page_size;
+  while (within < beyond) {
+    const std::uint64_t page = std::midpoint(beyond - 1, within);
+    if (exists(page)) {
+      within = page + 1;
+    } else {
+      beyond = page;
+    }
+  }
+  return within * page_size;
 }
 
 bool is_any_memory_swapped() {
@@ -155,7 +177,7 @@ NamelessCapture::NamelessCapture(const Process& process, DescriptorImage& descri
   for (Mapping& mapping : mappings) {
     if (!is_view(mapping)) continue;
     // So the destination must have room for all that it may write.
-    mapping.is_copied_whole = !mapping.shared;
+    mapping.is_copied_whole = !mapping.shared && mapping.protection != PROT_NONE;
     mapping.has_own_pages = false;
     mapping.name.clear();
     mapping.offset = 0;
@@ -324,7 +346,8 @@ void NamelessCapture::add_from_memory(Window& window, std::size_t index, const C
     const Interval shown(view.offset, view.offset + view.place.size);
     file.size = std::max(file.size, shown.upper());
     Offsets existing;
-    if (answer == 0) existing += shown;
+    if (answer == 0)
+      existing += Interval(view.offset, view.offset + size_within_file(process_.real_pid(), view));
     for (std::uint64_t page = 0; answer != 0 && page < view.place.size / page_size; ++page) {
       const std::uint64_t offset = view.offset + page * page_size;
       if ((table.get<std::uint8_t>(answer + page) & 1) != 0) existing += Interval(offset, offset + page_size);

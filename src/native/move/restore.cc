@@ -132,7 +132,8 @@ class Restoration {
     table = injector_.new_table();
     add_actions(table);
     add_wait_for_clock(table);
-    Furnishing::add_limits(table, leader_.tid(), blueprint_.setting.limits);
+    if (blueprint_.descriptors.nameless.empty())
+      Furnishing::add_limits(table, leader_.tid(), blueprint_.setting.limits);
     co_await injector_.run(leader_, table);
     co_await finish();
   }
@@ -188,6 +189,8 @@ class Restoration {
     if (!blueprint_.descriptors.nameless.empty()) {
       CallTable table = injector_.new_table();
       add_filling(table, blueprint_.descriptors.nameless, snapshot_.window);
+      // Only now, since the files may be larger, or more, than the program may write.
+      Furnishing::add_limits(table, leader_.tid(), blueprint_.setting.limits);
       co_await injector_.run(leader_, table);
       write_own_pages(leader_.tid(), blueprint_.descriptors.nameless);
     }

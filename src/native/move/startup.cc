@@ -199,6 +199,12 @@ SpawnRequest Startup::prepare_request() {
   if (const auto& snapshot = blueprint_->snapshot) {
     Platform::here().require_all_of(snapshot->platform);
     request.setting.niceness = 0;  // Until it has been restored, for the original is frozen meanwhile.
+    for (ResourceLimit& limit : request.setting.limits) {
+      const bool hinders_filling = limit.resource == RLIMIT_FSIZE || limit.resource == RLIMIT_NOFILE;
+      // Until it has filled its nameless files.
+      if (hinders_filling && !blueprint_->descriptors.nameless.empty())
+        limit.soft = limit.hard = RLIM_INFINITY;
+    }
     request.is_hurried = true;
     request.clock_lead = clock_lead_for(*snapshot);
     request.traps.cpu_clocks = true;
