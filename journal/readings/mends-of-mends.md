@@ -1,0 +1,16 @@
+# Attempts against the mends that followed c1bb838
+
+Somebody who wrote none of them read every change to `src/` from c1bb838 to 74fc8ee, and ran a few cases against the moves and the shell.
+
+**What broke.** A program whose library had been removed did not move under a limit on the size or the number of its files ([programs-166](../bugs/programs-166.md)), nor if that library had gaps ([programs-165](../bugs/programs-165.md), which is older). Both are mended, and nobody has attacked those mends.
+The guard for a detached job's log also spares other files: [streams-165](../bugs/streams-165.md), open.
+
+**Run, with no fault.** A program with 300 removed libraries moved twice, kept what it had written in each, and did not see what a child then wrote there.
+
+**Only read, with no fault.**
+- streams-145: a poll of a read end asks only about input, so only a dry pipe clears the mark of a split write. A stale mark can kill a reader, but cannot give it an end of file. streams-146: every way out of a recall clears its flag, or the next close does.
+- programs-135: a stop signal that we send after a `SIGCONT` counts again, and the fence's `SIGSTOP` is not among those that bring a real `SIGCONT`. programs-100.
+- files-88: the sum is the file's `ctime`, and nothing else reads the two ages of a match. A renamed folder cannot stand in, since only a file directly in a local place is removed.
+- core-80: each adoption ends where its deposit is released, and only a user's calls send the probes that now wait. membership-7.
+- terminal-145, the shell's prompts, `/proc/self/cwd`, a second stop of a stopped script, and the shorter encoding of descriptors, which rejects a repeat that has no stream before it.
+- streams-160: each opening of a job's record is in the turn that began its first process.
