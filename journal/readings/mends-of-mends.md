@@ -14,3 +14,4 @@ The guard for a detached job's log also spares other files: [streams-165](../bug
 - core-80: each adoption ends where its deposit is released, and only a user's calls send the probes that now wait. membership-7.
 - terminal-145, the shell's prompts, `/proc/self/cwd`, a second stop of a stopped script, and the shorter encoding of descriptors, which rejects a repeat that has no stream before it.
 - streams-160: each opening of a job's record is in the turn that began its first process.
+- security-105, which is older (d738814): every signal that sets its flag is followed by a reading that clears it.
