@@ -79,3 +79,5 @@ Each new case that must pass was read for a sleep in place of an event, a bound 
 - `ctrl-z-is-kept-for-a-slow-fg` has the least: its key must reach the client within 200 ms of its last look at the clock, if the line had used all of its 300 ms.
 
 In `status-is-0-though-an-agent-stalls-after-telling-of-an-exit` no other message can come between the kill and the news of the exit, since the agent does both in one step.
+
+The five cases of 74fc8ee6 and 19d93709 came later, and were read but not run. They wait only for events. Those commits changed no existing check.
