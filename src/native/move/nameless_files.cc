@@ -76,6 +76,15 @@ void add_view_of_library(std::vector<NamelessFile>& files, const Mapping& mappin
   file->size += mapping.size();
 }
 
+// MADV_GUARD_INSTALL makes such a page. It cannot be read, though its file may go on behind it.
+bool may_be_guard(pid_t pid, Address page) {
+  constexpr std::uint64_t is_guard = std::uint64_t{1} << 58;
+  const RealFd page_map = RealFd::open(procfs::path(pid, "pagemap"), O_RDONLY);
+  std::uint64_t entry = 0;
+  const auto at = static_cast<off_t>(page / page_size * sizeof entry);
+  return pread(page_map.get(), &entry, sizeof entry, at) != sizeof entry || (entry & is_guard) != 0;
+}
+
 // The loader maps the gaps between a library's segments too, with no rights, and they may go beyond its end.
 std::uint64_t size_within_file(pid_t pid, const NamelessFile::View& view) {
   if (!view.is_private || view.protection != PROT_NONE) return view.place.size;
@@ -94,7 +103,7 @@ std::uint64_t size_within_file(pid_t pid, const NamelessFile::View& view) {
       beyond = page;
     }
   }
-  return within * page_size;
+  return may_be_guard(pid, view.place.start + within * page_size) ? view.place.size : within * page_size;
 }
 
 bool is_any_memory_swapped() {
