@@ -230,3 +230,40 @@ Since seed 710103, the lone pause brings four jobs of canaries, so that some sig
   But `vp nodes` was slower too, at 0.23 and 0.28 s against 0.12 to 0.20 s. So we suspect the machine, and have not ruled out the fixes.
 - *P11 in seed 720102.* A workstation's `vp jobs` began with the old ticket, took 5 s, and was told that the ticket was older than the secret. That was true, since the check had meanwhile taken the third step, 0.2 s after it replaced the ticket.
   We take it for a false alarm. The judge is unchanged.
+
+## On the source of daf39bc
+
+These were run by a fifth person who wrote none of the fixes, on four cores of a machine whose load average fell from 60 to 10. The check was not changed.
+The first three are others' runs, aimed at the lost line of seed 720103, and are copied from their reports.
+
+| Seed | Build | Options | Faults | Jobs | Result |
+|---|---|---|---|---|---|
+| 720120 | 34e3487 | Machines, 6x3; only `cached_files` | 0 | 157 | No breach |
+| 720155 | A working copy | The same | 0 | 113 | No breach |
+| 720161 | 74fc8ee | The same, with four other clients | 0 | 110 | No breach |
+| 740101 | daf39bc | Machines, 6x3, `--seconds 45 --workers 400` | 45 | 2,082 | Valid. **P113** (promises-12, in a new way), **P106** (promises-1), **P33** (promises-42), **P15 and P31** (see below) **broke** |
+| 740102 | daf39bc | One machine, 18 nodes, `--seconds 45 --workers 400`. Six short runs of a case shared its cores | 41 | 1,355 | Valid. No breach |
+
+Neither of the last two lost a line, and in neither did a log outlast the check's patience.
+
+- *P113.* In `late_writes-7136` a program's own write succeeded after its `wait` had returned a reader that was lost with node 12. The case of [promises-12](bugs/promises-12.md) shows only a sibling's write.
+  We staged the same answer with a reader that is lost as it moves, and that file now says how. The record does not show whether this reader was still moving.
+- *P106.* `log-8504` had its log on node 6, which was switched off, and `vp run` gave the notice of promises-1: nobody can tell whether that node made the write.
+- *P33.* A workstation named node 3 with a ticket whose fetch ended at 351.3 s. By its log, node 3 had been declared dead at 344.1 s, and joined again at 351.6 s. That is promises-42.
+- *P15 and P31.* Five real canaries of one job answered a signal late. The three that the report prints had spent about 5 s in a `write`, and none in an `open`. The log's first line came from node 18, so that was very probably its keeper, and it was paused for 3.9 s.
+  Its own canary went on at once after the pause, and the others a second later. So this is the wait for a silent keeper that [promises-40](bugs/promises-40.md) gives as a limit.
+  [promises-155](bugs/promises-155.md) names it only for a first write, and its case shows only an `open`. The judge counts it as a breach, and is unchanged.
+
+### Have appends become slower?
+
+The log of 4,000 lines was run alone on the 6x3 rig, with no faults, on each build in turn (seeds 740111 to 740113). Its writer was a shell or a real program, first left where it was, and then both at once under constant moves.
+All 24 jobs gave 0, with every line in order. The times are in seconds, and include 2 s of sleep.
+
+| Writer | 65b4eea | daf39bc |
+|---|---|---|
+| A shell | 6.5, 6.3, 5.7 | 7.4, 5.7, 6.3 |
+| A real program | 8.5, 6.9, 6.7 | 8.2, 6.8, 9.0 |
+| A shell that is moved | 6.6, 6.0, 6.2 | 5.9, 5.9, 8.0 |
+| A real program that is moved | 9.6, 7.9, 7.9 | 8.1, 7.5, 10.6 |
+
+The totals are 85 and 89 s, and differ by less than two runs of one build do. The two logs that seed 720103 gave up had not hung either: they were writing 13 and 17 lines a second, and had printed within 2 s of the end.

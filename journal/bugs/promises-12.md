@@ -18,4 +18,8 @@ and the exits of the job's programs on that node wait for the answer. The agent'
 **Still open.** Only the program that collects the child adds the filter. Another at the home, whose writes are not trapped and which hears of the death from that one, still writes to the kernel's pipe until the view has settled.
 The case is `write-of-a-sibling-after-wait-finds-its-lost-reader-gone`. By reading, so do a program with a seccomp filter of its own, and a write by `splice`. To mend it, every such writer would have to be interrupted before the `wait` returns, which has not been tried.
 
+The collecting program's own write can succeed too, if the reader is lost as it moves. The promise check saw that answer once in 729, in seed 740101.
+We staged it with 25 programs, begun 80 ms apart, whose readers move to a node that is slowed by 200 ms and then killed. In each of four runs on daf39bc, four or five late writes were taken, all for the last readers to be lost.
+None was taken when all had arrived before the kill, and on 65b4eea all 16 were. By reading, the home still counts its own hold for a reader whose move is not confirmed, so `Homes::may_be_broken` is false. No fix was tried.
+
 A user sees: just after a program has collected a pipe's last reader, which node failure killed, another program's write to that pipe can succeed, and only a later one brings SIGPIPE.
