@@ -266,8 +266,9 @@ All 24 jobs gave 0, with every line in order. The times are in seconds, and incl
 | A shell that is moved | 6.6, 6.0, 6.2 | 5.9, 5.9, 8.0 |
 | A real program that is moved | 9.6, 7.9, 7.9 | 8.1, 7.5, 10.6 |
 
-The totals are 85 and 89 s, and differ by less than two runs of one build do. The two logs that seed 720103 gave up had not hung either: they were writing 13 and 17 lines a second, and had printed within 2 s of the end.
+**The third time in each cell is void,** since the host began to take about a quarter of the machine's processor at about then. The first two add up to 58 s on 65b4eea and 56 s on daf39bc, so they show no slowdown.
+The two logs that seed 720103 gave up had not hung either: they were writing 13 and 17 lines a second, and had printed within 2 s of the end.
 
 **Under load it is not settled.** In the full runs on machines, these logs wrote 44 to 660 lines a second on 65b4eea (four runs), and 11 to 368 on later builds (four runs, with 40 to 128 in seed 740101). The faults and the machine's load differed from run to run.
 We meant to compare the builds under all the clients with no faults, but only the first such run began. That was seed 740121 on 65b4eea (`--seconds 35 --workers 400 --plots clock_jumps`), and it is **void:**
-it was starved from its start, never saw all nodes up, and was ended by hand after seven minutes, unjudged. The load average was 200, and in one sample its cores spent 72% of their time in the kernel and lost 22% to the host. We did not find why.
+it was starved from its start, never saw all nodes up, and was ended by hand after seven minutes, unjudged. The load average was 200, and in one sample its cores spent 72% of their time in the kernel and lost 22% to the host, which was slowing the whole machine.
