@@ -46,3 +46,19 @@ We compared 0.2.0 with a78541f in the same way. Every status was right again. Th
 
 `chmod` and its kin are trapped since [files-81](bugs/files-81.md), and a real program's appends go to the log's keeper since [moves-50](bugs/moves-50.md).
 By reading, such an open can also wait for as long as a view is unsettled. The promise check saw 7 s.
+
+## With the latest fixes
+
+We compared 0.2.0 (f0d7619) with b41d5a8. They ran alternately, three times each, on one machine of 32 cores. Every status was right in every run.
+
+| In ms | 0.2.0 | With the fixes | Ratio of the medians |
+|---|---|---|---|
+| The main job, Ctrl-C to prompt: median of 15 trials | 21.4, 22.1, 23.8 | 23.8, 24.4, 22.2 | 1.08 |
+| The main job, launch | 69, 70, 73 | 71, 76, 66 | 1.02 |
+| 2,000 real programs on 200 nodes, Ctrl-C to prompt: median of 8 trials | 38.2, 42.6, 37.5 | 41.4, 40.1, 40.8 | 1.07 |
+| The same, launch | 242, 278, 238 | 274, 270, 271 | 1.12 |
+
+In every row the two builds' ranges overlap, so these figures show only that there is no large loss. The calls on files and the output to the client were not timed this time.
+
+Two more costs were seen on a crowded machine, in one or two runs each. 6,000 appends under one record lock took 27 s against 7 s before [files-96](bugs/files-96.md).
+And `vsh` making and removing files in `/tmp` takes 2.1 to 2.7 times as long as before the later fixes, for which [some cases have longer limits](bugs/checks-105.md).
