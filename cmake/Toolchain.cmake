@@ -2,6 +2,9 @@ set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+# The preset `debug` suits a debugger, and adds the standard library's own checks. It is off because it is not
+# optimized. Use it to step through a fault. Neither its gain nor its cost was measured, and
+# journal/release-figures.md says only that it was not built then; see CONTRIBUTING.md.
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release)
 endif()
@@ -14,6 +17,10 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
 endif()
 
+# Sanitizers find memory errors and undefined behaviour, such as journal/bugs/checks-4.md. That gain was not
+# measured. They are off because they are slow: two unit programs were given up after 16 and 6 minutes of
+# processor time (journal/bugs/checks-3.md). Turn them on, by `make test-sanitized`, after a change to
+# src/native, src/agent or src/spawner.
 set(VPROC_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 if(VPROC_SANITIZE)
   add_compile_options(-fsanitize=${VPROC_SANITIZE} -fno-sanitize-recover=all -g)

@@ -30,6 +30,9 @@ int count(const AdjustCount& request, bool json) {
   return success;
 }
 
+// With a count, `need -r` holds no more of something at once than the farm has. There is none by default,
+// since only the operator knows the number. Set one for each kind of licence. No gain against having none was
+// measured; journal/room.md, "Short licences", has how fairly they are shared.
 const Command count_command(
     "count", "Show or set how many the farm has of something counted", [](CLI::App& app) -> Action {
       const auto request = std::make_shared<AdjustCount>();

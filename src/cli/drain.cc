@@ -93,6 +93,9 @@ Action set_up_drain(CLI::App& app, bool draining) {
   app.add_option("--timeout", *timeout, "Seconds to wait (600). The node carries on without us")
       ->check(CLI::NonNegativeNumber);
   if (draining) {
+    // This empties a node without killing what cannot move. It is off, so that a drain names such a process
+    // and returns; with it the wait has no limit. Use it to let a frame finish. No gain was measured, and no
+    // journal entry covers it; see docs/operations.md.
     app.add_flag("--wait", *outwaits,
                  "Wait for what cannot move to end, with no limit unless --timeout is given");
   }

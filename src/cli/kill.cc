@@ -173,6 +173,10 @@ Action set_up(CLI::App& app) {
       ->type_name("SIG");
   add_id(app, "--job", options->job, "Every process of this job");
   add_id(app, "--session", options->session, "Every process of this session");
+  // With an ID of the caller's own, a script can repeat a kill without a second delivery. By default `vp`
+  // makes one up, since a kill with the caller's own costs a round trip to a majority of the coordinators,
+  // and waits while there is none. Give one if the caller may have to repeat the call. Neither gain nor cost
+  // was timed (journal/bugs/limits-4.md).
   app.add_option("--request-id", options->request_id,
                  "Any text. A repeat of the same call delivers nothing twice");
   add_seconds(app, "--timeout", options->timeout,

@@ -199,6 +199,9 @@ const Command command("migrate", "Move a running process to another node", [](CL
   app.add_option("MOVE", *words,
                  "PID NODE, or - to read such lines from stdin. A machine's name will do for NODE")
       ->required();
+  // This moves a process that its ties would hold. It is off because the process loses its local files and
+  // sockets. Use it to empty a machine when they no longer matter. No gain was measured. journal/ties.md has
+  // what goes wrong without ties, and docs/machines.md this option.
   const auto* force = app.add_flag("--force")->description(
       "Even off a machine that it is tied to. What ties it stays behind");
   app.footer(

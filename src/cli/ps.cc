@@ -76,6 +76,9 @@ const Command ps("ps", "List processes", [](CLI::App& app) -> Action {
   add_id(app, "-g,--group", options->group, "Only this process group's");
   add_id(app, "-s,--session", options->session, "Only this session's");
   app.add_flag("--tree", options->tree, "Show children under their parents, and fold like ones into counts");
+  // With this, a listing waits 2 s for a silent node, not for its verdict. It is off because the list may
+  // then lack processes. Use it to look at a farm while nodes fail. The gain was not measured. No journal
+  // entry covers the choice; see docs/commands.md, and journal/bugs/core-8.md for how gaps are named.
   app.add_flag("--partial", options->partial, "Do not wait for silent nodes; name them on stderr");
   add_json(app, options->json);
   app.footer(

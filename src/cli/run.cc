@@ -181,8 +181,17 @@ void add_job_options(CLI::App& app, client::StartJob& request) {
                     : name == "random" ? PlacePolicy::random
                                        : PlacePolicy::automatic;
   };
+  // `here` keeps a whole job on one node. It is off because such a job does not spread; use it for one that
+  // needs one host name or count of processors. Its gain was not measured, and no journal entry covers it;
+  // see docs/machines.md. `random` is for tests and for comparisons with other systems. No gain was measured,
+  // and it is off because it is slower: on 1,000 nodes Ctrl-C's p99 was 30 ms against 24.9, and churn is 1.7
+  // times worse or more (journal/full-benchmark.md, journal/other-shapes.md).
   app.add_option_function<std::string>("--place", choose, "Where & commands start (default auto: by load)")
       ->check(CLI::IsMember({"auto", "random", "here"}));
+  // With this, a program waits for room though its script does not say `need`. Before there were needs, one
+  // user's 160 frames made another's 1 s of work take 17 s (journal/room.md); this option's own gain was not
+  // measured. It is off because only the user knows what a program takes. Use it for a script that must stay
+  // as it is.
   app.add_option("--need", request.needs,
                  "'PROGRAM: OPTIONS': run that program as if under 'need OPTIONS'. May be repeated")
       ->allow_extra_args(false)
@@ -204,10 +213,17 @@ const Command run_command("run", "Run a script or program as a job", [](CLI::App
                    ? ""
                    : fmt::format("a name has {} bytes at most", JobRecord::max_name);
       });
+  // With this, a job outlives the node of its first process. The gain was not measured (journal/progress.md,
+  // "Running a job again"). No reason for the default is recorded, but the whole script runs again, and a
+  // detached job keeps up to 128 KiB in etcd for it (journal/access.md). Use it for a script that skips the
+  // frames that exist.
   app.add_option("--retry", options->request.retries,
                  "If node failure kills its first process, end the rest and run it again, up to N times")
       ->type_name("N")
       ->check(CLI::Range(0, 1000));
+  // A detached job does not depend on the client or its machine. No reason for the default is recorded, but
+  // such a job has no input, and its status and output must be fetched. Use it for a job that must outlast
+  // the login. The gain was reasoned, not measured (journal/artists-machine.md).
   auto* detach = app.add_flag(
       "-d,--detach", options->detach,
       "Print the job's ID and return; the job starts on another node, and 'vp logs' has its output");

@@ -25,6 +25,9 @@ struct ClientOptions {
   Duration persistence = 12s;
   // Stay for as long as it takes with a node that is silent but still connected, if no other answers.
   // Its own link may then be down for minutes, too.
+  // So a stall does not make the client give its job up. It is off because the wait has no limit. Turn it on
+  // for a command that follows a job, or whose call cannot be repeated. The gain was not measured
+  // (journal/client.md, "Retrying without a wrong answer").
   bool outwait_stalls = false;
   bool heeds_vp_node = true;  // Otherwise any node will do, as after the loss of the first.
 };

@@ -13,8 +13,15 @@ namespace vproc {
 // The operator's rules for the clients of one node.
 struct AccessRules {
   // If neither is given, anybody may run jobs. Root and the daemon's own user always may.
+  // `allow_users` and `allow_groups` keep all others from starting jobs. Set them if not everybody who can
+  // log in to a node should use the farm. They are off until the operator names somebody; no other reason is
+  // recorded, and no gain was measured (journal/access.md, "Revoking").
   std::optional<std::set<std::uint32_t>> users, groups;
-  bool squashes_root = false;  // Root on this machine is taken for the user nobody.
+  // `root_squash`: root on this machine is taken for the user nobody, which guards against a careless `sudo`
+  // but not against a root who reads the secret. The gain was not measured. It is off where a node takes
+  // work, since root there is the operator, who must drain and kill. Turn it on for a working node whose root
+  // is not the operator (journal/access.md, "Root").
+  bool squashes_root = false;
 
   net::Identity identity_of_local(net::Identity caller) const;
   // Why that user may not start a job, if there is a reason.

@@ -108,6 +108,10 @@ net::Address read_address(Section& top) {
 
 EtcdOptions read_etcd(Section etcd) {
   etcd.expect({"endpoints"}, {"ca", "certificate", "key", "prefix"});
+  // `ca`, `certificate` and `key` let an etcd on https take only callers that hold the certificate. They are
+  // off because they need files, and a local cluster's etcd is on private Unix sockets. Set them for an etcd
+  // on the network, as `vp cluster plan` does. No gain or cost was measured (journal/transport.md, "Local
+  // clusters"; journal/access.md, "The secret").
   EtcdOptions options{.endpoints = etcd.texts("endpoints"),
                       .ca_file = etcd.path("ca"),
                       .certificate_file = etcd.path("certificate"),
@@ -125,12 +129,19 @@ EtcdOptions read_etcd(Section etcd) {
 ties::Places read_places(Section& top) {
   ties::Places places = ties::Places::usual();
   if (top.has("untied_names")) places.untied = top.texts("untied_names", true);
+  // `local_places`, or `--local`: what is made in these folders ties a process to its machine, as in /tmp. It
+  // is empty because only the operator knows which other folders are not shared. Name each that jobs use,
+  // such as a local disk. Its own gain was not measured (journal/ties.md).
   for (const std::string& place :
        top.has("local_places") ? top.texts("local_places", true) : std::vector<std::string>{}) {
     places.local.push_back(ties::normal_path(place));
     if (const auto objection = ties::objection_to_local_place(places.local.back()))
       top.complain("local_places", fmt::format("has '{}', which {}", place, *objection));
   }
+  // `scratch`, or `--scratch`: each job gets a shared TMPDIR, so its temporary files tie nobody. Under random
+  // moves, eleven scripts made 1,490 moves and were refused 144 with it, against 1,080 and 578 without
+  // (journal/ties.md). It is off because it needs a shared folder in which every user may make folders. Set
+  // it on every farm of several machines.
   places.scratch = ties::normal_path(top.text("scratch").value_or(""));
   if (const auto objection = ties::objection_to_scratch(places.scratch); objection && top.has("scratch"))
     top.complain("scratch", *objection);
@@ -146,6 +157,9 @@ Capacity read_capacity(Section& top) {
     if (!bytes) top.complain("memory", "is wrong: " + bytes.error());
     capacity.memory = bytes.value_or(0);
   }
+  // `tags`, or `--tag`: `need -t` can then ask for this node. It is empty because only the operator knows how
+  // machines differ. Set it where some work needs, say, a GPU. No gain was measured. journal/room.md covers
+  // needs, and docs/room.md this setting.
   for (const std::string& tag : top.has("tags") ? top.texts("tags", true) : std::vector<std::string>{}) {
     if (const auto label = room::parse_label(tag); !label) top.complain("tags", "is wrong: " + label.error());
     capacity.tags.insert(tag);

@@ -21,27 +21,52 @@ struct Config {
   std::filesystem::path file;  // That it was read from.
   NodeId node{};
   net::Address address;
-  std::string machine;      // Nodes that give the same name talk by Unix socket,
-  bool always_tls = false;  // unless this is set.
+  std::string machine;  // Nodes that give the same name talk by Unix socket.
+  // `transport = "tls"`, or `--transport tls`: nodes of one machine talk as separate machines would. Turn it
+  // on to test or time that path on one machine. It gains no speed, and is off because it is slower: on 1,000
+  // nodes Ctrl-C's p99 was 37.8 ms against 24.9 (journal/full-benchmark.md, journal/grid.md).
+  bool always_tls = false;
   std::filesystem::path credentials;
   std::filesystem::path folder = net::system_folder;
-  std::filesystem::path faults;  // Empty except in a local cluster.
+  // `faults`: a table by which `vp cluster partition` and `degrade` break the network without root. It is
+  // only for tests, so it is empty except in a local cluster, where `vp cluster up` sets it. No gain or cost
+  // was measured (journal/transport.md, "Local clusters").
+  std::filesystem::path faults;
+  // `log_level = "debug"` is off, and there is no need to turn it on: nothing is logged at that level, so
+  // there is no gain to measure. No journal entry covers it; see docs/running.md.
   spdlog::level::level_enum log_level = spdlog::level::info;
+  // `log_format = "json"` makes each line an object. Turn it on if a program reads the log. No gain was
+  // measured, and no reason for the default is recorded. No journal entry covers it; see docs/running.md.
   bool logs_json = false;
   Duration stop_timeout = 30s;  // For processes to move away after SIGTERM.
   // For needs' memory limits, or empty. As read it is the operator's subtree, and once prepared this node's
   // part.
+  // With `cgroup`, the kernel enforces those limits; without it a program can exceed its limit for up to a
+  // second (docs/progress.md). The gain was not measured. It is off because the operator must delegate a
+  // subtree. Turn it on where a brief excess would harm the machine. It has run only with version 1 of
+  // cgroups (journal/progress.md, "Memory").
   std::filesystem::path cgroup;
   Duration client_timeout = 110s;  // Of silence from a client's machine, before its job is hung up.
   Duration lease = MembershipTiming().lease;
+  // `takes_work = false`, or `--no-work`: the node only serves clients, so its machine can be switched off
+  // under detached jobs. That is off because such a node runs nothing. Turn it on for an artist's
+  // workstation. The gain was reasoned, not measured (journal/artists-machine.md).
   bool takes_work = true;
   Capacity capacity;
-  ProgramNeeds needs;          // For the jobs that are started through this node.
+  // `needs`, or `vp cluster up --need`: as `vp run --need`, for the jobs that are started through this node.
+  // It is empty because only the operator knows the farm's programs. Set it for renderers that scripts start
+  // without `need`. Its own gain was not measured. journal/room.md covers needs, and docs/room.md this
+  // setting.
+  ProgramNeeds needs;
   std::string folder_of_need;  // No setting: the daemon finds it.
   AccessRules access;
   UserLimits user_limits;
   ties::Places places;
-  bool heeds_ties = false;  // Whether other nodes may have other local places.
+  // Whether other nodes may have other local places. Without ties, nine small cases on four machines gave
+  // wrong results. They are off only on a loopback address, where all nodes share one machine, since they
+  // cost about 80 µs for each open that may create a file. Setting `local_places` turns them on there too, as
+  // a test of ties needs (journal/ties.md).
+  bool heeds_ties = false;
   EtcdOptions etcd;
 };
 

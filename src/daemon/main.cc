@@ -62,7 +62,10 @@ int give_up(int status, std::string_view why) {
 
 }  // namespace
 
-// A sanitizer must see each object by itself. VPROC_PLAIN_HEAP is for measuring what our own heap is worth.
+// A sanitizer must see each object by itself.
+// VPROC_PLAIN_HEAP gives glibc's heap in place of ours, and so less code of our own in a root process. It is
+// off because ours is what holds a process under 2 KiB: it saves about 4%, with speed within the noise.
+// Define it to measure that again (journal/memory.md).
 #if !defined(VPROC_SANITIZED) && !defined(VPROC_PLAIN_HEAP)
 using vproc::SmallObjects;
 using vproc::SpareBuffers;
@@ -100,6 +103,10 @@ int main(int argc, char** argv) {
 
   constexpr int usage_error = 2;
   std::string path;
+  // `--replace-coordinators` thaws a farm that is frozen because all its coordinators are lost. It is off
+  // because only the operator can know that they have stopped for good. Give it to one daemon then, or in an
+  // upgrade that changes the protocol (docs/operations.md). No gain was measured; journal/leases.md says why
+  // the farm freezes.
   bool replace_coordinators = false;
   {
     CLI::App app("One node of a vproc cluster. SIGTERM makes it move its processes away and leave.", "vpd");

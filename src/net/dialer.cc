@@ -16,6 +16,9 @@ namespace {
 constexpr Duration head_start = 100ms;  // Before the next node is tried as well.
 
 Outcome<std::optional<Passport>> saved_passport() {
+  // With VP_TICKET, a machine can use the farm without holding its secret. It is off because a ticket must be
+  // fetched each week, and a client beside a node needs none. Set it on workstations (SECURITY.md). No gain
+  // was measured (journal/access.md, journal/transport.md).
   const char* path = std::getenv("VP_TICKET");
   if (path == nullptr || *path == '\0') return std::nullopt;
   const auto bytes = read_file(path);

@@ -9,6 +9,10 @@ extern "C" void __gcov_reset();  // NOLINT
 namespace vproc::os {
 namespace {
 
+// With VPROC_COVERAGE, gcov counts real clusters too: one job gave 100%, 51% and 55% of the lines of three
+// files, where there had been no counts (journal/bugs/checks-5.md). It is off because it needs gcov's
+// runtime, and writes the counts every 0.7 s. The preset `coverage` turns it on; use that to see what the
+// tests reach.
 #ifdef VPROC_COVERAGE
 constexpr bool is_counted = true;
 #else

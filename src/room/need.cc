@@ -94,6 +94,10 @@ Parsed<NeedOptions> parse_need(std::span<const std::string_view> words) {
     if (word == "--") break;
     const bool is_long = word.starts_with("--");
     const std::string_view option = word.substr(0, is_long ? word.find('=') : 2);
+    // With --retry, a command outlives its node. No reason for the default is recorded, but a lost attempt
+    // may have done part of its work. Use it for a frame that can safely be run again. The gain was not
+    // measured. No journal entry covers the choice; see docs/room.md, and journal/bugs/room-3.md for how an
+    // attempt fails.
     if (option != "-c" && option != "-m" && option != "-r" && option != "-t" && option != "--retry")
       return complain("'{:.40}' is not an option", word);
     if (option == word && options.length == words.size()) return complain("{} needs a value", option);

@@ -34,6 +34,9 @@ struct ShellOptions {
   std::uint32_t outside_parent = init_pid.number;
   Duration (*processor_time)() = nullptr;  // Of the thread that runs the shells. Without it they use none.
   // For tests: before every step, each process is replaced by a copy restored from its image.
+  // That shows any state that a move would lose. It is off because it only adds work; neither that cost nor a
+  // gain was measured. Turn it on, in `vsh` by VSH_RESTORE_EVERY_STEP=1, to test a change to the shell's
+  // state (journal/shell-steps.md, journal/shell-conformance.md).
   bool restore_every_step = false;
 };
 

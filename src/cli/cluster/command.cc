@@ -130,6 +130,9 @@ Action up(CLI::App& app) {
 }
 
 Action down(CLI::App& app) {
+  // With this, logs and job records last until the next `up`. Use it if they are still wanted. No reason for
+  // the default is recorded, and no gain was measured. The next start of four nodes took 2.33 s at the
+  // median, against 2.49 for a new cluster (journal/old-disks.md).
   const auto* keep = app.add_flag("--keep")->description(
       "Keep the folder, with its logs and job records, for the next `up`");
   return [keep] { return cluster_down(keep->count() != 0); };
@@ -238,6 +241,9 @@ Action revoke(CLI::App& app) {
 Action change_secret(CLI::App& app) {
   const auto* folder =
       app.add_option("FOLDER", "The one that holds the credentials, such as /etc/vproc")->required();
+  // This lets the secret change although a node has not loaded the last step. It is off because such a node
+  // is cut off, and loses its processes. Use it if a lost machine's node still runs (SECURITY.md). No gain
+  // was measured (journal/access.md, "The secret").
   const auto* force =
       app.add_flag("--force")->description("Even if some node lacks the last step, or the cluster is down");
   return [=] { return rekey(folder->as<std::string>(), force->count() != 0); };

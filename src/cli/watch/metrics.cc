@@ -152,6 +152,10 @@ const Command metrics("metrics", "Print or serve Prometheus metrics for the whol
                       [](CLI::App& app) -> Action {
                         auto port = std::make_shared<std::optional<std::uint16_t>>();
                         auto address = std::make_shared<std::string>("127.0.0.1");
+                        // --port lets Prometheus fetch the metrics, and --address lets it do so from another
+                        // machine. Both are off unless asked for: there is no token, and the metrics show job
+                        // IDs and users' names. Use them where only trusted machines can reach the port. No
+                        // gain was measured, and no journal entry covers them; see docs/watching.md.
                         auto* serving = app.add_option(
                             "--port", *port, "Serve them over HTTP, at /metrics. 0 takes a free port");
                         app.add_option("--address", *address,
