@@ -2,6 +2,8 @@
 
 **How it showed.** By reading, and by made-up records that were judged to hold. No broken promise of the product is known to have been hidden.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **What changed** in `campaign.py` and `on_rig.py`. Those of `farm_work.py` had been narrowed before, and now share the search for crashes.
 
 | Before | Now |

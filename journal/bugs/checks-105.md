@@ -2,6 +2,8 @@
 
 **How it showed.** `program-that-makes-many-deep-files-is-not-killed` once met its limit. So every wait of every case was then timed against its limit, with each case on three cores that it shared with others.
 
+**Found by** a test that failed now and then.
+
 **Cause.** Six cases do much work within a limit that no promise sets, and used up to two thirds of it. Their bugs were a killed program, a killed node, a lost line, a failed build or a late report, and none was the slowness of that work.
 
 | Case | Its work took | Old limit | New limit |

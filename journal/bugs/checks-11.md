@@ -10,6 +10,8 @@ Nothing records which five were meant. These five had none, and can be checked c
 | `exposure.h` | A pipe takes a stretch of another node's output only when it is exposed, and no reader is assured |
 | `holds.h` | At each release, the total that is tested against the node's capacity agrees with the holds |
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 Others that are stated still have no assertion of their own, such as those of `debts.h`, `orphaned_groups.h`, `home.h` and the ledger's. Most speak of several nodes at once, and only simulated clusters can judge them.
 
 **Cost.** A comparison or two at each of those places.

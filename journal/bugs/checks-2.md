@@ -3,6 +3,8 @@
 `vp migrate` lost its node while the others stalled for 10 s, and said `unknown` although the cluster was back in time. The short
 campaign of faults failed on that about once in thirty runs.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 There were two causes. Each search for a node was counted as its own time plus a tick, though the tick had run out during the search.
 And the 12 s ran from the loss of the node, after which every waiting call failed, however young it was.
 

@@ -2,6 +2,8 @@
 
 With g++ 12's shared runtimes, UBSan ignores `log_path` and writes to the standard error. So `tools/with-sanitizer-reports` found no file, and a cluster survives a daemon's death.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 The sanitized build now links both runtimes statically. No test holds it to that. It is built with `-O1 -g1`, and `make test-sanitized` now runs the unit tests first.
 
 **What was run.** Everything builds. These passed with no report: eleven of the fourteen unit programs, fourteen files of e2e, four of native, and a short campaign with its false clocks.

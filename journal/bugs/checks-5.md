@@ -2,6 +2,8 @@
 
 **How it showed.** After the tests of e2e `run` there was no `.gcda` file.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** gcov writes its counts when `main` returns. `vp` and the spawner end by `_exit`, agents are always killed, and so are daemons, by `vp cluster down`.
 
 **Fix.** In that build alone (`os/coverage.h`), `vp` and the spawner write their counts as they end, and daemons and agents every 0.7 s. An agent is idle for longer than that before it is killed,

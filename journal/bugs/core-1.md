@@ -3,6 +3,8 @@
 On a farm whose ledger held its 1,000 finished jobs, jobs that exited 0 while etcd stalled or held an election stayed "running", and at the next
 view became "killed by node failure". With no fault at all, a script that submitted sixty jobs and waited for each was told "no such job" for half of them.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 A record began to expire when its end was only heard, so it could be dropped before it was stored, and the next load brought back its unfinished form.
 And a record had no least age, so a user's share of the 1,000 could be 25.
 

@@ -3,4 +3,6 @@
 A SIGKILL that was addressed to a dying process took another path than one to its group, and did not record that it had come. Both now go through
 `Exits::on_sigkill`.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 Test: the case `sigkill-ends-a-process-whose-client-is-stopped`. It cost nothing.

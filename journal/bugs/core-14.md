@@ -2,6 +2,8 @@
 
 While unrelated nodes failed, one every 3 s, no view settled, and the loss of a first process was looked for only in a settled view.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 If a view has not settled after 500 ms, the first coordinator now asks every member which first processes it has, expects, or has a status for. A member that has answered agrees to no move of those until the search is over.
 So the search needs each member's answer only once, and a silent member holds it up only until its own verdict. The coordinators are then asked again, since a member that died may have told one of them a status.
 What nobody has claimed is recorded as killed by node failure. We chose this over telling the coordinators of each move, which would have cost every detached start a round trip.

@@ -2,6 +2,8 @@
 
 The shell reaps at once and keeps statuses by number, so a later child with the same PID replaced the status.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 A fork now passes over the numbers that its shell remembers. The builtin `kill` says "no such process" for a child that has ended, without asking,
 since the number may be a stranger's. To keep the PIDs claimed would have made a script that never waits run out of them.
 

@@ -3,6 +3,8 @@
 The node of the first process was silent, so the job looked hung, and its user stopped it. At the verdict the job was run again under a new ID. Only a recorded grace forbade that,
 and it was recorded after the verdict; `vp kill` recorded nothing.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 Ctrl-C, and KILL, TERM, INT, HUP or QUIT sent to a whole job by a client, now also take the retries off the job's record, while the signal is on its way. The first coordinator looks
 at its own table just before it starts a successor. So once the change is stored, reading the record again shows any successor, which then gets the same signal. A foreground `vp run` reads the record
 before it runs the job again.

@@ -3,6 +3,8 @@
 After a failure, a subreaper with no children is told so only once a search has found no strays. Meanwhile `waitpid(WNOHANG)` gave
 0, and no SIGCHLD followed.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 Such a call now waits for the search.
 
 `subreapers-event-loop-ends-after-a-failure-elsewhere` shows it.

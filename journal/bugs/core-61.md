@@ -2,6 +2,8 @@
 
 A process that had caused a notice could exit, or move away, and its node die before any coordinator had heard. The job then ended with 0 and no word.
 
+**Found by** the authors of version 0.2.0, who recorded it as a limit. An independent review of that version (f0d7619) listed it.
+
 Until a notice is stored, it now goes with each exit report and each move of the job's processes from that node, and the receiving node submits it too. Nothing waits for the store.
 `ANoticeLeavesItsNodeWithTheJobsProcess` in `tests/ledger` checks the move; no test stages the exit. The two messages have grown by a byte.
 

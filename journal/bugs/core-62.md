@@ -3,6 +3,8 @@
 A worker and its parent were on one node, which crashed. The subreaper above them collected the parent, and was then told that it had no children.
 Only the parent had a record of a living child. The deposits of [core-5](core-5.md) were made at an exit, and only with the nearest subreaper.
 
+**Found by** whom, or how, was not recorded.
+
 A process now leaves a deposit with every subreaper above its parent: before it first runs, after each change of group, and at its exit. After a node failure a
 subreaper asks after each of those processes. One that nobody has is offered to its parent and to each nearer subreaper in turn, and is adopted if none takes it.
 So it is collected also if the nearest subreaper was lost with it. A `wait` withdraws all the deposits before it returns the status.

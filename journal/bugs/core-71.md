@@ -2,6 +2,8 @@
 
 The news went down the family one generation at a time, and the call did not wait for it.
 
+**Found by** the authors of version 0.2.0, who recorded it as a limit. An independent review of that version (f0d7619) listed it.
+
 It now returns once every descendant has answered. It takes a round trip for each generation, and waits for the verdict on a silent node that has one.
 An orphan's `getppid` also asks, while its adoption is undecided, and so no longer names a subreaper that has ended.
 

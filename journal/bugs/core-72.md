@@ -2,6 +2,8 @@
 
 It was refused because nobody knows whether that child had executed a program. But the child is there until it is waited for.
 
+**Found by** the authors of version 0.2.0, who recorded it as a limit. An independent review of that version (f0d7619) listed it.
+
 It is now treated as any other zombie, by what its parent last heard. The scenario is `regroup-lost-child`. It has no cost.
 
 The simulator's model then failed a right answer, once in tens of thousands of schedules (seed 1000417440540125 at the time). A child had seen its parent's `setpgid` take effect, and was lost before the parent heard.

@@ -2,6 +2,8 @@
 
 `vpsim random --subreapers` found it about once in 50,000 schedules.
 
+**Found by** the simulator's random schedules.
+
 A PID is found through its origin, which knows the nodes of the process and of its parent. When both had died it knew of nobody, since a subreaper's deposit ([core-62](core-62.md)) made no claim.
 So `kill` and `getpgid` gave "no such process" from the verdict until the origin had heard of the adoption, and the number was free for that moment.
 

@@ -3,6 +3,8 @@
 A client whose connection is reset attaches again at once, through another node. A second later the old node read the ledger, which gives only what is stored. If etcd was stalled,
 that still named the old attachment, and the job was hung up.
 
+**Found by** the promise check, in an independent review of version 0.2.0 (f0d7619).
+
 The old node now first submits its own attachment again. That adds nothing, but is confirmed only once all that the coordinators have heard of the job is stored.
 
 The case is `job-survives-a-reset-while-etcd-stalls`. A hang-up waits for etcd if the job has news that is not stored.

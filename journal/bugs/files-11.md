@@ -2,6 +2,8 @@
 
 `cp` onto a stranded file was not brought. A folder that a frame had cleared came home mixed with the last run's pictures. `touch` left the old time.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** Opens without `O_CREAT` were not seen, folders were always merged, and equal bytes counted as done.
 
 **Fix.** Opens for writing are noted. A program that misses what its home has goes there (files-3). If it cannot, a folder that it had tried to remove is not

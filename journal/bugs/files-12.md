@@ -2,6 +2,8 @@
 
 Results stayed on a farm machine if a background process outlived the first one, or wrote into an inherited temporary folder, or if the shot was called "pulse".
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** A process with no parent dropped what a survivor shared. Files in a private folder were not listed. The default patterns matched any name that began
 with `pulse-`.
 

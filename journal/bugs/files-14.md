@@ -3,6 +3,8 @@
 After `t=$(mktemp); rm $t`, or under `need`, tests and patterns missed the artist's files with status 0. `tool &` ran another program than `tool` if a folder in
 `/tmp` was first on `PATH`.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** A stale record of ties kept the shell from trying to go, only opens were ever explained, and `PATH` counted only if nothing was found.
 
 **Fix.** The shell tries to go, and the move looks at its ties afresh. If it must stay, home is asked about each path that it misses and each pattern that it

@@ -2,6 +2,8 @@
 
 The job found the artist's files missing, left its output elsewhere, and exited 0.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** Home was a node: the origin of the job's ID.
 
 **Fix.** Home is a machine. It is part of the job, and of the plan for running it again. What cannot be brought because no node is up there forbids status 0.

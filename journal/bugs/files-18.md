@@ -2,6 +2,8 @@
 
 `mkdir /tmp/frame.1` failed in the next run, or a log had the last run's lines again.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** Only private folders were removed, and vsh's `>>` never counted as making a file.
 
 **Fix.** Every folder that the family made is removed once it is empty and nobody depends on it. vsh first tries `O_EXCL` for a local file that it may make.

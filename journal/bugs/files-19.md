@@ -2,6 +2,8 @@
 
 Two processes that opened one FIFO on different machines each waited for ever.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** Only a FIFO's maker was tied to it, and only an open that did not wait went there.
 
 **Fix.** The job's registrar knows where each FIFO is in use. A process that is to open one goes there, or else goes home and has it listed. vsh learns that a

@@ -2,6 +2,8 @@
 
 Four writers kept 32 rows of 120. `flock /tmp/counter.lock` kept no frames apart. `cat /tmp/settings` in a detached bash script read whichever machine's file.
 
+**Found by** an independent review of version 0.2.0 (f0d7619), which staged what was already on record as a limit.
+
 **Cause.** The first was only a notice, and the other two were not seen.
 
 **A first attempt** only failed the job, with the cause named. The rows and updates were still lost.

@@ -2,6 +2,8 @@
 
 At about 31,000 files with paths of 600 bytes, the program was killed.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** One request held the whole table, which was more than the agent's channel takes.
 
 **Fix.** Tables are looked at, and originals removed, in pieces of 256 KiB.

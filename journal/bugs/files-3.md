@@ -2,6 +2,8 @@
 
 "Load the list if it exists, add, rewrite" turned `[1,2,3]` into `[4]`. A file of mode 444 was replaced, and so was the target of `mv -n`.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** Any truncation or rename counted as "would have overwritten", whatever the child had looked at first.
 
 **Fix.** Calls that show whether a name exists are now trapped. A real program that misses a local name which its user has at home goes there, and gets the

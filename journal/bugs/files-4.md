@@ -3,6 +3,8 @@
 In root's job, a frame run by `setpriv` overwrote root's files on the parent's machine, and could have root's private files taken off its own by naming them
 through a link and `..`.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** Survey, copy and removal used the job's rights. Paths had `..` cancelled without following links.
 
 **Fix.** A bond records the user and group of a maker that has given up any of root's rights. The agent's thread takes those on, with no capabilities and no

@@ -3,6 +3,8 @@
 Files of a private folder were put in a stranger's folder of that name, or in a new one of mode 755. A file of mode 600 became 644, a project's group was
 dropped, and a stranger's link came home as the user's.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** Entries below a refused folder were still carried, missing folders were made with 755, and an entry had no owner or group.
 
 **Fix.** The folders on the way are surveyed and brought like the rest, with mode, group and access list. An older folder will do only if it is as private.

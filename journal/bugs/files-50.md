@@ -2,6 +2,8 @@
 
 Under `need`, `if not isdir(out): makedirs(out)` or `shutil.copy(picture, "/tmp/out/1")` missed the last run's file, which is on the artist's machine, and the job failed. So did a linker, which removes its output first.
 
+**Found by** [an independent attack on the fixes for ties and leftovers](../readings/files.md).
+
 **Cause.** The fix of files-3 and files-11. A frame that has been told "no such file" may have acted on that, so what it writes must not replace the older file.
 
 **Fix.** It is no longer told so. If a real program cannot go home, and home has a file of the user's from before the job, `stat` and `access` answer with that file's facts. `unlink` has it removed there.

@@ -2,6 +2,8 @@
 
 The fix of files-3 made these ordinary shots end with status 1, and their new files stayed on the farm.
 
+**Found by** [an independent attack on the fixes for ties and leftovers](../readings/files.md).
+
 **Cause.** `cp`, `mv` and `rm` look at a name before they do away with its file, so they were taken for programs that might have kept it. And two copies with the
 same bytes counted as a clash, since they may be two counts that should have been added.
 

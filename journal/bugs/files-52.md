@@ -2,6 +2,8 @@
 
 `cat /tmp/scene` in a bash frame on another machine said "No such file", and the job failed.
 
+**Found by** [an independent attack on the fixes for ties and leftovers](../readings/files.md).
+
 **Cause.** Two fixes met. An argument that names nothing ties a program for life (files-16), which kept it from going home for that very file (files-3).
 
 **Fix.** While a program asks for an argument that it has missed, that tie does not count.

@@ -3,6 +3,8 @@
 On a mount with `nolock` or `local_lock`, two frames of one job on different machines both got one lock, and `s6-svstat` on one machine said that a supervisor on another was not running.
 We first called this the operator's choice. But it was vproc that put the job on two machines.
 
+**Found by** the authors of version 0.2.0, who recorded it as a limit. An independent review of that version (f0d7619) listed it.
+
 **Fix.** The agent reads the mount's options. If it may keep locks to itself, a lock is claimed from the job's registrar, as one on a local file is (files-21). FUSE does not say, so it always counts.
 `F_GETLK` now asks the registrar too, also for a local file, and reports another machine's lock with PID 0.
 

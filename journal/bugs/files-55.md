@@ -2,6 +2,8 @@
 
 A name that a program finds in its environment, its input or itself meant the file of whichever machine it was on.
 
+**Found by** the authors of version 0.2.0, who recorded it as a limit. An independent review of that version (f0d7619) listed it.
+
 **What the promises say.** Local files made outside the job differ by machine. So a program that finds such a file where it is may read it, and the file of a
 child that still runs is promised to its parent only when `wait` returns. A process with more things than can be listed stays tied, which costs only its
 spreading.

@@ -2,6 +2,8 @@
 
 Frames on several machines each miss a name in `/tmp`, and rename the same bytes into place. Since the fix of [files-3](files-3.md) the copies clash, and the job ends with status 1.
 
+**Found by** [an independent reading of the late fixes](../readings/late-fixes.md).
+
 We tried taking two renamed files with the same bytes for one. But they may be two counts that should have been added, under a lock that vproc cannot tie to them. That gave
 a wrong count with status 0, which is worse, so we took it out again. `counts-under-a-shared-lock-are-not-taken-for-one` guards against it.
 

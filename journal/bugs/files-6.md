@@ -2,6 +2,8 @@
 
 Root's job mounted an asset library in its temporary folder, and ended. The library's files were deleted.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** The survey and the removal of a tree crossed mounts.
 
 **Fix.** Both stop at a mount point. The survey names it, and the job fails. The removal of TMPDIR leaves it where it is.

@@ -2,6 +2,8 @@
 
 A shell took a lock, and moved to its machine's other node. A second later a frame on another machine got the same lock.
 
+**Found by** [an independent reading of the late fixes](../readings/late-fixes.md).
+
 **Cause.** A claim was its node's, and was dropped once the job had no process there. It was also lost with that node, though the open file was on another. And a `flock`
 through a descriptor that another node of the machine kept open claimed nothing.
 

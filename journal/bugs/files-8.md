@@ -3,6 +3,8 @@
 A frame's end took away another job's working folder, a cache that a sibling had also made, a file that a program on the next node had been given, and another
 user's held lock file.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** "Needed" saw one node and one job. Everything in a private folder, and any empty or truncated file, counted as the frame's own. A lease that could
 not be had counted as "not in use".
 

@@ -4,6 +4,8 @@ The fix of [files-50](files-50.md) makes an empty *stand-in* for a folder that a
 `rmdir`, `chmod`, a listing by a plain descriptor (as in `shutil.rmtree` and `tar`) and one through a link also gave wrong answers in silence.
 So did a frame that had been told of an older file, wrote its own, and removed or renamed that.
 
+**Found by** [an independent attack on the fixes for planted files, stand-ins and locks](../readings/files.md).
+
 **Cause.** A stand-in was known only by its path, on one node, and only when it was opened with `O_DIRECTORY`.
 
 **Fix.** It is marked by a time of access in 2038, so every node knows it under any name. It has the real folder's group and time of change. Opening it fails the job if home's folder holds anything. Removing, renaming,

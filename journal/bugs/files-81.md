@@ -2,6 +2,8 @@
 
 A real program on another machine got `ENOENT` from these for a name that its user has at home, even just after `stat` had told of it. The job ended with status 0.
 
+**Found by** [an independent attack on the fixes for planted files, stand-ins and locks](../readings/files.md).
+
 **Cause.** Only opens and the calls that test a name were trapped.
 
 **Fix.** So now are those that alter or consult a name: also `chown`, `statfs`, the calls for extended attributes, and `inotify_add_watch`. At a miss the program goes home.

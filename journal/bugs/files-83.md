@@ -3,6 +3,8 @@
 These were left by the fix of [moves-54](moves-54.md). A user who kept making and removing `/tmp/log` or `/tmp/out` on a frame's machine got what the frame wrote or renamed there.
 And a program whose dynamic loader is in `/tmp` ran another user's.
 
+**Found by** [an independent attack on the fixes for planted files, stand-ins and locks](../readings/files.md).
+
 **Fix.** An open that would create its file now fails at once if the walk missed a folder on the way. If it missed only the last name, the open is made with `O_EXCL`, and begun again if the name
 has been taken meanwhile. Both paths of a `rename` are walked, and so is the loader that a program names.
 

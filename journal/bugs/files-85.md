@@ -3,6 +3,8 @@
 A job's watcher of a shared folder never heard of a picture that the job's frame wrote on another machine. Shared paths are promised to be as on NFS, where that is so too. But vproc can see the cause, and named it only
 for three programs that it knew by name.
 
+**Found by** [a second reading of the fixes for files](../readings/files.md), which staged a limit that the documents admitted.
+
 **Fix.** `vp run` now names it for any program that watches a path on NFS, CIFS, Ceph or FUSE, and says how to keep the job on one machine. The event itself is not carried.
 
 **Shown by** `watcher-hears-of-a-picture-that-its-job-writes-on-another-machine`. `SO_PEERCRED` was doubted with it, and is right, since a client is moved to its server:

@@ -2,6 +2,8 @@
 
 They read the descriptors in `/proc`, which has only those of their own machine. `vp run` says so, but the script has its answer, and the status is 0. The same is true of two machines that share NFS.
 
+**Found by** [a second reading of the fixes for files](../readings/files.md), which staged a limit that the documents admitted.
+
 No fix was tried. The descriptors of other machines' processes would have to be shown in `/proc`, with this machine's device numbers.
 
 **Still open.** `fuser-finds-the-jobs-writer-on-another-machine` is expected to fail.

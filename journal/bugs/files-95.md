@@ -3,6 +3,8 @@
 This came with the fix of [streams-82](streams-82.md). `make` sets `O_APPEND` on its output. If the job had appended to that file on another node before, as an earlier `make >log` does,
 `make >log 2>&1` left only the lines of stderr, with status 0.
 
+**Found by** [an independent attack on the mends to files and logs](../readings/late-fixes.md).
+
 **Cause.** The one descriptor became a proxy, and its lines were appended at the keeper. The other descriptors of the same opening stayed real, and wrote over them.
 
 **Fix.** An opening that gets `O_APPEND` late stays as it is if it is a standard descriptor, or if any other descriptor of the node's programs or streams has it.

@@ -3,6 +3,8 @@
 A record lock on a log's proxy puts a real descriptor in its place ([streams-80](streams-80.md)). Appends through that were made with this machine's idea of the file's size, and overwrote lines from another machine, with status 0.
 So were those to a log that was opened under a record lock, and those to an opening that had gone back to its holder for `flock` and been unlocked. And the keeper overwrote what was appended under a record lock.
 
+**Found by** [an independent attack on the mends to files and logs](../readings/late-fixes.md).
+
 **Fix.** The program keeps its real descriptor, but its writes stay trapped. Each append, with the lock or without, is made through a new opening, which goes to the keeper and learns the size there.
 This goes by the file, so copies and inherited descriptors need no care. An opening that `flock` took back seeks its keeper again when it is written without the lock.
 

@@ -3,6 +3,8 @@
 A wave was weighed by its members on the sender's node, where there may be none. So each node kept 512 waves under way for a group of 150,000, and
 wrote them off every 100 ms.
 
+**Found by** an independent review of version 0.2.0 (f0d7619), which staged what was already on record as a limit.
+
 A wave now reports the most members that it met on one node, and later waves weigh that. Until it is known, a node has 4 under way to one target. The
 time before a write-off grows with the members that are being visited, so a slow node is not sent ever more.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** After a burst of SIGSTOPs, no program started on that node.
 
+**Found by** an independent review of version 0.2.0 (f0d7619), which staged what was already on record as a limit.
+
 **Cause.** The timer that continues the spawner rang once, and only the running spawner set it again.
 
 **Fix.** The daemon also continues its spawner at each renewal of the lease.

@@ -2,6 +2,8 @@
 
 A client that SIGSTOP has stopped cannot reconnect. With no other node on its machine nobody could tell it from one that had vanished, and its job was hung up after 110 s.
 
+**Found by** an independent review of version 0.2.0 (f0d7619), which staged what was already on record as a limit.
+
 Such a client, and one on a machine with no node, now keeps a second connection to another node. The kernel keeps that alive while the client is stopped. While it is alive, that node tells the first coordinator so every 10 s.
 
 The case is `stopped-client-keeps-its-job-when-its-node-dies`. It costs such a client a thread and a TLS connection.

@@ -2,6 +2,8 @@
 
 The mark that makes a repeat harmless expired after nine to ten minutes, so a `vp kill` repeated later under the same `--request-id` ran the trap again.
 
+**Found by** an independent review of version 0.2.0 (f0d7619), which staged what was already on record as a limit.
+
 The marks of clients' calls now last as long as their process, group, session or job. Those of processes' own calls, which are never repeated so late, expire as before.
 The case is `kill-retried-much-later-is-not-delivered-twice`, which takes 11 minutes. `tests/client/late_repeat_test.cc` does it on a simulated clock, for a process, a group and a job.
 A target that has had many kills carries up to 4,096 more marks when it moves.

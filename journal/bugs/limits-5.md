@@ -2,6 +2,8 @@
 
 Ctrl-C sends SIGTERM to what ignores SIGINT only for `&`. The guess was wrong in three ways, and now lives in `calls/background.cc`.
 
+**Found by** an independent review of version 0.2.0 (f0d7619), which staged what was already on record as a limit.
+
 **A program that ignores SIGINT itself** now keeps its grace. Two habits make the same call and mean nothing by it, and are told by what follows: `system` (SIGINT, SIGQUIT, then a spawn), and `if (signal(s, SIG_IGN) != SIG_IGN) signal(s, handler)`.
 
 **A bash script started with `&`** lost its SIGTERM, since bash sets the action as it starts. Such a bash makes no call for `trap '' INT` and keeps no note of it. At first the script's text was searched for the trap, which missed a sourced file or an `eval`, and found one that was never run.

@@ -2,6 +2,8 @@
 
 **How it showed.** The last seat went to a workstation, which was then switched off. In the morning no render node could join, and no log said why.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** Only a coordinator admits nodes.
 
 **Fix.** If no member on record takes work, a joiner that does, and has had no answer for a few seconds, takes the seats through the store. No job can be lost by that.

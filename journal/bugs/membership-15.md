@@ -2,6 +2,8 @@
 
 **How it showed.** A need for a whole node never got its turn, since each view gives up the node that is being kept for it.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** Two coordinators beside etcd's leader took the first place in the view from each other.
 
 **Fix.** A coordinator claims that place only from one on another machine.

@@ -2,6 +2,8 @@
 
 **How it showed.** One member's data and its note in `/dev/shm` were both put back from a copy. It voted at once, and `vp wait` said "no such job" of a status that it had told.
 
+**Found by** an independent review of version 0.2.0 (f0d7619), which staged what was already on record as a limit.
+
 **Cause.** The note described only the contents of the log, which a copy shares.
 
 **Fix.** The note also has the log file's time of change, which no copy has. Such a member now waits for both others, as after a reboot.

@@ -2,6 +2,8 @@
 
 **How it shows.** A node crashes while two members of etcd are stalled. Its processes are reported dead only when etcd is back. The case is `death-is-reported-in-10-s-while-etcd-has-no-majority`.
 
+**Found by** an independent review of version 0.2.0 (f0d7619), which staged what was already on record as a limit.
+
 **Cause.** A verdict is a view, and a view is a commit in etcd.
 
 **What was tried,** in `models/lease.pml` and not in the daemon.

@@ -2,6 +2,8 @@
 
 **How it showed.** During an outage of etcd a coordinator stalled for 8 s. Jobs on other nodes stayed frozen until etcd returned. Draining a coordinator did the same.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** The others had tried to replace it. Such a commit may land at any time, so they could no longer give their word that the term went on. And when that was mended the case still failed:
 `vp run` left its frozen node for another that had thawed a moment sooner, and its new attachment waited for etcd.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** UDP to one coordinator's machine was blocked while another hiccupped, or all UDP was lost for 20 s, or seven nodes were cut from etcd and the eighth. The lone coordinator dropped all the healthy nodes.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** A coordinator that heard under half of the members took over after 6 s, about when the others would have removed it.
 
 **Fix.** Such a coordinator now looks in the store, where each of the others writes at least once a second when it lacks its word. It never takes over while one of them does, and otherwise only after 2 minutes (`Takeover`).

@@ -2,6 +2,8 @@
 
 **How it showed.** `Turns.AWideNeedIsNotStarvedByAnotherUserOrByItsOwn` began to fail when a change to membership shifted the simulator's timing. It fails on 5 of 30 seeds.
 
+**Found by** a failing test.
+
 **Cause.** On the other seeds the second wide need inherits the node that was emptied for the first. Otherwise a node is kept for it only once the user's later work has had eight times its cores for each need in the way, which takes 69 s there.
 
 **Fix.** Six times. The test is unchanged, and passes on all 30 seeds.

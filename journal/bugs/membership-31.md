@@ -2,6 +2,8 @@
 
 **How it showed.** `Recovery.ReadersGoOnFromWhereTheLastOneStopped` fails on seed 18, alone of 300, since a change to membership shifted the simulator's timing. The reader is told that its file is lost.
 
+**Found by** a failing test.
+
 **Cause,** from the trace. The process leaves the file's home before the home has sent its first `UpdateFileRecord`. That message is lost on the wire, and the home crashes 330 ms later, before a repeat has arrived.
 
 **Fix.** A home confirms a new holder of a regular file only once each deputy has acknowledged a record.

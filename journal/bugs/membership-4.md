@@ -2,6 +2,8 @@
 
 **How it showed.** Its nodes were declared dead, readmitted at once, got no lease and died again, every 4 s. No view ever settled.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** One coordinator's invitation admitted a node, while a lease needs two.
 
 **Fix.** A joiner counts the coordinators that answer it in time (`Invitations`), and is admitted only with a majority. A coordinator that hears no majority itself admits on its own word, so that a farm can start again.

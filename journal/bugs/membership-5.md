@@ -2,6 +2,8 @@
 
 **How it showed.** Behind a firewall rule, after any node's restart, `vp ps` gave 75 and Ctrl-C never returned.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** No view settles until every coordinator has loaded the jobs' records, and nothing took the seat from one that could not.
 
 **Fix.** A coordinator whose read of the store fails says so in its heartbeats, and goes on trying. One that has the store unseats it after 4 s of that. It gets no seat again until a read succeeds.

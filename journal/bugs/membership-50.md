@@ -2,6 +2,8 @@
 
 **How it showed.** A test that stopped a node just after three had joined failed in 9 of 20 runs.
 
+**Found by** a failing test. An independent review of version 0.2.0 (f0d7619) saw that only the test had been changed.
+
 **Cause.** A member got a seat only after its first heartbeat, in a later view than the one that admitted it.
 
 **Fix.** Vacant seats go to joiners in the view that admits them. They have just shown that they hear and are heard.

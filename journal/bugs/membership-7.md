@@ -2,6 +2,8 @@
 
 **How it showed.** A machine of three nodes, of fifteen, lost its TCP. One node was removed, and every view waited for the other two. And a machine that had been removed and scrapped used up the allowance for ever.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** The limit of one node or a tenth counted every node that had ever been removed and not returned, and counted idle nodes like busy ones.
 
 **Fix.** The limit is now for one failure, which is over when a view has settled and no member has lacked a path for 2 s. The charter remembers the last such view.

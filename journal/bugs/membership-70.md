@@ -2,6 +2,8 @@
 
 **How it showed.** The daemon ran in a PID namespace of its own. A caller outside it, with root's ID and no capability, ran `cat` on another user's private file (K38).
 
+**Found by** the authors of version 0.2.0, who recorded it as a limit. An independent review of that version (f0d7619) listed it.
+
 **Cause.** The daemon cannot inspect such a caller, and took it for a true root.
 
 **Fix.** It is refused, and told why.

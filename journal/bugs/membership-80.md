@@ -2,6 +2,8 @@
 
 **How it showed.** One coordinator crashed, and another paused for 2.4 s just before it would have voted. In the simulator the verdict then came after up to 10.3 s, in 16 of 400 runs. A second pause added nothing.
 
+**Found by** [a second reading of the fixes to membership](../readings/membership.md).
+
 **Cause.** The third coordinator took over after 2 s, and unseated both. Their successors had to watch the dead node for 4 s from the start, and the paused one, now back, could no longer vote.
 
 **Fix.** One new coordinator restores a majority, so a takeover leaves its seat to the one that was heard last. Within 7 s or so of a change of seats it at first unseated both as before, so that two sides of a cut cannot take over in turn.

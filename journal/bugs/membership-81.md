@@ -2,6 +2,8 @@
 
 **How it showed.** Nodes crashed 1 to 3.5 s apart, under jobs whose first process had exited 0 and left a child that never exits. In 11 of 200 simulated runs, one of those jobs ended with no notice. This is a sibling of core-61.
 
+**Found by** [a second reading of the fixes to membership](../readings/membership.md).
+
 **Cause.** Twice, one node alone knew that an orphan might be lost, and would say so only in a settled view:
 
 - it had sent the orphan to a node that was dead, and had told the coordinators that it no longer had it;

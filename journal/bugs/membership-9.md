@@ -2,6 +2,8 @@
 
 Also faults-3.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **How it showed.** While coordinators were drained or restarted, a crash was reported after 12 to 16 s, and once after 42 s.
 
 **Cause.** A verdict needs a majority of each former term until its mandates have ended. That wait began again for all terms at every change, and a former coordinator could not vote. A new coordinator also watches from zero, and nothing kept seats from changing again.

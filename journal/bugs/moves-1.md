@@ -2,6 +2,8 @@
 
 A program that was moved after a file had been replaced went on with the new file mapped, or read half of each, or wrote to a file that it had never opened. Everything was found again by its path; an equal size was enough for a descriptor, and the directory was not checked.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 Both ends now take a `FileIdentity` from the open object, for the program, the directory, each descriptor and each mapping. On a file server, and on one disk, the inode must be the same. A like file is accepted only on another machine's own disk, only for reading, and only with the same owner, mode, size and time to the nanosecond. An open folder must be the very same, and one that is being listed stays unless its file system keeps places in a listing. Only root can look at a mapped file itself, so the source looks at its path, and refuses unless that leads to the mapping's inode. A look that fails refuses the move.
 
 Tests: `moved-program-keeps-the-version-that-it-mapped`, `moved-program-reads-on-in-the-version-that-it-opened`, `moved-program-keeps-the-file-that-it-opened`, `moved-program-keeps-its-directory-when-that-is-renamed` and `listing-of-an-installed-folder-is-whole-after-a-move`.

@@ -2,6 +2,8 @@
 
 With `{ ./prepare; ./frame >>log; } &` for each frame, each subshell opened the log on the machine where it was placed. As on NFS, appends from two machines overwrote each other, and the status was 0. [files-10](files-10.md) had mended only a `>>` that comes first in a background command.
 
+**Found by** whom, or how, was not recorded.
+
 Each shared file that a job's shells append to now has a *keeper*, the node that opened it first (`src/streams/home/logs.h`). A shell on another node opens the file itself, and then hands the opening over to the keeper, as a drain would. So it works for a shell that is tied or under `need`. An opening that a drain has moved, or a deputy has inherited, asks for the keeper again before anything is written.
 
 A first version lost the lock of `exec 9>>lock; flock 9` with the keeper's node. So an opening goes back to its only holder before that locks it: `lock-outlives-the-node-that-first-opened-its-file`.

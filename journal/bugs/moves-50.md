@@ -2,6 +2,8 @@
 
 Appends from two machines overwrite each other on NFS, and the status was 0. [moves-21](moves-21.md) had mended this for the `>>` of a job's `vsh` processes, and [files-10](files-10.md) for a log that a program inherits.
 
+**Found by** [an independent attack on the fixes to moves](../readings/moves.md).
+
 On a farm, a real program that has opened a shared file with `O_APPEND` now asks for its keeper before the open returns (`src/native/calls/logs.cc`). If that is its own node it keeps the real descriptor,
 so a frame's own log is as it was. Otherwise its opening becomes a stream and goes to the keeper, and the program gets a proxy under the same number, and a filter that traps its writes.
 A log that a moving program leaves behind seeks its keeper too.

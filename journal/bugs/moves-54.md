@@ -2,6 +2,8 @@
 
 This is a sibling of [security-1](security-1.md). A script that was placed on another machine, and ran `/tmp/tool`, ran what an attacker had put there.
 
+**Found by** [an independent attack on the fixes to moves](../readings/moves.md).
+
 **A first fix** asked home only about the last name of an executed path, and took every answer but "you are being moved" for leave to go on. So a process that was tied, or whose move was refused,
 ran the file. So did one whose question got no answer. Links, folders, interpreters, files that are only opened, and all of `vsh` were not checked.
 

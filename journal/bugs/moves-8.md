@@ -2,6 +2,8 @@
 
 A user sees: a hot folder that another user watches with inotify takes half a picture when the program that writes it is moved.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 The end of the original closes its files, so a process that waited for `IN_CLOSE_WRITE` took the unfinished picture.
 
 Before it moves or places a program that is writing a file, the agent now has a thread search the machine's processes for inotify and fanotify watches that ask for that event. A file that is watched, or whose folder is, becomes a stream, and so stays open on its node until the program has closed it. If it cannot be a stream, the move is refused.

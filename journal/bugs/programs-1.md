@@ -2,6 +2,8 @@
 
 A program exited while another of its threads forked. A process outside the job got SIGKILL, or all the job's programs on the node did, or processes that did not exist were listed.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 The new child's real ID was read with `PTRACE_GETEVENTMSG` long after the stop, and unchecked. For a thread that had been killed meanwhile, that gives 0 or the exit status.
 
 The tracer now reads the ID as it collects the stop, and then checks that the thread is still at that stop. If it is not, the stop is dropped, and the child is dismissed as a stranger. A child that the core refuses is killed by the tracer, which knows whether it has been reaped.

@@ -3,6 +3,8 @@
 A pseudo-terminal's signal goes round by the sentry and the daemon, and its reader ran on meanwhile. Reads in such a session are now trapped. Before one returns, the agent pings the sentry, and waits until the daemon has delivered all that came before the ping; after a hang-up it waits for SIGHUP too. A background reader gets SIGTTIN, or `EIO` as POSIX says.
 The session's programs are neither placed nor moved, since only this agent knows the terminal.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 `/dev/tty` now goes by the session: one that `setsid` made has none. In a job that was started at a terminal, every program has its opens trapped, and gets the terminal even if none of its descriptors is one.
 
 Tests: `closing-a-programs-own-terminal-hangs-up-its-jobs`, `ctrl-c-on-a-programs-own-terminal-comes-before-later-input`, `prompt-reaches-a-programs-own-terminal`, `background-reader-leaves-a-programs-own-terminal-alone`, `redirected-program-reaches-the-jobs-terminal`, `new-session-has-no-terminal`.

@@ -2,6 +2,8 @@
 
 A SIGTSTP was pending while it was blocked. A SIGCONT followed, and the program then unblocked the first. It stopped, and nothing was left to continue it.
 
+**Found by** [an independent attack on the later fixes for real programs](../readings/programs.md).
+
 The SIGCONT was still on its way from the core when the thread took the SIGTSTP. The agent found no stop pending and dropped the SIGCONT, and only then heard of the delivery.
 
 The agent now remembers that a SIGCONT has come since the last stop signal that it sent, and does not stop the program for such a signal.

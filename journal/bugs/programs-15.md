@@ -10,6 +10,8 @@
 | All of a caller's threads were `R` | A thread's real state is used | `sleeping-thread-shows-as-sleeping` |
 | `setpriority` on a group changed only the caller | It reaches every member, and gives `EPERM` if one is managed | `renice-of-a-group-reaches-every-member` |
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 `sendmsg` and `recvmsg` are now trapped in every program. Naming a lock's holder or a peer that is not on this node costs a listing of the job.
 
 So are `sendmmsg` and `recvmmsg`, which now translate credentials too: `credentials-of-a-batch-of-messages-carry-the-jobs-pids`. `smaps` and five more files are copied, and a listing of `fd` is made again if its process has left: `open-files-in-proc-outlast-their-processs-move`.

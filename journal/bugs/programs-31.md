@@ -2,6 +2,8 @@
 
 The first call is now trapped, and its answer translated; a process that has ended is 0. A signal that a process sends to one of its threads now names its present real user.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 Test: `semaphore-and-signal-name-the-right-process`. It costs a trap for that one call.
 
 A process's usage now has its page faults, blocks and switches (`wait-counts-a-childs-page-faults`), which adds six numbers to each exit's report. `shmctl` and `msgctl` are trapped when they give a status, and name the job's PIDs (`shared-memory-and-queues-name-the-jobs-pids`).

@@ -6,6 +6,8 @@ The gate keeps a signal back until the last handler has returned, and a handler 
 - No fork passes a signal that its thread could take. If that thread is in the handler, the signal is delivered inside it, as on Linux. Another thread's fork waits.
 - A fatal signal waits only until the handler ahead of it has used 10 ms of processor time, or is asleep after 100 ms. It does wait that long, or a handler that had been promised its signal might never begin.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 Tests: `no-fork-escapes-a-group-signal-after-a-longjmp`, `signal-comes-before-its-effects-after-a-longjmp`, `no-fork-in-a-handler-escapes-a-group-signal`. It costs a read of the process's clock and registers for each handler. A slow handler is now cut short by a fatal signal, as on Linux.
 
 The documents said that a program which blocks a group's signal may see its effects first, in `epoll_wait`. The code had stopped sparing such threads earlier. `blocked-group-signal-is-pending-before-its-effects` passes with and without this change, and the limit is struck from the documents.

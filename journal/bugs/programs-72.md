@@ -2,6 +2,8 @@
 
 The bytes were carried, but not the file behind them. So a page that was given up with `MADV_DONTNEED` read as zeros, and no page followed later writes to the file.
 
+**Found by** whom, or how, was not recorded.
+
 If the program has the file open, the file moves as a nameless one. The copy now maps it privately, and is given the pages that the program had written, up to 256. If the program has closed the file, nothing shows what lies under those pages, so the move is refused and names the file.
 
 That refusal at first kept every program whose library had been upgraded, and so held up the drain that follows an upgrade. Such programs had always moved. A closed file that is mapped as code, or that was under `/usr`, is now made again as a memfd, from what its mappings show. The copy maps that privately.

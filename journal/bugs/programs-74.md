@@ -2,6 +2,8 @@
 
 The path led to the file's proxy, and so to the same opening at its home.
 
+**Found by** the authors of version 0.2.0, who recorded it as a limit. An independent review of that version (f0d7619) listed it.
+
 An open for writing now opens the file anew, as one for reading does (streams-23): by its own path, or else by going to its home. On a farm of several machines the home first stores what it has been given, and appends go to the log's keeper. So `>/dev/stderr` now empties a redirected log, as on Linux.
 
 Test: `program-opens-dev-stdout-of-a-far-file-anew`. It costs a trap for each open for writing, in a program that has a far file open for writing.

@@ -2,6 +2,8 @@
 
 Of 5,000 queued signals to a program with busy threads, two changed places in most runs on a loaded machine.
 
+**Found by** whom, or how, was not recorded.
+
 The gate took a handler to have left after 20 ms if the program slept with the signal unblocked. It asked that of the last thread, and of the mask that all threads have in common, so it was nearly always true. The next signal then went to another thread.
 The gate now looks at the handler's own thread: its state, its mask and its processor time.
 

@@ -3,6 +3,8 @@
 The contract says that a shared file outlives the node that opened it, and that calls wait for the verdict and go on (P106). It allows `EIO` only if accepted bytes or a lock were lost.
 Seed 520201 of `make faults-work` had nine logs whose node died. In one an `echo` gave `EIO` and the job failed, although all 120 lines were in the file. Seed 520102 of the promise check met it twice.
 
+**Found by** `make faults-work` and [the promise check](../promise-runs.md).
+
 The fix of [streams-8](streams-8.md) causes it. An heir that finds the bytes of a begun append in the file cannot tell whose they are, and fails the write where it used to presume it made.
 That fix stays, since the old bug lost a line with status 0.
 

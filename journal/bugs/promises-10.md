@@ -3,6 +3,8 @@
 No byte of a job's output may be repeated (P99). The promise check saw lines go to both the old client and the new, and excused that whatever the cause.
 In seed 530102 it happened at 7 of 90 attachments, of which 3 had no fault near them. The check now excuses it only if the old client was cut off, or its node may have died, since nobody can then tell what it printed.
 
+**Found by** [the promise check](../promise-runs.md).
+
 There were two causes. The old client was turned out at once, so its answers to what it had just been sent were not read, and the nodes sent that again to the new one.
 And output that goes with a status or a move is on two nodes, which both send it. A client drops the second copy, but the new client did not know what the old one had had.
 

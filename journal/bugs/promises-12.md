@@ -6,6 +6,8 @@ Such a write brings SIGPIPE (P113). The promise check saw it succeed six times i
 - The reader exited while a view had not settled. A pipe that has ever moved is then kept open for holders that the arbiter may yet name.
 - By reading, a real program's exit did not wait for the close of a read end that was a proxy (K21).
 
+**Found by** [the promise check](../promise-runs.md).
+
 Now a home tells writers to wait, and recalls its credit, while none of a pipe's known readers lives. A real program at the home writes to the kernel unseen, and to hold back its `wait` instead could break the 10 s of promise 5.
 So when it collects a child that node failure killed, and holds the write end of such a pipe, it adds the filter that traps all its writes, and those to that pipe wait.
 An agent gives back closed read ends before it tells of an exit, and a program's exit is reported once their homes have answered.

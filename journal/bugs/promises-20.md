@@ -4,6 +4,8 @@ A shared file outlives the node that opened it, and calls wait for the verdict a
 Node 13 was drained and killed. Each program lost one line, and the job gave 1 with "output to a file was lost with the node that had opened it". The programs ignore a failed write, so the judge saw a skipped step and named P1.
 Unlike in [promises-1](promises-1.md), the line is not in the log, and nothing was in doubt.
 
+**Found by** [the promise check](../promise-runs.md).
+
 The fix of [moves-50](moves-50.md) brought it to real programs, whose openings now go to the log's keeper.
 `Handover::conclude` let the old home depart as soon as the keeper had adopted the opening, and the old home kept no record. The keeper appointed a deputy only when it heard of that departure.
 If it died in between, `Arbiter::decide` had no candidate and ruled the stream lost.

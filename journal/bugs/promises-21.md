@@ -3,6 +3,8 @@
 SECURITY.md says that a change of the secret harms no job (P59), and that a client whose ticket has lapsed can see its own job to the end.
 In seed 610111 of the promise check, a `vp shell` connected just before the new ticket was fetched. From the third step on each Ctrl-Z gave "cannot signal the job: the ticket is older than the cluster's secret", and the pipeline ran on (P98).
 
+**Found by** [the promise check](../promise-runs.md).
+
 `keeps_to_own_job` lets such a client signal only its whole job, but `SignalRelay` sends a shell's keys to the foreground group. The client reads its ticket again only when it reconnects, so the new one on disk does not help.
 By reading, a ticket that expires does the same.
 

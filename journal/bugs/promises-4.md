@@ -2,6 +2,8 @@
 
 When the node of a job that had ended died, the job's TMPDIR was removed again, with whatever its owner had since put under that name. The check of the promises met this once.
 
+**Found by** [the promise check](../promise-runs.md).
+
 **Cause.** The first coordinator takes over every listed job whose node has died, and could not know whether that node had done its work. So did each later first coordinator.
 
 **Fix.** A marker is made before the folder: a link beside it, whose name is a hash of the folder's path. It is removed after the folder's contents and before the folder. A node that did not make the folder

@@ -3,6 +3,8 @@
 The promise check showed it in seed 620101, as a breach of P15 and P31: four real programs on healthy nodes answered a signal over 4 s late. That was first taken for a false alarm, since those programs answer between their appends.
 But the handler itself is late, as the case shows by marking its own run.
 
+**Found by** [the promise check](../promise-runs.md).
+
 Since [moves-50](moves-50.md), a program that has opened a shared file with `O_APPEND` asks the job's registrar for the log's keeper (`gather_log`). It waits in `Syscall::await`, which keeps the thread stopped.
 The registrar is the node that began the job, and answers only in a settled view. So the wait lasts until the verdict if that node is silent, and for as long as any failures keep the view unsettled.
 

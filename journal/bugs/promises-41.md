@@ -3,6 +3,8 @@
 The promise check met it in seed 710105, as a breach of P72. A job's client was stopped for 2.4 s, and a node was drained meanwhile. No node failed and nobody sent SIGKILL.
 `vp run` printed every line and gave 0. The job's record had status 1, and "a process ended while the job's client was not answering, so its last output may be missing".
 
+**Found by** [the promise check](../promise-runs.md).
+
 By reading, a process that dies on a draining node passes output that a silent client has not acknowledged (`Exits::awaits_debt`), and `Exits::leave_debt` then notes a doubt. A shell's `sleep` is probably enough, if it ends while the shell is leaving.
 Since [core-60](core-60.md) that notice forbids success on the record, and only a `vp run` that never reconnected sets it aside. That file counts this as a cost of SIGKILL, but an ordinary drain has it too, although the contract says that a drain hands such output to another node.
 

@@ -2,6 +2,8 @@
 
 A client's link came back just as its job ended. `vp run` got all the output and gave 0, and then `vp jobs` gave 1, with "some of the job's output was lost, as its client had gone". The check of the promises met this once.
 
+**Found by** [the promise check](../promise-runs.md).
+
 Output that goes with a status or a move is on two nodes, and each sends it. One delivered it, and the job ended. The other was slower to find the client, learned that the job had ended, and took its spare copy for a loss.
 
 That notice has been removed. It could be given only after the job's end, and a job does not end before its output has been delivered, or has been passed with a notice of its own ([core-60](core-60.md)).

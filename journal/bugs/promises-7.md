@@ -2,6 +2,8 @@
 
 In the promise check, a worker that was started with `&` set its handler for SIGINT at the moment of the key. It got neither SIGINT nor SIGTERM, and the job waited out its grace.
 
+**Found by** [the promise check](../promise-runs.md).
+
 The agent told the core that SIGINT was caught when the call began. Ctrl-C then sent SIGINT, which the program still ignored. Now the call runs first, and the program goes on once the daemon knows.
 
 The opposite gap was as wide: a shell's child ignores SIGINT for `&` before the core knows why, and under dash that lasted until its exec. Ctrl-C's SIGINT is now marked. If a program has ignored it, and turns out to have done so only for `&`, it gets SIGTERM then.

@@ -2,6 +2,8 @@
 
 A need moves one process at a time. If the destination died when only the script had arrived, the second attempt ran beside the first one's renderer. If the source died, the script exited with 137 and nothing was retried.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 The retrier looked only at the status of the attempt's first process.
 
 An attempt now fails as a whole. Parents move before their children. So the destination learns of a loss when a tenant there loses a child, and the source when a node to which it has sent tenants dies. Either then ends the tenants that it has, as killed by node failure. The next attempt needs a grant, and so a settled view, by when both have done that. A need without `--retry` is left alone: its script sees the status and decides.

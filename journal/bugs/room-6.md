@@ -2,6 +2,8 @@
 
 One frame waited for a busy node and wanted the only licence. The same user's other job, which could run anywhere, did not start.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 A claim that was left idle passed to another user, but within one user's work it always went to the first in line.
 
 Each backlog now counts how often it has left the things idle, and the claim goes to the one that has done so least. The counts start again whenever the user is given one of those things, so the first in line is not starved in turn.

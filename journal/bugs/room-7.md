@@ -2,6 +2,8 @@
 
 Forty frames, each with its own `-m`, waited for a drained node. The next frame of the shot could run anywhere, and waited too.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 A node told the matcher of only the 32 oldest demands of each job.
 
 It now also tells of 32 of the others, and those take turns every half second.

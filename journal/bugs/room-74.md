@@ -7,6 +7,8 @@ Random mixtures of endless shots were run in the simulator, with one more need a
   and a node is kept at the user's turn whether or not the later work fits there.
 - A need that left `b` idle while it waited for `a` lost its turn at `a` to its user's other work ([room-6](room-6.md)). Idle claims are now counted for each thing.
 
+**Found by** random mixtures of needs in the simulator.
+
 The tests are `Turns.ANeedForOneThingIsNotStarvedByWorkThatWantsItAndAnother` and `Mixtures.NoNeedIsStarved`. The longest wait in those 300 mixtures is now 390 frames' time, for a whole node behind the same user's narrow frames.
 
 Nodes are kept somewhat sooner. The day on 40 nodes had 97.2 to 97.7% of the cores running, and on 8 nodes 94.2 to 95.2%. Over seeds 1 to 10 the mean spread on 40 nodes rose from 3.2 to 3.8%.

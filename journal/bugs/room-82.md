@@ -3,6 +3,8 @@
 Under `vp run --need 'frame: -r licence'`, `xargs -P 3 ./frame` ran three frames on one licence. The kernel refuses to execute such a file, and the C library then executes `/bin/sh`, while bash reads the file itself.
 A default need was looked up only when an execution has succeeded, by the name of what was executed.
 
+**Found by** [an independent attack on the fixes to stopped clients, attaching and room](../readings/jobs.md).
+
 A real program's execution of `/bin/sh NAME` now counts as one of `NAME`. That is what the C library and dash do next, so it covers `xargs`, `env`, `timeout` and the like.
 The case is `default-need-holds-a-script-with-no-first-line`. A program that says `/bin/sh ./frame` of its own accord now waits for room too.
 At first a script whose first argument was `/bin/sh` was taken for an interpreter of that, and did not run: `default-need-runs-a-script-with-no-first-line-that-is-given-a-shells-path`.

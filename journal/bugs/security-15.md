@@ -2,6 +2,8 @@
 
 2,000 names and 1.8 MB of arguments made a turn of 25 s. 60,000 names held up a view for 12 s more.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** Every name was sought in all the text. Every answer of the registrar had all announcements scanned.
 
 **Fix.** An exec searches 4 MiB of text in all, and a name that there was no time for goes on tying. The unlisted announcements are counted, and each is charged

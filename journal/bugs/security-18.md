@@ -2,6 +2,8 @@
 
 Each refused group signal left a mark on the group for ten minutes, and every move of a member carried them all.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 A group now gets no mark from a sender who may signal nobody in it on that node, and a refused signal is not passed to those who join later.
 
 Test: `refused-signals-leave-anothers-job-unharmed`.

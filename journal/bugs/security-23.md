@@ -2,6 +2,8 @@
 
 **How it showed.** Somebody who had recorded a node's datagrams sent them again after its crash, and its processes were never reported dead.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** Any `Join` with the incarnation's nonce broke its silence. There were three siblings. A repeat of the last heartbeat was granted again, which put off the vote. A new coordinator had seen none of the old heartbeats, and believed each in turn.
 And an old `Join` admitted the dead node again.
 

@@ -2,6 +2,8 @@
 
 A job could name any group as its terminal's foreground, and the client sent the keys' signals to that group with its own rights.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 A signal that an attached client sends to a group is now sent with the rights of the job's owner, so it reaches nothing that the job could not signal itself.
 The case is `operators-ctrl-c-reaches-only-the-attached-job`. It costs nothing.
 

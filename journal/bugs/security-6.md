@@ -2,6 +2,8 @@
 
 Another user moved a shared folder to an ended job's TMPDIR, and ran `vp wait`.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 **Cause.** Every caller began a new removal, which never asked whether this was the folder that had been made.
 
 **Fix.** The node that made the folder removes it once, and only that inode. Waiting elsewhere only looks whether the name has gone. The coordinator that stands

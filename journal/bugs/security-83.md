@@ -3,6 +3,8 @@
 **How it showed.** A user had `/tmp/plate` with mode 600 at home, and a folder with mode 700. A frame on another machine overwrote the one and wrote into the other. Until it ended, anybody on that machine could read both.
 And a folder that stood in for one of a project's group, with mode 770, was open to the user's primary group.
 
+**Found by** [an independent attack with the source and an ordinary account](../readings/attack.md).
+
 **Cause.** On one machine the frame would have found the older file, with its mode. Away from home it made a new one by its umask. A folder that stands in was given home's mode but not its group.
 
 **Fix.** Before a real program makes a local name with `mkdir`, or with an `open` that would accept an older file, its home is asked. If the user has something of that kind there which others may not read,

@@ -3,6 +3,8 @@
 `subshells-that-each-copy-a-long-value-kill-no-node` failed once in five runs of all the cases: another user's fork was refused for want of memory.
 A daemon whose users may have 512 MiB each then held about 2 GB, and with more subshells it would have held more.
 
+**Found by** a test that failed now and then.
+
 The fix of [security-12](security-12.md) left each shell two allowances, and both were in proportion to all that it could reach, shared or not.
 A shell was weighed again only when it might have grown by half, and it was not blamed until it was larger than it, or the parent that it came from, had ever been.
 So each of 400 subshells that shared one value of 15 MB could take about 8 MB of its own.

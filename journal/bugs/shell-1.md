@@ -2,6 +2,8 @@
 
 Also limits-2, shell-2, shell-10 and shell-11.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 A job in `shots/current` overwrote and removed files of `v2` once that link was pointed there, or those of a new folder that took its folder's name. A
 `vsh` in a removed folder worked in `/`. A job below a folder that it could not search found its own folder empty. No program started once the folder
 was removed.

@@ -2,6 +2,8 @@
 
 The shell kept its directory as a path. [shell-1](shell-1.md) has the fix and its cost.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 Test: `script-sees-its-folder-below-a-private-one`.
 
 **Still open.** Such a job now fails aloud, where on Linux it works. A process there inherits its folder, while an agent must find it by its path, with the user's rights. On another machine there is nothing

@@ -2,6 +2,8 @@
 
 Inside a job or a container the kernel gives no PID for a lock's holder, and that was taken for "not running".
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 A held lock now means running. Whatever would signal a server that is out of sight refuses, `status` says so and fails, and `down` removes the folder
 only when no lock is held.
 

@@ -3,6 +3,8 @@
 Two scripts shared `/tmp/frames.$$`, `kill -0` of a living process said "no such process", and `$PPID` was 1. Every instance was the same incarnation
 of node 1, and knew nothing of the machine.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 The first PID is now derived from the real one, so that it differs for any two real PIDs that differ in their low 20 bits. The builtin `kill` passes a
 real PID or group to the kernel, and `$PPID` is the real parent.
 

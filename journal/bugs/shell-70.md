@@ -2,6 +2,8 @@
 
 Under `set -m`, its `wait` hung for a stopped child. A stop of the whole job must not end a script's waits, and the shell kept that rule for the rest of its life.
 
+**Found by** the authors of version 0.2.0, who recorded it as a limit. An independent review of that version (f0d7619) listed it.
+
 It now keeps the rule only until it forks while it has no living child. The case is `script-that-was-stopped-sees-a-later-child-stop`.
 
 A first attempt passed over only the stops that the shell found when it was continued. But a report can come later than that, and then `wait` gave 147 after `vp kill -s STOP --job` and `CONT`.

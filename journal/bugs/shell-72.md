@@ -2,6 +2,8 @@
 
 Those were expanded inside one step, which cannot fork and wait.
 
+**Found by** whom, or how, was not recorded.
+
 A prompt that has a command substitution is now expanded and written by a subshell, for which the shell waits; `$?` is left alone. For `ENV`, the same commands give the file's name, and are run twice.
 What such a prompt assigns, as in `$((n += 1))`, is therefore lost with the subshell. Other prompts are expanded as before.
 

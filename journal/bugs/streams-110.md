@@ -3,6 +3,8 @@
 In seed 620102 of the promise check one appended line was lost, with `EIO` and a notice. Its writer was leaving node 4 as that node and three others were killed within 0.8 s.
 The logs do not name a file's home, so that run could not be traced. But the case gives the same notice, and this is the likely cause.
 
+**Found by** [the promise check](../promise-runs.md).
+
 Only the first holder on another machine is a file's deputy. If it dies with the home, `Arbiter::decide` has no candidate, and the other holders lose the file, although its path still leads to it.
 
 **Still open.** No fix was built. A holder without the record knows neither the offset nor which appends were begun. To make every holder a deputy would have each call wait for all of them, and any silent one would hold up the rest.

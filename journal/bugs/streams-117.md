@@ -3,6 +3,8 @@
 P110 allows the kill only if a living writer's bytes were lost. But a home warns a pipe's readers whenever it *may* hold such bytes, and assures them again only when it has been quiet and empty for 25 to 50 ms.
 It cannot see into a pipe that is in the kernel without asking the agent, so the end or the move of any program of the job that has a pipe exposes it. K15 admitted this.
 
+**Found by** the authors of version 0.2.0, who recorded it as a limit. An independent review of that version (f0d7619) listed it.
+
 **Still open.** No fix was built. The home could ask the agent before it warns, and not warn if the pipe is empty and no answer with bytes is on its way. That would mend the case
 `reader-of-an-empty-pipe-outlives-a-node-where-programs-keep-ending`, at a round trip for each exit, but not the 50 ms after a pipe has been emptied.
 

@@ -2,6 +2,8 @@
 
 The client read and wrote regular files on its only thread.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 A call on a file that may be on a server is now made on another thread. If it takes over 20 ms the asking node is told to wait. A read leaves the offset alone
 until its bytes are handed out, so one that is never collected takes nothing.
 

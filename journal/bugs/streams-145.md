@@ -3,6 +3,8 @@
 A program read four bytes of a write of nine, and was moved. The writer's node, which was the pipe's home, then died, and the program's next read gave an end of file. The contract allows no torn write of up to `PIPE_BUF`.
 The same happened if the first reader ended, and one on another node read on.
 
+**Found by** [an independent reading of the fixes to pipes and killed clients](../readings/pipes.md).
+
 Only the node that had made the read knew that it might have split a write. The home assured every other reader.
 
 Now that knowledge is part of the end's `Reference`, and so goes where the end goes. It is dropped when a read or a poll finds the pipe dry. And the home exposes the pipe at such a read if a third node holds the read end.

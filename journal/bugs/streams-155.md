@@ -4,6 +4,8 @@ This came with the fix of [streams-83](streams-83.md), which is kept, since lost
 So a log is sent to the node where another user's job has a file with that number on another file system. By reading, the same holds for a number that is used again while the job that had the removed file still has programs on that node.
 The appends keep their own job's rights. But they wait for that node, and a program that can have no proxy fails its job.
 
+**Found by** [an independent attack on the fix of streams-83](../readings/logs-and-older-files.md).
+
 **Still open.** The key needs something that all machines agree on and that never changes. A file server may give no time of birth, and each machine numbers its mounts itself.
 The file's owner or mode would do until somebody changed it: one log would then have two keepers, and lose lines without a word. None of these was built.
 The case is `another-users-file-with-the-same-inode-number-does-not-fail-a-job`.

@@ -2,6 +2,8 @@
 
 The client refused seeks and file calls, and its streams were all shown as pipes.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 A standard input that is a regular file is now one inside the job: the client serves `lseek`, `fstat` and `pread` on it. It cannot be mapped.
 
 Test: the case `head-leaves-the-rest-of-a-redirected-file`. Cost: those calls wait for the client. In the request that starts a job, the field that said whether

@@ -3,6 +3,8 @@
 With `--scratch`, a real program that opened a log on the node where its job began, and one that opened it on another machine, overwrote each other's lines. The job's status was 0.
 Seed 720103 of the promise check showed it: bash was moved between its seventh and eighth frames, and the eighth frame's line replaced the first line in the log.
 
+**Found by** [the promise check](../promise-runs.md).
+
 **Cause.** A job's agent on a node keeps the `Job` with which it was started. The call that made the job's TMPDIR usually started it, and gave a `Job` that had only the ID, the user and the groups.
 Since the fix of [streams-83](streams-83.md) a log's keeper is found by the job's home, which was empty there. So the log had one keeper for that node's programs and another for everybody else's.
 The false description is older than that fix. It also hid from that node's programs that the job had a terminal, and its `--place`, its needs for programs and its client's output file.

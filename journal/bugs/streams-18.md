@@ -3,6 +3,8 @@
 `fstat` on a far file showed its proxy's device and inode. It now shows those that the file's path has on the caller's machine, if that path leads to the same
 file there.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 Test: the case `grep-does-not-read-its-own-far-output`. Cost: a `stat` by the agent for each such call.
 
 The job's own stdout looks like a pipe ([streams-16](streams-16.md)), so `vp run grep -r ERROR . >out` still read `out`. The client now tells the job which file that is, and `fstat` of descriptor 1

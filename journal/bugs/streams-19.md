@@ -2,6 +2,8 @@
 
 They were sent and made in separate pieces. To serve nobody else meanwhile would not do, since real programs at the home write through the kernel.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 A write to a regular file now goes to its home as one request, and is made with one call. What is beyond its first 8 MiB is sent ahead in pieces, which the job's agent there sets aside.
 If the home has moved or died meanwhile, the rest is missing, nothing is written, and the writer begins again. The first piece comes last, because it is what an heir looks for in the file.
 

@@ -2,6 +2,8 @@
 
 The client wrote through a duplicate, and closed that unchecked after it had decided on its status.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 Each write to a file that may be on a server is now flushed, and stdout and stderr are flushed once more before the status is decided. An error counts as lost
 output.
 

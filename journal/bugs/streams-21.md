@@ -3,6 +3,8 @@
 A moved program got a new description with the same flag. When it cleared that, the old description stayed non-blocking, and the script's next reader took
 `EAGAIN` for the end.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 The calls that set the flag on descriptors 0 to 2 are now trapped. A process that has set it takes it along: the description that it leaves is made blocking
 again when it is frozen, and non-blocking if the move is given up.
 

@@ -2,6 +2,8 @@
 
 Also room-4. Each attempt inherited its open files as the last one had left them.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 `vp run --retry` now puts a stdin that is a file back, and does not retry if the job has read from a pipe. `need --retry` cannot simply do the same, since its
 parent may be reading the same list. So each home counts what each node has read or written, and `need` compares the counts before and after an attempt. A file
 that a dead node has read is put back. If one has read from a stdin that is no file, or a living node other than its own has read from stdin, there is no retry,

@@ -2,6 +2,8 @@
 
 The path led to the proxy, and `vsh` showed only a mode for it.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 `stat` on such a path now asks the file's home, in `vsh` and in a real program that has a far file open for reading. Such a program's open for reading opens the
 file anew: by its own path, or else by going to its home.
 

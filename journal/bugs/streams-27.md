@@ -2,6 +2,8 @@
 
 The end of any real program exposed all of its job's kernel pipes on the node.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 A program that was started with no pipe of the cluster's, and its children, now expose none, unless a pipe that a real program made has since been given a home
 there.
 

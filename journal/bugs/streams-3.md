@@ -2,6 +2,8 @@
 
 A file server may report a refused write to one close only. The agent closed a copy of each program's stdout once a second, and ignored the result.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 The error of that flush, of the agent's own close of a file, and of the flush before a file's record is sent or its home moves, is now a notice that forbids
 success.
 

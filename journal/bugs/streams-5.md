@@ -3,6 +3,8 @@
 Also programs-4. A program that began with only real descriptors has no traps on its writes. If it came by a proxy later, its bytes stayed in the proxy's own
 pipe.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 The agent now watches each proxy, and sends on what appears there, a page at a time; it also looks before a trapped write and before each exit. The job does not
 end until those bytes are written, and fails if they cannot be. A proxy is shown as full with a whole page, which cannot mix with them.
 

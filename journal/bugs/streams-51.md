@@ -4,6 +4,8 @@ The fix of [streams-22](streams-22.md) caused it. `need --retry` took all that a
 that node had written to the same file and ended well, its lines were cut off, and the job gave 0. An input was put back in the same way, though the script or
 another frame had read on in it, so they got lines a second time.
 
+**Found by** [an independent attack on the fixes to streams](../readings/streams.md).
+
 A request on a file now names the caller's eldest ancestor on its node, which for a need's processes is the attempt. The home keeps the last such name, and how
 many bytes in a row were used under it. Output is cut back, and input put back, only if all that was used since the attempt began was the attempt's. Otherwise
 output stays as it is, and input forbids the retry, so that the job fails.

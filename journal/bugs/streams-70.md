@@ -2,6 +2,8 @@
 
 `subshells-append-to-one-log-on-the-server` lost a line, with status 0, about once in fifty runs on a busy machine. The fix of [moves-21](moves-21.md) had three faults.
 
+**Found by** [an independent reading of the late fixes](../readings/late-fixes.md) and by a case that failed now and then, each for a part.
+
 **The one that showed.** When two processes on one machine create a file at once, the file system may drop the name that one of them has used. The kernel then calls that opening
 `log (deleted)`, although the name still leads to it. Logs were known by their paths, so this was another log, with a keeper of its own. A trace of the file server showed
 the creator's machine writing at offset 0 after the keeper had, and `/proc` showed the false mark in 9 runs of 120. Such a file could not be drained or inherited either.

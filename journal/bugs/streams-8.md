@@ -3,6 +3,8 @@
 Also faults-1. If a file's home died in the middle of an append, its heir looked for the bytes in the file, and took the append for made if it found them once.
 They could be another writer's. The notice did not forbid success, and was lost if the writer moved.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 No file system shows who appended, and another writer is always possible. So nothing is presumed any more. If the bytes are not beyond the recorded size the
 append is made afresh. If they are, that one write fails with `EIO`, the job does not exit 0, and later writes go on.
 

@@ -2,6 +2,8 @@
 
 All of these came with the fix of [moves-50](moves-50.md), and only away from the log's keeper.
 
+**Found by** [an independent attack on the keepers of real programs' logs](../readings/streams.md).
+
 **Locks kept nobody out on a mount that keeps them to itself.** `flock` on a proxy asked for no claim. And for a descriptor that the agent had opened, the mount was sought by an ID that the program's mounts do not have.
 The mount is now found by the path, and a log's `flock` is claimed. The case is `lock-on-a-mount-with-local-locks-holds-among-machines`.
 

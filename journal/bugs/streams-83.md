@@ -2,6 +2,8 @@
 
 Each job had its own keeper for a log. Two jobs that were started on one machine could have them on two, and the file server then lost lines. Both jobs gave status 0.
 
+**Found by** [an independent attack on the keepers of real programs' logs](../readings/streams.md).
+
 **Fix.** All the jobs that began on one machine, whoever's they are, have one keeper for a log. Their registrar is that machine's first node. Each opening is still made with its own job's rights.
 A claim for another job than the one that the keeper was named for goes by way of the keeper, which gives the log up if it is no longer in use. So a job that has ended draws no later job's log to its node.
 

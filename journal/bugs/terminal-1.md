@@ -3,6 +3,8 @@
 A `#!/bin/bash` shot with `set -m` lost only its script to Ctrl-C, and its workers ran on. Ctrl-Z did nothing. One `tcsetpgrp` by
 any process sent all later keys to the foreground group.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 The keys now go to that group only while an interactive shell has the terminal: one that called `tcsetpgrp` or `tcgetpgrp` while
 ignoring SIGTSTP and SIGQUIT and not leaving SIGTERM at its default, and has since asked for a line. When it gives the terminal
 back to the job's first group, or a Ctrl-C finds it gone, the keys are the job's again.

@@ -2,6 +2,8 @@
 
 A node that had heard that TOSTOP was off let its shells write to the terminal behind for 50 ms, and nothing recalled that grant.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 The grant is deleted.
 
 `tostop-stops-a-background-write-at-once` shows it.

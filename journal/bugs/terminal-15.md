@@ -2,6 +2,8 @@
 
 Every fork is given `CLONE_PARENT`, so that no real process has a tracee for its parent, and Linux refuses that to a namespace's first process.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 Such a process now forks without the flag, and so is the real parent of all its descendants. It makes no real wait, so it is given `SA_NOCLDWAIT`, and the kernel reaps them once the agent has. Calls that name one of the caller's threads are given that thread's ID in the namespace.
 
 Tests: `sandboxed-program-can-fork`, and `sandboxed-shot-runs-and-leaves-no-zombies`, which does not accept a notice instead. It costs other programs nothing. bwrap and podman were not run.

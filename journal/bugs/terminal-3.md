@@ -3,6 +3,8 @@
 When it was continued, `vp` set the job's modes again. From the background that brought SIGTTOU, which stopped it before it had
 continued the job.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 `vp` now restores and resumes the modes only in the foreground. Modes that are owed are set at the next SIGCONT, or when the job
 next looks for input.
 

@@ -3,6 +3,8 @@
 It happened after `vp attach`, since only the old client knew that a shell had the terminal. It also happened at the first prompt
 of `bash --noediting`, which is told that it has the terminal and so never takes it.
 
+**Found by** an independent review of version 0.2.0 (f0d7619).
+
 The client now tells its node of the shell, the foreground group and the modes, and `vp attach` asks for those before it takes the
 job. They may be a moment old, so an inherited foreground group directs keys but bars nobody. An interactive shell's `tcgetpgrp`
 takes the terminal if no group has it.

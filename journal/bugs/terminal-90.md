@@ -3,6 +3,8 @@
 `EarlyCtrlZUnderBash.test_it_is_not_lost_after_fg` failed once in CI. Beside a load of three runnable processes to a core it failed four
 times of five, and a trace of the client showed why.
 
+**Found by** a test that failed in CI.
+
 The fix of terminal-6 drops a kept key once the shell has been busy for 500 ms. That time ran from the moment when the shell last found
 nothing to read. If the user typed faster than the shell echoed, it took in the notice of the stop, the prompt and all the editing, and
 the key was dropped 5 ms after it was pressed.
