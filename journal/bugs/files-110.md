@@ -1,13 +1,18 @@
-# files-110: an append under `flock` is not made at the log's keeper
+# files-110: an append under `flock` was not made at the log's keeper
 
-An opening goes back to its holder to be locked by `flock`, so that the lock is not lost with a node that has nothing to do with it. It is written there. That is safe among writers that all lock the log.
-But the keeper does not learn the new size, and a writer that never locks overwrites those lines.
+Some frames appended to a log on a file server under `flock`. Others, on another machine, kept it open and appended without the lock. Lines were lost, with status 0.
 
 **Found by** whom, or how, was not recorded.
 
-By reading, two other kinds of opening bypass the keeper: one that `flock` took back, while a real program of its job may have the kernel's descriptor, and a shared one that gets `O_APPEND` late.
+**Cause.** An opening goes back to its holder to be locked, so that the lock is not lost with a node that has nothing to do with it. It was written there, and the keeper did not learn the new size.
 
-**Still open.** The opening's node would have to pass each write on to the keeper, and a real program that was given the kernel's descriptor there has no filter that traps its writes. That was not built.
-For the shared opening one attempt failed ([files-95](files-95.md)). The case is `append-under-flock-is-not-overwritten-by-a-frame-that-never-locks`.
+**Fix.** Such an opening's node makes each append through a new opening, which goes to the keeper (`streams/holder/locked_logs.h`). Other calls on the locked opening wait meanwhile, so the lock outlasts the write.
+A real program there gets a proxy, and no longer the kernel's descriptor, through which its writes were not seen. If the file has been removed, the write is made where it is. So it is if the file cannot be opened again, and the job then fails unless no other node keeps the log.
 
-A user sees: if some frames append to a log on NFS under `flock`, and others on another machine keep it open and append without the lock, lines can be lost, with status 0.
+A program's own locked opening that gets `O_APPEND` late has its appends trapped, as under a record lock. A shared one makes its node the keeper if there is none.
+
+**Tests.** `append-under-flock-is-not-overwritten-by-a-frame-that-never-locks`, `shell-and-programs-append-under-flock-beside-a-plain-writer`, `later-openings-join-one-that-began-to-append` and `line-under-flock-reaches-a-log-that-was-renamed-or-removed`.
+
+**Cost.** Away from the keeper, each append under `flock` costs as much as a shell's `>>` there, and waits for the keeper. A program that inherits such a lock file has its writes trapped, as with any file of another node, and cannot map it for writing.
+
+[files-210](files-210.md) has what is left.

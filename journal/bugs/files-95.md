@@ -11,4 +11,4 @@ This came with the fix of [streams-82](streams-82.md). `make` sets `O_APPEND` on
 
 **Shown by** `make-writes-its-whole-log-on-a-second-machine`.
 
-**Cost.** Such an `fcntl` on a higher descriptor compares it with all the others of the user's programs on the node. Appends through a shared opening that got `O_APPEND` late go to no keeper, as before streams-82: see [files-110](files-110.md).
+**Cost.** Such an `fcntl` on a higher descriptor compares it with all the others of the user's programs on the node. Appends through a shared opening that got `O_APPEND` late go to no keeper, as before streams-82: see [files-210](files-210.md).

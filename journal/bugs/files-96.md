@@ -16,4 +16,4 @@ Putting the proxy back at the last unlock was not built: a lock also ends at any
 One that has a filter of its own, and opens such a log under a record lock, now fails its job.
 Three programs that made 6,000 appends under one lock took 27 s on a busy machine, where they had taken 7 s, each with the start of their cluster.
 
-[files-110](files-110.md) has what is left.
+[files-110](files-110.md) mended appends under `flock`.

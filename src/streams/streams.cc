@@ -6,6 +6,7 @@
 #include "base/invariant.h"
 #include "streams/holder/calls.h"
 #include "streams/holder/intakes.h"
+#include "streams/holder/locked_logs.h"
 #include "streams/holder/strays.h"
 #include "streams/home/gateway.h"
 #include "streams/home/handover.h"
@@ -41,6 +42,8 @@ struct Streams::Parts {
         descriptions(homes, holdings),
         calls(timers, files, descriptions, holdings, clients, deferral,
               [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }),
+        locked_logs(timers, files, homes, logs, holdings, descriptions,
+                    [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }),
         strays(timers, core, holdings, clients) {
     homes.backlogs = &queues;
     homes.hooks = &hooks;
@@ -132,6 +135,7 @@ struct Streams::Parts {
   Deferral deferral;
   Descriptions descriptions;
   Calls calls;
+  LockedLogs locked_logs;
   Strays strays;
   absl::btree_map<JobId, std::shared_ptr<Call>> hang_ups, stops;
 };
@@ -450,7 +454,7 @@ std::map<std::string, std::size_t> Streams::census() const {
           {"stream cases", parts_->arbiter.size()},
           {"stream holdings", parts_->holdings.size()},
           {"stream requests", parts_->holdings.unanswered() + parts_->hang_ups.size() + parts_->stops.size() +
-                                  parts_->strays.size()},
+                                  parts_->strays.size() + parts_->locked_logs.size()},
           {"backlogs", parts_->queues.size() + parts_->loans.size() + parts_->intakes.size()},
           {"last words", parts_->last_words.size() + parts_->gateway.last_words_kept()},
           {"files read ahead", parts_->homes.read_ahead().size()},

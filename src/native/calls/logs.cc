@@ -258,15 +258,14 @@ RealFd very_opening(const Syscall& call, const Stream& log, const RealFd& other)
   return RealFd();
 }
 
-// Others can be injected only once a call has returned.
-Task skip(Syscall& call) {
-  call.rewrite(RemoteCall::to(SYS_getuid));
-  co_await call.run();
-}
+// What the program's opening of a log may be exchanged for, away from the keeper.
+enum class Opening : std::uint8_t {
+  own,     // A proxy.
+  locked,  // Nothing, but its appends can be trapped.
+  shared,  // Nothing: another holder's writes would go over what the keeper has appended.
+};
 
-}  // namespace
-
-Task gather_log(Syscall& call, int fd, int flags) {
+Task gather(Syscall& call, int fd, int flags, Opening opening) {
   if (!is_for_appending(flags)) co_return;
   Services& services = call.process.services();
   const auto file = procfs::inode_behind(call.tracee.tid(), fd);
@@ -279,14 +278,25 @@ Task gather_log(Syscall& call, int fd, int flags) {
   bool is_here = false;
   co_await seek_keeper(call, file->number, is_here);
   if (is_here) co_return co_await learn_size(call, fd, path);
+  if (opening == Opening::shared) co_return;
   bool is_done = false;
-  if (has_record_lock(call, *file)) {
+  if (opening == Opening::locked || has_record_lock(call, *file)) {
     co_await watch_appends(call, *file, is_done);
   } else {
     co_await put_proxy_in_place(call, fd, flags, is_done);
   }
   if (!is_done) tell_of_risk(call, fd);
 }
+
+// Others can be injected only once a call has returned.
+Task skip(Syscall& call) {
+  call.rewrite(RemoteCall::to(SYS_getuid));
+  co_await call.run();
+}
+
+}  // namespace
+
+Task gather_log(Syscall& call, int fd, int flags) { return gather(call, fd, flags, Opening::own); }
 
 bool appends_to_far_log(const Syscall& call) {
   const std::set<procfs::Inode>& logs = call.process.services().far_logs;
@@ -318,17 +328,17 @@ Task catch_up_with_keeper(Syscall& call, bool moves_offset) {
   co_await with_own_log(call, refresh);
 }
 
-// As fdopen does for "a". A locked opening must stay the one that it is. So must a shared one, or its other
-// descriptors would write over what the keeper has appended.
+// As fdopen does for "a", and make for its output.
 Task begin_to_append(Syscall& call) {
   if (call.int_arg(1) != F_SETFL || (call.int_arg(2) & O_APPEND) == 0 || !call.process.services().places)
     co_return;
   const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", call.int_arg(0)));
   const auto flags = static_cast<int>(procfs::field(info, "flags:", 8));
-  if ((flags & O_APPEND) != 0 || info.find("lock:") != info.npos || is_shared(call, call.int_arg(0)))
-    co_return;
+  if ((flags & O_APPEND) != 0) co_return;
+  Opening opening = info.find("lock:") != info.npos ? Opening::locked : Opening::own;
+  if (is_shared(call, call.int_arg(0))) opening = Opening::shared;
   co_await call.run();
-  if (call.result() == 0) co_await gather_log(call, call.int_arg(0), flags | O_APPEND);
+  if (call.result() == 0) co_await gather(call, call.int_arg(0), flags | O_APPEND, opening);
 }
 
 // The lock is the process's own, and so may be taken through another opening.

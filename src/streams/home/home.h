@@ -54,13 +54,14 @@ struct OpenFile {
   int immovable = 0;              // The errno with which the last attempt to move it failed.
   bool is_locked = false;         // The kernel does not list the locks of every file system.
   std::uint32_t reads_ahead = 0;  // Blocks that are not yet used up or put back: see ReadAhead.
-  bool is_fetching = false;
+  bool is_fetching = false;       // A call of several steps is under way, so the offset is not the true one.
   FileRecord record;
   RecordCopies copies;
   bool seeks_keeper = false;  // It is a log, and nothing is written until Logs has found its place.
-  bool is_for_lock = false;   // It has turned out to be a lock file, which needs no keeper.
+  bool is_for_lock = false;   // It has been sent back to its holder to be locked, and seeks no keeper.
   std::shared_ptr<LogUse> log;
 
+  bool is_away_from_keeper() const { return is_for_lock && log == nullptr; }  // See LockedLogs.
   OrErrno<FilePlace> unless_locked(const OrErrno<FilePlace>& place) const {
     return place && is_locked ? tl::unexpected(EBUSY) : place;
   }

@@ -30,6 +30,12 @@ bool needs_keeper(const Operation& operation) {
          (call != nullptr && !call->only_looks());
 }
 
+bool adds_bytes(const Operation& operation) {
+  const auto* call = std::get_if<FileCall>(&operation);
+  if (call == nullptr) return std::holds_alternative<Write>(operation);
+  return call->kind == FileCall::Kind::write || call->kind == FileCall::Kind::set_aside;
+}
+
 std::size_t bytes_in(const Operation& operation) {
   if (const auto* call = std::get_if<FileCall>(&operation)) return call->data.size();
   const auto* write = std::get_if<Write>(&operation);
@@ -414,6 +420,8 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
   }
   if (read != nullptr && may_lend(*home, from, *read) && !std::exchange(home->is_contended, false))
     return read_and_lend(home, name, *read, record);
+  if (home->open->is_away_from_keeper() && adds_bytes(request.operation))
+    return append_from_afar(home, request, record);
   File& file = *home->open->file;
   std::visit(
       Overloaded{
@@ -448,6 +456,36 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
           },
           [&](auto&) { reply(from, request.token, {.error = ENOTTY}); }},
       request.operation);
+}
+
+// Other calls wait meanwhile, so the lock outlasts the write. Locating the file then finds its size anew.
+void Homes::append_from_afar(const std::shared_ptr<Home>& home, const Request& request,
+                             const std::function<void(Answer)>& give) {
+  const auto weak = std::weak_ptr(home);
+  const auto finish = [=, this](Answer answer) {
+    const auto log = weak.lock();
+    if (log == nullptr) return;
+    log->open->is_fetching = false;
+    give(std::move(answer));
+    resume(*log);
+  };
+  home->open->is_fetching = true;
+  append_at_keeper(home, request, [=, this](const std::optional<Answer>& answer) {
+    const auto log = weak.lock();
+    if (log == nullptr) return;
+    File& file = *log->open->file;
+    const auto* write = std::get_if<Write>(&request.operation);
+    file.locate([weak, this](const OrErrno<FilePlace>& place) {
+      if (const auto still_open = weak.lock()) deputies_.check_flush(*still_open, place);
+    });
+    if (answer) {
+      const int whence = write != nullptr ? SEEK_END : SEEK_CUR;
+      return file.seek(0, whence, [=](const OrErrno<std::uint64_t>&) { finish(*answer); });
+    }
+    const auto done = [finish]<class T>(OrErrno<T> result) { finish(answer_for(std::move(result))); };
+    if (write != nullptr) return file.write_within(write->terms, write->data, request.rest, done);
+    file.call(std::get<FileCall>(request.operation), done);
+  });
 }
 
 void Homes::answer_from_file(Home& home, Direction side, Incarnation to, Token token, Answer answer) {

@@ -38,6 +38,9 @@ class Homes {
   // Before a lock is taken. If true, the file is being sent to `locker`, and `again` is called afterwards.
   std::function<bool(const std::shared_ptr<Home>&, Incarnation locker, std::function<void()> again)>
       return_log;
+  // See LockedLogs. Without an answer nothing has been done, and the call is to be made here after all.
+  using Appended = std::function<void(std::optional<Answer>)>;
+  std::function<void(const std::shared_ptr<Home>&, const Request&, Appended)> append_at_keeper;
   void await_keeper(const StreamId& id, std::function<void()> done);  // Until the file may be written.
   // Whether only shells on this node can notice a read, or any call.
   bool is_read_only_here(const Home& home) const;
@@ -121,6 +124,8 @@ class Homes {
   void empty_kernel_pipe(const std::shared_ptr<Home>& pipe);
   bool seems_ready_in_kernel(const Home& pipe, Direction side);
   void perform_on_file(const std::shared_ptr<Home>& home, Incarnation from, Request request);
+  void append_from_afar(const std::shared_ptr<Home>& home, const Request& request,
+                        const std::function<void(Answer)>& give);
   void answer_from_file(Home& home, Direction side, Incarnation to, Token token, Answer answer);
   static void add_watcher(Home& home, Direction side, Incarnation node);
   void wake_all(Home& home, Direction side);

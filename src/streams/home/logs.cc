@@ -18,6 +18,13 @@ constexpr std::size_t most_borrowers =
 
 }  // namespace
 
+Notice risk_to_appends(std::string_view path, int error) {
+  return {
+      fmt::format("appends to {} from two machines may overwrite each other, since one machine could not "
+                  "make them all: {}",
+                  path, describe_errno(error))};
+}
+
 // A message from an earlier view is dropped, since the claim is repeated in the new one.
 struct Logs::Claim {
   static constexpr std::string_view name = "ClaimLog";
@@ -212,12 +219,7 @@ void Logs::keep_apart(const std::shared_ptr<Home>& home, int error) {
       lifetime_.guard([this, error, weak = std::weak_ptr(home)](bool is_at_risk) {
         const auto log = weak.lock();
         if (log == nullptr) return;
-        if (is_at_risk) {
-          hooks_.notify(log->open->job.id,
-                        {fmt::format("appends to {} from two machines may overwrite each other, since "
-                                     "one machine could not make them all: {}",
-                                     log->open->path, describe_errno(error))});
-        }
+        if (is_at_risk) hooks_.notify(log->open->job.id, risk_to_appends(log->open->path, error));
         settle_here(*log);
       });
   if (error != ENOENT && error != ESTALE) return conclude(true);
@@ -232,8 +234,8 @@ void Logs::keep_apart(const std::shared_ptr<Home>& home, int error) {
       }));
 }
 
-// A lock must not be lost with a node that has nothing to do with its holder, as after `exec 9>>lock`. And a
-// file server's clients look at a file afresh when they lock it.
+// A lock must not be lost with a node that has nothing to do with its holder, as after `exec 9>>lock`. See
+// LockedLogs for what it then appends.
 bool Logs::give_back(const std::shared_ptr<Home>& home, Incarnation locker, std::function<void()> again) {
   OpenFile& open = *home->open;
   if (locker == roster_.self() || home->holders.in.size() != 1 || open.is_locked || open.record.is_lent ||

@@ -14,6 +14,8 @@
 
 namespace vproc::streams {
 
+Notice risk_to_appends(std::string_view path, int error);  // For a log that its keeper cannot open.
+
 class Logs {
  public:
   // By the jobs' home and by inode, since a file may have several names. Two files with one number merely
