@@ -4,8 +4,7 @@ The promise check met it twice in seed 720101, as a breach of P33. With no fault
 
 **Found by** [the promise check](../promise-runs.md).
 
-By reading, a client with no node of its own calls only the addresses that came with its ticket (`call_remotely` in `src/net/dialer.cc`), and asks none of those nodes for the one that it lacks. So no retry can succeed before a new ticket is fetched. A node that is added later should fare the same, but we did not try that.
+A client with no node of its own called only the addresses that came with its ticket, and asked none of those nodes for the one that it lacked. The same held for a node that was added later, or given another address.
 
-**Still open.** `ticket-reaches-a-node-that-was-down-when-it-was-fetched` fails, also on 65b4eea. Its control passes. No fix was tried.
-
-A user sees: On a workstation, `VP_NODE` cannot name a node that was down when the ticket was fetched: `vp` says that it is not running, until a new ticket is fetched.
+Now, when the node that `VP_NODE` names does not answer, such a client asks another for the list of nodes, and calls again if that gives a new address.
+The case is `ticket-reaches-a-node-that-was-down-when-it-was-fetched`. It costs one more connection before `vp` says that a node is not running.

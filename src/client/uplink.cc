@@ -66,13 +66,28 @@ Answer<void> Uplink::connect() {
                      fmt::format("VP_NODE is '{}', not a number from 1 to {}", named, max_node));
     }
   }
+  const Instant deadline = net::now() + wanted.timeout;
   auto dialed = dialer_.connect(wanted);
+  if (!dialed && dialed.error().retryable && wanted.node &&
+      look_up_address(*wanted.node, std::max(deadline - net::now(), dial_timeout)))
+    dialed = dialer_.connect(wanted);
   if (!dialed) {
     return failure(dialed.error().retryable ? Error::unavailable : Error::refused, dialed.error().reason);
   }
   adopt(std::move(*dialed));
   await_tick(tick_period);
   return {};
+}
+
+// A saved ticket has only the addresses of the nodes that were up when it was fetched. True if that node has
+// one that we lacked.
+bool Uplink::look_up_address(NodeId node, Duration patience) {
+  if (!dialer_.passport() || dialer_.has_passport_from_node()) return false;
+  const auto witness = dialer_.connect({.avoid = {node}, .timeout = patience});
+  const auto nodes = witness ? list_nodes(*witness->channel, patience) : std::nullopt;
+  if (!nodes) return false;
+  const auto row = std::ranges::find(*nodes, node, &NodeRow::node);
+  return row != nodes->end() && is_in_view(*row) && dialer_.learn_address(node, row->address);
 }
 
 Answer<NodeId> Uplink::find_node_on(std::string_view machine) {

@@ -107,8 +107,9 @@ class Dialer::Search {
 
   std::unique_ptr<Channel> call_remotely(NodeId node) const {
     const auto& passport = dialer_.passport_;
-    if (!passport || !passport->addresses.contains(node)) return nullptr;
-    const auto address = Address::parse(passport->addresses.at(node));
+    const std::string known = dialer_.address_of(node);
+    if (!passport || known.empty()) return nullptr;
+    const auto address = Address::parse(known);
     Fd socket = address ? connect_tcp(*address) : Fd();
     if (!socket) return nullptr;
     const Ticket& ticket = passport->ticket;
@@ -171,6 +172,17 @@ Dialer::Dialer(Directory directory) : directory_(std::move(directory)) {}
 void Dialer::take_passport(Passport from_node) {
   passport_ = std::move(from_node);
   is_passport_from_node_ = true;
+}
+
+std::string Dialer::address_of(NodeId node) const {
+  if (learned_.contains(node)) return learned_.at(node);
+  return passport_ && passport_->addresses.contains(node) ? passport_->addresses.at(node) : "";
+}
+
+bool Dialer::learn_address(NodeId node, const std::string& address) {
+  if (address == address_of(node)) return false;
+  learned_[node] = address;
+  return true;
 }
 
 tl::expected<Dialed, Refusal> Dialer::connect(const DialOptions& options) {

@@ -35,14 +35,19 @@ class Dialer {
   tl::expected<Dialed, Refusal> connect(const DialOptions& options);
   const std::optional<Passport>& passport() const { return passport_; }
   void take_passport(Passport from_node);
+  // For a node that has joined or moved since the passport was made. False if that address is no news.
+  bool learn_address(NodeId node, const std::string& address);
   const Directory& directory() const { return directory_; }
   bool has_passport_from_node() const { return is_passport_from_node_; }
 
  private:
   class Search;
 
+  std::string address_of(NodeId node) const;  // Empty if it is not known.
+
   Directory directory_;
   std::optional<Passport> passport_;
+  std::map<NodeId, std::string> learned_;
   bool is_passport_from_node_ = false;
 };
 
