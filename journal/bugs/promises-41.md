@@ -10,6 +10,10 @@ Since [core-60](core-60.md) that notice forbids success on the record, and only 
 
 Seed 720102 had the same two statuses with no drain: the client was stopped while three nodes were killed. That was not traced, and has no case.
 
-**Still open.** `job-has-one-status-after-a-drain-beside-its-stopped-client` and `job-has-one-status-after-a-drain-passes-a-killed-frames-line` fail. The first races, and failed six times of ten. The second failed every time. Their controls, which have no drain, pass.
+A `sleep` now waits alive for the output that it answers for, as a shell does, so a drain moves it together with that output.
+The case is `job-has-one-status-after-a-drain-beside-its-stopped-client`, which races, and failed six times of ten before.
 
-A user sees: If a node is drained while a job's `vp run` is stopped or cut off, `vp jobs` and `vp wait` can give status 1 and warn of missing output, although `vp run` got all of it and gave 0.
+**Still open.** A process that is already dead cannot be moved: one that a signal has killed, or a real program that has exited. `job-has-one-status-after-a-drain-passes-a-killed-frames-line` shows it.
+Its output and its unreported exit would have to go to another node together, or else the client's node would have to keep the job from ending, and take the notice back once the client had answered. Neither has been tried.
+
+A user sees: if a node is drained while a job's `vp run` is stopped or cut off, and a process there has been killed or a real program has ended, `vp jobs` and `vp wait` can give status 1 and warn of missing output, although `vp run` got all of it and gave 0.

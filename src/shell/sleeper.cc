@@ -29,7 +29,8 @@ Sleeper::Sleeper(Services& services, SleepState state)
 
 void Sleeper::run() {
   if (state_.remaining > 0ns) timer_.set(std::min(std::exchange(state_.remaining, 0ns), forever));
-  if (!timer_.is_set()) self_->exit(Status::exited(0));
+  // Like a shell, it waits alive for the output that it answers for, so that a drain can take both along.
+  if (!timer_.is_set() && !services_.streams.holds_up_exit(*self_)) self_->exit(Status::exited(0));
 }
 
 bool Sleeper::finish() {
