@@ -17,4 +17,6 @@ After a node failure a subreaper's node sends up to six more small messages for 
 
 At first a listing did not wait, and lacked that zombie, and `kill -0` said that its group did not exist. For a group or a session, both now wait at the origin as a signal does.
 A listing of a job or of the cluster waits at each node for the adoptions that are in doubt there, unless it is partial and its time is up. The scenario is `lost-orphan-is-listed`, and `Visit` has a byte more.
-`setpgid` into a group that has only such a zombie does not wait, since an adoption may be waiting for it, so it can give `EPERM` in that moment.
+
+`setpgid` into a group that had only such a zombie did not wait either, and gave `EPERM` in that moment. It was feared that an adoption might be waiting for the call, but none does: a change of group holds up only its process's moves.
+So the search for a group's members, which `setpgid`, `setsid` and `tcsetpgrp` make, now waits as a probe does. The scenario is `lost-orphans-group-is-joined`.

@@ -28,7 +28,7 @@ bool has_proof(const Wave& wave, Findings& findings) {
 // any of the other kinds of wave. A listing of a whole job or more waits at each node.
 bool awaits_adoptions(const Wave& wave) {
   if (wave.scope.kind == Scope::Kind::job || wave.scope.kind == Scope::Kind::cluster) return false;
-  return wave.is<purpose::List>() || wave.is<purpose::Probe>() ||
+  return wave.is<purpose::List>() || wave.is<purpose::Probe>() || wave.is<purpose::Join>() ||
          (wave.is<purpose::Signal>() && !wave.is_hang_up());
 }
 
