@@ -22,7 +22,8 @@ The case is `write-of-a-sibling-after-wait-finds-its-lost-reader-gone`. By readi
 
 The collecting program's own write can succeed too, if the reader is lost as it moves. The promise check saw that answer once in 729, in seed 740101.
 We staged it with 25 programs, begun 80 ms apart, whose readers move to a node that is slowed by 200 ms and then killed. In each of four runs on daf39bc, four or five late writes were taken, all for the last readers to be lost.
-None was taken when all had arrived before the kill, and on 65b4eea all 16 were. By reading, the home still counts its own hold for a reader whose move is not confirmed, so `Homes::may_be_broken` is false. No fix was tried.
-The case is `write-after-wait-finds-a-reader-gone-that-was-lost-as-it-moved`.
+None was taken when all had arrived before the kill, and on 65b4eea all 16 were. The home still counted its own hold, which it keeps for a reader whose move is not confirmed until the view has settled.
+It no longer counts that hold while it keeps a copy of one of the job's processes for a dead node, if the read end has ever been in an image there. Writes to such a pipe wait for the view to settle, even if a reader does live at the home.
+The case is `write-after-wait-finds-a-reader-gone-that-was-lost-as-it-moved`. By reading, the write can still succeed if the reader was moving from another node than the home, or was a real program that had begun to run, whose frozen original still has the kernel's read end.
 
-A user sees: just after a program has collected a pipe's last reader, which node failure killed, another program's write to that pipe can succeed, and only a later one brings SIGPIPE; so can its own, if the reader was lost as it moved.
+A user sees: just after a program has collected a pipe's last reader, which node failure killed, another program's write to that pipe can succeed, and only a later one brings SIGPIPE; so can its own, if the reader was lost as it moved, and was a real program or did not leave from the pipe's node.

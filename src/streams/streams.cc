@@ -48,6 +48,10 @@ struct Streams::Parts {
     homes.backlogs = &queues;
     homes.hooks = &hooks;
     homes.memory_of = std::bind_front(&Kernel::memory_of, &core);
+    homes.is_own_hold_in_doubt = [this](const End& end) {
+      const auto job = holdings.exporter_of(end);
+      return job && kernel.has_lost_copy(*job);
+    };
     homes.debt_of_programs = std::bind_front(&Queues::debt_of_programs, &queues);
     homes.deputies().on_failed_flush = [&core](JobId job, int error) {
       core.add_notice(job, refusal_of_bytes(error));

@@ -200,6 +200,8 @@ bool Kernel::has_living_children(const Vproc& resident) {
   return process.children && std::ranges::any_of(process.children->entries(), is_alive);
 }
 
+bool Kernel::has_lost_copy(JobId job) const { return core_->departures.has_lost_copy(job); }
+
 bool Kernel::has_processes(JobId job) const {
   const Presence* presence = core_->presences.find(Scope::of(job));
   return presence != nullptr && !presence->residents.empty();

@@ -193,6 +193,7 @@ class Kernel {
   static bool has_living_children(const Vproc& resident);
   std::size_t resident_count() const;
   bool has_processes(JobId job) const;          // On this node.
+  bool has_lost_copy(JobId job) const;          // See Departures.
   bool has_or_expects_leader(JobId job) const;  // It is here, or this node has agreed to its move.
   void review_arrivals();
   // For the layer that owns descriptors. `debt_of` gives 0 for a debt that is safe.

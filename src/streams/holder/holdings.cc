@@ -82,6 +82,12 @@ Holding* Holdings::find(const End& end) const {
   return found == holdings_.end() ? nullptr : found->second;
 }
 
+std::optional<JobId> Holdings::exporter_of(const End& end) const {
+  const Holding* holding = find(end);
+  if (holding == nullptr || !holding->has_been_exported) return std::nullopt;
+  return holding->reference.job;
+}
+
 Stream Holdings::add(Reference reference) {
   reference.address = {roster_.self()};
   return std::make_shared<Holding>(*this, reference);

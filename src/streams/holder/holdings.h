@@ -102,6 +102,8 @@ class Holdings {
   bool has_call_in_flight(const Holding& holding) const;
   bool was_just_answered(const Holding& holding) const;
 
+  std::optional<JobId> exporter_of(const End& end) const;  // If the end has been in an image made here.
+
   std::size_t size() const { return holdings_.size(); }
   std::size_t unanswered() const { return requests_.size() + holds_.size(); }
 

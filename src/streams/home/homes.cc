@@ -90,6 +90,9 @@ Homes::Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier, std::
   });
   barrier.on_settled([this] {
     for (const auto& [id, home] : Table(homes_)) drop_dead_holders(*home);
+    for (const StreamId& id : std::exchange(perhaps_broken_, {})) {
+      if (const auto pipe = find(id)) wake_all(*pipe, Direction::out);
+    }
   });
 }
 
@@ -246,6 +249,8 @@ void Homes::serve_pipe(const std::shared_ptr<Home>& pipe, Incarnation from, Requ
   if (is_for_intake(request) && !admit_intake(*pipe, from, request)) return;
   if (side == Direction::in && waits_for_loan(*pipe, from, request)) return;
   if (std::holds_alternative<Write>(request.operation) && may_be_broken(*pipe)) {
+    // No release may follow, if the doubt is about this node's own hold.
+    if (pipe->holders.in.contains(roster_.self())) perhaps_broken_.insert(pipe->id);
     add_watcher(*pipe, side, from);
     return reply(from, request.token, Answer::held_up());
   }
@@ -323,8 +328,11 @@ bool Homes::is_read_only_here(const Home& home) const {
 }
 
 bool Homes::may_be_broken(const Home& home) const {
-  const auto is_alive = [this](Incarnation node) { return roster_.is_alive(node); };
-  return !home.open && !home.is_closed(Direction::in) && std::ranges::none_of(home.holders.in, is_alive);
+  const auto has_reader = [&](Incarnation node) {
+    if (node != roster_.self()) return roster_.is_alive(node);
+    return barrier_.is_settled() || !is_own_hold_in_doubt({home.id, Direction::in});
+  };
+  return !home.open && !home.is_closed(Direction::in) && std::ranges::none_of(home.holders.in, has_reader);
 }
 
 bool Homes::is_used_only_here(const Home& home) const {

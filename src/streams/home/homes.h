@@ -32,6 +32,8 @@ class Homes {
   std::function<Debt(JobId)> debt_of_programs = [](JobId) { return Debt{}; };
   const StreamHooks* hooks = nullptr;
   std::function<MemoryAccount&(Uid)> memory_of;
+  // Whether this node may hold the end only for a process that was lost as it moved away.
+  std::function<bool(const End&)> is_own_hold_in_doubt = [](const End&) { return false; };
   // See Logs. The first is told of each file that has been opened here for appending.
   std::function<void(const std::shared_ptr<Home>&)> gather_log = [](const std::shared_ptr<Home>&) {};
   std::function<bool(const Job&, std::uint64_t inode, NodeId asker)> keeps_log;
@@ -172,7 +174,8 @@ class Homes {
     Charge charge;
   };
   absl::btree_map<RequestName, FarWrite> far_writes_;  // Other nodes' to our files, until they are answered.
-  absl::btree_set<StreamId> short_of_room_;  // Files whose writers have been told to wait for those.
+  absl::btree_set<StreamId> short_of_room_;   // Files whose writers have been told to wait for those.
+  absl::btree_set<StreamId> perhaps_broken_;  // Pipes whose writers wait for the view to settle.
 
   absl::btree_set<StreamId> turns_taken_;  // Pipes whose watchers are being woken one at a time.
   Timer turn_timer_;

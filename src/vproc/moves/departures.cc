@@ -120,6 +120,13 @@ void Departures::end(std::uint64_t token) {
   check_draining();
 }
 
+bool Departures::has_lost_copy(JobId job) const {
+  const auto is_of_job = [job](const auto& copy) { return copy->pv.job == job; };
+  return std::ranges::any_of(departures_, [&](const auto& entry) {
+    return !roster_.is_alive(entry.second.to) && std::ranges::any_of(entry.second.copies, is_of_job);
+  });
+}
+
 void Departures::check_draining() {
   const auto is_for_draining = [this](const auto& entry) {
     return roster_.is_alive(entry.second.to) && roster_.is_draining(entry.second.to.node);

@@ -33,6 +33,9 @@ class Departures {
   void send(Incarnation to, move::Commit commit, const std::vector<Resident*>& processes,
             std::function<void()> landed);
 
+  // Whether a copy of one of the job's processes is kept here, though its destination has died.
+  bool has_lost_copy(JobId job) const;
+
   std::size_t size() const { return departures_.size(); }
   void destroy_pprocs() { departures_.clear(); }
 
