@@ -192,26 +192,29 @@ void MemoryWatch::evict(Pid program, std::uint64_t bytes) {
     if (!occupancy) return try_later();
     const NodeId to = roomiest(*occupancy, bytes);
     if (to == no_node) return give_up();
+    if (roster_.is_suspect(to)) return try_later();
     RARE("a program is moved for want of memory");
-    kernel_.migrate(root_uid, program, to, [=](const MoveResult& moved) {
+    kernel_.migrate(root_uid, program, to, [=, this](const MoveResult& moved) {
       if (moved || moved.error().error == Error::no_such_process) return;
-      if (is_retryable(moved.error().error)) return try_later();
+      if (is_retryable(moved.error().error) || !roster_.is_open(to)) return try_later();
       give_up();
     });
   });
 }
 
+// A suspect, only if no other node has enough.
 NodeId MemoryWatch::roomiest(const Occupancy& occupancy, std::uint64_t bytes) const {
-  std::pair<std::uint64_t, NodeId> best{bytes, no_node};
+  std::tuple<bool, std::uint64_t, NodeId> best{false, 0, no_node};
   for (const Member& member : roster_.view().members) {
-    if (member.node == roster_.here() || !roster_.accepts_work(member.node)) continue;
+    if (member.node == roster_.here() || !member.is_open()) continue;
     if (occupancy.short_of_memory.contains(member.node)) continue;
     const auto held = occupancy.nodes.find(member.node);
     const Amount free =
         Amount::of(member.capacity) - (held == occupancy.nodes.end() ? Amount() : held->second);
-    best = std::max(best, {free.memory, member.node});
+    if (free.memory >= bytes)
+      best = std::max(best, {!roster_.is_suspect(member.node), free.memory, member.node});
   }
-  return best.second;
+  return std::get<NodeId>(best);
 }
 
 void MemoryWatch::end(Pid program, const std::string& reason) {
