@@ -121,8 +121,14 @@ bool Waiter::settle_in() {
     return false;
   }
   if (!wish_.is_attempt) wish_.seniority = room::seniority_of(*self_);
-  wish_.followed = services_.room.follow_parent(*self_, wish_.followed);
+  follow_parent();
   return true;
+}
+
+// It may stay stopped for hours, and must not die with another node than its parent's meanwhile.
+void Waiter::on_woken_while_stopped() {
+  Shell::on_woken_while_stopped();
+  follow_parent();
 }
 
 void Waiter::run() {
@@ -161,7 +167,7 @@ void Waiter::save(Writer& image, NodeId /*to*/) { save_image(image, state_, wish
 
 void Retrier::run() {
   if (wish_.attempts == 0 && !settle_in()) return;
-  wish_.followed = services_.room.follow_parent(*self_, wish_.followed);
+  follow_parent();
   pass_on_signals();
   if (self_->must_yield()) return;
   if (wish_.attempt != 0) {
@@ -224,6 +230,7 @@ bool Retrier::is_sending() {
 // SIGSTOP cannot be caught, so it is passed on from the stop. Our calls take turns, so no SIGCONT overtakes
 // it.
 void Retrier::on_woken_while_stopped() {
+  follow_parent();
   const std::optional<SignalInfo::Audience> audience = Kernel::sigstop_of(*self_);
   if (!audience || is_sending()) return;
   const std::optional<vproc::Scope> heirs = heirs_of({.audience = *audience});

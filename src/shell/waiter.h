@@ -17,6 +17,7 @@ class Waiter : public Shell {
   void run() override;
   bool is_handling_signals() const override { return false; }
   void stop() override { place_.leave(); }
+  void on_woken_while_stopped() override;
   void on_parent_moved() override { self_->wake(); }
   bool finish() override;
   Freeze freeze(NodeId to) override;
@@ -27,6 +28,7 @@ class Waiter : public Shell {
   std::string command_words() const;
   // False if it has failed instead, for want of memory.
   bool settle_in();
+  void follow_parent() { wish_.followed = services_.room.follow_parent(*self_, wish_.followed); }
   void fail(std::string_view reason, int status);
 
   Wish wish_;
