@@ -30,13 +30,6 @@ bool is_sane_output(const std::string& path) {
   return path.empty() || (path.starts_with('/') && path.size() < PATH_MAX);
 }
 
-// All that is needed to run a detached job again.
-struct Plan {
-  Caller caller;
-  StartJob request;
-  std::string home;
-};
-
 void set_variable(std::vector<std::string>& environment, const std::string& name, std::uint32_t value) {
   std::erase_if(environment, [&](const std::string& variable) { return variable.starts_with(name + '='); });
   environment.push_back(fmt::format("{}={}", name, value));
@@ -154,7 +147,7 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   if (const auto reason = reason_to_start_elsewhere()) return call.fail(Error::unavailable, *reason);
 
   const bool is_from_afar = session.is_remote() && request.launch.host != host_.name;
-  const auto job = create(session.caller(), request, is_from_afar);
+  const auto job = create({session.caller(), request, "", usual_needs_}, is_from_afar);
   if (!job) return call.fail(job.error().error, job.error().message);
   if (request.detached) {
     const Attached attached{job->id, request.grace, job->output};
@@ -169,8 +162,10 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
 }
 
 // Starts the first process, held back, and gives the record that must be opened in this turn.
-tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJob request, bool is_from_afar,
-                                                    const std::string& earlier_output, std::string home) {
+tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar,
+                                                    const std::string& earlier_output) {
+  const Caller& caller = plan.caller;
+  StartJob& request = plan.request;
   if (const auto objection = is_from_afar ? object_to_paths(request.launch, host_) : std::nullopt)
     return failure(Error::refused, *objection);
   JobRecord job{.uid = caller.uid,
@@ -180,7 +175,8 @@ tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJ
                 .retries = request.retries};
   if (request.detached && request.retries > 0) {
     request.launch.script.reset();
-    job.plan = encode(Plan{caller, request, home.empty() ? node_.roster().machine() : home});
+    job.plan = encode(
+        Plan{caller, request, plan.home.empty() ? node_.roster().machine() : plan.home, plan.usual_needs});
     if (job.plan.size() > JobRecord::max_plan)
       return failure(Error::refused,
                      "the script and environment are too long to keep for --retry: put the script in a file");
@@ -192,7 +188,7 @@ tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJ
     set_variable(request.launch.environment, "VP_ATTEMPT", request.attempt);
   room::Parsed<ProgramNeeds> needs = room::parse_program_needs(request.needs);
   if (!needs) return failure(Error::invalid, needs.error());
-  needs->insert(usual_needs_.begin(), usual_needs_.end());
+  needs->insert(plan.usual_needs.begin(), plan.usual_needs.end());
   add_to_path(request.launch.environment, folder_of_need_);
   const bool has_default_output = request.output.empty();
   if (!earlier_output.empty()) request.output = earlier_output;
@@ -204,7 +200,7 @@ tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJ
                   .place = request.place,
                   .needs = std::move(*needs),
                   .has_terminal = std::ranges::count(request.layout.kinds, ClientLayout::Kind::terminal) != 0,
-                  .home = std::move(home),
+                  .home = plan.home,
                   .began_ns = Duration(std::chrono::system_clock::now().time_since_epoch()).count(),
                   .is_detached = request.detached,
                   .clients_output = std::move(clients_output)};
@@ -246,17 +242,43 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
   StartJob& request = plan->request;
   request.retries = ended.retries - 1;
   ++request.attempt;
-  auto job = create(plan->caller, request, request.launch.host != host_.name, ended.output, plan->home);
+  const Roster& roster = node_.roster();
+  if (!roster.is_open(roster.here()) && node_.balance().placer().next_peer() == no_node)
+    return tl::unexpected(Reruns::Refusal{Error::unavailable, "no node takes work now"});
+  // A job that was given things of its machine's own can run only there.
+  const bool is_from_afar = request.launch.host != host_.name;
+  const bool is_tied = is_from_afar && object_to_paths(request.launch, host_);
+  const NodeId at_home = is_tied ? roster.peer_on(plan->home, ended.id.number) : no_node;
+  auto job = create(*plan, is_from_afar && at_home == no_node, ended.output);
   if (!job) return tl::unexpected(Reruns::Refusal{job.error().error, job.error().message});
   job->notices.add({.text = fmt::format("this is attempt {}: node failure killed the first process of job {}",
                                         request.attempt, ended.id.number),
                     .forbids_success = false});
-  open(*job, std::nullopt, [this, id = job->id] {
-    send_off_.begin(id, [this, id](bool is_here, const std::string&) {
-      if (is_here) node_.kernel().let_go(id);
-    });
+  open(*job, std::nullopt, [this, id = job->id, at_home] {
+    if (at_home == no_node) return begin_again(id);
+    begin_again_on(id, at_home);
   });
   return job->id;
+}
+
+void JobService::begin_again(JobId job) {
+  send_off_.begin(job, [this, job](bool is_here, const std::string& reason) {
+    if (!is_here) return;
+    if (takes_work()) return node_.kernel().let_go(job);
+    turn_back(job, reason);
+  });
+}
+
+// The move is forced, since the job's paths would seem to tie it to this machine.
+void JobService::begin_again_on(JobId job, NodeId node) {
+  Kernel& kernel = node_.kernel();
+  const auto unless_moved = [&kernel, job](const MoveResult& moved) {
+    if (moved || moved.error().error == Error::no_such_process) return;
+    kernel.add_notice(job, {"the job cannot be run again on its own machine: " + moved.error().reason});
+    kernel.cancel_start(job, Status::exited(cannot_run));
+  };
+  kernel.let_move(job);
+  kernel.migrate(root_uid, leader_of(job), node, unless_moved, /*force=*/true);
 }
 
 bool JobService::takes_work() const { return node_.roster().find(node_.roster().here())->takes_work; }

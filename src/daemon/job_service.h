@@ -33,18 +33,27 @@ class JobService {
   void start_agents_early(std::function<void(const Job&)> start) { start_agent_ = std::move(start); }
 
  private:
+  // All that is needed to run a job, or to run it again from another node.
+  struct Plan {
+    Caller caller;
+    client::StartJob request;
+    std::string home;  // The machine on which it was started. Empty for a first attempt.
+    ProgramNeeds usual_needs;
+  };
+
   std::optional<std::string> reason_to_start_elsewhere();
   void may_start(Session& session, client::MayStart request, const ClientCall<client::MayStart>& call);
   bool expects_start() const {
     return starts_expected_ != 0 && node_.timers().now() < starts_expected_until_;
   }
   void start(Session& session, client::StartJob request, const ClientCall<client::StartJob>& call);
-  tl::expected<JobRecord, client::Failure> create(const Caller& caller, client::StartJob request,
-                                                  bool is_from_afar, const std::string& earlier_output = {},
-                                                  std::string home = {});
+  tl::expected<JobRecord, client::Failure> create(Plan plan, bool is_from_afar,
+                                                  const std::string& earlier_output = {});
   JobRecord open(const JobRecord& job, std::optional<Attacher> client, std::function<void()> prepared);
   tl::expected<JobId, Reruns::Refusal> run_again(const JobRecord& ended);
   void begin(JobId job);
+  void begin_again(JobId job);
+  void begin_again_on(JobId job, NodeId node);
   void begin_detached(const client::Attached& job, PlacePolicy place,
                       const ClientCall<client::StartJob>& call);
   std::string turn_back(JobId job, const std::string& reason);
