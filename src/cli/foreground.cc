@@ -130,14 +130,33 @@ int Foreground::start(client::StartJob request, Keys keys) {
 }
 
 int Foreground::attach(JobId job) {
-  const auto cluster = client::Client::connect(steadfast);
-  if (!cluster) return report(cluster.error());
-  Foreground self(**cluster, Keys::foreground_group);
-  self.job_ = job;
-  if (isatty(STDIN_FILENO) != 0)
-    self.streams_.take_over(self.cluster_.call(client::RecallTerminal{job}).value_or(TerminalUse{}));
-  self.send_attach();
-  return self.run_to_end();
+  for (client::ClientOptions options = steadfast;; options.heeds_vp_node = false) {
+    const auto cluster = client::Client::connect(options);
+    if (!cluster) return report(cluster.error());
+    Foreground self(**cluster, Keys::foreground_group);
+    self.job_ = job;
+    if (isatty(STDIN_FILENO) != 0)
+      self.streams_.take_over(self.cluster_.call(client::RecallTerminal{job}).value_or(TerminalUse{}));
+    self.send_attach();
+    const int status = self.run_to_end();
+    if (!self.has_lost_first_process_ || status != Status::node_failure().shell_code()) return status;
+    const std::optional<JobId> successor = self.await_successor();
+    if (!successor) return status;
+    job = *successor;
+    warn(fmt::format("the job runs again as job {}", job.number));
+  }
+}
+
+// The cluster itself runs a detached job again, a moment after it has ended.
+std::optional<JobId> Foreground::await_successor() {
+  while (!was_interrupted_) {
+    const auto listed = cluster_.call(client::ListJobs{.job = job_});
+    if (!listed || listed->rows.empty()) break;
+    const JobRecord& record = listed->rows.front().record;
+    if (!record.is_owed_rerun()) return record.successor;
+    std::this_thread::sleep_for(refusal_pause);
+  }
+  return std::nullopt;
 }
 
 void Foreground::send_start() {

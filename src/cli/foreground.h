@@ -32,6 +32,7 @@ class Foreground {
   bool should_run_again() const;
   bool can_give_input_again() const;
   bool was_told_to_end();
+  std::optional<JobId> await_successor();
   void send_start();
   void send_attach();
   template <class Request>
