@@ -27,7 +27,8 @@ std::optional<ListNodes::Reply> list_nodes(net::Channel& channel, Duration patie
   channel.send(request_frame(ping_call, ListNodes{}));
   std::optional<ListNodes::Reply> nodes;
   const auto take = [&](std::string_view frame) {
-    nodes = decode<ListNodes::Reply>(decode<AnswerFrame>(frame).value_or(AnswerFrame{}).body);
+    const auto answer = decode<AnswerFrame>(frame);
+    if (answer && answer->call == ping_call) nodes = decode<ListNodes::Reply>(answer->body);
   };
   for (pollfd input{channel.fd(), POLLIN}; !nodes;) {
     if (poll(&input, 1, patience / 1ms) <= 0 || !channel.receive(take)) return std::nullopt;

@@ -8,6 +8,7 @@
 #include "base/invariant.h"
 #include "daemon/crash_report.h"
 #include "daemon/need_program.h"
+#include "daemon/revocations.h"
 #include "daemon/services.h"
 #include "daemon/socket_line.h"
 #include "daemon/spare_buffers.h"
@@ -28,6 +29,7 @@ constexpr Duration longest_killing = 1s;
 // others meanwhile, since a client that changes its node must wait for the store.
 constexpr Duration time_to_thaw = 300ms;
 constexpr Duration passport_period = 1h;
+constexpr Duration passport_delay = 100ms;  // After a view that puts them out of date. More may follow.
 
 std::uint64_t random_seed() {
   std::random_device random;
@@ -338,6 +340,12 @@ void Daemon::install(const View& view) {
         same == view.members.end() || same->node != old.node || same->since != old.since;
   }
   peers_.disconnect_if([&](NodeId node) { return gone.test(number_of(node)); });
+  const auto is_new = [this](const Member& member) {
+    return !std::ranges::binary_search(members_, Incarnation{member.node, member.since});
+  };
+  const ViewNumber revoked_before = std::exchange(latest_revocation_, latest_revocation(view));
+  if (latest_revocation_ != revoked_before || std::ranges::any_of(view.members, is_new))
+    passport_timer_.set_within(passport_delay);
   members_.clear();
   members_.reserve(view.members.size());
   for (const Member& member : view.members) members_.push_back({member.node, member.since});
@@ -380,21 +388,29 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, const n
 
   const std::size_t serving = std::ranges::count_if(view.members, &Member::is_open);
   net::Welcome welcome{config_.node, {serving, view.coordinators.size()}};
-  const auto is_remote = [&](const Member& member) { return member.machine != config_.machine; };
-  const bool needs_passport = client.wants_passport || std::ranges::any_of(view.members, is_remote);
   if (timers_.now() >= looks_count_until_) {
     looks_at_callers_.clear();
     looks_count_until_ = timers_.now() + 1s;
   }
-  if (!client.ticket && needs_passport && client.could_read_passport &&
-      !may_be_in_job(connection->channel().fd(), looks_at_callers_[client.identity.uid])) {
+  // This is decided now even if no passport is needed yet, since the caller's PID may later be another's.
+  const bool may_have_passport =
+      !client.ticket && client.could_read_passport &&
+      !may_be_in_job(connection->channel().fd(), looks_at_callers_[client.identity.uid]);
+  if (may_have_passport && (client.wants_passport || has_other_machines())) {
     welcome.passport = passport_for(identity);
     passport_timer_.set_within(passport_period);
   }
   const bool has_passport = welcome.passport.has_value();
   connection->send(encode(net::Reception(std::move(welcome))));
-  open_session(services_->sessions(), std::move(connection), identity, std::move(restrictions)).has_passport =
-      has_passport;
+  Session& session =
+      open_session(services_->sessions(), std::move(connection), identity, std::move(restrictions));
+  session.may_have_passport = may_have_passport;
+  session.has_passport = has_passport;
+}
+
+bool Daemon::has_other_machines() const {
+  const auto is_remote = [this](const Member& member) { return member.machine != config_.machine; };
+  return std::ranges::any_of(services_->node().roster().view().members, is_remote);
 }
 
 net::Passport Daemon::passport_for(net::Identity identity) const {
@@ -404,12 +420,14 @@ net::Passport Daemon::passport_for(net::Identity identity) const {
   return passport;
 }
 
-// A client needs its ticket when this node has died, which may be after it has expired or the secret has
-// changed.
+// A client needs its ticket when this node has died, which may be after it has expired or been revoked, the
+// secret has changed, or other nodes have joined.
 void Daemon::renew_passports() {
   if (!services_) return;
   services_->node().submit([this] {
+    const bool is_needed = has_other_machines();
     for (const auto& session : services_->sessions().all()) {
+      session->has_passport |= session->may_have_passport && is_needed;
       if (!session->has_passport) continue;
       const Caller& caller = session->caller();
       session->announce(client::answer_frame(client::passport_call, client::AnswerFrame::Kind::item,

@@ -55,6 +55,7 @@ class Daemon {
   void install(const View& view);
   void end_life();
   void receive_client(std::shared_ptr<net::Connection> connection, const net::ProvenClient& client);
+  bool has_other_machines() const;
   net::Passport passport_for(net::Identity identity) const;
   void renew_passports();
   void reload(net::Outcome<Reloaded> reloaded);
@@ -89,6 +90,7 @@ class Daemon {
   std::unique_ptr<Services> services_;  // Null between incarnations.
   PacketQueue early_packets_;           // From peers that learn of our admission before we do.
   std::vector<Incarnation> members_;    // Of the latest view.
+  ViewNumber latest_revocation_ = 0;
   Trimmer trimmer_;
   TurnWatch turn_watch_{[](std::string_view line) { spdlog::warn("{}", line); }};
   Instant next_warning_{};

@@ -59,6 +59,7 @@ class Session : public std::enable_shared_from_this<Session> {
   Restrictions restrictions;
   std::optional<JobId> own_job;  // The last that it was attached to.
   Uid owner_of_own_job{};
+  bool may_have_passport = false;
   bool has_passport = false;      // From this node.
   std::string_view only_request;  // Unless it is empty, all others are dropped. For one that is about to end.
 
