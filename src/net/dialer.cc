@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "base/wire.h"
@@ -47,7 +48,7 @@ class Dialer::Search {
     for (bool first = true; !found_ && (first || (now() < deadline && !must_yield())); first = false) {
       if (untried_.empty()) {
         // A node that is running may soon be ready, but if all have gone, waiting would not help.
-        if (!first && calls_.empty() && !worth_retrying_) break;
+        if (!first && ((calls_.empty() && !worth_retrying_) || is_refused())) break;
         if (!first && calls_.empty()) std::this_thread::sleep_for(head_start);
         worth_retrying_ = false;
         list_candidates();
@@ -55,14 +56,17 @@ class Dialer::Search {
       while (!untried_.empty() && !call_next()) {
       }
       if (!calls_.empty()) listen();
-      if (final_) return tl::unexpected(*final_);
     }
     if (found_) return std::move(*found_);
+    if (is_refused()) return tl::unexpected(final_);
     if (!calls_.empty()) excuse_ = fmt::format("node {} is not answering", number_of(calls_.front().node));
     return tl::unexpected(Refusal{true, excuse_});
   }
 
  private:
+  // One node's refusal is not the cluster's: that node may have the wrong time, or be of another release.
+  bool is_refused() const { return refusers_.size() > calls_.size() + unready_.size(); }
+
   // The next to be tried is last: nodes of this machine at random, then the others, then those to avoid.
   void list_candidates() {
     if (options_.node) return untried_.push_back(*options_.node);
@@ -83,7 +87,8 @@ class Dialer::Search {
   bool call_next() {
     const NodeId node = untried_.back();
     untried_.pop_back();
-    if (std::ranges::count(calls_, node, &Dialed::node) != 0) return false;
+    if (std::ranges::count(calls_, node, &Dialed::node) != 0 || refusers_.contains(node)) return false;
+    unready_.erase(node);
     const auto entry = dialer_.directory_.find(node);
     auto channel = entry ? call_locally(*entry) : call_remotely(node);
     if (channel == nullptr) {
@@ -152,8 +157,10 @@ class Dialer::Search {
     } else if (const auto& refusal = std::get<Refusal>(*reception); refusal.retryable) {
       excuse_ = refusal.reason;
       worth_retrying_ = true;
+      unready_.insert(answered.node);
     } else {
       final_ = refusal;
+      refusers_.insert(answered.node);
     }
   }
 
@@ -162,7 +169,8 @@ class Dialer::Search {
   std::vector<NodeId> untried_;
   std::vector<Dialed> calls_;
   std::optional<Dialed> found_;
-  std::optional<Refusal> final_;
+  std::set<NodeId> refusers_, unready_;  // By their latest answers: for good, or for now.
+  Refusal final_;
   std::string excuse_ = "no node is running";
   bool worth_retrying_ = false;
 };
