@@ -88,7 +88,8 @@ bool Services::holds_nothing() {
 }
 
 bool Services::is_dispensable() {
-  return node_.kernel().resident_count() == 0 && node_.balance().drain().has_settled();
+  return node_.kernel().resident_count() == 0 && streams_.homes_here().empty() &&
+         node_.balance().drain().has_settled();
 }
 
 }  // namespace vproc
