@@ -58,13 +58,10 @@ int drain(const DrainNode& request, double timeout, bool outwaits) {
 }
 
 // All the nodes begin before any is waited for, so that none is sent another's processes.
-int drain_machine(const std::string& name, bool draining, double timeout, bool outwaits) {
-  const auto nodes = client::ask(client::ListNodes{}).and_then(std::bind_front(client::nodes_on, name));
-  if (!nodes && nodes.error().error == Error::no_such_node)
-    return complain(usage_error, nodes.error().message);
-  if (!nodes) return report(nodes.error());
+int drain_together(const std::string& name, const std::vector<NodeRow>& nodes, bool draining, double timeout,
+                   bool outwaits) {
   std::vector<DrainNode> requests;
-  for (const NodeRow& row : *nodes) {
+  for (const NodeRow& row : nodes) {
     if (client::is_in_view(row) || requests.empty()) requests.push_back({row.node, draining});
   }
   for (const DrainNode& request : requests) {
@@ -77,6 +74,27 @@ int drain_machine(const std::string& name, bool draining, double timeout, bool o
     if (status != success && worst != final_no) worst = status;
   }
   return worst;
+}
+
+// A node that has started meanwhile is open to work, and may have taken what its neighbours could not send
+// away.
+int drain_machine(const std::string& name, bool draining, double timeout, bool outwaits) {
+  const auto began = Clock::now();
+  std::set<Incarnation> emptied;
+  for (bool is_first = true;; is_first = false) {
+    const auto nodes = client::ask(client::ListNodes{}).and_then(std::bind_front(client::nodes_on, name));
+    if (!nodes && nodes.error().error == Error::no_such_node)
+      return complain(usage_error, nodes.error().message);
+    if (!nodes) return report(nodes.error());
+    const std::size_t known = emptied.size();
+    for (const NodeRow& row : *nodes) {
+      if (client::is_in_view(row)) emptied.insert({row.node, row.since});
+    }
+    if (!is_first && emptied.size() == known) return success;
+    const int status =
+        drain_together(name, *nodes, draining, timeout - (Clock::now() - began) / 1.0s, outwaits);
+    if (status != success || !draining) return status;
+  }
 }
 
 Action set_up_drain(CLI::App& app, bool draining) {
