@@ -166,13 +166,17 @@ std::vector<Server> founders(std::vector<Server> servers, std::size_t node_count
   return servers;
 }
 
+bool is_part_of_farm(const Folder& folder) {
+  std::error_code ignored;
+  return !nodes_among(folder.planned()).empty() && !exists(folder.secret("host"), ignored);
+}
+
 Outcome<> start_all(const Folder& folder, const UpOptions& options, const Interruption& interruption) {
   std::error_code ignored;
   const auto earlier = nodes_among(folder.planned());
-  const bool is_local = earlier.empty() || exists(folder.secret("host"), ignored);
   if (earlier.empty() || options.nodes != 0 || !options.transport.empty() || !options.no_work.empty() ||
       !options.places.empty() || options.lease_ms != 0 || !options.room.empty()) {
-    if (!is_local)
+    if (is_part_of_farm(folder))
       return failure("this folder is part of a farm's plan, which fixes its nodes and their settings");
     const auto usual = static_cast<std::uint16_t>(earlier.empty() ? default_nodes : earlier.size());
     const LocalPlan plan{options.nodes != 0 ? options.nodes : usual,
@@ -257,10 +261,16 @@ int cluster_up(const UpOptions& options) {
   if (!folder) return complain(final_no, folder.error());
   folder->claim();
   const auto earlier = folder->planned();
-  if (std::ranges::any_of(earlier, [&](Server server) { return folder->is_running(server); }))
-    return start_the_rest(*folder, options, interruption);
+  const auto is_running = [&](Server server) { return folder->is_running(server); };
+  if (std::ranges::any_of(earlier, is_running)) return start_the_rest(*folder, options, interruption);
+  const bool joins_farm = is_part_of_farm(*folder);
   if (const auto started = start_all(*folder, options, interruption); !started) {
-    if (const auto stopped = stop_all(*folder, !earlier.empty()); !stopped) warn(stopped.error());
+    // A farm gives a node work as soon as it has joined.
+    if (joins_farm && std::ranges::any_of(nodes_among(earlier), is_running)) {
+      warn("this machine's nodes are left running, since the farm may have given them work: see `vp nodes`");
+    } else if (const auto stopped = stop_all(*folder, !earlier.empty()); !stopped) {
+      warn(stopped.error());
+    }
     return complain(final_no, started.error());
   }
   const std::size_t count = nodes_among(folder->planned()).size();
