@@ -37,8 +37,23 @@ Outcome<> check_all_have(const net::Credentials& credentials) {
       fmt::format("these nodes have not loaded the credentials in this folder: {}", fmt::join(behind, ",")));
 }
 
+// A step replaces several files, and a key that does not match its certificate stops the machine's servers.
+// So all are first written as drafts, the credentials last. Once that draft exists, the step can be finished.
+constexpr std::array step_files{"etcd.key.next", "etcd.key", "etcd.crt", "credentials"};
+
+fs::path draft_of(fs::path file) { return file += ".new"; }
+
+Outcome<> put_drafts_in_place(const fs::path& folder) {
+  for (const fs::path name : step_files) {
+    const fs::path file = folder / name;
+    if (::rename(draft_of(file).c_str(), file.c_str()) != 0 && errno != ENOENT)
+      return net::system_failure(file.native());
+  }
+  return {};
+}
+
 // etcd.crt is both our certificate, which comes first, and the list of those that we trust.
-Outcome<> advance_etcd_key(const fs::path& folder, Stage from) {
+Outcome<> draft_etcd_key(const fs::path& folder, Stage from) {
   const fs::path list = folder / "etcd.crt", key = folder / "etcd.key", next_key = folder / "etcd.key.next";
   if (std::error_code ignored; !exists(key, ignored)) return {};
   const auto text = net::read_file(list);
@@ -47,16 +62,27 @@ Outcome<> advance_etcd_key(const fs::path& folder, Stage from) {
   const std::string first = text->substr(0, split), second = text->substr(split);
   if (from == Stage::settled) {
     return renew_certificate(first).and_then([&](const Certificate& next) {
-      return net::write_file(next_key, next.key, 0600).and_then([&] {
-        return net::write_file(list, first + next.certificate, 0600);
+      return net::write_file(draft_of(next_key), next.key, 0600).and_then([&] {
+        return net::write_file(draft_of(list), first + next.certificate, 0600);
       });
     });
   }
-  if (from == Stage::accepts_former) return net::write_file(list, first, 0600);
-  if (second.empty() || ::rename(next_key.c_str(), key.c_str()) != 0)
+  if (from == Stage::accepts_former) return net::write_file(draft_of(list), first, 0600);
+  const auto next = net::read_file(next_key);
+  if (second.empty() || !next)
     return net::failure(fmt::format("{} is missing: take every step in the folder where you took the first",
                                     next_key.native()));
-  return net::write_file(list, second + first, 0600);
+  return net::write_file(draft_of(key), *next, 0600).and_then([&] {
+    return net::write_file(draft_of(list), second + first, 0600);
+  });
+}
+
+Outcome<> draft_step(const fs::path& folder, const net::Credentials& present) {
+  std::error_code ignored;
+  for (const fs::path name : step_files) fs::remove(draft_of(folder / name), ignored);
+  return draft_etcd_key(folder, present.stage()).and_then([&] {
+    return present.advanced().save(draft_of(folder / "credentials"));
+  });
 }
 
 std::string_view news_of(Stage reached) {
@@ -71,6 +97,12 @@ std::string_view news_of(Stage reached) {
 }  // namespace
 
 int save_ticket(const fs::path& file) {
+  // The name is replaced and not written through, so that no other user can be holding the ticket's file
+  // open.
+  std::error_code ignored;
+  if (const auto old = fs::symlink_status(file, ignored); exists(old) && !is_regular_file(old))
+    return complain(final_no, fmt::format("{} is not a regular file: save the ticket in one, and copy that",
+                                          file.native()));
   net::Dialer dialer;
   const auto dialed = dialer.connect({.wants_passport = true});
   if (!dialed) return complain(dialed.error().retryable ? try_again : final_no, dialed.error().reason);
@@ -113,13 +145,16 @@ int rekey(const fs::path& folder, bool is_forced) {
   if (const auto ready = is_forced ? Outcome<>() : check_all_have(*present); !ready)
     return complain(try_again,
                     ready.error() + ". With --force, such nodes are cut off, and lose their processes");
-  const net::Credentials next = present->advanced();
-  const auto saved = advance_etcd_key(folder, present->stage()).and_then([&] { return next.save(file); });
+  std::error_code ignored;
+  const auto drafted = exists(draft_of(file), ignored) ? Outcome<>() : draft_step(folder, *present);
+  const auto saved = drafted.and_then([&] { return put_drafts_in_place(folder); });
   if (!saved) return complain(final_no, saved.error());
+  const Stage reached = present->advanced().stage();
+  if (reached != Stage::accepts_next) fs::remove(folder / "etcd.key.next", ignored);
   fmt::print(
       "{}\nCopy credentials, etcd.crt and etcd.key from {} to every machine, and reload its nodes\n"
       "(`systemctl reload vpd`, or `vp cluster reload`). Restart the etcd members, one at a time.{}\n",
-      news_of(next.stage()), folder.native(), next.stage() == Stage::settled ? "" : " Then run this again.");
+      news_of(reached), folder.native(), reached == Stage::settled ? "" : " Then run this again.");
   return success;
 }
 
