@@ -1,0 +1,11 @@
+# Machine 6 has TCP only with machine 5, and that only with 6 and 4. Heartbeats pass. A path works, so the frame on 6 lives and answers.
+# Control: 5 has TCP with all, so one relay is enough.
+machines 6
+start job on 1 vp run --place here -c '{ migrate 6; echo ready; trap "exit 0" USR1; while :; do sleep 0.1; done; } & until [ -e go ]; do sleep 0.1; done; kill -s USR1 $!; wait $!; echo $WAIT_REASON'
+await said job ready
+cut_tcp() { drop ip saddr 198.18.0.$1 ip daddr 198.18.0.$2 ip protocol tcp; drop ip saddr 198.18.0.$2 ip daddr 198.18.0.$1 ip protocol tcp; }
+for n in 1 2 3 4; do cut_tcp 6 $n; done
+for n in 1 2 3; do trigger cut_tcp 5 $n; done
+touch go
+finish job 25
+expect 0 "ready exited"
