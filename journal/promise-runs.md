@@ -272,3 +272,41 @@ The two logs that seed 720103 gave up had not hung either: they were writing 13 
 **Under load it is not settled.** In the full runs on machines, these logs wrote 44 to 660 lines a second on 65b4eea (four runs), and 11 to 368 on later builds (four runs, with 40 to 128 in seed 740101). The faults and the machine's load differed from run to run.
 We meant to compare the builds under all the clients with no faults, but only the first such run began. That was seed 740121 on 65b4eea (`--seconds 35 --workers 400 --plots clock_jumps`), and it is **void:**
 it was starved from its start, never saw all nodes up, and was ended by hand after seven minutes, unjudged. The load average was 200, and in one sample its cores spent 72% of their time in the kernel and lost 22% to the host, which was slowing the whole machine.
+
+## With the requests behind more known bugs
+
+These were run by a sixth person who wrote none of the fixes, on four cores of a machine whose load average was 60 to 100. All had `--workers 400`. Seed 810101 is from before the additions below.
+
+| Seed | Build | Options | Faults | Jobs | Result |
+|---|---|---|---|---|---|
+| 810101 | 7e866212 | Machines, 6x3, `--seconds 45` | 52 | 2,179 | Nothing broke, but it is **void,** since `wall_clocks_play_no_part` saw nothing |
+| 810110 | 7e866212 | Machines, 6x3; only the new clients | 21 | 170 | **P20** (files-110), **P41** (membership-3), **P106** (streams-73) **and P141** (programs-17) **broke.** Some of P20's breaches were the rig's: see below |
+| 810102 | 7e866212 | Machines, 7x2, `--seconds 60` | 57 | 2,946 | **P9 and P39** (membership-18), **P18** (membership-7), **P20** (files-110), **P41** (membership-3), **P106** (promises-1, streams-73 and the lock below), **P133** (the counts below), **P13 and P18** (a slow log) **and P79** (a slow Ctrl-C) **broke.** It is **also void,** since `watchers_miss_no_death_unawares` saw nothing |
+| 810111 | 7e866212 | Machines, 6x3; only the new clients | 32 | 404 | **P20** (files-110), **P41** (membership-3), **P106** (promises-1, streams-73, streams-110 and the lock), **P110** (streams-117), **P133** (the counts), **P136** (the timer below) **and P141** (programs-17) **broke** |
+| 810103 | 7e866212 | One machine, 18 nodes, `--seconds 50` | 34 | 1,894 | It is valid. **P99 broke** (the attachment below) |
+| 810112 | 7e866212 | Machines, 6x3; only `oddments`, under 8,598 moves | 0 | 132 | Nothing broke |
+| 810104 | 366bef58 | Machines, 6x3, `--seconds 45` | 56 | 2,943 | **P15 and P31** (promises-155), **P18** (membership-7), **P33** (promises-42), **P106** (streams-110), **P116** (the notice below) **and P141** (programs-17) **broke.** P20 held, with the fix of files-110. It is **also void,** since `the_larger_side_lives` saw nothing |
+| 810113 | 7e866212 | One machine, 18 nodes; only `takeover`, with stalls | 11 | 131 | **P99 broke** 19 times (the attachment) |
+
+Breaches were matched to known bugs by their symptoms. Short runs of cases shared the cores of seeds 810103, 810104 and 810105. Seeds 810101 and 810102 had first been started without the Python client, and ended before they made a cluster.
+
+**What was added.** Frames now append to one log in eight ways, with and without locks, and take numbers under three kinds of lock. Programs rewrite files and wait for timers as they are moved. A list has a real program sitting at its home,
+an empty pipe has a busy writer, a robust mutex loses its owner, orphans are lost, short needs are counted, and a stranger abuses a node's socket.
+Three new plots cut etcd and two coordinators from the larger side, keep a busy machine without TCP, and kill every coordinator at once while etcd stalls.
+So **a full run on machines now breaks P18 for as long as membership-7 is open,** and mostly P41 for membership-3.
+P16, P34, P61 and P142 have judges, each in part. P17, P144, P146 and P149 have none. `check --selftest` plants 132 errors for the 89 judges, and its new record is that of seed 810111.
+
+**Three bugs were not on the list,** and each was then staged on 7e866212 with a control that passes.
+- *The lock.* A frame that has been moved away from its log's node cannot take an open file's record lock once its own node has inherited the log. It gets `ENOLCK`.
+- *The counts.* If all the coordinators die together, the needs that ran on the dead nodes leave a job's `done` and `failed` for good, with no notice. `docs/progress.md` admitted that, and the known issues did not.
+- *The attachment.* If `vp attach` is begun during a stall of every node, and a real program is moved as the stall ends, its first line after the stall can go to both clients.
+
+**Not settled.**
+- *The timer.* In `oddments-498` of seed 810111 a timerfd of 20 ms never expired, and its program had been moved at just that time. That is the symptom of [moves-51](bugs/moves-51.md), which nobody had seen with a real interrupt.
+  It did not come again in seed 810112, nor in 2,570 moves of programs with 30 such timers each. So we do not know that a late interrupt was the cause.
+- *The notice.* In `clash-9374` of seed 810104 two files clashed just after the lopsided cut began. The job's first process was then declared dead, and `vp run` gave 137 without naming the file. We suppose that the notice died with its nodes, as in [core-61](bugs/core-61.md). It was not staged.
+- *The slow log* of seed 810102 had not hung. It was writing about 25 lines a second when it was given up.
+- *The slow Ctrl-C* of that seed took 5.7 s with a grace of 2 s and no fault, where the judge allows 5 s. `vp nodes` took up to 2.2 s at that time, so we suspect a want of processors.
+
+**Two mistakes of the check's were mended.** NFS learns a file's size anew when it grants a lock, and the rig's mount does not. So in seeds 810110 and 810102 logs lost lines although every writer used `flock`, which would not happen on NFS. The writers now ask for the size.
+And a judge could not read a `vp kill` of the Python client's that named a job and gave 1, so seed 810102 was judged again from its record.

@@ -1,4 +1,5 @@
 """Faults that last until work which has no share in them has been served, or has waited so long that only the repair could serve it."""
+import itertools
 import os
 import shutil
 import signal
@@ -48,6 +49,15 @@ class Trials(Nemesis):
 
     def plot_replays(self, draw):
         return [(0, self.replay_heartbeats, {})] * (self.farm.rig == "machines")
+
+    def plot_lopsided_cut(self, draw):
+        return [(0, self.cut_off_the_few, {})] * (self.farm.rig == "machines")
+
+    def plot_lasting_lack_of_tcp(self, draw):
+        return [(0, self.keep_tcp_blocked, {})] * (self.farm.rig == "machines")
+
+    def plot_all_who_know(self, draw):
+        return [(0, self.kill_all_who_know, {})]
 
     def add_canaries(self, draw):
         """A signal can be timed only if the node of its job's client is known."""
@@ -146,6 +156,46 @@ class Trials(Nemesis):
             self.farm.shell_on(machine, "nft delete table inet firewall")
 
         self.lasting_fault(draw, "coordinator without etcd", machine, strike, spent=[plain])
+
+    def keep_tcp_blocked(self, draw):
+        """A machine with neither a coordinator nor etcd loses its TCP, with work on all its nodes."""
+        seats = [self.farm.machine_of[node] for node in self.seats(draw)]
+        plain = [machine for machine in self.farm.machines if machine not in seats and set(ETCD).isdisjoint(self.farm.members_on(machine))]
+        if not plain:
+            return
+        machine = draw.choice(plain)
+
+        def strike(number):
+            with self.dropping(number, *(f"{way} port{machine} ip protocol tcp" for way in ("iifname", "oifname"))):
+                time.sleep(SETTLING_SECONDS)
+                yield
+
+        self.lasting_fault(draw, "lasting lack of TCP", machine, strike)
+
+    def cut_off_the_few(self, draw):
+        """The machines of two members of etcd and of two coordinators are cut from the rest, if the rest are more."""
+        farm, seats = self.farm, [self.farm.machine_of[node] for node in self.seats(draw)]
+        few = min(({farm.machine_of[member] for member in members} | set(machines)
+                   for members in itertools.combinations(ETCD, 2) for machines in itertools.combinations(seats, 2)), key=len)
+        many = [machine for machine in farm.machines if machine not in few]
+        larger_side = [node for machine in many for node in farm.nodes_on(machine)] * (len(many) > len(few))
+        ways = [way for one in few for other in many for way in ((one, other), (other, one))]
+        with self.fault("lopsided cut", out=list(farm.machine_of), doomed=farm.nodes, hindered=farm.machines + farm.workstations,
+                        larger_side=larger_side) as number:
+            with self.dropping(number, *(f"iifname port{one} oifname port{other}" for one, other in ways)):
+                time.sleep(20)
+
+    def kill_all_who_know(self, draw):
+        """While etcd stalls, every coordinator is killed in one instant, with the nodes of a client and of a home."""
+        nodes = sorted({*self.seats(draw), self.aim(draw, "client"), self.aim(draw, "home")})
+        pids = [self.farm.pid_of(node) for node in nodes]
+        stall = self.world.thread(self.hold, "stall", list(ETCD), 3, [])
+        time.sleep(2)
+        with self.fault("sigkill of all coordinators", out=nodes, doomed=nodes, crashed=nodes):
+            self.farm.send(pids, signal.SIGKILL)
+            stall.join()
+            for node in nodes:
+                self.farm.restart(node, "--no-wait")
 
     def keep_drained(self, draw):
         """Nodes are tried until one can be emptied. It is left so for a few seconds of other people's launches and moves."""

@@ -13,9 +13,14 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/ptrace.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/timerfd.h>
 #include <sys/un.h>
 #include <sys/wait.h>
 #include <time.h>
@@ -610,17 +615,203 @@ static void run_contend(char** unused) {
   leave(0);
 }
 
+static int open_in_work(const char* file, int flags) {
+  char path[256];
+  snprintf(path, sizeof path, "%s/%s", getenv("WORK"), file);
+  const int fd = open(path, flags | O_CREAT, 0666);
+  if (fd < 0) {
+    say("failed 0 open %d", errno);
+    leave(9);
+  }
+  return fd;
+}
+
+// A habit may name a kind of lock: flock, record or description.
+static int set_lock(int fd, const char* habit, int wanted) {
+  const struct flock range = {.l_type = wanted ? F_WRLCK : F_UNLCK};
+  if (strstr(habit, "flock")) {
+    struct statx status;
+    if (flock(fd, wanted ? LOCK_EX : LOCK_UN) != 0) return 0;
+    // NFS learns a file's size anew when it grants a lock, and the rig's mount does not.
+    if (wanted) statx(fd, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status);
+    return 1;
+  }
+  if (strstr(habit, "record")) return fcntl(fd, F_SETLKW, &range) == 0;
+  return !strstr(habit, "description") || fcntl(fd, F_OFD_SETLKW, &range) == 0;
+}
+
+// append HABIT COUNT: a habit with "keep" opens the log once, and one with "late" sets O_APPEND afterwards.
+static void run_append(char** arguments) {
+  const char* habit = arguments[0];
+  hello();
+  for (int k = 1, fd = -1; k <= atoi(arguments[1]); ++k) {
+    char text[96];
+    if (fd < 0) {
+      fd = open_in_work("log", O_WRONLY | (strstr(habit, "late") ? 0 : O_APPEND));
+      if (strstr(habit, "late") && fcntl(fd, F_SETFL, O_APPEND) != 0) leave(9);
+    }
+    int is_written = set_lock(fd, habit, 1) && write_all(fd, text, sprintf(text, "%s %d\n", name, k)) &&
+                     set_lock(fd, habit, 0);
+    if (is_written && (!strstr(habit, "keep") || k == atoi(arguments[1]))) {
+      is_written = close(fd) == 0;
+      fd = -1;
+    }
+    if (!is_written) {
+      say("failed %d %d", k, errno);
+      leave(9);
+    }
+    say("wrote %d", k);
+    nap(120);
+  }
+  leave(0);
+}
+
+// number HABIT COUNT: takes the next number from a file, under a lock on another.
+static void run_number(char** arguments) {
+  const char* habit = arguments[0];
+  hello();
+  for (int k = 1, lock = -1; k <= atoi(arguments[1]); ++k) {
+    char text[16] = {0};
+    if (lock < 0) lock = open_in_work("lock", O_RDWR);
+    if (!set_lock(lock, habit, 1)) leave(9);
+    const int fd = open_in_work("number", O_RDWR);
+    if (read(fd, text, 8) < 0) leave(9);
+    const int number = atoi(text) + 1;
+    nap(60);
+    if (pwrite(fd, text, sprintf(text, "%08d", number), 0) != 8 || close(fd) != 0) leave(9);
+    if (strstr(habit, "keep")) {
+      if (!set_lock(lock, habit, 0)) leave(9);
+    } else {
+      if (close(lock) != 0) leave(9);
+      lock = -1;
+    }
+    say("took %d", number);
+    nap(250);
+  }
+  leave(0);
+}
+
+// scribe SEED: changes a file of its own at random, and a copy in memory likewise. The copy is then saved
+// beside it.
+static void run_scribe(char** arguments) {
+  enum { most = 1 << 16, piece = 3000 };
+  static char copy[most + piece], seen[most + piece + 1];
+  char file[96];
+  const int fd = open_in_work(name, O_RDWR);
+  long size = 0, offset = 0;
+  srand(atoi(arguments[0]));
+  hello();
+  for (int step = 1; step <= 50; ++step) {
+    const int way = offset < most ? rand() % 5 : 2, length = 1 + rand() % piece;
+    const long place = way < 2 ? offset : rand() % most;
+    if (way == 4) {
+      if (ftruncate(fd, size = place) != 0) leave(9);
+      memset(copy + size, 0, sizeof copy - size);
+    } else {
+      memset(copy + place, 'A' + step, length);
+      if (way == 2 && lseek(fd, place, SEEK_SET) != place) leave(9);
+      if ((way == 3 ? pwrite(fd, copy + place, length, place) : write(fd, copy + place, length)) != length)
+        leave(9);
+      if (way != 3) offset = place + length;
+      if (size < place + length) size = place + length;
+    }
+    nap(80);
+    if (rand() % 3 != 0) continue;
+    const long got = pread(fd, seen, sizeof seen, 0), at = lseek(fd, 0, SEEK_CUR);
+    if (got < 0 || at < 0) leave(9);
+    if (got != size || at != offset || memcmp(seen, copy, size) != 0)
+      say("wrong file at step %d it has %ld bytes and offset %ld, for %ld and %ld", step, got, at, size,
+          offset);
+    say("checked file");
+  }
+  sprintf(file, "%s.copy", name);
+  const int other = open_in_work(file, O_WRONLY);
+  leave(write_all(other, copy, size) ? 0 : 9);
+}
+
+static double monotonic(void) {
+  struct timespec time;
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return time.tv_sec + time.tv_nsec / 1e9;
+}
+
+// A timerfd and a POSIX timer each expire once, and not early.
+static void run_time(char** unused) {
+  const struct itimerspec soon = {.it_value = {0, 20000000}};
+  struct pollfd ready = {timerfd_create(CLOCK_MONOTONIC, 0), POLLIN};
+  timer_t timer;
+  catch (SIGALRM);
+  if (ready.fd < 0 || timer_create(CLOCK_MONOTONIC, NULL, &timer) != 0) leave(9);
+  hello();
+  for (int round = 1; round <= 200; ++round) {
+    const double began = monotonic();
+    uint64_t expirations = 0;
+    if (timerfd_settime(ready.fd, 0, &soon, NULL) != 0 || timer_settime(timer, 0, &soon, NULL) != 0) leave(9);
+    for (int tries = 0; tries < 100 && !expirations; ++tries) {
+      if (poll(&ready, 1, 100) == 1 && read(ready.fd, &expirations, 8) != 8) leave(9);
+    }
+    const double took = monotonic() - began;
+    for (int tries = 0; tries < 1000 && received[SIGALRM] < round; ++tries) nap(10);
+    if (expirations != 1 || received[SIGALRM] != round || took < 0.0199) {
+      say("wrong timer round %d had %d expirations and %d signals after %.4f s", round, (int)expirations,
+          received[SIGALRM] - round + 1, took);
+      break;
+    }
+  }
+  say("checked timer");
+  leave(0);
+}
+
+static pthread_mutex_t* shared_mutex(void) {
+  const int fd = open_in_work("mutex", O_RDWR);
+  if (ftruncate(fd, 4096) != 0) leave(9);
+  void* page = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+  if (page == MAP_FAILED) leave(9);
+  return page;
+}
+
+// It ends with the mutex still locked, if its node does not end first.
+static void run_own(char** unused) {
+  pthread_mutex_t* mutex = shared_mutex();
+  pthread_mutexattr_t kind;
+  pthread_mutexattr_init(&kind);
+  pthread_mutexattr_setpshared(&kind, PTHREAD_PROCESS_SHARED);
+  pthread_mutexattr_setrobust(&kind, PTHREAD_MUTEX_ROBUST);
+  hello();
+  if (pthread_mutex_init(mutex, &kind) != 0 || pthread_mutex_lock(mutex) != 0) leave(9);
+  say("locked");
+  nap(4000);
+  leave(0);
+}
+
+static void run_succeed(char** unused) {
+  pthread_mutex_t* mutex = shared_mutex();
+  int result = EBUSY;
+  hello();
+  for (int k = 0; k < 50 && (result = pthread_mutex_trylock(mutex)) == EBUSY; ++k) nap(100);
+  say("tried %s", result ? strerrorname_np(result) : "0");
+  leave(0);
+}
+
+static void run_trace(char** unused) {
+  hello();
+  say("traced %d", ptrace(PTRACE_TRACEME, 0, 0, 0) == 0 ? 0 : errno);
+  leave(0);
+}
+
 int main(int count, char** words) {
   static const struct {
     const char* name;
     void (*run)(char**);
   } modes[] = {
-      {"receive", run_receive}, {"send", run_send},       {"work", run_work},   {"hop", run_hop},
-      {"tick", run_tick},       {"reap", run_reap},       {"nap", run_nap},     {"orphan", run_orphan},
-      {"groups", run_groups},   {"churn", run_churn},     {"write", run_write}, {"lines", run_lines},
-      {"pour", run_pour},       {"drink", run_drink},     {"hold", run_hold},   {"leave", run_leave},
-      {"keep", run_keep},       {"outlive", run_outlive}, {"serve", run_serve}, {"call", run_call},
-      {"talk", run_talk},       {"swell", run_swell},     {"span", run_span},   {"contend", run_contend}};
+      {"receive", run_receive}, {"send", run_send},       {"work", run_work},     {"hop", run_hop},
+      {"tick", run_tick},       {"reap", run_reap},       {"nap", run_nap},       {"orphan", run_orphan},
+      {"groups", run_groups},   {"churn", run_churn},     {"write", run_write},   {"lines", run_lines},
+      {"pour", run_pour},       {"drink", run_drink},     {"hold", run_hold},     {"leave", run_leave},
+      {"keep", run_keep},       {"outlive", run_outlive}, {"serve", run_serve},   {"call", run_call},
+      {"talk", run_talk},       {"swell", run_swell},     {"span", run_span},     {"contend", run_contend},
+      {"append", run_append},   {"number", run_number},   {"scribe", run_scribe}, {"time", run_time},
+      {"own", run_own},         {"succeed", run_succeed}, {"trace", run_trace}};
   if (count < 5) return 2;
   snprintf(name, sizeof name, "%s", words[2]);
   snprintf(parent, sizeof parent, "%s", words[3]);

@@ -153,3 +153,11 @@ def no_work_nodes_hold_nothing(story, findings):
             is_whole = len(job.processes) == 4 and all(process.said("exit") for process in job.processes.values())
             findings.expect(145, is_whole and rows[0].get("status") == 0 and "node failure" not in rows[0].get("notices", ""),
                             f"{job}: node {job.facts['workless']} took no work, and was switched off under it. Its record is {rows[0]}")
+
+
+@judge(61)
+def vandals_harm_only_themselves(story, findings):
+    for call in story.of_kind("beside a vandal"):
+        if not story.faults_in(call.start - 2, call.end):
+            findings.expect(61, call.status == 0 and [line for _, line in call.out] == ["served"],
+                            f"{call} gave {call.status}, beside a stranger's {call.facts['way']} messages to node {call.facts['via']}. {call.complaints}")
