@@ -234,7 +234,6 @@ Outcome<> write_plan(const Folder& folder, const LocalPlan& plan) {
     files[etcd_member(i).config_name()] =
         etcd_config(i, "unix://" + etcd_member(i).socket_name(), peer_urls).dump(2);
 
-  for (const Server old : folder.planned()) fs::remove(folder.secret(old.config_name()), ignored);
   const auto rest = fmt::format("transport = \"{}\"\nfaults = \"faults\"\n\n[etcd]\nendpoints = {}\n",
                                 plan.transport, Json(endpoints).dump());
   for (Server node{Server::Kind::node, 1}; node.number <= plan.nodes; ++node.number)
@@ -242,7 +241,12 @@ Outcome<> write_plan(const Folder& folder, const LocalPlan& plan) {
         node_config(node, fmt::format("{}:{}", *host, local_ports + node.number),
                     (*own)[node] + settings_for(plan.places) + lease_setting(plan.lease_ms) +
                         settings_for(plan.room, node, plan.nodes) + rest);
-  return write_all(folder, files);
+  // Nothing is removed until all is written, since a folder with no plan is taken for a new cluster's.
+  if (auto written = write_all(folder, files); !written) return written;
+  for (const Server old : folder.planned()) {
+    if (!files.contains(old.config_name())) fs::remove(folder.secret(old.config_name()), ignored);
+  }
+  return {};
 }
 
 Outcome<> write_plan(const fs::path& parent, const FarmPlan& plan) {
