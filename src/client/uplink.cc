@@ -184,7 +184,7 @@ void Uplink::tick() {
 bool Uplink::is_said_to_be_down() {
   const auto witness = dialer_.connect({.avoid = {node_}, .timeout = dial_timeout});
   if (!witness || witness->node == node_) return false;
-  const auto nodes = list_nodes(*witness->channel, dial_timeout);
+  const auto nodes = list_nodes(*witness->channel, dial_timeout + dialer_.round_trip());
   if (!nodes) return false;
   const auto row = std::ranges::find(*nodes, node_, &NodeRow::node);
   return row == nodes->end() || !is_in_view(*row);

@@ -7,8 +7,9 @@ namespace {
 
 using client::ClientToken;
 
-// A connection can break with both its ends alive. The client then has a second to attach again. It needs the
-// ledger for that, so we look twice: if the ledger was holding it up, our first look is held up too.
+// A connection can break with both its ends alive. The client then has a second to attach again, and its
+// round trips. It needs the ledger for that, so we look twice: if the ledger was holding it up, our first
+// look is held up too.
 constexpr Duration first_look = 700ms, second_look = 300ms;
 // A look that ends this late shows a stall, after which the client may have to find a node again.
 constexpr Duration late_look = 250ms, look_after_stall = 2s;
@@ -191,7 +192,7 @@ void AttachedClients::stand_by(const Session& session, const client::StandBy& re
       if (vacancy.job.id != job || !std::exchange(vacancy.is_excused, false)) continue;
       vacancy.fell_silent = session.was_given_up() && !has_witness(vacancy.job);
       vacancy.looks = 0;
-      vacancy.look_again(node_.timers().now(), first_look);
+      vacancy.look_again(node_.timers().now(), first_look + session.time_to_call);
     }
   });
 }
@@ -298,7 +299,7 @@ void AttachedClients::vacate(const Session& session) {
   retiring_.erase(&session);
   const auto attachment = attachments_.extract(&session);
   if (!attachment) return;
-  add_vacancy(attachment.mapped()->job, session.was_given_up(), first_look);
+  add_vacancy(attachment.mapped()->job, session.was_given_up(), first_look + session.time_to_call);
 }
 
 // The client's own node may be dead, or about to be declared so. If it is not, it will have acted before we
@@ -378,7 +379,7 @@ void AttachedClients::send_away_if_draining() {
     attachment->sent_away = std::make_unique<Timer>(
         node_.timers(),
         std::bind_front(&AttachedClients::leave_behind, this, std::cref(*session), std::ref(*attachment)));
-    attachment->sent_away->set(leaving_patience);
+    attachment->sent_away->set(leaving_patience + session->time_to_call);
   }
 }
 

@@ -1,5 +1,6 @@
 #include "daemon/socket_line.h"
 
+#include "net/dialer.h"
 #include "net/socket.h"
 
 namespace vproc {
@@ -52,11 +53,13 @@ class SocketLine final : public ClientLine, private net::Connection::Owner {
 
 Session& open_session(Sessions& sessions, std::shared_ptr<net::Connection> connection, net::Identity identity,
                       Restrictions restrictions) {
+  const Duration round_trip = net::round_trip_of(connection->channel().fd());
   auto owner = std::make_unique<SocketLine>(std::move(connection));
   SocketLine& line = *owner;
   const auto session =
       sessions.open({identity.uid, identity.gid, std::move(identity.groups)}, std::move(owner));
   session.lock()->restrictions = std::move(restrictions);
+  session.lock()->time_to_call = net::round_trips_to_call * round_trip;
   line.bind(session);
   return *session.lock();
 }

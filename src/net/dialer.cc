@@ -44,8 +44,11 @@ class Dialer::Search {
   Search(Dialer& dialer, const DialOptions& options) : dialer_(dialer), options_(options) {}
 
   tl::expected<Dialed, Refusal> run() {
-    const Instant deadline = now() + options_.timeout;
-    for (bool first = true; !found_ && (first || (now() < deadline && !must_yield())); first = false) {
+    const Instant began = now();
+    const auto has_time = [&] {
+      return now() < began + options_.timeout + round_trips_to_call * dialer_.round_trip_;
+    };
+    for (bool first = true; !found_ && (first || (has_time() && !must_yield())); first = false) {
       if (untried_.empty()) {
         // A node that is running may soon be ready, but if all have gone, waiting would not help.
         if (!first && ((calls_.empty() && !worth_retrying_) || is_refused())) break;
@@ -141,6 +144,8 @@ class Dialer::Search {
 
   // A node says nothing after its welcome until it is asked, so no frame can be lost here.
   void hear(Dialed& call) {
+    if (const Duration measured = round_trip_of(call.channel->fd()); measured != Duration::zero())
+      dialer_.round_trip_ = measured;
     std::optional<Reception> reception;
     call.channel->flush();
     const bool open =

@@ -13,10 +13,13 @@
 
 namespace vproc::net {
 
+// To connect, shake hands, say hello and make a first request, with one to spare.
+inline constexpr int round_trips_to_call = 5;
+
 struct DialOptions {
   std::optional<NodeId> node;  // Only this one will do.
   std::vector<NodeId> avoid;   // Tried last.
-  Duration timeout = 10s;
+  Duration timeout = 10s;      // Beyond the round trips that a call takes.
   bool wants_passport = false;
   int yield_to = -1;  // The search is given up as soon as this descriptor can be read.
 };
@@ -38,6 +41,7 @@ class Dialer {
   // For a node that has joined or moved since the passport was made. False if that address is no news.
   bool learn_address(NodeId node, const std::string& address);
   const Directory& directory() const { return directory_; }
+  Duration round_trip() const { return round_trip_; }  // To the machine that last answered.
   bool has_passport_from_node() const { return is_passport_from_node_; }
 
  private:
@@ -49,6 +53,7 @@ class Dialer {
   std::optional<Passport> passport_;
   std::map<NodeId, std::string> learned_;
   bool is_passport_from_node_ = false;
+  Duration round_trip_{};
 };
 
 }  // namespace vproc::net

@@ -155,6 +155,13 @@ bool never_got_through(int fd) {
   return info.tcpi_rtt == 0 || info.tcpi_retransmits != 0;
 }
 
+Duration round_trip_of(int fd) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (::getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  return std::min<Duration>(1us * info.tcpi_rtt, 2s);
+}
+
 void make_patient(int fd) {
   constexpr int most_probes = 127;
   for (const auto [level, name, value] : {std::array{+IPPROTO_TCP, TCP_USER_TIMEOUT, 0},

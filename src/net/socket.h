@@ -47,6 +47,9 @@ bool is_getting_through(int fd);
 void keep_warm(const Fd& socket);
 // For a TCP connection that has ended: whether it was never made, or its last bytes never arrived.
 bool never_got_through(int fd);
+// As the kernel has measured it, so a stalled process at either end adds nothing. It is 2 s at most, and 0
+// for a Unix socket or one that has had no answer.
+Duration round_trip_of(int fd);
 
 // For a TCP connection that must outlast a broken link, or a peer that reads nothing. The kernel no longer
 // gives it up within seconds, and probes the other machine while it is idle.
