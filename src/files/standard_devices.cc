@@ -278,6 +278,10 @@ bool StandardDevices::is_pipe(Channel channel) const {
   return S_ISFIFO(state_->device(channel).descriptor.type());
 }
 
+bool StandardDevices::is_file(Channel channel) const {
+  return S_ISREG(state_->device(channel).descriptor.type());
+}
+
 bool StandardDevices::lead_to_one_place(Channel first, Channel second) const {
   const auto& one = state_->device(first);
   const auto& other = state_->device(second);

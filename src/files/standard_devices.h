@@ -38,6 +38,7 @@ class StandardDevices : public ClientDevices {
   OrErrno<std::uint64_t> seek(std::int64_t offset, int whence) override;
   OrErrno<std::string> look(const FileCall& call) override;
   bool is_pipe(Channel channel) const override;
+  bool is_file(Channel channel) const override;
   bool lead_to_one_place(Channel first, Channel second) const override;
   Instant now() const override;
   bool is_terminal(Channel channel) const override;

@@ -30,7 +30,10 @@ class ClientStreams::Home {
       if (!request || request->channel > Channel::terminal) return false;
       serve(item.from, *request);
     }
-    send_frame();  // Before the devices are written, so that the processes go on meanwhile.
+    for (Place& place : places_) {
+      if (place.is_file) flush(place);
+    }
+    send_frame();  // Before pipes and terminals are written, so that the processes go on meanwhile.
     flush();
     if (has_made_room()) wake_all();
     send_frame();
@@ -66,6 +69,15 @@ class ClientStreams::Home {
     std::deque<Output> output;
     std::size_t queued = 0;
     bool was_full = false;  // A writer has been told to wait.
+    bool is_file = false;
+    std::uint64_t passed = 0;  // All that has left the queue.
+  };
+  // Invariant: nothing is answered while a regular file lacks output that came before it. So the job finds
+  // its output there, and a write that the file refuses fails before its process does anything else.
+  struct Unsent {
+    FrameFromClient item;
+    std::optional<Channel> written;          // By the request that it answers.
+    std::array<std::uint64_t, 4> awaited{};  // Of each place's `passed`.
   };
   // A node's requests that follow our answer to this one were made after that time.
   struct Probe {
@@ -109,11 +121,12 @@ class ClientStreams::Home {
     if (fresh && has_read && !devices_.is_terminal(request.channel)) ++reads_.by_node[from];
     if (request.repeats) given.loan.clear();  // A loan is the node's that asked first.
     if (fresh && !request.repeats) lend(from, request, given);
-    if (std::holds_alternative<Write>(request.operation)) given.credit = credit();
+    const bool is_write = std::holds_alternative<Write>(request.operation);
+    if (is_write) given.credit = credit();
     if (request.repeats) kept_.try_emplace(*request.repeats, fresh ? given : *earlier);
     if (!request.repeats) asker.answers[request.token] = given;
     const Answer& answer = given;
-    tell(from, Reply{request.token, answer});
+    tell(from, Reply{request.token, answer}, is_write ? std::optional(request.channel) : std::nullopt);
     if (!fresh) RARE("streams: the client answers a repeated request");
     if (!answer.is_wait()) return;
     if (fresh) {
@@ -350,6 +363,7 @@ class ClientStreams::Home {
     if (place.output.empty() || place.output.back().channel != channel) place.output.push_back({channel});
     place.output.back().bytes.push(data);
     place.queued += data.size();
+    place.is_file = devices_.is_file(channel);
   }
 
   Place& place_of(Channel channel) {
@@ -382,6 +396,7 @@ class ClientStreams::Home {
       if (!written) error = written.error();
       const std::size_t gone = written.value_or(bytes.size());
       place.queued -= gone;
+      place.passed += gone;
       bytes.drop(gone);
       if (bytes.empty()) place.output.pop_front();
     }
@@ -455,18 +470,43 @@ class ClientStreams::Home {
     for (const Incarnation node : std::exchange(waiting_, {})) tell(node, std::nullopt);
   }
 
-  void tell(Incarnation node, std::optional<Reply> reply) {
-    Writer out(frame_);
-    out(FrameFromClient{node, std::move(reply)});
-    if (frame_.size() >= chunk_size) send_frame();
+  void tell(Incarnation node, std::optional<Reply> reply, std::optional<Channel> written = std::nullopt) {
+    Unsent& next = unsent_.emplace_back(Unsent{{node, std::move(reply)}, written});
+    std::ranges::transform(places_, next.awaited.begin(), [](const Place& place) {
+      return place.is_file ? place.passed + place.queued : 0;
+    });
+    fill_frame();
+  }
+
+  void fill_frame() {
+    while (!unsent_.empty() &&
+           std::ranges::equal(places_, unsent_.front().awaited, std::greater_equal(), &Place::passed)) {
+      Unsent next = std::move(unsent_.front());
+      unsent_.pop_front();
+      if (next.item.reply) add_failure_of_files(next.item.reply->answer, next.written);
+      Writer out(frame_);
+      out(next.item);
+      if (frame_.size() >= chunk_size) send_(std::exchange(frame_, {}));
+    }
+  }
+
+  void add_failure_of_files(Answer& answer, std::optional<Channel> written) {
+    for (const Channel channel : {Channel::output, Channel::error}) {
+      if (error_of(channel) == 0 || !devices_.is_file(channel)) continue;
+      if (written == channel && answer.count != 0)
+        answer = {.error = error_of(channel), .credit = answer.credit};
+      if (answer.credit) answer.credit = {.is_closed = true};
+    }
   }
 
   void send_frame() {
+    fill_frame();
     if (!frame_.empty()) send_(std::exchange(frame_, {}));
   }
 
   ClientDevices& devices_;
   std::function<void(std::string)> send_;
+  std::deque<Unsent> unsent_;
   std::string frame_;
   absl::btree_map<Incarnation, Asker> askers_;
   absl::btree_map<RequestName, Answer>

@@ -49,6 +49,7 @@ class ClientDevices {
   virtual OrErrno<std::string> look(const FileCall& /*call*/) { return tl::unexpected(ESPIPE); }
 
   virtual bool is_pipe(Channel /*channel*/) const { return false; }
+  virtual bool is_file(Channel /*channel*/) const { return false; }  // A regular one.
   virtual bool lead_to_one_place(Channel /*first*/, Channel /*second*/) const { return true; }
   virtual Instant now() const { return {}; }  // By a clock that runs on while the client is stopped.
 

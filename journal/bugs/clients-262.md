@@ -1,0 +1,9 @@
+# clients-262: a write that has returned can still be refused by the client's disk
+
+A user sees: with `vp run -c 'cat part && rm part' >whole`, if the disk fills within the last megabyte of a large part, `cat` succeeds and the part is removed. So it is for a shell's `echo`. `vp run` says that output was lost, and gives 1.
+
+**Found by** reading, while [clients-261](clients-261.md) was fixed.
+
+**Cause.** A shell's writes, and those of a program that writes much, [return before they reach the client](../../docs/write-behind.md). The next command waits until the client has answered them, but goes on whatever became of them.
+
+**Still open.** The contract lets such a write fail late, but also says that this command never loses both. The case `part-is-kept-if-the-clients-disk-fills-as-it-is-copied` shows it.
