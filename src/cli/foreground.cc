@@ -11,6 +11,7 @@
 #include "base/invariant.h"
 #include "cli/report.h"
 #include "cli/table.h"
+#include "client/lost_start.h"
 #include "files/descriptor.h"
 
 namespace vproc::cli {
@@ -464,6 +465,7 @@ int start_detached(client::StartJob request) {
   std::optional<Answer<Status>> answer;
   int refusals = 0;
   bool may_have_begun = false;
+  NodeId asked{};
   const auto send = [&] {
     const Answer<client::Done> may_start = cluster.call(client::MayStart{});
     may_have_begun = !is_refusal(may_start);
@@ -471,6 +473,8 @@ int start_detached(client::StartJob request) {
       answer = tl::unexpected(may_start.error());
       return;
     }
+    request.client = client::ClientToken{client::random_name()};
+    asked = cluster.node();
     cluster.start(
         request,
         [&](const client::JobEvent& event) {
@@ -482,7 +486,15 @@ int start_detached(client::StartJob request) {
   for (send(); !job;) {
     if (!answer) cluster.wait();
     if (!answer || job) continue;
-    const client::Failure failure = answer->error();
+    client::Failure failure = answer->error();
+    if (may_have_begun && failure.error == Error::outcome_unknown && !cluster.is_out_of_touch()) {
+      const auto found = client::find_lost_start(cluster, asked, request.client);
+      if (found && *found) {
+        job = {(*found)->id, request.grace, (*found)->output};
+        break;
+      }
+      if (found) failure.error = Error::unavailable;
+    }
     if (failure.error != Error::unavailable || ++refusals > max_refusals) {
       return report(failure, may_have_begun && failure.error == Error::outcome_unknown
                                  ? "the job may have begun"

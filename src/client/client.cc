@@ -41,6 +41,7 @@ NodeId Client::node() const { return uplink_->node(); }
 boost::asio::io_context& Client::loop() { return uplink_->loop(); }
 void Client::wait() { uplink_->loop().run_one(); }
 void Client::move_on() { uplink_->move_on(); }
+bool Client::move_to(NodeId node) { return uplink_->move_to(node); }
 bool Client::is_out_of_touch() const { return uplink_->is_out_of_touch(); }
 void Client::yield_to(int fd) { uplink_->yield_to(fd); }
 bool Client::send(std::string_view frame) { return uplink_->send(frame); }

@@ -82,6 +82,15 @@ struct StartJob {
   std::uint32_t attempt = 1;
 };
 
+// For a client that has lost the answer to a detached StartJob, and asks the same node. Once that has said
+// yes, the job is either listed, with the client's token as its attachment's `session`, or will never begin.
+struct SettleStart {
+  static constexpr std::string_view name = "settle run";
+  using Reply = bool;  // False from any other node.
+  NodeId node{};
+  ClientToken client{};
+};
+
 // Takes the job over from its last client, and is answered as StartJob is. Repeat it after `unavailable`.
 struct AttachJob {
   static constexpr std::string_view name = "attach";

@@ -195,6 +195,15 @@ bool Uplink::has_input() const {
   return poll(&input, 1, 0) > 0;
 }
 
+bool Uplink::move_to(NodeId node) {
+  if (line_ && node == node_) return true;
+  auto dialed = dialer_.connect({.node = node, .timeout = dial_timeout});
+  if (!dialed) return false;
+  adopt(std::move(*dialed));
+  listener_.on_reconnect();
+  return true;
+}
+
 bool Uplink::move_on() {
   net::DialOptions wanted{.avoid = {node_}, .timeout = dial_timeout, .yield_to = yield_to_};
   for (const net::Dialed& left : former_) wanted.avoid.push_back(left.node);

@@ -32,6 +32,7 @@ class Uplink {
   bool send(std::string_view frame);  // False if it was dropped, since there is no line.
   bool has_input() const;
   bool move_on();  // False if no node answered.
+  bool move_to(NodeId node);
   void take_passport(std::string_view bytes);
   void keep_elsewhere(const std::string& frame);
   bool is_out_of_touch() const { return is_out_of_touch_; }

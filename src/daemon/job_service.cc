@@ -20,6 +20,7 @@ using namespace client;
 constexpr Duration ledger_patience = 10s;
 constexpr Duration longest_hold = 1s;  // Less than a client waits for the answer to a ping.
 constexpr Duration start_patience = 2s;
+constexpr std::size_t most_given_up = 256;
 constexpr std::string_view one_job = "a connection carries one job at a time";
 
 constexpr int cannot_run = 126;  // As a shell says of a command that it found.
@@ -92,6 +93,7 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
       collector_(node_.roster(), node_.timers(), node_.post(), ledger) {
   serve(sessions, &JobService::may_start);
   serve(sessions, &JobService::start);
+  serve(sessions, &JobService::settle_start);
   serve(sessions, &JobService::attach);
   serve(sessions, &JobService::resume);
   serve(sessions, &JobService::interrupt);
@@ -147,11 +149,17 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   if (const auto reason = reason_to_start_elsewhere()) return call.fail(Error::unavailable, *reason);
 
   const bool is_from_afar = session.is_remote() && request.launch.host != host_.name;
-  const auto job = create({session.caller(), request, "", usual_needs_}, is_from_afar);
+  const Starter starter{session.caller().uid, request.client};
+  if (std::ranges::count(given_up_, starter) != 0)
+    return call.fail(Error::refused, "its client has given it up");
+  auto job = create({session.caller(), request, "", usual_needs_}, is_from_afar);
   if (!job) return call.fail(job.error().error, job.error().message);
   if (request.detached) {
     const Attached attached{job->id, request.grace, job->output};
-    open(*job, std::nullopt, [=, this, place = request.place] { begin_detached(attached, place, call); });
+    job->client.session = static_cast<std::uint64_t>(request.client);
+    starting_.try_emplace(starter);
+    open(*job, std::nullopt,
+         [=, this, place = request.place] { begin_detached(attached, starter, place, call); });
     return;
   }
   const JobRecord record =
@@ -291,8 +299,10 @@ void JobService::begin(JobId job) {
 }
 
 // The client hears of the job only once this node's death could not harm it.
-void JobService::begin_detached(const Attached& job, PlacePolicy place, const ClientCall<StartJob>& call) {
-  const auto settled = [this, job, call](bool is_here, const std::string& reason) {
+void JobService::begin_detached(const Attached& job, Starter starter, PlacePolicy place,
+                                const ClientCall<StartJob>& call) {
+  const auto settled = [this, job, starter, call](bool is_here, const std::string& reason) {
+    if (const auto start = starting_.extract(starter); start && start.mapped()) start.mapped()->reply(true);
     if (is_here && !takes_work()) return call.fail(Error::refused, turn_back(job.job, reason));
     if (is_here) node_.kernel().let_go(job.job);
     if (!reason.empty()) {
@@ -305,6 +315,18 @@ void JobService::begin_detached(const Attached& job, PlacePolicy place, const Cl
   };
   if (place == PlacePolicy::here && takes_work()) return settled(true, "");
   send_off_.begin(job.job, settled);
+}
+
+void JobService::settle_start(Session& session, SettleStart request, const ClientCall<SettleStart>& call) {
+  if (request.node != node_.roster().here()) return call.reply(false);
+  const Starter starter{session.caller().uid, request.client};
+  if (const auto start = starting_.find(starter); start != starting_.end()) {
+    if (const auto earlier = std::exchange(start->second, call)) earlier->fail(Error::unavailable);
+    return;
+  }
+  given_up_.push_back(starter);
+  if (given_up_.size() > most_given_up) given_up_.pop_front();
+  call.reply(true);
 }
 
 // Ends a job that can run neither here nor elsewhere, and gives the reason for its user.

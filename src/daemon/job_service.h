@@ -40,6 +40,7 @@ class JobService {
     std::string home;  // The machine on which it was started. Empty for a first attempt.
     ProgramNeeds usual_needs;
   };
+  using Starter = std::pair<Uid, client::ClientToken>;
 
   std::optional<std::string> reason_to_start_elsewhere();
   void may_start(Session& session, client::MayStart request, const ClientCall<client::MayStart>& call);
@@ -54,8 +55,10 @@ class JobService {
   void begin(JobId job);
   void begin_again(JobId job);
   void begin_again_on(JobId job, NodeId node);
-  void begin_detached(const client::Attached& job, PlacePolicy place,
+  void begin_detached(const client::Attached& job, Starter starter, PlacePolicy place,
                       const ClientCall<client::StartJob>& call);
+  void settle_start(Session& session, client::SettleStart request,
+                    const ClientCall<client::SettleStart>& call);
   std::string turn_back(JobId job, const std::string& reason);
   bool takes_work() const;
   void attach(Session& session, client::AttachJob request, const ClientCall<client::AttachJob>& call);
@@ -83,6 +86,9 @@ class JobService {
   std::function<void(const Job&)> start_agent_ = [](const Job&) {};
   std::size_t starts_expected_ = 0;  // Of clients that were told that they may.
   Instant starts_expected_until_{};
+  // Detached starts that are under way, each with any question that awaits its end.
+  std::map<Starter, std::optional<ClientCall<client::SettleStart>>> starting_;
+  std::deque<Starter> given_up_;  // Their requests may still be on the way, on connections that were lost.
   Ledger& ledger_;
   Streams& streams_;
   ShellHost& shell_;

@@ -22,7 +22,7 @@ using WallTime = std::chrono::milliseconds;  // Since 1970. For people to read, 
 struct ClientAttachment {
   std::uint32_t sequence = 0;  // From 1.
   Incarnation node;            // no_node if the job is detached.
-  std::uint64_t session = 0;   // Tells apart that node's clients.
+  std::uint64_t session = 0;   // Tells apart that node's clients, or names who started a detached job.
   std::uint32_t toggles = 0;   // How often the client has said that it stops, or goes on again.
   std::string machine;         // Its own, if that is also its node's.
 

@@ -153,7 +153,8 @@ JobRecord Ledger::open(JobRecord job, std::optional<Attacher> client, std::funct
 
 JobRecord Ledger::attach(JobRecord known, std::optional<Attacher> client, std::function<void()> done) {
   constexpr std::uint32_t many_reconnections = 256;
-  known.client = {known.client.sequence + (client && client->takes_over ? many_reconnections : 1)};
+  known.client = {.sequence = known.client.sequence + (client && client->takes_over ? many_reconnections : 1),
+                  .session = known.is_opened() ? 0 : known.client.session};
   if (client) {
     known.client.node = parts_->context.roster.self();
     known.client.session = client->session;
