@@ -101,21 +101,6 @@ OrErrno<std::string> Descriptor::read(std::size_t limit, Until until) {
   return data;
 }
 
-std::string Descriptor::peek(std::size_t limit) const {
-  std::string data(limit, '\0');
-  ssize_t count = 0;
-  std::array<int, 2> copy{};
-  if (S_ISREG(type_)) {
-    count = pread(fd_, data.data(), limit, lseek(fd_, 0, SEEK_CUR));
-  } else if (S_ISFIFO(type_) && pipe2(copy.data(), O_CLOEXEC | O_NONBLOCK) == 0) {
-    const Descriptor read_end(copy[0]), write_end(copy[1]);
-    if (tee(fd_, write_end.fd(), limit, SPLICE_F_NONBLOCK) > 0)
-      count = ::read(read_end.fd(), data.data(), limit);
-  }
-  data.resize(std::max<ssize_t>(count, 0));
-  return data;
-}
-
 // What is read from a pipe cannot be put back.
 OrErrno<std::string> Descriptor::read_line_by_bytes(std::size_t limit) {
   std::string line;

@@ -36,9 +36,6 @@ class Descriptor {
 
   // EAGAIN where they would wait for another process. They do wait for a disk.
   OrErrno<std::string> read(std::size_t limit, Until until = Until::any);
-  // What a read would give, taking nothing. Empty if it would wait, or if this is not a regular file or a
-  // pipe.
-  std::string peek(std::size_t limit) const;
   OrErrno<std::size_t> write(std::string_view data);
   // For a RestOfWrite. One that has a gap, or that has been left for a minute, is dropped.
   void set_aside(std::uint64_t id, std::uint64_t offset, std::string_view data);

@@ -201,9 +201,9 @@ OrErrno<std::string> StandardDevices::read(Channel channel, std::size_t limit, U
   return state_->watch_if_blocked(device, Direction::in, device.descriptor.read(limit, until));
 }
 
+// Never of a pipe: another program might take what we had seen, and it would be read twice.
 std::string StandardDevices::peek(std::size_t limit) {
-  if (is_input_a_file()) return state_->look_ahead(limit).value_or("");
-  return state_->device(Channel::input).descriptor.peek(limit);
+  return is_input_a_file() ? state_->look_ahead(limit).value_or("") : "";
 }
 
 OrErrno<bool> StandardDevices::probe(Channel channel) {
