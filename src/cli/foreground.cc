@@ -460,6 +460,7 @@ int start_detached(client::StartJob request) {
   if (const auto ready = prepare_output(request); !ready) return complain(final_no, ready.error());
   client::Client& cluster = **connected;
   request.detached = true;
+  request.layout.kinds[0] = ClientLayout::Kind::null;
 
   std::optional<client::Attached> job;
   std::optional<Answer<Status>> answer;
