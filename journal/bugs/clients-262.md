@@ -7,3 +7,6 @@ A user sees: with `vp run -c 'cat part && rm part' >whole`, if the disk fills wi
 **Cause.** A shell's writes, and those of a program that writes much, [return before they reach the client](../../docs/write-behind.md). The next command waits until the client has answered them, but goes on whatever became of them.
 
 **Still open.** The contract lets such a write fail late, but also says that this command never loses both. The case `part-is-kept-if-the-clients-disk-fills-as-it-is-copied` shows it.
+
+No fix has been built. Every write to such a file could wait for its answer, but `vp run shot >log` would then make a round trip for each line, and a stopped client would hold up each `echo`.
+A write could instead be failed after the event, by ending its process, but the contract says only that later writes fail.

@@ -10,4 +10,4 @@ Two `vp run` read 20,000 tokens from one pipe, and between them got up to 36,384
 
 **Test.** `two-clients-take-each-token-of-one-input-once`.
 
-**Cost.** Each line that `vsh` reads from such a pipe takes a round trip to the client. A stdin that is a file is lent as before, and so are the job's own pipes.
+**Cost.** Each line that `vsh` reads from such a pipe takes a round trip to the client: 20,000 lines took 3 to 6 s on a busy machine, where they had taken 0.1 s. A stdin that is a file is lent as before, and so are the job's own pipes.
