@@ -3,14 +3,29 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 namespace vproc::shell {
 namespace {
 
-// Other pipes may be a job server's or a semaphore's, and other outputs are logs.
-bool is_watched(const Streams& streams, const Descriptors::Entry& entry) {
-  const std::uint32_t type = streams.type_of(entry.stream);
-  if (entry.fd == STDIN_FILENO) return entry.stream->is_readable() && (type == S_IFREG || type == S_IFIFO);
-  return type == S_IFREG && (entry.fd == STDOUT_FILENO || !entry.stream->is_writable());
+// A pipe whose two ends are both held is a job server's or a semaphore's.
+bool holds_write_end(const Descriptors& descriptors, const Stream& pipe) {
+  return std::ranges::any_of(descriptors.entries(), [&](const Descriptors::Entry& other) {
+    return other.stream->is_writable() && Streams::pipe_number(other.stream) == Streams::pipe_number(pipe);
+  });
+}
+
+// Other outputs than stdout are logs. What is read from a FIFO with a name is not counted.
+bool is_watched(const Streams& streams, const Descriptors& descriptors, const Descriptors::Entry& entry) {
+  const Stream& stream = entry.stream;
+  const std::uint32_t type = streams.type_of(stream);
+  if (entry.fd == STDIN_FILENO) return stream->is_readable() && (type == S_IFREG || type == S_IFIFO);
+  if (type == S_IFREG && (entry.fd == STDOUT_FILENO || !stream->is_writable())) return true;
+  if (!stream->is_readable() || entry.fd <= STDERR_FILENO) return false;
+  if (type == S_IFREG)
+    return stream != descriptors.get(STDOUT_FILENO) && stream != descriptors.get(STDERR_FILENO);
+  if (stream->kind() == Description::Kind::pipe) return !holds_write_end(descriptors, stream);
+  return stream->kind() == Description::Kind::client && type == S_IFIFO && !stream->is_writable();
 }
 
 }  // namespace
@@ -18,7 +33,7 @@ bool is_watched(const Streams& streams, const Descriptors::Entry& entry) {
 bool Rewind::mark(Streams& streams, Vproc& self, const Descriptors& descriptors,
                   std::vector<StreamMark>& marks) {
   for (const Descriptors::Entry& entry : descriptors.entries()) {
-    if ((!marks.empty() && entry.fd <= marks.back().fd) || !is_watched(streams, entry)) continue;
+    if ((!marks.empty() && entry.fd <= marks.back().fd) || !is_watched(streams, descriptors, entry)) continue;
     if (!io_) io_ = Io::mark(entry.stream);
     std::optional<IoResult> result = streams.poll(io_, self);
     if (!result) return false;
@@ -36,27 +51,37 @@ std::optional<bool> Rewind::put_back(Streams& streams, Vproc& self, const Descri
     const std::optional<IoResult> result = streams.poll(io_, self);
     if (!result) return std::nullopt;
     if (result->error != 0 || !mark.is_known) return false;
-    const Streams::UseBetween use = std::exchange(is_putting_back_, false)
-                                        ? Streams::UseBetween{}
-                                        : streams.use_between(mark.use, result->data, mark.attempt);
-    if (use.by_dead == 0) {
-      if (use.by_living != 0 && mark.fd == STDIN_FILENO) return false;  // The attempt may have moved since.
-      marks.pop_back();
-      continue;
+    if (std::exchange(is_putting_back_, false)) {
+      if (mark.has_attempt_moved && result->data == FileCall::has_more_in_it) return false;
+    } else if (!begin_putting_back(streams, stream, mark, *result)) {
+      return false;
     }
-    if (streams.type_of(stream) != S_IFREG) return false;
-    const bool is_input = mark.fd == STDIN_FILENO || !stream->is_writable();
-    if (use.is_shared) {
-      if (is_input) return false;
-      marks.pop_back();  // Another's output is there too, and stays.
-      continue;
-    }
-    is_putting_back_ = true;
-    if (is_input) {
-      io_ = Io::seek(stream, static_cast<std::int64_t>(mark.offset), SEEK_SET);
-    } else {
-      io_ = Io::on_file(stream, {FileCall::Kind::take_back, mark.offset, mark.offset + use.by_dead});
-    }
+    if (!is_putting_back_) marks.pop_back();
+  }
+  return true;
+}
+
+// False if it cannot be done. It starts no call if there is nothing to do.
+bool Rewind::begin_putting_back(const Streams& streams, const Stream& stream, const StreamMark& mark,
+                                const IoResult& now) {
+  const Streams::UseBetween use = streams.use_between(mark.use, now.data, mark.attempt);
+  const bool is_file = streams.type_of(stream) == S_IFREG;
+  const bool is_input = mark.fd != STDOUT_FILENO || !stream->is_writable();
+  const std::uint64_t used = mark.has_attempt_moved ? use.by_all : use.by_dead;
+  if (mark.has_attempt_moved) {
+    if (!is_file) return used == 0 && stream->kind() == Description::Kind::client;
+    if (now.count == mark.offset && (is_input || used == 0)) return true;
+    if (is_input && now.count != mark.offset + used) return false;
+  } else if (used == 0) {
+    return use.by_living == 0 || mark.fd != STDIN_FILENO;
+  }
+  if (!is_file) return false;
+  if (use.is_shared) return !is_input;  // Another's output is there too, and stays.
+  is_putting_back_ = true;
+  if (is_input) {
+    io_ = Io::seek(stream, static_cast<std::int64_t>(mark.offset), SEEK_SET);
+  } else {
+    io_ = Io::on_file(stream, {FileCall::Kind::take_back, mark.offset, mark.offset + used});
   }
   return true;
 }

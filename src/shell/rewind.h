@@ -1,7 +1,8 @@
 // Lets each attempt of `need --retry` find its streams as the first did, or tells that one cannot.
 //
-// A stream may be shared with processes that go on meanwhile. So it is touched only if a node that has died
-// has used it since the last attempt began, and nobody but that attempt has.
+// A stream may be shared with processes that go on meanwhile. So it is touched only if nobody but the last
+// attempt has used it. One that ran on one node can have done only what a dead node did. One that moved may
+// have done anything, and what it did through the kernel, at the stream's home, was not even counted.
 #pragma once
 
 #include "streams/streams.h"
@@ -15,6 +16,7 @@ struct StreamMark {
   std::uint64_t offset = 0;
   std::string use;
   std::uint32_t attempt = 0;  // Its PID.
+  bool has_attempt_moved = false;
 };
 
 // Its calls may be made twice, so it can be dropped, and begun again, whenever none is in flight.
@@ -29,6 +31,9 @@ class Rewind {
   bool holds_up() const { return io_.holds_up(); }
 
  private:
+  bool begin_putting_back(const Streams& streams, const Stream& stream, const StreamMark& mark,
+                          const IoResult& now);
+
   Io io_;
   bool is_putting_back_ = false;
 };

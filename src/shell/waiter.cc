@@ -176,6 +176,7 @@ void Retrier::run() {
     if (news && !*news) return;
     wish_.last_status = news ? (*news)->status : Status::exited(1);
     if (news) self_->add_usage((*news)->usage);
+    for (StreamMark& mark : wish_.marks) mark.has_attempt_moved = !news || (*news)->may_have_changed_room;
     wish_.attempt = 0;
     wish_.must_rewind = true;
   }

@@ -62,9 +62,13 @@ struct FileCall {
     write,     // All of `data`, at `offset`.
     truncate,  // To `size`.
     sync,
-    take_back,  // Cuts the file, and its offset, to `offset`, if both are at `size` and it does not append.
+    // Cuts the file, and its offset, to `offset`, if both are at `size` and it does not append. It fails if
+    // the writes were not made one after another.
+    take_back,
     set_aside,  // `data` is the part from `offset` on of the RestOfWrite whose ID is `size`.
   };
+  static constexpr std::string_view has_more_in_it = "more";  // So `take_back` has left the file as it was.
+
   Kind kind = Kind::describe;
   std::uint64_t offset = 0, size = 0;
   std::string data;

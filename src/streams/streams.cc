@@ -281,6 +281,7 @@ Streams::UseBetween Streams::use_between(std::string_view earlier, std::string_v
     if (node != parts_->roster.self())
       (parts_->roster.is_alive(node) ? use.by_living : use.by_dead) += count - before[node];
   }
+  use.by_all = all;
   // A client knows only the nodes.
   use.is_shared = after.run == 0 ? all != use.by_dead : after.family != family || after.run < all;
   return use;

@@ -107,7 +107,8 @@ class Streams {
   // and counts the bytes that they have written to a file.
   struct UseBetween {
     std::uint64_t by_dead = 0, by_living = 0;
-    bool is_shared = false;  // Not all of it was the doing of the process `family` and its descendants.
+    std::uint64_t by_all = 0;  // This node too.
+    bool is_shared = false;    // Not all of it was the doing of the process `family` and its descendants.
   };
   UseBetween use_between(std::string_view earlier, std::string_view later, std::uint32_t family) const;
 

@@ -165,6 +165,7 @@ struct Waited {
   Pid pid;
   Status status;
   Usage usage;
+  bool may_have_changed_room = false;  // It is a need, whose command may have run on more than one node.
 };
 
 enum class RunState : std::uint8_t { running, sleeping, stopped, zombie, queued };

@@ -248,7 +248,7 @@ bool reap(Process& process) {
   while (process.fuel > 0) {
     const Result<std::optional<Waited>> news = process.self.wait({.stopped = monitor, .continued = monitor});
     if (!news || !*news) return true;
-    const auto& [pid, status, usage] = **news;
+    const auto& [pid, status, usage, may_have_changed_room] = **news;
     if (usage != Usage{}) process.jobs().usage.add(usage);
     if (state.foreground != nullptr) charge_search(&state.foreground->job);
     if (state.foreground != nullptr && state.foreground->job.record(pid.number, status)) continue;

@@ -28,6 +28,7 @@ struct Child {
   std::uint8_t exit_signal = SIGCHLD;
   Duration born{};
   bool has_deposits = false;  // As a zombie: some subreaper may still have one.
+  bool may_have_changed_room = false;
 
   bool is_clone() const { return exit_signal != SIGCHLD && !has_execed; }  // An exec resets the signal.
   bool is_zombie() const { return news && news->is_final(); }

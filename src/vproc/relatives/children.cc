@@ -262,6 +262,7 @@ void Children::take(Resident& parent, const request::Report& report, NodeSet& un
   child.version = report.version;
   child.where = report.where;
   child.has_execed = report.has_execed;
+  child.may_have_changed_room |= report.leaves_its_room;
   child.regrouped_by = report.regrouped_by;
   parent.pv.left_orphans |= report.left_orphans;
   if (report.usage != Usage{}) parent.children->usage[child.pid.number] = report.usage;
@@ -361,6 +362,7 @@ Result<std::optional<Waited>> Children::wait(Resident& parent, const WaitFor& wh
 
   Entry& entry = **selected;
   Waited waited{entry.child.pid, *entry.child.news};
+  waited.may_have_changed_room = entry.child.may_have_changed_room;
   const auto usage = parent.children->usage.find(waited.pid.number);
   if (usage != parent.children->usage.end()) waited.usage = usage->second;
   if (what.peek) return waited;

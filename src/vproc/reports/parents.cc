@@ -50,6 +50,8 @@ request::Report Parents::describe(Resident& child) const {
   request::Report report{
       pv.pid, ++pv.report_version, pv.pgid, pv.sid, {roster_.self(), child.moving_to}, pv.changes, state};
   report.born = pv.born;
+  report.leaves_its_room =
+      report.where.is_moving() && child.is_tenant() && !child.extras->tenancy->is_on_its_way;
   if (child.changing_group) report.group_marks = child.presence[Resident::in_group]->marks;
   return report;
 }

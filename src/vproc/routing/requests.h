@@ -24,6 +24,7 @@ struct Report {
   Marks group_marks;            // While it changes group: its parent may fork into the new one.
   std::optional<UserIds> user;  // At its exit, if they are not the job's.
   Duration born{};
+  bool leaves_its_room = false;  // It is a need whose command has begun, and is about to move.
 };
 
 // Siblings that ended on one node in one round. A group signal makes most of them end so.

@@ -1,0 +1,21 @@
+# A frame under `need --retry` reads a list on descriptor 3, is moved, and is lost with its new node.
+# The next attempt gets the same list, or the job fails. Control: no node fails.
+cat >frame <<'END'
+#!/bin/bash
+scenes=$(cat <&3)
+[ $VP_ATTEMPT != 1 ] || { echo $$ >attempt; until [ -e go ]; do sleep 0.1; done; }
+echo "rendered $scenes"
+END
+chmod +x frame
+echo one two >list
+vp cluster up --nodes 7 --cores 2 --tag 3,5=render >/dev/null
+vp drain 5 >/dev/null
+start job env VP_NODE=1 vp run --place here -c 'need -t render --retry 1 ./frame 3<list >result; exit'
+await test -s attempt
+vp undrain 5 >/dev/null
+vp migrate "$(cat attempt)" 5
+trigger vp cluster restart 5 >/dev/null
+touch go
+finish job 20
+[[ $status != 0 && $status != none ]] && ! control || [ "$(paste -sd' ' result)" = 'rendered one two' ] ||
+	fail "the result is '$(paste -sd' ' result)'; $seen"
