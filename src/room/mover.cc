@@ -11,6 +11,7 @@ namespace vproc::room {
 namespace {
 
 constexpr std::size_t most_newcomers = 256;  // Tenants that are forked here while the others leave.
+constexpr Duration retreat_period = 20ms, retreat_patience = 10s;
 
 MoveResult refusal(std::string reason, Error error = Error::refused) {
   return tl::unexpected(MoveError{error, std::move(reason)});
@@ -19,7 +20,12 @@ MoveResult refusal(std::string reason, Error error = Error::refused) {
 }  // namespace
 
 Mover::Mover(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Holds& holds)
-    : roster_(roster), post_(post), kernel_(kernel), holds_(holds), step_timer_(timers, [this] {
+    : roster_(roster),
+      timers_(timers),
+      post_(post),
+      kernel_(kernel),
+      holds_(holds),
+      step_timer_(timers, [this] {
         for (const HoldId id : std::exchange(due_, {})) step(id);
       }) {
   post.on<NoRoom>([this](Incarnation, NoRoom answer) {
@@ -69,10 +75,13 @@ bool Mover::would_outgrow(const Hold& hold) const {
   return sum > largest && sum > hold.amount.memory;
 }
 
-void Mover::move(HoldId id, NodeId to, bool force, Done done) {
+void Mover::move(HoldId id, NodeId to, bool force, Done done, Pid named) {
   const Hold* hold = holds_.find(id);
   if (hold == nullptr || !hold->awaited.empty()) return done(std::nullopt);
-  Move move{.reach = {.node = to, .tags = inner_tags(*hold)}, .force = force, .done = std::move(done)};
+  Move move{.reach = {.node = to, .tags = inner_tags(*hold)},
+            .force = force,
+            .done = std::move(done),
+            .named = named};
   if (to == no_node && (hold->demand.reach.machine || is_tied(*hold))) move.reach.machine = roster_.machine();
   begin(id, std::move(move));
   ask(id);
@@ -147,6 +156,7 @@ void Mover::step(HoldId id) {
                     refusal(fmt::format("process {} of its need: {}", pid.number, why.reason), why.error));
     }
     if (result && !is_trial) ++going.moved;
+    going.has_named_left |= result && !is_trial && pid == going.named;
     due_.push_back(id);
     step_timer_.set_within(result ? 0ms : 1ms);  // A tenant that is ending may take a moment to go.
   };
@@ -158,7 +168,23 @@ void Mover::finish(HoldId id, const MoveResult& result) {
   if (move.to != Incarnation{})
     post_.send(move.to, Settle{id, !result && move.moved > 0 && !move.is_return, result.has_value()});
   holds_.settle(id, roster_.self());
-  move.done(result);
+  if (result || !move.has_named_left) return move.done(result);
+  retreats_.push_back({move, result, timers_.now() + retreat_patience});
+  review_retreats();
+}
+
+// A tenant that does not come back has moved, and shares the fate of its destination.
+void Mover::review_retreats() {
+  for (Retreat& retreat : std::exchange(retreats_, {})) {
+    if (kernel_.find(retreat.move.named) != nullptr) {
+      retreat.move.done(retreat.failure);
+    } else if (!roster_.is_alive(retreat.move.to) || timers_.now() >= retreat.until) {
+      retreat.move.done(MoveResult());
+    } else {
+      retreats_.push_back(std::move(retreat));
+      retreat_timer_.set_within(retreat_period);
+    }
+  }
 }
 
 }  // namespace vproc::room

@@ -16,8 +16,9 @@ class Mover {
 
   Mover(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Holds& holds);
 
-  // To that node, or with no_node to any that has room soon.
-  void move(HoldId id, NodeId to, bool force, Done done);
+  // To that node, or with no_node to any that has room soon. If a user has named one tenant, a failure means
+  // that this one has not left, or is back.
+  void move(HoldId id, NodeId to, bool force, Done done, Pid named = {});
   // Room has been booked, because this node asked or because the matcher wants this node emptied.
   void on(Incarnation from, const Grant& grant);
   void send_back(HoldId id, NodeId to);
@@ -26,7 +27,7 @@ class Mover {
   void on_departed(HoldId id);
 
   bool is_moving(HoldId id) const { return moves_.contains(id); }
-  std::size_t size() const { return moves_.size(); }
+  std::size_t size() const { return moves_.size() + retreats_.size(); }
 
  private:
   struct Move {
@@ -37,23 +38,35 @@ class Mover {
     Incarnation to;  // Once room has been booked there.
     std::vector<Pid> untried;
     std::size_t tenants_at_start = 0, moved = 0;
+    Pid named;
+    bool has_named_left = false;
+  };
+  // A move that has failed after its named tenant had left, which is now being sent back.
+  struct Retreat {
+    Move move;
+    MoveResult failure;
+    Instant until;
   };
 
   void begin(HoldId id, Move move);
   void ask(HoldId id);
   void step(HoldId id);
   void finish(HoldId id, const MoveResult& result);
+  void review_retreats();
   bool is_tied(const Hold& hold) const;
   std::set<std::string> inner_tags(const Hold& hold) const;
   bool would_outgrow(const Hold& hold) const;
 
   Roster& roster_;
+  Timers& timers_;
   Post& post_;
   Kernel& kernel_;
   Holds& holds_;
   std::map<HoldId, Move> moves_;
   std::vector<HoldId> due_;  // Steps are taken from a timer, since a move may be answered inside its call.
   Timer step_timer_;
+  std::vector<Retreat> retreats_;
+  Timer retreat_timer_{timers_, [this] { review_retreats(); }};
 };
 
 }  // namespace vproc::room

@@ -219,7 +219,8 @@ void Room::end_if_attempt(const Hold& hold) {
 }
 
 void Room::move(Vproc& tenant, NodeId to, bool force, Mover::Done done) {
-  mover_.move(Kernel::tenancy_of(tenant)->hold, to, force, std::move(done));
+  const Pid named = to == no_node ? Pid{} : tenant.pid();
+  mover_.move(Kernel::tenancy_of(tenant)->hold, to, force, std::move(done), named);
 }
 
 void Room::move_away(Vproc& tenant, std::function<void(MoveResult)> done) {
