@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "jobs/request_ids.h"
+
 namespace vproc {
 namespace {
 
@@ -232,8 +234,17 @@ void AttachedClients::take_over(const Session& session, const Attacher& client, 
   attach(session, ledger_.attach(job, client), call, Attaching::again);
   if (client.takes_over && !job.client.is_detached())
     attachments_.at(&session)->streams->succeed(job.client.node);
+  if (client.takes_over) continue_if_suspended(job);
   watch_first_process(*attachments_.at(&session));
   send_away_if_draining();
+}
+
+// For a job whose client is being replaced or has gone. If that had stopped it, nobody else would continue
+// it.
+void AttachedClients::continue_if_suspended(const JobRecord& job) {
+  if (!job.client.is_stopped()) return;
+  const Kill kill{.target = Scope::of(job.id), .info = {.signal = SIGCONT, .uid = job.uid}};
+  node_.kernel().kill(request_named(std::string_view("continue"), job.id, job.client), kill, [](Result<>) {});
 }
 
 // Not asked until a node may have died, so that a job that meets no failure pays nothing for it.
@@ -353,6 +364,7 @@ void AttachedClients::review(std::list<Vacancy>::iterator vacancy) {
 // A client that has not exited may yet come back, and must then learn why its job has ended.
 void AttachedClients::abandon(JobRecord job, std::string_view why) {
   if (job.background) {
+    continue_if_suspended(job);
     ledger_.attach(job, std::nullopt);
     return;
   }

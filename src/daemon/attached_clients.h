@@ -56,6 +56,7 @@ class AttachedClients {
                 const ClientCall<client::StandBy>& call);
   void report_silence(Client& attachment);
   void watch_first_process(Client& attachment);
+  void continue_if_suspended(const JobRecord& job);
   void serve_terminals(Sessions& sessions);
   bool has_witness(const JobRecord& job) const;
   void turn_out(const Session& session, client::ClientToken successor, NodeId its_node);
