@@ -12,7 +12,8 @@ It was undone. `StoppedJob.ALateReportOfAStopEndsNoWait` shows that.
 A `SIGSTOP` that is sent to the shell alone no longer brings the rule into force. The case is `script-sees-a-child-that-stopped-while-it-was-stopped`.
 A stop of the job that finds the shell stopped already still does. At first that was missed, and `wait` gave 147: `stopped-script-waits-through-a-stop-of-its-whole-job`.
 
-**Still open.** After a stop of its group or job, the shell cannot tell a late report of that stop from the report of a new one. For that, the report would have to say which it is.
-The case is `script-sees-a-child-stop-after-its-whole-job-was-stopped`.
+That left a script that had had a living child ever since its job was stopped, since it could not tell a late report of that stop from the report of a new one.
+A report now says whether the signal may have gone to the parent too: it was sent to the job, to a session, or to a group that both are in. A shell that has been stopped passes over those stops alone, and `jobs` still shows them.
+The tests are `script-sees-a-child-stop-after-its-whole-job-was-stopped` and `StoppedJob.OnlyAChildsOwnStopEndsAWait`.
 
-A user sees: under `set -m`, a script whose job has been stopped and continued, and that has had a living child ever since, does not return from `wait` when a child stops.
+It costs one more byte in a child's report, and in the image of a process and of a shell's job.

@@ -66,5 +66,27 @@ TEST(StoppedJob, ALateReportOfAStopEndsNoWait) {
   EXPECT_EQ(farm.devices.output, "0\n");
 }
 
+// The script is continued alone. One child is still stopped with its job, and the other is stopped anew.
+TEST(StoppedJob, OnlyAChildsOwnStopEndsAWait) {
+  sim::ShellCluster farm{{.nodes = 3, .balancing = false}};
+  farm.start(R"(set -m; { migrate 2; sleep 5; } & first=$!; { migrate 3; sleep 1000; } & second=$!
+    sleep 2 & echo $!; wait $!
+    kill -CONT $second; kill -STOP $second; wait $second; echo $?; kill -KILL -$second; wait $first; echo $?)");
+  farm.cluster().run_for(1s);
+  const Pid timer{static_cast<std::uint32_t>(std::stoul(std::exchange(farm.devices.output, {})))};
+  const auto send = [&](Scope scope, int signal) {
+    farm.signal(scope, signal);
+    farm.cluster().run_for(3s);
+  };
+  send(Scope::of(farm.job()), SIGSTOP);
+  send(Scope::of(leader_of(farm.job())), SIGCONT);
+  EXPECT_EQ(farm.devices.output, "");
+  send(Scope::of(timer), SIGCONT);
+  EXPECT_EQ(farm.devices.output, "147\n");
+  send(Scope::of(farm.job()), SIGCONT);
+  EXPECT_TRUE(farm.finish(60s));
+  EXPECT_EQ(farm.devices.output, "147\n0\n");
+}
+
 }  // namespace
 }  // namespace vproc

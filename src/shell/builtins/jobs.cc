@@ -73,7 +73,7 @@ Outcome wait_for_each(Invocation& call) {
       progress.status = status ? report(process, *status) : not_a_child;
     } else if (job->state() == ShellJob::State::done) {
       progress.status = report(process, jobs.take(number).status());
-    } else if (job->state() == ShellJob::State::stopped && heeds_stops(process)) {
+    } else if (job->has_stopped_alone() && heeds_stops(process)) {
       process.effort.add(job->members.size() / 8);
       progress.status = report(process, job->status());
     } else {

@@ -248,13 +248,14 @@ bool reap(Process& process) {
   while (process.fuel > 0) {
     const Result<std::optional<Waited>> news = process.self.wait({.stopped = monitor, .continued = monitor});
     if (!news || !*news) return true;
-    const auto& [pid, status, usage, may_have_changed_room] = **news;
+    const auto& [pid, status, usage, may_have_changed_room, shares_stop] = **news;
+    const bool with_shell = shares_stop && state.waits_through_stops && !process.is_interactive();
     if (usage != Usage{}) process.jobs().usage.add(usage);
     if (state.foreground != nullptr) charge_search(&state.foreground->job);
-    if (state.foreground != nullptr && state.foreground->job.record(pid.number, status)) continue;
+    if (state.foreground != nullptr && state.foreground->job.record(pid.number, status, with_shell)) continue;
     if (state.jobs == nullptr) continue;
     charge_search(state.jobs->find(state.jobs->number_of(pid.number)));
-    state.jobs->record(pid.number, status);
+    state.jobs->record(pid.number, status, with_shell);
   }
   return false;
 }
@@ -264,9 +265,7 @@ void give_terminal_to(Process& process, std::uint32_t group, ForegroundStep step
   process.scratch().effects.push_back({Io::set_foreground(process.state.terminal, group, step, true)});
 }
 
-bool heeds_stops(const Process& process) {
-  return process.has(Option::monitor) && (process.is_interactive() || !process.state.waits_through_stops);
-}
+bool heeds_stops(const Process& process) { return process.has(Option::monitor); }
 
 Flow await_foreground(Process& process) {
   State& state = process.state;
@@ -274,7 +273,7 @@ Flow await_foreground(Process& process) {
   if (process.scratch().capture != nullptr) return Flow::again;
   const ShellJob::State job_state = state.foreground->job.state();
   const bool has_stopped =
-      job_state == ShellJob::State::stopped && state.foreground->job.group != 0 && heeds_stops(process);
+      state.foreground->job.has_stopped_alone() && state.foreground->job.group != 0 && heeds_stops(process);
   if (job_state != ShellJob::State::done && !has_stopped) return Flow::blocked;
 
   auto [job, number, role] = std::move(*std::exchange(state.foreground, nullptr));

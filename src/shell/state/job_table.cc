@@ -20,11 +20,16 @@ Status ShellJob::status() const {
   return status;
 }
 
-bool ShellJob::record(std::uint32_t pid, Status status) {
+bool ShellJob::has_stopped_alone() const {
+  return state() == State::stopped && std::ranges::none_of(members, &Member::is_stopped_with_shell);
+}
+
+bool ShellJob::record(std::uint32_t pid, Status status, bool with_shell) {
   const auto member = std::ranges::find(members, pid, &Member::pid);
   if (member == members.end() || member->status.is_final()) return false;
   if (member->status.kind != Status::Kind::continued) --stopped;
   member->status = status;
+  member->is_stopped_with_shell = with_shell;
   if (status.kind != Status::Kind::continued) ++(status.is_final() ? ended : stopped);
   return true;
 }
@@ -40,7 +45,7 @@ JobTable::Number JobTable::add(ShellJob job, Number wanted) {
 void JobTable::insert(Number number, ShellJob job) {
   for (const ShellJob::Member& member : job.members) numbers_[member.pid] = number;
   unfinished_ += static_cast<std::uint32_t>(job.state() != State::done);
-  stopped_ += static_cast<std::uint32_t>(job.state() == State::stopped);
+  stopped_alone_ += static_cast<std::uint32_t>(job.has_stopped_alone());
   highest_ = std::max(highest_, number);
   jobs_.emplace(number, std::move(job));
 }
@@ -55,20 +60,18 @@ JobTable::Number JobTable::number_of(std::uint32_t pid) const {
   return found != numbers_.end() ? found->second : 0;
 }
 
-void JobTable::record(std::uint32_t pid, Status status) {
+void JobTable::record(std::uint32_t pid, Status status, bool with_shell) {
   const Number number = number_of(pid);
   ShellJob* job = find(number);
   if (job == nullptr) return;  // A child of the program that this process used to be.
   const State before = job->state();
-  job->record(pid, status);
+  stopped_alone_ -= static_cast<std::uint32_t>(job->has_stopped_alone());
+  job->record(pid, status, with_shell);
+  stopped_alone_ += static_cast<std::uint32_t>(job->has_stopped_alone());
   const State after = job->state();
   if (after == before) return;
   job->changed = after != State::running;
-  if (before == State::stopped) --stopped_;
-  if (after == State::stopped) {
-    ++stopped_;
-    job->recency = ++clock_;
-  }
+  if (after == State::stopped) job->recency = ++clock_;
   if (after != State::done) return;
   --unfinished_;
   if (done_.size() > 2 * jobs_.size())
@@ -83,7 +86,7 @@ ShellJob JobTable::take(Number number) {
     if (entry != numbers_.end() && entry->second == number) numbers_.erase(entry);
   }
   unfinished_ -= static_cast<std::uint32_t>(job.state() != State::done);
-  stopped_ -= static_cast<std::uint32_t>(job.state() == State::stopped);
+  stopped_alone_ -= static_cast<std::uint32_t>(job.has_stopped_alone());
   if (jobs_.empty()) highest_ = 0;
   if (number == highest_) {
     // Each step down undoes one add, unless the table is so sparse that a scan is cheaper.
@@ -143,7 +146,7 @@ JobTable::Number JobTable::first_done() {
   return done_.empty() ? 0 : done_.front().first;
 }
 
-bool JobTable::has_running() const { return unfinished_ > stopped_; }
+bool JobTable::has_running() const { return unfinished_ > stopped_alone_; }
 
 void JobTable::forget_finished() {
   while (const Number number = first_done()) take(number);

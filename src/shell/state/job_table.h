@@ -20,11 +20,15 @@ struct ShellJob {
   struct Member {
     std::uint32_t pid = 0;
     Status status = Status::continued();  // Which stands for running.
+    bool is_stopped_with_shell = false;
   };
 
   State state() const;
-  Status status() const;                          // Of the whole, once it is not running.
-  bool record(std::uint32_t pid, Status status);  // False if that is no live member.
+  Status status() const;  // Of the whole, once it is not running.
+  // It has stopped, and not merely along with the shell, whose waits outlast a stop of its whole job.
+  bool has_stopped_alone() const;
+  // False if that is no live member.
+  bool record(std::uint32_t pid, Status status, bool with_shell = false);
 
   absl::InlinedVector<Member, 2> members;  // Never empty.
   Text command;
@@ -44,7 +48,7 @@ class JobTable {
   Number add(ShellJob job, Number wanted = 0);
   ShellJob* find(Number number);
   Number number_of(std::uint32_t pid) const;
-  void record(std::uint32_t pid, Status status);
+  void record(std::uint32_t pid, Status status, bool with_shell = false);
   ShellJob take(Number number);
 
   // A job that has been reported as done loses its number, but `wait` can still have its status.
@@ -65,7 +69,7 @@ class JobTable {
 
   Number first_done();
   bool has_unfinished() const { return unfinished_ > 0; }
-  bool has_running() const;
+  bool has_running() const;  // One that was stopped along with the shell counts.
   void forget_finished();
   std::vector<Number> numbers() const;  // Rising.
   std::pair<Number, Number> current_and_previous() const;
@@ -89,7 +93,7 @@ class JobTable {
   std::deque<std::pair<Number, std::uint32_t>> done_;
   std::deque<ShellJob::Member> shed_;
   Number highest_ = 0;
-  std::uint32_t unfinished_ = 0, stopped_ = 0, clock_ = 0;
+  std::uint32_t unfinished_ = 0, stopped_alone_ = 0, clock_ = 0;
 };
 
 }  // namespace vproc::shell

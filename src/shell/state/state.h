@@ -67,7 +67,8 @@ struct State {
   bool is_exiting = false;  // The EXIT trap has started.
   bool is_subshell = false;
   bool forked_in_function = false, forked_in_loop = false;
-  // This shell may have been stopped along with children that it still has, so their stops say nothing.
+  // This shell may have been stopped along with children that it still has, so a stop that they share says
+  // nothing.
   bool waits_through_stops = false;
   // It is placed when its work begins, once it has opened its log.
   bool awaits_placement = false;

@@ -25,6 +25,7 @@ struct Child {
   std::uint64_t news_order = 0;
   std::uint64_t regrouped_by = 0;  // These two are as in its pvproc, once it is a zombie.
   bool has_execed = false;
+  bool shares_stop = false;  // Of its news: see Waited.
   std::uint8_t exit_signal = SIGCHLD;
   Duration born{};
   bool has_deposits = false;  // As a zombie: some subreaper may still have one.

@@ -89,12 +89,13 @@ struct Pvproc {
   std::uint8_t stopped_by = 0;                  // The signal, or 0 while it runs.
   std::optional<SignalInfo::Audience> sigstop;  // Of the last, unless it has been continued since.
   bool is_suspended = false;                    // With its whole job, of which its parent hears nothing.
-  bool owed_hang_up = false;                    // Should its group be orphaned before it is continued.
-  bool is_relied_on = false;                    // It has been relied on as its group's anchor.
-  std::uint32_t changes = 0;                    // How often it has stopped or continued.
-  bool left_orphans = false;                    // Some descendant, or a notice, may have been left behind.
-  std::uint64_t calls = 0;                      // The sequence number of its last call.
-  std::uint64_t regrouped_by = 0;               // That of its parent's last setpgid on it that succeeded.
+  bool shares_stop = false;   // Since its last SIGCONT, a stop signal may have gone to it and its parent.
+  bool owed_hang_up = false;  // Should its group be orphaned before it is continued.
+  bool is_relied_on = false;  // It has been relied on as its group's anchor.
+  std::uint32_t changes = 0;  // How often it has stopped or continued.
+  bool left_orphans = false;  // Some descendant, or a notice, may have been left behind.
+  std::uint64_t calls = 0;    // The sequence number of its last call.
+  std::uint64_t regrouped_by = 0;  // That of its parent's last setpgid on it that succeeded.
 
   std::uint64_t birth_order = 0;     // See Kernel::birth_order_of.
   std::uint64_t youngest_child = 0;  // The same of the last that it forked.

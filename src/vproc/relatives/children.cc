@@ -269,6 +269,7 @@ void Children::take(Resident& parent, const request::Report& report, NodeSet& un
   if (report.user) parent.ensure_extras().zombie_users[child.pid.number] = *report.user;
 
   const bool changed = std::exchange(child.changes, report.changes) != report.changes;
+  if (changed) child.shares_stop = report.shares_stop;
   if (changed || report.status.is_final()) record(parent, *entry, report.status);
   // A report that was sent before a verdict may name the dead node.
   if (!report.status.is_final()) check_alive(parent, *entry);
@@ -363,6 +364,7 @@ Result<std::optional<Waited>> Children::wait(Resident& parent, const WaitFor& wh
   Entry& entry = **selected;
   Waited waited{entry.child.pid, *entry.child.news};
   waited.may_have_changed_room = entry.child.may_have_changed_room;
+  waited.shares_stop = entry.child.shares_stop && waited.status.kind == Status::Kind::stopped;
   const auto usage = parent.children->usage.find(waited.pid.number);
   if (usage != parent.children->usage.end()) waited.usage = usage->second;
   if (what.peek) return waited;

@@ -25,6 +25,7 @@ struct Report {
   std::optional<UserIds> user;  // At its exit, if they are not the job's.
   Duration born{};
   bool leaves_its_room = false;  // It is a need whose command has begun, and is about to move.
+  bool shares_stop = false;      // See Waited.
 };
 
 // Siblings that ended on one node in one round. A group signal makes most of them end so.

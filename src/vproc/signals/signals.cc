@@ -38,6 +38,11 @@ int as_delivered(const Resident& target, int signal, bool interrupt) {
   return interrupt && target.disposition(signal) == Disposition::ignored_in_background ? SIGTERM : signal;
 }
 
+bool may_reach_parent(const Pvproc& pv, SignalInfo::Audience audience) {
+  return audience == SignalInfo::Audience::wider ||
+         (audience == SignalInfo::Audience::group && pv.parent.pgid == pv.pgid);
+}
+
 }  // namespace
 
 Signals::Signals(Timers& timers, const KernelOptions& options, const KernelHooks& hooks, Scheduler& scheduler,
@@ -84,8 +89,10 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
   if (info.signal == SIGKILL) exits_.on_sigkill(target);
   if (target.state.has_died()) return;
 
-  if (target.signals && default_action(info.signal) == DefaultAction::stop)
-    target.signals->discard(bit_of(SIGCONT));
+  if (default_action(info.signal) == DefaultAction::stop) {
+    if (target.signals) target.signals->discard(bit_of(SIGCONT));
+    target.pv.shares_stop |= may_reach_parent(target.pv, info.audience);
+  }
   if (info.signal == SIGKILL) {
     exits_.begin(target, Status::killed(SIGKILL));
   } else if (info.signal == SIGSTOP) {

@@ -109,6 +109,7 @@ void Stops::report_after_debt(Pid pid) {
 
 void Stops::resume(Resident& process) {
   process.pv.sigstop.reset();
+  process.pv.shares_stop = false;
   if (process.signals) {
     process.signals->discard(terminal_stops);
     // The wait for its handlers starts afresh, since they could not run while the process was stopped.
