@@ -8,7 +8,8 @@ A child made by `clone` with another exit signal sent SIGCHLD, and a plain `wait
 
 A wait with `__WCLONE` now passes over ordinary children: `wait-for-clones-leaves-an-ordinary-child`.
 
-**Still open.** A vfork's child and a sibling always send SIGCHLD. An exec resets the signal, but the parent learns of that only when the child ends. A report after the exec could be overtaken by the new program's output, and one before it would be wrong if it failed.
-`plain-wait-collects-a-clone-that-has-executed-a-program` shows it.
+An exec resets the signal, but the parent learnt of that only when the child ended, so a plain `wait` gave `ECHILD` meanwhile. A report after the exec could be overtaken by the new program's output, and one before it would be wrong if it failed.
+So such a child now reports its exec, and the new program does not begin until the parent has answered. That costs it one round trip; no other child pays.
+Tests: `plain-wait-collects-a-clone-that-has-executed-a-program` and `plain-wait-collects-a-clone-that-executes-programs-anywhere`.
 
-A user sees: A plain `wait` gives `ECHILD` for a running child that `clone` made with another exit signal than SIGCHLD, even after its exec.
+A vfork's child and a sibling are taken to send SIGCHLD from the start.

@@ -90,6 +90,8 @@ class Vproc {
   virtual void set_subreaper(bool is_subreaper) = 0;
   virtual void ask_if_orphaned() = 0;  // About the caller's group.
   virtual void ask_for_ppid() = 0;
+  // Has the parent learn of an exec, which resets the exit signal. The caller must not move meanwhile.
+  virtual void report_exec() = 0;
   virtual void seek(const Sought& sought) = 0;  // The caller must not move before it has the result.
   struct CallResult {
     std::optional<Error> error;

@@ -502,6 +502,7 @@ struct Inspect {
 struct InspectGroup {
   std::uint32_t pgid = 0;
 };
+struct ReportExec {};
 struct SetSubreaper {
   bool is_subreaper = false;
 };
@@ -513,7 +514,7 @@ struct AskIfOrphaned {};
 struct Call {
   Key process = 0;
   std::variant<call::Kill, call::SetGroup, call::SetSession, call::Migrate, call::Inspect, call::InspectGroup,
-               call::SetSubreaper, call::AskForPpid, call::AskIfOrphaned, Sought>
+               call::SetSubreaper, call::AskForPpid, call::AskIfOrphaned, Sought, call::ReportExec>
       what;
 };
 

@@ -45,6 +45,7 @@ long adopt_child(Syscall& call, const clone_args& asked, const Thread::Birth& bi
   const bool is_sibling = (flags & CLONE_PARENT) != 0;
   // A vfork's child is about to execute a program, which resets its signal.
   const std::uint8_t signal = (flags & CLONE_VFORK) != 0 ? SIGCHLD : (flags & CSIGNAL) | asked.exit_signal;
+  process.accounts.is_known_as_clone = signal != SIGCHLD && !is_sibling;
   const Result<Vproc*> forked =
       call.self.fork(std::move(child), {.as_sibling = is_sibling, .exit_signal = signal}, deferred);
   if (!forked) {

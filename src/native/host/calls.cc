@@ -176,6 +176,7 @@ void StandIn::start_call(const bridge::Call& call) {
                         [&](const calls::SetSubreaper& change) { self.set_subreaper(change.is_subreaper); },
                         [&](const calls::AskForPpid&) { self.ask_for_ppid(); },
                         [&](const calls::AskIfOrphaned&) { self.ask_if_orphaned(); },
+                        [&](const calls::ReportExec&) { self.report_exec(); },
                         [&](const Sought& sought) { self.seek(sought); }},
              call.what);
 }

@@ -101,6 +101,11 @@ void Process::run() {
   pace();
   advance();
   hurry(false);
+  if (accounts.owes_report_of_exec && !stopped_ && !departure_ && can_ask()) {
+    accounts.owes_report_of_exec = false;
+    is_reporting_exec_ = true;
+    ask([this] { self_->report_exec(); });
+  }
   if (traits.is_to_be_managed && !stopped_ && !departure_ && can_ask()) {
     traits.is_to_be_managed = false;
     if (!become_shell(*this)) self_->wake();
@@ -192,6 +197,7 @@ void Process::advance() {
   if (awaited_reply_ && (*awaited_reply_ = self_->take_result())) {
     awaited_reply_.reset();
     placing_ = false;
+    is_reporting_exec_ = false;
   }
   signals_.deliver();
   if (!is_killed_) calls::make_up_for_interrupt(*this);
@@ -536,6 +542,7 @@ void Process::on_executed() {
   const bool waits_for_room = is_need(*this) || !under_job_need(*this).empty();
   traits.is_to_be_managed = waits_for_room || procfs::read_link(real_pid(), "exe").ends_with("/vsh");
   self_->note_exec();
+  accounts.owes_report_of_exec = std::exchange(accounts.is_known_as_clone, false);
   if (traits.has_changed_user) self_->set_user(procfs::user_ids(real_pid()));  // The saved one has changed.
   signals_.reset();
   calls::forget_posix_timers(*this);

@@ -116,6 +116,10 @@ struct Accounts {
   Usage before_moves, children;
   int parent_death_signal = 0;
   bool is_subreaper = false;
+  // Its parent takes it for a child that ends with another signal than SIGCHLD. An exec makes that untrue,
+  // and the new program does not begin until the parent knows.
+  bool is_known_as_clone = false;
+  bool owes_report_of_exec = false;
   bool has_seen_child_stop = false;
   bool is_handing_over = false;  // It has given the terminal to a group that it may be about to continue.
   bool has_set_timer = false;    // Of a kind that outlives an exec, and that a placement would lose.
@@ -210,7 +214,8 @@ class Process final : public Pproc {
   bool is_freezing() const { return freezing_; }
   // While held, a thread parks as soon as it can, and starts no trapped call.
   bool is_held() const {
-    return stopped_ || freezing_ || placing_ || traits.is_to_be_managed || throttle_.is_paused();
+    return stopped_ || freezing_ || placing_ || traits.is_to_be_managed || throttle_.is_paused() ||
+           accounts.owes_report_of_exec || is_reporting_exec_;
   }
 
   // Or may do: what it does can then reach other processes unseen. A pipe that it makes later counts only
@@ -287,7 +292,8 @@ class Process final : public Pproc {
   bool is_sent_kill_ = false;
   bool stopped_ = false;
   bool freezing_ = false;
-  bool placing_ = false;  // Has executed a program, which has not begun, and has asked to move.
+  bool is_reporting_exec_ = false;  // See Accounts::is_known_as_clone.
+  bool placing_ = false;            // Has executed a program, which has not begun, and has asked to move.
   bool owns_signals_ = false;
 };
 

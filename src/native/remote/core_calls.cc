@@ -140,6 +140,8 @@ void RemoteVproc::inspect(std::uint32_t pid) { tell(bridge::Call{key_, bridge::c
 
 void RemoteVproc::ask_for_ppid() { tell(bridge::Call{key_, bridge::call::AskForPpid{}}); }
 
+void RemoteVproc::report_exec() { tell(bridge::Call{key_, bridge::call::ReportExec{}}); }
+
 void RemoteVproc::ask_if_orphaned() { tell(bridge::Call{key_, bridge::call::AskIfOrphaned{}}); }
 
 void RemoteVproc::note(TieNews news) {

@@ -58,6 +58,7 @@ class RemoteVproc final : public Vproc {
   void add_usage(const Usage& usage) override;
   void add_notice(const Notice& notice) override;
   void set_parent_death_signal(int signal) override;
+  void report_exec() override;
   void set_subreaper(bool is_subreaper) override;
   void set_user(const UserIds& user) override;
   Result<std::optional<Waited>> wait(const WaitFor& what) override;

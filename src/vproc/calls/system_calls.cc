@@ -131,6 +131,12 @@ class SystemCalls::Caller final : public Resident {
 
   void ask_for_ppid() override { parts_.calls_.start(*this, {Call::AskForPpid{}}); }
 
+  void report_exec() override {
+    const Finisher done = parts_.calls_.finisher(*this);
+    if (state.has_died() || !state.is_resident()) return done({});
+    parts_.parents_.report(*this, [done] { done({}); });
+  }
+
   void note(TieNews news) override {
     if (parts_.hooks_.ties != nullptr) parts_.hooks_.ties->note(*this, std::move(news));
   }

@@ -49,6 +49,7 @@ request::Report Parents::describe(Resident& child) const {
       pv.stopped_by != 0 && !pv.is_suspended ? Status::stopped(pv.stopped_by) : Status::continued();
   request::Report report{
       pv.pid, ++pv.report_version, pv.pgid, pv.sid, {roster_.self(), child.moving_to}, pv.changes, state};
+  report.has_execed = pv.has_execed;
   report.born = pv.born;
   report.leaves_its_room =
       report.where.is_moving() && child.is_tenant() && !child.extras->tenancy->is_on_its_way;
