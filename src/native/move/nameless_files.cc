@@ -205,6 +205,7 @@ void NamelessCapture::take_view(const Mapping& mapping, const Mappings& views) {
   if (!mapping.shared && (file == files.end() || !descriptors_.number_of_nameless(file - files.begin()))) {
     const std::string_view library = removed_library(mapping, views);
     if (library.empty()) throw Refusal(fmt::format("it has mapped {}", mapping.name));
+    if (mapping.protection == PROT_NONE && is_in_memory(mapping.name)) gaps_in_memory_.insert(mapping.start);
     return add_view_of_library(files, mapping, library);
   }
   if (file == files.end()) {
@@ -259,7 +260,9 @@ void NamelessCapture::add_questions(CallTable& table) {
     for (const NamelessFile::View& view : file.views) {
       Question& question = questions_.emplace_back(Question{index, view});
       const std::uint64_t pages = view.place.size / page_size;
-      if (is_swapping || view.is_private || !is_in_memory(file.name) || pages > pages_left) continue;
+      const bool shows_memory =
+          view.is_private ? gaps_in_memory_.contains(view.place.start) : is_in_memory(file.name);
+      if (is_swapping || !shows_memory || pages > pages_left) continue;
       pages_left -= pages;
       question.answer = table.put_bytes(std::string(pages, '\0'));
       table.add("mincore", SYS_mincore, view.place.start, view.place.size, question.answer);

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "native/move/pages.h"
 #include "native/trace/injector.h"
@@ -79,6 +80,9 @@ class NamelessCapture {
   const Process& process_;
   DescriptorImage& descriptors_;
   std::vector<Question> questions_;
+  // Where a removed library's views without rights begin, if an earlier move has made a memfd of it. Of a
+  // file on a disk, mincore would hide pages that exist.
+  std::set<Address> gaps_in_memory_;
 };
 
 // Fills the copy's files from the window, and maps them.
