@@ -6,7 +6,9 @@
 namespace vproc {
 
 NativeAgent::NativeAgent(agent::Agent& agent, files::FileServer& files)
-    : services_(std::make_unique<native::Services>(agent, files)) {}
+    : services_(std::make_unique<native::Services>(agent, files)) {
+  if (agent.is_fenced()) native::OutsideStop::watch_for_own_stops();
+}
 
 NativeAgent::~NativeAgent() = default;
 
