@@ -91,6 +91,7 @@ void SignalRelay::take(int signal, bool from_terminal) {
   }
   if (!job_ && ends) hooks_.interrupted();
   if (!job_) return hold(signal);
+  if (signal == SIGHUP && !job_->output.empty() && stage_ == Stage::running) return leave_detached_job();
   if (signal == SIGTERM || signal == SIGHUP) return interrupt(signal);
   if (signal == SIGTSTP && kept_stop_ != KeptStop::for_any_command && hooks_.handover() != Handover::none)
     return keep_stop();
@@ -99,6 +100,21 @@ void SignalRelay::take(int signal, bool from_terminal) {
   if (signal == SIGINT) return interrupt(signal);
   if (signal == SIGTSTP) return hooks_.is_full_screen() ? warn_of_stop() : suspend();
   send_in_turn(Scope::of(job_->job), signal);
+}
+
+// A job that was started detached outlives the terminal that shows it. It must first get the signals that it
+// is owed, such as the SIGCONT that ends a Ctrl-Z.
+void SignalRelay::leave_detached_job() {
+  const auto leave = [this] {
+    hooks_.stopping();
+    sigset_t only;
+    sigemptyset(&only);
+    sigaddset(&only, SIGHUP);
+    std::raise(SIGHUP);
+    sigprocmask(SIG_UNBLOCK, &only, nullptr);
+  };
+  if (queue_.empty()) return leave();
+  send_in_turn(Scope::of(job_->job), 0, leave);
 }
 
 void SignalRelay::interrupt_group(Pgid group) {

@@ -53,6 +53,7 @@ class SignalRelay {
   void take(int signal, bool from_terminal);
   void hold(int signal);
   void interrupt(int signal);
+  void leave_detached_job();
   void interrupt_group(Pgid group);
   void keep_stop();
   void let_stop_lapse_at(Instant earliest);
