@@ -150,7 +150,7 @@ int launch(Options& options, Words arguments, Keys keys) {
     return complain(final_no, "the script and environment are too long to send: put the script in a file");
   }
   if (options.detach) {
-    if (!options.output.empty()) options.request.output = fs::path(launch.directory) / options.output;
+    if (!options.output.empty()) options.request.output = fs::current_path() / options.output;
     return start_detached(std::move(options.request));
   }
   return Foreground::start(std::move(options.request), keys);

@@ -38,7 +38,7 @@ void set_variable(std::vector<std::string>& environment, const std::string& name
 
 std::string output_of(JobId job, const StartJob& request) {
   if (!request.output.empty()) return request.output;
-  return std::filesystem::path(request.launch.directory) / fmt::format("vp-{}.out", job.number);
+  return std::filesystem::path(physical_directory(request.launch)) / fmt::format("vp-{}.out", job.number);
 }
 
 template <class Request>

@@ -68,6 +68,12 @@ OutputFile take_output_file(client::Launch& launch) {
   return file.path.starts_with('/') && file.path.size() < PATH_MAX ? file : OutputFile{};
 }
 
+const std::string& physical_directory(const client::Launch& launch) {
+  const std::vector<std::string>& paths = launch.own_paths;
+  const bool is_known = !paths.empty() && paths.front().starts_with('/') && paths.front().size() < PATH_MAX;
+  return is_known ? paths.front() : launch.directory;
+}
+
 void add_prologue(client::StartJob& request, bool has_default_output) {
   std::string script(check_directory);
   if (request.detached && request.output.empty()) script += use_default_file;
@@ -76,9 +82,13 @@ void add_prologue(client::StartJob& request, bool has_default_output) {
     script += explain_output;
   }
   script += become_job;
+  // Other machines may know the directory only by the path with links, so a name in it is opened from there.
+  std::string output = request.output;
+  if (const std::string inside = physical_directory(request.launch) + '/'; output.starts_with(inside))
+    output = "./" + output.substr(inside.size());
   std::vector<std::string>& arguments = request.launch.arguments;
   arguments.insert(arguments.begin() + 1,
-                   {"-c", script, arguments.front(), request.launch.directory, request.output});
+                   {"-c", script, arguments.front(), request.launch.directory, output});
 }
 
 }  // namespace vproc

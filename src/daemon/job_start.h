@@ -25,4 +25,7 @@ void add_prologue(client::StartJob& request, bool has_default_output);
 Briefing take_briefing(client::Launch& launch, bool has_prologue);
 OutputFile take_output_file(client::Launch& launch);  // After take_briefing.
 
+// The job's directory with no links in its path, since those may be pointed elsewhere while the job runs.
+const std::string& physical_directory(const client::Launch& launch);
+
 }  // namespace vproc
