@@ -5,6 +5,7 @@
 #include <termios.h>
 
 #include <cstring>
+#include <filesystem>
 #include <thread>
 
 #include "base/callbacks.h"
@@ -34,6 +35,12 @@ bool has_room(int fd) {
 // A node of an earlier release does not know the question.
 bool is_refusal(const Answer<client::Done>& may_start) {
   return !may_start && may_start.error().error != Error::invalid;
+}
+
+std::string without_links(const std::string& path) {
+  std::error_code error;
+  const std::string resolved = path.empty() ? path : std::filesystem::weakly_canonical(path, error).native();
+  return error ? path : resolved;
 }
 
 // Here a file that cannot be written can be explained, and no job is started in vain.
@@ -457,7 +464,6 @@ void Foreground::pass_on_ctrl_c() {
 int start_detached(client::StartJob request) {
   const auto connected = client::Client::connect();
   if (!connected) return report(connected.error());
-  if (const auto ready = prepare_output(request); !ready) return complain(final_no, ready.error());
   client::Client& cluster = **connected;
   request.detached = true;
   request.layout.kinds[0] = ClientLayout::Kind::null;
@@ -466,14 +472,18 @@ int start_detached(client::StartJob request) {
   std::optional<Answer<Status>> answer;
   int refusals = 0;
   bool may_have_begun = false;
+  std::optional<net::Outcome<>> prepared;
   NodeId asked{};
   const auto send = [&] {
-    const Answer<client::Done> may_start = cluster.call(client::MayStart{});
+    const Answer<client::Done> may_start =
+        cluster.call(client::MayStart{request.launch.host, without_links(request.output)});
     may_have_begun = !is_refusal(may_start);
     if (!may_have_begun) {
       answer = tl::unexpected(may_start.error());
       return;
     }
+    if (!prepared) prepared = prepare_output(request);
+    if (!*prepared) return;
     request.client = client::ClientToken{client::random_name()};
     asked = cluster.node();
     cluster.start(
@@ -485,6 +495,7 @@ int start_detached(client::StartJob request) {
         [&](Answer<Status> given) { answer = std::move(given); }, client::IfLost::fail);
   };
   for (send(); !job;) {
+    if (prepared && !*prepared) return complain(final_no, prepared->error());
     if (!answer) cluster.wait();
     if (!answer || job) continue;
     client::Failure failure = answer->error();

@@ -58,6 +58,11 @@ bool names_own_descriptor(const std::string& name) {
   return path == "/dev/stdin" || path.starts_with("/dev/fd/") || path.starts_with("/proc/self/fd/");
 }
 
+bool names_own_output(const std::string& name) {
+  const std::string path = fs::absolute(name).lexically_normal();
+  return path == "/dev/stdout" || path == "/dev/stderr" || names_own_descriptor(name);
+}
+
 struct Invocation {
   Words before;  // What the shell is given ahead of the user's words.
   Keys keys = Keys::whole_job;
@@ -150,6 +155,12 @@ int launch(Options& options, Words arguments, Keys keys) {
     return complain(final_no, "the script and environment are too long to send: put the script in a file");
   }
   if (options.detach) {
+    if (!options.output.empty() && names_own_output(options.output)) {
+      return complain(
+          usage_error,
+          fmt::format("a detached job cannot write to {}, which is this command's own: name a file",
+                      options.output));
+    }
     if (!options.output.empty()) options.request.output = fs::current_path() / options.output;
     return start_detached(std::move(options.request));
   }

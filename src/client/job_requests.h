@@ -53,6 +53,8 @@ using JobEvent = std::variant<Attached, StreamFrame, Draining, Notices, FirstPro
 struct MayStart {
   static constexpr std::string_view name = "may run";
   using Reply = Done;
+  // For a detached job: the client empties this file, but only once the node has found that it can write it.
+  std::string host, output;
 };
 
 // The entry of a job's environment that gives the volume, inode and path of the file that is the client's

@@ -120,9 +120,14 @@ std::optional<std::string> JobService::reason_to_start_elsewhere() {
 }
 
 // A drain waits for the request that follows, since its client could not tell what became of it.
-void JobService::may_start(Session&, MayStart, const ClientCall<MayStart>& call) {
+void JobService::may_start(Session& session, MayStart request, const ClientCall<MayStart>& call) {
   if (node_.roster().is_draining(node_.roster().here()))
     return call.fail(Error::unavailable, *reason_to_start_elsewhere());
+  if (session.is_remote() && request.host != host_.name && is_sane_output(request.output) &&
+      !request.output.empty()) {
+    if (const auto objection = object_to_paths({.host = request.host, .own_paths = {request.output}}, host_))
+      return call.fail(Error::refused, *objection);
+  }
   starts_expected_ = expects_start() ? starts_expected_ + 1 : 1;
   starts_expected_until_ = node_.timers().now() + start_patience;
   call.reply();
