@@ -21,7 +21,7 @@ namespace {
 using client::Answer;
 
 // Giving up would hang the job up, and a stall of the cluster must kill nobody.
-constexpr client::ClientOptions steadfast{.persistence = 30s, .outwait_stalls = true};
+const client::ClientOptions steadfast{.persistence = 30s, .outwait_stalls = true};
 constexpr Duration refusal_pause = 200ms;
 constexpr int prompt_refusals = 3, max_refusals = 50;
 constexpr Duration shell_linger = 300ms;
@@ -131,6 +131,7 @@ int Foreground::start(client::StartJob request, Keys keys) {
     }
     if (self.streams_.lost_output() != 0) return status;
     self.devices_.rewind();
+    options.passport = (*cluster)->passport();
     --request.retries;
     ++request.attempt;
     warn(fmt::format("running the job again (attempt {})", request.attempt));

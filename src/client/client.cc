@@ -38,6 +38,7 @@ Answer<std::unique_ptr<Client>> Client::connect(const ClientOptions& options) {
 }
 
 NodeId Client::node() const { return uplink_->node(); }
+std::optional<net::Passport> Client::passport() const { return uplink_->passport(); }
 boost::asio::io_context& Client::loop() { return uplink_->loop(); }
 void Client::wait() { uplink_->loop().run_one(); }
 void Client::move_on() { uplink_->move_on(); }

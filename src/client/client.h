@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "base/timers.h"
 #include "client/protocol.h"
+#include "net/greeting.h"
 
 namespace boost::asio {
 class io_context;
@@ -29,7 +30,8 @@ struct ClientOptions {
   // for a command that follows a job, or whose call cannot be repeated. The gain was not measured
   // (journal/client.md, "Retrying without a wrong answer").
   bool outwait_stalls = false;
-  bool heeds_vp_node = true;  // Otherwise any node will do, as after the loss of the first.
+  bool heeds_vp_node = true;              // Otherwise any node will do, as after the loss of the first.
+  std::optional<net::Passport> passport;  // What a node gave an earlier connection.
 };
 
 class Uplink;
@@ -50,6 +52,8 @@ class Client {
   ~Client();
 
   NodeId node() const;
+  // For a later connection, which may find no node on this machine. Empty if no node has given one.
+  std::optional<net::Passport> passport() const;
   // For the caller's own timers, signals and descriptors.
   boost::asio::io_context& loop();
 

@@ -49,7 +49,9 @@ struct Uplink::Line {
 };
 
 Uplink::Uplink(const ClientOptions& options, Listener listener)
-    : options_(options), listener_(std::move(listener)) {}
+    : options_(options), listener_(std::move(listener)) {
+  if (options.passport) dialer_.take_passport(*options.passport);
+}
 
 Uplink::~Uplink() = default;
 
@@ -113,6 +115,10 @@ void Uplink::adopt(net::Dialed dialed) {
   line_ = std::make_shared<Line>(loop_, std::move(dialed.channel));
   silent_for_ = {};
   await_input();
+}
+
+std::optional<net::Passport> Uplink::passport() const {
+  return dialer_.has_passport_from_node() ? dialer_.passport() : std::nullopt;
 }
 
 void Uplink::take_passport(std::string_view bytes) {

@@ -33,6 +33,7 @@ class Uplink {
   bool has_input() const;
   bool move_on();  // False if no node answered.
   bool move_to(NodeId node);
+  std::optional<net::Passport> passport() const;
   void take_passport(std::string_view bytes);
   void keep_elsewhere(const std::string& frame);
   bool is_out_of_touch() const { return is_out_of_touch_; }
