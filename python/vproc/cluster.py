@@ -3,6 +3,7 @@ import json
 import os
 import subprocess
 import uuid
+import warnings
 from typing import Iterator, Optional, Sequence, Union
 
 from .errors import TryAgain, UsageError, error_for
@@ -99,18 +100,31 @@ class Cluster:
         self._output(["undrain", node])
 
     def events(self) -> Iterator[dict]:
-        """Node changes, moves and deaths from the first `next` on, until the iterator is closed."""
+        """Node changes, moves and deaths from the first `next` on, until the iterator is closed.
+
+        If some may have been missed, it says so with a `RuntimeWarning`.
+        """
         with subprocess.Popen([self._vp, "events", "--json"], env={**os.environ, **self._variables}, text=True,
-                              stdout=subprocess.PIPE, stderr=subprocess.PIPE) as watcher:
+                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as watcher:
             try:
-                yield from map(json.loads, watcher.stdout)
-                raise error_for(watcher.wait(), watcher.stderr.read())
+                complaints = []  # Those since the last event.
+                for line in watcher.stdout:
+                    if not line.startswith("{"):
+                        complaints.append(line)
+                        continue
+                    while complaints:
+                        warnings.warn(complaints.pop(0).strip().removeprefix("vp: "), RuntimeWarning, stacklevel=2)
+                    yield json.loads(line)
+                raise error_for(watcher.wait(), "".join(complaints))
             finally:
                 watcher.terminate()
 
     def _call(self, words: list, input: str = "", **options) -> subprocess.CompletedProcess:
-        return subprocess.run([self._vp, *map(str, words)], env={**os.environ, **self._variables}, input=input,
-                              capture_output=True, text=True, errors="surrogateescape", **options)
+        """The streams are decoded here, since subprocess would also change their line endings."""
+        done = subprocess.run([self._vp, *map(str, words)], env={**os.environ, **self._variables},
+                              input=os.fsencode(input), capture_output=True, **options)
+        done.stdout, done.stderr = os.fsdecode(done.stdout), os.fsdecode(done.stderr)
+        return done
 
     def _output(self, words: list, **options) -> str:
         done = self._call(words, **options)

@@ -1,10 +1,12 @@
 """The Python client, on a real cluster."""
 import contextlib
+import os
 import shutil
 import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from harness import ROOT, VP, ClusterTest, eventually
 
@@ -25,6 +27,22 @@ class Client(ClusterTest):
         self.assertEqual((done.returncode, done.stdout, done.stderr), (75, "hello\n", "oops\n"))
         script = self.write("count.sh", 'echo "$# $1"')
         self.assertEqual(self.farm.run([script, "--two words", 3]).stdout, "2 --two words\n")
+
+    def test_output_keeps_its_bytes(self):
+        header = b"\x89PNG\r\n\x1a\n\r"
+        self.assertEqual(os.fsencode(self.farm.run(["cat"], input=os.fsdecode(header)).stdout), header)
+        job = self.farm.start(r"printf '\211PNG\r\n\032\n\r'")
+        self.farm.wait(job)
+        self.assertEqual(os.fsencode(self.farm.logs(job)), header)
+
+    def test_missed_events_are_told_of(self):
+        stand_in = Path(self.write("vp", "#!/bin/sh\necho 'vp: 3 events were dropped' >&2; echo '{}'\n"
+                                         "echo 'vp: lost node 1' >&2; exit 75\n"))
+        stand_in.chmod(0o755)
+        events = vproc.Cluster(vp=str(stand_in.absolute())).events()
+        with self.assertWarnsRegex(RuntimeWarning, "^3 events were dropped$"):
+            self.assertEqual(next(events), {})
+        self.assertRaisesRegex(vproc.TryAgain, "^lost node 1$", next, events)
 
     def test_a_job_is_listed_moved_signalled_and_waited_for(self):
         job = self.farm.start("trap 'exit 75' INT; (trap - INT; exec sleep 1000) & wait")
