@@ -45,6 +45,9 @@ void forget_own_id(
 pid_t known_pid(const Syscall& call, pid_t real);
 // The same, for a process on any node of this machine. It gives -EAGAIN if a node does not answer.
 Task find_known_pid(Syscall& call, pid_t& pid);
+// Of a record lock that is in the way of one of that type. 0 if none of the job's programs has one, and
+// negative if that cannot be told.
+Task find_lock_holder(Syscall& call, const std::string& path, int type, pid_t& pid);
 // Of the job's processes. Answers the call only if it fails.
 Task find_owner_of_thread(Syscall& call, std::uint32_t thread, int& pid);
 Task signal_thread_of(Syscall& call, int pid, std::uint32_t thread, SignalInfo info);  // Answers the call.

@@ -182,7 +182,8 @@ Task lock_among_machines(Syscall& call, Aim aim, bool waits, Task (*take)(Syscal
   call.self.note(TriedLock{path});
 }
 
-// For a test that has found no lock here. The holder has no PID that the caller could be sure of.
+// For a test that has found no lock here. As on Linux, a lock that belongs to an open file has PID -1. So the
+// claim is asked about again if no holder is found, lest one that has just let go be taken for that.
 Task test_among_machines(Syscall& call, struct flock lock) {
   const auto found = call.tracee.load<struct flock>(call.arg(2));
   if (!call.is_answered() || call.result() != 0 || !found || found->l_type != F_UNLCK) co_return;
@@ -191,8 +192,15 @@ Task test_among_machines(Syscall& call, struct flock lock) {
     if (path.empty() || (aim == Aim::write_lock && lock.l_type != F_WRLCK)) co_return;
     bool is_elsewhere = false;
     co_await seek(call, aim, path, is_elsewhere, /*only_asks=*/true);
+    pid_t holder = 0;
+    if (is_elsewhere)
+      co_await find_lock_holder(call, path, aim == Aim::read_lock ? F_RDLCK : F_WRLCK, holder);
+    if (holder < 0) co_return call.fail(ENOLCK);
+    if (is_elsewhere && holder == 0) co_await seek(call, aim, path, is_elsewhere, /*only_asks=*/true);
     if (is_elsewhere) {
-      lock = {.l_type = static_cast<short>(aim == Aim::read_lock ? F_WRLCK : F_RDLCK), .l_whence = SEEK_SET};
+      lock = {.l_type = static_cast<short>(aim == Aim::read_lock ? F_WRLCK : F_RDLCK),
+              .l_whence = SEEK_SET,
+              .l_pid = holder != 0 ? holder : -1};
       co_return call.answer_with(call.arg(2), lock);
     }
   }

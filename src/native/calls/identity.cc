@@ -156,6 +156,16 @@ Task find_known_pid(Syscall& call, pid_t& pid) {
   if (outcome) pid = static_cast<pid_t>(outcome->result);
 }
 
+Task find_lock_holder(Syscall& call, const std::string& path, int type, pid_t& pid) {
+  procview::Adjustment question;
+  question.call = who_has_lock;
+  question.arguments = {static_cast<std::uint64_t>(type), call.self.pid().number};
+  question.input = path.substr(path.size() - std::min(path.size(), procview::Adjustment::longest_input));
+  std::optional<procview::Outcome> outcome;
+  co_await adjust_many(call, question, 0, outcome);
+  pid = outcome ? static_cast<pid_t>(outcome->result) : 0;
+}
+
 // A thread's ID is unique only in its process, so the job is asked twice: the second time for any other
 // owner.
 Task find_owner_of_thread(Syscall& call, std::uint32_t thread, int& pid) {

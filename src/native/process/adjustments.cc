@@ -1,5 +1,6 @@
 #include "native/process/adjustments.h"
 
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -62,7 +63,30 @@ bool would_stop(const Thread& thread, int signal) {
   return ((status.caught | status.ignored | status.blocked | thread.awaited_signals) & bit_of(signal)) == 0;
 }
 
+// "lock:\t1: POSIX  ADVISORY  WRITE 42 00:2f:7 0 EOF". Only the process's own record locks are shown.
+bool has_lock(const Process& process, std::string_view path_end, bool only_for_writing) {
+  const pid_t pid = process.real_pid();
+  for (const int fd : procfs::numbers_in(pid, "fd")) {
+    const std::string path = procfs::read_link(pid, fmt::format("fd/{}", fd));
+    if (path.size() < procview::Adjustment::longest_input ? path != path_end : !path.ends_with(path_end))
+      continue;
+    const std::string info = procfs::read(pid, fmt::format("fdinfo/{}", fd));
+    for (const std::string_view line : procfs::split(info, '\n')) {
+      if (line.find(" POSIX ") != line.npos && (!only_for_writing || line.find(" WRITE ") != line.npos))
+        return true;
+    }
+    const auto file = procfs::inode_behind(pid, fd);
+    if (file && process.services().unlisted_locks.has(*file, pid)) return true;
+  }
+  return false;
+}
+
 procview::Outcome make_on(Process& process, const procview::Adjustment& adjustment) {
+  if (adjustment.call == who_has_lock) {
+    const bool has_it = process.self().pid().number != adjustment.arguments[1] &&
+                        has_lock(process, adjustment.input, adjustment.arguments[0] == F_RDLCK);
+    return {has_it ? process.self().pid().number : 0};
+  }
   if (adjustment.call == who_has_real_pid) {
     const bool has_it = std::cmp_equal(adjustment.arguments[0], process.real_pid()) &&
                         adjustment.input == procview::this_machine();

@@ -32,6 +32,10 @@ inline constexpr long who_has_thread = -2;
 // It sends nothing, and gives 1, if the signal would stop the process: only the core keeps that before a
 // SIGCONT.
 inline constexpr long signal_thread = -3;
+// Nor this, whose input is the end of a file's path. It gives the PID of a program that has a record lock of
+// its own on that file, or 0. The first argument is the lock that is wanted, F_RDLCK or F_WRLCK, and the lock
+// must be in its way. The second is the PID of the program that asks, which does not count.
+inline constexpr long who_has_lock = -4;
 
 class Adjustments {
  public:
