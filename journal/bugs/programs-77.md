@@ -2,7 +2,7 @@
 
 An operator's SIGSTOP for a program's real PID did nothing, since the agent took every SIGSTOP for the fence's. SIGTSTP did stop it, but a SIGCONT for the real PID was then never seen, since a thread that its tracer holds takes no signal.
 
-**Found by** a review of the differences from Linux that the documents admitted.
+**Found by** the authors of version 0.2.0, who recorded it as a limit. An independent review of that version (f0d7619) listed it.
 
 The fence uses `tgkill`, so a SIGSTOP that came by `kill` or `sigqueue` is somebody else's. The program is held at once, and after 200 ms the core stops it and tells its parent. The delay hides the stop when a whole node is paused.
 During such a stop the agent looks for a pending SIGCONT every 20 ms. The code is in `process/outside_stop.cc`.
