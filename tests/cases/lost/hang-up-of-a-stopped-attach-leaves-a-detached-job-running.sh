@@ -5,7 +5,7 @@ job=$(vp run --detach -c 'until [ -e go ]; do echo working; sleep 0.1; done')
 start window vp attach "$job"
 await said window working
 signal TSTP window
-await eval '[[ $(ps -o stat= -p "$(pgrep -x vp)") == T* ]]'
+await eval '[[ $(ps -o stat= -p "${pid_of[window]}") == T* ]]'
 trigger signal HUP window
 signal CONT window
 trigger finish window 20
