@@ -30,7 +30,7 @@ To admit a limit does not mend it, so this page says what became of each.
 | K17 | A shared folder's device number changed in a move. | **Mended** in [limits-1](bugs/limits-1.md): `archive-is-whole-though-tar-is-moved` and `runsvdir-keeps-its-services-when-it-is-moved`. |
 | K18 | On a mount with local locks, a lock kept out nobody on another machine. | **Mended** in [files-54](bugs/files-54.md): `lock-on-a-mount-with-local-locks-holds-among-machines`. An inherited descriptor is the **known issue** [files-87](bugs/files-87.md). It **still shows** for a record lock that begins past the first byte, as SQLite's do, and for two jobs of one machine that lock one file in `/tmp`. |
 | K19 | A real program read another machine's local file in silence. | **Mended** for a name that is missing in [files-55](bugs/files-55.md): `frame-reads-an-older-file-that-its-environment-names`. That a machine's own older file is read is **no bug**, and nor is a tie for good past 65,536 things, which was not staged. It **still shows** through a link in a pattern, in a late argument and in the text of `sh -c`. A script that polls for its running child's file in `/tmp` still waits for ever, and frames that take turns by `mkdir` there all get in. |
-| K20 | Another node's file looked like a pipe. | **Mended** in [streams-23](bugs/streams-23.md), [programs-74](bugs/programs-74.md), [streams-18](bugs/streams-18.md) and [programs-73](bugs/programs-73.md): `dev-stdin-of-a-far-file-is-that-file` and `program-can-count-the-bytes-in-a-far-pipe`. The first three also name **known issues**, as does [streams-16](bugs/streams-16.md). That `sendfile` gives `EINVAL` **still shows**, and `splice` was not staged. |
+| K20 | Another node's file looked like a pipe. | **Mended** in [streams-23](bugs/streams-23.md), [programs-74](bugs/programs-74.md), [streams-18](bugs/streams-18.md) and [programs-73](bugs/programs-73.md): `dev-stdin-of-a-far-file-is-that-file` and `program-can-count-the-bytes-in-a-far-pipe`. The first three also name **known issues**, as does [streams-16](bugs/streams-16.md). That `sendfile` and `splice` give `EINVAL` is the **known issue** [programs-241](bugs/programs-241.md). |
 | K21 | A write after `wait` succeeded where Linux gives SIGPIPE. | **Mended** in [promises-12](bugs/promises-12.md): `write-after-wait-finds-its-reader-gone-while-a-node-is-silent`. A lost reader is the **known issue** promises-12. A shell that had closed its end earlier let no write through in 300 tries. A closed `head` whose news comes only by a signal was **not staged**. |
 | K22 | A real program's handlers could nest, and a signal could pass a write. | **No bug**, as [programs-6](bugs/programs-6.md) argues, since Linux does both. Signals that overtook each other among threads are [programs-78](bugs/programs-78.md). |
 | K23 | A blocked group signal came after its effects, in `epoll_wait` and its kin. | **No bug**, since only the document was stale ([programs-6](bugs/programs-6.md)): `blocked-group-signal-is-pending-before-its-effects`. `sigtimedwait` and `semop` were **not staged**. |
@@ -39,9 +39,9 @@ To admit a limit does not mend it, so this page says what became of each.
 | K26 | `setpgid` refused a lost child, and `getppid` could name a dead parent. | The first is **mended** in [core-72](bugs/core-72.md), with the scenario `regroup-lost-child`. The second is **no bug** by [reasoning](readings/core-limits.md), and was not staged. |
 | K27 | `vp migrate` has a fifth answer. | **No bug**, since [each of the other four could be wrong](move-turns.md#two-limits-that-are-no-bugs). |
 | K28 | Progress counts could be wrong after a failure. | The **known issue** [room-72](bugs/room-72.md). |
-| K29 | `lsof`, `fuser`, inotify, `F_GETLK` and `SO_PEERCRED` missed other machines. | The first three are the **known issues** [files-86](bugs/files-86.md) and [files-85](bugs/files-85.md). `SO_PEERCRED` is right: `server-knows-the-pid-of-a-client-from-another-machine`. `F_GETLK` now sees the lock ([files-54](bugs/files-54.md)), but that it names PID 0 **still shows**. |
+| K29 | `lsof`, `fuser`, inotify, `F_GETLK` and `SO_PEERCRED` missed other machines. | The first three are the **known issues** [files-86](bugs/files-86.md) and [files-85](bugs/files-85.md). `SO_PEERCRED` is right: `server-knows-the-pid-of-a-client-from-another-machine`. `F_GETLK` now sees the lock ([files-54](bugs/files-54.md)), and names its holder ([programs-240](bugs/programs-240.md)). |
 | K30 | Small things changed in a move, and `vsh` dropped an alarm. | **Mended** in [moves-52](bugs/moves-52.md), [moves-20](bugs/moves-20.md), [programs-12](bugs/programs-12.md), [programs-13](bugs/programs-13.md) and [programs-71](bugs/programs-71.md): `moved-program-hears-of-an-edge-once` and `alarm-survives-the-start-of-a-script`, among others. The first of those argues that timeouts which last longer are **no bug**. The refusal of a move that would make the clock jump was **not staged**. |
-| K31 | `vsh` differed from POSIX in silence. | **Mended** in [shell-1](bugs/shell-1.md), [shell-70](bugs/shell-70.md), [shell-71](bugs/shell-71.md), [shell-73](bugs/shell-73.md) and [programs-10](bugs/programs-10.md): `shell-stays-in-a-directory-that-is-renamed` and `shell-finds-itself-in-proc-self`, among others. The first two and the last also name **known issues**, as does [programs-77](bugs/programs-77.md). The order of expansions is [no bug](readings/core-limits.md). On FUSE it **still shows** that a script whose folder is renamed overwrites another folder's file. |
+| K31 | `vsh` differed from POSIX in silence. | **Mended** in [shell-1](bugs/shell-1.md), [shell-70](bugs/shell-70.md), [shell-71](bugs/shell-71.md), [shell-73](bugs/shell-73.md) and [programs-10](bugs/programs-10.md): `shell-stays-in-a-directory-that-is-renamed` and `shell-finds-itself-in-proc-self`, among others. The first and the last also name **known issues**. SIGSTOP for a real PID is **mended** in [programs-77](bugs/programs-77.md). The order of expansions is [no bug](readings/core-limits.md). That on FUSE a script whose folder is renamed overwrites another folder's file is the **known issue** [shell-240](bugs/shell-240.md). |
 | K32 | Deep local paths held the daemon. | **Mended** in [security-21](bugs/security-21.md): `command-with-deep-local-paths-kills-no-node`. |
 | K33 | A script's text was charged to nobody. | **Mended** in [security-20](bugs/security-20.md): `long-scripts-sent-by-a-client-kill-no-node`. |
 | K34 | A flooded node answered nobody, and calls gave 75. | **Mended** in [limits-10](bugs/limits-10.md) and [limits-12](bugs/limits-12.md): `flood-of-group-signals-deafens-no-node` and `kill-of-a-busy-group-is-slow-but-does-not-fail`. |
