@@ -115,8 +115,15 @@ void Session::work(const std::function<bool()>& is_over) {
   if (inbox_.empty() && !std::exchange(reading_, true)) line_->set_reading(true);
 }
 
+void Session::announce(std::string frame) {
+  if (has_asked_) return queue(std::move(frame));
+  announcement_ = std::move(frame);
+}
+
 void Session::handle(std::string_view frame) {
   last_request_ = sessions_.node().timers().now();
+  has_asked_ = true;
+  if (!announcement_.empty()) queue(std::exchange(announcement_, {}));
   const auto version = Reader(frame).varint();
   const auto request = decode<client::RequestFrame>(frame);
   const auto route = request ? sessions_.routes_.find(request->name) : sessions_.routes_.end();

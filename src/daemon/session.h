@@ -74,8 +74,10 @@ class Session : public std::enable_shared_from_this<Session> {
   bool is_open(client::CallId call) const { return calls_.contains(call); }
   void answer(client::CallId call, std::string frame, bool last);
   void on_abandoned(client::CallId call, std::function<void()> action);
-  void announce(std::string frame) { queue(std::move(frame)); }  // One that answers no call.
-  void hold_requests(bool held);                                 // Those that have not been handled yet wait.
+  // A frame that answers no call. Until its first request a client reads only its welcome, so the latest is
+  // kept until then.
+  void announce(std::string frame);
+  void hold_requests(bool held);  // Those that have not been handled yet wait.
   // Tells the client why, and ends the connection.
   void dismiss(const client::Failure& why);
 
@@ -105,6 +107,8 @@ class Session : public std::enable_shared_from_this<Session> {
   std::map<client::CallId, OpenCall> calls_;
   std::map<std::string_view, std::size_t> open_by_request_;
   Instant last_request_{};
+  bool has_asked_ = false;
+  std::string announcement_;
   bool is_held_ = false;
   bool awake_ = false, reading_ = true, disconnected_ = false, dismissed_ = false, was_given_up_ = false;
 };
