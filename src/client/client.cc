@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/invariant.h"
+#include "client/node_requests.h"
 #include "client/uplink.h"
 
 namespace vproc::client {
@@ -46,7 +47,17 @@ bool Client::move_to(NodeId node) { return uplink_->move_to(node); }
 bool Client::is_out_of_touch() const { return uplink_->is_out_of_touch(); }
 void Client::yield_to(int fd) { uplink_->yield_to(fd); }
 bool Client::send(std::string_view frame) { return uplink_->send(frame); }
-void Client::keep_frame_elsewhere(const std::string& frame) { uplink_->keep_elsewhere(frame); }
+
+// A client that must outlive its node needs the addresses of those that have joined since its ticket was
+// saved.
+void Client::keep_frame_elsewhere(const std::string& frame) {
+  uplink_->keep_elsewhere(frame);
+  if (!uplink_->has_saved_ticket()) return;
+  const auto learn = [this](const Answer<ListNodes::Reply>& nodes) {
+    if (nodes) uplink_->learn_addresses(*nodes);
+  };
+  start(ListNodes{}, learn, IfLost::forget);
+}
 
 tl::unexpected<Failure> Client::damaged() {
   return failure(Error::outcome_unknown, "the node's answer was damaged");

@@ -85,12 +85,18 @@ Answer<void> Uplink::connect() {
 // A saved ticket has only the addresses of the nodes that were up when it was fetched. True if that node has
 // one that we lacked.
 bool Uplink::look_up_address(NodeId node, Duration patience) {
-  if (!dialer_.passport() || dialer_.has_passport_from_node()) return false;
+  if (!has_saved_ticket()) return false;
   const auto witness = dialer_.connect({.avoid = {node}, .timeout = patience});
   const auto nodes = witness ? list_nodes(*witness->channel, patience) : std::nullopt;
   if (!nodes) return false;
   const auto row = std::ranges::find(*nodes, node, &NodeRow::node);
   return row != nodes->end() && is_in_view(*row) && dialer_.learn_address(node, row->address);
+}
+
+void Uplink::learn_addresses(const std::vector<NodeRow>& nodes) {
+  for (const NodeRow& row : nodes) {
+    if (is_in_view(row)) dialer_.learn_address(row.node, row.address);
+  }
 }
 
 Answer<NodeId> Uplink::find_node_on(std::string_view machine) {

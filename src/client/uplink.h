@@ -7,6 +7,7 @@
 
 #include "client/client.h"
 #include "client/standby.h"
+#include "membership/types.h"
 #include "net/dialer.h"
 
 namespace vproc::client {
@@ -35,6 +36,8 @@ class Uplink {
   bool move_to(NodeId node);
   std::optional<net::Passport> passport() const;
   void take_passport(std::string_view bytes);
+  bool has_saved_ticket() const { return dialer_.passport() && !dialer_.has_passport_from_node(); }
+  void learn_addresses(const std::vector<NodeRow>& nodes);
   void keep_elsewhere(const std::string& frame);
   bool is_out_of_touch() const { return is_out_of_touch_; }
   void yield_to(int fd) { yield_to_ = fd; }

@@ -75,7 +75,9 @@ class Dialer::Search {
     if (options_.node) return untried_.push_back(*options_.node);
     std::vector<NodeId> local = dialer_.directory_.nodes();
     if (dialer_.passport_) {
-      for (const auto& [node, address] : dialer_.passport_->addresses) {
+      std::map<NodeId, std::string> addresses = dialer_.passport_->addresses;
+      addresses.insert(dialer_.learned_.begin(), dialer_.learned_.end());
+      for (const auto& [node, address] : addresses) {
         if (!std::ranges::binary_search(local, node)) untried_.push_back(node);
       }
     }
