@@ -260,7 +260,8 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
     return tl::unexpected(Reruns::Refusal{Error::unavailable, "no node takes work now"});
   // A job that was given things of its machine's own can run only there.
   const bool is_from_afar = request.launch.host != host_.name;
-  const bool is_tied = is_from_afar && object_to_paths(request.launch, host_);
+  const bool is_tied = is_from_afar && (object_to_paths(request.launch, host_) ||
+                                        host_.places.ties(ties::normal_path(ended.output)));
   const NodeId at_home = is_tied ? roster.peer_on(plan->home, ended.id.number) : no_node;
   auto job = create(*plan, is_from_afar && at_home == no_node, ended.output);
   if (!job) return tl::unexpected(Reruns::Refusal{job.error().error, job.error().message});
