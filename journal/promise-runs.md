@@ -287,6 +287,8 @@ These were run by a sixth person who wrote none of the fixes, on four cores of a
 | 810112 | 7e866212 | Machines, 6x3; only `oddments`, under 8,598 moves | 0 | 132 | Nothing broke |
 | 810104 | 366bef58 | Machines, 6x3, `--seconds 45` | 56 | 2,943 | **P15 and P31** (promises-155), **P18** (membership-7), **P33** (promises-42), **P106** (streams-110), **P116** (the notice below) **and P141** (programs-17) **broke.** P20 held, with the fix of files-110. It is **also void,** since `the_larger_side_lives` saw nothing |
 | 810113 | 7e866212 | One machine, 18 nodes; only `takeover`, with stalls | 11 | 131 | **P99 broke** 19 times (the attachment) |
+| 810105 | 9af0c30e | Machines, 7x2, `--seconds 60` | 56 | 2,801 | It is valid. **P18** (membership-7), **P106** (promises-1 three times, and the lock) **and P133** (the counts) **broke** |
+| 810106 | 0f34d65c | One machine, 18 nodes, `--seconds 45` | 35 | 1,813 | It is valid. **P133** (the counts, once for a job that had ended 2 s before the coordinators died) **and P141** (programs-17) **broke** |
 
 Breaches were matched to known bugs by their symptoms. Short runs of cases shared the cores of seeds 810103, 810104 and 810105. Seeds 810101 and 810102 had first been started without the Python client, and ended before they made a cluster.
 
