@@ -112,11 +112,16 @@ std::string working_directory() {
 
 Words files_among(const Words& arguments) {
   Words paths{fs::current_path()};
+  const std::string here = paths.front() + '/';
+  int looks_left = 16;  // For relative names, of which there may be thousands.
   for (const std::string& argument : arguments) {
-    if (!argument.starts_with('/')) continue;
+    const bool is_relative = !argument.starts_with('/');
+    const fs::path name = is_relative ? argument.substr(argument.find('=') + 1) : argument;
+    if (is_relative && name.native().find("..") == argument.npos && --looks_left < 0) continue;
     std::error_code error;
-    const fs::path path = fs::canonical(argument, error);
-    if (!error) paths.push_back(path);
+    fs::path path = fs::canonical(name, error);
+    if (error && is_relative && name.has_parent_path()) path = fs::canonical(name.parent_path(), error);
+    if (!error && (!is_relative || !(path.native() + '/').starts_with(here))) paths.push_back(path);
   }
   return paths;
 }

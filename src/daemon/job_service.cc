@@ -125,7 +125,8 @@ void JobService::may_start(Session& session, MayStart request, const ClientCall<
     return call.fail(Error::unavailable, *reason_to_start_elsewhere());
   if (session.is_remote() && request.host != host_.name && is_sane_output(request.output) &&
       !request.output.empty()) {
-    if (const auto objection = object_to_paths({.host = request.host, .own_paths = {request.output}}, host_))
+    if (const auto objection =
+            object_to_paths({.host = request.host, .own_paths = {request.output}}, host_, /*has_home=*/false))
       return call.fail(Error::refused, *objection);
   }
   starts_expected_ = expects_start() ? starts_expected_ + 1 : 1;
@@ -179,7 +180,9 @@ tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar
                                                     const std::string& earlier_output) {
   const Caller& caller = plan.caller;
   StartJob& request = plan.request;
-  if (const auto objection = is_from_afar ? object_to_paths(request.launch, host_) : std::nullopt)
+  if (const auto objection = is_from_afar
+                                 ? object_to_paths(request.launch, host_, /*has_home=*/!plan.home.empty())
+                                 : std::nullopt)
     return failure(Error::refused, *objection);
   JobRecord job{.uid = caller.uid,
                 .command = request.command,
@@ -260,7 +263,7 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
     return tl::unexpected(Reruns::Refusal{Error::unavailable, "no node takes work now"});
   // A job that was given things of its machine's own can run only there.
   const bool is_from_afar = request.launch.host != host_.name;
-  const bool is_tied = is_from_afar && (object_to_paths(request.launch, host_) ||
+  const bool is_tied = is_from_afar && (object_to_paths(request.launch, host_, /*has_home=*/true) ||
                                         host_.places.ties(ties::normal_path(ended.output)));
   const NodeId at_home = is_tied ? roster.peer_on(plan->home, ended.id.number) : no_node;
   auto job = create(*plan, is_from_afar && at_home == no_node, ended.output);

@@ -31,8 +31,14 @@ shift 2; exec vsh "$@")sh";
 
 }  // namespace
 
-std::optional<std::string> object_to_paths(const client::Launch& launch, const HostFacts& here) {
-  for (const std::string& path : launch.own_paths) {
+std::optional<std::string> object_to_paths(const client::Launch& launch, const HostFacts& here,
+                                           bool has_home) {
+  std::vector<std::string> paths = launch.own_paths;
+  // A local place itself, as in `mktemp -p /tmp`, and a machine's services are as good on any machine.
+  for (std::string& path : has_home ? std::vector<std::string>() : here.places.named_in(launch.arguments)) {
+    if (here.places.is_inside(path) && !ties::is_systems(path)) paths.push_back(std::move(path));
+  }
+  for (const std::string& path : paths) {
     if (!here.places.ties(ties::normal_path(path))) continue;
     return fmt::format("{} is {}'s own, and no node there can run the job: use a folder that the farm shares",
                        path, launch.host);

@@ -14,7 +14,8 @@ struct HostFacts {
 };
 
 // For a client on another machine: why its job cannot run here, if it names a file of that machine's own.
-std::optional<std::string> object_to_paths(const client::Launch& launch, const HostFacts& here);
+std::optional<std::string> object_to_paths(const client::Launch& launch, const HostFacts& here,
+                                           bool has_home);
 
 // Makes the first process check its directory wherever it starts, and open a detached job's output file. If
 // it cannot, it leaves a notice and exits with 126. Otherwise it becomes the shell that was asked for.

@@ -1,0 +1,14 @@
+# A workstation's job is given a file in the workstation's /tmp by a relative path, through a link, or as a name that is yet to be made.
+# It is refused, and says why. One that only asks for a temporary folder runs. Control: the files are shared.
+machines 3
+workstation
+mkdir shared
+folder=$(either /tmp /mnt/shared)
+on 9 sh -c "echo scene >$folder/scene"
+ln -s "$folder/scene" link
+for command in "cat ..$folder/scene" "cat link" "dd status=none if=link" "touch $folder/new" "touch ..$folder/new"; do
+	try job 20 on 9 vp run $command
+	if control; then [ "$status" = 0 ]; else [ "$status" = 1 ] && grep -q "own, and no node there" job.err; fi || fail "$command: $seen"
+done
+try job 20 on 9 vp run -c 'rmdir "$(mktemp -d -p /tmp)"'
+expect 0 ""
