@@ -17,7 +17,7 @@ constexpr std::string_view check_directory = R"sh(
 constexpr std::string_view use_default_file = R"sh(
 shift 2; set -- "" "vp-$$.out" "$@")sh";
 constexpr std::string_view open_named_output = R"sh(
-command exec >>"$2" 2>&1 || {
+command exec >>"$2" 2>&1 && vpoutput || {
   why=$({ true >>"$2"; } 2>&1))sh";
 constexpr std::string_view open_default_output = R"sh(
 vpoutput "$2" || {

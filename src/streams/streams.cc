@@ -316,6 +316,16 @@ std::string_view Streams::path_of(const Stream& stream) {
   return static_cast<const Holding&>(*stream).reference.path;
 }
 
+void Streams::note_jobs_log(const Stream& stream) {
+  if (stream != nullptr && stream->kind() == Description::Kind::file)
+    static_cast<Holding&>(*stream).reference.is_jobs_log = true;
+}
+
+// A descriptor that has come from a real program has no path, and nothing tells what it was.
+bool Streams::may_be_jobs_log(const Stream& stream) {
+  return !path_of(stream).starts_with('/') || static_cast<const Holding&>(*stream).reference.is_jobs_log;
+}
+
 std::uint64_t Streams::pipe_number(const Stream& stream) {
   if (stream == nullptr || stream->kind() != Description::Kind::pipe) return 0;
   const StreamId id = static_cast<const Holding&>(*stream).reference.end.stream;

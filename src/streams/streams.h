@@ -95,6 +95,9 @@ class Streams {
   static bool is_clients_output(const Stream& stream);  // Its stdout, and not its stderr.
   // The path by which a file or FIFO was opened, if that is known.
   static std::string_view path_of(const Stream& stream);
+  static void note_jobs_log(
+      const Stream& stream);  // The opening that a detached job was given for its output.
+  static bool may_be_jobs_log(const Stream& stream);
   // The same for both ends of a pipe on every node, and most unlikely to be another's. 0 if it is no pipe.
   static std::uint64_t pipe_number(const Stream& stream);
   // Whether the home of a file or FIFO is on this machine.

@@ -309,10 +309,7 @@ void require_own_file(const FileStatus& file, const FileStatus& folder, Uid user
 }
 
 // As `exec >>FILE 2>&1`, for a name that another user may have foreseen.
-Outcome output(Invocation& call) {
-  if (call.operands.size() != 1) raise_error("usage: vpoutput FILE");
-  Process& process = call.process;
-  const std::string_view path = call.operands.front().view();
+void open_output(Process& process, std::string_view path) {
   const std::string whole = process.absolute(path);
   const FileStatus folder = process.stat(whole.substr(0, whole.rfind('/') + 1)).status;
   const Uid user = process.self.job().uid;
@@ -324,6 +321,12 @@ Outcome output(Invocation& call) {
   const Answer& described = process.ask([&] { return Io::on_file(opened.stream, {}); });
   require_own_file(decode<OpenFileStatus>(described.data).value_or(OpenFileStatus{}).file, folder, user);
   for (const int descriptor : {1, 2}) process.state.descriptors.set(descriptor, opened.stream);
+}
+
+Outcome output(Invocation& call) {
+  if (call.operands.size() > 1) raise_error("usage: vpoutput [FILE]");
+  if (!call.operands.empty()) open_output(call.process, call.operands.front().view());
+  Streams::note_jobs_log(call.process.state.descriptors.get(1));
   return 0;
 }
 

@@ -207,7 +207,8 @@ const Answer* Process::open_anew(std::string_view path, int flags) {
   const OpenFileStatus old = describe(named);
   // `echo >/dev/stderr` leaves the earlier output of a job with a client alone, and so it does for one
   // without. The script may have put that under any descriptor.
-  const bool may_be_jobs_log = self.job().is_detached && (old.flags & O_APPEND) != 0;
+  const bool may_be_jobs_log =
+      self.job().is_detached && (old.flags & O_APPEND) != 0 && Streams::may_be_jobs_log(named);
   if (may_be_jobs_log && flags != O_RDONLY) return nullptr;
   if ((flags & O_EXCL) != 0) {
     if (asked_ == scratch().answers.size()) remember(IoResult{.error = EEXIST});

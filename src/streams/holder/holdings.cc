@@ -98,6 +98,7 @@ Stream Holdings::share(const Reference& reference) {
   auto holding = known != nullptr ? known->shared_from_this() : std::make_shared<Holding>(*this, reference);
   holding->may_close = false;
   holding->reference.is_locked |= reference.is_locked;
+  holding->reference.is_jobs_log |= reference.is_jobs_log;
   holding->reference.is_in_mid_write |= reference.is_in_mid_write;
   if (known == nullptr) send_hold(holding->hold = next_token_++, *holding);
   if (watched_ && holds_.contains(holding->hold)) watched_->push_back(holding->hold);

@@ -26,6 +26,7 @@ struct Reference {
   std::string path;        // By which a file was opened.
   bool is_still_locked = false;
   bool is_in_mid_write = false;  // The last read may have taken only part of a write that must stay whole.
+  bool is_jobs_log = false;
 
   void note_lock(bool is_held) {
     is_locked |= is_held;
