@@ -8,7 +8,7 @@ The same happened if the first reader ended, and one on another node read on.
 Only the node that had made the read knew that it might have split a write. The home assured every other reader.
 
 Now that knowledge is part of the end's `Reference`, and so goes where the end goes. It is dropped when a read or a poll finds the pipe dry. And the home exposes the pipe at such a read if a third node holds the read end.
-The answer does not wait for those warnings, though they leave with it: a home that dies having sent the one and not the other can still leave a second reader assured.
+Since [streams-226](streams-226.md), the answer waits for those warnings.
 
 The tests are the cases `reader-that-moves-in-mid-write-sees-no-torn-write` and `second-reader-of-a-pipe-sees-no-torn-write`, and `Races.AReaderThatMovesInMidWriteIsAssuredOnlyOnceThePipeHasBeenDry`.
 

@@ -199,6 +199,24 @@ TEST_F(Races, AReaderThatMovesInMidWriteIsAssuredOnlyOnceThePipeHasBeenDry) {
   EXPECT_TRUE(static_cast<Holding&>(*on_three).is_assured());
 }
 
+// Otherwise the home could die with that reader still assured, which would take the rest for an end of file.
+TEST_F(Races, AReadThatSplitsAWriteIsAnsweredOnlyOnceOtherReadersAreWarned) {
+  auto [in, out] = node(1).descriptions.make_pipe();
+  const Stream on_two = copy_to(2, in), on_three = copy_to(3, in);
+  deliver();
+  auto write = std::make_shared<Call>(
+      Call{.task = {Write{"12345678\n"}, Task::Stage::in_flight}, .stream = out, .caller = Pid{7, 1}});
+  node(1).holdings.ask(write, static_cast<Holding&>(*out).waiters);
+  held = {{1, 3}};
+  const auto read = ask(2, on_two, Read{4});
+  ASSERT_TRUE(static_cast<Holding&>(*on_three).is_assured());
+  EXPECT_EQ(read->task.stage, Task::Stage::in_flight);
+  held.clear();
+  deliver();
+  EXPECT_FALSE(static_cast<Holding&>(*on_three).is_assured());
+  EXPECT_EQ(read->result.data, "1234");
+}
+
 // A dead node stands for unknown readers, which come and go while a slow writer's credit is being recalled.
 TEST_F(Races, NoCreditEscapesARecallThatIsUnderWay) {
   auto [in, out] = node(1).descriptions.make_pipe();

@@ -307,12 +307,14 @@ void Homes::answer_for_pipe(Home& pipe, Incarnation to, const Request& request, 
   if (!answer.is_wait() && !std::holds_alternative<Await>(request.operation) &&
       !std::holds_alternative<CountInput>(request.operation))
     pipe.served[to] = std::max(pipe.served[to], request.token);
-  // The rest of that write may be for a reader that cannot know of this read.
+  // The rest of that write may be for a reader that cannot know of this read, and must be warned first.
   const auto* read = std::get_if<Read>(&request.operation);
   const auto is_third = [&](Incarnation node) { return node != to && node != roster_.self(); };
   if (read != nullptr && may_end_in_mid_write(*read, answer.data) &&
-      std::ranges::any_of(pipe.holders.in, is_third))
-    exposure_.expose(pipe);
+      std::ranges::any_of(pipe.holders.in, is_third) && !exposure_.expose(pipe)) {
+    exposure_.expose(pipe, [this, to, token = request.token, answer] { reply(to, token, answer); });
+    return wake_for_pipe(pipe);
+  }
   exposure_.review(pipe);
   reply(to, request.token, std::move(answer));
   wake_for_pipe(pipe);
