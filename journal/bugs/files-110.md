@@ -13,6 +13,6 @@ A program's own locked opening that gets `O_APPEND` late has its appends trapped
 
 **Tests.** `append-under-flock-is-not-overwritten-by-a-frame-that-never-locks`, `shell-and-programs-append-under-flock-beside-a-plain-writer`, `later-openings-join-one-that-began-to-append` and `line-under-flock-reaches-a-log-that-was-renamed-or-removed`.
 
-**Cost.** Away from the keeper, each append under `flock` costs as much as a shell's `>>` there, and waits for the keeper. A program that inherits such a lock file has its writes trapped, as with any file of another node, and cannot map it for writing.
+**Cost.** Away from the keeper, each append under `flock` costs as much as a shell's `>>` there, and waits for the keeper. A program that inherits such a lock file has its writes trapped, as with any file of another node.
 
 [files-210](files-210.md) has what is left.

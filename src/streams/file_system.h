@@ -38,6 +38,12 @@ struct FilePlace {
   std::uint32_t owner = 0;
 };
 
+// The kernel's descriptor of an open file, for a real program that is running already.
+struct LateLoan {
+  int descriptor = -1;
+  bool is_far_log = false;  // The program's appends must be trapped, and sent to the log's keeper.
+};
+
 inline bool is_kernels_file(std::string_view path) {
   return path.starts_with("/proc/") || path.starts_with("/sys/") || path.starts_with("/dev/");
 }

@@ -218,6 +218,12 @@ int Streams::kernel_descriptor(JobId job, const Stream& stream) const {
   return stream == nullptr ? -1 : parts_->descriptions.kernel_descriptor(job, *stream);
 }
 
+std::optional<LateLoan> Streams::lend_late(JobId job, const Stream& file) {
+  if (type_of(file) != S_IFREG || as_plain(*file) != nullptr) return LateLoan{};
+  parts_->deferral.forget_file_contents(job);
+  return parts_->descriptions.lend_late(job, *file);
+}
+
 void Streams::put_in_kernel(JobId job, const Stream& stream, const MakePipe& make) {
   parts_->descriptions.put_in_kernel(job, *stream, make);
 }

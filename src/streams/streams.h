@@ -57,6 +57,8 @@ class Streams {
 
   // For real programs. The descriptor, in the job's agent, of a stream whose home is this node, or -1.
   int kernel_descriptor(JobId job, const Stream& stream) const;
+  // For a regular file whose home has come here since the program started. Empty while it must ask again.
+  std::optional<LateLoan> lend_late(JobId job, const Stream& file);
   std::vector<int> kernel_descriptors(JobId job) const;  // Of all the job's streams.
   // Of its pipes that real programs may write to, and that only a settled view can show to have a reader
   // elsewhere.

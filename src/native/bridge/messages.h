@@ -478,9 +478,12 @@ struct Wait {
 struct VisitHome {
   struct Answer {
     std::optional<std::string> refusal;
+    int descriptor = -1;      // With a refusal, if the home has come to this node: the agent's own, on loan.
+    bool is_far_log = false;  // Its appends must be sent to the log's keeper.
   };
   Key process = 0;
   StreamKey stream = 0;
+  bool takes_descriptor = false;
 };
 
 namespace call {

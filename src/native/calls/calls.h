@@ -182,6 +182,9 @@ bool appends_to_far_log(const Syscall& call);
 // For such a call: gives a new opening of that log, which goes to its keeper. Null if there can be none.
 Task open_at_keeper(Syscall& call, Stream& log);
 Task catch_up_with_keeper(Syscall& call, bool moves_offset);  // After a write to that opening.
+// For a file whose home has come to this node: puts the agent's descriptor `home` in place of the program's
+// proxies.
+Task exchange_proxies(Syscall& call, Stream file, int home, bool is_far_log, bool& is_done);
 // These answer a call on a proxy only if that is a shared log's, and the log can be opened here.
 Task take_log_back(Syscall& call,
                    Stream log);  // The call is made again, with a real descriptor in its place.

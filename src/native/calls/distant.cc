@@ -161,8 +161,15 @@ Task await_departure(Syscall& call) {
 }
 
 Task go_home(Syscall& call, Stream stream, int error, std::string_view what) {
-  const std::optional<std::string> refusal = call.self.visit_home(stream);
+  const bool can_exchange = !call.was_asked() && !call.process.traits.has_own_filter;
+  const auto answer = call.self.visit_home(stream, can_exchange);
+  const std::optional<std::string>& refusal = answer.refusal;
   if (!refusal) co_return co_await await_departure(call);
+  if (answer.descriptor >= 0) {
+    bool is_done = false;
+    co_await exchange_proxies(call, stream, answer.descriptor, answer.is_far_log, is_done);
+    if (is_done) co_return call.restart();
+  }
   call.refuse(error, fmt::format("cannot {} that was opened on another node, since it cannot go there: {}",
                                  what, *refusal));
 }
@@ -234,7 +241,7 @@ Task open_far_file(Syscall& call, int path_index) {
       co_await gather_log(call, static_cast<int>(call.result()), flags);
     co_return;
   }
-  if (!call.self.visit_home(proxy->stream())) co_await await_departure(call);
+  if (!call.self.visit_home(proxy->stream()).refusal) co_await await_departure(call);
 }
 
 // A program that takes a file for one without O_APPEND may seek over a hole, and so lose it.

@@ -366,6 +366,26 @@ Task take_log_back(Syscall& call, Stream log) {
   call.fail(ENOLCK);
 }
 
+Task exchange_proxies(Syscall& call, Stream file, int home, bool is_far_log, bool& is_done) {
+  Services& services = call.process.services();
+  const pid_t tid = call.tracee.tid();
+  RealFd real(fcntl(services.streams.lend(home), F_DUPFD_CLOEXEC, 0));
+  const std::vector<int> descriptors = procfs::numbers_in(tid, "fd");
+  const auto first = std::ranges::find_if(descriptors, [&](int fd) {
+    const auto proxy = services.proxies.behind(tid, fd);
+    return proxy != nullptr && proxy->stream() == file;
+  });
+  if (!real || first == descriptors.end()) co_return;
+  const auto proxy = procfs::inode_behind(tid, *first);
+  const auto inode = procfs::inode_behind(getpid(), real.get());
+  if (!proxy || !inode) co_return;
+  co_await skip(call);
+  bool is_safe = !is_far_log;
+  if (is_far_log) co_await watch_appends(call, *inode, is_safe);
+  if (is_safe) co_await replace_descriptor(call, *first, std::move(real), is_done);
+  if (is_done) co_await replace_copies(call, *proxy, *first);
+}
+
 Task use_log_here(Syscall& call, Stream log, int index) {
   RealFd file;
   co_await open_log_here(call, log, file);

@@ -142,7 +142,12 @@ bridge::VisitHome::Answer StandIn::act(const bridge::VisitHome& visit) {
   if (stream != nullptr && stream->kind() == Description::Kind::client) return {"only vp has it open"};
   const NodeId home = Streams::home_of_file(stream);
   if (home == no_node) return {"that node has failed"};
-  if (home == self_->node()) return {"the descriptor came here only after it had started"};
+  if (home == self_->node()) {
+    std::optional<LateLoan> loan = LateLoan{};
+    if (visit.takes_descriptor) loan = services_->streams.lend_late(self_->job().id, stream);
+    if (!loan) return {};
+    return {"the descriptor came here only after it had started", loan->descriptor, loan->is_far_log};
+  }
   visit_ = std::make_shared<Visit>(Visit{.is_under_way = true});
   services_->node.kernel().migrate(self_->job().uid, self_->pid(), home,
                                    [trip = visit_](const MoveResult& result) {

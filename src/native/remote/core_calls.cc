@@ -155,8 +155,8 @@ void RemoteVproc::note(TieNews news) {
 
 void RemoteVproc::seek(const Sought& sought) { tell(bridge::Call{key_, sought}); }
 
-std::optional<std::string> RemoteVproc::visit_home(const Stream& file) {
-  return ask(bridge::VisitHome{key_, RemoteStreams::key_of(file)}).refusal;
+bridge::VisitHome::Answer RemoteVproc::visit_home(const Stream& file, bool takes_descriptor) {
+  return ask(bridge::VisitHome{key_, RemoteStreams::key_of(file), takes_descriptor});
 }
 
 std::optional<Vproc::CallResult> RemoteVproc::take_result() { return std::exchange(result_, std::nullopt); }

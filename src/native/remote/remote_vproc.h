@@ -86,7 +86,7 @@ class RemoteVproc final : public Vproc {
   void confirm_handling();
 
   // Empty while the process is on its way to the home of `file`. Otherwise, why it cannot go.
-  std::optional<std::string> visit_home(const Stream& file);
+  bridge::VisitHome::Answer visit_home(const Stream& file, bool takes_descriptor = false);
 
   // Only shells and the stream layer make these calls, and both are in the daemon.
   bool is_slice_over() const override { not_for_programs(); }

@@ -28,6 +28,7 @@ class RemoteStreams {
 
   // For a program that is starting: our real descriptor behind the stream, which stays ours, or -1.
   int lend(const Stream& stream);
+  int lend(int home) { return files_.lend(home); }  // For one that the daemon has named.
 
   Stream null(int flags);
   Stream terminal();

@@ -153,6 +153,16 @@ int Descriptions::kernel_descriptor(JobId job, const Description& stream) const 
   return fd;
 }
 
+std::optional<LateLoan> Descriptions::lend_late(JobId job, const Description& file) const {
+  const auto home = homes_.find(reference_of(file).end.stream);
+  if (home == nullptr || !home->open || home->open->job.id != job) return LateLoan{};
+  if (!home->is_serving() || home->moved_from || home->account.loan || home->open->seeks_keeper ||
+      !has_exact_offset(file))
+    return std::nullopt;
+  homes_.deputies().note_lent(home);
+  return LateLoan{home->open->file->kernel_descriptor(), home->open->is_away_from_keeper()};
+}
+
 bool Descriptions::has_exact_offset(const Description& stream) const {
   const auto home = as_plain(stream) == nullptr ? homes_.find(reference_of(stream).end.stream) : nullptr;
   return home == nullptr || !home->open || (ReadAhead::is_exact(*home) && !home->open->is_fetching);

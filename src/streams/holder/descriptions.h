@@ -43,6 +43,7 @@ class Descriptions {
   std::vector<int> kernel_descriptors(JobId job) const;
   std::vector<int> read_ends_in_doubt(JobId job) const;
   int kernel_descriptor(JobId job, const Description& stream) const;
+  std::optional<LateLoan> lend_late(JobId job, const Description& file) const;
 
   bool has_exact_offset(const Description& stream) const;
 
