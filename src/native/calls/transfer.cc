@@ -178,7 +178,7 @@ Task append_at_keeper(Syscall& call, bool moves_offset) {
   if (!buffers.is_valid() || buffers.size() == 0) co_return;
   Stream log;
   co_await open_at_keeper(call, log);
-  if (log == nullptr) co_return;
+  if (log == nullptr) co_return co_await call.run();
   call.may_set_aside = false;  // A move would leave this opening behind, and make the write again.
   co_await write_much(call, log, buffers);
   if (call.result() > 0) co_await catch_up_with_keeper(call, moves_offset);
