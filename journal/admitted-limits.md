@@ -12,7 +12,7 @@ To admit a limit does not mend it, so this page says what became of each.
 | Limit | What it was | What became of it |
 |---|---|---|
 | K1 | An appended line vanished with its log's node, and the job gave 0. | **Mended** in [streams-8](bugs/streams-8.md): `identical-line-is-not-lost-with-a-logs-node`. Such an append now fails although the line is there, which is the **known issue** [promises-1](bugs/promises-1.md). |
-| K2 | SQLite in WAL mode, or any file that is mapped for writing, lost data across machines. | **Mended** for one job's database in [files-21](bugs/files-21.md): `committed-rows-stay-in-a-wal-database`. It **still shows**, with status 0, for two jobs that were started on one machine, which kept 30 rows of 60, and for frames that map one file with no lock, which kept a quarter of a picture. |
+| K2 | SQLite in WAL mode, or any file that is mapped for writing, lost data across machines. | **Mended** for one job's database in [files-21](bugs/files-21.md): `committed-rows-stay-in-a-wal-database`. It **still shows**, with status 0, for two jobs that were started on one machine, which kept 30 rows of 60, and for frames that map one file with no lock, which kept a quarter of a picture. Those are the **known issue** [files-222](bugs/files-222.md) and [files-230](bugs/files-230.md). |
 | K3 | A subreaper missed the zombies of a lost parent. | **Mended** in [core-5](bugs/core-5.md): `subreaper-gets-the-zombies-of-a-lost-parent`. |
 | K4 | A job's status could be lost with etcd's disks. | **Mended** for a copied disk in [membership-17](bugs/membership-17.md): `status-survives-one-etcd-machine-put-back-from-a-snapshot`. A snapshot that is the same bit for bit is the **known issue** membership-17. A false `vouch`, the return of all disks, and a second failure during a replacement were **not staged**. |
 | K5 | `vp wait` gave 0 although output may have been lost. | **Mended** in [core-60](bugs/core-60.md): `LineOnADeadNode.IsPassedBySigkillWithANotice`. That it can now give 1 where nothing was lost is the **known issue** [promises-41](bugs/promises-41.md). |
@@ -28,8 +28,8 @@ To admit a limit does not mend it, so this page says what became of each.
 | K15 | An innocent reader was killed for lost input. | **Mended** for a dead writer's bytes in [streams-27](bugs/streams-27.md): `dead-writers-lines-end-in-an-end-of-file`. A pipe that was lately exposed is the **known issue** [streams-117](bugs/streams-117.md). A loan whose count had stalled was **not staged**. |
 | K16 | A file that a real program at its home was reading did not outlive that node. | The **known issue** [streams-73](bugs/streams-73.md). |
 | K17 | A shared folder's device number changed in a move. | **Mended** in [limits-1](bugs/limits-1.md): `archive-is-whole-though-tar-is-moved` and `runsvdir-keeps-its-services-when-it-is-moved`. |
-| K18 | On a mount with local locks, a lock kept out nobody on another machine. | **Mended** in [files-54](bugs/files-54.md): `lock-on-a-mount-with-local-locks-holds-among-machines`. An inherited descriptor is the **known issue** [files-87](bugs/files-87.md). It **still shows** for a record lock that begins past the first byte, as SQLite's do, and for two jobs of one machine that lock one file in `/tmp`. |
-| K19 | A real program read another machine's local file in silence. | **Mended** for a name that is missing in [files-55](bugs/files-55.md): `frame-reads-an-older-file-that-its-environment-names`. That a machine's own older file is read is **no bug**, and nor is a tie for good past 65,536 things, which was not staged. It **still shows** through a link in a pattern, in a late argument and in the text of `sh -c`. A script that polls for its running child's file in `/tmp` still waits for ever, and frames that take turns by `mkdir` there all get in. |
+| K18 | On a mount with local locks, a lock kept out nobody on another machine. | **Mended** in [files-54](bugs/files-54.md): `lock-on-a-mount-with-local-locks-holds-among-machines`. An inherited descriptor is the **known issue** [files-87](bugs/files-87.md). It **still shows** for a record lock that begins past the first byte, as SQLite's do, and for two jobs of one machine that lock one file in `/tmp`. Those are the **known issue** [files-223](bugs/files-223.md) and [files-222](bugs/files-222.md). |
+| K19 | A real program read another machine's local file in silence. | **Mended** for a name that is missing in [files-55](bugs/files-55.md): `frame-reads-an-older-file-that-its-environment-names`. That a machine's own older file is read is **no bug**, and nor is a tie for good past 65,536 things, which was not staged. A link in a pattern is **mended** in [files-224](bugs/files-224.md), and one in a late argument or in the text of `sh -c` is the **known issue** [files-233](bugs/files-233.md). A script that polls for its running child's file in `/tmp` still waits for ever, and frames that take turns by `mkdir` there all get in, which is the **known issue** [files-229](bugs/files-229.md). |
 | K20 | Another node's file looked like a pipe. | **Mended** in [streams-23](bugs/streams-23.md), [programs-74](bugs/programs-74.md), [streams-18](bugs/streams-18.md) and [programs-73](bugs/programs-73.md): `dev-stdin-of-a-far-file-is-that-file` and `program-can-count-the-bytes-in-a-far-pipe`. The first three also name **known issues**, as does [streams-16](bugs/streams-16.md). That `sendfile` and `splice` give `EINVAL` is the **known issue** [programs-241](bugs/programs-241.md). |
 | K21 | A write after `wait` succeeded where Linux gives SIGPIPE. | **Mended** in [promises-12](bugs/promises-12.md): `write-after-wait-finds-its-reader-gone-while-a-node-is-silent`. A lost reader is the **known issue** promises-12. A shell that had closed its end earlier let no write through in 300 tries. A closed `head` whose news comes only by a signal was **not staged**. |
 | K22 | A real program's handlers could nest, and a signal could pass a write. | **No bug**, as [programs-6](bugs/programs-6.md) argues, since Linux does both. Signals that overtook each other among threads are [programs-78](bugs/programs-78.md). |
@@ -55,7 +55,7 @@ To admit a limit does not mend it, so this page says what became of each.
 | K42 | A dead owner's robust mutex was not handed on. | The **known issue** [programs-17](bugs/programs-17.md). |
 | K43 | A node kept 45 idle agents. | **No bug** of vproc's. The test's false clock had stopped the daemon's timers, which [checks-10](bugs/checks-10.md) mends. |
 | K44 | Nodes with no data path hung the farm. | **Mended** for idle and switched-off nodes in [membership-7](bugs/membership-7.md): `ctrl-c-returns-beside-a-machine-of-three-nodes-without-tcp`. Busy ones are the **known issue** membership-7. That a node two relays away is removed is the **known issue** [membership-300](bugs/membership-300.md). A box that acknowledges TCP and drops it was **not staged**. |
-| K45 | A stalled page or folder held up a job's other programs. | It **still shows** for a page that is evicted during a write to a conduit, in three runs of three. A page that was absent beforehand held up nobody. The stall in an exec, and stalls in over a hundred folders, were **not staged**. |
+| K45 | A stalled page or folder held up a job's other programs. | It **still shows** for a page that is evicted during a write to a conduit, in three runs of three, which is the **known issue** [streams-237](bugs/streams-237.md). A page that was absent beforehand held up nobody. The stall in an exec, and stalls in over a hundred folders, were **not staged**. |
 | K46 | Overlapping faults starved whatever needs a settled view. | **Mended** for Ctrl-C and a job's end in [core-14](bugs/core-14.md): `ctrl-c-returns-while-other-machines-fail`. Listings and room still wait, which that entry holds to be **no bug**, since it costs only time. |
 | K47 | A job waited for a stopped client, and Ctrl-Z did not always give a prompt. | SIGKILL is **mended** in [core-12](bugs/core-12.md), and the job now says that it waits ([core-19](bugs/core-19.md)). It **still shows** that a pipeline holds up a neighbour's exit until the client runs again, which costs only time, and that Ctrl-Z cannot stop a command that waits for a FIFO, as in dash. The frozen program, and Ctrl-Z while etcd is away, were **not staged**. |
 | K48 | Several hangs and slow trials were never explained. | They were **not staged**, since no way to repeat them is known. They remain unexplained. |
@@ -69,15 +69,15 @@ To admit a limit does not mend it, so this page says what became of each.
 | K56 | Memory limits were soft. | **Mended** for a memfd in [limits-15](bugs/limits-15.md): `need-is-held-to-its-memory-in-a-memfd`. Named files in `/dev/shm` are the **known issue** [room-73](bugs/room-73.md). A brief program, memory from before the cgroup, cgroup v2 and a daemon without `CAP_SYS_NICE` were **not staged**. |
 | K57 | `vp jobs` missed some deadlocks of needs. | **Mended** in [limits-16](bugs/limits-16.md) and [room-71](bugs/room-71.md): `stuck-pipeline-of-needs-says-what-it-waits-for` and `needs-that-meet-at-a-fifo-say-what-they-wait-for`. A holder that polls is still not named, which was **not staged**. |
 | K58 | Without root, `/proc` is the machine's. | `vsh` now fails aloud, and a real program's look is the **known issue** [limits-6](bugs/limits-6.md). An autofs mount that is not shared was **not staged**. |
-| K59 | `kill(-1)` signalled its caller, and a lock outlasted its holder. | **Mended** in [programs-30](bugs/programs-30.md): `kill-of-all-spares-its-caller` and `lock-is-free-for-a-stranger-once-its-holders-exit-is-reported`. The second **still shows** if the file server takes over a second to close the file. |
+| K59 | `kill(-1)` signalled its caller, and a lock outlasted its holder. | **Mended** in [programs-30](bugs/programs-30.md): `kill-of-all-spares-its-caller` and `lock-is-free-for-a-stranger-once-its-holders-exit-is-reported`. The second **still shows** if the file server takes over a second to close the file, which is the **known issue** [files-236](bugs/files-236.md). |
 | K60 | A new farm had one coordinator at first. | **Mended** in [membership-50](bugs/membership-50.md): `NoViewOfANewClusterHasThreeMembersAndFewerCoordinators`. Real farms of three also ran a job each time that we killed their first node as soon as they were up. |
 
 ## Other differences that we staged
 
 The documents describe these as differences. Both still showed on 7e866212, and neither was a known issue.
 
-- Two hard links that a frame leaves in `/tmp` reach its parent as separate files, and the job gives 0.
-- A job that closes its stdout gives its reader no end of file until `vp run` exits, so one that then waits for that reader hangs.
+- Two hard links that a frame leaves in `/tmp` reach its parent as separate files, and the job gives 0 ([files-225](bugs/files-225.md)).
+- A job that closes its stdout gives its reader no end of file until `vp run` exits, so one that then waits for that reader hangs ([streams-231](bugs/streams-231.md)).
 
 A trap that waits for a builtin's blocked write is no bug, since dash's does too.
 

@@ -11,6 +11,6 @@ A detached job's later attempts keep their home, so their arguments are not read
 
 **Tests.** `job-from-a-drained-machine-spares-another-machines-file`, `workstations-job-reads-no-other-machines-file` and `workstations-local-path-is-refused-however-it-is-given`.
 
-**Cost.** From such a machine, a `-c` text that only uses `/tmp/NAME` for scratch is refused too. Every `vp run` looks up to 16 more names.
+**Cost.** From such a machine, a `-c` text that only uses `/tmp/NAME` for scratch is refused too, and so is a pattern such as `grep /tmp/foo`. Every `vp run` looks up to 16 more names.
 
-**Limits.** The text of a script's file is not read: most that mention `/tmp` only want scratch, and nothing tells which.
+**Limits.** The text of a script's file is not read: most that mention `/tmp` only want scratch, and nothing tells which. See [files-234](files-234.md).
