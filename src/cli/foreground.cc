@@ -467,7 +467,6 @@ int start_detached(client::StartJob request) {
   if (!connected) return report(connected.error());
   client::Client& cluster = **connected;
   request.detached = true;
-  request.layout.kinds[0] = ClientLayout::Kind::null;
 
   std::optional<client::Attached> job;
   std::optional<Answer<Status>> answer;

@@ -282,7 +282,7 @@ const Command attach_command("attach", "Bring a job to the foreground here", [](
   app.footer(
       "From now on the job has these streams, and Ctrl-C and Ctrl-Z act as for 'vp run'. A client that\n"
       "had it is turned away. If the job was started with --detach, it outlives this client too, and its\n"
-      "output still goes to its file, from which what is new is shown. A stdin of /dev/null stays so.");
+      "output still goes to its file, from which what is new is shown.");
   return [job] { return Foreground::attach(job_led_by(**job)); };
 });
 

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
-#include <sys/sysmacros.h>
 #include <termios.h>
 #include <unistd.h>
 
@@ -22,7 +21,6 @@ using namespace files;
 namespace {
 
 constexpr Duration file_patience = 20ms;  // For which a call on a file server may keep us from signals.
-const dev_t null_device = makedev(1, 3);
 
 // If there is no thread to be had, the work is done at once.
 std::future<OrErrno<std::string>> start_apart(std::function<OrErrno<std::string>()> work) {
@@ -266,11 +264,6 @@ std::int64_t StandardDevices::output_taken() const {
     taken += output.written - unread;
   }
   return taken;
-}
-
-bool StandardDevices::is_input_null() const {
-  struct stat status {};
-  return fstat(STDIN_FILENO, &status) == 0 && S_ISCHR(status.st_mode) && status.st_rdev == null_device;
 }
 
 bool StandardDevices::is_input_a_file() const { return state_->device(Channel::input).start >= 0; }

@@ -34,7 +34,6 @@ class StandardDevices : public ClientDevices {
   OrErrno<bool> probe(Channel channel) override;
   std::size_t unread(Channel channel) override;
   OrErrno<std::size_t> write(Channel channel, std::string_view data) override;
-  bool is_input_null() const override;
   bool is_input_a_file() const override;
   OrErrno<std::uint64_t> seek(std::int64_t offset, int whence) override;
   OrErrno<std::string> look(const FileCall& call) override;

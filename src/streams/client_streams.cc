@@ -543,7 +543,6 @@ ClientLayout ClientStreams::layout() const {
     if (devices.is_terminal(static_cast<Channel>(fd))) layout.kinds[fd] = ClientLayout::Kind::terminal;
   }
   if (devices.is_input_a_file()) layout.kinds[0] = ClientLayout::Kind::file;
-  if (devices.is_input_null()) layout.kinds[0] = ClientLayout::Kind::null;
   return layout;
 }
 

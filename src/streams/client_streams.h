@@ -18,8 +18,8 @@ namespace vproc {
 
 // What a node needs to know to start a job with a client's streams.
 struct ClientLayout {
-  // Only the standard input is ever shown as a regular file, or is /dev/null.
-  enum class Kind : std::uint8_t { pipe, terminal, file, null };
+  // Only the standard input is ever shown as a regular file.
+  enum class Kind : std::uint8_t { pipe, terminal, file };
   std::array<Kind, 3> kinds{};  // Of stdin, stdout and stderr.
 };
 
@@ -41,7 +41,6 @@ class ClientDevices {
   virtual std::string peek(std::size_t /*limit*/) { return {}; }
   virtual OrErrno<std::size_t> write(Channel channel, std::string_view data) = 0;
 
-  virtual bool is_input_null() const { return false; }
   // For a standard input that is a regular file. `look` makes only those calls that change nothing.
   virtual bool is_input_a_file() const { return false; }
   virtual OrErrno<std::uint64_t> seek(std::int64_t /*offset*/, int /*whence*/) {

@@ -92,7 +92,6 @@ Stream Descriptions::null(int flags) {
 Stream Descriptions::client(Channel channel, ClientLayout::Kind kind) {
   const bool is_terminal = kind == ClientLayout::Kind::terminal;
   const bool is_input = channel == Channel::input;
-  if (is_input && kind == ClientLayout::Kind::null) return null(O_RDONLY);
   return plain({channel, is_terminal || is_input, is_terminal || !is_input, is_terminal,
                 is_input && kind == ClientLayout::Kind::file});
 }
