@@ -373,6 +373,7 @@ std::optional<Pgid> Foreground::offer_to_foreground(int signal) {
 void Foreground::on_interrupt() {
   drop_output_ = status_.has_value();  // The job has ended, and only a stalled reader keeps us.
   was_interrupted_ = true;
+  streams_.stop_awaiting_files();
   explainer_.start();
 }
 

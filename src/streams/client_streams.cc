@@ -72,8 +72,9 @@ class ClientStreams::Home {
     bool is_file = false;
     std::uint64_t passed = 0;  // All that has left the queue.
   };
-  // Invariant: nothing is answered while a regular file lacks output that came before it. So the job finds
-  // its output there, and a write that the file refuses fails before its process does anything else.
+  // Invariant: until the job is interrupted, nothing is answered while a regular file lacks output that came
+  // before it. So the job finds its output there, and a write that the file refuses fails before its process
+  // does anything else.
   struct Unsent {
     FrameFromClient item;
     std::optional<Channel> written;          // By the request that it answers.
@@ -478,9 +479,12 @@ class ClientStreams::Home {
     fill_frame();
   }
 
+  bool may_send(const Unsent& next) const {
+    return !awaits_files_ || std::ranges::equal(places_, next.awaited, std::greater_equal(), &Place::passed);
+  }
+
   void fill_frame() {
-    while (!unsent_.empty() &&
-           std::ranges::equal(places_, unsent_.front().awaited, std::greater_equal(), &Place::passed)) {
+    while (!unsent_.empty() && may_send(unsent_.front())) {
       Unsent next = std::move(unsent_.front());
       unsent_.pop_front();
       if (next.item.reply) add_failure_of_files(next.item.reply->answer, next.written);
@@ -507,6 +511,7 @@ class ClientStreams::Home {
   ClientDevices& devices_;
   std::function<void(std::string)> send_;
   std::deque<Unsent> unsent_;
+  bool awaits_files_ = true;
   std::string frame_;
   absl::btree_map<Incarnation, Asker> askers_;
   absl::btree_map<RequestName, Answer>
@@ -568,6 +573,11 @@ bool ClientStreams::awaits_continue() const { return home_->use_.foreground && h
 bool ClientStreams::is_input_awaited() const { return home_->was_empty_; }
 ClientStreams::ShellSteps ClientStreams::take_shell_steps() { return std::exchange(home_->shell_steps_, {}); }
 void ClientStreams::discard_input() { home_->discard_input(); }
+
+void ClientStreams::stop_awaiting_files() {
+  home_->awaits_files_ = false;
+  home_->send_frame();
+}
 
 int ClientStreams::lost_output() const {
   for (const int error : home_->errors_) {

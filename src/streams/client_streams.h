@@ -99,6 +99,8 @@ class ClientStreams {
   ShellSteps take_shell_steps();
   // As Ctrl-C does: forgets what was typed and has not been read.
   void discard_input();
+  // For a job that has been interrupted, whose traps must not spend their grace behind a stalled file server.
+  void stop_awaiting_files();
 
  private:
   class Home;
