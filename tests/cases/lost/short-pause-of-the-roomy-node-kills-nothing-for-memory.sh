@@ -14,7 +14,7 @@ int main(void) {
 	puts("rendered");
 }
 END
-vp cluster up --nodes 6 --cores 2 --memory 100M,100M,100M,100M,2G,100M --tag 1=small >/dev/null
+vp cluster up --nodes 6 --lease-ms 15000 --cores 2 --memory 100M,100M,100M,100M,2G,100M --tag 1=small >/dev/null
 export VP_NODE=1
 start frame vp run -c 'need -t small -m 10M sleep 1000'
 holds() { vp nodes --json | jq -e '.[0].cores_held == 1' >/dev/null; }
@@ -22,10 +22,12 @@ await holds
 start job vp run --place here ./hog
 await test -e begun
 trigger vp cluster pause 5 >/dev/null
-sleep 1.8
+is_suspect() { vp nodes --json | jq -e '.[4].state == "suspect"' >/dev/null; }
+trigger await is_suspect
+sleep 0.6 # Node 1 hears of it with a heartbeat.
 touch grow
-sleep 0.8
+within 1 ended job || true
 trigger vp cluster resume 5 >/dev/null
-finish job 20
+finish job 40
 ! grep -q "declared dead" "$VP_CLUSTER"/private/logs/node-5* || fail "set-up: the pause outlasted the lease"
 expect 0 rendered

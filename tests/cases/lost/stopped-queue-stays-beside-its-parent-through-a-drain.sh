@@ -16,7 +16,8 @@ job=$(VP_NODE=5 vp run --detach --place here -o log shot)
 await test -e launched
 trigger vp kill -STOP --job "$job"
 vp drain 5 >/dev/null
-sleep 2
+are_together() { vp ps --job "$job" --json | jq -e '[.[].node] | unique | length == 1' >/dev/null; }
+within 15 are_together || true
 home=$(vp ps --pid "$job" --json | jq '.[0].node')
 other=$(vp ps --job "$job" --json | jq "[.[].node | select(. != $home and . != 1)][0] // ([2, 3] - [$home])[0]")
 vp cluster kill "$other" >/dev/null
