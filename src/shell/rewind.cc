@@ -69,7 +69,7 @@ bool Rewind::begin_putting_back(const Streams& streams, const Stream& stream, co
   const bool is_input = mark.fd != STDOUT_FILENO || !stream->is_writable();
   const std::uint64_t used = mark.has_attempt_moved ? use.by_all : use.by_dead;
   if (mark.has_attempt_moved) {
-    if (!is_file) return used == 0 && stream->kind() == Description::Kind::client;
+    if (!is_file) return used == 0;
     if (now.count == mark.offset && (is_input || used == 0)) return true;
     if (is_input && now.count != mark.offset + used) return false;
   } else if (used == 0) {

@@ -284,7 +284,7 @@ Streams::UseBetween Streams::use_between(std::string_view earlier, std::string_v
   for (const auto& [node, count] : after.by_node) {
     if (count <= before[node]) continue;
     all += count - before[node];
-    if (node != parts_->roster.self())
+    if (node != parts_->roster.self() && node != unknown_holder)
       (parts_->roster.is_alive(node) ? use.by_living : use.by_dead) += count - before[node];
   }
   use.by_all = all;

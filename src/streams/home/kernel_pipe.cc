@@ -60,6 +60,8 @@ Home& Homes::hold_in_kernel(Home* known, JobId job, Direction side, std::shared_
 void Homes::put_in_kernel(JobId job, const End& end, const MakePipe& make) {
   const auto pipe = find(end.stream);
   if (pipe != nullptr && pipe->in_kernel) pipe->in_kernel->look.reset();
+  // What the program reads from the kernel will not be seen, so it counts as a read by nobody in particular.
+  if (pipe != nullptr && !pipe->open && end.side == Direction::in) pipe->account.note_use(unknown_holder, 1);
   if (pipe == nullptr || !pipe->is_serving() || pipe->moved_from || pipe->account.loan || is_in_debt(*pipe))
     return;
   if (!pipe->in_kernel) {

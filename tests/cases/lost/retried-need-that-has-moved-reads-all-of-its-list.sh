@@ -13,7 +13,7 @@ vp drain 5 >/dev/null
 start job env VP_NODE=1 vp run --place here -c 'need -t render --retry 1 ./frame 3<list >result; exit'
 await test -s attempt
 vp undrain 5 >/dev/null
-vp migrate "$(cat attempt)" 5
+await vp migrate "$(cat attempt)" 5
 trigger vp cluster restart 5 >/dev/null
 touch go
 finish job 20
