@@ -9,3 +9,5 @@ The call that cuts stdout back did nothing, in silence, if the file's size was n
 
 The cases are `retried-need-does-not-run-on-an-empty-process-substitution` and `retried-encoder-that-fills-in-its-header-starts-afresh`. The cost is a call on each such stream before an attempt, and fewer retries.
 The job's own stdout and terminal are streams to `need`, whatever they are to the client ([streams-16](streams-16.md)), so a lost attempt's lines stay there, and a line that it had read from the terminal must be typed again.
+
+At first it also failed when another opening had appended to the file, as with `>log 2>>log`. An independent attack on the fix found that. The case is `frame-whose-log-has-another-writer-is-tried-again`.

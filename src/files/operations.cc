@@ -336,10 +336,10 @@ OrErrno<std::string> Apply::perform(Descriptor& file) const {
       if (fstat(fd, &found) != 0) return last_error();
       const auto end = static_cast<off_t>(call.size);
       if ((fcntl(fd, F_GETFL) & O_APPEND) != 0) return "";
-      // Another writer may be adding to it, so a position that was read later may be beyond that size.
       const off_t position = lseek(fd, 0, SEEK_CUR);
       if (found.st_size == offset && position == offset) return "";
-      if (position > end && position >= found.st_size) return std::string(FileCall::has_more_in_it);
+      if (position >= end && std::max(position, found.st_size) > end)
+        return std::string(FileCall::has_more_in_it);
       if (found.st_size != end || position != end) return tl::unexpected(ESPIPE);
       if (ftruncate(fd, offset) != 0 || lseek(fd, offset, SEEK_SET) < 0) return last_error();
       return "";
