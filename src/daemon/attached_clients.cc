@@ -242,7 +242,7 @@ void AttachedClients::take_over(const Session& session, const Attacher& client, 
 // For a job whose client is being replaced or has gone. If that had stopped it, nobody else would continue
 // it.
 void AttachedClients::continue_if_suspended(const JobRecord& job) {
-  if (!job.client.is_stopped()) return;
+  if (!job.client.has_stopped_job) return;
   const Kill kill{.target = Scope::of(job.id), .info = {.signal = SIGCONT, .uid = job.uid}};
   node_.kernel().kill(request_named(std::string_view("continue"), job.id, job.client), kill, [](Result<>) {});
 }
@@ -264,6 +264,7 @@ void AttachedClients::note_stop(const Session& session, bool stopped,
   if (attachment == attachments_.end()) return call.fail(Error::unavailable, "this connection has no job");
   if (stopped && ledger_.excess_of(attachment->second->job.uid) == Excess::written)
     return call.fail(Error::unavailable, too_fast);
+  attachment->second->job.client.has_stopped_job = stopped;
   record_stop(*attachment->second, stopped, [call] { call.reply(); });
 }
 

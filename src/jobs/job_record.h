@@ -25,6 +25,8 @@ struct ClientAttachment {
   std::uint64_t session = 0;   // Tells apart that node's clients, or names who started a detached job.
   std::uint32_t toggles = 0;   // How often the client has said that it stops, or goes on again.
   std::string machine;         // Its own, if that is also its node's.
+  bool has_stopped_job =
+      false;  // The client itself has said that it stops, and a drain has not merely found it so.
 
   bool is_detached() const { return node.node == no_node; }
   bool is_stopped() const { return toggles % 2 == 1; }
