@@ -4,9 +4,8 @@ cluster 3
 start first vp run -c ': >begun; until [ -e go ]; do sleep 0.1; done; : >rendered'
 await test -e begun
 job=$(vp jobs --json | jq '.[0].job')
-signal TSTP first
-is_stopped() { grep -q '^State:.T' "/proc/${pid_of[first]}/status"; }
-await is_stopped
+# Not in a loop of this shell's, since bash leaves its loops when a child is stopped by SIGTSTP.
+timeout 30 sh -c "kill -TSTP ${pid_of[first]}; until grep -q '^State:.T' /proc/${pid_of[first]}/status; do sleep 0.1; done"
 touch go
 trigger start second vp attach "$job"
 sleep 2
