@@ -6,9 +6,7 @@
 namespace vproc {
 
 NativeAgent::NativeAgent(agent::Agent& agent, files::FileServer& files)
-    : services_(std::make_unique<native::Services>(agent, files)) {
-  if (agent.is_fenced()) native::OutsideStop::watch_for_own_stops();
-}
+    : services_(std::make_unique<native::Services>(agent, files)) {}
 
 NativeAgent::~NativeAgent() = default;
 

@@ -94,7 +94,6 @@ void Process::hold_to_time_limit() const {
 void Process::run() {
   INVARIANT(!freezing_, "program {} is run while it is frozen", self_->pid().number);
   if (std::exchange(stopped_, false)) signals_.carry_on(signals_.state());
-  outside_stop_.on_continued_by_core();
   if (startup_) startup_->begin();
   if (!std::exchange(owns_signals_, true)) signals_.take_over();
   if (startup_ && !take_over_from_startup()) return;
@@ -204,7 +203,6 @@ void Process::advance() {
   if (!is_killed_) calls::make_up_for_interrupt(*this);
   if (is_killed_) return;
   for (std::size_t i = 0; i < threads_.size(); ++i) threads_[i]->advance();  // A clone adds to them.
-  if (!is_killed_) outside_stop_.follow();
   signals_.deliver();
   if (!is_killed_) calls::make_up_for_interrupt(*this);
 }

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "native/process/device_numbers.h"
-#include "native/process/outside_stop.h"
 #include "native/process/seats.h"
 #include "native/process/services.h"
 #include "native/process/signal_gate.h"
@@ -121,7 +120,6 @@ struct Accounts {
   // and the new program does not begin until the parent knows.
   bool is_known_as_clone = false;
   bool owes_report_of_exec = false;
-  OutsideStop::Stage outside_stop = OutsideStop::Stage::none;
   bool has_seen_child_stop = false;
   bool is_handing_over = false;  // It has given the terminal to a group that it may be about to continue.
   bool has_set_timer = false;    // Of a kind that outlives an exec, and that a placement would lose.
@@ -194,7 +192,6 @@ class Process final : public Pproc {
   Services& services() const { return *services_; }
   RemoteVproc& self() const { return *self_; }
   const ThreadGroup& group() const { return *group_; }
-  OutsideStop& outside_stop() { return outside_stop_; }
   SignalGate& signals() { return signals_; }
   void wake_within(Duration delay) { wake_timer_.set_within(delay); }
 
@@ -218,8 +215,7 @@ class Process final : public Pproc {
   // While held, a thread parks as soon as it can, and starts no trapped call.
   bool is_held() const {
     return stopped_ || freezing_ || placing_ || traits.is_to_be_managed || throttle_.is_paused() ||
-           accounts.owes_report_of_exec || is_reporting_exec_ ||
-           accounts.outside_stop == OutsideStop::Stage::held;
+           accounts.owes_report_of_exec || is_reporting_exec_;
   }
 
   // Or may do: what it does can then reach other processes unseen. A pipe that it makes later counts only
@@ -275,7 +271,6 @@ class Process final : public Pproc {
   std::optional<ThreadGroup> group_;
   Timer wake_timer_;
   SignalGate signals_;
-  OutsideStop outside_stop_{*this};
   Throttle throttle_;
   std::vector<std::unique_ptr<Thread>> threads_;
   std::unique_ptr<Startup> startup_;

@@ -255,8 +255,7 @@ void SignalGate::send(const SignalInfo& info, const procfs::ThreadStatus& status
   const bool ignored = is_ignored(info.signal, status);
   const auto awaits_stop = [](const auto& thread) {
     const procfs::ThreadStatus own = procfs::status(thread->tracee.tid());
-    return ((own.pending_for_process | own.pending_for_thread) & stop_signals) != 0 ||
-           (own.pending_for_process & bit_of(SIGSTOP)) != 0;
+    return ((own.pending_for_process | own.pending_for_thread) & stop_signals) != 0;
   };
   const bool cancels_a_stop = info.signal == SIGCONT && std::ranges::any_of(process_.threads(), awaits_stop);
   if (ignored && !blocked && !cancels_a_stop) return;  // The kernel would wake a tracee even for this.
@@ -289,12 +288,8 @@ int SignalGate::send_to(const Thread& thread, const SignalInfo& info) {
 }
 
 SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
+  if (signal == SIGSTOP) return Fate::dropped;  // The fence's. Only the core may stop a process.
   siginfo_t info = thread.tracee.signal_info();
-  const bool is_outsiders = !is_packed(info) && OutsideStop::is_outsiders(info);
-  if (is_outsiders && signal == SIGCONT) process_.outside_stop().on_sigcont();
-  if (is_outsiders && signal == SIGSTOP) process_.outside_stop().on_sigstop();
-  if (signal == SIGSTOP)
-    return Fate::dropped;  // Or it is the fence's. The kernel is never left to stop a process.
   // From the terminal that we share with an embedded node, which passes it on to the job itself.
   if (info.si_code == SI_KERNEL && (signal == SIGINT || signal == SIGQUIT || signal == SIGTSTP))
     return Fate::dropped;
@@ -323,7 +318,6 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
   // A thread that is no longer stopped is ending already, and /proc may have forgotten its handlers.
   if ((core_signals & bit_of(signal)) != 0 || status.state != 't') return Fate::left_to_kernel;
   if ((stop_signals & bit_of(signal)) != 0) {
-    if (is_outsiders) process_.outside_stop().on_terminal_stop();
     if (!is_undone) process_.stop_by(signal);
   } else {
     process_.kill_by(signal);  // So the core knows of its death even if its exit waits for a file server.

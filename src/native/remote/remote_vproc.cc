@@ -148,7 +148,6 @@ void RemoteVproc::run() {
     services_.pid_files.look_at_children(key_);
   if (!is_stopped_) return process_->run();
   if (!was_stopped) process_->stop();
-  process_->outside_stop().follow();
 }
 
 void RemoteVproc::conclude_move(const Pproc::Freeze& freeze) {
