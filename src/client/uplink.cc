@@ -128,11 +128,16 @@ std::optional<net::Passport> Uplink::passport() const {
 }
 
 void Uplink::take_passport(std::string_view bytes) {
-  if (auto passport = decode<net::Passport>(bytes)) dialer_.take_passport(std::move(*passport));
+  auto passport = decode<net::Passport>(bytes);
+  if (!passport) return;
+  const bool is_first = !dialer_.passport();
+  dialer_.take_passport(std::move(*passport));
+  if (is_first && !kept_elsewhere_.empty()) keep_elsewhere(kept_elsewhere_);
 }
 
 // Another node of this machine could look for us here, so then there is no need.
 void Uplink::keep_elsewhere(const std::string& frame) {
+  kept_elsewhere_ = frame;
   standby_.reset();
   const std::vector<NodeId> local = dialer_.directory().nodes();
   const bool has_neighbour = local.size() > 1 && std::ranges::count(local, node_) != 0;

@@ -65,6 +65,7 @@ class Uplink {
   // up our job before it learned that we are elsewhere.
   std::deque<net::Dialed> former_;
   std::optional<Standby> standby_;
+  std::string kept_elsewhere_;  // Its request, which waits here while the cluster has no other machine.
   Duration silent_for_{};  // Counts ticks, so that time that we spent stopped is not held against the node.
   Instant last_search_ended_{};
   bool is_out_of_touch_ = false;

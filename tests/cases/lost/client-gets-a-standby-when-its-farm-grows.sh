@@ -1,0 +1,25 @@
+# A shot runs in the foreground on a farm of one machine, and two are added. Its client then has the child `vp-standby`, which keeps
+# the job should the client be stopped and its node die. In the control the nodes are added first.
+ip link add name switch up type bridge
+vp cluster plan /run/farm 198.18.0.1 >/dev/null
+for n in 1 2 3; do machine $n; done
+on 1 vp cluster up
+add() {
+	for n in 2 3; do
+		mkdir -p /run/farm/198.18.0.$n
+		cp /run/farm/198.18.0.1/private/{credentials,etcd.crt,etcd.key} /run/farm/198.18.0.$n
+		sed -e "s/^node = 1/node = $n/; s/^folder.*/folder = \".\"/; /^address\|^machine/s/198.18.0.1/198.18.0.$n/" \
+			/run/farm/198.18.0.1/private/node-1.toml >/run/farm/198.18.0.$n/vpd.toml
+		start vpd$n on $n vpd --config /run/farm/198.18.0.$n/vpd.toml
+	done
+	await all_up 3
+	await are_seated
+}
+! control || add
+start shot on 1 vp run --place here -c 'echo started; until [ -e go ]; do sleep 0.2; done; echo done'
+await said shot started
+trigger add
+within 20 eval 'grep -qsx vp-standby /proc/[0-9]*/comm' || fail "the client has no standby"
+touch go
+finish shot 20
+expect 0 "started done"
