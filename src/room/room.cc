@@ -49,6 +49,7 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel&
   post.on<TellOccupancy>([this](Incarnation, const TellOccupancy& told) {
     if (told.round == survey_round_) answer_surveys(told.occupancy);
   });
+  barrier.on_settled([this] { wake_followers(); });
   roster.on_change([this](const ViewChange& change) {
     if (!surveys_.empty()) ask_matcher();
     if (change.died.none()) return;
@@ -164,9 +165,26 @@ Counts Room::counts_left_for(const Tenancy& tenancy, const Hold& hold) const {
 NodeId Room::follow_parent(Vproc& process, NodeId followed) {
   const NodeId home = kernel_.node_of_parent(process);
   if (home == followed || Kernel::tenancy_of(process) != nullptr) return followed;
+  if (home != roster_.here() && roster_.is_draining(home)) {
+    kept_from_[process.pid()] = home;
+    return followed;
+  }
   if (home != roster_.here() && roster_.accepts_work(home))
     kernel_.migrate(process.pid(), {home}, MovePurpose::to_parent, false, [](const MoveResult&) {});
   return home;
+}
+
+// Those whose parents' nodes have stopped draining can follow now.
+void Room::wake_followers() {
+  for (const auto& [pid, home] : std::exchange(kept_from_, {})) {
+    Vproc* process = kernel_.find(pid);
+    if (process == nullptr) continue;
+    if (roster_.is_draining(home)) {
+      kept_from_[pid] = home;
+    } else {
+      process->wake();
+    }
+  }
 }
 
 void Room::on_entered(Vproc& tenant) {

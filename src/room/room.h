@@ -47,7 +47,9 @@ class Room final : private RoomKeeper {
   // To be asked on each run of the process, until it is granted. The process is woken when that may be so.
   Answer ask(Place& place, Vproc& process, const Request& request);
   // Moves the process to its parent's node, unless the parent is still on `followed`. Gives that node.
+  // If that node is draining it gives `followed` instead, and wakes the process when the drain is over.
   NodeId follow_parent(Vproc& process, NodeId followed);
+  bool is_draining() const { return roster_.is_draining(roster_.here()); }
 
   // Moves a tenant's need to any node that has room for it.
   void move_away(Vproc& tenant, std::function<void(MoveResult)> done);
@@ -67,6 +69,7 @@ class Room final : private RoomKeeper {
   void on_child_lost(Vproc& tenant) override;
   void move(Vproc& tenant, NodeId to, bool force, Mover::Done done) override;
 
+  void wake_followers();
   void end_group(const Hold& hold, Pgid group);
   void end_if_beheaded(const Hold& hold);
   void end_if_attempt(const Hold& hold);
@@ -89,6 +92,7 @@ class Room final : private RoomKeeper {
   Matcher matcher_;
   std::uint16_t last_suitable_ = 1;  // The search for a node that could meet a need begins here.
   std::vector<Pid> borrowers_;       // Inner needs that wait for their need's move to end.
+  std::map<Pid, NodeId> kept_from_;  // Waiting processes, and their parents' draining nodes.
   std::vector<std::function<void(Result<Occupancy>)>> surveys_;
   std::uint64_t survey_round_ = 0;
   Timer borrow_timer_, survey_timer_;

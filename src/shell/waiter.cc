@@ -163,7 +163,12 @@ Pproc::Freeze Waiter::freeze(NodeId to) {
   return verdict;
 }
 
-void Waiter::save(Writer& image, NodeId /*to*/) { save_image(image, state_, wish_, services_); }
+// A drain may part it from a parent that stays, which it must then follow anew.
+void Waiter::save(Writer& image, NodeId /*to*/) {
+  Wish wish = wish_;
+  if (services_.room.is_draining()) wish.followed = no_node;
+  save_image(image, state_, wish, services_);
+}
 
 void Retrier::run() {
   if (wish_.attempts == 0 && !settle_in()) return;
