@@ -60,6 +60,7 @@ class Dialer::Search {
       }
       if (!calls_.empty()) listen();
     }
+    if (!options_.node) dialer_.has_searched_in_vain_ = !found_ && !has_time();
     if (found_) return std::move(*found_);
     if (is_refused()) return tl::unexpected(final_);
     if (!calls_.empty()) excuse_ = fmt::format("node {} is not answering", number_of(calls_.front().node));
@@ -71,6 +72,8 @@ class Dialer::Search {
   bool is_refused() const { return refusers_.size() > calls_.size() + unready_.size(); }
 
   // The next to be tried is last: nodes of this machine at random, then the others, then those to avoid.
+  // A search may end before it reaches those, so after one that has failed no node of this machine is
+  // avoided. It may be the only one that needs no valid ticket.
   void list_candidates() {
     if (options_.node) return untried_.push_back(*options_.node);
     std::vector<NodeId> local = dialer_.directory_.nodes();
@@ -85,8 +88,11 @@ class Dialer::Search {
     std::ranges::shuffle(untried_, random);
     std::ranges::shuffle(local, random);
     untried_.insert(untried_.end(), local.begin(), local.end());
-    std::ranges::stable_partition(untried_,
-                                  [&](NodeId node) { return std::ranges::count(options_.avoid, node); });
+    const auto favoured = untried_.end() - (dialer_.has_searched_in_vain_ ? std::ssize(local) : 0);
+    std::stable_partition(untried_.begin(), favoured,
+                          [&](NodeId node) { return std::ranges::count(options_.avoid, node); });
+    std::stable_partition(favoured, untried_.end(),
+                          [&](NodeId node) { return std::ranges::count(options_.avoid, node); });
   }
 
   bool call_next() {

@@ -54,6 +54,7 @@ class Dialer {
   std::map<NodeId, std::string> learned_;
   bool is_passport_from_node_ = false;
   Duration round_trip_{};
+  bool has_searched_in_vain_ = false;  // The last search for any node.
 };
 
 }  // namespace vproc::net
