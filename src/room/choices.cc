@@ -33,7 +33,7 @@ double obstacles(const NodeBook& node, Amount wanted) {
 }  // namespace
 
 bool Matcher::could_run(const Backlog& backlog, const NodeBook& node) const {
-  return backlog.demand->suits(*node.member) && claims_.leave_enough_for(backlog);
+  return backlog.may_run_on(*node.member, roster_.view()) && claims_.leave_enough_for(backlog);
 }
 
 // The first user in turn who has work that fits takes the room, unless that would pass over a wide need once

@@ -23,7 +23,7 @@ bool Claims::could_claim(const Backlog& backlog) const {
   const Demand& demand = *backlog.demand;
   const auto exists = [&](const auto& wanted) { return wanted.second <= books_.total_of(wanted.first); };
   const auto would_do = [&](const Member& node) {
-    return roster_.accepts_work(node.node) && demand.suits(node);
+    return !roster_.is_suspect(node.node) && backlog.may_run_on(node, roster_.view());
   };
   return backlog.available != 0 && std::ranges::all_of(demand.need.counts, exists) &&
          std::ranges::any_of(roster_.view().members, would_do);

@@ -46,7 +46,9 @@ void Holds::on(const Reserve& order) {
     const Amount amount = grant.demand.need.on(self.capacity);
     const bool fits =
         grant.demand.need.suits(self.capacity) && Amount::of(self.capacity).covers(held_ + amount);
-    if (!fits || !self.is_open() || order.is_booked) {
+    const bool is_welcome = self.is_open() || (!grant.is_move && order.source == roster_.self() &&
+                                               grant.demand.is_stuck_on(self, roster_.view()));
+    if (!fits || !is_welcome || order.is_booked) {
       RARE("node refuses what the matcher has chosen it for");
       if (!order.is_booked) post_.send(matcher_of(roster_), Released{order.view, grant.hold});
       if (grant.is_move) post_.send(order.source, NoRoom{grant.hold, false});

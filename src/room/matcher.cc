@@ -165,8 +165,8 @@ void Matcher::match() {
 
   std::vector<NodeBook*> nodes;
   const auto consider = [&](NodeBook& node) {
-    if (node.has_reported && node.free.cores != 0 && !node.is_short &&
-        roster_.accepts_work(node.member->node))
+    if (node.has_reported && node.free.cores != 0 && !node.is_short && node.member->takes_work &&
+        !roster_.is_suspect(node.member->node))
       nodes.push_back(&node);
   };
   const std::set<NodeId> changed = std::exchange(changed_, {});

@@ -41,6 +41,12 @@ struct Demand {
   bool is_attempt = false;  // Of `need --retry`.
 
   bool suits(const Member& node) const { return need.suits(node.capacity) && reach.includes(node); }
+  // Whether a draining node may grant it to a process that is there already. The drain waits for that
+  // process, so it must be able to run.
+  bool is_stuck_on(const Member& node, const View& view) const {
+    const auto would_do = [this](const Member& other) { return other.is_open() && suits(other); };
+    return reach.machine && node.takes_work && suits(node) && std::ranges::none_of(view.members, would_do);
+  }
   auto operator<=>(const Demand&) const = default;
 };
 

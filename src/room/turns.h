@@ -28,6 +28,12 @@ struct Backlog {
   // Up to date while it is in a lineup.
   std::uint32_t available = 0;
   NodeId next_source = no_node;
+
+  // No process can move to a draining node.
+  bool may_run_on(const Member& node, const View& view) const {
+    if (node.is_open()) return demand->suits(node);
+    return next_source == node.node && demand->is_stuck_on(node, view);
+  }
   Seniority first;
 };
 
