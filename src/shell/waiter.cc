@@ -289,7 +289,7 @@ void Retrier::start_attempt() {
   if (!forked && (forked.error() == Error::interrupted || forked.error() == Error::unavailable)) return;
   if (!forked) return fail(fmt::format("cannot fork: {}", describe(forked.error())), 1);
   Vproc& attempt = **forked;
-  attempt.set_parent_death_signal(SIGKILL);
+  Kernel::make_die_with_parent(attempt);
   wish_.attempt = attempt.pid().number;
   for (StreamMark& mark : wish_.marks) mark.attempt = wish_.attempt;
   ++wish_.attempts;

@@ -182,6 +182,10 @@ const Tenancy* Kernel::tenancy_of(const Vproc& resident) {
   return process.is_tenant() ? &*process.extras->tenancy : nullptr;
 }
 
+void Kernel::make_die_with_parent(Vproc& resident) {
+  static_cast<Resident&>(resident).ensure_extras().dies_with_parent = true;
+}
+
 void Kernel::set_tenancy(Vproc& resident, std::optional<Tenancy> tenancy) {
   static_cast<Resident&>(resident).ensure_extras().tenancy = std::move(tenancy);
 }

@@ -187,6 +187,8 @@ class Kernel {
   static std::optional<SignalInfo::Audience> sigstop_of(const Vproc& resident);
   static const Tenancy* tenancy_of(const Vproc& resident);  // Null for most processes.
   static void set_tenancy(Vproc& resident, std::optional<Tenancy> tenancy);
+  // It gets SIGKILL when its parent ends, which Vproc::set_parent_death_signal cannot undo.
+  static void make_die_with_parent(Vproc& resident);
   // Whether its job has had Ctrl-C, or the like.
   static bool is_interrupted(const Vproc& resident);
   NodeId node_of_parent(const Vproc& resident) const;  // A hint. no_node for an orphan.

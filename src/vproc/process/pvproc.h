@@ -129,6 +129,7 @@ struct PvprocExtras {
   Box<Call> call;
   Box<Vproc::CallResult> result;
   std::uint8_t parent_death_signal = 0;
+  bool dies_with_parent = false;  // Whatever signal it chooses for that.
   bool is_subreaper = false;
   bool has_been_subreaper = false;   // Its descendants know of it from then on.
   ViewNumber no_strays_in = 0;       // For a subreaper: see Strays.

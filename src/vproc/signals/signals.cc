@@ -153,8 +153,9 @@ void Signals::watch_alarm(Resident& process) {
 }
 
 void Signals::on_parent_ended(Resident& child, Pid parent) {
-  if (child.extras && child.extras->parent_death_signal != 0)
-    deliver(child, {child.extras->parent_death_signal, parent.number, child.job().uid});
+  if (!child.extras) return;
+  const std::uint8_t signal = child.extras->dies_with_parent ? SIGKILL : child.extras->parent_death_signal;
+  if (signal != 0) deliver(child, {signal, parent.number, child.job().uid});
 }
 
 void Signals::set_disposition(Resident& process, int signal, Disposition disposition) {
