@@ -43,6 +43,11 @@ Duration Absences::length(JobId job) const {
   return context_.timers.now() - std::max(lost, seen.value_or(lost));
 }
 
+bool Absences::was_seen(JobId job, const ClientAttachment& client) const {
+  const auto found = absences_.find(job);
+  return found != absences_.end() && found->second.client == client && found->second.seen.has_value();
+}
+
 void Absences::tell(JobId job) {
   const auto& [client, lost, seen] = absences_.at(job);
   const Instant now = context_.timers.now();

@@ -14,6 +14,7 @@ class Absences {
   void note_loss(JobId job, const ClientAttachment& client);
   void note_sighting(JobId job, const ClientAttachment& client, Duration ago);
   Duration length(JobId job) const;  // Since the loss or the last sighting. 0 if none is known.
+  bool was_seen(JobId job, const ClientAttachment& client) const;  // Since the loss.
 
   void on_view_change();  // Before the table of a former coordinator is cleared.
 

@@ -103,8 +103,12 @@ void LostJobs::look_for_leader(JobId job) {
                        }));
 }
 
-Duration LostJobs::window_for(const ClientAttachment& client) const {
-  return client.is_stopped() ? context_.options.stopped_window : context_.options.silent_window;
+// A client from another machine than its node's is seen only by its standby, which goes on while the client
+// is stopped. If that falls silent, so has the machine.
+Duration LostJobs::window_for(JobId job, const ClientAttachment& client) const {
+  const bool has_standby = client.machine.empty() && absences_.was_seen(job, client);
+  return client.is_stopped() && !has_standby ? context_.options.stopped_window
+                                             : context_.options.silent_window;
 }
 
 Duration LostJobs::search_period() const {
@@ -116,8 +120,8 @@ void LostJobs::await_client(const JobRecord& record) {
   if (lost.attachment == record.client) return;
   lost.attachment = record.client;
   lost.window.emplace(context_.timers, [this, job = record.id] { give_up_client(job); });
-  lost.soonest_end = context_.timers.now() + std::min(shortest_window, window_for(record.client));
-  lost.window->set(window_for(record.client));
+  lost.soonest_end = context_.timers.now() + std::min(shortest_window, window_for(record.id, record.client));
+  lost.window->set(window_for(record.id, record.client));
   absences_.note_loss(record.id, record.client);
   review_window(record.id);
   lost.search.emplace(context_.timers, [this, job = record.id] { seek_client(job); });
@@ -128,7 +132,7 @@ void LostJobs::review_window(JobId job) {
   const auto found = lost_clients_.find(job);
   if (found == lost_clients_.end() || !found->second.window->is_set()) return;
   LostClient& lost = found->second;
-  const Duration left = window_for(lost.attachment) - absences_.length(job);
+  const Duration left = window_for(job, lost.attachment) - absences_.length(job);
   lost.window->set(std::max({left, lost.soonest_end - context_.timers.now(), Duration::zero()}));
 }
 

@@ -45,7 +45,7 @@ class LostJobs {
   const JobRecord* find_unfinished(JobId job) const;
   void watch(const JobRecord& record);
   void look_for_leader(JobId job);
-  Duration window_for(const ClientAttachment& client) const;
+  Duration window_for(JobId job, const ClientAttachment& client) const;
   Duration search_period() const;
   void await_client(const JobRecord& record);
   void seek_client(JobId job);

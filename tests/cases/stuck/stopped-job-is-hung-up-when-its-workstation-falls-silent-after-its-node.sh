@@ -1,0 +1,19 @@
+# After Ctrl-Z on a workstation the client's node dies, and later the workstation falls silent. The job is hung up after
+# `client_timeout`, and not after a day. Control: the job is continued, and ends by itself.
+# Time limit: 120 s
+vp() {
+	command vp "$@" || return
+	[ "${2:-}" != plan ] || find /run/farm -name '*.toml' -exec sed -i '1i client_timeout = 20' {} +
+}
+machines 4
+workstation
+start job on 9 env VP_NODE=4 vp run -c 'migrate 1; echo started; until [ -e go ]; do sleep 0.1; done'
+await said job started
+signal TSTP job
+await eval '[[ $(ps -o stat= -p "$(pgrep -f "^vp run -c")") = T* ]]'
+on 4 vp cluster kill 4
+await eval 'on 1 vp nodes --json | jq -e ".[3].state == \"down\"" >/dev/null'
+sleep 9 # The standby is reported every 4 s.
+trigger unplug 9
+! control || { touch go; signal CONT job; }
+within 50 eval 'on 1 vp ps --json | jq -e "length == 0" >/dev/null' || fail "50 s after its workstation fell silent, the job is still there"
