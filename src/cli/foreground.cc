@@ -1,7 +1,6 @@
 #include "cli/foreground.h"
 
 #include <fmt/core.h>
-#include <poll.h>
 #include <termios.h>
 
 #include <cstring>
@@ -26,11 +25,6 @@ constexpr Duration refusal_pause = 200ms;
 constexpr int prompt_refusals = 3, max_refusals = 50;
 constexpr Duration shell_linger = 300ms;
 constexpr Duration reader_patience = 2s;  // For the last output of a job that was interrupted.
-
-bool has_room(int fd) {
-  pollfd output{fd, POLLOUT};
-  return ::poll(&output, 1, 1000) > 0;
-}
 
 // A node of an earlier release does not know the question.
 bool is_refusal(const Answer<client::Done>& may_start) {
@@ -225,7 +219,6 @@ void Foreground::share_terminal_use() {
 void Foreground::on_attached(const client::Attached& attached) {
   if (!attached_once_ && !attached.output.empty()) {
     output_file_.emplace(attached.output);
-    output_file_->skip_to_end();
     follow_output();
   }
   job_ = attached.job;
@@ -252,16 +245,19 @@ void Foreground::follow_output() {
 }
 
 void Foreground::copy_output() {
-  if (!output_file_) return;
-  const auto copied = output_file_->copy(OutputFile::Pace::without_waiting);
+  if (!output_file_ || output_file_->is_finished()) return;
+  const auto copied = output_file_->copy();
   if (copied) return;
   notices_.add({copied.error()});
   output_file_.reset();
 }
 
 void Foreground::await_output_file() {
-  for (copy_output(); output_file_ && output_file_->is_ahead() && !drop_output_; copy_output()) {
-    const auto watching = files::watch(cluster_.loop(), STDOUT_FILENO, Direction::out, [] {});
+  if (output_file_) output_file_->note_last_write();
+  for (copy_output(); output_file_ && !output_file_->is_finished() && !drop_output_; copy_output()) {
+    std::shared_ptr<void> watching;  // For a copy that is under way, `follow_output` wakes us.
+    if (!output_file_->is_copying())
+      watching = files::watch(cluster_.loop(), STDOUT_FILENO, Direction::out, [] {});
     cluster_.wait();
   }
 }
@@ -440,14 +436,16 @@ void Foreground::settle_doubts() {
 }
 
 int Foreground::finish() {
-  const bool has_dropped = !streams_.is_flushed() || (output_file_ && output_file_->is_ahead());
+  const bool has_dropped = !streams_.is_flushed() || (output_file_ && !output_file_->is_finished());
   if (has_dropped)
     notices_.add({"some of the job's output was lost, as vp was ended before it had been read"});
   int lost = streams_.lost_output();
   if (const auto flushed = has_dropped ? OrErrno<void>() : devices_.flush(); !flushed) lost = flushed.error();
   if (lost != 0) notices_.add({fmt::format("some of the job's output was lost: {}", std::strerror(lost))});
   settle_doubts();
-  if (!drop_output_ || has_room(STDERR_FILENO)) report(notices_);  // It may be the pipe that nobody reads.
+  report(notices_);
+  while (!warnings_.is_empty() && !drop_output_) cluster_.wait();
+  warnings_.write_or_drop();
   return notices_.exit_code(*status_);
 }
 

@@ -8,6 +8,7 @@
 #include "cli/line_editor.h"
 #include "cli/output_file.h"
 #include "cli/signal_relay.h"
+#include "cli/warning_queue.h"
 #include "net/socket.h"
 
 namespace vproc::cli {
@@ -73,6 +74,7 @@ class Foreground {
   const client::ClientToken token_{client::random_name()};
   const net::Fd flag_ =
       net::raise_flag(static_cast<std::uint64_t>(token_));  // Shows that we have not exited.
+  WarningQueue warnings_{cluster_.loop()};
   LineEditor devices_;
   ClientStreams streams_;
   SignalRelay relay_;
@@ -90,7 +92,7 @@ class Foreground {
   TerminalUse shared_use_;      // What our node has been told.
   std::set<std::string> told_;  // The prompt notices, which are not repeated at the end.
   Notices notices_;
-  std::optional<OutputFile> output_file_;  // Of a job that was started detached.
+  std::optional<FollowedFile> output_file_;  // Of a job that was started detached.
   bool was_interrupted_ = false, has_lost_first_process_ = false;
   bool may_run_again_ = false;
   bool drop_output_ = false;

@@ -10,9 +10,12 @@
 #include <climits>
 
 #include "cli/table.h"
+#include "files/start_apart.h"
 
 namespace vproc::cli {
 namespace {
+
+constexpr Duration file_patience = 100ms;  // For which one copy may keep us from signals.
 
 bool has_room(int timeout_ms) {
   pollfd output{STDOUT_FILENO, POLLOUT};
@@ -71,6 +74,23 @@ net::Outcome<> OutputFile::copy(Pace pace) {
   }
   is_ahead_ = offset_ < status.st_size;
   return {};
+}
+
+net::Outcome<> FollowedFile::copy() {
+  if (!copy_.valid()) {
+    is_copy_of_complete_file_ = is_complete_;
+    copy_ = files::start_apart(
+        [file = file_, is_first = !std::exchange(has_begun_, true)]() mutable -> net::Outcome<OutputFile> {
+          if (is_first) file.skip_to_end();
+          return file.copy(OutputFile::Pace::without_waiting).map([&] { return file; });
+        });
+    std::ignore = copy_.wait_for(file_patience);
+  }
+  if (copy_.wait_for(0s) != std::future_status::ready) return {};
+  return copy_.get().map([this](OutputFile file) {
+    file_ = std::move(file);
+    is_finished_ = is_copy_of_complete_file_ && !file_.is_ahead();
+  });
 }
 
 }  // namespace vproc::cli

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <future>
 #include <string>
 
 #include "net/system.h"
@@ -31,6 +32,25 @@ class OutputFile {
   std::string path_;
   std::int64_t offset_ = 0;
   bool was_found_ = false, is_ahead_ = false;
+};
+
+// Copies to stdout what a file gains from now on. Neither a file server nor the reader can hold it up.
+class FollowedFile {
+ public:
+  explicit FollowedFile(std::string path) : file_(std::move(path)) {}
+
+  // Begins a copy, unless one is still under way. A failure may be that of an earlier one.
+  net::Outcome<> copy();
+  void note_last_write() { is_complete_ = true; }  // The file will gain no more.
+  bool is_copying() const { return copy_.valid(); }
+  bool is_finished() const { return is_finished_; }  // All of it has been copied, since its last write.
+  std::int64_t offset() const { return file_.offset(); }
+
+ private:
+  OutputFile file_;
+  std::future<net::Outcome<OutputFile>> copy_;
+  bool has_begun_ = false, is_complete_ = false, is_finished_ = false;
+  bool is_copy_of_complete_file_ = false;
 };
 
 }  // namespace vproc::cli

@@ -7,6 +7,11 @@
 #include "cli/table.h"
 
 namespace vproc::cli {
+namespace {
+
+std::function<void(std::string_view)> outlet;
+
+}  // namespace
 
 // A message may quote what another user has named.
 void warn(std::string_view message) {
@@ -15,8 +20,11 @@ void warn(std::string_view message) {
     end = message.find('\n', start);
     text += printable(message.substr(start, end - start)) + '\n';
   }
+  if (outlet) return outlet(text);
   std::fputs(text.c_str(), stderr);
 }
+
+void divert_warnings(std::function<void(std::string_view)> to) { outlet = std::move(to); }
 
 int complain(int status, std::string_view message) {
   warn(message);

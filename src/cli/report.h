@@ -1,6 +1,7 @@
 // vp's exit statuses, and how it tells of failure.
 #pragma once
 
+#include <functional>
 #include <string_view>
 
 #include "client/protocol.h"
@@ -22,5 +23,8 @@ void warn(std::string_view message);
 int complain(int status, std::string_view message);
 int report(const client::Failure& failure, std::string_view subject = {});
 void report(const Notices& notices);
+
+// What they would print goes to `to` instead, until this is called with null.
+void divert_warnings(std::function<void(std::string_view)> to);
 
 }  // namespace vproc::cli

@@ -1,6 +1,7 @@
 #include "files/standard_devices.h"
 
 #include <fcntl.h>
+#include <linux/major.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <termios.h>
@@ -9,10 +10,9 @@
 #include <algorithm>
 #include <boost/asio/steady_timer.hpp>
 #include <csignal>
-#include <future>
-#include <thread>
 
 #include "files/operations.h"
+#include "files/start_apart.h"
 
 namespace vproc {
 
@@ -22,20 +22,11 @@ namespace {
 
 constexpr Duration file_patience = 20ms;  // For which a call on a file server may keep us from signals.
 
-// If there is no thread to be had, the work is done at once.
-std::future<OrErrno<std::string>> start_apart(std::function<OrErrno<std::string>()> work) {
-  const auto task = std::make_shared<std::packaged_task<OrErrno<std::string>()>>(std::move(work));
-  auto result = task->get_future();
-  sigset_t all, before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);
-  try {
-    std::thread([task] { (*task)(); }).detach();
-  } catch (const std::system_error&) {
-    (*task)();
-  }
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  return result;
+// Not of a master, since to open that again would make another terminal.
+bool is_pseudo_terminal(int fd) {
+  struct stat status {};
+  return fstat(fd, &status) == 0 && S_ISCHR(status.st_mode) &&
+         major(status.st_rdev) == UNIX98_PTY_SLAVE_MAJOR;
 }
 
 }  // namespace
@@ -75,7 +66,9 @@ struct StandardDevices::State {
   // could relay no signal meanwhile, so we use a description of our own, which may have O_NONBLOCK.
   static int open_again(int fd) {
     const int flags = (fcntl(fd, F_GETFL) & O_ACCMODE) | O_NONBLOCK | O_CLOEXEC;
-    const int own = tcgetsid(fd) == getsid(0) ? open("/dev/tty", flags) : -1;
+    int own = tcgetsid(fd) == getsid(0) ? open("/dev/tty", flags) : -1;
+    if (own < 0 && is_pseudo_terminal(fd))
+      own = open(("/proc/self/fd/" + std::to_string(fd)).c_str(), flags | O_NOCTTY);
     return own >= 0 ? own : fcntl(fd, F_DUPFD_CLOEXEC, 3);
   }
 

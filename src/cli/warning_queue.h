@@ -1,0 +1,30 @@
+// While it exists, what vp has to say waits here for room on stderr. vp holds its signals for the job, so in
+// a write to a pager that is not reading it would be deaf to Ctrl-C.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <memory>
+#include <string>
+
+namespace vproc::cli {
+
+class WarningQueue {
+ public:
+  explicit WarningQueue(boost::asio::io_context& loop);
+  WarningQueue(const WarningQueue&) = delete;
+  WarningQueue& operator=(const WarningQueue&) = delete;
+  ~WarningQueue();  // Writes what is left, however long that takes.
+
+  bool is_empty() const { return text_.empty(); }
+  void write_or_drop();  // Gives a reader a second to make room.
+
+ private:
+  void write_while_there_is_room(int patience_ms);
+  void go_on();
+
+  boost::asio::io_context& loop_;
+  std::string text_;
+  std::shared_ptr<void> watch_;
+};
+
+}  // namespace vproc::cli
