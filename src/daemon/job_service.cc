@@ -215,7 +215,8 @@ tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar
                   .groups = caller.groups,
                   .place = request.place,
                   .needs = std::move(*needs),
-                  .has_terminal = std::ranges::count(request.layout.kinds, ClientLayout::Kind::terminal) != 0,
+                  .has_terminal = request.has_terminal ||
+                                  std::ranges::count(request.layout.kinds, ClientLayout::Kind::terminal) != 0,
                   .home = plan.home,
                   .began_ns = Duration(std::chrono::system_clock::now().time_since_epoch()).count(),
                   .is_detached = request.detached,
