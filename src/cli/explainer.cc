@@ -16,10 +16,13 @@ constexpr Duration answer_patience = 2 * client::ExplainJob::patience;
 }  // namespace
 
 Explainer::Explainer(client::Client& cluster, Hooks hooks)
-    : cluster_(cluster), hooks_(std::move(hooks)), timer_(cluster.loop()) {}
+    : cluster_(cluster),
+      hooks_(std::move(hooks)),
+      timer_(cluster.loop()),
+      has_terminal_(isatty(STDERR_FILENO) != 0) {}
 
 void Explainer::start() {
-  if (is_running_ || isatty(STDERR_FILENO) == 0) return;
+  if (is_running_ || !has_terminal_) return;
   is_running_ = true;
   said_.clear();
   pause_ = 1s;

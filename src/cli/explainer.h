@@ -28,6 +28,7 @@ class Explainer {
   client::Client& cluster_;
   Hooks hooks_;
   boost::asio::steady_timer timer_;
+  bool has_terminal_;  // Asked at the start, since the question goes to a FUSE server, which may stall later.
   bool is_running_ = false;
   bool is_asking_ = false;
   Duration pause_{};

@@ -74,9 +74,11 @@ struct StandardDevices::State {
   }
 
   // The standard streams may be on a terminal that does not control this process.
-  static int open_terminal() {
+  int open_terminal() const {
     for (int fd = 0; fd < 3; ++fd) {
-      const bool usable = isatty(fd) != 0 && (fcntl(fd, F_GETFL) & O_ACCMODE) == O_RDWR;
+      // A file's server is not asked again, since it may have stalled.
+      const bool is_terminal = devices[fd] ? devices[fd]->is_terminal : isatty(fd) != 0;
+      const bool usable = is_terminal && (fcntl(fd, F_GETFL) & O_ACCMODE) == O_RDWR;
       if (usable) return open_again(fd);
     }
     return open("/dev/tty", O_RDWR | O_NONBLOCK | O_CLOEXEC);
