@@ -12,4 +12,4 @@
 
 **Cost.** `vp attach` of a detached job starts a thread ten times a second.
 
-By reading, `vp` can still block in a message of its own to a file on a stalled server, and in a write to a pseudo-terminal that it may not open. `vp web` reads the end of a log in its own loop.
+By reading, `vp` can still block in a write to a pseudo-terminal that it may not open. `vp web` reads the end of a log in its own loop.

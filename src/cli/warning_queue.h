@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/asio/io_context.hpp>
+#include <future>
 #include <memory>
 #include <string>
 
@@ -15,15 +16,18 @@ class WarningQueue {
   WarningQueue& operator=(const WarningQueue&) = delete;
   ~WarningQueue();  // Writes what is left, however long that takes.
 
-  bool is_empty() const { return text_.empty(); }
+  bool is_empty() const { return text_.empty() && !write_.valid(); }
   void write_or_drop();  // Gives a reader a second to make room.
 
  private:
   void write_while_there_is_room(int patience_ms);
+  void write_apart(std::chrono::milliseconds patience);
   void go_on();
 
   boost::asio::io_context& loop_;
   std::string text_;
+  bool may_stall_ = false;   // It is a file on a server, which always polls as ready.
+  std::future<void> write_;  // To such a file.
   std::shared_ptr<void> watch_;
 };
 
