@@ -1,6 +1,6 @@
 # clients-262: a write that has returned can still be refused by the client's disk
 
-A user sees: with `vp run -c 'cat part && rm part' >whole`, if the disk fills within the last megabyte of a large part, `cat` succeeds and the part is removed. So it is for a shell's `echo`. `vp run` says that output was lost, and gives 1.
+A user sees: with `vp run -c 'cat part && rm part' >whole`, if the disk fills within the last megabyte of a large part, `cat` succeeds and the part is removed. So it is for a shell's `echo`, and for any write after a Ctrl-C if the file's server is slow to refuse it. `vp run` says that output was lost, and gives 1.
 
 **Found by** reading, while [clients-261](clients-261.md) was fixed.
 

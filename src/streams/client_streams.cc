@@ -70,6 +70,7 @@ class ClientStreams::Home {
     std::size_t queued = 0;
     bool was_full = false;  // A writer has been told to wait.
     bool is_file = false;
+    bool is_slow = false;      // Its last write could not be finished at once.
     std::uint64_t passed = 0;  // All that has left the queue.
   };
   // Invariant: until the job is interrupted, nothing is answered while a regular file lacks output that came
@@ -393,7 +394,8 @@ class ClientStreams::Home {
       const std::size_t size = devices_.is_pipe(channel) ? bytes.size_of_pieces(PIPE_BUF) : bytes.size();
       const auto written =
           error == 0 ? devices_.write(channel, bytes.view().substr(0, size)) : tl::unexpected(error);
-      if (!written && written.error() == EAGAIN) return;
+      place.is_slow = !written && written.error() == EAGAIN;
+      if (place.is_slow) return;
       if (!written) error = written.error();
       const std::size_t gone = written.value_or(bytes.size());
       place.queued -= gone;
@@ -480,7 +482,9 @@ class ClientStreams::Home {
   }
 
   bool may_send(const Unsent& next) const {
-    return !awaits_files_ || std::ranges::equal(places_, next.awaited, std::greater_equal(), &Place::passed);
+    return std::ranges::equal(places_, next.awaited, [this](const Place& place, std::uint64_t awaited) {
+      return place.passed >= awaited || (place.is_slow && !awaits_files_);
+    });
   }
 
   void fill_frame() {
