@@ -1,4 +1,4 @@
-# After Ctrl-Z on a workstation the client's node dies just as the workstation falls silent. The job is hung up after
+# After Ctrl-Z on a workstation the client's node dies soon after the workstation has fallen silent. The job is hung up after
 # `client_timeout`, and not after a day. Control: the job is continued, and ends by itself.
 # Time limit: 120 s
 vp() {
@@ -12,6 +12,7 @@ await said job started
 signal TSTP job
 await eval '[[ $(ps -o stat= -p "$(pgrep -f "^vp run -c")") = T* ]]'
 trigger unplug 9
+sleep 12 # Until the standby is no longer reported.
 on 4 vp cluster kill 4
 ! control || { touch go; signal CONT job; }
 within 35 eval 'on 1 vp ps --json | jq -e "length == 0" >/dev/null' || fail "35 s after its workstation fell silent, the job is still there"
