@@ -12,4 +12,4 @@ We first called this the operator's choice. But it was vproc that put the job on
 
 **Cost.** Each lock on a shared path reads the table of mounts. On such a mount it also asks the daemon, and those who wait for another machine poll.
 
-**Limits.** As for local files, this is for one job, and for `flock` and record locks that begin with the first byte. A `flock` through a descriptor that is kept open on another machine is taken there, with no claim ([files-87](files-87.md)).
+**Limits.** As for local files, this is for one job, and [files-223](files-223.md) extended it to record locks on later bytes. A `flock` through a descriptor that is kept open on another machine is taken there, with no claim ([files-87](files-87.md)).

@@ -568,6 +568,8 @@ Outcome carry_out(const local::TestLock& test) {
     return {};
   struct flock lock {};
   lock.l_type = test.only_for_writing ? F_RDLCK : F_WRLCK;
+  lock.l_start = static_cast<off_t>(test.range.start);
+  lock.l_len = test.range.length_for_fcntl();
   if (file.error() != 0) return failure(file.error());
   if (fcntl(file.fd(), F_OFD_GETLK, &lock) != 0) return failure();
   const bool is_held =

@@ -118,6 +118,7 @@ struct TestLock {
   std::string path;
   bool only_for_writing = false;
   bool only_of_records = false;  // And not by flock.
+  ByteRange range;
 };
 
 // A new folder that only the user may enter. Gives Reply::inode.

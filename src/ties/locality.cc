@@ -738,7 +738,9 @@ void Locality::claim_lock(const Vproc& process, const Sought& sought,
     if (caller != nullptr && mode == Locks::Mode::database && roster_.is_up(holder)) travel(*caller, holder);
     done(holder != no_node);
   };
-  locks_.claim(process, sought.thing.name, mode, sought.only_asks, claimed);
+  std::optional<ByteRange> range = sought.range;
+  if (range && !range->is_valid()) range.emplace();
+  locks_.claim(process, sought.thing.name, mode, range, sought.only_asks, claimed);
 }
 
 // A port is no name of the job's own: the caller may well mean some service of its machine.

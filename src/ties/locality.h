@@ -86,7 +86,7 @@ class Locality final : public TieKeeper {
   // Fails the job if home has a match, and with `only_older` if that is from before the job.
   void expect_none_at_home(const Vproc& process, const local::Match& match, bool only_older);
   void on(Vproc& process, const OpeningFifo& opening) { is_ready_for_fifo(process, opening.path); }
-  void on(Vproc& process, const TriedLock& lock) { locks_.tried(process, lock.path); }
+  void on(Vproc& process, const TriedLock& lock) { locks_.tried(process, lock.path, lock.range); }
   void on(Vproc& process, const Executed& program);
   void follow_rename(Vproc& process, const std::string& from, const std::string& to);
   void compare_with_home(const Vproc& process, const std::string& path);

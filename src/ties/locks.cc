@@ -16,6 +16,10 @@ bool clash(Locks::Mode one, Locks::Mode other) {
   return one != Locks::Mode::read || other != Locks::Mode::read;
 }
 
+bool shows_lock(const OrErrno<local::Reply>& test) {
+  return !test || std::ranges::count(test->exist, 1) != 0;
+}
+
 }  // namespace
 
 // A message from an earlier view is dropped, since the request is repeated in the new one.
@@ -24,6 +28,7 @@ struct Locks::Ask {
   ViewNumber view;
   std::uint64_t token;
   Key key;
+  std::vector<Grant> passed;
 };
 struct Locks::Answer {
   static constexpr std::string_view name = "LockClaimed";
@@ -32,6 +37,7 @@ struct Locks::Answer {
   std::uint64_t token;
   Kind kind;
   NodeId holder = no_node;
+  std::uint64_t passed = 0;  // With ask_again: a grant of that node's which is not in the way.
 };
 struct Locks::Recall {
   static constexpr std::string_view name = "RecallLockClaim";
@@ -117,12 +123,13 @@ Locks::Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kerne
   });
 }
 
-void Locks::claim(const Vproc& process, const std::string& path, Mode mode, bool only_asks, Done done) {
+void Locks::claim(const Vproc& process, const std::string& path, Mode mode, std::optional<ByteRange> range,
+                  bool only_asks, Done done) {
+  const Key key{process.job().id, path, mode, range};
   // A user with no memory left waits for idle claims to be swept.
-  if (process.memory().is_full() && ours_.size() > most_idle_claims &&
-      !ours_.contains({process.job().id, path, mode}))
+  if (process.memory().is_full() && ours_.size() > most_idle_claims && !ours_.contains(key))
     return done(roster_.here());
-  requests_[++last_token_] = {{process.job().id, path, mode}, process.pid(), only_asks, std::move(done)};
+  requests_[++last_token_] = {key, process.pid(), only_asks, std::move(done)};
   take(last_token_);
 }
 
@@ -131,7 +138,13 @@ void Locks::take(std::uint64_t token) {
   const auto request = requests_.find(token);
   if (request == requests_.end()) return;
   const auto claim = ours_.find(request->second.key);
-  if (claim == ours_.end() || claim->second.is_presumed) return ask(token);
+  if (claim == ours_.end() || claim->second.is_suspended) {
+    if (!request->second.key.range) return ask(token);
+    // Others may have passed over a grant for the old token, so that must not be granted again.
+    requests_[++last_token_] = std::move(request->second);
+    requests_.erase(request);
+    return ask(last_token_);
+  }
   if (claim->second.is_being_tested) {
     claim->second.after_test.emplace_back([this, token](bool) { take(token); });
     return;
@@ -140,31 +153,49 @@ void Locks::take(std::uint64_t token) {
   requests_.extract(request).mapped().done(no_node);
 }
 
-void Locks::tried(const Vproc& process, const std::string& path) {
+void Locks::tried(const Vproc& process, const std::string& path, std::optional<ByteRange> range) {
   for (const Mode mode : {Mode::read, Mode::write, Mode::database}) {
-    const auto claim = ours_.find({process.job().id, path, mode});
+    const auto claim = ours_.find({process.job().id, path, mode, range});
     if (claim != ours_.end() && claim->second.takers.extract(process.pid())) return;
   }
 }
 
 void Locks::ask(std::uint64_t token) {
-  const Key& key = requests_.at(token).key;
-  post_.send(registrar_of(roster_, key.job), Ask{roster_.view().number, token, key});
+  const Request& request = requests_.at(token);
+  post_.send(registrar_of(roster_, request.key.job),
+             Ask{roster_.view().number, token, request.key, request.passed});
 }
 
 void Locks::on(NodeId asker, const Ask& ask) {
   if (ask.view != roster_.view().number) return;
   if (!barrier_.is_settled()) return deferred_.push_back([this, asker, ask] { on(asker, ask); });
   for (const Mode mode : {Mode::read, Mode::write, Mode::database}) {
-    const auto entry = table_.find({ask.key.job, ask.key.path, mode});
-    if (entry == table_.end() || !clash(mode, ask.key.mode)) continue;
-    for (const auto& [node, grant] : entry->second) {
-      if (roster_.find(node)->machine != roster_.find(asker)->machine)
-        return post_.send(node, Recall{asker, ask, entry->first, grant});
-    }
+    if (clash(mode, ask.key.mode) && recall_for(asker, ask, mode)) return;
   }
   table_[ask.key][asker] = ask.token;
   post_.send(asker, Answer{ask.view, ask.token, Answer::Kind::granted});
+}
+
+// Recalls one claim with that mode, if another machine has one in the way.
+bool Locks::recall_for(NodeId asker, const Ask& ask, Mode mode) {
+  Key first = ask.key;
+  first.mode = mode;
+  Key last = first;
+  if (const auto& wanted = ask.key.range) {
+    first.range = {0, 0};
+    last.range = {wanted->end, 0};
+  }
+  for (auto entry = table_.lower_bound(first), end = table_.upper_bound(last); entry != end; ++entry) {
+    if (ask.key.range && !ask.key.range->overlap(*entry->first.range).is_valid()) continue;
+    for (const auto& [node, grant] : entry->second) {
+      if (roster_.find(node)->machine == roster_.find(asker)->machine ||
+          std::ranges::count(ask.passed, Grant{node, grant}) != 0)
+        continue;
+      post_.send(node, Recall{asker, ask, entry->first, grant});
+      return true;
+    }
+  }
+  return false;
 }
 
 void Locks::on(const Answer& answer) {
@@ -172,6 +203,7 @@ void Locks::on(const Answer& answer) {
   if (answer.view != roster_.view().number || request == requests_.end()) return;
   const Key& key = request->second.key;
   const Vproc* process = kernel_.find(request->second.process);
+  if (answer.passed != 0) request->second.passed.push_back({answer.holder, answer.passed});
   if (answer.kind == Answer::Kind::ask_again && process != nullptr) return take(answer.token);
   if (answer.kind != Answer::Kind::granted) return requests_.extract(request).mapped().done(answer.holder);
   if (process == nullptr && !ours_.contains(key)) {
@@ -184,7 +216,7 @@ void Locks::on(const Answer& answer) {
     claim->second.charge = Charge(&process->memory(), bytes_per_claim + 2 * key.path.size());
   }
   claim->second.grant = answer.token;
-  claim->second.is_presumed = false;
+  claim->second.is_suspended = false;
   sweep_timer_.set_within(sweep_interval);
   take(answer.token);
 }
@@ -192,14 +224,35 @@ void Locks::on(const Answer& answer) {
 // A grant comes before its recall, so a claim that is unknown here has been given up.
 void Locks::on(const Recall& recall) {
   if (recall.ask.view != roster_.view().number) return;
-  const auto answer = [this, recall](bool is_held) {
-    if (!roster_.is_up(recall.asker)) return;
-    post_.send(recall.asker, Answer{recall.ask.view, recall.ask.token,
-                                    is_held ? Answer::Kind::held : Answer::Kind::ask_again, roster_.here()});
+  const auto tested = [this, recall](bool is_held) {
+    const auto &range = recall.key.range, &wanted = recall.ask.key.range;
+    if (is_held && range && wanted && range->overlap(*wanted) != *range) return test_part(recall);
+    answer(recall, is_held);
   };
-  if (ours_.contains(recall.key)) return give_up_unless_held(recall.key, answer);
+  if (ours_.contains(recall.key)) return give_up_unless_held(recall.key, tested);
   post_.send(registrar_of(roster_, recall.key.job), Withdraw{recall.key, recall.grant});
-  answer(false);
+  answer(recall, false);
+}
+
+// For a claim that is held, though perhaps not in the part that is wanted.
+void Locks::test_part(const Recall& recall) {
+  Claim& claim = ours_.at(recall.key);
+  if (!claim.takers.empty()) return answer(recall, true);
+  claim.is_suspended = true;
+  const auto tested = [this, recall](const OrErrno<local::Reply>& reply) {
+    answer(recall, shows_lock(reply), recall.grant);
+  };
+  files_.tend(claim.job,
+              local::TestLock{recall.key.path, recall.key.mode == Mode::write, /*only_of_records=*/true,
+                              recall.key.range->overlap(*recall.ask.key.range)},
+              lifetime_.guard(tested));
+}
+
+void Locks::answer(const Recall& recall, bool is_held, std::uint64_t passed) {
+  if (!roster_.is_up(recall.asker)) return;
+  post_.send(recall.asker,
+             Answer{recall.ask.view, recall.ask.token, is_held ? Answer::Kind::held : Answer::Kind::ask_again,
+                    roster_.here(), passed});
 }
 
 void Locks::give_up_unless_held(const Key& key, std::function<void(bool is_held)> then) {
@@ -212,14 +265,17 @@ void Locks::give_up_unless_held(const Key& key, std::function<void(bool is_held)
   claim.after_test.push_back(std::move(then));
   if (std::exchange(claim.is_being_tested, true)) return;
   const auto tested = [this, key](const OrErrno<local::Reply>& reply) {
-    const bool is_held = !reply || std::ranges::count(reply->exist, 1) != 0;
+    const bool is_held = shows_lock(reply);
     ours_.at(key).is_being_tested = false;
     const auto waiters = std::exchange(ours_.at(key).after_test, {});
     if (!is_held) give_up(key);
     for (const auto& waiter : waiters) waiter(is_held);
   };
-  files_.tend(claim.job, local::TestLock{key.path, key.mode == Mode::write, key.mode == Mode::database},
-              lifetime_.guard(tested));
+  files_.tend(
+      claim.job,
+      local::TestLock{key.path, key.mode == Mode::write, key.mode == Mode::database || key.range.has_value(),
+                      key.range.value_or(ByteRange{})},
+      lifetime_.guard(tested));
 }
 
 void Locks::give_up(const Key& key) {
@@ -247,7 +303,7 @@ void Locks::presume_claims() {
         if (!is_new) continue;
         claim->second = {.job = process->job(),
                          .grant = ++last_token_,
-                         .is_presumed = true,
+                         .is_suspended = true,
                          .charge = Charge(&process->memory(), bytes_per_claim + 2 * file.name.size())};
         sweep_timer_.set_within(sweep_interval);
       }
@@ -288,7 +344,10 @@ void Locks::start_view() {
   for (const auto& [key, claim] : ours_)
     post_.send(registrar_of(roster_, key.job), Restate{roster_.view().number, key, claim.grant});
   unconfirmed_ = ours_.size();
-  for (const auto& [token, request] : requests_) ask(token);
+  for (auto& [token, request] : requests_) {
+    request.passed.clear();
+    ask(token);
+  }
 }
 
 void Locks::finish_recovery() {

@@ -5,6 +5,10 @@
 // kernel, and gives the claim up unless the lock is held or being taken. The registrar's table is rebuilt in
 // every view, and it grants nothing before the view has settled.
 //
+// A record lock on a shared file is claimed for its range, and meets only such claims. If just a part of the
+// range is wanted and the rest is held, the claim is *suspended*: its node takes no more locks by it, so the
+// part stays free, and the registrar passes over it for that request.
+//
 // A lock's holder may go on to another node of the machine. So a claim stays while its job is on the machine,
 // and when a node dies, its neighbours *presume* a claim on each local file that their processes have open.
 #pragma once
@@ -28,8 +32,9 @@ class Locks {
 
   // Gives a node of another machine where the lock is held. After no_node, the process counts as holding it
   // until it has `tried`, or has left this node, unless it `only_asks`.
-  void claim(const Vproc& process, const std::string& path, Mode mode, bool only_asks, Done done);
-  void tried(const Vproc& process, const std::string& path);
+  void claim(const Vproc& process, const std::string& path, Mode mode, std::optional<ByteRange> range,
+             bool only_asks, Done done);
+  void tried(const Vproc& process, const std::string& path, std::optional<ByteRange> range);
 
   std::size_t size() const {
     return ours_.size() + table_.size() + requests_.size() + deferred_.size() + searches_.size();
@@ -40,6 +45,7 @@ class Locks {
     JobId job;
     std::string path;
     Mode mode;
+    std::optional<ByteRange> range;
     auto operator<=>(const Key&) const = default;
   };
   struct Claim {
@@ -47,15 +53,21 @@ class Locks {
     std::uint64_t grant = 0;  // The token of the latest. A withdrawal that has crossed one is void.
     std::multiset<Pid> takers;
     bool is_being_tested = false;
-    bool is_presumed = false;  // It was never granted, so it keeps others out but lets nobody in.
+    bool is_suspended = false;  // It keeps others out but lets nobody in. A presumed claim begins so.
     std::vector<std::function<void(bool is_held)>> after_test;
     Charge charge;
+  };
+  struct Grant {
+    NodeId node;
+    std::uint64_t token;
+    bool operator==(const Grant&) const = default;
   };
   struct Request {
     Key key;
     Pid process;
     bool only_asks = false;
     Done done;
+    std::vector<Grant> passed;  // Suspended claims, by which nothing of this range is held.
   };
   // For a job's processes on the other nodes of this machine.
   struct Search {
@@ -76,6 +88,9 @@ class Locks {
   void on(NodeId asker, const Ask& ask);
   void on(const Answer& answer);
   void on(const Recall& recall);
+  bool recall_for(NodeId asker, const Ask& ask, Mode mode);
+  void test_part(const Recall& recall);
+  void answer(const Recall& recall, bool is_held, std::uint64_t passed = 0);
   void take(std::uint64_t token);
   void give_up_unless_held(const Key& key, std::function<void(bool is_held)> then);
   void give_up(const Key& key);

@@ -3,6 +3,7 @@
 // the rules, and docs/machines.md explains them.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <memory>
@@ -103,9 +104,22 @@ struct Looked {
 struct OpeningFifo {
   std::string path;
 };
+// The part of a file that a record lock is on.
+struct ByteRange {
+  static constexpr std::uint64_t limit = std::uint64_t{1} << 63;
+  std::uint64_t start = 0, end = limit;
+
+  bool is_valid() const { return start < end && end <= limit; }
+  ByteRange overlap(const ByteRange& other) const {
+    return {std::max(start, other.start), std::min(end, other.end)};
+  }
+  std::int64_t length_for_fcntl() const { return end == limit ? 0 : static_cast<std::int64_t>(end - start); }
+  auto operator<=>(const ByteRange&) const = default;
+};
 // The process has had its answer from the kernel, for a lock that it had claimed.
 struct TriedLock {
   std::string path;
+  std::optional<ByteRange> range;  // As it was sought.
 };
 struct Executed {
   std::vector<std::string> arguments, environment;
@@ -146,6 +160,7 @@ struct Sought {
   bool cannot_move = false;  // As between a vfork and an exec.
   bool only_asks = false;  // The caller is not to be moved for the answer, or taken to hold the lock. Nothing
                            // is removed for it.
+  std::optional<ByteRange> range;  // Of a record lock on a shared file.
 };
 
 // One of the user's own.

@@ -139,9 +139,26 @@ std::string name_to_claim(const Syscall& call, const std::string& path) {
 
 std::string name_to_claim(const Syscall& call) { return name_to_claim(call, name_of(call, call.int_arg(0))); }
 
+// What to claim of a shared file whose record locks other machines may not see. SQLite's memory is left out,
+// since its users are all on one machine. So is a range that the kernel will refuse.
+std::optional<ByteRange> range_to_claim(const Syscall& call, const struct flock& lock) {
+  const std::string path = name_of(call, call.int_arg(0));
+  if (path.empty() || call.process.services().places->is_local(path) ||
+      path.ends_with(sqlite_memory_suffix) || !may_keep_locks_to_itself(call, path))
+    return std::nullopt;
+  if (lock.l_whence != SEEK_SET) return ByteRange{};
+  const auto start = static_cast<std::uint64_t>(lock.l_start);
+  const std::uint64_t other =
+      lock.l_len != 0 ? start + static_cast<std::uint64_t>(lock.l_len) : ByteRange::limit;
+  const ByteRange range{std::min(start, other), std::max(start, other)};
+  return range.is_valid() ? std::optional(range) : std::nullopt;
+}
+
 // Answers nothing.
-Task seek(Syscall& call, Aim aim, std::string path, bool& is_elsewhere, bool only_asks = false) {
-  const Sought sought{.aim = aim, .thing = {Thing::Kind::file, std::move(path)}, .only_asks = only_asks};
+Task seek(Syscall& call, Aim aim, std::string path, bool& is_elsewhere, std::optional<ByteRange> range = {},
+          bool only_asks = false) {
+  const Sought sought{
+      .aim = aim, .thing = {Thing::Kind::file, std::move(path)}, .only_asks = only_asks, .range = range};
   while (!call.process.can_ask()) co_await call.changed();
   const auto reply = call.process.ask([&] { call.self.seek(sought); });
   while (!*reply) co_await call.changed();
@@ -161,7 +178,8 @@ Task try_later(Syscall& call, long after_signal) {
 }
 
 // Takes a lock by `take`, once no other machine of the job has one in the way.
-Task lock_among_machines(Syscall& call, Aim aim, bool waits, Task (*take)(Syscall&)) {
+Task lock_among_machines(Syscall& call, Aim aim, std::optional<ByteRange> range, bool waits,
+                         Task (*take)(Syscall&)) {
   std::string path = name_to_claim(call);
   if (const auto proxy =
           call.process.services().places && call.number() == SYS_flock ? file_proxy_in(call) : nullptr) {
@@ -174,32 +192,34 @@ Task lock_among_machines(Syscall& call, Aim aim, bool waits, Task (*take)(Syscal
   }
   if (path.empty()) co_return co_await take(call);
   bool is_elsewhere = false;
-  co_await seek(call, aim, path, is_elsewhere);
+  co_await seek(call, aim, path, is_elsewhere, range);
   if (is_elsewhere && !waits) co_return call.fail(EWOULDBLOCK);
   if (is_elsewhere) co_return co_await try_later(call, restart_if_asked);
   co_await take(call);
   if (!call.is_answered()) co_await call.run();
-  call.self.note(TriedLock{path});
+  call.self.note(TriedLock{path, range});
 }
 
 // For a test that has found no lock here. As on Linux, a lock that belongs to an open file has PID -1. So the
 // claim is asked about again if no holder is found, lest one that has just let go be taken for that.
-Task test_among_machines(Syscall& call, struct flock lock) {
+Task test_among_machines(Syscall& call, struct flock lock, std::optional<ByteRange> range) {
   const auto found = call.tracee.load<struct flock>(call.arg(2));
   if (!call.is_answered() || call.result() != 0 || !found || found->l_type != F_UNLCK) co_return;
   const std::string path = name_to_claim(call);
   for (const Aim aim : {Aim::read_lock, Aim::write_lock}) {
     if (path.empty() || (aim == Aim::write_lock && lock.l_type != F_WRLCK)) co_return;
     bool is_elsewhere = false;
-    co_await seek(call, aim, path, is_elsewhere, /*only_asks=*/true);
+    co_await seek(call, aim, path, is_elsewhere, range, /*only_asks=*/true);
     pid_t holder = 0;
     if (is_elsewhere)
       co_await find_lock_holder(call, path, aim == Aim::read_lock ? F_RDLCK : F_WRLCK, holder);
     if (holder < 0) co_return call.fail(ENOLCK);
-    if (is_elsewhere && holder == 0) co_await seek(call, aim, path, is_elsewhere, /*only_asks=*/true);
+    if (is_elsewhere && holder == 0) co_await seek(call, aim, path, is_elsewhere, range, /*only_asks=*/true);
     if (is_elsewhere) {
       lock = {.l_type = static_cast<short>(aim == Aim::read_lock ? F_WRLCK : F_RDLCK),
               .l_whence = SEEK_SET,
+              .l_start = range ? static_cast<off_t>(range->start) : 0,
+              .l_len = range ? range->length_for_fcntl() : 0,
               .l_pid = holder != 0 ? holder : -1};
       co_return call.answer_with(call.arg(2), lock);
     }
@@ -304,13 +324,40 @@ Task lock_record_here(Syscall& call) {
   co_await change_lock(call, change);
 }
 
+// NFS drops what it has cached of a file when that is locked. FUSE does so only when it is opened.
+Task look_afresh(Syscall& call) {
+  const auto look = [link = procfs::path(call.tracee.tid(), fmt::format("fd/{}", call.int_arg(0)))] {
+    struct statx file {};
+    if (statx(AT_FDCWD, link.c_str(), AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &file) == 0 &&
+        S_ISREG(file.stx_mode))
+      RealFd(::open(link.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+    return OrErrno<bool>(true);
+  };
+  const std::string lane = name_of(call, call.int_arg(0));
+  const auto start = [&](const std::function<void()>& done) {
+    call.process.services().agent.workers().run(std::hash<std::string>{}(lane), look,
+                                                [done](const OrErrno<bool>&) { done(); });
+  };
+  co_await call.await(start);
+}
+
+Task claim_and_lock_record(Syscall& call) {
+  const auto lock = call.tracee.load<struct flock>(call.arg(2));
+  const std::optional<ByteRange> range = lock ? range_to_claim(call, *lock) : std::nullopt;
+  if (!lock || (!range && lock->l_start != 0)) co_return co_await lock_record_here(call);
+  const bool waits = call.int_arg(1) == F_SETLKW || call.int_arg(1) == F_OFD_SETLKW;
+  co_await lock_among_machines(call, lock->l_type == F_WRLCK ? Aim::write_lock : Aim::read_lock, range, waits,
+                               lock_record_here);
+  if (range && call.is_answered() && call.result() == 0) co_await look_afresh(call);
+}
+
 }  // namespace
 
 Task flock(Syscall& call) {
   const int how = call.int_arg(1) & ~LOCK_NB;
   if (how != LOCK_EX && how != LOCK_SH) return flock_here(call);
-  return lock_among_machines(call, how == LOCK_EX ? Aim::write_lock : Aim::read_lock, how == call.int_arg(1),
-                             flock_here);
+  return lock_among_machines(call, how == LOCK_EX ? Aim::write_lock : Aim::read_lock, {},
+                             how == call.int_arg(1), flock_here);
 }
 
 bool is_record_lock(const Syscall& call) {
@@ -318,22 +365,21 @@ bool is_record_lock(const Syscall& call) {
 }
 
 // Among machines, a lock that begins with a local file's first byte counts for all of it. The others are only
-// compared. SQLite's guard nothing but the file itself, and two such files clash when they are brought.
+// compared. SQLite's guard nothing but the file itself, and two such files clash when they are brought. A
+// shared file is one file, so a lock on it counts for just its bytes.
 Task lock_record(Syscall& call) {
   const int command = call.int_arg(1);
   const auto lock = call.tracee.load<struct flock>(call.arg(2));
   if (!lock || lock->l_type == F_UNLCK) co_return co_await lock_record_here(call);
   if (command == F_GETLK || command == F_OFD_GETLK) {
     co_await lock_record_here(call);
-    if (lock->l_start == 0) co_await test_among_machines(call, *lock);
+    const std::optional<ByteRange> range = range_to_claim(call, *lock);
+    if (range || lock->l_start == 0) co_await test_among_machines(call, *lock, range);
     co_return;
   }
-  if (lock->l_start == 0) {
-    co_return co_await lock_among_machines(call, lock->l_type == F_WRLCK ? Aim::write_lock : Aim::read_lock,
-                                           command == F_SETLKW || command == F_OFD_SETLKW, lock_record_here);
-  }
+  if (lock->l_start == 0) co_return co_await claim_and_lock_record(call);
   if (lock->l_start == sqlite_first_lock && lock->l_type == F_RDLCK)
-    co_return co_await lock_database(call, lock_record_here);
+    co_return co_await lock_database(call, claim_and_lock_record);
   const bool is_sqlites =
       lock->l_start >= sqlite_first_lock && lock->l_start < sqlite_first_lock + sqlite_locked_bytes;
   const std::string path =
@@ -342,7 +388,7 @@ Task lock_record(Syscall& call) {
   if (!path.empty() && !path.ends_with(sqlite_memory_suffix))
     co_await seek(call, Aim::lock, path, is_elsewhere);
   if (is_elsewhere) co_return call.fail(ENOLCK);
-  co_await lock_record_here(call);
+  co_await claim_and_lock_record(call);
 }
 
 // A lock shows that the memory is for talking to others. Caches and outputs are mapped without one. It is too
