@@ -12,7 +12,7 @@ To admit a limit does not mend it, so this page says what became of each.
 | Limit | What it was | What became of it |
 |---|---|---|
 | K1 | An appended line vanished with its log's node, and the job gave 0. | **Mended** in [streams-8](bugs/streams-8.md): `identical-line-is-not-lost-with-a-logs-node`. Such an append now fails although the line is there, which is the **known issue** [promises-1](bugs/promises-1.md). |
-| K2 | SQLite in WAL mode, or any file that is mapped for writing, lost data across machines. | **Mended** for one job's database in [files-21](bugs/files-21.md): `committed-rows-stay-in-a-wal-database`. It **still shows**, with status 0, for two jobs that were started on one machine, which kept 30 rows of 60, and for frames that map one file with no lock, which kept a quarter of a picture. Those are the **known issue** [files-222](bugs/files-222.md) and [files-230](bugs/files-230.md). |
+| K2 | SQLite in WAL mode, or any file that is mapped for writing, lost data across machines. | **Mended** for one job's database in [files-21](bugs/files-21.md): `committed-rows-stay-in-a-wal-database`. Two jobs that were started on one machine kept 30 rows of 60, which was mended in [files-420](bugs/files-420.md). It **still shows**, with status 0, for frames that map one file with no lock, which kept a quarter of a picture. That is the **known issue** [files-230](bugs/files-230.md). |
 | K3 | A subreaper missed the zombies of a lost parent. | **Mended** in [core-5](bugs/core-5.md): `subreaper-gets-the-zombies-of-a-lost-parent`. |
 | K4 | A job's status could be lost with etcd's disks. | **Mended** for a copied disk in [membership-17](bugs/membership-17.md): `status-survives-one-etcd-machine-put-back-from-a-snapshot`. A snapshot that is the same bit for bit is the **known issue** membership-17. A false `vouch`, the return of all disks, and a second failure during a replacement were **not staged**. |
 | K5 | `vp wait` gave 0 although output may have been lost. | **Mended** in [core-60](bugs/core-60.md): `LineOnADeadNode.IsPassedBySigkillWithANotice`. That it can now give 1 where nothing was lost is the **known issue** [promises-41](bugs/promises-41.md). |

@@ -13,7 +13,8 @@ constexpr std::size_t bytes_per_claim = 1024;  // Besides its path, here and at 
 constexpr int rounds_of_search = 3;
 
 bool clash(Locks::Mode one, Locks::Mode other) {
-  return one != Locks::Mode::read || other != Locks::Mode::read;
+  if (one == Locks::Mode::database || other == Locks::Mode::database) return one == other;
+  return one == Locks::Mode::write || other == Locks::Mode::write;
 }
 
 bool shows_lock(const OrErrno<local::Reply>& test) {
@@ -123,9 +124,25 @@ Locks::Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kerne
   });
 }
 
+Locks::Key Locks::Key::of(const Job& job, const std::string& path, Mode mode,
+                          std::optional<ByteRange> range) {
+  if (mode == Mode::database) return {path, mode, job.home, job.uid, job.id, range};
+  return {path, mode, {}, {}, job.id, range};
+}
+
+// But for their ranges.
+bool Locks::Key::is_for_same_as(const Key& other) const {
+  return path == other.path && mode == other.mode && home == other.home && user == other.user &&
+         (mode == Mode::database || job == other.job) && range.has_value() == other.range.has_value();
+}
+
+NodeId Locks::registrar_for(const Key& key) const {
+  return key.mode == Mode::database ? roster_.first_node_from(key.home) : registrar_of(roster_, key.job);
+}
+
 void Locks::claim(const Vproc& process, const std::string& path, Mode mode, std::optional<ByteRange> range,
                   bool only_asks, Done done) {
-  const Key key{process.job().id, path, mode, range};
+  const Key key = Key::of(process.job(), path, mode, range);
   // A user with no memory left waits for idle claims to be swept.
   if (process.memory().is_full() && ours_.size() > most_idle_claims && !ours_.contains(key))
     return done(roster_.here());
@@ -155,15 +172,14 @@ void Locks::take(std::uint64_t token) {
 
 void Locks::tried(const Vproc& process, const std::string& path, std::optional<ByteRange> range) {
   for (const Mode mode : {Mode::read, Mode::write, Mode::database}) {
-    const auto claim = ours_.find({process.job().id, path, mode, range});
+    const auto claim = ours_.find(Key::of(process.job(), path, mode, range));
     if (claim != ours_.end() && claim->second.takers.extract(process.pid())) return;
   }
 }
 
 void Locks::ask(std::uint64_t token) {
   const Request& request = requests_.at(token);
-  post_.send(registrar_of(roster_, request.key.job),
-             Ask{roster_.view().number, token, request.key, request.passed});
+  post_.send(registrar_for(request.key), Ask{roster_.view().number, token, request.key, request.passed});
 }
 
 void Locks::on(NodeId asker, const Ask& ask) {
@@ -180,12 +196,10 @@ void Locks::on(NodeId asker, const Ask& ask) {
 bool Locks::recall_for(NodeId asker, const Ask& ask, Mode mode) {
   Key first = ask.key;
   first.mode = mode;
-  Key last = first;
-  if (const auto& wanted = ask.key.range) {
-    first.range = {0, 0};
-    last.range = {wanted->end, 0};
-  }
-  for (auto entry = table_.lower_bound(first), end = table_.upper_bound(last); entry != end; ++entry) {
+  if (first.range) first.range = ByteRange{0, 0};
+  if (mode == Mode::database) first.job = {};
+  for (auto entry = table_.lower_bound(first); entry != table_.end() && entry->first.is_for_same_as(first);
+       ++entry) {
     if (ask.key.range && !ask.key.range->overlap(*entry->first.range).is_valid()) continue;
     for (const auto& [node, grant] : entry->second) {
       if (roster_.find(node)->machine == roster_.find(asker)->machine ||
@@ -207,7 +221,7 @@ void Locks::on(const Answer& answer) {
   if (answer.kind == Answer::Kind::ask_again && process != nullptr) return take(answer.token);
   if (answer.kind != Answer::Kind::granted) return requests_.extract(request).mapped().done(answer.holder);
   if (process == nullptr && !ours_.contains(key)) {
-    post_.send(registrar_of(roster_, key.job), Withdraw{key, answer.token});
+    post_.send(registrar_for(key), Withdraw{key, answer.token});
     return requests_.extract(request).mapped().done(no_node);
   }
   const auto [claim, is_new] = ours_.try_emplace(key);
@@ -230,7 +244,7 @@ void Locks::on(const Recall& recall) {
     answer(recall, is_held);
   };
   if (ours_.contains(recall.key)) return give_up_unless_held(recall.key, tested);
-  post_.send(registrar_of(roster_, recall.key.job), Withdraw{recall.key, recall.grant});
+  post_.send(registrar_for(recall.key), Withdraw{recall.key, recall.grant});
   answer(recall, false);
 }
 
@@ -279,7 +293,7 @@ void Locks::give_up_unless_held(const Key& key, std::function<void(bool is_held)
 }
 
 void Locks::give_up(const Key& key) {
-  post_.send(registrar_of(roster_, key.job), Withdraw{key, ours_.at(key).grant});
+  post_.send(registrar_for(key), Withdraw{key, ours_.at(key).grant});
   ours_.erase(key);
 }
 
@@ -299,7 +313,7 @@ void Locks::presume_claims() {
     for (const Thing& file : ties->surroundings.open) {
       if (file.kind != Thing::Kind::file) continue;
       for (const Mode mode : {Mode::read, Mode::write}) {
-        const auto [claim, is_new] = ours_.try_emplace({process->job().id, file.name, mode});
+        const auto [claim, is_new] = ours_.try_emplace(Key::of(process->job(), file.name, mode));
         if (!is_new) continue;
         claim->second = {.job = process->job(),
                          .grant = ++last_token_,
@@ -342,7 +356,7 @@ void Locks::start_view() {
   deferred_.clear();
   on_recovered_ = nullptr;
   for (const auto& [key, claim] : ours_)
-    post_.send(registrar_of(roster_, key.job), Restate{roster_.view().number, key, claim.grant});
+    post_.send(registrar_for(key), Restate{roster_.view().number, key, claim.grant});
   unconfirmed_ = ours_.size();
   for (auto& [token, request] : requests_) {
     request.passed.clear();
@@ -354,7 +368,8 @@ void Locks::finish_recovery() {
   if (on_recovered_ && unconfirmed_ == 0) std::exchange(on_recovered_, nullptr)();
 }
 
-// A test takes the lock for an instant, so a few claims are left alone while their jobs are here.
+// A test takes the lock for an instant, so a few claims are left alone while their jobs are here. One for a
+// database is not: its recall would make another job wait, should this machine's mount stall.
 void Locks::sweep() {
   std::vector<Key> keys;
   for (auto claim = ours_.upper_bound(last_swept_); claim != ours_.end() && keys.size() < most_swept_at_once;
@@ -365,7 +380,7 @@ void Locks::sweep() {
     if (!ours_.contains(key) || ours_.at(key).is_being_tested) continue;
     if (has_left_machine(key.job)) {
       give_up(key);
-    } else if (ours_.size() > most_idle_claims) {
+    } else if (ours_.size() > most_idle_claims || key.mode == Mode::database) {
       give_up_unless_held(key, [](bool) {});
     }
   }

@@ -24,7 +24,8 @@ namespace vproc::ties {
 
 class Locks {
  public:
-  // A database is claimed by one machine, whatever the kind of the locks that it holds there.
+  // A database is claimed by one machine, whatever the kind of the locks that it holds there. Only such
+  // claims are compared among jobs: those that one user began on one machine.
   enum class Mode : std::uint8_t { read, write, database };
   using Done = std::function<void(NodeId holder)>;
 
@@ -42,11 +43,16 @@ class Locks {
 
  private:
   struct Key {
-    JobId job;
     std::string path;
     Mode mode;
+    std::string home;  // Of the job, for a database. So is the user.
+    Uid user;
+    JobId job;
     std::optional<ByteRange> range;
     auto operator<=>(const Key&) const = default;
+
+    static Key of(const Job& job, const std::string& path, Mode mode, std::optional<ByteRange> range = {});
+    bool is_for_same_as(const Key& other) const;
   };
   struct Claim {
     Job job;
@@ -84,6 +90,7 @@ class Locks {
   struct Restate;
   struct Restated;
 
+  NodeId registrar_for(const Key& key) const;
   void ask(std::uint64_t token);
   void on(NodeId asker, const Ask& ask);
   void on(const Answer& answer);

@@ -87,12 +87,7 @@ Logs::Logs(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& 
   });
 }
 
-NodeId Logs::registrar_of(const Key& key) const {
-  const auto rank = [&key](const Member& member) {
-    return std::pair(member.machine < key.first, std::string_view(member.machine));
-  };
-  return std::ranges::min_element(roster_.view().members, {}, rank)->node;
-}
+NodeId Logs::registrar_of(const Key& key) const { return roster_.first_node_from(key.first); }
 
 void Logs::gather(const std::shared_ptr<Home>& home) {
   if (!hooks_.are_machines_apart() || !home->has_regular_file() || home->open->is_for_lock) return;
