@@ -62,3 +62,18 @@ In every row the two builds' ranges overlap, so these figures show only that the
 
 Two more costs were seen on a crowded machine, in one or two runs each. 6,000 appends under one record lock took 27 s against 7 s before [files-96](bugs/files-96.md).
 And `vsh` making and removing files in `/tmp` takes 2.1 to 2.7 times as long as before the later fixes, for which [some cases have longer limits](bugs/checks-105.md).
+
+## With the fixes to clients and to the operator's tools
+
+We compared 0.2.0 (f0d7619) with 361303e in the same way. Every status was right in every run. The real programs' shot was not timed this time.
+
+| In ms | 0.2.0 | With the fixes | Ratio of the medians |
+|---|---|---|---|
+| The main job, Ctrl-C to prompt: median of 15 trials | 22.5, 21.1, 21.8 | 22.5, 22.5, 22.6 | 1.03 |
+| The main job, launch | 67, 63, 63 | 70, 71, 70 | 1.10 |
+| The main job, Ctrl-C in mid-launch: median of 5 trials | 34, 33, 34 | 45, 40, 33 | 1.2 |
+| `vsh` reads 20,000 lines from the client's pipe | 34, 35, 26 | 2,473, 2,541, 2,514 | 74 |
+| `vsh` writes 20,000 lines to the client's file | 51, 32, 35 | 35, 53, 35 | 1.0 |
+| A real program writes 200 MiB to the client's file | 882, 816, 734 | 1,142, 1,201, 1,090 | 1.4 |
+
+The client's pipe is no longer lent ([clients-264](bugs/clients-264.md)), so each line that a shell reads from it takes a round trip. A list that is given as a file is still lent.
