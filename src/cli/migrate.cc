@@ -21,7 +21,7 @@ using client::Migrate;
 using Outcome = client::Answer<client::Done>;
 
 // A stall says nothing of a move that is under way, so we wait for its end.
-constexpr client::ClientOptions patient{.outwait_stalls = true};
+const client::ClientOptions patient{.outwait_stalls = true};
 constexpr Duration retry_delay = 250ms;
 constexpr int max_retries = 60;
 constexpr std::size_t max_line = 256;
