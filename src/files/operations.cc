@@ -338,8 +338,8 @@ OrErrno<std::string> Apply::perform(Descriptor& file) const {
       if ((fcntl(fd, F_GETFL) & O_APPEND) != 0) return "";
       const off_t position = lseek(fd, 0, SEEK_CUR);
       if (found.st_size == offset && position == offset) return "";
-      if (position >= end && std::max(position, found.st_size) > end)
-        return std::string(FileCall::has_more_in_it);
+      if (position >= end && found.st_size > position) return std::string(FileCall::is_longer);
+      if (position > end) return std::string(FileCall::has_more_in_it);
       if (found.st_size != end || position != end) return tl::unexpected(ESPIPE);
       if (ftruncate(fd, offset) != 0 || lseek(fd, offset, SEEK_SET) < 0) return last_error();
       return "";

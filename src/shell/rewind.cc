@@ -28,6 +28,10 @@ bool is_watched(const Streams& streams, const Descriptors& descriptors, const De
   return stream->kind() == Description::Kind::client && type == S_IFIFO && !stream->is_writable();
 }
 
+FileStatus status_in(const IoResult& described) {
+  return decode<OpenFileStatus>(described.data).value_or(OpenFileStatus{}).file;
+}
+
 }  // namespace
 
 bool Rewind::mark(Streams& streams, Vproc& self, const Descriptors& descriptors,
@@ -50,15 +54,41 @@ std::optional<bool> Rewind::put_back(Streams& streams, Vproc& self, const Descri
     if (!io_) io_ = Io::mark(stream);
     const std::optional<IoResult> result = streams.poll(io_, self);
     if (!result) return std::nullopt;
-    if (result->error != 0 || !mark.is_known) return false;
-    if (std::exchange(is_putting_back_, false)) {
-      if (mark.has_attempt_moved && result->data == FileCall::has_more_in_it) return false;
-    } else if (!begin_putting_back(streams, stream, mark, *result)) {
+    if (result->error != 0 || !mark.is_known || !take_answer(streams, descriptors, mark, *result))
       return false;
-    }
-    if (!is_putting_back_) marks.pop_back();
+    if (step_ == Step::looking) marks.pop_back();
   }
   return true;
+}
+
+// False if the stream cannot be put back. It may start another call.
+bool Rewind::take_answer(const Streams& streams, const Descriptors& descriptors, const StreamMark& mark,
+                         const IoResult& result) {
+  const Stream& stream = descriptors.get(mark.fd);
+  const Stream& errors = descriptors.get(STDERR_FILENO);
+  switch (std::exchange(step_, Step::looking)) {
+    case Step::looking: return begin_putting_back(streams, stream, mark, result);
+    case Step::putting_back:
+      if (result.data != FileCall::is_longer)
+        return !mark.has_attempt_moved || result.data != FileCall::has_more_in_it;
+      // The attempt may have sized its result, or written a later part first. Only a log may stay as it is,
+      // and it is known by stderr's being another opening of it.
+      if (mark.has_attempt_moved || !errors || errors == stream || streams.type_of(errors) != S_IFREG)
+        return false;
+      io_ = Io::on_file(stream, {});
+      step_ = Step::describing_stdout;
+      return true;
+    case Step::describing_stdout:
+      stdout_ = status_in(result);
+      io_ = Io::on_file(errors, {});
+      step_ = Step::describing_stderr;
+      return true;
+    case Step::describing_stderr: {
+      const FileStatus found = status_in(result);
+      return found.inode != 0 && found.inode == stdout_.inode && found.device == stdout_.device;
+    }
+  }
+  return false;
 }
 
 // False if it cannot be done. It starts no call if there is nothing to do.
@@ -77,7 +107,7 @@ bool Rewind::begin_putting_back(const Streams& streams, const Stream& stream, co
   }
   if (!is_file) return false;
   if (use.is_shared) return !is_input;  // Another's output is there too, and stays.
-  is_putting_back_ = true;
+  step_ = Step::putting_back;
   if (is_input) {
     io_ = Io::seek(stream, static_cast<std::int64_t>(mark.offset), SEEK_SET);
   } else {

@@ -33,9 +33,14 @@ class Rewind {
  private:
   bool begin_putting_back(const Streams& streams, const Stream& stream, const StreamMark& mark,
                           const IoResult& now);
+  bool take_answer(const Streams& streams, const Descriptors& descriptors, const StreamMark& mark,
+                   const IoResult& result);
+
+  enum class Step : std::uint8_t { looking, putting_back, describing_stdout, describing_stderr };
 
   Io io_;
-  bool is_putting_back_ = false;
+  Step step_ = Step::looking;
+  FileStatus stdout_;
 };
 
 }  // namespace vproc::shell

@@ -73,7 +73,9 @@ struct FileCall {
     take_back,
     set_aside,  // `data` is the part from `offset` on of the RestOfWrite whose ID is `size`.
   };
-  static constexpr std::string_view has_more_in_it = "more";  // So `take_back` has left the file as it was.
+  // With these answers, `take_back` has left the file as it was.
+  static constexpr std::string_view has_more_in_it = "more";  // Its offset is beyond `size`.
+  static constexpr std::string_view is_longer = "longer";     // It goes on beyond its offset.
 
   Kind kind = Kind::describe;
   std::uint64_t offset = 0, size = 0;
