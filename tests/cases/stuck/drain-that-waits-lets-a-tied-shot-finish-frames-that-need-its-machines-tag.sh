@@ -1,0 +1,22 @@
+# A shot that is tied to its machine has queued frames that need a tag of that machine. `vp drain --wait` waits for it to end, so those frames must run. Control: no drain.
+vp() {
+	command vp "$@" || return
+	[ "${2:-}" != plan ] || sed -i '1i tags = ["gpu"]' /run/farm/198.18.0.4/private/node-*.toml
+}
+machines 4
+cat >shot <<'END'
+d=$(mktemp -d)
+for frame in 1 2 3; do need -t gpu -r nuke=1 sh -c ": >begun; until [ -e go ]; do sleep 0.1; done; echo >$d/$frame" & done
+wait
+rm -r "$d"
+END
+on 4 vp count nuke 1 >/dev/null
+start job on 4 vp run shot
+await test -e begun
+trigger start drain on 1 vp drain --wait 198.18.0.4
+trigger await grep -q waiting drain.err
+touch go
+finish job 20
+[ "$status" = 0 ] || fail "$seen; why: $(on 1 vp ps --json | jq -c 'map(.why)')"
+trigger finish drain 30
+[ "$status" = 0 ] || fail "the drain: $seen"
