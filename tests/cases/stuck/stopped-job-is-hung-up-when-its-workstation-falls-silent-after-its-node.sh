@@ -9,8 +9,8 @@ machines 4
 workstation
 start job on 9 env VP_NODE=4 vp run -c 'migrate 1; echo started; until [ -e go ]; do sleep 0.1; done'
 await said job started
-signal TSTP job
-await eval '[[ $(ps -o stat= -p "$(pgrep -f "^vp run -c")") = T* ]]'
+# Not in a loop of this shell's, since bash leaves its loops when a child is stopped by SIGTSTP.
+timeout 30 sh -c "kill -TSTP ${pid_of[job]}; until grep -q '^State:.T' /proc/${pid_of[job]}/status; do sleep 0.1; done"
 on 4 vp cluster kill 4
 await eval 'on 1 vp nodes --json | jq -e ".[3].state == \"down\"" >/dev/null'
 sleep 9 # The standby is reported every 4 s.
