@@ -10,3 +10,6 @@ A user sees: with `vp run -c 'cat part && rm part' >whole`, if the disk fills wi
 
 No fix has been built. Every write to such a file could wait for its answer, but `vp run shot >log` would then make a round trip for each line, and a stopped client would hold up each `echo`.
 A write could instead be failed after the event, by ending its process, but the contract says only that later writes fail.
+
+An independent attack on clients-261 found that a stall is enough after a Ctrl-C: a trap's slow write is answered early, the job ends, and `vp run` drops the bytes after 2 s without progress. It says so, and gives the trap's status. The case is `trap-keeps-its-part-if-the-clients-server-stalls`.
+To hold that answer back was tried, and kept the trap from running within its grace. To keep the bytes until the grace has run out has not been tried.
