@@ -94,9 +94,12 @@ bool Uplink::look_up_address(NodeId node, Duration patience) {
 }
 
 void Uplink::learn_addresses(const std::vector<NodeRow>& nodes) {
+  bool has_learned = false;
   for (const NodeRow& row : nodes) {
-    if (is_in_view(row)) dialer_.learn_address(row.node, row.address);
+    if (is_in_view(row)) has_learned |= dialer_.learn_address(row.node, row.address);
   }
+  // The standby knows only what the dialer knew when it was forked.
+  if (has_learned && standby_) keep_elsewhere(kept_elsewhere_);
 }
 
 Answer<NodeId> Uplink::find_node_on(std::string_view machine) {
