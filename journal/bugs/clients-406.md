@@ -11,3 +11,5 @@ Under `vp run shot <list >log 2>&1` at a terminal, a real program that opened `/
 **Cost.** The programs of such a job have their terminal calls trapped, as those of any job at a terminal have.
 
 **Test.** `job-with-all-streams-redirected-reaches-its-terminal`.
+
+It was undone for a client under `nohup` or in the background: see [clients-433](clients-433.md).

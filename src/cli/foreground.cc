@@ -113,7 +113,7 @@ int Foreground::start(client::StartJob request, Keys keys) {
     Foreground self(**cluster, keys);
     request.client = self.token_;
     request.layout = self.streams_.layout();
-    request.has_terminal = self.devices_.is_terminal(Channel::terminal);
+    request.has_terminal = self.devices_.lives_by_terminal();
     self.start_ = request;
     self.may_run_again_ = request.retries > 0;
     self.send_start();

@@ -82,7 +82,7 @@ struct StartJob {
   // for a detached job, and the client for any other.
   std::uint32_t retries = 0;
   std::uint32_t attempt = 1;
-  bool has_terminal = false;  // The client has one, though perhaps on none of its standard streams.
+  bool has_terminal = false;  // The client ends with one, which may be on none of its standard streams.
 };
 
 // For a client that has lost the answer to a detached StartJob, and asks the same node. Once that has said

@@ -288,6 +288,12 @@ Instant StandardDevices::now() const { return Instant(std::chrono::steady_clock:
 
 bool StandardDevices::is_terminal(Channel channel) const { return state_->device(channel).is_terminal; }
 
+bool StandardDevices::lives_by_terminal() {
+  struct sigaction on_hang_up {};
+  sigaction(SIGHUP, nullptr, &on_hang_up);
+  return is_terminal(Channel::terminal) && on_hang_up.sa_handler != SIG_IGN && !state_->is_in_background();
+}
+
 TerminalModes StandardDevices::modes() {
   termios now{};
   tcgetattr(state_->terminal(), &now);

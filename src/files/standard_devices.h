@@ -21,6 +21,9 @@ class StandardDevices : public ClientDevices {
   void restore_terminal();
   // After being continued: gives the terminal the job's modes again. Both do nothing in the background.
   void resume_terminal();
+  // Whether there is a terminal whose hang-up would end this process. It would not under `nohup`, and it need
+  // not in the background.
+  bool lives_by_terminal();
   // Gives the error that closing the outputs would give, as when a file server is full. It may block.
   OrErrno<void> flush();
   // For a job that is to run again. Puts a standard input that is a file back to where it was at first, and

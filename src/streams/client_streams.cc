@@ -584,8 +584,10 @@ void ClientStreams::stop_awaiting_files() {
 }
 
 int ClientStreams::lost_output() const {
-  for (const int error : home_->errors_) {
-    if (error != 0 && error != EPIPE) return error;
+  for (const Channel channel : {Channel::input, Channel::output, Channel::error, Channel::terminal}) {
+    const int error = home_->error_of(channel);
+    const bool is_hung_up = channel == Channel::terminal && error == EIO;
+    if (error != 0 && error != EPIPE && !is_hung_up) return error;
   }
   return 0;
 }

@@ -1,0 +1,9 @@
+# clients-434: a job that may outlive its terminal gets `/dev/tty` wrong
+
+If none of its standard streams is the terminal, a job whose `vp run` was started under `nohup` or in the background cannot open `/dev/tty`, though the terminal is there. If a job does have `/dev/tty`, and outlives a logout, as after `bg` and `disown`, the open still succeeds, and later writes give `EIO`.
+
+**Found by** an independent test of the clients, as part of [clients-406](clients-406.md).
+
+**Open.** Every such job was given a terminal at first, which caused [clients-433](clients-433.md). A fix must ask the client at each open whether its terminal is still there.
+
+**Test.** `job-under-nohup-reaches-its-terminal`, which is expected to fail.
