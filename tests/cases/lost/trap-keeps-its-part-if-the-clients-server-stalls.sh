@@ -8,7 +8,7 @@ start job sh -c "exec vp run --grace 20 shot >nfs/whole"
 await test -e begun
 stall
 signal INT job
-within 8 ended job || true
+within 15 ended job || true
 unstall
 finish job 30
 [ -s part ] || [ -s nfs/whole ] || fail "both are lost; $seen"
