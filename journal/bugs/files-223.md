@@ -20,4 +20,5 @@ and `wide-and-narrow-locks-lose-no-update-on-a-mount-with-local-locks`. `frames-
 
 **Cost.** Each record lock on a shared path reads the table of mounts. On such a mount, which includes all of FUSE, it also asks the daemon and drops the file's cache. The messages about claims have changed.
 
-**Limits.** This is for one job ([files-222](files-222.md)). One that waits in its kernel for a range keeps other machines from all of that range meanwhile.
+**Limits.** This is for one job ([files-222](files-222.md)). One that waits in its kernel for a range keeps other machines from all of that range meanwhile ([files-456](files-456.md)), and no deadlock is detected ([files-457](files-457.md)).
+The fix also caused [files-450](files-450.md), [files-451](files-451.md) and [files-453](files-453.md), which were mended.

@@ -14,3 +14,4 @@ so a machine whose mount stalls holds up another job only if the database was op
 **Cost.** A frame may be moved to where another job has the database open. If it cannot go, it waits and may be refused, as it would for one of its own job. A machine opens each database that is in use there once a second. The messages about claims have changed.
 
 **Limits.** Jobs from different machines could not have shared the database on Linux either. Those of different users are not compared, so that one user cannot hold up or move another's job.
+The fix caused [files-452](files-452.md), which was mended, and [files-454](files-454.md) and [files-455](files-455.md), which are open.

@@ -13,6 +13,7 @@
 #include <chrono>
 #include <csignal>
 #include <filesystem>
+#include <fstream>
 #include <map>
 #include <mutex>
 #include <set>
@@ -559,6 +560,32 @@ Outcome carry_out(const local::Take& take) {
   return {};
 }
 
+// True if it cannot be told.
+bool kernel_lists_record_lock_on(const Handle& file) {
+  const auto status = status_of(file);
+  std::ifstream list("/proc/locks");
+  if (!status || !list) return true;
+  const std::string name =
+      fmt::format(" {:02x}:{:02x}:{} ", status->stx_dev_major, status->stx_dev_minor, status->stx_ino);
+  for (std::string line; std::getline(list, line);) {
+    if (line.find(name) != line.npos && line.find(" FLOCK ") == line.npos) return true;
+  }
+  return list.bad();
+}
+
+// Whether what is in the way of that lock is kept by a file server, and not by this kernel. The kernel names
+// the holder of one of its own alike to both kinds of test. For a server's, it gives -1 only to the open
+// file's kind. Locks may change between the tests, and the list may miss one, so both signs are needed.
+bool is_kept_by_server(const Handle& file, const struct flock& wanted) {
+  for (const int command : {F_GETLK, F_OFD_GETLK, F_GETLK}) {
+    struct flock found = wanted;
+    if (fcntl(file.fd(), command, &found) != 0 || found.l_type == F_UNLCK ||
+        (found.l_pid == -1) != (command == F_OFD_GETLK))
+      return false;
+  }
+  return !kernel_lists_record_lock_on(file);
+}
+
 // /proc/locks leaves out a lock whose taker has ended. EWOULDBLOCK is for a lease, which only an unused file
 // has.
 Outcome carry_out(const local::TestLock& test) {
@@ -571,7 +598,10 @@ Outcome carry_out(const local::TestLock& test) {
   lock.l_start = static_cast<off_t>(test.range.start);
   lock.l_len = test.range.length_for_fcntl();
   if (file.error() != 0) return failure(file.error());
+  const struct flock wanted = lock;
   if (fcntl(file.fd(), F_OFD_GETLK, &lock) != 0) return failure();
+  if (test.only_of_records && lock.l_type != F_UNLCK && is_kept_by_server(file, wanted))
+    return Reply{.exist = {1, 1}};
   const bool is_held =
       lock.l_type != F_UNLCK ||
       (!test.only_of_records && flock(file.fd(), (test.only_for_writing ? LOCK_SH : LOCK_EX) | LOCK_NB) != 0);

@@ -113,7 +113,8 @@ struct Take {
   std::vector<Entry> entries;
 };
 
-// Gives Reply::exist: whether a process has a lock on the file.
+// Gives Reply::exist: whether a process has a lock on the file. A second entry says that it is a record lock
+// which a file server keeps, so that the process may be on any machine.
 struct TestLock {
   std::string path;
   bool only_for_writing = false;

@@ -17,7 +17,9 @@ bool clash(Locks::Mode one, Locks::Mode other) {
   return one == Locks::Mode::write || other == Locks::Mode::write;
 }
 
-bool shows_lock(const OrErrno<local::Reply>& test) {
+// A server that keeps record locks needs no claim to help it, and may be showing the asker's own lock.
+bool shows_lock(const OrErrno<local::Reply>& test, bool is_for_range) {
+  if (test && is_for_range && test->exist.size() > 1) return false;
   return !test || std::ranges::count(test->exist, 1) != 0;
 }
 
@@ -162,7 +164,7 @@ void Locks::take(std::uint64_t token) {
     requests_.erase(request);
     return ask(last_token_);
   }
-  if (claim->second.is_being_tested) {
+  if (claim->second.test != 0) {
     claim->second.after_test.emplace_back([this, token](bool) { take(token); });
     return;
   }
@@ -243,7 +245,15 @@ void Locks::on(const Recall& recall) {
     if (is_held && range && wanted && range->overlap(*wanted) != *range) return test_part(recall);
     answer(recall, is_held);
   };
-  if (ours_.contains(recall.key)) return give_up_unless_held(recall.key, tested);
+  // A test that is already under way may have seen a lock that was let go before the request was made.
+  const auto test_again = [this, recall, tested](bool was_held) {
+    if (!was_held) return tested(false);
+    give_up_unless_held(recall.key, tested);
+  };
+  if (const auto claim = ours_.find(recall.key); claim != ours_.end()) {
+    if (claim->second.test != 0) return claim->second.after_test.push_back(test_again);
+    return give_up_unless_held(recall.key, tested);
+  }
   post_.send(registrar_for(recall.key), Withdraw{recall.key, recall.grant});
   answer(recall, false);
 }
@@ -254,7 +264,7 @@ void Locks::test_part(const Recall& recall) {
   if (!claim.takers.empty()) return answer(recall, true);
   claim.is_suspended = true;
   const auto tested = [this, recall](const OrErrno<local::Reply>& reply) {
-    answer(recall, shows_lock(reply), recall.grant);
+    answer(recall, shows_lock(reply, /*is_for_range=*/true), recall.grant);
   };
   files_.tend(claim.job,
               local::TestLock{recall.key.path, recall.key.mode == Mode::write, /*only_of_records=*/true,
@@ -277,13 +287,14 @@ void Locks::give_up_unless_held(const Key& key, std::function<void(bool is_held)
   });
   if (!claim.takers.empty()) return then(true);
   claim.after_test.push_back(std::move(then));
-  if (std::exchange(claim.is_being_tested, true)) return;
-  const auto tested = [this, key](const OrErrno<local::Reply>& reply) {
-    const bool is_held = shows_lock(reply);
-    ours_.at(key).is_being_tested = false;
-    const auto waiters = std::exchange(ours_.at(key).after_test, {});
-    if (!is_held) give_up(key);
-    for (const auto& waiter : waiters) waiter(is_held);
+  if (claim.test != 0) return;
+  claim.test = ++last_token_;
+  const auto tested = [this, key, test = claim.test](const OrErrno<local::Reply>& reply) {
+    const auto found = ours_.find(key);
+    if (found == ours_.end() || found->second.test != test) return;
+    if (!shows_lock(reply, key.range.has_value())) return give_up(key);
+    found->second.test = 0;
+    for (const auto& waiter : std::exchange(found->second.after_test, {})) waiter(true);
   };
   files_.tend(
       claim.job,
@@ -294,7 +305,9 @@ void Locks::give_up_unless_held(const Key& key, std::function<void(bool is_held)
 
 void Locks::give_up(const Key& key) {
   post_.send(registrar_for(key), Withdraw{key, ours_.at(key).grant});
+  const auto waiters = std::move(ours_.at(key).after_test);
   ours_.erase(key);
+  for (const auto& waiter : waiters) waiter(false);
 }
 
 void Locks::find_neighbours() {
@@ -369,7 +382,8 @@ void Locks::finish_recovery() {
 }
 
 // A test takes the lock for an instant, so a few claims are left alone while their jobs are here. One for a
-// database is not: its recall would make another job wait, should this machine's mount stall.
+// database or a range is not: its test takes nothing, and its recall would make others wait, should this
+// machine's mount stall. For that reason too, the claim of a job that has left does not wait for its test.
 void Locks::sweep() {
   std::vector<Key> keys;
   for (auto claim = ours_.upper_bound(last_swept_); claim != ours_.end() && keys.size() < most_swept_at_once;
@@ -377,10 +391,11 @@ void Locks::sweep() {
     keys.push_back(claim->first);
   last_swept_ = keys.size() == most_swept_at_once ? keys.back() : Key{};
   for (const Key& key : keys) {
-    if (!ours_.contains(key) || ours_.at(key).is_being_tested) continue;
+    if (!ours_.contains(key)) continue;
     if (has_left_machine(key.job)) {
       give_up(key);
-    } else if (ours_.size() > most_idle_claims || key.mode == Mode::database) {
+    } else if (ours_.at(key).test == 0 &&
+               (ours_.size() > most_idle_claims || key.mode == Mode::database || key.range)) {
       give_up_unless_held(key, [](bool) {});
     }
   }

@@ -58,7 +58,7 @@ class Locks {
     Job job;
     std::uint64_t grant = 0;  // The token of the latest. A withdrawal that has crossed one is void.
     std::multiset<Pid> takers;
-    bool is_being_tested = false;
+    std::uint64_t test = 0;     // The token of one that is under way.
     bool is_suspended = false;  // It keeps others out but lets nobody in. A presumed claim begins so.
     std::vector<std::function<void(bool is_held)>> after_test;
     Charge charge;

@@ -139,15 +139,34 @@ std::string name_to_claim(const Syscall& call, const std::string& path) {
 
 std::string name_to_claim(const Syscall& call) { return name_to_claim(call, name_of(call, call.int_arg(0))); }
 
-// What to claim of a shared file whose record locks other machines may not see. SQLite's memory is left out,
-// since its users are all on one machine. So is a range that the kernel will refuse.
-std::optional<ByteRange> range_to_claim(const Syscall& call, const struct flock& lock) {
-  const std::string path = name_of(call, call.int_arg(0));
-  if (path.empty() || call.process.services().places->is_local(path) ||
-      path.ends_with(sqlite_memory_suffix) || !may_keep_locks_to_itself(call, path))
+// What a lock's start is counted from. Like the kernel, this asks no file server.
+std::optional<std::uint64_t> origin_of(const Syscall& call, const struct flock& lock) {
+  const pid_t tid = call.tracee.tid();
+  if (lock.l_whence == SEEK_SET) return 0;
+  if (lock.l_whence == SEEK_CUR)
+    return procfs::field(procfs::read(tid, fmt::format("fdinfo/{}", call.int_arg(0))), "pos:");
+  struct statx file {};
+  const std::string link = procfs::path(tid, fmt::format("fd/{}", call.int_arg(0)));
+  if (lock.l_whence != SEEK_END || statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, &file) != 0)
     return std::nullopt;
-  if (lock.l_whence != SEEK_SET) return ByteRange{};
-  const auto start = static_cast<std::uint64_t>(lock.l_start);
+  return file.stx_size;
+}
+
+// Whether it is a shared file whose record locks other machines may not see. SQLite's memory is left out,
+// since its users are all on one machine.
+bool is_claimed_by_ranges(const Syscall& call) {
+  const std::string path = name_of(call, call.int_arg(0));
+  return !path.empty() && !call.process.services().places->is_local(path) &&
+         !path.ends_with(sqlite_memory_suffix) && may_keep_locks_to_itself(call, path);
+}
+
+// Empty for any other file, and for a range that the kernel will refuse.
+std::optional<ByteRange> range_to_claim(const Syscall& call, const struct flock& lock) {
+  if (!is_claimed_by_ranges(call)) return std::nullopt;
+  const std::optional<std::uint64_t> origin = origin_of(call, lock);
+  if (!origin) return std::nullopt;
+  const std::uint64_t start = *origin + static_cast<std::uint64_t>(lock.l_start);
+  if (start >= ByteRange::limit) return std::nullopt;
   const std::uint64_t other =
       lock.l_len != 0 ? start + static_cast<std::uint64_t>(lock.l_len) : ByteRange::limit;
   const ByteRange range{std::min(start, other), std::max(start, other)};
@@ -341,9 +360,18 @@ Task look_afresh(Syscall& call) {
   co_await call.await(start);
 }
 
+// The offset and the size may change while the claim is sought, so the kernel is given the very bytes that
+// are claimed.
 Task claim_and_lock_record(Syscall& call) {
-  const auto lock = call.tracee.load<struct flock>(call.arg(2));
+  auto lock = call.tracee.load<struct flock>(call.arg(2));
+  if (lock && lock->l_whence == SEEK_END && is_claimed_by_ranges(call)) co_await look_afresh(call);
   const std::optional<ByteRange> range = lock ? range_to_claim(call, *lock) : std::nullopt;
+  if (range && lock->l_whence != SEEK_SET) {
+    lock->l_whence = SEEK_SET;
+    lock->l_start = static_cast<off_t>(range->start);
+    lock->l_len = range->length_for_fcntl();
+    call.rewritten.set_arg(2, call.stash(*lock));
+  }
   if (!lock || (!range && lock->l_start != 0)) co_return co_await lock_record_here(call);
   const bool waits = call.int_arg(1) == F_SETLKW || call.int_arg(1) == F_OFD_SETLKW;
   co_await lock_among_machines(call, lock->l_type == F_WRLCK ? Aim::write_lock : Aim::read_lock, range, waits,

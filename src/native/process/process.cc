@@ -153,7 +153,7 @@ void Process::complain(std::string_view predicate) {
 void Process::tell_of_database(const std::string& path) {
   self_->add_notice(
       {.text = fmt::format("a process was kept out of {}, a database in WAL mode, since it could "
-                           "not go to the machine where its job has that open",
+                           "not go to the machine where its job, or another of its user's, has that open",
                            path),
        .forbids_success = true});
 }

@@ -187,7 +187,7 @@ class Process final : public Pproc {
       0;  // Until they have returned, which after vfork is when the child has executed a program.
   std::optional<int> connecting_socket;          // Goes along if the process is moved to a listener.
   bool seeks_its_argument = false;               // Which does not tie it meanwhile, since it may be at home.
-  std::optional<Instant> awaits_database_until;  // That its job has open on another machine.
+  std::optional<Instant> awaits_database_until;  // That is open on another machine.
 
   Services& services() const { return *services_; }
   RemoteVproc& self() const { return *self_; }

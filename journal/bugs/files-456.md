@@ -1,0 +1,11 @@
+# files-456: a free byte cannot be locked while somebody waits for a wider range
+
+On Linux the same programs finish.
+
+**Found by** an independent attempt to break the fix of [files-223](files-223.md), which caused it.
+
+**Cause.** A process that waits in its kernel may get the lock at any moment, so its claim counts as held.
+
+**Still open.** Such a waiter would have to wait outside the kernel, and claim anew for each try. That was not tried. The fix that caused this stays, since the bug that it mended lost data in silence. The case is `free-byte-is-taken-though-somebody-waits-for-the-whole-file`.
+
+A user sees: on FUSE or a mount with local locks, a program that only waits for a record lock keeps its job's programs on other machines from all of that range, so they can wait for each other for ever.

@@ -1,0 +1,11 @@
+# files-457: crossed record locks on two machines wait for ever
+
+On Linux the same programs finish.
+
+**Found by** an independent attempt to break the fix of [files-223](files-223.md), which caused it.
+
+**Cause.** One that waits for another machine polls, and nobody knows who waits for whom. Before that fix both got the lock.
+
+**Still open.** The registrar would need a graph of the waiters. That was not tried. The fix that caused this stays, since the bug that it mended lost data in silence. The case is `crossed-record-locks-end-on-a-mount-with-local-locks`.
+
+A user sees: on FUSE or a mount with local locks, two programs on different machines that each wait for the other's record lock wait for ever, where Linux gives one of them `EDEADLK`.
