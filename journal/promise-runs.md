@@ -312,3 +312,19 @@ P16, P34, P61 and P142 have judges, each in part. P17, P144, P146 and P149 have 
 
 **Two mistakes of the check's were mended.** NFS learns a file's size anew when it grants a lock, and the rig's mount does not. So in seeds 810110 and 810102 logs lost lines although every writer used `flock`, which would not happen on NFS. The writers now ask for the size.
 And a judge could not read a `vp kill` of the Python client's that named a job and gave 1, so seed 810102 was judged again from its record.
+
+## After the fixes that followed 7e866212
+
+These were run by a seventh person who wrote none of the fixes, on four cores of a machine whose load average was 15 to 70. The check was not changed, and all had `--workers 400`.
+
+| Seed | Build | Options | Faults | Jobs | Result |
+|---|---|---|---|---|---|
+| 820101 | 1f527dc7 | Machines, 7x2, `--seconds 60` | 59 | 3,169 | **P18** (membership-7), **P106** (promises-1, streams-73 and the lock below) **and P133** (room-408) **broke.** It is **also void,** since `watchers_miss_no_death_unawares` saw nothing |
+| 820102 | 1f527dc7 | One machine, 18 nodes, `--seconds 45` | 36 | 2,028 | It is valid. **P91** (core-61) **and P99** (clients-268) **broke** |
+
+Neither run lost confirmed data, apart from the counts of room-408. Breaches were matched to known bugs by their symptoms and their faults. Four short runs of a case shared the cores of seed 820102.
+In seed 820101 the counts fell short after three crashes within 1.1 s, and the daemons' logs show that those three nodes were the coordinators.
+
+**One bug was not on the list.** In `habits-1846` of seed 820101, two frames got `ENOLCK` for an open file's record lock on their log, and `vp run` said why: the node that had the log open was being drained.
+A program must go to a file's home for such a lock, and a draining node takes no process. It was then staged with a sibling that keeps the drain waiting.
+That case fails on 1f527dc7, twice in two tries, and also on 7e866212, so the fixes did not cause it. It passes without the drain.
