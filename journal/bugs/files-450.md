@@ -12,3 +12,5 @@ a kernel names the holder of its own lock alike to both. And `/proc/locks` has n
 **Test.** `database-takes-turns-on-a-fuse-mount-whose-server-keeps-the-locks`.
 
 **Cost.** A test that finds a lock makes up to three more calls, and on such a mount reads `/proc/locks`.
+
+[files-458](files-458.md) has since limited this to ranges that do not begin with the first byte.

@@ -17,9 +17,10 @@ bool clash(Locks::Mode one, Locks::Mode other) {
   return one == Locks::Mode::write || other == Locks::Mode::write;
 }
 
-// A server that keeps record locks needs no claim to help it, and may be showing the asker's own lock.
-bool shows_lock(const OrErrno<local::Reply>& test, bool is_for_range) {
-  if (test && is_for_range && test->exist.size() > 1) return false;
+// A server that keeps record locks needs no claim to help it, and may be showing the asker's own lock. A FUSE
+// program that keeps them for one machine looks the same, so a claim from the first byte trusts neither.
+bool shows_lock(const OrErrno<local::Reply>& test, bool trusts_server) {
+  if (test && trusts_server && test->exist.size() > 1) return false;
   return !test || std::ranges::count(test->exist, 1) != 0;
 }
 
@@ -264,7 +265,7 @@ void Locks::test_part(const Recall& recall) {
   if (!claim.takers.empty()) return answer(recall, true);
   claim.is_suspended = true;
   const auto tested = [this, recall](const OrErrno<local::Reply>& reply) {
-    answer(recall, shows_lock(reply, /*is_for_range=*/true), recall.grant);
+    answer(recall, shows_lock(reply, recall.key.range->start != 0), recall.grant);
   };
   files_.tend(claim.job,
               local::TestLock{recall.key.path, recall.key.mode == Mode::write, /*only_of_records=*/true,
@@ -292,7 +293,7 @@ void Locks::give_up_unless_held(const Key& key, std::function<void(bool is_held)
   const auto tested = [this, key, test = claim.test](const OrErrno<local::Reply>& reply) {
     const auto found = ours_.find(key);
     if (found == ours_.end() || found->second.test != test) return;
-    if (!shows_lock(reply, key.range.has_value())) return give_up(key);
+    if (!shows_lock(reply, key.range && key.range->start != 0)) return give_up(key);
     found->second.test = 0;
     for (const auto& waiter : std::exchange(found->second.after_test, {})) waiter(true);
   };

@@ -1,0 +1,13 @@
+# files-458: two machines held one lock, on a FUSE mount whose program keeps locks for its own machine
+
+Two frames both got an exclusive `lockf` of a whole file, with no fault.
+
+**Found by** [an independent attempt](../readings/last-mends.md) to break the fix of [files-450](files-450.md), which caused it.
+
+**Cause.** The signs of files-450 show that the FUSE program keeps a lock, but not that other machines see it. The claim was given up while the lock was held.
+
+**Fix.** Those signs are believed only for a claim that does not begin with the first byte. SQLite's never do.
+
+**Test.** `record-lock-holds-on-a-fuse-mount-whose-program-keeps-locks-for-its-own-machine`.
+
+**Cost.** By reading, on a mount whose server does keep the locks, a read lock from the first byte may not become a write lock while another machine has an idle claim on it. That claim is swept once the read lock is let go. [files-459](files-459.md) has what is left.

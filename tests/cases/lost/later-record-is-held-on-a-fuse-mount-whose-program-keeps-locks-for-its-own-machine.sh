@@ -1,0 +1,59 @@
+# Each machine's FUSE program handles record locks itself, for its own machine alone. While a frame holds the second record, one on another
+# machine is refused it. Control: they run on one machine.
+machines 3
+gcc -O1 -D_GNU_SOURCE -I/usr/include/fuse3 -o view -x c - -lfuse3 <<'END'
+#define FUSE_USE_VERSION 31
+#include <errno.h>
+#include <fcntl.h>
+#include <fuse.h>
+#include <unistd.h>
+typedef struct fuse_file_info Open;
+static int server, shadows[4096];
+#define AT(path) server, (path[1] ? path + 1 : ".")
+static int result(long value) { return value < 0 ? -errno : value; }
+static void* begin(struct fuse_conn_info* link, struct fuse_config* config) {
+	config->entry_timeout = config->attr_timeout = 0, config->use_ino = config->hard_remove = 1;
+	return NULL;
+}
+static int look(const char* path, struct stat* s, Open* f) { return result(f ? fstat(f->fh, s) : fstatat(AT(path), s, 0)); }
+static int make(const char* path, mode_t mode, Open* f) {
+	f->fh = openat(AT(path), O_RDWR | (f->flags & (O_CREAT | O_EXCL | O_TRUNC)), mode);
+	return (int)f->fh < 0 ? -errno : 0;
+}
+static int take(const char* path, Open* f) { return make(path, 0, f); }
+static int get(const char* path, char* data, size_t size, off_t at, Open* f) { return result(pread(f->fh, data, size, at)); }
+static int put(const char* path, const char* data, size_t size, off_t at, Open* f) { return result(pwrite(f->fh, data, size, at)); }
+static int leave(const char* path, Open* f) { if (shadows[f->fh]) close(shadows[f->fh]); shadows[f->fh] = 0; return close(f->fh); }
+static int erase(const char* path) { return result(unlinkat(AT(path), 0)); }
+static int shadow(Open* f) { return shadows[f->fh] ?: (shadows[f->fh] = open("/tmp/locks", O_RDWR | O_CREAT, 0600)); }
+static int lock(const char* path, Open* f, int how, struct flock* range) {
+	range->l_pid = 0;
+	const int outcome = result(fcntl(shadow(f), how == F_GETLK ? F_OFD_GETLK : how == F_SETLK ? F_OFD_SETLK : F_OFD_SETLKW, range));
+	range->l_pid = 0;
+	return outcome;
+}
+int main(int count, char** words) {
+	server = open("/mnt/server", O_PATH);
+	const struct fuse_operations calls = {.init = begin, .getattr = look, .create = make, .open = take, .read = get, .write = put,
+		.release = leave, .unlink = erase, .lock = lock};
+	return fuse_main(count, words, &calls, NULL);
+}
+END
+mkdir server files
+for n in 1 2 3; do on $n ./view -o allow_other files; done
+: >server/file
+cat >frame <<'END'
+#!/usr/bin/python3
+import fcntl, os, sys, time
+file = open("files/file", "r+")
+def wait_for(name):
+    while not os.path.exists(name): time.sleep(0.02)
+if sys.argv[1] == "try": wait_for("held")
+try: fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 8, 8); print("got", flush=True)
+except OSError: print("refused")
+open("held", "w").close()
+if sys.argv[1] == "hold": wait_for("over")
+END
+chmod +x frame
+try shot 30 on 1 vp run --place here -c './frame hold & (migrate $1; exec ./frame try); : >over; wait' shot "$(either 2 1)"
+expect 0 "got refused"
