@@ -81,3 +81,15 @@ Each new case that must pass was read for a sleep in place of an event, a bound 
 In `status-is-0-though-an-agent-stalls-after-telling-of-an-exit` no other message can come between the kill and the news of the exit, since the agent does both in one step.
 
 The five cases of 74fc8ee6 and 19d93709 came later, and were read but not run. They wait only for events. Those commits changed no existing check.
+
+## badb4e9f, f5029d8e and 318d5fbc
+
+**The three cases that write a client's frames** are as strict as before. The added 0 is `has_terminal`, the new last field of `StartJob`. Each case demands that its job has started before it judges anything, and each passes, with its control.
+
+**[core-15](../bugs/core-15.md) is still guarded.** `client-whose-second-node-lives-hears-of-a-death-amid-other-failures` has the older case's faults, timing and limit, and fixes only the client's second node.
+On a build from before that fix it failed in 3 runs of 3, with the report after 25 s, and its control passed. With the fix it passed 16 runs of 16 on crowded cores, and no choice that could fail it by chance was found.
+The variant whose second node fails too gave 13 s, as [core-460](../bugs/core-460.md) says. Both controls pass.
+
+**The two lines for [files-458](../bugs/files-458.md)** do what they say, and its case and that of files-450 pass. But the cost that it gives "by reading" is real, and is a bug.
+On a FUSE mount whose server keeps the locks, a program takes a read lock on a whole file and ends. Another of the same job, on another machine, then takes a read lock and asks to make it a write lock.
+It is refused though nobody else has the file open, and if it asks to wait it is still waiting after 20 s. Both work on one machine, and both worked just before this fix. Both fail at 7e86621 too, and the fix prevents lost updates, so it should stay.
