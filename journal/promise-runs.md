@@ -328,3 +328,18 @@ In seed 820101 the counts fell short after three crashes within 1.1 s, and the d
 **One bug was not on the list.** In `habits-1846` of seed 820101, two frames got `ENOLCK` for an open file's record lock on their log, and `vp run` said why: the node that had the log open was being drained.
 A program must go to a file's home for such a lock, and a draining node takes no process. It was then staged with a sibling that keeps the drain waiting.
 That case fails on 1f527dc7, twice in two tries, and also on 7e866212, so the fixes did not cause it. It passes without the drain.
+It is listed as files-460.
+
+### On the last source
+
+These two ran at the same time on badb4e9f, the last commit that changes `src/`. Each had four cores, and the machine's load average rose to 120.
+
+| Seed | Build | Options | Faults | Jobs | Result |
+|---|---|---|---|---|---|
+| 820103 | badb4e9f | Machines, 6x3, `--seconds 45` | 67 | 3,988 | **P18** (membership-7), **P41** (membership-3), **P106** (promises-1), **P13 and P18** (the log below) **and P98** (the Ctrl-Z below) **broke.** It is **also void,** since `few_are_removed_for_their_data_path` and `jobs_end_through_a_stall` saw nothing. Fifteen of its faults were starvation |
+| 820104 | badb4e9f | One machine, 18 nodes, `--seconds 45` | 37 | 2,071 | It is valid. **P133 broke** (room-408), in one job that ran as all the coordinators were killed |
+
+Neither run lost confirmed data, apart from the counts of room-408. **Two breaches of seed 820103 are not settled,** and neither was staged.
+- *The log.* `log-9265`, of 4,000 lines, had lost its first process and had not ended after 114 s. We suspect a slow log, as in seed 810102.
+- *The Ctrl-Z.* In call 1315, `vp shell` gave no prompt after a Ctrl-Z. A real `sh` was still sleeping, while its child, which had not yet begun another program, was stopped.
+  That looks like a stop between `vfork` and `exec`, which holds the parent on Linux too, but we have not shown it.
