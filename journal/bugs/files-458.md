@@ -10,4 +10,4 @@ Two frames both got an exclusive `lockf` of a whole file, with no fault.
 
 **Test.** `record-lock-holds-on-a-fuse-mount-whose-program-keeps-locks-for-its-own-machine`.
 
-**Cost.** By reading, on a mount whose server does keep the locks, a read lock from the first byte may not become a write lock while another machine has an idle claim on it. That claim is swept once the read lock is let go. [files-459](files-459.md) has what is left.
+**Cost.** [files-461](files-461.md), which the fix of files-450 had mended, is back. [files-459](files-459.md) has what is left.
