@@ -342,4 +342,4 @@ These two ran at the same time on badb4e9f, the last commit that changes `src/`.
 Neither run lost confirmed data, apart from the counts of room-408. **Two breaches of seed 820103 are not settled,** and neither was staged.
 - *The log.* `log-9265`, of 4,000 lines, had lost its first process and had not ended after 114 s. We suspect a slow log, as in seed 810102.
 - *The Ctrl-Z.* In call 1315, `vp shell` gave no prompt after a Ctrl-Z. A real `sh` was still sleeping, while its child, which had not yet begun another program, was stopped.
-  That looks like a stop between `vfork` and `exec`, which holds the parent on Linux too, but we have not shown it.
+  That looks like a stop between `vfork` and `exec`, which holds the parent on Linux too, but we have not shown it. It was staged later, and is [programs-580](bugs/programs-580.md).

@@ -211,6 +211,7 @@ class Process final : public Pproc {
   // A change to the real process is not lost: its settings have been applied, and not yet taken for a move.
   bool is_settled() const;
   bool has_own_terminal() const;  // Its session has, which only this agent knows.
+  bool is_stuck_before_exec() const;
   bool is_freezing() const { return freezing_; }
   // While held, a thread parks as soon as it can, and starts no trapped call.
   bool is_held() const {
@@ -258,7 +259,6 @@ class Process final : public Pproc {
   void pace();
   void hurry(bool hurried);
   Freeze await_parking();
-  bool is_stuck_before_exec() const;
   bool lends_to_stuck_child() const;
   Freeze give_respite();
   bool is_in_respite();

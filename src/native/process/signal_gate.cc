@@ -95,9 +95,17 @@ bool SignalGate::is_shut() const {
          std::ranges::any_of(process_.threads(), &Thread::is_wound_back);
 }
 
+// A child that stopped before its exec would keep its parent in vfork, where that cannot stop, and so Ctrl-Z
+// would bring no prompt. Linux has the same race, but a far shorter gap.
+bool SignalGate::keeps_stop_for_exec() const {
+  return process_.lineage.borrows_memory && process_.self().pending() == bit_of(SIGTSTP) &&
+         !process_.is_stuck_before_exec();
+}
+
 void SignalGate::deliver() {
   Vproc& self = process_.self();
   while (self.pending() != 0 && !is_shut()) {
+    if (keeps_stop_for_exec()) return process_.wake_within(longest_poll);
     const procfs::ThreadStatus status = read_status();
     std::optional<SignalInfo> next;
     // A signal waits while one of its number is pending, lest they merge. SIGCHLDs may, as in Linux.

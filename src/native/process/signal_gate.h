@@ -77,6 +77,7 @@ class SignalGate {
 
  private:
   bool is_shut() const;
+  bool keeps_stop_for_exec() const;
   procfs::ThreadStatus read_status() const;
   Duration count_wait(const procfs::ThreadStatus& status);
   void restart_wait();
