@@ -14,10 +14,10 @@ configure:
 	@tools/install-packages tools/packages/build.txt
 	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja
 
-# The fuzzers come first, so that their compiler is not at work beside tests that keep time.
-test: lint test-fuzzers
+# The fuzzers make a fixed number of runs and keep no time, so they run beside the compiler. No other test does.
+test: lint fuzzers
 	@tools/install-packages tools/packages/test.txt tools/packages/package.txt
-	cmake --build $(BUILD) -j $(JOBS)
+	nice cmake --build $(BUILD) -j $(JOBS) & build=$$!; $(FUZZ_CTEST); fuzzed=$$?; wait $$build && exit $$fuzzed
 	$(CTEST) --test-dir $(BUILD) -LE '^case$$'
 	$(CTEST) --test-dir $(BUILD) -L '^case$$'
 

@@ -1,5 +1,6 @@
 # The fuzzers have a build tree of their own, with libFuzzer, ASan and UBSan.
 FUZZ_BUILD = $(BUILD)/fuzz
+FUZZ_CTEST = $(CTEST) --test-dir $(FUZZ_BUILD) -R '^fuzz\.'
 FUZZ_SECONDS ?= 300
 # With whole nodes in every run, the entropic schedule's bookkeeping would take most of the time.
 FUZZ_OPTIONS = -max_total_time=$(FUZZ_SECONDS) -timeout=20 -entropic=0 -fork=$(JOBS) -ignore_timeouts=0 -ignore_ooms=0
@@ -15,7 +16,7 @@ fuzzers:
 	@cd $(FUZZ_BUILD) && mkdir -p client packets images
 
 test-fuzzers: fuzzers
-	$(CTEST) --test-dir $(FUZZ_BUILD) -R '^fuzz\.'
+	$(FUZZ_CTEST)
 
 fuzz-client: fuzzers
 	cd $(FUZZ_BUILD) && bin/fuzz-client $(FUZZ_OPTIONS) -max_len=512 -len_control=0 client
