@@ -1,6 +1,7 @@
 #include "jobs/ledger/archive.h"
 
 #include "base/invariant.h"
+#include "jobs/ledger/stored_record.h"
 #include "membership/view_fence.h"
 
 namespace vproc::ledger {
@@ -78,7 +79,7 @@ void Archive::take(const Store::Entries& entries) {
   for (const auto& [key, value] : entries) {
     if (key == last_write_key) {
       last_write_ = value;
-    } else if (const auto record = decode<JobRecord>(value)) {
+    } else if (const auto record = decode_stored_record(value)) {
       if (note_stored(*record) && loaded_) news.records.push_back(*record);  // A write that seemed to fail.
       if (record_table_.entries().at(record->id).stored == *record) unseen_.erase(record->id);
     }
