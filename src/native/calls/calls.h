@@ -163,7 +163,12 @@ Task describe(Syscall& call, Stream file, std::optional<OpenFileStatus>& status)
 Task status(Syscall& call);
 Task status_flags(Syscall& call);
 Task truncate_or_sync(Syscall& call);
-Task open_far_file(Syscall& call, int path_index);  // Answers only if the path is such as /dev/stdin.
+// Answers only if the path is such as /dev/stdin, or `undo_open_of_far_file` has found it to be.
+Task open_far_file(Syscall& call, int path_index, int flags, bool& is_far_file);
+bool may_meet_far_file(const Syscall& call);
+// For an open that has returned. If a link has led it to a far file's proxy, has it made again.
+Task undo_open_of_far_file(Syscall& call, int path_index);
+Task alter_by_name(Syscall& call);  // For one of altering_calls.
 std::string string_at(const Syscall& call, Address at);
 Task count_rest_of_file(Syscall& call, Stream file);  // FIONREAD
 std::optional<std::uint64_t> file_size_limit(const Syscall& call);
@@ -200,6 +205,7 @@ Task seek_program(Syscall& call);             // Before an exec. It may have the
 Task refresh_temporary_files(Syscall& call);  // After a child has ended. Answers nothing.
 // `folder_index` is -1 for a call that takes no folder's descriptor.
 Task create(Syscall& call, int folder_index, int path_index, int flags);
+bool may_lead_through_link(const Syscall& call, int folder_index, int path_index);
 
 // direct.cc
 Task add_filter(Syscall& call, Address filter, unsigned short length);  // In place of the call.

@@ -9,10 +9,12 @@
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
+#include "files/acting_as.h"
 #include "files/anchor.h"
 #include "files/operations.h"
 #include "native/calls/calls.h"
 #include "native/process/process.h"
+#include "native/trace/name_calls.h"
 
 namespace vproc::native::calls {
 namespace {
@@ -30,11 +32,37 @@ bool is_about_descriptor(const Syscall& call) {
   return call.number() == SYS_fstat || call.arg(1) == 0 || call.tracee.load<char>(call.arg(1)) == '\0';
 }
 
-// The far file that a path such as /dev/stdin names.
+bool is_file(const std::shared_ptr<Proxy>& proxy) {
+  return proxy != nullptr && RemoteStreams::type_of(proxy->stream()) == S_IFREG;
+}
+
+bool is_clients_file(const Syscall& call, const std::shared_ptr<Proxy>& proxy) {
+  return proxy != nullptr && RemoteStreams::is_clients_output(proxy->stream()) &&
+         !call.self.job().clients_output.path.empty();
+}
+
+std::shared_ptr<Proxy> proxy_at(const Syscall& call, int fd) {
+  return call.process.services().proxies.behind(call.tracee.tid(), fd);
+}
+
+// The proxy that a path such as /dev/stdin names, or that the last attempt at this call found under it.
+std::shared_ptr<Proxy> proxy_named_by(const Syscall& call, Address at) {
+  const std::string path = string_at(call, at);
+  const Thread::FoundProxy found = std::exchange(call.thread.found_proxy, {});
+  if (found.call == call.number() && found.path == path) return found.proxy.lock();
+  // openat2 may have been told to follow no such link.
+  const std::optional<int> fd = call.number() == SYS_openat2 ? std::nullopt : descriptor_named_by(path);
+  return fd ? proxy_at(call, *fd) : nullptr;
+}
+
 std::shared_ptr<Proxy> file_named_by(const Syscall& call, Address path) {
-  const std::optional<int> fd = descriptor_named_by(string_at(call, path));
-  auto proxy = fd ? call.process.services().proxies.behind(call.tracee.tid(), *fd) : nullptr;
-  return proxy != nullptr && RemoteStreams::type_of(proxy->stream()) == S_IFREG ? proxy : nullptr;
+  auto proxy = proxy_named_by(call, path);
+  return is_file(proxy) ? proxy : nullptr;
+}
+
+void restart_knowing(Syscall& call, int path_index, const std::shared_ptr<Proxy>& proxy) {
+  call.thread.found_proxy = {call.number(), string_at(call, call.arg(path_index)), proxy};
+  call.restart();
 }
 
 // Gives the file the device number that it has on this machine, so that a program can tell it from others.
@@ -62,6 +90,16 @@ Task identify(Syscall& call, OpenFileStatus& found) {
   if (!is_same) file.inode = 0;
 }
 
+// Invalid unless the file's path leads to it here. This may wait for a file server.
+RealFd find_clients_file(const OutputFile& output, bool may_be_a_twin) {
+  RealFd file = RealFd::open(output.path, O_PATH);
+  struct stat status {};
+  const bool is_same = fstat(file.get(), &status) == 0 && S_ISREG(status.st_mode) &&
+                       status.st_ino == output.inode &&
+                       (!may_be_a_twin || files::volume_of(file.get()) == output.volume);
+  return is_same ? std::move(file) : RealFd();
+}
+
 // The client's stdout looks like a pipe, since it cannot be sought. A program that would read its own output
 // is shown the file instead, if the file's path leads to it here.
 Task identify_clients_output(Syscall& call, std::optional<OpenFileStatus>& found) {
@@ -73,8 +111,7 @@ Task identify_clients_output(Syscall& call, std::optional<OpenFileStatus>& found
   Services& services = call.process.services();
   const bool may_be_a_twin = services.places && services.places->is_local(output.path);
   const auto find = [output, may_be_a_twin]() -> OrErrno<FileStatus> {
-    if (may_be_a_twin && files::volume_of(RealFd::open(output.path, O_PATH).get()) != output.volume)
-      return tl::unexpected(ENOENT);
+    if (!find_clients_file(output, may_be_a_twin)) return tl::unexpected(ENOENT);
     return files::Stat{output.path, true}.perform();
   };
   const auto here = std::make_shared<FileStatus>();
@@ -141,6 +178,83 @@ void answer_sized(Syscall& call, int index, const T& value) {
 Task reopen_or_go_home(Syscall& call, Stream file, int index, int error, std::string_view what) {
   co_await use_log_here(call, file, index);
   if (!call.is_answered()) co_await go_home(call, file, error, what);
+}
+
+// Makes the call on the far file's own path, if that leads to it here. Otherwise it may answer nothing.
+Task run_on_own_path(Syscall& call, Stream file, OpenFileStatus found, int path_index, bool writes) {
+  // Or the home's machine might store its older bytes over ours.
+  if (writes && call.process.services().places) {
+    const FileCall sync{FileCall::Kind::sync};
+    IoResult result;
+    co_await on_file(call, file, sync, result);
+    if (call.is_running() || call.was_interrupted()) co_return call.restart();  // It has dozed meanwhile.
+    if (result.error != 0) co_return call.answer(outcome_of(result));
+  }
+  co_await identify(call, found);
+  std::array<char, 88> path{};
+  if (found.file.inode == 0 || found.path.size() >= path.size()) co_return;
+  found.path.copy(path.data(), path.size());
+  call.rewritten.set_arg(path_index, call.stash(path));
+  co_await call.run();
+}
+
+// For chmod, chown and their kin. `first` is the index of the mode, or of the owner.
+Task set_rights_of_clients_file(Syscall& call, int first) {
+  static constexpr int is_elsewhere = EXDEV;
+  const OutputFile output = call.self.job().clients_output;
+  Services& services = call.process.services();
+  const bool may_be_a_twin = services.places && services.places->is_local(output.path);
+  const bool sets_mode =
+      call.number() == SYS_chmod || call.number() == SYS_fchmod || call.number() == SYS_fchmodat;
+  const auto change = [output, may_be_a_twin, sets_mode, maker = maker_of(call), value = call.int_arg(first),
+                       group = call.int_arg(first + 1)]() -> OrErrno<int> {
+    const RealFd file = find_clients_file(output, may_be_a_twin);
+    if (!file) return is_elsewhere;
+    const std::string link = fmt::format("/proc/self/fd/{}", file.get());
+    const files::ActingAs caller(maker);
+    if (caller.error() != 0) return caller.error();
+    return (sets_mode ? chmod(link.c_str(), value) : chown(link.c_str(), value, group)) == 0 ? 0 : errno;
+  };
+  const auto error = std::make_shared<int>();
+  const auto start = [&](const std::function<void()>& done) {
+    services.agent.workers().run(std::hash<std::string>{}(output.path), change,
+                                 [error, done](const OrErrno<int>& outcome) {
+                                   *error = outcome.value_or(ENOMEM);
+                                   done();
+                                 });
+  };
+  co_await call.await(start);
+  if (*error != is_elsewhere) co_return call.answer(-*error);
+  call.refuse(EPERM, fmt::format("cannot change the mode or the owner of the job's output, since {} does not "
+                                 "lead to that file on its machine",
+                                 output.path));
+}
+
+bool sets_rights(const Syscall& call) {
+  constexpr std::array calls{SYS_chmod, SYS_fchmod, SYS_fchmodat, SYS_chown, SYS_fchown, SYS_fchownat};
+  return std::ranges::count(calls, call.number()) != 0;
+}
+
+// For one of altering_calls.
+int flags_of_alteration(const Syscall& call) {
+  switch (call.number()) {
+    case SYS_lchown:
+    case SYS_lsetxattr:
+    case SYS_lremovexattr: return AT_SYMLINK_NOFOLLOW;
+    case SYS_fchownat: return call.int_arg(4);
+    case SYS_utimensat: return call.int_arg(3);
+    default: return 0;
+  }
+}
+
+// For a call that has returned. Only the program itself can tell where a link to /proc/self leads.
+Task find_proxy_by_opening(Syscall& call, int folder, Address path, std::shared_ptr<Proxy>& proxy) {
+  auto open_it = RemoteCall::to(SYS_openat, folder, path, O_PATH | O_CLOEXEC);
+  co_await call.inject(open_it);
+  if (open_it.result < 0) co_return;
+  proxy = proxy_at(call, static_cast<int>(open_it.result));
+  auto close_it = RemoteCall::to(SYS_close, open_it.result);
+  co_await call.inject(close_it);
 }
 
 }  // namespace
@@ -212,10 +326,9 @@ Task status(Syscall& call) {
 
 // As on Linux, the file is opened anew: by its own path if that will do, or else at its home. Where neither
 // is possible the program gets the proxy again.
-Task open_far_file(Syscall& call, int path_index) {
-  const int flags = call.int_arg(path_index + 1);
-  const bool writes = (flags & O_ACCMODE) != O_RDONLY;
+Task open_far_file(Syscall& call, int path_index, int flags, bool& is_far_file) {
   const auto proxy = (flags & O_NOFOLLOW) == 0 ? file_named_by(call, call.arg(path_index)) : nullptr;
+  is_far_file = proxy != nullptr;
   if (proxy == nullptr) co_return;
   std::optional<OpenFileStatus> found;
   co_await describe(call, proxy->stream(), found);
@@ -223,25 +336,55 @@ Task open_far_file(Syscall& call, int path_index) {
   // Two openings that only append cannot be told apart.
   const bool appends = (flags & (O_ACCMODE | O_APPEND | O_TRUNC)) == (O_WRONLY | O_APPEND);
   if (appends && (found->flags & O_APPEND) != 0) co_return;
-  if (writes &&
-      call.process.services().places) {  // Or the home's machine might store its older bytes over ours.
-    const FileCall sync{FileCall::Kind::sync};
-    IoResult result;
-    co_await on_file(call, proxy->stream(), sync, result);
-    if (call.is_running() || call.was_interrupted()) co_return call.restart();  // It has dozed meanwhile.
-    if (result.error != 0) co_return call.answer(outcome_of(result));
+  co_await run_on_own_path(call, proxy->stream(), *found, path_index, (flags & O_ACCMODE) != O_RDONLY);
+  if (!call.is_answered()) {
+    if (!call.self.visit_home(proxy->stream()).refusal) co_await await_departure(call);
+  } else if (call.result() >= 0 && call.process.services().places) {
+    co_await gather_log(call, static_cast<int>(call.result()), flags);
   }
-  co_await identify(call, *found);
-  std::array<char, 88> path{};
-  if (found->file.inode != 0 && found->path.size() < path.size()) {
-    found->path.copy(path.data(), path.size());
-    call.rewritten.set_arg(path_index, call.stash(path));
-    co_await call.run();
-    if (call.result() >= 0 && call.process.services().places)
-      co_await gather_log(call, static_cast<int>(call.result()), flags);
+}
+
+// The program's own filter might kill it for the calls that we would inject.
+bool may_meet_far_file(const Syscall& call) {
+  return !call.process.traits.has_own_filter && call.process.services().proxies.has_files();
+}
+
+Task undo_open_of_far_file(Syscall& call, int path_index) {
+  if (call.result() < 0 || !may_meet_far_file(call)) co_return;
+  const auto proxy = proxy_at(call, static_cast<int>(call.result()));
+  if (!is_file(proxy)) co_return;
+  auto close_it = RemoteCall::to(SYS_close, call.result());
+  co_await call.inject(close_it);
+  restart_knowing(call, path_index, proxy);
+}
+
+// The kernel would alter the proxy's pipe, and say that all is well.
+Task alter_by_name(Syscall& call) {
+  const int path_index = takes_folder(call.number()) ? 1 : 0, flags = flags_of_alteration(call);
+  const int folder = path_index == 1 ? call.int_arg(0) : AT_FDCWD;
+  const Address path = call.arg(path_index);
+  const bool is_by_descriptor = (flags & AT_EMPTY_PATH) != 0 && call.tracee.load<char>(path) == '\0';
+  if (!is_by_descriptor && (flags & AT_SYMLINK_NOFOLLOW) != 0) co_return co_await look(call);
+  std::shared_ptr<Proxy> proxy = is_by_descriptor ? proxy_at(call, folder) : proxy_named_by(call, path);
+  const bool may_be_clients = sets_rights(call) && !call.self.job().clients_output.path.empty();
+  if (may_be_clients && is_clients_file(call, proxy))
+    co_return co_await set_rights_of_clients_file(call, path_index + 1);
+  if (is_file(proxy)) {
+    std::optional<OpenFileStatus> found;
+    co_await describe(call, proxy->stream(), found);
+    if (found) co_await run_on_own_path(call, proxy->stream(), *found, path_index, /*writes=*/true);
+    if (!call.is_answered())
+      co_await go_home(call, proxy->stream(), EOPNOTSUPP, "change the attributes or the size of a file");
     co_return;
   }
-  if (!call.self.visit_home(proxy->stream()).refusal) co_await await_departure(call);
+  co_await look(call);
+  if (!may_meet_far_file(call) && (!may_be_clients || call.process.traits.has_own_filter)) co_return;
+  if (proxy != nullptr || !may_lead_through_link(call, path_index - 1, path_index)) co_return;
+  if (!call.is_answered()) co_await call.run();
+  if (call.result() == -ENOENT || is_restart(call.result())) co_return;
+  co_await find_proxy_by_opening(call, folder, path, proxy);
+  if (is_file(proxy) || (may_be_clients && is_clients_file(call, proxy)))
+    restart_knowing(call, path_index, proxy);
 }
 
 // A program that takes a file for one without O_APPEND may seek over a hole, and so lose it.
@@ -290,6 +433,8 @@ Task count_rest_of_file(Syscall& call, Stream file) {
 }
 
 Task change_file(Syscall& call) {
+  if (sets_rights(call) && is_clients_file(call, proxy_at(call, call.int_arg(0))))
+    co_return co_await set_rights_of_clients_file(call, 1);
   if (const auto proxy = proxy_for(call, S_IFREG))
     co_await reopen_or_go_home(call, proxy->stream(), 0, EOPNOTSUPP,
                                "change the attributes or the blocks of a file");

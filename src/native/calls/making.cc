@@ -331,6 +331,12 @@ Task run_open(Syscall& call, std::string path) {
   }
 }
 
+Task open_plainly(Syscall& call, int path_index, bool must_see_result) {
+  if (!must_see_result) co_return;
+  co_await call.run();
+  co_await undo_open_of_far_file(call, path_index);
+}
+
 void set_seeking_argument(const Syscall& call, bool seeks) {
   if (std::exchange(call.process.seeks_its_argument, seeks) != seeks)
     call.self.note(surroundings_of(call.process, places_of(call)));
@@ -580,11 +586,9 @@ Task warn_watcher(Syscall& call, std::string path) {
 // Only a miss counts as a look, since programs do this to the files that they have just written.
 Task use_name(Syscall& call) {
   const long number = call.number();
-  const bool has_folder = number == SYS_fchmodat || number == SYS_fchownat || number == SYS_futimesat ||
-                          number == SYS_utimensat || number == SYS_readlinkat;
   const std::string given =
-      has_folder ? path_argument(call, 0, 1)
-                 : path_argument(call, no_folder_argument, number == SYS_inotify_add_watch ? 1 : 0);
+      takes_folder(number) ? path_argument(call, 0, 1)
+                           : path_argument(call, no_folder_argument, number == SYS_inotify_add_watch ? 1 : 0);
   if (number == SYS_inotify_add_watch) co_await warn_watcher(call, given);
   if (!may_lead_to_local_place(call, given)) co_return;
   LocalName before;
@@ -723,8 +727,18 @@ std::string string_at(const Syscall& call, Address at) {
   return {};
 }
 
+bool may_lead_through_link(const Syscall& call, int folder_index, int path_index) {
+  const std::string path = path_argument(call, folder_index, path_index);
+  return !path.empty() && !surely_has_no_link(path);
+}
+
 Task create(Syscall& call, int folder_index, int path_index, int flags) {
-  if (!call.process.services().places) co_return;
+  bool is_far_file = false;
+  co_await open_far_file(call, path_index, flags, is_far_file);
+  if (call.is_answered()) co_return;
+  const bool must_see_result =
+      !is_far_file && (flags & (O_NOFOLLOW | O_DIRECTORY)) == 0 && may_meet_far_file(call);
+  if (!call.process.services().places) co_return co_await open_plainly(call, path_index, must_see_result);
   const std::string given = path_argument(call, folder_index, path_index), path = ties::normal_path(given);
   const bool is_local = places_of(call).ties(path);
   const bool writes = (flags & (O_CREAT | O_TRUNC)) != 0 || (flags & O_ACCMODE) == O_WRONLY;
@@ -735,7 +749,8 @@ Task create(Syscall& call, int folder_index, int path_index, int flags) {
   bool is_free = false;
   if (may_be_local) co_await vet(call, folder_index, path_index, opened, creates, &is_free);
   const bool is_plain = !may_be_local && !writes && !may_wait && (flags & O_APPEND) == 0;
-  if (call.is_answered() ? call.result() != -ENOENT : is_plain) co_return;
+  if (call.is_answered() && call.result() != -ENOENT) co_return;
+  if (!call.is_answered() && is_plain) co_return co_await open_plainly(call, path_index, must_see_result);
   std::optional<FileAtHome> model;
   if (!call.is_answered() && (flags & (O_CREAT | O_EXCL)) == O_CREAT)
     co_await keep_private(call, given, path_index + (call.number() == SYS_creat ? 1 : 2), S_IFREG, model);
@@ -749,6 +764,7 @@ Task create(Syscall& call, int folder_index, int path_index, int flags) {
   if (insists) call.rewritten.set_arg(path_index + 1, flags | O_EXCL);
   if (!call.is_answered()) co_await run_open(call, path);
   if (insists && call.result() == -EEXIST) co_return call.restart();
+  if (must_see_result) co_await undo_open_of_far_file(call, path_index);
   if (call.result() >= 0 && model)
     give_rights_of(*model, RealFd::borrow(call.process.real_pid(), static_cast<int>(call.result())),
                    maker_of(call));

@@ -351,8 +351,6 @@ Task finish_handing_over(Syscall& call, Pgid continued) {
 }
 
 Task open(Syscall& call, int path_index) {
-  co_await open_far_file(call, path_index);
-  if (call.is_answered()) co_return;
   using Path = std::array<char, sizeof "/dev/tty">;
   const std::optional<Path> start = call.tracee.load<Path>(call.arg(path_index));
   if (start && std::string_view(start->data(), start->size()) == "/dev/pts/")

@@ -110,6 +110,11 @@ RealFd Proxies::open(const Stream& stream, Direction direction, int flags) {
   return theirs;
 }
 
+bool Proxies::has_files() const {
+  return std::ranges::any_of(
+      by_inode_, [](const auto& entry) { return RemoteStreams::type_of(entry.second->stream()) == S_IFREG; });
+}
+
 void Proxies::await_last_close(const std::shared_ptr<Proxy>& proxy) {
   const auto on_hang_up = [this, weak = std::weak_ptr(proxy)](const boost::system::error_code& error) {
     const std::shared_ptr<Proxy> proxy = weak.lock();

@@ -74,6 +74,7 @@ class Proxies {
   std::shared_ptr<Proxy> find(const procfs::Inode& inode) const;
   std::shared_ptr<Proxy> behind(pid_t tid, int fd) const;
   std::shared_ptr<Proxy> terminal() const;
+  bool has_files() const;  // Whether any stands for a regular file.
   // Shows, for good, that the pipe's other end is closed. Programs then get POLLHUP or POLLERR.
   void hang_up(Proxy& proxy);
   // At once, rather than when the event loop comes to them: those of regular files, and of pipes' read ends,

@@ -8,6 +8,8 @@
 
 namespace vproc::native {
 
+class Proxy;
+
 // What a thread's current call needs if it is to carry on, rather than start afresh. It travels in a move.
 struct CallProgress {
   long restartable = Registers::no_call;  // The call that restart_syscall stands for.
@@ -63,6 +65,14 @@ class Thread {
   // The new program is there, but the process's traits are still the old one's.
   bool has_just_executed() const { return unhandled_ && unhandled_->kind == Stop::Kind::executed; }
   bool is_wound_back() const { return unanswered || wants_trap; }
+
+  // Its call is to be made again, since the path has turned out to lead to a proxy.
+  struct FoundProxy {
+    long call = Registers::no_call;
+    std::string path;
+    std::weak_ptr<Proxy> proxy;
+  };
+  FoundProxy found_proxy;
 
   // A new thread has the arguments of its parent's rewritten clone, and may have been told its real ID.
   struct Birth {

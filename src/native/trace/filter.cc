@@ -200,6 +200,13 @@ void trap_streams(Rules& rules, const Traps& traps) {
   rules.trap({SYS_fcntl}, {int_is(1, F_SETPIPE_SZ)});
 }
 
+void trap_altering(Rules& rules) {
+  for (const int call : altering_calls) {
+    if (call != SYS_utimensat) rules.trap({call}, {has_no_pass});
+  }
+  rules.trap({SYS_utimensat}, {{1, SCMP_CMP_NE, 0, 0}, has_no_pass});
+}
+
 void trap_distant(Rules& rules, const DistantKinds& held) {
   if (held == DistantKinds{}) return;
   rules.trap({SYS_fstat});
@@ -222,6 +229,8 @@ void trap_distant(Rules& rules, const DistantKinds& held) {
     for (const int command : {F_GETFL, F_SETFL}) rules.trap({SYS_fcntl}, {int_is(1, command)});
     for (const int call : file_changing_calls) rules.trap({call});
     rules.trap({SYS_utimensat}, {{1, SCMP_CMP_EQ, 0, 0}});  // futimens
+    trap_altering(rules);
+    rules.trap({SYS_creat, SYS_openat2});
   }
   if (held.socket) {
     for (const int call : socket_calls) rules.trap({call}, {has_no_pass});
@@ -232,6 +241,10 @@ void trap_distant(Rules& rules, const DistantKinds& held) {
 // The statx of a shortcut has the pass in its descriptor, and so goes by.
 void trap_output_status(Rules& rules) {
   rules.trap({SYS_fstat, SYS_newfstatat, SYS_statx}, {{0, SCMP_CMP_EQ, STDOUT_FILENO, 0}});
+}
+
+void trap_rights(Rules& rules) {
+  rules.trap({SYS_chmod, SYS_fchmod, SYS_fchmodat, SYS_chown, SYS_fchown, SYS_fchownat}, {has_no_pass});
 }
 
 void trap_logs(Rules& rules, const DistantKinds& held) {
@@ -268,10 +281,7 @@ void trap_making(Rules& rules) {
   for (const int call : looking_calls) rules.trap({call});
   rules.trap({SYS_fcntl}, {int_is(1, F_SETFL), {2, SCMP_CMP_MASKED_EQ, O_APPEND, O_APPEND}});
   for (const int call : consulting_calls) rules.trap({call}, {has_no_pass});
-  for (const int call : altering_calls) {
-    if (call != SYS_utimensat) rules.trap({call}, {has_no_pass});
-  }
-  rules.trap({SYS_utimensat}, {{1, SCMP_CMP_NE, 0, 0}, has_no_pass});
+  trap_altering(rules);
   rules.trap({SYS_open, SYS_openat});
   rules.trap({SYS_newfstatat}, {{3, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, 0}});
   rules.trap({SYS_statx}, {{2, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, 0}});
@@ -319,6 +329,7 @@ std::vector<sock_filter> compile(const Traps& traps) {
   trap_distant(rules, traps.distant);
   const bool has_status_traps = traps.devices || traps.distant != DistantKinds{};
   if (traps.output_status && !has_status_traps) trap_output_status(rules);
+  if (traps.output_status) trap_rights(rules);
   if (level >= TrapLevel::terminal) trap_terminal(rules);
   if (traps.making) trap_making(rules);
   return level >= TrapLevel::streams ? with_transfer_pass(rules.compile()) : rules.compile();

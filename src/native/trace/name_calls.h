@@ -16,4 +16,10 @@ inline constexpr std::array consulting_calls{SYS_chdir,     SYS_readlink,   SYS_
                                              SYS_statfs,    SYS_getxattr,   SYS_lgetxattr,
                                              SYS_listxattr, SYS_llistxattr, SYS_inotify_add_watch};
 
+// Whether one of these has a folder's descriptor before its path.
+constexpr bool takes_folder(long call) {
+  return call == SYS_fchmodat || call == SYS_fchownat || call == SYS_futimesat || call == SYS_utimensat ||
+         call == SYS_readlinkat;
+}
+
 }  // namespace vproc::native
