@@ -11,3 +11,5 @@ Two frames both got an exclusive `lockf` of a whole file, with no fault.
 **Test.** `record-lock-holds-on-a-fuse-mount-whose-program-keeps-locks-for-its-own-machine`.
 
 **Cost.** [files-461](files-461.md), which the fix of files-450 had mended, is back. [files-459](files-459.md) has what is left.
+
+[files-459](files-459.md) has since replaced that rule with a count of the node's own locks, which mends both.

@@ -14,6 +14,11 @@ agent::Workers::Lane lane_of(std::string_view path) {
   return std::hash<std::string_view>()(path.substr(0, path.rfind('/')));
 }
 
+local::TestLock* lock_test_in(PathRequest& request) {
+  auto* tend = std::get_if<Tend>(&request.operation);
+  return tend != nullptr ? std::get_if<local::TestLock>(&tend->request) : nullptr;
+}
+
 }  // namespace
 
 // A named pipe may be on a file server, which is not to be asked.
@@ -26,6 +31,8 @@ agent::PromptCalls::Lock pipe_lock(int fd) {
 FileServer::FileServer(agent::Agent& agent) : agent_(agent) {
   agent::Channel& channel = agent.channel();
   channel.on<PathRequest>([this](PathRequest request) {
+    if (local::TestLock* test = lock_test_in(request); test != nullptr && test->passes_over_servers)
+      test->passes_over_servers = !may_hold(*test);
     const std::string path(path_of(request.operation));
     run_on_path(
         request.id, path, request.start,

@@ -32,6 +32,8 @@ class FileServer {
 
   // Called once a lock on one of its files has been taken or given up. `how` is as for flock.
   std::function<void(int fd, int how)> on_lock = [](int, int) {};
+  // Whether the job may have such a lock on this node. It must not wait for a file server.
+  std::function<bool(const local::TestLock&)> may_hold = [](const local::TestLock&) { return true; };
 
  private:
   struct Served {

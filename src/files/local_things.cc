@@ -600,8 +600,7 @@ Outcome carry_out(const local::TestLock& test) {
   if (file.error() != 0) return failure(file.error());
   const struct flock wanted = lock;
   if (fcntl(file.fd(), F_OFD_GETLK, &lock) != 0) return failure();
-  if (test.only_of_records && lock.l_type != F_UNLCK && is_kept_by_server(file, wanted))
-    return Reply{.exist = {1, 1}};
+  if (test.passes_over_servers && lock.l_type != F_UNLCK && is_kept_by_server(file, wanted)) return {};
   const bool is_held =
       lock.l_type != F_UNLCK ||
       (!test.only_of_records && flock(file.fd(), (test.only_for_writing ? LOCK_SH : LOCK_EX) | LOCK_NB) != 0);

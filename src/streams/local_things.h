@@ -113,13 +113,15 @@ struct Take {
   std::vector<Entry> entries;
 };
 
-// Gives Reply::exist: whether a process has a lock on the file. A second entry says that it is a record lock
-// which a file server keeps, so that the process may be on any machine.
+// Gives Reply::exist: whether a process has a lock on the file.
 struct TestLock {
   std::string path;
   bool only_for_writing = false;
   bool only_of_records = false;  // And not by flock.
   ByteRange range;
+  // A record lock that a file server keeps does not count, since it may be any machine's. The agent overrules
+  // this if one of its own programs may have such a lock.
+  bool passes_over_servers = false;
 };
 
 // A new folder that only the user may enter. Gives Reply::inode.

@@ -17,10 +17,7 @@ bool clash(Locks::Mode one, Locks::Mode other) {
   return one == Locks::Mode::write || other == Locks::Mode::write;
 }
 
-// A server that keeps record locks needs no claim to help it, and may be showing the asker's own lock. A FUSE
-// program that keeps them for one machine looks the same, so a claim from the first byte trusts neither.
-bool shows_lock(const OrErrno<local::Reply>& test, bool trusts_server) {
-  if (test && trusts_server && test->exist.size() > 1) return false;
+bool shows_lock(const OrErrno<local::Reply>& test) {
   return !test || std::ranges::count(test->exist, 1) != 0;
 }
 
@@ -265,11 +262,11 @@ void Locks::test_part(const Recall& recall) {
   if (!claim.takers.empty()) return answer(recall, true);
   claim.is_suspended = true;
   const auto tested = [this, recall](const OrErrno<local::Reply>& reply) {
-    answer(recall, shows_lock(reply, recall.key.range->start != 0), recall.grant);
+    answer(recall, shows_lock(reply), recall.grant);
   };
   files_.tend(claim.job,
               local::TestLock{recall.key.path, recall.key.mode == Mode::write, /*only_of_records=*/true,
-                              recall.key.range->overlap(*recall.ask.key.range)},
+                              recall.key.range->overlap(*recall.ask.key.range), /*passes_over_servers=*/true},
               lifetime_.guard(tested));
 }
 
@@ -293,14 +290,14 @@ void Locks::give_up_unless_held(const Key& key, std::function<void(bool is_held)
   const auto tested = [this, key, test = claim.test](const OrErrno<local::Reply>& reply) {
     const auto found = ours_.find(key);
     if (found == ours_.end() || found->second.test != test) return;
-    if (!shows_lock(reply, key.range && key.range->start != 0)) return give_up(key);
+    if (!shows_lock(reply)) return give_up(key);
     found->second.test = 0;
     for (const auto& waiter : std::exchange(found->second.after_test, {})) waiter(true);
   };
   files_.tend(
       claim.job,
       local::TestLock{key.path, key.mode == Mode::write, key.mode == Mode::database || key.range.has_value(),
-                      key.range.value_or(ByteRange{})},
+                      key.range.value_or(ByteRange{}), /*passes_over_servers=*/key.range.has_value()},
       lifetime_.guard(tested));
 }
 

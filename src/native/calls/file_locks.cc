@@ -160,9 +160,8 @@ bool is_claimed_by_ranges(const Syscall& call) {
          !path.ends_with(sqlite_memory_suffix) && may_keep_locks_to_itself(call, path);
 }
 
-// Empty for any other file, and for a range that the kernel will refuse.
-std::optional<ByteRange> range_to_claim(const Syscall& call, const struct flock& lock) {
-  if (!is_claimed_by_ranges(call)) return std::nullopt;
+// Empty for a range that the kernel will refuse.
+std::optional<ByteRange> range_of(const Syscall& call, const struct flock& lock) {
   const std::optional<std::uint64_t> origin = origin_of(call, lock);
   if (!origin) return std::nullopt;
   const std::uint64_t start = *origin + static_cast<std::uint64_t>(lock.l_start);
@@ -171,6 +170,25 @@ std::optional<ByteRange> range_to_claim(const Syscall& call, const struct flock&
       lock.l_len != 0 ? start + static_cast<std::uint64_t>(lock.l_len) : ByteRange::limit;
   const ByteRange range{std::min(start, other), std::max(start, other)};
   return range.is_valid() ? std::optional(range) : std::nullopt;
+}
+
+std::optional<ByteRange> range_to_claim(const Syscall& call, const struct flock& lock) {
+  return is_claimed_by_ranges(call) ? range_of(call, lock) : std::nullopt;
+}
+
+void count_range(const Syscall& call, const std::string& path, ByteRange range, int type) {
+  const int fd = call.int_arg(0), command = call.int_arg(1);
+  if (const auto file = procfs::inode_behind(call.tracee.tid(), fd)) {
+    call.process.services().locked_ranges.set(
+        path, {call.process.real_pid(), fd, *file, command == F_OFD_SETLK || command == F_OFD_SETLKW}, range, type);
+  }
+}
+
+// The end of the file may not be where we last saw it, so what is counted from there stays in the count.
+void count_unlocking(const Syscall& call, const struct flock& lock) {
+  const std::string path = name_of(call, call.int_arg(0));
+  if (lock.l_whence == SEEK_END || !call.process.services().locked_ranges.knows(path)) return;
+  if (const std::optional<ByteRange> range = range_of(call, lock)) count_range(call, path, *range, F_UNLCK);
 }
 
 // Answers nothing.
@@ -216,6 +234,7 @@ Task lock_among_machines(Syscall& call, Aim aim, std::optional<ByteRange> range,
   if (is_elsewhere) co_return co_await try_later(call, restart_if_asked);
   co_await take(call);
   if (!call.is_answered()) co_await call.run();
+  if (range && call.result() == 0) count_range(call, path, *range, aim == Aim::write_lock ? F_WRLCK : F_RDLCK);
   call.self.note(TriedLock{path, range});
 }
 
@@ -398,8 +417,10 @@ bool is_record_lock(const Syscall& call) {
 Task lock_record(Syscall& call) {
   const int command = call.int_arg(1);
   const auto lock = call.tracee.load<struct flock>(call.arg(2));
+  const bool is_test = command == F_GETLK || command == F_OFD_GETLK;
+  if (lock && lock->l_type == F_UNLCK && !is_test) count_unlocking(call, *lock);
   if (!lock || lock->l_type == F_UNLCK) co_return co_await lock_record_here(call);
-  if (command == F_GETLK || command == F_OFD_GETLK) {
+  if (is_test) {
     co_await lock_record_here(call);
     const std::optional<ByteRange> range = range_to_claim(call, *lock);
     if (range || lock->l_start == 0) co_await test_among_machines(call, *lock, range);

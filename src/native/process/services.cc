@@ -30,6 +30,9 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
       files_(files),
       alarm_(agent.loop()) {
   files.on_lock = lifetime_.guard([this](int fd, int how) { unlisted_locks.note_served(fd, how); });
+  files.may_hold = [this](const local::TestLock& test) {
+    return locked_ranges.may_hold(test.path, test.range, test.only_for_writing);
+  };
   agent::Channel& channel = agent.channel();
   channel.on_urgent<bridge::Start>([this](bridge::Start start) {
     if (!places) places = std::move(start.places);
@@ -125,6 +128,21 @@ std::set<procfs::Inode> Services::open_files() const {
     });
   }
   return files;
+}
+
+// A process loses its own locks when it closes any descriptor of the file. An open file may be getting another
+// number, so we look twice.
+bool Services::may_have_file(const LockedRanges::Taker& taker) const {
+  if (taker.is_for_open_file) return open_files().contains(taker.file) || open_files().contains(taker.file);
+  return std::ranges::any_of(processes, [&](const auto& entry) {
+    const Process& process = *entry.second;
+    if (!process.is_running() || process.real_pid() != taker.process) return false;
+    bool has_it = false;
+    const bool has_seen = look_at_descriptors(process, [&](pid_t tid, int fd) {
+      if (fd == taker.fd) has_it = procfs::inode_behind(tid, fd).value_or(taker.file) == taker.file;
+    });
+    return has_it || !has_seen;
+  });
 }
 
 void Services::turn_soon() {

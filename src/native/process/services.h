@@ -11,6 +11,7 @@
 #include "native/process/adjustments.h"
 #include "native/process/close_watchers.h"
 #include "native/process/inflow.h"
+#include "native/process/locked_ranges.h"
 #include "native/process/outflow.h"
 #include "native/process/own_terminals.h"
 #include "native/process/pid_files.h"
@@ -57,6 +58,7 @@ struct Services {
   Inflow inflow{*this};
   OwnTerminals own_terminals{agent.loop(), daemon};
   UnlistedLocks unlisted_locks{timers, [this] { return open_files(); }};
+  LockedRanges locked_ranges{[this](const LockedRanges::Taker& taker) { return may_have_file(taker); }};
   // Files whose locked description we have held for processes elsewhere. Each has the time until which a
   // flock that it has refused is tried again, if there is one.
   std::map<procfs::Inode, std::optional<Instant>> lent_locks;
@@ -79,6 +81,7 @@ struct Services {
   auto to_process();
   void find_users(const bridge::FindPipeUsers& question);
   std::set<procfs::Inode> open_files() const;
+  bool may_have_file(const LockedRanges::Taker& taker) const;
   void turn_soon();
   void turn();
   void set_alarm();
