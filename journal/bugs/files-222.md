@@ -1,10 +1,10 @@
-# files-222: two jobs from one machine both hold one lock
+# files-222: two jobs from one machine both held one lock
 
 Their frames, on different machines, both got one `flock` in `/tmp`. They also lost rows of a database in WAL mode, which was mended as [files-420](files-420.md).
 
 **Found by** an independent test of the differences from Linux that the documents admitted.
 
-**Cause.** Claims for locks ([files-21](files-21.md)) are compared only within a job, at that job's registrar.
+**Cause.** Claims for locks ([files-21](files-21.md)) were compared only within a job, at that job's registrar.
 
 **An attempt** gave the jobs that one user began on one machine a common registrar, which compared all their claims. The cases passed. But one job could then hold up another: a stopped process that had only waited for a lock counted as its holder,
 and the recall of an idle claim waited for a stalled mount on the other job's machine. We took it out again. `stopped-waiter-keeps-no-other-job-from-a-lock` and `lock-is-free-though-another-jobs-mount-has-stalled` guard against it.
@@ -12,6 +12,18 @@ and the recall of an idle claim waited for a stalled mount on the other job's ma
 **A second attempt** shared only the claims for databases, for which nobody waits in a kernel. For the others we read the code and found no small remedy. The agent does not advance a stopped process's call, so it cannot say that the wait has ended.
 Nor may the daemon just forget a stopped waiter: one that is stopped between its grant and its call would take the lock, with no claim, when it is continued. And a waiter whose file has a home waits there, not in its own call.
 
-**Still open.** Before these claims are shared, a waiter must not count as a holder, and an idle claim must be given up before it is wanted. The case is `two-jobs-take-turns-at-a-lock-in-tmp`.
+**Fix.** All claims of the jobs that one user began on one machine are compared, at that machine's first node. Three changes keep one job from holding up another.
 
-A user sees: two jobs that were started on one machine can both hold one lock in `/tmp` or on a mount with local locks, and lose updates, with status 0.
+- When a stop has taken a waiter out of its kernel, its agent says so at once, and it no longer counts as a holder. It claims the lock again when it is continued.
+- A waiter whose file has a home waits between its tries, and not at the home.
+- When another job wants a claim on a shared path, the holder's agent is asked first, which looks only at its own descriptors and at its count of ranges ([files-459](files-459.md)). The mount is asked only if the job may really have the lock.
+
+`F_GETLK` gives 0 as the PID of another job's holder, as it does on one machine.
+
+**Tests.** `two-jobs-take-turns-at-a-lock-in-tmp` and `two-jobs-take-turns-at-locks-on-a-mount-with-local-locks`. `stopped-scripts-wait-for-a-lock-holds-up-no-other-job` joins the two guards.
+
+**Cost.** Such jobs now wait for each other, as on Linux, also at a lock in `/tmp` that was meant for each machine's own device or helper. Nothing but the lock is shared: a job that finds it taken does not find the other job's socket or files on another machine.
+Locks in `/run`, outside `/run/lock`, remain each machine's own. A waiter whose file has a home tries every 30 ms or so, and not every 10. The messages about claims have changed, and so has the agent's question.
+
+**Limits.** Jobs of different users, or from different machines, are not compared, for the reasons in [files-420](files-420.md). [files-456](files-456.md) and [files-457](files-457.md) now apply among such jobs too.
+A process that is stopped in the instant between a grant and its call counts as the holder, as if it had got the lock first.

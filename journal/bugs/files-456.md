@@ -8,4 +8,4 @@ On Linux the same programs finish.
 
 **Still open.** Such a waiter would have to wait outside the kernel, and claim anew for each try. That was not tried. The fix that caused this stays, since the bug that it mended lost data in silence. The case is `free-byte-is-taken-though-somebody-waits-for-the-whole-file`.
 
-A user sees: on FUSE or a mount with local locks, a program that only waits for a record lock keeps its job's programs on other machines from all of that range, so they can wait for each other for ever.
+A user sees: on FUSE or a mount with local locks, a program that only waits for a record lock keeps programs on other machines from all of that range, so they can wait for each other for ever.

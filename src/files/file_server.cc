@@ -31,8 +31,10 @@ agent::PromptCalls::Lock pipe_lock(int fd) {
 FileServer::FileServer(agent::Agent& agent) : agent_(agent) {
   agent::Channel& channel = agent.channel();
   channel.on<PathRequest>([this](PathRequest request) {
-    if (local::TestLock* test = lock_test_in(request); test != nullptr && test->passes_over_servers)
-      test->passes_over_servers = !may_hold(*test);
+    local::TestLock* test = lock_test_in(request);
+    if (test != nullptr && test->asks_only_agent)
+      return answer(request.id, encode(local::Reply{.exist = {static_cast<std::uint8_t>(may_hold(*test))}}));
+    if (test != nullptr && test->passes_over_servers) test->passes_over_servers = !may_hold(*test);
     const std::string path(path_of(request.operation));
     run_on_path(
         request.id, path, request.start,

@@ -122,6 +122,7 @@ struct TestLock {
   // A record lock that a file server keeps does not count, since it may be any machine's. The agent overrules
   // this if one of its own programs may have such a lock.
   bool passes_over_servers = false;
+  bool asks_only_agent = false;  // Whether its job may have such a lock. No file system is asked.
 };
 
 // A new folder that only the user may enter. Gives Reply::inode.

@@ -738,9 +738,7 @@ void Locality::claim_lock(const Vproc& process, const Sought& sought,
     if (caller != nullptr && mode == Locks::Mode::database && roster_.is_up(holder)) travel(*caller, holder);
     done(holder != no_node);
   };
-  std::optional<ByteRange> range = sought.range;
-  if (range && !range->is_valid()) range.emplace();
-  locks_.claim(process, sought.thing.name, mode, range, sought.only_asks, claimed);
+  locks_.claim(process, sought, mode, claimed);
 }
 
 // A port is no name of the job's own: the caller may well mean some service of its machine.

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "ties/listeners.h"
-
 namespace vproc::ties {
 namespace {
 
@@ -30,6 +28,7 @@ struct Locks::Ask {
   std::uint64_t token;
   Key key;
   std::vector<Grant> passed;
+  bool only_of_own_job = false;  // Then nothing is granted, and a lock that is free is held by no_node.
 };
 struct Locks::Answer {
   static constexpr std::string_view name = "LockClaimed";
@@ -126,27 +125,24 @@ Locks::Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kerne
 
 Locks::Key Locks::Key::of(const Job& job, const std::string& path, Mode mode,
                           std::optional<ByteRange> range) {
-  if (mode == Mode::database) return {path, mode, job.home, job.uid, job.id, range};
-  return {path, mode, {}, {}, job.id, range};
+  return {path, mode, job.home, job.uid, range, job.id};
 }
 
-// But for their ranges.
+// But for their ranges and jobs.
 bool Locks::Key::is_for_same_as(const Key& other) const {
   return path == other.path && mode == other.mode && home == other.home && user == other.user &&
-         (mode == Mode::database || job == other.job) && range.has_value() == other.range.has_value();
+         range.has_value() == other.range.has_value();
 }
 
-NodeId Locks::registrar_for(const Key& key) const {
-  return key.mode == Mode::database ? roster_.first_node_from(key.home) : registrar_of(roster_, key.job);
-}
+NodeId Locks::registrar_for(const Key& key) const { return roster_.first_node_from(key.home); }
 
-void Locks::claim(const Vproc& process, const std::string& path, Mode mode, std::optional<ByteRange> range,
-                  bool only_asks, Done done) {
-  const Key key = Key::of(process.job(), path, mode, range);
+void Locks::claim(const Vproc& process, const Sought& sought, Mode mode, Done done) {
+  Key key = Key::of(process.job(), sought.thing.name, mode, sought.range);
+  if (key.range && !key.range->is_valid()) key.range.emplace();
   // A user with no memory left waits for idle claims to be swept.
   if (process.memory().is_full() && ours_.size() > most_idle_claims && !ours_.contains(key))
     return done(roster_.here());
-  requests_[++last_token_] = {key, process.pid(), only_asks, std::move(done)};
+  requests_[++last_token_] = {key, process.pid(), sought.only_asks, sought.only_of_own_job, std::move(done)};
   take(last_token_);
 }
 
@@ -166,7 +162,10 @@ void Locks::take(std::uint64_t token) {
     claim->second.after_test.emplace_back([this, token](bool) { take(token); });
     return;
   }
-  if (!request->second.only_asks) claim->second.takers.insert(request->second.process);
+  if (!request->second.only_asks) {
+    claim->second.takers.insert(request->second.process);
+    claim->second.use = ++last_token_;
+  }
   requests_.extract(request).mapped().done(no_node);
 }
 
@@ -179,7 +178,8 @@ void Locks::tried(const Vproc& process, const std::string& path, std::optional<B
 
 void Locks::ask(std::uint64_t token) {
   const Request& request = requests_.at(token);
-  post_.send(registrar_for(request.key), Ask{roster_.view().number, token, request.key, request.passed});
+  post_.send(registrar_for(request.key),
+             Ask{roster_.view().number, token, request.key, request.passed, request.only_of_own_job});
 }
 
 void Locks::on(NodeId asker, const Ask& ask) {
@@ -188,6 +188,7 @@ void Locks::on(NodeId asker, const Ask& ask) {
   for (const Mode mode : {Mode::read, Mode::write, Mode::database}) {
     if (clash(mode, ask.key.mode) && recall_for(asker, ask, mode)) return;
   }
+  if (ask.only_of_own_job) return post_.send(asker, Answer{ask.view, ask.token, Answer::Kind::held});
   table_[ask.key][asker] = ask.token;
   post_.send(asker, Answer{ask.view, ask.token, Answer::Kind::granted});
 }
@@ -197,10 +198,11 @@ bool Locks::recall_for(NodeId asker, const Ask& ask, Mode mode) {
   Key first = ask.key;
   first.mode = mode;
   if (first.range) first.range = ByteRange{0, 0};
-  if (mode == Mode::database) first.job = {};
+  first.job = {};
   for (auto entry = table_.lower_bound(first); entry != table_.end() && entry->first.is_for_same_as(first);
        ++entry) {
     if (ask.key.range && !ask.key.range->overlap(*entry->first.range).is_valid()) continue;
+    if (ask.only_of_own_job && entry->first.job != ask.key.job) continue;
     for (const auto& [node, grant] : entry->second) {
       if (roster_.find(node)->machine == roster_.find(asker)->machine ||
           std::ranges::count(ask.passed, Grant{node, grant}) != 0)
@@ -235,9 +237,38 @@ void Locks::on(const Answer& answer) {
   take(answer.token);
 }
 
-// A grant comes before its recall, so a claim that is unknown here has been given up.
 void Locks::on(const Recall& recall) {
   if (recall.ask.view != roster_.view().number) return;
+  const Key& key = recall.key;
+  const auto claim = ours_.find(key);
+  if (claim == ours_.end() || key.job == recall.ask.key.job) return ask_kernel(recall);
+  if (has_left_machine(key.job)) {
+    give_up(key);
+  } else if (key.mode != Mode::database && claim->second.takers.empty() && !files_.is_local(key.path)) {
+    return ask_agent(recall);
+  }
+  ask_kernel(recall);
+}
+
+// A job that has given up its lock must not hold up another job, though its machine's mount has stalled.
+void Locks::ask_agent(const Recall& recall) {
+  const Key& key = recall.key;
+  const auto answered = [this, recall, use = ours_.at(key).use](const OrErrno<local::Reply>& reply) {
+    const auto claim = ours_.find(recall.key);
+    if (!shows_lock(reply) && claim != ours_.end() && claim->second.use == use) give_up(recall.key);
+    ask_kernel(recall);
+  };
+  files_.tend(ours_.at(key).job,
+              local::TestLock{.path = key.path,
+                              .only_for_writing = key.mode == Mode::write,
+                              .only_of_records = key.range.has_value(),
+                              .range = key.range.value_or(ByteRange{}),
+                              .asks_only_agent = true},
+              lifetime_.guard(answered));
+}
+
+// A grant comes before its recall, so a claim that is unknown here has been given up.
+void Locks::ask_kernel(const Recall& recall) {
   const auto tested = [this, recall](bool is_held) {
     const auto &range = recall.key.range, &wanted = recall.ask.key.range;
     if (is_held && range && wanted && range->overlap(*wanted) != *range) return test_part(recall);

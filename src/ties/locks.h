@@ -1,6 +1,7 @@
-// Keeps a job's processes on different machines from holding locks that would exclude each other on one.
+// Keeps processes on different machines from holding locks that would exclude each other on one. That is done
+// for the jobs that one user began on one machine, whose first node is their registrar.
 //
-// A node *claims* a path from the job's registrar before a process there takes a lock on it. The claim
+// A node *claims* a path for a job from the registrar before a process there takes a lock on it. The claim
 // outlasts the lock, so later locks cost no message. When another machine wants it, the claimant asks its
 // kernel, and gives the claim up unless the lock is held or being taken. The registrar's table is rebuilt in
 // every view, and it grants nothing before the view has settled.
@@ -24,8 +25,7 @@ namespace vproc::ties {
 
 class Locks {
  public:
-  // A database is claimed by one machine, whatever the kind of the locks that it holds there. Only such
-  // claims are compared among jobs: those that one user began on one machine.
+  // A database is claimed by one machine, whatever the kind of the locks that it holds there.
   enum class Mode : std::uint8_t { read, write, database };
   using Done = std::function<void(NodeId holder)>;
 
@@ -33,8 +33,7 @@ class Locks {
 
   // Gives a node of another machine where the lock is held. After no_node, the process counts as holding it
   // until it has `tried`, or has left this node, unless it `only_asks`.
-  void claim(const Vproc& process, const std::string& path, Mode mode, std::optional<ByteRange> range,
-             bool only_asks, Done done);
+  void claim(const Vproc& process, const Sought& sought, Mode mode, Done done);
   void tried(const Vproc& process, const std::string& path, std::optional<ByteRange> range);
 
   std::size_t size() const {
@@ -45,10 +44,10 @@ class Locks {
   struct Key {
     std::string path;
     Mode mode;
-    std::string home;  // Of the job, for a database. So is the user.
+    std::string home;  // Of the job. So is the user.
     Uid user;
-    JobId job;
     std::optional<ByteRange> range;
+    JobId job;
     auto operator<=>(const Key&) const = default;
 
     static Key of(const Job& job, const std::string& path, Mode mode, std::optional<ByteRange> range = {});
@@ -58,6 +57,7 @@ class Locks {
     Job job;
     std::uint64_t grant = 0;  // The token of the latest. A withdrawal that has crossed one is void.
     std::multiset<Pid> takers;
+    std::uint64_t use = 0;      // A token that changes with each taker.
     std::uint64_t test = 0;     // The token of one that is under way.
     bool is_suspended = false;  // It keeps others out but lets nobody in. A presumed claim begins so.
     std::vector<std::function<void(bool is_held)>> after_test;
@@ -71,7 +71,7 @@ class Locks {
   struct Request {
     Key key;
     Pid process;
-    bool only_asks = false;
+    bool only_asks = false, only_of_own_job = false;
     Done done;
     std::vector<Grant> passed;  // Suspended claims, by which nothing of this range is held.
   };
@@ -95,6 +95,8 @@ class Locks {
   void on(NodeId asker, const Ask& ask);
   void on(const Answer& answer);
   void on(const Recall& recall);
+  void ask_agent(const Recall& recall);
+  void ask_kernel(const Recall& recall);
   bool recall_for(NodeId asker, const Ask& ask, Mode mode);
   void test_part(const Recall& recall);
   void answer(const Recall& recall, bool is_held, std::uint64_t passed = 0);

@@ -161,6 +161,7 @@ struct Sought {
   bool only_asks = false;  // The caller is not to be moved for the answer, or taken to hold the lock. Nothing
                            // is removed for it.
   std::optional<ByteRange> range;  // Of a record lock on a shared file.
+  bool only_of_own_job = false;    // For one that only asks about a lock.
 };
 
 // One of the user's own.

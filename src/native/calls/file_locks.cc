@@ -37,6 +37,11 @@ Stream file_at_home_in(const Syscall& call) {
   return nullptr;
 }
 
+Stream served_file_in(const Syscall& call) {
+  const auto proxy = file_proxy_in(call);
+  return proxy != nullptr ? proxy->stream() : file_at_home_in(call);
+}
+
 // Such a lock lasts while the file is mapped, though no descriptor shows it.
 void note_open_files_lock(const Syscall& call) {
   if (const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0)))
@@ -180,7 +185,8 @@ void count_range(const Syscall& call, const std::string& path, ByteRange range, 
   const int fd = call.int_arg(0), command = call.int_arg(1);
   if (const auto file = procfs::inode_behind(call.tracee.tid(), fd)) {
     call.process.services().locked_ranges.set(
-        path, {call.process.real_pid(), fd, *file, command == F_OFD_SETLK || command == F_OFD_SETLKW}, range, type);
+        path, {call.process.real_pid(), fd, *file, command == F_OFD_SETLK || command == F_OFD_SETLKW}, range,
+        type);
   }
 }
 
@@ -191,11 +197,16 @@ void count_unlocking(const Syscall& call, const struct flock& lock) {
   if (const std::optional<ByteRange> range = range_of(call, lock)) count_range(call, path, *range, F_UNLCK);
 }
 
+enum class Purpose : std::uint8_t { to_take, to_ask, to_ask_own_job };
+
 // Answers nothing.
 Task seek(Syscall& call, Aim aim, std::string path, bool& is_elsewhere, std::optional<ByteRange> range = {},
-          bool only_asks = false) {
-  const Sought sought{
-      .aim = aim, .thing = {Thing::Kind::file, std::move(path)}, .only_asks = only_asks, .range = range};
+          Purpose purpose = Purpose::to_take) {
+  const Sought sought{.aim = aim,
+                      .thing = {Thing::Kind::file, std::move(path)},
+                      .only_asks = purpose != Purpose::to_take,
+                      .range = range,
+                      .only_of_own_job = purpose == Purpose::to_ask_own_job};
   while (!call.process.can_ask()) co_await call.changed();
   const auto reply = call.process.ask([&] { call.self.seek(sought); });
   while (!*reply) co_await call.changed();
@@ -203,9 +214,9 @@ Task seek(Syscall& call, Aim aim, std::string path, bool& is_elsewhere, std::opt
 }
 
 // Has the call made again after a pause, whose length differs so that no waiter is always last.
-Task try_later(Syscall& call, long after_signal) {
+Task try_later(Syscall& call, long after_signal, Duration shortest = 20ms) {
   const Timers& timers = call.process.services().timers;
-  const Instant until = timers.now() + 20ms + timers.now().time_since_epoch() * 7919 % 200ms;
+  const Instant until = timers.now() + shortest + timers.now().time_since_epoch() * 7919 % (10 * shortest);
   call.doze();
   while (timers.now() < until && !call.was_interrupted() && !call.process.is_held()) {
     call.process.wake_within(until - timers.now());
@@ -214,7 +225,19 @@ Task try_later(Syscall& call, long after_signal) {
   call.answer(call.was_interrupted() ? after_signal : restart_always);
 }
 
-// Takes a lock by `take`, once no other machine of the job has one in the way.
+// The caller waits between its tries, and not at the file's home, where it would count as the lock's holder
+// even while it is stopped.
+Task flock_by_claim(Syscall& call, Stream file, std::string path, bool waits) {
+  note_open_files_lock(call);
+  IoResult result;
+  co_await call.perform(Io::lock(std::move(file), call.int_arg(1) & ~LOCK_NB).without_waiting(), false,
+                        result);
+  call.self.note(TriedLock{std::move(path)});
+  if (waits && result.error == EWOULDBLOCK) co_return co_await try_later(call, restart_if_asked, 5ms);
+  call.answer(result.error == EINTR ? restart_if_asked : -result.error);
+}
+
+// Takes a lock by `take`, once no other machine has one in the way.
 Task lock_among_machines(Syscall& call, Aim aim, std::optional<ByteRange> range, bool waits,
                          Task (*take)(Syscall&)) {
   std::string path = name_to_claim(call);
@@ -232,14 +255,19 @@ Task lock_among_machines(Syscall& call, Aim aim, std::optional<ByteRange> range,
   co_await seek(call, aim, path, is_elsewhere, range);
   if (is_elsewhere && !waits) co_return call.fail(EWOULDBLOCK);
   if (is_elsewhere) co_return co_await try_later(call, restart_if_asked);
+  if (const Stream stream = call.number() == SYS_flock ? served_file_in(call) : nullptr)
+    co_return co_await flock_by_claim(call, stream, path, waits);
+  call.thread.claimed_lock = TriedLock{path, range};
   co_await take(call);
   if (!call.is_answered()) co_await call.run();
-  if (range && call.result() == 0) count_range(call, path, *range, aim == Aim::write_lock ? F_WRLCK : F_RDLCK);
-  call.self.note(TriedLock{path, range});
+  if (range && call.result() == 0)
+    count_range(call, path, *range, aim == Aim::write_lock ? F_WRLCK : F_RDLCK);
+  if (call.thread.claimed_lock) call.self.note(*std::exchange(call.thread.claimed_lock, std::nullopt));
 }
 
 // For a test that has found no lock here. As on Linux, a lock that belongs to an open file has PID -1. So the
-// claim is asked about again if no holder is found, lest one that has just let go be taken for that.
+// claim is asked about again if no holder is found, lest one that has just let go be taken for that. Another
+// job's has PID 0, as it has on one machine.
 Task test_among_machines(Syscall& call, struct flock lock, std::optional<ByteRange> range) {
   const auto found = call.tracee.load<struct flock>(call.arg(2));
   if (!call.is_answered() || call.result() != 0 || !found || found->l_type != F_UNLCK) co_return;
@@ -247,18 +275,25 @@ Task test_among_machines(Syscall& call, struct flock lock, std::optional<ByteRan
   for (const Aim aim : {Aim::read_lock, Aim::write_lock}) {
     if (path.empty() || (aim == Aim::write_lock && lock.l_type != F_WRLCK)) co_return;
     bool is_elsewhere = false;
-    co_await seek(call, aim, path, is_elsewhere, range, /*only_asks=*/true);
+    co_await seek(call, aim, path, is_elsewhere, range, Purpose::to_ask);
     pid_t holder = 0;
     if (is_elsewhere)
       co_await find_lock_holder(call, path, aim == Aim::read_lock ? F_RDLCK : F_WRLCK, holder);
     if (holder < 0) co_return call.fail(ENOLCK);
-    if (is_elsewhere && holder == 0) co_await seek(call, aim, path, is_elsewhere, range, /*only_asks=*/true);
+    if (is_elsewhere && holder == 0) {
+      co_await seek(call, aim, path, is_elsewhere, range, Purpose::to_ask_own_job);
+      if (is_elsewhere) {
+        holder = -1;
+      } else {
+        co_await seek(call, aim, path, is_elsewhere, range, Purpose::to_ask);
+      }
+    }
     if (is_elsewhere) {
       lock = {.l_type = static_cast<short>(aim == Aim::read_lock ? F_WRLCK : F_RDLCK),
               .l_whence = SEEK_SET,
               .l_start = range ? static_cast<off_t>(range->start) : 0,
               .l_len = range ? range->length_for_fcntl() : 0,
-              .l_pid = holder != 0 ? holder : -1};
+              .l_pid = holder};
       co_return call.answer_with(call.arg(2), lock);
     }
   }
@@ -320,9 +355,7 @@ Task lock_database(Syscall& call, Task (*take)(Syscall&)) {
 Task flock_here(Syscall& call) {
   note_open_files_lock(call);
   const int how = call.int_arg(1) & ~LOCK_NB;
-  const auto proxy = file_proxy_in(call);
-  const Stream stream = proxy != nullptr ? proxy->stream() : file_at_home_in(call);
-  if (stream != nullptr) {
+  if (const Stream stream = served_file_in(call)) {
     Io io = Io::lock(stream, how);
     if (how != call.int_arg(1)) io = std::move(io).without_waiting();
     IoResult result;

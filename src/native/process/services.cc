@@ -31,6 +31,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
       alarm_(agent.loop()) {
   files.on_lock = lifetime_.guard([this](int fd, int how) { unlisted_locks.note_served(fd, how); });
   files.may_hold = [this](const local::TestLock& test) {
+    if (!test.only_of_records) return may_have_flock(test.path) || may_have_flock(test.path);
     return locked_ranges.may_hold(test.path, test.range, test.only_for_writing);
   };
   agent::Channel& channel = agent.channel();
@@ -130,8 +131,8 @@ std::set<procfs::Inode> Services::open_files() const {
   return files;
 }
 
-// A process loses its own locks when it closes any descriptor of the file. An open file may be getting another
-// number, so we look twice.
+// A process loses its own locks when it closes any descriptor of the file. An open file may be getting
+// another number, so we look twice.
 bool Services::may_have_file(const LockedRanges::Taker& taker) const {
   if (taker.is_for_open_file) return open_files().contains(taker.file) || open_files().contains(taker.file);
   return std::ranges::any_of(processes, [&](const auto& entry) {
@@ -143,6 +144,22 @@ bool Services::may_have_file(const LockedRanges::Taker& taker) const {
     });
     return has_it || !has_seen;
   });
+}
+
+// One look can miss a descriptor that is getting another number. A name may have " (deleted)" after it
+// although the file server still has that file.
+bool Services::may_have_flock(const std::string& path) const {
+  bool may_have = false;
+  const auto look = [&](pid_t tid, int fd) {
+    if (may_have || !procfs::read_link(tid, fmt::format("fd/{}", fd)).starts_with(path)) return;
+    const auto file = procfs::inode_behind(tid, fd);
+    may_have = !file || unlisted_locks.has(*file, UnlistedLocks::open_file) ||
+               procfs::read(tid, fmt::format("fdinfo/{}", fd)).find(" FLOCK ") != std::string::npos;
+  };
+  for (const int fd : files_.descriptors()) look(procfs::self, fd);
+  return std::ranges::any_of(processes,
+                             [&](const auto& entry) { return !look_at_descriptors(*entry.second, look); }) ||
+         may_have;
 }
 
 void Services::turn_soon() {

@@ -82,6 +82,7 @@ struct Services {
   void find_users(const bridge::FindPipeUsers& question);
   std::set<procfs::Inode> open_files() const;
   bool may_have_file(const LockedRanges::Taker& taker) const;
+  bool may_have_flock(const std::string& path) const;
   void turn_soon();
   void turn();
   void set_alarm();

@@ -95,6 +95,13 @@ void Thread::hold() const {
   if (!parked_) tracee.interrupt();
 }
 
+void Thread::stop_taking_lock() {
+  if (!claimed_lock || !unhandled_ || unhandled_->kind != Stop::Kind::call_boundary) return;
+  const long result = tracee.registers().result();
+  if (is_restart(result) || result == -EINTR)
+    process_.self().note(*std::exchange(claimed_lock, std::nullopt));
+}
+
 void Thread::leave_kernel(std::shared_ptr<void> token) {
   if (is_in_hand()) return;
   tokens_.push_back(std::move(token));
@@ -106,6 +113,7 @@ bool Thread::may_change_mask() const { return call_ && is_among(calls_with_masks
 void Thread::forget_call() {
   handler_.reset();
   call_.reset();
+  claimed_lock.reset();
 }
 
 void Thread::handle(const Stop& stop) {

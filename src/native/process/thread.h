@@ -31,6 +31,8 @@ class Thread {
   // Takes the thread as far as it can go.
   void advance();
   void hold() const;
+  // While its process is stopped. One that was only waiting for a lock must not count as its holder.
+  void stop_taking_lock();
   // Interrupts a call that was not trapped, and keeps `token` until the thread is out of it.
   void leave_kernel(std::shared_ptr<void> token);
   bool may_change_mask() const;  // It is in a trapped call that sleeps under a mask of its own.
@@ -80,6 +82,7 @@ class Thread {
     Address id_word = 0;
   };
   std::optional<Birth> birth;
+  std::optional<TriedLock> claimed_lock;  // While its call is in the kernel.
   bool has_final_result = false;  // If its call has done only a part, so would Linux. It is about to park.
 
  private:
