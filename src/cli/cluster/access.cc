@@ -58,6 +58,7 @@ Outcome<> draft_etcd_key(const fs::path& folder, Stage from) {
   if (std::error_code ignored; !exists(key, ignored)) return {};
   const auto text = net::read_file(list);
   if (!text) return net::failure(text.error());
+  if (is_foreign(*text)) return {};  // Only the operator's authority can give that etcd another.
   const std::size_t split = std::min(text->find("-----BEGIN", 1), text->size());
   const std::string first = text->substr(0, split), second = text->substr(split);
   if (from == Stage::settled) {

@@ -4,9 +4,11 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <array>
 #include <functional>
 #include <memory>
 #include <random>
+#include <regex>
 
 namespace vproc::cli {
 namespace {
@@ -28,6 +30,11 @@ std::string pem_of(auto write) {
   char* data = nullptr;
   const long size = BIO_get_mem_data(memory.get(), &data);
   return {data, static_cast<std::size_t>(size)};
+}
+
+auto parsed(const std::string& pem) {
+  const auto text = owned(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
+  return owned(PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free);
 }
 
 // `name_hosts` adds the extension that lists them.
@@ -64,13 +71,20 @@ net::Outcome<Certificate> make_certificate(std::vector<std::string> hosts) {
 }
 
 net::Outcome<Certificate> renew_certificate(const std::string& certificate) {
-  const auto text =
-      owned(BIO_new_mem_buf(certificate.data(), static_cast<int>(certificate.size())), BIO_free);
-  const auto old = owned(PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free);
+  const auto old = parsed(certificate);
   const int hosts = old ? X509_get_ext_by_NID(old.get(), NID_subject_alt_name, -1) : -1;
   if (hosts < 0) return net::failure("etcd.crt was not made by `vp cluster plan`");
   return make_certificate_with(
       [&](X509* made) { return X509_add_ext(made, X509_get_ext(old.get(), hosts), -1) == 1; });
+}
+
+bool is_foreign(const std::string& certificate) {
+  const auto read = parsed(certificate);
+  if (!read) return false;
+  std::array<char, 256> name{};
+  X509_NAME_oneline(X509_get_subject_name(read.get()), name.data(), name.size());
+  return X509_self_signed(read.get(), 1) != 1 ||
+         !std::regex_match(name.data(), std::regex("/CN=vproc [0-9a-f]{8}"));
 }
 
 }  // namespace vproc::cli

@@ -297,9 +297,15 @@ int cluster_restart(const Folder& folder, const std::vector<Server>& servers, co
   std::erase_if(wiped, [&](Server server) { return !options.wipe || server.is_node(); });
   if (wiped.size() > 1)
     return complain(final_no, "wipe one etcd member at a time: it needs both others to get its data back");
-  auto started = folder.kill(servers);
-  if (started && !wiped.empty()) started = folder.member(wiped[0]).and_then(&guard::Member::begin_joining);
-  if (started) started = start_missing(folder, servers);
+  const auto ask_wiped = [&](auto step) {
+    return wiped.empty() ? net::Outcome<>() : folder.member(wiped[0]).and_then(step);
+  };
+  const auto killed =
+      ask_wiped(&guard::Member::check_has_others).and_then([&] { return folder.kill(servers); });
+  if (!killed) return complain(final_no, killed.error());
+  const auto joining = ask_wiped(&guard::Member::begin_joining);
+  const auto started = start_missing(folder, servers);  // If the wipe has failed, with the data that it had.
+  if (!joining) return complain(final_no, joining.error());
   if (!started) return complain(final_no, started.error());
   auto ready = await_etcd(folder, options.no_wait ? wiped : servers, Until::voting, 30s, interruption);
   if (ready && !options.no_wait) ready = await_ready(folder, servers, 0, 30s, interruption);

@@ -54,8 +54,13 @@ Outcome<Member> Member::load(const fs::path& config) {
 
 bool Member::is_joining() const { return ::access(joining_config().c_str(), F_OK) == 0; }
 
-Outcome<> Member::begin_joining() const {
+Outcome<> Member::check_has_others() const {
   if (others.empty()) return net::failure(fmt::format("{} has the only copy of the data", name));
+  return {};
+}
+
+Outcome<> Member::begin_joining() const {
+  if (auto checked = check_has_others(); !checked) return checked;
   ::mkdir(data.c_str(), 0700);
   return read_settings(config).and_then([&](Json settings) {
     settings["initial-cluster-state"] = "existing";

@@ -30,6 +30,7 @@ struct Member {
   // the configuration with which it joins.
   std::filesystem::path joining_config() const { return data / "joining.json"; }
   bool is_joining() const;
+  Outcome<> check_has_others() const;  // From which to get its data back.
   Outcome<> begin_joining() const;
   void end_joining() const;
 
