@@ -131,25 +131,38 @@ bool LineEditor::can_edit(Channel channel) {
 }
 
 OrErrno<std::string> LineEditor::read(Channel channel, std::size_t limit, Until until) {
-  if (state_ == State::idle && can_edit(channel)) {
-    // A whole line that was typed ahead has been echoed already, and needs no editing.
+  if (state_ == State::idle && ahead_.empty() && can_edit(channel)) {
     auto ahead = StandardDevices::read(channel, max_line, Until::any);
-    if (ahead) enter(std::move(*ahead));
     if (!ahead && ahead.error() != EAGAIN) return ahead;
+    if (ahead && ahead->empty()) return ahead;
+    ahead_ = ahead.value_or("");
     if (!ahead) state_ = State::wanted;
   }
+  if (state_ == State::idle && !ahead_.empty()) take_line_ahead(channel);
   if (state_ == State::idle) return StandardDevices::read(channel, limit, until);
   if (state_ != State::entered) return tl::unexpected(EAGAIN);
 
-  // As from any terminal, a read gives one line, though several may have been pasted at once.
+  // As from any terminal, a read gives one line, though libedit's may have several.
   std::string taken = line_.substr(0, std::min(limit - 1, line_.find('\n')) + 1);
   line_.erase(0, taken.size());
   if (line_.empty()) state_ = State::idle;
   return taken;
 }
 
+// What came while libedit had the terminal has been neither echoed nor edited, and may end in half a line.
+void LineEditor::take_line_ahead(Channel channel) {
+  constexpr std::string_view erasers = "\b\x7f\x15\x17";  // Backspace, Ctrl-U and Ctrl-W.
+  std::string line = ahead_.substr(0, std::min(ahead_.size() - 1, ahead_.find('\n')) + 1);
+  ahead_.erase(0, line.size());
+  const bool is_finished = line.ends_with('\n') && line.find_first_of(erasers) == line.npos;
+  if (is_finished || !can_edit(channel)) return enter(std::move(line));
+  undecoded_ += line;
+  state_ = State::wanted;
+}
+
 OrErrno<bool> LineEditor::probe(Channel channel) {
-  if (state_ == State::entered && is_terminal(channel)) return false;
+  const bool has_input = state_ == State::entered || (state_ == State::idle && !ahead_.empty());
+  if (has_input && is_terminal(channel)) return false;
   return StandardDevices::probe(channel);
 }
 
@@ -170,6 +183,7 @@ void LineEditor::edit_line() {
   std::fputc('\r', stderr);  // libedit draws the prompt again, over the shell's.
   int count = 0;
   const char* line = el_gets(libedit_->line, &count);
+  ahead_.insert(0, std::exchange(undecoded_, {}));
   if (state_ == State::cancelled) {
     state_ = State::idle;
   } else {
@@ -192,6 +206,7 @@ void LineEditor::enter(std::string line) {
 
 void LineEditor::cancel_line() {
   line_.clear();
+  ahead_.clear();
   undecoded_.clear();
   state_ = state_ == State::editing || state_ == State::cancelled ? State::cancelled : State::idle;
 }

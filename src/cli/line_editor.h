@@ -37,6 +37,7 @@ class LineEditor : public StandardDevices {
   enum class State : std::uint8_t { idle, wanted, editing, cancelled, entered };
 
   bool can_edit(Channel channel);
+  void take_line_ahead(Channel channel);
   std::optional<wchar_t> await_key();
   std::optional<wchar_t> decode_key();
   void enter(std::string line);
@@ -44,7 +45,8 @@ class LineEditor : public StandardDevices {
   Hooks hooks_;
   std::unique_ptr<Libedit> libedit_;  // Made at the first prompt.
   State state_ = State::idle;
-  std::string undecoded_;  // The start of a key.
+  std::string ahead_;      // Typed or pasted before the shell asked for it.
+  std::string undecoded_;  // The start of a key, or keys that were typed ahead.
   bool may_have_key_ = false;
   std::string prompt_;  // What has been written to the terminal since the last newline.
   std::string line_;    // Entered and not yet read. Empty for the end of the file.
