@@ -1,7 +1,7 @@
 # streams-411: a program gets neither SIGIO nor POLLHUP from the job's input
 
 `O_ASYNC` on the job's stdin or a far pipe is accepted, and SIGIO never comes. At the end of the client's piped stdin, `poll` gives `POLLIN` and not `POLLHUP`.
-A read by `io_submit` from the client's stdin or a far file was seen to hang, and has no case.
+A read of such a pipe by `io_submit` used to hang. Since [streams-584](streams-584.md) it gives `EINVAL`, and `vp run` says why: `program-reads-the-jobs-piped-input-with-io-submit`.
 
 **Found by** an independent test of the clients.
 

@@ -180,6 +180,7 @@ Task dispatch(Syscall& call) {
     case SYS_utimensat: return change_file(call);
     case SYS_lseek: return lseek(call);
     case SYS_flock: return flock(call);
+    case SYS_io_submit: return io_submit(call);
     case SYS_vmsplice: return splice(call, {0, 0});
     case SYS_sendfile:
     case SYS_tee: return splice(call, {0, 1});

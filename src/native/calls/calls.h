@@ -130,11 +130,17 @@ Task read(Syscall& call);
 Task write(Syscall& call);
 Task read_at(Syscall& call);
 Task write_at(Syscall& call);
+// These answer the call as if it were `asked`, which is a pread or one of its kin.
+Task read_file_at(Syscall& call, Stream file, Registers asked);
+Task write_file_at(Syscall& call, Stream file, Registers asked);
 Task lseek(Syscall& call);
 Task count_input(Syscall& call);
 Task splice(Syscall& call, std::array<int, 2> descriptor_arguments);
 // Of a thread at a signal: its call shows as interrupted, though on Linux it would not have waited.
 bool was_only_asking(const Process& process, const Tracee& tracee, const Registers& registers);
+
+// aio.cc
+Task io_submit(Syscall& call);
 
 // interrupted.cc
 bool is_never_restarted(long call);  // By the kernel, which gives EINTR after any stop.

@@ -126,14 +126,14 @@ Task turn_socket_round(Syscall& call) {
 }
 
 // A file gives a short count only at its end, and programs rely on that.
-Task read_much(Syscall& call, Stream file, bool is_at_offset) {
+Task read_much(Syscall& call, Stream file, Registers asked, bool is_at_offset) {
   if (call.was_asked()) co_return trap_instead(call);
-  const Buffers buffers(call.tracee, call.entry);
+  const Buffers buffers(call.tracee, asked);
   if (!buffers.is_valid()) co_return call.fail(EINVAL);
   std::uint64_t count = 0;
   IoResult result;
   do {
-    const FileCall rest{FileCall::Kind::read, call.arg(3) + count, buffers.size() - count};
+    const FileCall rest{FileCall::Kind::read, asked.arg(3) + count, buffers.size() - count};
     Io io = is_at_offset ? Io::on_file(file, rest) : Io::read(file, rest.size);
     co_await call.perform(std::move(io), false, result);
     if (!buffers.scatter(result.data, count)) co_return call.fail(EFAULT);
@@ -229,7 +229,7 @@ Task read(Syscall& call) {
   if (!call.thread.io && inflow.note_read(stream, 0)) co_await count_needless_trap(call);
   if (call.is_answered()) co_return;
   if (RemoteStreams::type_of(stream) == S_IFREG && buffers.size() > largest_request)
-    co_return co_await read_much(call, stream, false);
+    co_return co_await read_much(call, stream, call.entry, false);
   proxy->show_ready(Direction::in, false);
   IoResult result;
   {
@@ -306,25 +306,32 @@ Task write(Syscall& call) {
 }
 
 Task read_at(Syscall& call) {
-  if (const auto proxy = proxy_for(call, S_IFREG)) co_await read_much(call, proxy->stream(), true);
+  if (const auto proxy = proxy_for(call, S_IFREG)) co_await read_file_at(call, proxy->stream(), call.entry);
+}
+
+Task read_file_at(Syscall& call, Stream file, Registers asked) {
+  return read_much(call, std::move(file), asked, /*is_at_offset=*/true);
 }
 
 Task write_at(Syscall& call) {
   const auto proxy = proxy_for(call, S_IFREG);
   if (proxy == nullptr && appends_to_far_log(call)) co_await append_at_keeper(call, /*moves_offset=*/false);
-  if (proxy == nullptr) co_return;
-  const Buffers buffers(call.tracee, call.entry);
+  if (proxy != nullptr) co_await write_file_at(call, proxy->stream(), call.entry);
+}
+
+Task write_file_at(Syscall& call, Stream file, Registers asked) {
+  const Buffers buffers(call.tracee, asked);
   if (!buffers.is_valid()) co_return call.fail(EINVAL);
   const std::uint64_t limit = file_size_limit(call).value_or(UINT64_MAX);
-  if (call.arg(3) >= limit && buffers.size() != 0) co_return refuse_for_size(call);
-  const std::uint64_t size = std::min(buffers.size(), limit - call.arg(3));
+  if (asked.arg(3) >= limit && buffers.size() != 0) co_return refuse_for_size(call);
+  const std::uint64_t size = std::min(buffers.size(), limit - asked.arg(3));
   std::uint64_t count = 0;
   IoResult result;
   while (count < size && result.error == 0) {
-    FileCall piece{.kind = FileCall::Kind::write, .offset = call.arg(3) + count, .maker = maker_of(call)};
+    FileCall piece{.kind = FileCall::Kind::write, .offset = asked.arg(3) + count, .maker = maker_of(call)};
     piece.data.resize(std::min(size - count, largest_request));
     if (!buffers.gather(count, piece.data)) co_return call.fail(EFAULT);
-    co_await on_file(call, proxy->stream(), piece, result);
+    co_await on_file(call, file, piece, result);
     if (result.error == 0) count += piece.data.size();
   }
   call.answer(count > 0 ? static_cast<long>(count) : failure(result.error));

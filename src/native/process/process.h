@@ -185,6 +185,7 @@ class Process final : public Pproc {
   Seats seats{*this};
   int clones_under_way =
       0;  // Until they have returned, which after vfork is when the child has executed a program.
+  int solitary_calls = 0;                        // While one is under way, the other threads are held.
   std::optional<int> connecting_socket;          // Goes along if the process is moved to a listener.
   bool seeks_its_argument = false;               // Which does not tie it meanwhile, since it may be at home.
   std::optional<Instant> awaits_database_until;  // That is open on another machine.
@@ -216,7 +217,7 @@ class Process final : public Pproc {
   // While held, a thread parks as soon as it can, and starts no trapped call.
   bool is_held() const {
     return stopped_ || freezing_ || placing_ || traits.is_to_be_managed || throttle_.is_paused() ||
-           accounts.owes_report_of_exec || is_reporting_exec_;
+           accounts.owes_report_of_exec || is_reporting_exec_ || solitary_calls != 0;
   }
 
   // Or may do: what it does can then reach other processes unseen. A pipe that it makes later counts only

@@ -196,6 +196,7 @@ void trap_streams(Rules& rules, const Traps& traps) {
   }
   rules.trap({SYS_preadv2, SYS_pwritev2, SYS_sendfile, SYS_splice, SYS_tee, SYS_vmsplice, SYS_poll, SYS_ppoll,
               SYS_select, SYS_pselect6, SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2});
+  rules.trap({SYS_io_submit}, {has_no_pass});
   rules.trap({SYS_ioctl}, {int_is(1, FIONREAD)});
   rules.trap({SYS_fcntl}, {int_is(1, F_SETPIPE_SZ)});
 }
@@ -249,6 +250,7 @@ void trap_rights(Rules& rules) {
 
 void trap_logs(Rules& rules, const DistantKinds& held) {
   trap_distant(rules, held);
+  rules.trap({SYS_io_submit}, {has_no_pass});
   if (held.writable_file)
     rules.trap(
         {SYS_write, SYS_writev, SYS_pwritev2, SYS_lseek, SYS_sendfile, SYS_splice, SYS_tee, SYS_vmsplice});
