@@ -4,7 +4,9 @@ A ticket has the number of the view in which it was issued, and a revocation voi
 
 **Found by** an independent test of the operator's tools.
 
-**Still open.** `revoke-voids-a-ticket-after-etcd-was-put-back-from-copies` shows it. To refuse tickets from future views is not enough, since the numbers catch up.
-A revocation would have to name a time as well, which makes it depend on wall clocks, and takes room in the cluster's 500 bytes of settings. That has not been tried.
+**Fix.** Each revocation has a random stamp, which the user's later tickets bear in place of the view's number. Once a user has had a revocation, only a ticket with the latest stamp is good. That needs no clock.
 
-A user sees: after all of etcd has been put back from copies, `vp cluster revoke` gives 0 but does not void the tickets that were fetched since the copies were made; a change of the secret does.
+**Test.** `revoke-voids-a-ticket-after-etcd-was-put-back-from-copies`.
+
+**Cost.** The request `revoke` and each user's setting have the stamp too, and the command always makes two views. A user who had a revocation before an upgrade from 0.2.0 must fetch a new ticket.
+A revocation that was made after the copies goes back with them, as before, and must be made again.

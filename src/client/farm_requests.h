@@ -50,6 +50,7 @@ struct RevokeTickets {
   };
   Uid user{};
   ViewNumber up_to = 0;
+  std::uint32_t stamp = 0;  // Random, and the same in each repeat. Later tickets bear it.
 };
 
 struct WatchEvents {  // Never answered.

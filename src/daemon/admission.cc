@@ -52,7 +52,8 @@ std::optional<std::string> lapse_of(const net::TicketClaims& ticket, const net::
   };
   if (net::has_expired(ticket)) return says("has expired");
   if (!credentials.accepts(ticket.secret)) return says("is older than the cluster's secret");
-  if (ticket.issued_in <= revoked_up_to(view, ticket.identity.uid)) return says("has been revoked");
+  const Revocation latest = latest_revocation(view, ticket.identity.uid);
+  if (latest.asked_in != 0 && ticket.stamp != latest.stamp) return says("has been revoked");
   return std::nullopt;
 }
 

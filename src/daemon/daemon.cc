@@ -343,8 +343,8 @@ void Daemon::install(const View& view) {
   const auto is_new = [this](const Member& member) {
     return !std::ranges::binary_search(members_, Incarnation{member.node, member.since});
   };
-  const ViewNumber revoked_before = std::exchange(latest_revocation_, latest_revocation(view));
-  if (latest_revocation_ != revoked_before || std::ranges::any_of(view.members, is_new))
+  const std::string revoked_before = std::exchange(revocations_, revocations_in(view));
+  if (revocations_ != revoked_before || std::ranges::any_of(view.members, is_new))
     passport_timer_.set_within(passport_delay);
   members_.clear();
   members_.reserve(view.members.size());
@@ -415,7 +415,8 @@ bool Daemon::has_other_machines() const {
 
 net::Passport Daemon::passport_for(net::Identity identity) const {
   const View& view = services_->node().roster().view();
-  net::Passport passport{credentials_.issue(std::move(identity), view.number)};
+  const std::uint32_t stamp = latest_revocation(view, identity.uid).stamp;
+  net::Passport passport{credentials_.issue(std::move(identity), stamp)};
   for (const Member& member : view.members) passport.addresses[member.node] = member.address;
   return passport;
 }

@@ -90,7 +90,7 @@ class Daemon {
   std::unique_ptr<Services> services_;  // Null between incarnations.
   PacketQueue early_packets_;           // From peers that learn of our admission before we do.
   std::vector<Incarnation> members_;    // Of the latest view.
-  ViewNumber latest_revocation_ = 0;
+  std::string revocations_;             // Likewise.
   Trimmer trimmer_;
   TurnWatch turn_watch_{[](std::string_view line) { spdlog::warn("{}", line); }};
   Instant next_warning_{};

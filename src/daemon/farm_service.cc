@@ -110,9 +110,9 @@ void FarmService::count(const Caller& caller, const AdjustCount& request,
 void FarmService::revoke(const Caller& caller, RevokeTickets request, const ClientCall<RevokeTickets>& call) {
   if (!caller.may_control(owner_)) return call.fail(Error::not_permitted, administrators_only);
   const View& view = node_.roster().view();
-  const bool is_on_record = revoked_up_to(view, request.user) >= request.up_to;
+  const bool is_on_record = latest_revocation(view, request.user).asked_in >= request.up_to;
   if (!is_on_record && request.up_to <= view.number)
-    set(revocation_key(request.user), std::to_string(request.up_to));
+    set(revocation_key(request.user), Revocation{request.up_to, request.stamp}.text());
   call.reply({view.number, is_on_record && node_.barrier().is_settled()});
 }
 

@@ -1,5 +1,6 @@
-// Revoked tickets are named in the cluster's settings, so a node that has a view knows of them. For each
-// user, those that were issued up to some view are void.
+// Revoked tickets are named in the cluster's settings, so a node that has a view knows of them. Each
+// revocation has a random stamp, and a ticket is good only if it bears that of its user's latest. Numbers of
+// views could not say which tickets are older, since they go back when the store is put back from a copy.
 #pragma once
 
 #include <fmt/core.h>
@@ -15,19 +16,32 @@ inline std::string revocation_key(Uid user) {
   return fmt::format("{}{}", revocation_prefix, static_cast<std::uint32_t>(user));
 }
 
-inline ViewNumber revoked_up_to(const View& view, Uid user) {
+struct Revocation {
+  ViewNumber asked_in = 0;
+  std::uint32_t stamp = 0;  // That of an earlier release is 0.
+
+  std::string text() const { return fmt::format("{} {}", asked_in, stamp); }
+};
+
+// All zero if there has been none.
+inline Revocation latest_revocation(const View& view, Uid user) {
   const auto setting = view.settings.find(revocation_key(user));
-  return setting == view.settings.end() ? 0 : parse_number<ViewNumber>(setting->second).value_or(0);
+  if (setting == view.settings.end()) return {};
+  const std::string_view text = setting->second;
+  const std::size_t blank = text.find(' ');
+  Revocation revocation{parse_number<ViewNumber>(text.substr(0, blank)).value_or(0)};
+  if (blank != std::string_view::npos)
+    revocation.stamp = parse_number<std::uint32_t>(text.substr(blank + 1)).value_or(0);
+  return revocation;
 }
 
-// Of any user's.
-inline ViewNumber latest_revocation(const View& view) {
-  ViewNumber latest = 0;
+// Of all users. It changes with each new one.
+inline std::string revocations_in(const View& view) {
+  std::string all;
   for (const auto& [key, value] : view.settings) {
-    if (key.starts_with(revocation_prefix))
-      latest = std::max(latest, parse_number<ViewNumber>(value).value_or(0));
+    if (key.starts_with(revocation_prefix)) all += fmt::format("{}={};", key, value);
   }
-  return latest;
+  return all;
 }
 
 }  // namespace vproc

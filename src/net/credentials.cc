@@ -185,8 +185,8 @@ std::uint64_t Credentials::fingerprint() const {
   return boost::endian::load_little_u64(lasting_name("fingerprint").data());
 }
 
-Ticket Credentials::issue(Identity identity, ViewNumber view) const {
-  const TicketClaims claims{std::move(identity), seconds_since_1970(ticket_life), view, secrets_.front().id};
+Ticket Credentials::issue(Identity identity, std::uint32_t stamp) const {
+  const TicketClaims claims{std::move(identity), seconds_since_1970(ticket_life), stamp, secrets_.front().id};
   return {claims, key(key_name_of(claims))};
 }
 

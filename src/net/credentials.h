@@ -33,7 +33,7 @@ class Signer {
 struct TicketClaims {
   Identity identity;
   std::int64_t expires = 0;  // Seconds since 1970.
-  ViewNumber issued_in = 0;
+  std::uint32_t stamp = 0;   // Of the user's latest revocation, when it was issued.
   SecretId secret = 0;
 };
 
@@ -81,7 +81,7 @@ class Credentials {
   Key lasting_name(std::string_view name) const { return Signer(names_).sign(name); }
   std::uint64_t fingerprint() const;
 
-  Ticket issue(Identity identity, ViewNumber view) const;
+  Ticket issue(Identity identity, std::uint32_t stamp) const;
 
  private:
   struct Secret {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <random>
+
 #include "base/wire.h"
 #include "cli/cluster/certificate.h"
 #include "cli/follow.h"
@@ -122,7 +124,7 @@ int save_ticket(const fs::path& file) {
   return success;
 }
 
-// Another node may be a view ahead of ours. But none can have had the view that the first round makes.
+// Our node may be a view behind, so a revocation that is older than this call can satisfy the first round.
 int revoke_tickets(const std::string& user) {
   const auto id = os::user_named(user);
   if (!id)
@@ -130,7 +132,8 @@ int revoke_tickets(const std::string& user) {
   client::RevokeTickets request{Uid{*id}};
   auto reply = client::ask(request);
   for (int round = 0; round < 2 && reply; ++round) {
-    request.up_to = reply->present - round;
+    request.up_to = reply->present;
+    request.stamp = std::random_device()();
     reply = follow(request, revocation_seconds, [](const auto& so_far) { return so_far.in_force; });
     if (reply && !reply->in_force) return complain(try_again, "some node or coordinator is not answering");
   }
