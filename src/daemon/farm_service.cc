@@ -37,7 +37,8 @@ FarmService::FarmService(Sessions& sessions, Uid owner, SetSetting set_setting)
       [this](Session& session, auto request, auto call) { count(session.caller(), request, call); });
   sessions.on<RevokeTickets>(
       [this](Session& session, auto request, auto call) { revoke(session.caller(), request, call); });
-  sessions.on<WatchEvents>([this](Session&, auto, auto call) { watch(call); }, 1);
+  sessions.on<WatchEvents>([this](Session& session, auto, auto call) { watch(session.restrictions, call); },
+                           1);
   sessions.on<ReadRecorders>(
       [this](Session& session, auto request, auto call) {
         // It shows everybody's work, and makes every node send all that it has recorded.
@@ -116,15 +117,21 @@ void FarmService::revoke(const Caller& caller, RevokeTickets request, const Clie
   call.reply({view.number, is_on_record && node_.barrier().is_settled()});
 }
 
-void FarmService::watch(const ClientCall<WatchEvents>& call) {
-  const auto token = events_.watch([call, dropped = std::uint64_t{0}](const observe::Event& event) mutable {
-    if (call.backlog() > most_unread_events) {
+void FarmService::watch(const Restrictions& restrictions, const ClientCall<WatchEvents>& call) {
+  const auto token = std::make_shared<std::uint64_t>();
+  *token = events_.watch([this, call, token, lapse = restrictions.lapse,
+                          dropped = std::uint64_t{0}](const observe::Event& event) mutable {
+    if (!call.is_open()) return;
+    if (const auto why = lapse ? lapse() : std::nullopt) {
+      call.fail(Error::refused, *why);
+      node_.submit([this, token] { events_.unwatch(*token); });
+    } else if (call.backlog() > most_unread_events) {
       ++dropped;
     } else {
       call.send({event, std::exchange(dropped, 0)});
     }
   });
-  call.on_abandoned([this, token] { events_.unwatch(token); });
+  call.on_abandoned([this, token] { events_.unwatch(*token); });
 }
 
 observe::Measures FarmService::measure() const {

@@ -32,7 +32,7 @@ class FarmService {
   void revoke(const Caller& caller, client::RevokeTickets request,
               const ClientCall<client::RevokeTickets>& call);
   bool set(std::string key, std::string value) const;
-  void watch(const ClientCall<client::WatchEvents>& call);
+  void watch(const Restrictions& restrictions, const ClientCall<client::WatchEvents>& call);
   observe::Measures measure() const;
 
   Sessions& sessions_;
