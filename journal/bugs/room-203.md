@@ -4,7 +4,11 @@ After ten SIGUSR1 to the PID of `need --retry` and then SIGUSR2 to its group, th
 
 **Found by** an independent test of room and retries.
 
-**Still open.** `need` passes on a signal that was sent to it alone after the sender's `kill` has returned, while a group's signal reaches the attempt directly. `signals-through-a-retried-need-keep-their-order` shows it.
-The sender's `kill` would have to wait until the signal had been passed on, through moves of both processes and the death of either node. To have `need` pass on group signals too would break the promise that no member sees their effects first. Neither has been tried.
+**Cause.** `need` passed on a signal that was sent to it alone after the sender's `kill` had returned, while a group's signal reaches the attempt directly.
 
-A user sees: a signal that is sent to the PID of `need --retry` can reach its command after a later one that was sent to its group or job.
+**Fix.** The node of `need` answers such a `kill` only once `need` has nothing left to pass on (`Kills::answer_once_passed_on`). If `need` moves meanwhile, the sender asks again at its new node, where the repeat is dropped.
+A `need` that is stopped now passes signals on too, so that they wait in the attempt's queue with those of the group.
+
+**Tests.** `signals-through-a-retried-need-keep-their-order` and `signals-through-a-stopped-or-moving-need-keep-their-order`.
+
+**Cost.** Such a `kill` takes one more round trip and about a millisecond, and waits for the verdict if the attempt's node is silent, as it would without `--retry`. The message `Answer` has one more kind of detail.

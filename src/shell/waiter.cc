@@ -238,11 +238,21 @@ bool Retrier::is_sending() {
 void Retrier::on_woken_while_stopped() {
   follow_parent();
   const std::optional<SignalInfo::Audience> audience = Kernel::sigstop_of(*self_);
-  if (!audience || is_sending()) return;
-  const std::optional<vproc::Scope> heirs = heirs_of({.audience = *audience});
-  if (!heirs || heirs == wish_.stopped_heirs) return;
-  wish_.stopped_heirs = heirs;
-  send(*heirs, {.signal = SIGSTOP});
+  if (is_sending()) return;
+  const std::optional<vproc::Scope> heirs = audience ? heirs_of({.audience = *audience}) : std::nullopt;
+  if (heirs && heirs != wish_.stopped_heirs) {
+    wish_.stopped_heirs = heirs;
+    send(*heirs, {.signal = SIGSTOP});
+  }
+  // The rest wait in the attempt's queue, where no later signal to its group can get ahead of them.
+  while (wish_.attempt != 0 && !is_sending() && self_->has_signal()) pass_on(*self_->take_signal());
+}
+
+bool Retrier::is_passing_on_signals() const {
+  if (wish_.attempt == 0) return false;
+  const bool owes_stop = Kernel::sigstop_of(*self_) == SignalInfo::Audience::process &&
+                         wish_.stopped_heirs != vproc::Scope::of(Pid{wish_.attempt});
+  return wish_.is_signalling || self_->has_signal() || owes_stop;
 }
 
 void Retrier::pass_on_signals() {
@@ -262,15 +272,19 @@ void Retrier::pass_on_signals() {
       send(*std::exchange(wish_.stopped_heirs, std::nullopt), {.signal = SIGCONT});
       continue;
     }
-    const bool is_heeded = !wish_.ignored.contains(signal->signal);
-    wish_.is_told_to_end |= is_heeded && asks_to_end(signal->signal);
-    if (is_heeded && default_action(signal->signal) == DefaultAction::stop)
-      wish_.told_to_stop_by = signal->signal;
-    const std::optional<vproc::Scope> heirs = heirs_of(*signal);
-    if (!heirs) continue;
-    if (signal->signal == SIGCONT) wish_.stopped_heirs.reset();
-    send(*heirs, *signal);
+    pass_on(*signal);
   }
+}
+
+void Retrier::pass_on(const SignalInfo& signal) {
+  const bool is_heeded = !wish_.ignored.contains(signal.signal);
+  wish_.is_told_to_end |= is_heeded && asks_to_end(signal.signal);
+  if (is_heeded && default_action(signal.signal) == DefaultAction::stop)
+    wish_.told_to_stop_by = signal.signal;
+  const std::optional<vproc::Scope> heirs = heirs_of(signal);
+  if (!heirs) return;
+  if (signal.signal == SIGCONT) wish_.stopped_heirs.reset();
+  send(*heirs, signal);
 }
 
 void Retrier::start_attempt() {

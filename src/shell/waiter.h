@@ -46,6 +46,7 @@ class Retrier final : public Waiter {
   std::string command() const override { return "need --retry " + command_words(); }
   std::optional<std::string> waits_for() const override { return std::nullopt; }
   void run() override;
+  bool is_passing_on_signals() const override;
   void on_woken_while_stopped() override;
   Freeze freeze(NodeId to) override;
 
@@ -53,6 +54,7 @@ class Retrier final : public Waiter {
   bool prepare_streams();
   void start_attempt();
   void pass_on_signals();
+  void pass_on(const SignalInfo& signal);
   void send(vproc::Scope heirs, const SignalInfo& signal);
   bool is_sending();
   std::optional<vproc::Scope> heirs_of(const SignalInfo& signal);

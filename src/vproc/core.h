@@ -130,7 +130,7 @@ struct Core {
               residents, in_flight, debts, courier, parents, active_waves, large_images, departures};
 
   // calls/
-  Kills kills{timers, users, presences, courier, resolver, signals, active_waves, wave_sender};
+  Kills kills{timers, users, presences, residents, courier, resolver, signals, active_waves, wave_sender};
   Forks forks{roster, hooks, tracker, users, presences, residents, child_tables, groups, newborns};
   Calls calls{roster,   scheduler,       residents, child_tables, debts, courier,
               resolver, orphaned_groups, parents,   groups,       kills};

@@ -56,6 +56,8 @@ class Pproc {
   virtual void on_parent_moved() {}
   // True while a signal handler is running, or could start now. A fatal signal queues behind it.
   virtual bool is_handling_signals() const { return false; }
+  // Whether it stands in for another process, and has yet to pass a signal on to it. A sender waits for that.
+  virtual bool is_passing_on_signals() const { return false; }
   // Whether it keeps the status of a child that had this number, which a new child must then not have.
   virtual bool remembers_child(std::uint32_t /*number*/) const { return false; }
 

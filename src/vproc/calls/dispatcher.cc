@@ -87,8 +87,12 @@ void Dispatcher::serve(Resident& target, const request::Any& request, ReturnAddr
                  [&](const request::Signal& signal) {
                    const auto error = kills_.receive(target, signal);
                    if (error == Error::unavailable) return courier_.bounce(back);
-                   if (error || !Stops::is_awaited(signal.info.signal)) return answer({error});
-                   stops_.once_changed(target.pv.pid, [this, back] { courier_.answer(back, {}); });
+                   if (error || signal.info.signal == 0) return answer({error});
+                   const auto finish = [this, pid = target.pv.pid, back] {
+                     kills_.answer_once_passed_on(pid, back);
+                   };
+                   if (!Stops::is_awaited(signal.info.signal)) return finish();
+                   stops_.once_changed(target.pv.pid, finish);
                  },
                  [&](const request::Reparent& news) { reparent(target, news, back); },
                  [&](const request::Adopt& orphan) { children_.on_orphan(target, orphan.report, back); },

@@ -7,12 +7,19 @@ namespace {
 
 constexpr Duration overdraft_period = 100ms;
 constexpr std::size_t most_overdrafts = 100;
+constexpr Duration shortest_pause = std::chrono::microseconds(250), longest_pause = 20ms;
+
+bool is_passing_on(const Resident& process) {
+  return !process.state.has_died() && process.pproc && process.pproc->is_passing_on_signals();
+}
 
 }  // namespace
 
-Kills::Kills(Timers& timers, Users& users, const Presences& presences, Courier& courier, Resolver& resolver,
-             Signals& signals, ActiveWaves& active_waves, WaveSender& wave_sender)
-    : courier_(courier),
+Kills::Kills(Timers& timers, Users& users, const Presences& presences, const Residents& residents,
+             Courier& courier, Resolver& resolver, Signals& signals, ActiveWaves& active_waves,
+             WaveSender& wave_sender)
+    : residents_(residents),
+      courier_(courier),
       resolver_(resolver),
       signals_(signals),
       active_waves_(active_waves),
@@ -22,7 +29,8 @@ Kills::Kills(Timers& timers, Users& users, const Presences& presences, Courier& 
           [this](RequestId id, const Kill& request, SignalLanes::Measured measured, SignalLanes::Done done) {
             wave_sender_.signal(id, request, std::move(measured), std::move(done));
           }),
-      overdraft_timer_(timers, [this] { overdrafts_.clear(); }) {}
+      overdraft_timer_(timers, [this] { overdrafts_.clear(); }),
+      senders_timer_(timers, [this] { answer_senders(); }) {}
 
 void Kills::kill(RequestId id, const Kill& request, std::function<void(Result<>)> done) {
   const auto& [target, info, interrupt, begun_in] = request;
@@ -41,10 +49,40 @@ void Kills::kill(RequestId id, const Kill& request, std::function<void(Result<>)
   // attempt at this call ended.
   if (target.kind != Scope::Kind::process) return lanes_.add(id, request, std::move(done));
   if (target.id.birth == never_born) return done(fail(Error::no_such_process));
-  courier_.send(target.id, request::Signal{id, info, interrupt},
-                [done = std::move(done)](const request::Answer& answer, NodeId) {
+  send(target.id, {id, info, interrupt}, std::move(done));
+}
+
+// A repeat is dropped, and is answered when the first would have been.
+void Kills::send(Pid target, const request::Signal& signal, std::function<void(Result<>)> done) {
+  courier_.send(target, signal,
+                [this, target, signal, done = std::move(done)](const request::Answer& answer, NodeId) {
+                  if (std::holds_alternative<request::LeftWithSignal>(answer.detail))
+                    return send(target, signal, [done](Result<>) { done({}); });
                   done(answer.error ? fail(*answer.error) : Result<>());
                 });
+}
+
+void Kills::answer_once_passed_on(Pid target, ReturnAddress back) {
+  const Resident* process = residents_.find(target);
+  if (process == nullptr || !is_passing_on(*process)) return courier_.answer(back, {});
+  senders_.emplace_back(target, back);
+  pause_ = shortest_pause;
+  senders_timer_.set_within(pause_);
+}
+
+void Kills::answer_senders() {
+  for (const auto& [target, back] : std::exchange(senders_, {})) {
+    const Resident* process = residents_.find(target);
+    if (process == nullptr) {
+      courier_.answer(back, {std::nullopt, request::LeftWithSignal{}});
+    } else if (is_passing_on(*process)) {
+      senders_.emplace_back(target, back);
+    } else {
+      courier_.answer(back, {});
+    }
+  }
+  pause_ = std::min(2 * pause_, longest_pause);
+  if (!senders_.empty()) senders_timer_.set(pause_);
 }
 
 std::optional<Error> Kills::receive(Resident& target, const request::Signal& signal) {

@@ -15,15 +15,22 @@ namespace vproc {
 
 class Kills {
  public:
-  Kills(Timers& timers, Users& users, const Presences& presences, Courier& courier, Resolver& resolver,
-        Signals& signals, ActiveWaves& active_waves, WaveSender& wave_sender);
+  Kills(Timers& timers, Users& users, const Presences& presences, const Residents& residents,
+        Courier& courier, Resolver& resolver, Signals& signals, ActiveWaves& active_waves,
+        WaveSender& wave_sender);
 
   // To a process, group, session or job, wherever its members are.
   void kill(RequestId id, const Kill& request, std::function<void(Result<>)> done);
   // A signal addressed to this process alone. A repeat succeeds and does nothing.
   std::optional<Error> receive(Resident& target, const request::Signal& signal);
+  // Follows `receive`. The sender's next signal could otherwise overtake one that the target passes on.
+  void answer_once_passed_on(Pid target, ReturnAddress back);
 
  private:
+  void send(Pid target, const request::Signal& signal, std::function<void(Result<>)> done);
+  void answer_senders();
+
+  const Residents& residents_;
   Courier& courier_;
   Resolver& resolver_;
   Signals& signals_;
@@ -32,6 +39,9 @@ class Kills {
   SignalLanes lanes_;
   std::map<Uid, std::size_t> overdrafts_;  // Marks left lately although their user's memory was full.
   Timer overdraft_timer_;
+  std::vector<std::pair<Pid, ReturnAddress>> senders_;  // Their targets are passing signals on.
+  Duration pause_{};                                    // Until the next look at those targets.
+  Timer senders_timer_;
 };
 
 }  // namespace vproc

@@ -110,10 +110,13 @@ inline bool is_from_child(const Any& request) {
   return std::holds_alternative<Report>(request) || std::holds_alternative<Exited>(request);
 }
 
+// The target of a Signal has had it, but has left its node, perhaps before it had passed it on.
+struct LeftWithSignal {};
+
 struct Answer {
   std::optional<Error> error;
   // A move's reason, the answer to Inspect, or the answer to AskParent, Adopt and a living child's Report.
-  std::variant<std::monostate, std::string, ProcessRow, ParentInfo> detail;
+  std::variant<std::monostate, std::string, ProcessRow, ParentInfo, LeftWithSignal> detail;
 };
 
 }  // namespace vproc::request
