@@ -6,6 +6,7 @@ A shot keeps its files in `/tmp`, and its queued frames ask for a tag that only 
 
 **Cause.** That fix covers a demand that is known to be tied to its machine, which the queue learns only when a move to another machine is refused. If no other open node suits, no move is tried.
 
-**Open.** No fix has been tried. To grant every such demand would keep a draining machine busy with the whole queue of a job that could leave. A refused move of the drain itself should narrow the range of the queued process.
+**Fix.** A move that is refused for a tie now tells the process so. A queued process on a draining node that suits it then asks only for room on its own machine, which that node may grant.
+To grant every such demand would have kept a draining machine busy with the whole queue of a job that could leave.
 
-**Test.** `drain-that-waits-lets-a-tied-shot-finish-frames-that-need-its-machines-tag`, which is expected to fail.
+**Test.** `drain-that-waits-lets-a-tied-shot-finish-frames-that-need-its-machines-tag`.

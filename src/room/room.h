@@ -50,6 +50,7 @@ class Room final : private RoomKeeper {
   // If that node is draining it gives `followed` instead, and wakes the process when the drain is over.
   NodeId follow_parent(Vproc& process, NodeId followed);
   bool is_draining() const { return roster_.is_draining(roster_.here()); }
+  bool suits_this_node(const Need& need) const { return need.suits(roster_.find(roster_.here())->capacity); }
 
   // Moves a tenant's need to any node that has room for it.
   void move_away(Vproc& tenant, std::function<void(MoveResult)> done);

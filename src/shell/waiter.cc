@@ -151,6 +151,14 @@ void Waiter::fail(std::string_view reason, int status) {
   self_->exec(speaker(services_, std::move(state_), message, status));
 }
 
+// The drain now waits for it, and a draining node grants room only to a process that is known to be stuck.
+void Waiter::on_found_tied() {
+  if (!place_.is_in_line() || place_.range() != room::Place::Range::farm) return;
+  if (!services_.room.is_draining() || !services_.room.suits_this_node(wish_.need)) return;
+  place_.narrow(room::Place::Range::machine);
+  self_->wake();
+}
+
 bool Waiter::finish() {
   place_.leave();
   return Shell::finish();

@@ -19,6 +19,7 @@ class Waiter : public Shell {
   void stop() override { place_.leave(); }
   void on_woken_while_stopped() override;
   void on_parent_moved() override { self_->wake(); }
+  void on_found_tied() override;
   bool finish() override;
   Freeze freeze(NodeId to) override;
   void save(Writer& image, NodeId to) override;

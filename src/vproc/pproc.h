@@ -67,6 +67,8 @@ class Pproc {
   // For listings: what its host knows to keep it on this node, and why a move of it has just been refused.
   virtual std::string why_it_stays() const { return {}; }
   virtual void on_refused(const std::string& /*reason*/) {}
+  // A move has been given up because the process is tied to this machine.
+  virtual void on_found_tied() {}
   // It has asked for the move under way, so as to begin a program there. That does not count as a move.
   virtual bool is_being_placed() const { return false; }
 

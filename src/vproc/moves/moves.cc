@@ -131,6 +131,7 @@ TieKeeper::OnChecked Moves::unless_tied(Pid pid, std::function<void(Resident&)> 
     RARE("tied process stays");
     abandon(*process,
             {Error::refused, fmt::format("it is tied to machine {}: {}", roster_.machine(), reason)});
+    process->pproc->on_found_tied();
   };
 }
 
