@@ -6,7 +6,10 @@ A drained machine is switched off, and within 4 s the other daemons are stopped 
 
 **Cause.** When the last coordinator leaves and only silent nodes remain, `Coordinator::apply_succession` gives the seat to one of them.
 
-**Still open.** A joiner could take the seat from a draining node, as it does from a workstation ([membership-14](membership-14.md)). But a draining node may still have processes, which that would kill if it was only cut off,
-and its mandate would have to be proved by the store, so that an outage of etcd would freeze it. The last coordinator could instead wait for the silent node's verdict before it leaves. Neither has been tried.
+**Fix.** A coordinator takes its own leave only if it has since heard a member that stays, or none stays. Otherwise it gives the vacant seats to the silent nodes and stays on record, as if it had crashed.
+So its daemon takes its seat back when it is started, and a silent node that was only cut off can go on without it.
+To let a joiner take the seat from a draining node, as it does from a workstation ([membership-14](membership-14.md)), would have killed that node's processes if it was only cut off.
 
-`farm-starts-without-a-drained-machine-that-was-switched-off-just-before` shows it, and is expected to fail.
+**Tests.** `farm-starts-without-a-drained-machine-that-was-switched-off-just-before`; `AFarmStartsAgainWithoutTheNodeThatFellSilentAsTheOthersLeft` and `ANodeThatWasCutOffAsTheOthersLeftGoesOnWithoutThem` in `tests/membership`.
+
+**Cost.** The last coordinators to stop may wait for one heartbeat, or for 2 s if only silent nodes remain. The next start is then like one after a loss of power: it needs one of the coordinators on record, and waits for a takeover.

@@ -13,6 +13,16 @@ constexpr Duration store_check_interval = 2s;
 constexpr Duration longest_without_store = 4s;
 constexpr Duration time_to_be_sound = 2s;
 
+std::vector<NodeId> seats_with_the_silent(const Charter& next, NodeId leaver) {
+  std::vector<NodeId> seats = next.coordinators;
+  std::erase_if(seats, [&](NodeId node) { return next.find_alive(node) == nullptr; });
+  for (const NodeId node : choose_coordinators(next, NodeSet().set(number_of(leaver)), NodeSet().set())) {
+    if (seats.size() < most_coordinators && std::ranges::count(seats, node) == 0) seats.push_back(node);
+  }
+  std::ranges::sort(seats);
+  return seats;
+}
+
 }  // namespace
 
 Coordinator::Coordinator(Context& context, CharterSync& charter_sync)
@@ -63,6 +73,7 @@ bool Coordinator::on(const Heartbeat& heartbeat, ViewNumber view, const Peer& fr
   if (view < watch_.first_view()) return false;
   former_terms_.note_view_of({from.node, heartbeat.since}, view);
   const bool granted = watch_.hear(from.node, heartbeat);
+  if (from.node == context_.here() && heartbeat.leaving && !leaving_since_) leaving_since_ = context_.now();
   if (!heartbeat.wants_answer) return true;
   const Duration lease = granted ? std::min(context_.timing().lease, mandate_.remaining()) : 0s;
   if (lease > 0s && !watch_.take_turn_to_answer(from.node, is_behind())) return true;
@@ -173,6 +184,8 @@ std::optional<Charter> Coordinator::next_charter() {
   bool wanted = watch_.regrets().any() || !mandate_.is_steady();
   wanted |= apply_verdicts(next);
   wanted |= apply_wishes(next);
+  const bool awaits_heir = lacks_heir(next);
+  if (!awaits_heir) wanted |= apply_own_leave(next);
   if (is_beside_stores_leader_) next.nearest_to_store = context_.here();
   wanted |= next.nearest_to_store != context_.charter.nearest_to_store;
   // Every view makes every node pass a barrier, so joiners gather for longer the larger the cluster is.
@@ -180,7 +193,13 @@ std::optional<Charter> Coordinator::next_charter() {
   if (wanted || context_.now() - view_seen_ >= context_.timing().heartbeat * size / max_node) {
     wanted |= apply_joins(next);
   }
-  apply_succession(next);
+  if (awaits_heir) {
+    RARE("a coordinator that leaves only silent nodes keeps its seat");
+    next.amend(context_.here()).member.draining = true;  // Or they would give their seats back to us.
+    next.appoint(seats_with_the_silent(next, context_.here()));
+  } else {
+    apply_succession(next);
+  }
   next.choose_lease();
   if (!wanted && next.term == term_) return std::nullopt;
   return next;
@@ -222,7 +241,7 @@ bool Coordinator::apply_wishes(Charter& next) const {
   bool changed = false;
   for (const auto& [node, watched] : watch_.members()) {
     // Neither can use its lease any more, so neither needs a vote.
-    if (watched.has_died || (watched.latest && watched.latest->leaving)) {
+    if (watched.has_died || (watched.is_leaving() && node != context_.here())) {
       next.amend(node).fate = watched.has_died ? Enrolment::Fate::daemon_died : Enrolment::Fate::left;
       next.amend(node).alive = false;
       changed = true;
@@ -258,6 +277,27 @@ bool Coordinator::apply_wishes(Charter& next) const {
     }
   }
   return changed;
+}
+
+// We are leaving, and no member that would remain has been heard since. They may be switched off for good, or
+// only cut off. So they get the vacant seats and we stay on record, and either side can go on without the
+// other.
+bool Coordinator::lacks_heir(const Charter& next) const {
+  if (!leaving_since_ || next.find_alive(context_.here()) == nullptr) return false;
+  bool would_any_remain = false;
+  for (const auto& [node, watched] : watch_.members()) {
+    if (node == context_.here() || next.find_alive(node) == nullptr) continue;
+    if (watched.latest && watched.granted_at > *leaving_since_) return false;
+    would_any_remain = true;
+  }
+  return would_any_remain;
+}
+
+bool Coordinator::apply_own_leave(Charter& next) const {
+  if (!leaving_since_) return false;
+  next.amend(context_.here()).fate = Enrolment::Fate::left;
+  next.amend(context_.here()).alive = false;
+  return true;
 }
 
 // A joiner needs as many coordinators as a lease does. If we hear fewer ourselves, we may be the one that is

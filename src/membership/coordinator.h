@@ -43,6 +43,8 @@ class Coordinator {
   std::optional<Charter> next_charter();
   bool apply_verdicts(Charter& next) const;
   bool apply_wishes(Charter& next) const;
+  bool lacks_heir(const Charter& next) const;
+  bool apply_own_leave(Charter& next) const;
   bool apply_joins(Charter& next) const;
   NodeSet suspects_to_unseat() const;
   void apply_succession(Charter& next) const;
@@ -65,7 +67,8 @@ class Coordinator {
   Instant seated_at_, view_seen_, store_checked_, last_tick_;
   Instant late_tick_ = Instant::min();
   std::optional<Instant> wanted_since_;  // A new view, without a break.
-  Instant calm_at_;                      // When nobody was last a suspect, or the term began.
+  std::optional<Instant> leaving_since_;
+  Instant calm_at_;       // When nobody was last a suspect, or the term began.
   Instant doubted_at_;    // When this view was last unsettled, or a member said that it had no data path.
   ViewNumber sound_ = 0;  // As in the charter, which takes it with the next view.
   bool is_beside_stores_leader_ = false;  // As found in this view.

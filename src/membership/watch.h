@@ -19,6 +19,8 @@ class Watch {
     Duration silence{};        // Counts only while this node runs,
     Duration held_against{};   // and this only while it also hears a majority of the coordinators.
     Duration without_store{};  // By its own account, while we had the store.
+
+    bool is_leaving() const { return latest && latest->leaving; }
   };
 
   explicit Watch(Context& context);

@@ -463,6 +463,35 @@ TEST_F(MembershipTest, AFarmStartsAgainWithoutTheWorkstationThatHadTheLastSeat) 
   EXPECT_TRUE(becomes_whole(5s));
 }
 
+TEST_F(MembershipTest, AFarmStartsAgainWithoutTheNodeThatFellSilentAsTheOthersLeft) {
+  const NodeId last{5};
+  form({});
+  fleet->on(last, [](Membership& membership) { membership.set_draining(true); });
+  fleet->run_for(5s);
+  fleet->crash(last);
+  for (const NodeId node : all_but(last))
+    fleet->on(node, [](Membership& membership) { membership.leave([] {}); });
+  fleet->run_for(2s);
+  for (const NodeId node : all_but(last)) fleet->crash(node);
+  for (const NodeId node : all_but(last)) fleet->start(node);
+  EXPECT_TRUE(becomes_whole(30s));
+}
+
+TEST_F(MembershipTest, ANodeThatWasCutOffAsTheOthersLeftGoesOnWithoutThem) {
+  const NodeId last{5};
+  form({});
+  fleet->on(last, [](Membership& membership) { membership.set_draining(true); });
+  fleet->run_for(5s);
+  fleet->split({last});
+  for (const NodeId node : all_but(last))
+    fleet->on(node, [](Membership& membership) { membership.leave([] {}); });
+  fleet->run_for(2s);
+  for (const NodeId node : all_but(last)) fleet->crash(node);
+  fleet->network().heal();
+  EXPECT_TRUE(
+      fleet->run_until([&] { return fleet->view().members.size() == 1 && fleet->holds_lease(last); }, 30s));
+}
+
 TEST_F(MembershipTest, TheLastCoordinatorReplacesTheOtherTwo) {
   form({.nodes = 7});
   const std::vector<NodeId> seats = coordinators();
