@@ -9,18 +9,22 @@ using balance::DrainProgress;
 
 // Streams do not refuse to move, so those that stay this long are taken to be stuck.
 constexpr Duration stream_patience = 5s;
+// The drain asks every 2 s at least, unless something else has held it up.
+constexpr Duration longest_gap = 3s;
 
 struct StreamDuty {
   Node& node;
   Streams& streams;
   std::vector<std::string> homes;
-  Instant changed;
+  Instant changed, asked;
 
-  DrainProgress operator()() {
+  DrainProgress step() {
+    const Instant now = node.timers().now();
     streams.evacuate([this] { return node.balance().placer().next_peer(); });
     const std::vector<std::string> before = std::exchange(homes, streams.homes_here());
-    if (homes != before) changed = node.timers().now();
-    if (homes.empty() || node.timers().now() - changed > stream_patience) return {.stuck = homes};
+    // Other streams can have the same names, so only time in which they were watched counts against them.
+    if (now - std::exchange(asked, now) > longest_gap || homes != before) changed = now;
+    if (homes.empty() || now - changed > stream_patience) return {.stuck = homes};
     return {.waiting_for = fmt::format("{} streams to move", homes.size())};
   }
 };
@@ -29,7 +33,11 @@ struct StreamDuty {
 
 void add_drain_duties(Node& node, Streams& streams, const Ledger& ledger, const JobService& jobs) {
   balance::Drain& drain = node.balance().drain();
-  drain.add_duty(StreamDuty{node, streams});
+  const auto stream_duty = std::make_shared<StreamDuty>(StreamDuty{node, streams});
+  drain.add_duty([stream_duty] { return stream_duty->step(); });
+  node.roster().on_change([&node, stream_duty](const ViewChange&) {
+    if (!node.roster().is_draining(node.roster().here())) stream_duty->homes.clear();
+  });
   drain.add_duty([&]() -> DrainProgress {
     if (jobs.is_idle()) return {};
     if (node.balance().placer().next_peer() == no_node)
