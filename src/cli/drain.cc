@@ -76,6 +76,17 @@ int drain_together(const std::string& name, const std::vector<NodeRow>& nodes, b
   return worst;
 }
 
+// A node that did not leave in good order may come back at any moment, and would be open to work.
+int check_absentees(const std::string& name, const std::vector<NodeRow>& nodes) {
+  const auto absent = std::ranges::find_if(
+      nodes, [](const NodeRow& row) { return !client::is_in_view(row) && row.why != "it left"; });
+  if (absent == nodes.end()) return success;
+  return complain(
+      try_again, fmt::format("{} is empty, but its node {} is out ({}), and would take work if it came back. "
+                             "Drain again once it has, or make sure that its daemon stays stopped",
+                             name, number_of(absent->node), printable(absent->why)));
+}
+
 // A node that has started meanwhile is open to work, and may have taken what its neighbours could not send
 // away.
 int drain_machine(const std::string& name, bool draining, double timeout, bool outwaits) {
@@ -90,7 +101,7 @@ int drain_machine(const std::string& name, bool draining, double timeout, bool o
     for (const NodeRow& row : *nodes) {
       if (client::is_in_view(row)) emptied.insert({row.node, row.since});
     }
-    if (!is_first && emptied.size() == known) return success;
+    if (!is_first && emptied.size() == known) return check_absentees(name, *nodes);
     const int status =
         drain_together(name, *nodes, draining, timeout - (Clock::now() - began) / 1.0s, outwaits);
     if (status != success || !draining) return status;
