@@ -100,6 +100,14 @@ std::shared_ptr<AgentLink> Agents::find(JobId job) const {
   return found == links_.end() || found->second->loss() ? nullptr : found->second;
 }
 
+bool Agents::has_room_for(const Job& job) const {
+  if (std::cmp_less(links_.size(), limits_.agents) || links_.contains(job.id)) return true;
+  const auto is_in_the_way = [&](const auto& entry) {
+    return entry.second->job().uid == job.uid && !is_idle(entry.second);
+  };
+  return std::cmp_less(std::ranges::count_if(links_, is_in_the_way), limits_.agents);
+}
+
 OrErrno<void> Agents::make_room(Uid user) {
   const auto is_users = [user](const auto& entry) { return entry.second->job().uid == user; };
   if (std::cmp_less(std::ranges::count_if(links_, is_users), limits_.agents)) return {};

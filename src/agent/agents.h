@@ -82,6 +82,7 @@ class Agents {
   OrErrno<std::shared_ptr<AgentLink>> of(const Job& job);
 
   std::shared_ptr<AgentLink> find(JobId job) const;  // Null if the job has none here now.
+  bool has_room_for(const Job& job) const;           // Whether its user's limit would let it have one now.
 
   // `handler(AgentLink&, Message)` runs in a turn of the node.
   template <class Message, class Handler>

@@ -223,6 +223,13 @@ bool Shell::finish() {
   return true;
 }
 
+// It would end at its next use of a file, so it is better left where it is.
+Pproc::Freeze Shell::prepare() {
+  const auto& can_use_files = services_.options.can_use_files;
+  if (!can_use_files || can_use_files(self_->job())) return {};
+  return {Freeze::State::refused, "its user has too many jobs using files or programs on the other node"};
+}
+
 Pproc::Freeze Shell::freeze(NodeId /*to*/) {
   if (!has_output_in_flight()) end_stopping();
   if (has_small_surroundings(state_, awaits_room())) {

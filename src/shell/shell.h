@@ -29,6 +29,7 @@ class Shell : public Pproc {
   bool finish() override;
   Freeze freeze(NodeId to) override;
   void thaw() override { long_look_ = LongLook::none; }
+  Freeze prepare() override;
   bool takes_long_steps() const override;
   void save(Writer& image, NodeId to) override;
 
