@@ -101,6 +101,7 @@ int main(int argc, char** argv) {
   if (argc == 1 && argv[0] == vproc::agent::spawner_name) vproc::run_spawner(argv[0]);
   if (argc == 1 && argv[0] == vproc::obituary::watcher_name) vproc::obituary::run_watcher();
 
+  vproc::Reloader::hold_signal();
   constexpr int usage_error = 2;
   std::string path;
   // `--replace-coordinators` thaws a farm that is frozen because all its coordinators are lost. It is off

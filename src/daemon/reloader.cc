@@ -17,6 +17,13 @@ void on_signal(int signal) {
   tell_loop(signal);
 }
 
+void mask_signal(int how) {
+  sigset_t only;
+  sigemptyset(&only);
+  sigaddset(&only, SIGHUP);
+  pthread_sigmask(how, &only, nullptr);
+}
+
 net::Outcome<Reloaded> read_all(const std::filesystem::path& path) {
   const auto config =
       net::read_file(path).and_then([&](const auto& text) { return parse_config(text, path); });
@@ -30,6 +37,8 @@ net::Outcome<Reloaded> read_all(const std::filesystem::path& path) {
 
 }  // namespace
 
+void Reloader::hold_signal() { mask_signal(SIG_BLOCK); }
+
 Reloader::Reloader(boost::asio::io_context& loop, std::filesystem::path config, Apply apply)
     : loop_(loop), config_(std::move(config)), apply_(std::move(apply)), signals_(loop, SIGHUP) {
   struct sigaction action {};
@@ -37,6 +46,7 @@ Reloader::Reloader(boost::asio::io_context& loop, std::filesystem::path config, 
   tell_loop = std::exchange(action.sa_handler, on_signal);
   sigaction(SIGHUP, &action, nullptr);
   await_signal();
+  mask_signal(SIG_UNBLOCK);
 }
 
 bool Reloader::is_under_way() const { return is_asked_for || reader_.joinable(); }

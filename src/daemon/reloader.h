@@ -22,6 +22,9 @@ struct Reloaded {
 class Reloader {
  public:
   using Apply = std::function<void(net::Outcome<Reloaded>)>;
+  // Keeps a SIGHUP that comes before there is a Reloader, which would otherwise end the daemon.
+  static void hold_signal();
+
   Reloader(boost::asio::io_context& loop, std::filesystem::path config, Apply apply);
 
   bool is_under_way() const;  // From the moment of the signal.

@@ -74,9 +74,10 @@ void become(Server server, const Folder& folder, const Fd& locks, std::vector<st
   // A node that writes to many others should finish before any of them takes its processor.
   const sched_param no_priority{};
   if (server.is_node()) ::sched_setscheduler(0, SCHED_BATCH, &no_priority);
-  sigset_t none;
-  ::sigemptyset(&none);
-  ::sigprocmask(SIG_SETMASK, &none, nullptr);
+  sigset_t held;
+  ::sigemptyset(&held);
+  if (server.is_node()) ::sigaddset(&held, SIGHUP);  // Until it can reload.
+  ::sigprocmask(SIG_SETMASK, &held, nullptr);
   ::close_range(3, ~0U, CLOSE_RANGE_CLOEXEC);
   const Fd input(::open("/dev/null", O_RDONLY | O_CLOEXEC));
   const Fd log(::open(folder.log_of(server).c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
