@@ -61,9 +61,9 @@ void LostJobs::on_settled() {
     watch(record);
     if (!record.status) look_for_leader(job);
     if (record.kill_after) listeners_.kill_owed(record);
-    if (!record.client.is_detached() && !record.background && !context_.roster.is_alive(record.client.node)) {
+    const bool depends_on_client = !record.background || record.client.has_stopped_job;
+    if (depends_on_client && !record.client.is_detached() && !context_.roster.is_alive(record.client.node))
       await_client(record);
-    }
   }
   if (!empty_.empty() || !leaderless_.empty()) inquest_timer_.set_within(inquest_delay);
 }
