@@ -6,6 +6,10 @@
 
 **Cause.** A count lives on the node where the need ran and in the coordinators' memory. The sum is stored only every 10 s, and listings are answered from memory.
 
-**Still open.** Counting at the parent's node, as for [room-72](room-72.md), would mend most of it. A listing would also have to wait until the sum that it tells of is stored. No fix has been tried.
+**Fix.** Each node now also reports to the job's origin, which adds the counts up as a coordinator does. After a loss and at the job's end it writes them 3 s later than the first coordinator would, if nobody has.
+The case is `finished-job-keeps-its-counts-though-all-coordinators-die`. It costs a fourth copy of each report, unless the origin is a coordinator.
 
-`finished-job-keeps-its-counts-though-all-coordinators-die` shows it, and is expected to fail.
+**Still open.** That attempt fails if the origin dies too, as `finished-job-keeps-its-counts-though-its-origin-dies-with-all-coordinators` shows. And for those 3 s a listing has the old counts.
+Any number of copies in memory can die together. Only etcd cannot, so a parent's `wait` would have to wait for a write there, and processes are promised to run on while etcd is out.
+
+A user sees: if all the coordinators die together with the node on which a job was started, its `done` and `failed` can fall back to what they were up to 10 s before, with no notice.

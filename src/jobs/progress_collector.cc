@@ -110,7 +110,11 @@ void Summary::apply_to(JobRecord& record) const {
 }
 
 Collector::Collector(Roster& roster, Timers& timers, Post& post, Ledger& ledger)
-    : roster_(roster), timers_(timers), post_(post), ledger_(ledger) {
+    : roster_(roster),
+      timers_(timers),
+      post_(post),
+      ledger_(ledger),
+      has_seat_(std::ranges::count(roster.view().coordinators, roster.here()) != 0) {
   post.on<Report>([this](Incarnation from, const Report& report) { on(from, report); });
   post.on<Ask>([this](Incarnation from, const Ask& ask) {
     Reply reply{ask.token};
@@ -123,16 +127,17 @@ Collector::Collector(Roster& roster, Timers& timers, Post& post, Ledger& ledger)
   roster.on_change([this](const ViewChange&) { on_view_change(); });
 }
 
-std::optional<std::size_t> Collector::rank() const {
+std::optional<std::size_t> Collector::rank(JobId job) const {
   const std::vector<NodeId>& coordinators = roster_.view().coordinators;
   const auto place = std::ranges::find(coordinators, roster_.here());
-  if (place == coordinators.end()) return std::nullopt;
+  if (place == coordinators.end() && leader_of(job).origin() != roster_.here()) return std::nullopt;
   return place - coordinators.begin();
 }
 
 void Collector::on(Incarnation from, const Report& report) {
   Entry& entry = enter(report.job);
   Share& share = entry.shares[from];
+  if (report.is_whole) entry.stale.erase(from);
   share.tally = report.share.tally;
   share.activity = report.share.activity;
   share.idlers = report.share.idlers;
@@ -148,6 +153,7 @@ Collector::Entry& Collector::enter(JobId job) {
   const auto [found, is_new] = jobs_.try_emplace(job);
   Entry& entry = found->second;
   if (!is_new) return entry;
+  entry.job = job;
   entry.saving.emplace(timers_, [this, job] { save(job); });
   entry.forgetting.emplace(timers_, [this, job] { forget(job); });
   ledger_.await_end(job, [this, &entry](const Result<JobRecord>&) {
@@ -159,19 +165,24 @@ Collector::Entry& Collector::enter(JobId job) {
 }
 
 void Collector::on_view_change() {
+  const bool had_seat =
+      std::exchange(has_seat_, std::ranges::count(roster_.view().coordinators, roster_.here()) != 0);
   for (auto& [job, entry] : jobs_) {
+    const bool was_told_all = had_seat || leader_of(job).origin() == roster_.here();
     std::vector<Incarnation> dead;
     for (const auto& [node, share] : entry.shares) {
+      if (!was_told_all) entry.stale.insert(node);
       if (!roster_.is_alive(node)) dead.push_back(node);
     }
     for (const Incarnation node : dead) bury(entry, node);
   }
 }
 
-// A node that is a coordinator no longer has had no reports since, so what it holds is out of date.
+// A node that has lost its seat has had no reports since, so what it holds is out of date, even if this view
+// gives it a seat again.
 void Collector::bury(Entry& entry, Incarnation node) {
   const Share share = std::move(entry.shares.extract(node).mapped());
-  if (!rank()) return;
+  if (entry.stale.erase(node) != 0 || !rank(entry.job)) return;
   Summary::Departed& departed = entry.departed[node] = {share.tally};
   for (const auto& running : share.running) {
     const auto has_it = [&](const auto& other) { return other.second.running.contains(running.first); };
@@ -199,7 +210,7 @@ Summary Collector::summarize(const Entry& entry, bool with_failures) {
 
 // The others step in for the first coordinator only where that matters: after a loss, and at the end.
 void Collector::save_within(Entry& entry, Duration delay) const {
-  const std::optional<std::size_t> place = rank();
+  const std::optional<std::size_t> place = rank(entry.job);
   if (!place || (*place != 0 && !entry.has_ended && !entry.has_unsaved_loss)) return;
   entry.saving->set_within(delay + static_cast<int>(*place) * deference);
 }

@@ -37,7 +37,9 @@ class Collector {
   struct Ask;
   struct Reply;
   struct Entry {
+    JobId job;
     std::map<Incarnation, Share> shares;  // Their failures are below.
+    std::set<Incarnation> stale;          // Their shares may lack what was reported while we had no seat.
     std::map<Incarnation, Summary::Departed> departed;
     FailedNeeds failures;
     bool has_ended = false;
@@ -58,12 +60,14 @@ class Collector {
   void save(JobId job);
   void forget(JobId job);
   void answer(std::uint64_t token, const Summaries* summaries);
-  std::optional<std::size_t> rank() const;  // Among the coordinators.
+  std::optional<std::size_t> rank(
+      JobId job) const;  // Among the coordinators. The job's origin comes after them.
 
   Roster& roster_;
   Timers& timers_;
   Post& post_;
   Ledger& ledger_;
+  bool has_seat_;
   std::map<JobId, Entry> jobs_;
   std::map<std::uint64_t, Asker> askers_;
   std::uint64_t last_token_ = 0;

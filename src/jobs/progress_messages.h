@@ -1,5 +1,6 @@
 // How jobs' progress is gathered. Each node keeps its own tally of each job, and tells every coordinator of
 // changes. The coordinators add the tallies up in memory, and now and then write the sum on the job's record.
+// The job's origin is told too, and writes what would be lost if all the coordinators died together.
 // A tally is cumulative, so nothing is counted twice whoever is told again.
 #pragma once
 

@@ -173,6 +173,9 @@ void Reporter::send(JobId job, Entry& entry) {
   report.job = job;
   for (const Incarnation coordinator : coordinators_)
     post_.send(coordinator, report, Urgency::prompt, Bearing::none());
+  const NodeId origin = leader_of(job).origin();
+  if (roster_.is_up(origin) && !coordinators_.contains(roster_.incarnation_of(origin)))
+    post_.send(origin, report, Urgency::prompt, Bearing::none());
 }
 
 void Reporter::greet_new_coordinators() {
