@@ -54,7 +54,7 @@ To admit a limit does not mend it, so this page says what became of each.
 | K41 | Opening a sibling's FIFO waited for ever. | **Mended** in [files-19](bugs/files-19.md): `fifo-of-a-running-frame-can-be-opened`. Programs that are tied to two machines are the **known issue** files-19. |
 | K42 | A dead owner's robust mutex was not handed on. | The **known issue** [programs-17](bugs/programs-17.md). |
 | K43 | A node kept 45 idle agents. | **No bug** of vproc's. The test's false clock had stopped the daemon's timers, which [checks-10](bugs/checks-10.md) mends. |
-| K44 | Nodes with no data path hung the farm. | **Mended** for idle and switched-off nodes in [membership-7](bugs/membership-7.md): `ctrl-c-returns-beside-a-machine-of-three-nodes-without-tcp`. Busy ones are the **known issue** membership-7. That a node two relays away is removed is the **known issue** [membership-300](bugs/membership-300.md). A box that acknowledges TCP and drops it was **not staged**. |
+| K44 | Nodes with no data path hung the farm. | **Mended** for idle and switched-off nodes in [membership-7](bugs/membership-7.md): `ctrl-c-returns-beside-a-machine-of-three-nodes-without-tcp`. Busy ones are the **known issue** membership-7. That a node three relays away is removed is the **known issue** [membership-300](bugs/membership-300.md). A box that acknowledges TCP and drops it was **not staged**. |
 | K45 | A stalled page or folder held up a job's other programs. | It **still shows** for a page that is evicted during a write to a conduit, in three runs of three, which is the **known issue** [streams-237](bugs/streams-237.md). A page that was absent beforehand held up nobody. The stall in an exec, and stalls in over a hundred folders, were **not staged**. |
 | K46 | Overlapping faults starved whatever needs a settled view. | **Mended** for Ctrl-C and a job's end in [core-14](bugs/core-14.md): `ctrl-c-returns-while-other-machines-fail`. Listings and room still wait, which that entry holds to be **no bug**, since it costs only time. |
 | K47 | A job waited for a stopped client, and Ctrl-Z did not always give a prompt. | SIGKILL is **mended** in [core-12](bugs/core-12.md), and the job now says that it waits ([core-19](bugs/core-19.md)). It **still shows** that a pipeline holds up a neighbour's exit until the client runs again, which costs only time, and that Ctrl-Z cannot stop a command that waits for a FIFO, as in dash. The frozen program, and Ctrl-Z while etcd is away, were **not staged**. |

@@ -54,7 +54,7 @@ A machine of three nodes went in 7.8 to 8.1 s.
 
 ## What is left
 
-- A path is at most one relay long. A node that could be reached only through two is removed, if most witnesses fail.
+- A path is at most [two relays long](bugs/membership-300.md). A node that could be reached only through three is removed, if most witnesses fail.
 - A box that acknowledges TCP and then drops it looks like a busy node, for ever.
 - A node is removed if its path heals too shortly before the verdict to be proved. [An earlier healing saves it](faults-found.md#a-node-that-was-removed-long-after-its-path-had-healed).
 - A node that was removed and then switched off counted towards the tenth until it returned. [That is mended](bugs/membership-7.md).

@@ -1,10 +1,14 @@
 # membership-300: a node that is two relays away is removed
 
-The contract says that a node "is routed round if any path works". A path has at most one relay (K44), so a machine that has TCP only with one that has it only with a third loses its work.
+The contract says that a node "is routed round if any path works". A path had at most one relay (K44), so a machine that had TCP only with one that had it only with a third lost its work.
 
 **Found by** staging the limits that the documents admit.
 
-**Still open.** `node-two-relays-away-keeps-its-work` shows it. The contract's condition for removal holds too, since full-size probes fail with most of several nodes that reach each other.
-Longer paths would need each node to know the others' links, and not only its own: see [data paths](../data-paths.md). That has not been tried.
+**Fix.** A relay whose own connection to the peer is blocked now passes a probe on through a second relay (`Links::lengthen_way`), and the answer shows the prober that way. The case is `node-two-relays-away-keeps-its-work`.
 
-A user sees: a node whose data can reach the others only through two relays is removed, and its processes are killed by node failure.
+**Cost.** While a node has no data path, each relay that is tried sends up to ten more probes, at most four times a second. No message has changed.
+
+**Still open.** That attempt fails at three relays, as `node-three-relays-away-keeps-its-work` shows, since a packet names at most two. Each further relay would multiply the probes by ten, and must be found in the same 3.5 s.
+The contract's condition for removal holds too, since full-size probes fail with most of several nodes that reach each other.
+
+A user sees: a node whose data can reach the others only through three relays or more is removed, and its processes are killed by node failure.

@@ -32,6 +32,6 @@ At first a node that had started meanwhile was given frames too, which then hung
 **Still open.** All else that needs a settled view still waits until the network is mended or those daemons are stopped: listings give 75, no need moves, and no counted thing is granted, since those nodes may hold it.
 `licence-is-granted-beside-a-busy-machine-without-tcp` shows it. No room at all is granted if the matcher is on one of those nodes, as `Unsettled.CoresAreGrantedThoughTheMatcherHasNoDataPath` shows. It would have to give up its seat, which has not been tried.
 A job also waits if it had a process on the one node that was removed, since that node may have passed it to one of those that cannot be asked.
-A box that acknowledges TCP and drops it still looks like a busy node, which must not be removed; and a node that is two relays away is still removed (K44).
+A box that acknowledges TCP and drops it still looks like a busy node, which must not be removed; and a node that is three relays away is still removed ([membership-300](membership-300.md)).
 
 A user sees: if more busy nodes lose their data path at once than one or a tenth of the farm, listings give 75 and no `need` for a licence is granted, nor any other if the last coordinator is among them, until the network is mended or those daemons are stopped.

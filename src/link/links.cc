@@ -15,6 +15,7 @@ namespace {
 constexpr std::size_t most_held = 32 << 20;  // Beyond it packets are dropped, and so sent again later.
 constexpr std::size_t small_piece = 2 << 10;
 constexpr std::uint32_t patient_probes = 9;  // They take about 10 s.
+constexpr Duration search_pause = 250ms;
 
 struct Piece {
   PacketKind kind;
@@ -351,9 +352,30 @@ void Links::pass_on(const PacketHeader& header, std::string_view packet) {
   ++counters_.relayed;
   outgoing_.push(next, packet);
   if (header.kind != PacketKind::probe || !hooks_.is_blocked(next)) return;
+  if (header.way == Way{roster_.here()} && header.sequence > single_detours) lengthen_way(header, packet);
   const Way back{header.way.first == roster_.here() ? no_node : header.way.first};
   if (is_open(back))
     outgoing_.push({PacketKind::blocked, header.to, header.from, back, roster_.view().number}, {});
+}
+
+// We cannot pass this probe on, but may reach a node that can. Its answer then shows the prober that way. Our
+// own search is rationed, since all the callers of a node with no data path at all would ask for one.
+void Links::lengthen_way(PacketHeader probe, std::string_view packet) {
+  Peer& target = peer_at(probe.to.node);
+  std::vector<Way> onward{target.detour};
+  if (timers_.now() >= next_search_) {
+    next_search_ = timers_.now() + search_pause;
+    std::ranges::copy(choose_detours(roster_, probe.to.node, probe.sequence), std::back_inserter(onward));
+  }
+  Reader in(packet);
+  in.take<PacketHeader>();
+  for (const Way way : onward) {
+    if (way.is_direct() || way.second != no_node || way.first == probe.from.node || !is_open(way)) continue;
+    RARE("link: a probe is given a second relay");
+    probe.way.second = way.first;
+    std::string bytes = encode(probe);
+    outgoing_.push(way.first, bytes.append(in.rest()));
+  }
 }
 
 void Links::release_held() {

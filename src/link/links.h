@@ -107,6 +107,7 @@ class Links {
   std::vector<Way> detours_to(const Peer& peer, std::size_t attempt) const;
 
   void pass_on(const PacketHeader& header, std::string_view packet);
+  void lengthen_way(PacketHeader probe, std::string_view packet);
   void take_piece(Peer& peer, const PacketHeader& header, std::string_view piece);
   void accept(Peer& peer, PacketKind kind, std::string_view piece);
   void acknowledge(Peer& peer);
@@ -119,6 +120,7 @@ class Links {
   std::vector<std::unique_ptr<Peer>> peers_;  // By node; only live incarnations that we have talked to.
   PacketQueue held_, outgoing_;
   LinkCounters counters_;
+  Instant next_search_{};  // For a second relay.
 };
 
 }  // namespace vproc
