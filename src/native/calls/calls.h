@@ -186,6 +186,7 @@ Task socket_option(Syscall& call);
 Task use_socket(Syscall& call);
 
 // logs.cc
+Task skip(Syscall& call);                           // Others can be injected only once a call has returned.
 Task gather_log(Syscall& call, int fd, int flags);  // For a call that has returned.
 Task begin_to_append(Syscall& call);  // For an fcntl that may set O_APPEND on a real descriptor.
 // Whether the call's real descriptor appends to a log that has had its keeper elsewhere.

@@ -180,6 +180,23 @@ Task reopen_or_go_home(Syscall& call, Stream file, int index, int error, std::st
   if (!call.is_answered()) co_await go_home(call, file, error, what);
 }
 
+// For a path that does not fit below the stack. The program's own filter might kill it for these calls.
+Task run_on_long_path(Syscall& call, int path_index, std::string path) {
+  if (call.process.traits.has_own_filter) co_return;
+  co_await skip(call);
+  const std::size_t size = path.size() + 1;
+  auto map = RemoteCall::to(SYS_mmap, 0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  co_await call.inject(map);
+  if (map.result < 0) co_return call.fail(ENOMEM);
+  auto use = RemoteCall::to(call.number(), call.arg(0), call.arg(1), call.arg(2), call.arg(3), call.arg(4));
+  use.arguments.at(path_index) = map.result;
+  use.result = -ENOMEM;
+  if (call.tracee.write(map.result, path)) co_await call.inject(use);
+  auto unmap = RemoteCall::to(SYS_munmap, map.result, size);
+  co_await call.inject(unmap);
+  call.answer(use.result);
+}
+
 // Makes the call on the far file's own path, if that leads to it here. Otherwise it may answer nothing.
 Task run_on_own_path(Syscall& call, Stream file, OpenFileStatus found, int path_index, bool writes) {
   // Or the home's machine might store its older bytes over ours.
@@ -192,7 +209,8 @@ Task run_on_own_path(Syscall& call, Stream file, OpenFileStatus found, int path_
   }
   co_await identify(call, found);
   std::array<char, 88> path{};
-  if (found.file.inode == 0 || found.path.size() >= path.size()) co_return;
+  if (found.file.inode == 0) co_return;
+  if (found.path.size() >= path.size()) co_return co_await run_on_long_path(call, path_index, found.path);
   found.path.copy(path.data(), path.size());
   call.rewritten.set_arg(path_index, call.stash(path));
   co_await call.run();

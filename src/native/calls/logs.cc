@@ -288,13 +288,12 @@ Task gather(Syscall& call, int fd, int flags, Opening opening) {
   if (!is_done) tell_of_risk(call, fd);
 }
 
-// Others can be injected only once a call has returned.
+}  // namespace
+
 Task skip(Syscall& call) {
   call.rewrite(RemoteCall::to(SYS_getuid));
   co_await call.run();
 }
-
-}  // namespace
 
 Task gather_log(Syscall& call, int fd, int flags) { return gather(call, fd, flags, Opening::own); }
 

@@ -24,5 +24,10 @@ os.utime("/dev/stdout", (5, 5))
 assert call(FCHOWNAT, 1, b"", 7, 8, AT_EMPTY_PATH) == 0
 END
 cluster 2
-try job 30 env VP_NODE=1 vp run --place here -c "(migrate $(either 2 1); exec python3 frame.py) >out && stat -c '%a %Y %u:%g' out"
-expect 0 '640 5 7:8'
+folder=$(printf 'long-name-of-a-folder/%.0s' 1 2 3 4 5)
+mkdir -p "$folder"
+cp frame.py "$folder"
+for place in . "$folder"; do
+	try job 30 env VP_NODE=1 vp run --place here -c "cd $place; (migrate $(either 2 1); exec python3 frame.py) >out && stat -c '%a %Y %u:%g' out"
+	expect 0 '640 5 7:8'
+done
