@@ -59,6 +59,9 @@ class Trials(Nemesis):
     def plot_all_who_know(self, draw):
         return [(0, self.kill_all_who_know, {})]
 
+    def plot_former_coordinators(self, draw):
+        return [(0, self.reseat_coordinators, {})]
+
     def add_canaries(self, draw):
         """A signal can be timed only if the node of its job's client is known."""
         self.world.lingering.append(self.world.thread(canaries, self.world, draw, "stay", self.world.place(draw, 0, 1)))
@@ -196,6 +199,26 @@ class Trials(Nemesis):
             stall.join()
             for node in nodes:
                 self.farm.restart(node, "--no-wait")
+
+    def reseat_coordinators(self, draw):
+        """The coordinators give up their seats in a drain, and get them back as their successors die. Jobs count needs throughout."""
+        jobs = [Job(self.world, draw, "tally", "more", files={"more": ""}) for _ in range(4)]
+        end = now() + PATIENCE_SECONDS
+        for job in jobs:
+            job.until(lambda: job.reaped, max(0, end - now()))
+        for node in self.seats(draw):
+            with self.fault("drain", drained=[node]):
+                self.world.ask(draw, "drain", "--timeout", 2, node)
+                self.world.insist(draw, "undrain", node)
+        time.sleep(3)
+        for node in self.seats(draw):
+            with self.fault("sigkill", out=[node], doomed=[node], crashed=[node]):
+                self.farm.send([self.farm.pid_of(node)], signal.SIGKILL)
+                time.sleep(2)
+                self.farm.restart(node)
+        for job in jobs:
+            (job.folder / "more").unlink()
+        self.finish_later(*jobs)
 
     def keep_drained(self, draw):
         """Nodes are tried until one can be emptied. It is left so for a few seconds of other people's launches and moves."""
