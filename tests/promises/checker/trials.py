@@ -1,4 +1,5 @@
 """Faults that last until work which has no share in them has been served, or has waited so long that only the repair could serve it."""
+import contextlib
 import itertools
 import os
 import shutil
@@ -211,11 +212,14 @@ class Trials(Nemesis):
                 self.world.ask(draw, "drain", "--timeout", 2, node)
                 self.world.insist(draw, "undrain", node)
         time.sleep(3)
-        for node in self.seats(draw):
-            with self.fault("sigkill", out=[node], doomed=[node], crashed=[node]):
-                self.farm.send([self.farm.pid_of(node)], signal.SIGKILL)
-                time.sleep(2)
-                self.farm.restart(node)
+        successors = sorted(self.seats(draw), reverse=True)  # The lowest dies last, when its heir is likeliest to write the records.
+        with contextlib.ExitStack() as faults:
+            for node, pid in [(node, self.farm.pid_of(node)) for node in successors]:
+                faults.enter_context(self.fault("sigkill", out=[node], doomed=[node], crashed=[node]))
+                self.farm.send([pid], signal.SIGKILL)
+                time.sleep(1.5)
+            for node in successors:
+                self.farm.restart(node, "--no-wait")
         for job in jobs:
             (job.folder / "more").unlink()
         self.finish_later(*jobs)
