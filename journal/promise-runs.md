@@ -343,3 +343,32 @@ Neither run lost confirmed data, apart from the counts of room-408. **Two breach
 - *The log.* `log-9265`, of 4,000 lines, had lost its first process and had not ended after 114 s. We suspect a slow log, as in seed 810102.
 - *The Ctrl-Z.* In call 1315, `vp shell` gave no prompt after a Ctrl-Z. A real `sh` was still sleeping, while its child, which had not yet begun another program, was stopped.
   That looks like a stop between `vfork` and `exec`, which holds the parent on Linux too, but we have not shown it. It was staged later, and is [programs-580](bugs/programs-580.md).
+
+## On ccae3505
+
+These were run by an eighth person who wrote none of the fixes, on four cores of a machine whose load average was 80 to 120. All were on ccae3505.
+The three full runs had `--workers 400`, and the first two are from before the additions below.
+
+| Seed | Options | Faults | Jobs | Result |
+|---|---|---|---|---|
+| 910101 | Machines, 7x2, `--seconds 60` | 56 | 3,184 | **P18** (membership-7), **P33** (the ticket below), **P90** (the late word below), **P99** (the attachment below), **P106** (promises-1 and streams-73) **and P133** (room-408) **broke.** It is **also void,** since `watchers_miss_no_death_unawares` saw nothing |
+| 910102 | One machine, 18 nodes, `--seconds 45` | 37 | 1,918 | It is valid. **P133 broke** (room-408) |
+| 910103 | Machines, 6x3, `--seconds 45` | 68 | 3,447 | **P6** (room-203), **P18** (membership-7), **P41** (membership-3), **P106** (promises-1 four times, and streams-110) **and P133** (room-408, twice) **broke.** It is **also void,** since `watchers_miss_no_death_unawares` and `jobs_end_through_a_stall` saw nothing |
+| 910110 | One machine, 4 nodes; only the new client and plot | 6 | 16 | P7 and P95 broke through a mistake in the new script, which named a grandchild as a child |
+| 910111 | The same, with that mended | 6 | 14 | **P6 broke** (room-203) |
+| 910112 | Machines, 7x2; only `relay`, `tally` and the new plot | 18 | 60 | **P6 broke** (room-203) |
+| 910113, 910114 | Machines, 7x2; only `tally` and the new plot | 12 each | 16, 17 | Nothing broke. The plot did not yet reach its bug |
+| 910115, 910116 | The same, with the plot as it is now | 12 each | 17, 15 | **P133 broke** ([room-566](bugs/room-566.md)), in 7 jobs of 27 |
+| 910117, 910118 | The same, with the plot's drains left out | 9 each | 20, 21 | Nothing broke |
+
+No run lost confirmed data, apart from the counts. Breaches were matched to known bugs by their symptoms and their faults. From seed 910111 on, the short runs shared their cores in pairs.
+
+**What was added.** A client sends signals to a frame under `need --retry` by its PID and by its group, so **every run breaks P6 for as long as room-203 is open.** That has a judge of its own, and hides no other breach of P6.
+A new plot drains the coordinators under jobs that count needs, and then kills their successors, so that they get their seats back. Up to seed 910114 it restarted each successor before it killed the next.
+`check --selftest` plants 134 errors for the 90 judges, and its new record is that of seed 910111.
+
+**Two breaches of seed 910101 were not on the list,** and each was then staged on ccae3505 with a control that passes.
+- *The attachment.* `vp attach` was begun while etcd had no majority. Both clients were served until etcd was back, and 41 lines went to both, all from frames that were moved meanwhile. No node was stalled, so it is not clients-268.
+- *The ticket.* A ticket was fetched while a node was down, and was then revoked. With `VP_NODE` naming that node, `vp` gave 75 and said that the node was not running, although it was up. That is what was left of promises-42.
+
+**Not settled.** In call 4382 of seed 910101, `vp run` said what it was waiting for 2.2 s after a Ctrl-C, with no fault. A `vp nodes` took 1.6 s at that time, so we suspect a want of processors.
