@@ -28,9 +28,12 @@ At first a folder that had been moved further than into a neighbour was taken fo
 status 0. A node now goes on to look through 2,000 more folders of that volume, the nearest first. That costs as many listings, once for each shell
 that comes to a node after its folder has gone. Test: `program-on-another-node-finds-a-folder-that-was-moved-far`.
 
-**Still open.** Beyond that search, a move cannot be told from a removal: opening a folder by its handle takes a privilege that a job's agent lacks.
-To refuse the program instead would bring back shell-11 for every script that removes its folder and runs a program later or elsewhere. Also, a
-program gets its folder as a path, so a rename in the moment before it starts can mislead it.
+Since [shell-240](shell-240.md), a shell that has run a program takes its folder's present path along to other nodes, so a script's own `mv` may go any distance.
 Test: `program-on-another-node-finds-a-folder-that-was-moved-into-a-large-archive`.
 
-A user sees: if a job's folder is moved deep into a large tree, programs that then start on a node that has not used it find it empty.
+**Still open.** That does not help a shell that has already left. Beyond that search, a move cannot be told from a removal: opening a folder by its handle takes a privilege that a job's agent lacks.
+To refuse the program instead would bring back shell-11 for every script that removes its folder and runs a program later or elsewhere. Also, a
+program gets its folder as a path, so a rename in the moment before it starts can mislead it.
+Test: `program-finds-a-folder-that-somebody-else-moved-into-a-large-archive`.
+
+A user sees: if somebody else moves a job's folder deep into a large tree, programs that then start on a node that has not used it find it empty.

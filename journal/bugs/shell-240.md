@@ -4,14 +4,19 @@ A script's folder was renamed to `published`, and a new one took its name. A com
 
 **Found by** a review of the differences from Linux that the documents admitted.
 
-A node finds a shell's folder by its inode ([shell-1](shell-1.md)). On FUSE it goes by the path, since a server such as sshfs numbers inodes afresh for each mount.
+**Cause.** A node finds a shell's folder by its inode ([shell-1](shell-1.md)). On FUSE it went by the path, since a server such as sshfs numbers inodes afresh for each mount.
 
-**Still open.** Three ways were considered, and none was built.
+**Fix,** in two parts.
 
-- To trust the numbers where they are the server's own, as Gluster's are. Nothing says whether they are the same on every machine, and with no time of birth a removed folder's number would lead the script into a stranger.
-- To have the shell ask for its folder's present path before each fork. That shows only a rename that was made on its own machine, and a stalled mount would then hold up forks that need no file.
-- To keep such a shell and its children on their node. No shot on such a farm would spread.
+- A shell that has started a program in its folder, and has waited for a child since it last looked, asks for the folder's present path before `&` and `migrate`. The agent reads that from the descriptor that it holds, so no file server is asked.
+- Where a FUSE mount passes on its server's numbers, a folder with another number is not taken for the shell's. The shell ends with an error instead. Such a mount is known by its type (Gluster, Ceph, JuiceFS), or by a top folder whose number
+  is no counter's first and no disk's. The number is never searched for, since with no time of birth it could lead to a stranger. None of those three servers was run.
 
-`shell-stays-in-a-renamed-folder-on-a-fuse-file-server` shows it.
+**Tests.** `shell-stays-in-a-renamed-folder-on-a-fuse-file-server` and `frame-spares-its-folders-successor-on-a-fuse-file-server`. `frames-find-their-folder-on-a-fuse-file-server-that-counts-inodes` guards against a false refusal.
 
-A user sees: On a file server that is mounted by FUSE, if a script's folder is renamed and another takes its name, the script's commands on other nodes work in the new one, and can overwrite its files.
+**Cost.** One question to the agent for the first `&` after a wait. The shell's image has one more field.
+
+**Still open.** Neither part helps a shell that has already left, on a mount that counts its inodes: `frame-spares-its-folders-successor-on-a-mount-that-counts-inodes` fails with both. To the second machine, the folder and its successor
+then differ in nothing that it can ask for, and even a plain process there is taken into the successor. Only keeping every job on such a mount on one machine would mend that, and no shot would spread.
+
+A user sees: On a FUSE mount that numbers its inodes afresh, as sshfs does, a script's command that is already on another machine when its folder is renamed and replaced works in the new one, and can overwrite its files.

@@ -15,6 +15,7 @@
 #include <deque>
 #include <filesystem>
 #include <fstream>
+#include <sstream>
 
 namespace vproc::files {
 namespace {
@@ -48,6 +49,32 @@ std::uint64_t digest_of_handle(int fd) {
   return digest({space.data(), space.size()});
 }
 
+// A FUSE program either passes on its server's numbers for inodes, or counts them afresh for each mount, from
+// 1 at the top. Gives a volume for the first kind, and 0 in any doubt.
+std::uint64_t volume_on_fuse(std::uint64_t mount) {
+  constexpr std::array<std::string_view, 3> numbered_by_server{"fuse.glusterfs", "fuse.ceph-fuse",
+                                                               "fuse.juicefs"};
+  constexpr std::array<std::uint64_t, 5> tops_of_any_disk{0, 1, 2, 128, 256};
+  std::ifstream mounts("/proc/self/mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    std::uint64_t id = 0;
+    std::string skipped, root, top, type;
+    std::istringstream fields(line);
+    if (!(fields >> id) || id != mount) continue;
+    fields >> skipped >> skipped >> root >> top;
+    while (fields >> skipped && skipped != "-") continue;
+    fields >> type;
+    if (std::ranges::count(numbered_by_server, type) != 0) return digest(type);
+    struct statx found {};
+    if (root != "/" || type.starts_with("fuseblk") ||
+        statx(AT_FDCWD, top.c_str(), 0, STATX_INO | STATX_MNT_ID, &found) != 0 || found.stx_mnt_id != mount ||
+        std::ranges::count(tops_of_any_disk, found.stx_ino) != 0)
+      return 0;
+    return digest(fmt::format("{} {}", type, found.stx_ino));
+  }
+  return 0;
+}
+
 Identity identity_of(int fd) {
   static const std::string boot = boot_id();
   struct statx found {};
@@ -66,6 +93,17 @@ Identity identity_of(int fd) {
   }
   if ((found.stx_mask & STATX_BTIME) == 0) return {volume, found.stx_ino, digest_of_handle(fd)};
   return {volume, found.stx_ino, found.stx_btime.tv_sec * 1'000'000'000ULL + found.stx_btime.tv_nsec};
+}
+
+// On FUSE a folder has no birth, so its number can tell it from a namesake, but is never searched for.
+Identity identity_of_folder(int fd) {
+  const Identity usual = identity_of(fd);
+  struct statx found {};
+  if (usual.volume != 0 || statx(fd, "", AT_EMPTY_PATH, STATX_INO | STATX_MNT_ID, &found) != 0) return usual;
+  struct statfs system {};
+  if (fstatfs(fd, &system) != 0 || system.f_type != FUSE_SUPER_MAGIC) return usual;
+  const std::uint64_t volume = volume_on_fuse(found.stx_mnt_id);
+  return volume != 0 ? Identity{volume, found.stx_ino} : usual;
 }
 
 // For a folder that has one of the wanted one's own names. Machines may see a file server's handles
@@ -146,18 +184,19 @@ OrErrno<os::Fd> find(const WorkingFolder& folder, bool may_search) {
     os::Fd found(open(path->c_str(), folder_flags));
     if (!found && errno != ENOENT && errno != ENOTDIR) error = errno;
     if (!found) continue;
-    if (wanted.volume == 0 || is_likely(identity_of(found.get()), wanted)) return found;
+    if (wanted.volume == 0 || is_likely(identity_of_folder(found.get()), wanted)) return found;
     if (!namesake) namesake = std::move(found);
   }
   if (wanted.volume == 0) return tl::unexpected(error);
   // A standalone vsh is in the folder where it was started, even if no path leads there.
-  if (os::Fd own(open(".", folder_flags)); own && is_certain(identity_of(own.get()), wanted)) return own;
+  if (os::Fd own(open(".", folder_flags)); own && is_certain(identity_of_folder(own.get()), wanted))
+    return own;
   if (may_search && wanted.birth != 0) {
     if (os::Fd found = search(folder.path, wanted)) return found;
     if (os::Fd found = search_widely(folder.path, wanted)) return found;
   }
   // Each machine has a folder of its own at a path such as /opt, and its inode says nothing.
-  if (namesake && identity_of(namesake.get()).volume != wanted.volume) return namesake;
+  if (namesake && identity_of_folder(namesake.get()).volume != wanted.volume) return namesake;
   return tl::unexpected(error);
 }
 
@@ -172,7 +211,16 @@ OrErrno<WorkingFolder> identify_folder(int start, const char* path) {
   std::string physical = fs::read_symlink(fmt::format("/proc/self/fd/{}", found.get()), error);
   if (error && (start == AT_FDCWD || *path == '/')) physical = fs::canonical(path, error);  // No /proc.
   if (error) return tl::unexpected(error.value());
-  return WorkingFolder{.path = std::move(physical), .identity = identity_of(found.get())};
+  return WorkingFolder{.path = std::move(physical), .identity = identity_of_folder(found.get())};
+}
+
+OrErrno<std::string> Anchor::present_path() {
+  const std::scoped_lock lock(mutex_);
+  if (!held_) return tl::unexpected(ENOENT);
+  std::error_code error;
+  std::string path = fs::read_symlink(fmt::format("/proc/self/fd/{}", held_.get()), error);
+  if (error) return tl::unexpected(error.value());
+  return path;
 }
 
 OrErrno<int> Anchor::descriptor() {

@@ -36,6 +36,10 @@ FileServer::FileServer(agent::Agent& agent) : agent_(agent) {
       return answer(request.id, encode(local::Reply{.exist = {static_cast<std::uint8_t>(may_hold(*test))}}));
     if (test != nullptr && test->passes_over_servers) test->passes_over_servers = !may_hold(*test);
     const std::string path(path_of(request.operation));
+    if (request.start && path.empty() && std::holds_alternative<Resolve>(request.operation)) {  // Io::locate
+      const OrErrno<std::string> found = anchor_for(*request.start)->present_path();
+      return answer(request.id, found.map([](const std::string& present) { return encode(present); }));
+    }
     run_on_path(
         request.id, path, request.start,
         [operation = std::move(request.operation)] { return perform(operation); },
@@ -98,9 +102,9 @@ void FileServer::run_on_path(CallId id, std::string_view path, const std::option
   const auto is_wanted = std::make_shared<std::atomic<bool>>(true);
   is_wanted_[id] = is_wanted;
   const std::shared_ptr<Anchor> anchor = start ? anchor_for(*start) : nullptr;
-  after_closes([=, this, lane = lane_of(path)] {
+  after_closes([=, this, lane = lane_of(path), top = start ? start->folder.path : ""] {
     agent_.workers().run(
-        lane, [=] { return *is_wanted ? perform_from(anchor.get(), work) : tl::unexpected(ECANCELED); },
+        lane, [=] { return *is_wanted ? perform_from(anchor.get(), work, top) : tl::unexpected(ECANCELED); },
         [=, this](auto result) {
           is_wanted_.erase(id);
           done(std::move(result), *is_wanted);

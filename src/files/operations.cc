@@ -179,7 +179,8 @@ bool names_cluster_pid(std::string_view path) {
 
 void use_jobs_proc(int root) { jobs_proc = root; }
 
-StartingPoint::StartingPoint(const Anchor& anchor, int descriptor) : path(anchor.path()), folder(descriptor) {
+StartingPoint::StartingPoint(const std::string& its_path, int descriptor)
+    : path(its_path), folder(descriptor) {
   starting_point = this;
 }
 

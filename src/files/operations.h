@@ -100,10 +100,10 @@ struct Open {
   OrErrno<std::shared_ptr<Descriptor>> perform() const;
 };
 
-// While one lives, this thread's operations on paths below the anchor's start from its descriptor.
+// While one lives, this thread's operations on paths below a folder's start from its descriptor.
 class StartingPoint {
  public:
-  StartingPoint(const Anchor& anchor, int descriptor);
+  StartingPoint(const std::string& its_path, int descriptor);
   StartingPoint(const StartingPoint&) = delete;
   ~StartingPoint();
 
@@ -111,13 +111,14 @@ class StartingPoint {
   const int folder;
 };
 
-// Calls `work`, which performs one operation on a path. `anchor` may be null.
+// Calls `work`, which performs one operation on a path. `anchor` may be null. `new_path` is the one by
+// which the caller has come to know the anchor's folder, if any.
 template <class Work>
-auto perform_from(Anchor* anchor, const Work& work) -> decltype(work()) {
+auto perform_from(Anchor* anchor, const Work& work, const std::string& new_path = {}) -> decltype(work()) {
   if (anchor == nullptr) return work();
   const OrErrno<int> folder = anchor->descriptor();
   if (!folder) return tl::unexpected(folder.error() == EACCES ? ESTALE : folder.error());
-  const StartingPoint start(*anchor, *folder);
+  const StartingPoint start(new_path.empty() ? anchor->path() : new_path, *folder);
   return work();
 }
 

@@ -90,7 +90,7 @@ void RealFiles::within(const WorkingFolder& folder, const std::function<void()>&
 Anchor* RealFiles::take_anchor() {
   const WorkingFolder* folder = std::exchange(folder_, nullptr);
   if (folder == nullptr) return nullptr;
-  std::shared_ptr<void>& kept = *folder->grip.kept;
+  std::shared_ptr<void>& kept = folder->grip.shared->kept;
   if (kept == nullptr)
     kept = std::make_shared<Anchor>(WorkingFolder{folder->path, folder->logical_path, folder->identity});
   return static_cast<Anchor*>(kept.get());
@@ -98,7 +98,7 @@ Anchor* RealFiles::take_anchor() {
 
 std::optional<Start> RealFiles::start_of(const WorkingFolder* folder, const AgentCalls::Link& link) {
   if (folder == nullptr) return std::nullopt;
-  std::shared_ptr<void>& kept = *folder->grip.kept;
+  std::shared_ptr<void>& kept = folder->grip.shared->kept;
   if (kept == nullptr) kept = std::make_shared<AgentsAnchor>(next_grip_++);
   auto& anchor = *static_cast<AgentsAnchor*>(kept.get());
   anchor.link = link;

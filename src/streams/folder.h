@@ -18,13 +18,17 @@ struct WorkingFolder {
   };
   // What this node keeps so as to follow the folder, for as long as any copy of this object lives.
   struct Grip {
-    Grip() : kept(std::make_shared<std::shared_ptr<void>>()) {}
+    struct Shared {
+      std::shared_ptr<void> kept;
+      bool is_held_open = false;  // The job's agent here has been able to open the folder.
+    };
+    Grip() : shared(std::make_shared<Shared>()) {}
     void write(Writer& /*out*/) const {}
     void read(Reader& /*in*/) {}
-    std::shared_ptr<std::shared_ptr<void>> kept;
+    std::shared_ptr<Shared> shared;
   };
 
-  std::string path;          // With no links in it, as it was when the folder was entered.
+  std::string path;          // With no links in it, as it was when the shell last looked.
   std::string logical_path;  // By which it was entered, and which other machines may know it by.
   Identity identity;
   Grip grip;

@@ -77,6 +77,7 @@ Io Io::access(std::string path, int mode, const Descriptors& descriptors) {
 }
 Io Io::list(std::string path) { return Io(on_path(Kind::list, std::move(path))); }
 Io Io::resolve(std::string path) { return Io(on_path(Kind::resolve, std::move(path))); }
+Io Io::locate(const WorkingFolder& folder) { return resolve("").within(folder); }
 Io Io::load(std::string path, std::size_t limit) {
   return Io(on_path(Kind::load, std::move(path), 0, limit));
 }

@@ -77,7 +77,9 @@ class Io {
   static Io resolve(std::string path);                  // realpath
   static Io load(std::string path, std::size_t limit);  // The start of a regular file.
   static Io home_of(std::string user);                  // For ~user.
-  static Io identify(std::string path);                 // Gives `data`: an encoded WorkingFolder.
+  // Gives `data`: the present path of a folder that this node holds open. It never waits for a file server.
+  static Io locate(const WorkingFolder& folder);
+  static Io identify(std::string path);  // Gives `data`: an encoded WorkingFolder.
   // Gives `names`: where each path leads through links, whether or not anything is there.
   static Io follow(const std::vector<std::string>& paths);
 

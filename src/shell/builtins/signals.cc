@@ -278,6 +278,7 @@ Outcome migrate(Invocation& call) {
   const int pid = call.operands.size() == 2 ? count_operand(call.operands.front()) : 0;
   const int node = node_operand(process, call.operands.back());
   if (node == 0 || node > max_node) throw ShellError{std::string(describe(Error::no_such_node)), 1};
+  if (!process.scratch().progress.calling) process.follow_folder();
   const auto result = call_core(process, [&] { process.self.migrate(pid, static_cast<NodeId>(node)); });
   if (!result) return Outcome::Kind::blocked;
   if (!result->error && pid == 0 && process.services.options.locality != nullptr)

@@ -190,10 +190,14 @@ State subshell_state(Process& process, const Needs& needs) {
               .forked_in_function = parent.forked_in_function || innermost<FunctionCall>(parent) != nullptr,
               .forked_in_loop = parent.forked_in_loop || innermost<Loop>(parent) != nullptr};
   child.options.set(Option::monitor, false);
+  child.may_have_moved_folder = parent.may_have_moved_folder;
   return child;
 }
 
 Flow fork_site(Process& process, const ForkSite& site, bool tested) {
+  // A question in flight must have its answer before the scratch is set aside.
+  if (site.kind == Kind::background && (!process.has_signal() || process.scratch().io))
+    process.follow_folder();
   if (process.has_signal()) {
     start_trap(process);
     return Flow::again;
@@ -250,6 +254,7 @@ bool reap(Process& process) {
     if (!news || !*news) return true;
     const auto& [pid, status, usage, may_have_changed_room, shares_stop] = **news;
     const bool with_shell = shares_stop && state.waits_through_stops && !process.is_interactive();
+    state.may_have_moved_folder = state.settings->folder.grip.shared->is_held_open;
     if (usage != Usage{}) process.jobs().usage.add(usage);
     if (state.foreground != nullptr) charge_search(&state.foreground->job);
     if (state.foreground != nullptr && state.foreground->job.record(pid.number, status, with_shell)) continue;

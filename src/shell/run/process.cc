@@ -138,6 +138,20 @@ void Process::fail_for_folder() const {
       ShellError{}.status, /*is_fatal=*/true};
 }
 
+// Without an answer the old path stands, and a node that does not find the folder there searches for it.
+void Process::follow_folder() {
+  if (!state.may_have_moved_folder && !scratch().io) return;
+  const std::optional<IoResult> found = perform([&] { return Io::locate(state.settings->folder); });
+  if (!found) throw Suspended{};
+  state.may_have_moved_folder = false;
+  const std::string& path = found->data;
+  if (found->error != 0 || path == state.settings->folder.path || !path.starts_with('/') ||
+      path.ends_with(removed_mark))
+    return;
+  unshare(state.settings).folder.path = path;
+  if (services.options.locality != nullptr) note_directory(*this, path);
+}
+
 std::string Process::absolute(std::string_view path) const {
   // No file has an empty name, or this one.
   if (path.empty()) return "/dev/null/";

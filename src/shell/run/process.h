@@ -77,6 +77,8 @@ class Process {
     if (answer.error == ESTALE) fail_for_folder();
     return answer;
   }
+  // Brings the folder's path up to date, for other nodes to find it by. May throw Suspended.
+  void follow_folder();
   std::string absolute(std::string_view path) const;
   // The same, for a call that is about to start. Throws Suspended while the shell goes to the path's machine.
   std::string reach(std::string_view path);

@@ -64,6 +64,7 @@ std::unique_ptr<Pproc> new_shell(Process& process, Program program) {
   State state = initial_state(std::move(program), process.services);
   state.settings->folder = process.state.settings->folder;
   state.settings->briefing.knows_folder = true;
+  state.may_have_moved_folder = process.state.may_have_moved_folder;
   return std::make_unique<Shell>(process.services, std::move(state));
 }
 
@@ -72,7 +73,10 @@ std::unique_ptr<Pproc> new_shell(Process& process, Program program) {
 std::string directory_for_program(Process& process) {
   const WorkingFolder& folder = process.state.settings->folder;
   const Answer& found = process.ask([&] { return Io::resolve(process.absolute(".")).within(folder); });
-  if (found.error == 0) return found.data;
+  if (found.error == 0) {
+    folder.grip.shared->is_held_open = true;
+    return found.data;
+  }
   const bool is_gone = found.error == ESTALE || found.error == ENOENT;
   return is_gone ? folder.path + std::string(removed_mark) : folder.path;
 }

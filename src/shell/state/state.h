@@ -72,6 +72,8 @@ struct State {
   bool waits_through_stops = false;
   // It is placed when its work begins, once it has opened its log.
   bool awaits_placement = false;
+  // A child has ended, which may have renamed our folder.
+  bool may_have_moved_folder = false;
 };
 
 // Gives `shared` an object of its own, if it has to.

@@ -232,7 +232,8 @@ void Calls::ask_files(const std::shared_ptr<Call>& call, Vproc& self) {
     call->result.status.mode = Descriptions::type_of(*call->stream) | S_IRUSR | S_IWUSR;
     return call->end(0);
   }
-  if (op.kind != Kind::follow && (op.path.empty() || op.path.find('\0') != std::string::npos))
+  const bool locates = op.kind == Kind::resolve && op.start;  // See Io::locate.
+  if (op.kind != Kind::follow && ((op.path.empty() && !locates) || op.path.find('\0') != std::string::npos))
     return call->end(ENOENT);
   call->file_call = files_.abandonable([&] {
     if (!op.start) return call_files(call, op, self.job());
