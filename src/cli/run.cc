@@ -1,8 +1,11 @@
 // vp run, vp shell and vp attach
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <glob.h>
+#include <linux/openat2.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <boost/asio/ip/host_name.hpp>
@@ -16,7 +19,9 @@
 #include "cli/table.h"
 #include "client/limits.h"
 #include "files/anchor.h"
+#include "files/links.h"
 #include "room/need.h"
+#include "ties/places.h"
 
 namespace vproc::cli {
 namespace {
@@ -126,6 +131,43 @@ Words files_among(const Words& arguments) {
   return paths;
 }
 
+// A text may only mention a mount that has stalled, so this asks no file server but that of our directory.
+bool has_link(const std::string& path, const std::string& here) {
+  const bool is_below = path.starts_with(here);
+  const open_how how{
+      .flags = O_PATH | O_CLOEXEC,
+      .resolve = RESOLVE_NO_SYMLINKS | std::uint64_t(is_below ? RESOLVE_NO_XDEV : RESOLVE_CACHED)};
+  const long fd =
+      syscall(SYS_openat2, AT_FDCWD, path.c_str() + (is_below ? here.size() : 0), &how, sizeof how);
+  if (fd < 0) return errno == ELOOP;
+  close(static_cast<int>(fd));
+  return false;
+}
+
+void add_local_files_meant_by(const Words& arguments, Words& paths) {
+  constexpr std::size_t most_words = 32;
+  const ties::Places places = ties::Places::usual();
+  const std::string here = paths.front() + (paths.front() == "/" ? "" : "/");
+  paths.emplace_back();
+  for (const std::string& pattern : places.patterns_for(arguments)) {
+    glob_t found{};
+    if (glob(pattern.c_str(), GLOB_NOSORT, nullptr, &found) == 0) {
+      const std::span<char*> names(found.gl_pathv, found.gl_pathc);
+      const auto tying = std::ranges::find_if(names, [&](const char* name) { return places.ties(name); });
+      if (tying != names.end()) paths.emplace_back(*tying);
+    }
+    globfree(&found);
+  }
+  for (const std::string& word : ties::first_words_in(arguments, most_words)) {
+    if (word.starts_with('-') || places.is_local(ties::normal_path(word))) continue;
+    std::string path = ties::normal_path(word.starts_with('/') ? word : here + word);
+    if (!places.is_local(path) && !ties::is_installed(path) && has_link(path, here))
+      path = files::follow_links(path);
+    if (places.ties(path) && !ties::is_systems(path) && !path.starts_with(here))
+      paths.push_back(std::move(path));
+  }
+}
+
 void name_output_file(std::vector<std::string>& environment) {
   struct stat file {};
   if (fstat(STDOUT_FILENO, &file) != 0 || !S_ISREG(file.st_mode)) return;
@@ -139,6 +181,7 @@ int launch(Options& options, Words arguments, Keys keys) {
   client::Launch& launch = options.request.launch;
   launch.host = boost::asio::ip::host_name();
   launch.own_paths = files_among(arguments);
+  add_local_files_meant_by(arguments, launch.own_paths);
   launch.arguments = std::move(arguments);
   launch.arguments.insert(launch.arguments.begin(), shell_name);
   launch.directory = working_directory();

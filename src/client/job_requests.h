@@ -26,8 +26,9 @@ struct Launch {
   int niceness = 0;
   // For a node on another machine, which must not take its own /tmp for the client's.
   std::string host;
-  std::vector<std::string>
-      own_paths;  // The directory, and the arguments that name files, with no links in them.
+  // The directory, and the arguments that name files, with no links in them. After an empty one come the
+  // client's local files that the words inside the arguments may mean.
+  std::vector<std::string> own_paths;
   std::optional<std::string> script;  // The text of the file that `arguments` name, if it is short.
 };
 

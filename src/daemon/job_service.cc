@@ -181,7 +181,8 @@ tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar
   const Caller& caller = plan.caller;
   StartJob& request = plan.request;
   if (const auto objection = is_from_afar
-                                 ? object_to_paths(request.launch, host_, /*has_home=*/!plan.home.empty())
+                                 ? object_to_paths(request.launch, host_, /*has_home=*/!plan.home.empty(),
+                                                   /*may_run_again=*/request.detached && request.retries > 0)
                                  : std::nullopt)
     return failure(Error::refused, *objection);
   JobRecord job{.uid = caller.uid,
@@ -208,7 +209,9 @@ tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar
   add_to_path(request.launch.environment, folder_of_need_);
   const bool has_default_output = request.output.empty();
   if (!earlier_output.empty()) request.output = earlier_output;
-  if (has_prologue) add_prologue(request, has_default_output);
+  std::vector<std::string> names;
+  if (is_from_afar && plan.home.empty()) names = names_at_client(request.launch, host_);
+  if (has_prologue) add_prologue(request, has_default_output, names);
 
   const Job owner{.uid = caller.uid,
                   .gid = caller.gid,
@@ -220,7 +223,8 @@ tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar
                   .home = plan.home,
                   .began_ns = Duration(std::chrono::system_clock::now().time_since_epoch()).count(),
                   .is_detached = request.detached,
-                  .clients_output = std::move(clients_output)};
+                  .clients_output = std::move(clients_output),
+                  .names_at_client = std::move(names)};
   job.scratch = scratch_.choose(owner, request.launch.environment);
   Program program{.arguments = std::move(request.launch.arguments),
                   .environment = std::move(request.launch.environment),

@@ -1,7 +1,8 @@
 #include "daemon/job_start.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
+#include <algorithm>
 #include <climits>
 #include <sstream>
 
@@ -14,6 +15,12 @@ constexpr std::string_view check_directory = R"sh(
   vpnotice -f "the job's directory, $1, cannot be found on node $(whereami): start it in a folder that the farm shares"
   exit 126
 })sh";
+constexpr std::string_view check_names = R"sh(
+for vp_name in {}; do
+  [ -e "$vp_name" ] || [ -h "$vp_name" ] || continue
+  vpnotice -f "node $(whereami) has a $vp_name that the job would take for its client's own, and no node there can run the job: use a folder that the farm shares"
+  exit 126
+done)sh";
 constexpr std::string_view use_default_file = R"sh(
 shift 2; set -- "" "vp-$$.out" "$@")sh";
 constexpr std::string_view open_named_output = R"sh(
@@ -31,12 +38,15 @@ shift 2; exec vsh "$@")sh";
 
 }  // namespace
 
-std::optional<std::string> object_to_paths(const client::Launch& launch, const HostFacts& here,
-                                           bool has_home) {
+std::optional<std::string> object_to_paths(const client::Launch& launch, const HostFacts& here, bool has_home,
+                                           bool may_run_again) {
   std::vector<std::string> paths = launch.own_paths;
-  // A local place itself, as in `mktemp -p /tmp`, and a machine's services are as good on any machine.
+  if (has_home) paths.erase(std::ranges::find(paths, ""), paths.end());
+  // The client has looked only in the usual places. A machine's services are as good on any machine.
+  const ties::Places usual = ties::Places::usual();
   for (std::string& path : has_home ? std::vector<std::string>() : here.places.named_in(launch.arguments)) {
-    if (here.places.is_inside(path) && !ties::is_systems(path)) paths.push_back(std::move(path));
+    if (here.places.is_inside(path) && !ties::is_systems(path) && (may_run_again || !usual.is_inside(path)))
+      paths.push_back(std::move(path));
   }
   for (const std::string& path : paths) {
     if (!here.places.ties(ties::normal_path(path))) continue;
@@ -44,6 +54,14 @@ std::optional<std::string> object_to_paths(const client::Launch& launch, const H
                        path, launch.host);
   }
   return std::nullopt;
+}
+
+std::vector<std::string> names_at_client(const client::Launch& launch, const HostFacts& here) {
+  if (here.places.local.empty()) return {};
+  ties::Places usual = ties::Places::usual();
+  usual.untied = here.places.untied;
+  usual.scratch = here.places.scratch;
+  return usual.patterns_for(std::span(launch.arguments).subspan(1));
 }
 
 Briefing take_briefing(client::Launch& launch, bool has_prologue) {
@@ -80,8 +98,10 @@ const std::string& physical_directory(const client::Launch& launch) {
   return is_known ? paths.front() : launch.directory;
 }
 
-void add_prologue(client::StartJob& request, bool has_default_output) {
+void add_prologue(client::StartJob& request, bool has_default_output,
+                  const std::vector<std::string>& names_at_client) {
   std::string script(check_directory);
+  if (!names_at_client.empty()) script += fmt::format(check_names, fmt::join(names_at_client, " "));
   if (request.detached && request.output.empty()) script += use_default_file;
   if (request.detached) {
     script += has_default_output ? open_default_output : open_named_output;

@@ -14,13 +14,19 @@ struct HostFacts {
 };
 
 // For a client on another machine: why its job cannot run here, if it names a file of that machine's own.
-std::optional<std::string> object_to_paths(const client::Launch& launch, const HostFacts& here,
-                                           bool has_home);
+// A job that `may_run_again` is refused for any mention of one, since its later attempts are not watched.
+std::optional<std::string> object_to_paths(const client::Launch& launch, const HostFacts& here, bool has_home,
+                                           bool may_run_again = false);
+// For such a job that is not refused: see Job::names_at_client. The client's machine has none of them.
+std::vector<std::string> names_at_client(const client::Launch& launch, const HostFacts& here);
 
 // Makes the first process check its directory wherever it starts, and open a detached job's output file. If
 // it cannot, it leaves a notice and exits with 126. Otherwise it becomes the shell that was asked for.
 // A file that the user has not named is opened with care, since others can foresee its name.
-void add_prologue(client::StartJob& request, bool has_default_output);
+// It also does so if its home has a match for one of `names_at_client`, which the job would take for the
+// client's.
+void add_prologue(client::StartJob& request, bool has_default_output,
+                  const std::vector<std::string>& names_at_client);
 
 // What the client has found out for the first process. One with a prologue may start on another machine.
 Briefing take_briefing(client::Launch& launch, bool has_prologue);

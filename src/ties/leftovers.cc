@@ -1,6 +1,7 @@
 #include "ties/leftovers.h"
 
 #include <fmt/core.h>
+#include <fnmatch.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -132,7 +133,10 @@ void Leftovers::find_heir() {
 // turn.
 void Leftovers::leave_to_survivor() {
   parent_ = init_pid;
-  if (context_.roster.machine() == home_) return finish();
+  if (context_.roster.machine() == home_) {
+    name_what_client_lacks();
+    return finish();
+  }
   context_.dependents.find(job_.id, pid_, *things_, false,
                            lifetime_.guard([this](const Dependents::Findings& found) {
                              if (!found.survivor) return leave_to_home();
@@ -141,7 +145,24 @@ void Leftovers::leave_to_survivor() {
                            }));
 }
 
+void Leftovers::name_what_client_lacks() {
+  for (const std::string& pattern : job_.names_at_client) {
+    const std::string start = pattern.substr(0, pattern.find_first_of("*?"));
+    for (auto thing = things_->lower_bound({Kind::file, start});
+         thing != things_->end() && thing->first.kind == Kind::file && thing->first.name.starts_with(start);
+         ++thing) {
+      const std::string& path = thing->first.name;
+      if (fnmatch(pattern.c_str(), path.c_str(), FNM_PATHNAME | FNM_LEADING_DIR) != 0) continue;
+      const std::string text = fmt::format(
+          "{} is left on machine {}: the job's client has a {} of its own, and no node there can take it",
+          path, home_, context_.places.place_of(path));
+      return context_.kernel.add_notice(job_.id, {.text = text, .forbids_success = true});
+    }
+  }
+}
+
 void Leftovers::leave_to_home() {
+  name_what_client_lacks();
   if (const NodeId node = node_of_machine(context_.roster, home_, job_.id); node != no_node)
     return survey(node);
   for (const auto& [thing, bond] : *things_) {

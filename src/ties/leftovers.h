@@ -60,6 +60,7 @@ class Leftovers {
   void find_heir();
   void leave_to_survivor();
   void leave_to_home();
+  void name_what_client_lacks();
   void survey(NodeId heir);
   void survey_next(Things::const_iterator thing);
   void add_item(local::Entry entry, bool is_on_the_way);

@@ -40,6 +40,8 @@ struct Job {
   std::int64_t began_ns = 0;  // Since 1970, by the clock of the node that began it.
   bool is_detached = false;   // From its start, so that its output is appended to a file.
   OutputFile clients_output;  // Of its first client.
+  // Patterns for the local names that its command means on its client's machine, where no node runs it.
+  std::vector<std::string> names_at_client;
 };
 
 constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }
