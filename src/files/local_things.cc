@@ -357,6 +357,8 @@ int give_rights(const Spot& spot, const Handle& thing, const Entry& entry) {
   const std::string path = thing.path();
   if (!entry.acl.empty() && setxattr(path.c_str(), acl_attribute, entry.acl.data(), entry.acl.size(), 0) != 0)
     return errno;
+  if (S_ISDIR(entry.mode) && local::is_kept_closed(entry.mode))
+    return chmod(path.c_str(), local::kept_closed) == 0 ? 0 : errno;
   const mode_t of_folder = (entry.mode & (S_ISGID | S_ISVTX)) | S_IRWXU | (inherits_group ? S_ISGID : 0);
   return chmod(path.c_str(), (entry.mode & ACCESSPERMS) | (S_ISDIR(entry.mode) ? of_folder : 0)) == 0 ? 0
                                                                                                       : errno;
@@ -432,7 +434,8 @@ OrErrno<Arrival> put_file(const Spot& spot, const local::Put& put) {
 
 // What is put in the older folder must be open to nobody who could not enter the original.
 bool is_as_private(const struct statx& older, const Entry& entry) {
-  if ((entry.mode & S_IXOTH) != 0) return true;
+  if ((entry.mode & S_IXOTH) != 0 || local::is_kept_closed(entry.mode)) return true;
+  if (local::is_kept_closed(older.stx_mode)) return false;
   const bool lets_group_in = (entry.mode & S_IXGRP) != 0 && older.stx_gid == entry.gid;
   return (older.stx_uid == entry.uid || is_ours(older)) && (older.stx_mode & S_IXOTH) == 0 &&
          (lets_group_in || (older.stx_mode & S_IXGRP) == 0);

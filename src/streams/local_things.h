@@ -19,6 +19,11 @@ struct Look {
       flush;  // Shared files, whose bytes are sent to the file server if no thing exists.
 };
 
+// The mode of a folder that was to be open, and is kept closed since it stands for another user's closed one
+// at home. Its extra bits do nothing on such a folder, and travel with it.
+inline constexpr std::uint32_t kept_closed = 05700, mark_of_kept_closed = 05000;
+constexpr bool is_kept_closed(std::uint32_t mode) { return (mode & 07777) == kept_closed; }
+
 struct Entry {
   std::string path;
   std::uint32_t mode = 0;  // As st_mode.

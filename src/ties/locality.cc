@@ -57,6 +57,9 @@ FileAtHome facts_of(const local::Entry& file) {
 // Who may use what `maker` is about to make in the place of that. Another user's file passes on no rights.
 std::optional<FileAtHome> model_for(std::uint32_t maker, const local::Entry& older) {
   if (older.uid == maker) return facts_of(older);
+  constexpr std::uint32_t open_to_all = S_IROTH | S_IXOTH, unchanged_group = ~0U;
+  if (S_ISDIR(older.mode) && ((older.mode & open_to_all) != open_to_all || !older.acl.empty()))
+    return FileAtHome{.mode = S_IFDIR | local::kept_closed, .gid = unchanged_group};
   if (!S_ISREG(older.mode) || ((older.mode & S_IROTH) != 0 && older.acl.empty())) return std::nullopt;
   return FileAtHome{.mode = S_IFREG | S_IRUSR | S_IWUSR, .gid = older.gid};
 }

@@ -188,7 +188,7 @@ void give_folder_rights_of(const FileAtHome& model, const std::string& path,
   give_rights_of(model, RealFd::open(path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW), maker);
 }
 
-// For a call that is about to make a name, where at home it would find a file, or the user's own folder. If
+// For a call that is about to make a name, where at home it would find a file or folder. If
 // that may be closed to somebody, it is given as `model`, and the call makes something private.
 Task keep_private(Syscall& call, std::string path, int mode_index, mode_t type,
                   std::optional<FileAtHome>& model) {
@@ -214,6 +214,10 @@ Task keep_private(Syscall& call, std::string path, int mode_index, mode_t type,
   if (!found || (found->mode & S_IFMT) != type) co_return;
   if ((found->mode & S_IROTH) != 0 && found->acl.empty() && found->default_acl.empty()) co_return;
   model = found;
+  if (type == S_IFDIR && local::is_kept_closed(found->mode)) {
+    const auto mask = procfs::field(procfs::read(call.tracee.tid(), "status"), "Umask:", 8);
+    if ((mode & ~mask & S_IXOTH) == 0) model->mode &= ~local::mark_of_kept_closed;
+  }
   if (!how) co_return call.rewritten.set_arg(mode_index, mode & S_IRWXU);
   how->mode &= S_IRWXU;
   call.rewritten.set_arg(2, call.stash(*how));
@@ -595,6 +599,16 @@ Task use_name(Syscall& call) {
   if (std::ranges::count(altering_calls, number) != 0) co_await locate(call, given + "/.", before);
   co_await call.run();
   note_change(call, before);
+  // The program now relies on the mode that it has chosen.
+  const bool changes_mode = number == SYS_chmod || number == SYS_fchmodat;
+  if (changes_mode && call.result() == 0 && local::is_kept_closed(before.mode)) {
+    const auto unmark = [path = before.path, mode = call.int_arg(has_folder ? 2 : 1)] {
+      const RealFd folder = RealFd::open(path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
+      return fchmod(folder.get(), mode & ~local::mark_of_kept_closed) == 0;
+    };
+    bool is_unmarked = false;
+    co_await off_thread(call, before.path, unmark, is_unmarked);
+  }
   if (call.result() != -ENOENT) co_return;
   const std::string path = ties::normal_path(given);
   if (!places_of(call).is_local(path)) co_return co_await note_miss_through_link(call, given);
