@@ -646,7 +646,12 @@ void Locality::seek_at_home(Vproc& process, const Sought& sought, const OnFound&
              // The argument that it has missed means home's file.
              if (bond_to(*caller, path) != nullptr)
                Kernel::change_ties(*caller).remove({Kind::file, path}, caller->memory());
+             if (sought.aim == Aim::follow) Kernel::change_ties(*caller).unfollowed.clear();
              if (!sought.cannot_move && !is_ready_for(*caller, path)) return done(Error::interrupted, {});
+             if (sought.aim == Aim::follow) {
+               compare_with_home(*caller, path);
+               return done({}, {});
+             }
              const local::Entry& missed = reply->entries.front();
              const bool is_older = missed.born_ns < caller->job().began_ns;
              const bool is_file = S_ISREG(missed.mode), is_folder = S_ISDIR(missed.mode);

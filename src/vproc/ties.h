@@ -142,8 +142,9 @@ struct Sought {
     write_lock,
     database,  // A shared file whose users must all be on one machine. The caller goes there if it can.
     // The rest are questions for the caller's home.
-    find,       // This machine lacks a local name, which the caller's home may have.
-    test,       // The same, for a call that only asks whether the name exists.
+    find,    // This machine lacks a local name, which the caller's home may have.
+    follow,  // An argument leads there through a link. The caller goes home, or else the files are compared.
+    test,    // As `find`, for a call that only asks whether the name exists.
     describe,   // The same. A caller that cannot go home is told of a file or folder from before the job.
     unlink,     // As `find`. For such a caller, a file from before the job is removed there, and told of.
     overwrite,  // As `find`, for a program that does away with a file of that name whatever it holds.

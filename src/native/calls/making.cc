@@ -528,6 +528,28 @@ Task vet(Syscall& call, int folder_index, int path_index, local::Vet what, bool 
   if (!found->paths.empty() && places.is_inside(found->paths.front())) call.fail(ENOENT);
 }
 
+// For a path that seems shared. If the program was given it, and a link leads it into a local place, home's
+// file is meant. Answers only if the call is to be made again there.
+Task follow_argument(Syscall& call, int path_index, std::string given) {
+  if (call.process.is_known_to_be_home || places_of(call).is_local(ties::normal_path(given))) co_return;
+  const std::string name = string_at(call, call.arg(path_index));
+  const std::string words = procfs::read(call.tracee.tid(), "cmdline");
+  if (name.empty() || words.find(name, words.find('\0')) == words.npos) co_return;
+  const std::string lane(ties::folder_of(given));
+  const auto follow = [given] { return files::follow_links(given); };
+  std::string path;
+  co_await off_thread(call, lane, follow, path);
+  if (!places_of(call).is_inside(path) || places_of(call).is_untied(path) || ties::is_systems(path))
+    co_return;
+  const Sought sought{.aim = Sought::Aim::follow,
+                      .thing = {Kind::file, path},
+                      .cannot_move = call.process.lineage.borrows_memory};
+  while (!call.process.can_ask()) co_await call.changed();
+  const auto reply = call.process.ask([&] { call.self.seek(sought); });
+  while (!*reply) co_await call.changed();
+  if ((*reply)->error == Error::interrupted) co_await await_departure(call);
+}
+
 Duration time_for_files() {
   timespec now{};
   clock_gettime(CLOCK_REALTIME_COARSE, &now);
@@ -595,6 +617,8 @@ Task use_name(Syscall& call) {
                            : path_argument(call, no_folder_argument, number == SYS_inotify_add_watch ? 1 : 0);
   if (number == SYS_inotify_add_watch) co_await warn_watcher(call, given);
   if (!may_lead_to_local_place(call, given)) co_return;
+  if (number == SYS_chdir) co_await follow_argument(call, 0, given);
+  if (call.is_answered()) co_return;
   LocalName before;
   if (std::ranges::count(altering_calls, number) != 0) co_await locate(call, given + "/.", before);
   co_await call.run();
@@ -761,7 +785,9 @@ Task create(Syscall& call, int folder_index, int path_index, int flags) {
   const bool creates = (flags & O_CREAT) != 0;
   const bool may_be_local = may_lead_to_local_place(call, given);
   bool is_free = false;
-  if (may_be_local) co_await vet(call, folder_index, path_index, opened, creates, &is_free);
+  if (may_be_local) co_await follow_argument(call, path_index, given);
+  if (may_be_local && !call.is_answered())
+    co_await vet(call, folder_index, path_index, opened, creates, &is_free);
   const bool is_plain = !may_be_local && !writes && !may_wait && (flags & O_APPEND) == 0;
   if (call.is_answered() && call.result() != -ENOENT) co_return;
   if (!call.is_answered() && is_plain) co_return co_await open_plainly(call, path_index, must_see_result);
@@ -839,6 +865,10 @@ Task look(Syscall& call) {
     co_return;
   }
   if (!removes && !places_of(call).is_local(path) && may_lead_to_local_place(call, given)) {
+    const int flags = number == SYS_statx ? call.int_arg(2) : number == SYS_newfstatat ? call.int_arg(3) : 0;
+    if (number != SYS_lstat && (flags & AT_SYMLINK_NOFOLLOW) == 0)
+      co_await follow_argument(call, has_folder ? 1 : 0, given);
+    if (call.is_answered()) co_return;
     co_await call.run();
     if (call.result() == -ENOENT) co_await note_miss_through_link(call, given);
     co_return;
