@@ -76,7 +76,7 @@ To admit a limit does not mend it, so this page says what became of each.
 
 The documents describe these as differences. Both still showed on 7e866212, and neither was a known issue.
 
-- Two hard links that a frame leaves in `/tmp` reach its parent as separate files, and the job gives 0 ([files-225](bugs/files-225.md)).
+- Two hard links that a frame leaves in `/tmp` reached its parent as separate files, and the job gave 0. [files-225](bugs/files-225.md) has mended that.
 - A job that closes its stdout gives its reader no end of file until `vp run` exits, so one that then waits for that reader hangs ([streams-231](bugs/streams-231.md)).
 
 A trap that waits for a builtin's blocked write is no bug, since dash's does too.

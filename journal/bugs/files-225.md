@@ -9,6 +9,10 @@ Its parent wrote to one name, and did not find that by the other.
 **An attempt** made each later name a link to the first copy, and the case passed. But a file with two names is never replaced, so a shot that renames a new link onto `latest` failed on its second run.
 We took it out again. `shot-that-leaves-hard-links-can-be-run-again` guards against it.
 
-**Still open.** A copy would have to say whether its name was renamed onto or truncated, since only the second must spare a file with other names. The case is `hard-links-that-a-frame-leaves-stay-one-file`.
+**Fix.** Each later name is again a link to the first copy. An older file with several names may now be replaced if the child renamed onto it, or if the child's file has all those names too.
+The agent remembers that it changed such a file itself by taking a name from it, so that this is not taken for somebody's work.
 
-A user sees: hard links that a frame leaves in `/tmp` reach its parent on another machine as separate files, with status 0.
+**Tests.** `hard-links-that-a-frame-leaves-stay-one-file` and `shot-that-writes-and-links-the-same-names-can-be-run-again`.
+
+**Cost.** A later frame that truncates just one name of such a file fails the job, with both files kept, as for any file with two names. `Bond`, `Entry` and `Put` have more fields.
+A name that cannot be linked, since its folder is on another mount there, gets a copy of its own.

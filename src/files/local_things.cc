@@ -5,6 +5,7 @@
 #include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/vfs.h>
 #include <sys/xattr.h>
 #include <unistd.h>
@@ -203,6 +204,8 @@ Entry describe(const std::string& path, std::uint64_t mount, bool may_be_mount_p
               .gid = status->stx_gid,
               .acl = S_ISLNK(status->stx_mode) ? "" : acl_of(thing),
               .inode = status->stx_ino,
+              .device = makedev(status->stx_dev_major, status->stx_dev_minor),
+              .has_other_names = S_ISREG(status->stx_mode) && status->stx_nlink > 1,
               .born_ns = birth.count(),
               .unchanged_for = now() - time_of(status->stx_ctime),
               .is_strangers = !is_ours(*status) && !ActingAs::is_root(),
@@ -370,11 +373,45 @@ int set_time(const Handle& file, const Entry& entry) {
   return futimens(file.fd(), times.data()) == 0 ? 0 : errno;
 }
 
+// What is written into a file shows under all its names.
+bool has_names_left_out(const struct statx& older, const local::Put& put) {
+  if (older.stx_nlink == 1 || put.was_renamed) return false;
+  const auto is_older = [&](const std::string& name) {
+    const auto found = walk_to(name).status();
+    return found && found->stx_ino == older.stx_ino && found->stx_mnt_id == older.stx_mnt_id;
+  };
+  return 1 + std::ranges::count_if(put.other_names, is_older) != older.stx_nlink;
+}
+
+// To take one name from a file changes it under its other names too. This knows the changes that were ours.
+class OwnChanges {
+ public:
+  Duration last_other_change(const struct statx& file) {
+    const std::scoped_lock guard(mutex_);
+    const auto known = before_.find({file.stx_ino, time_of(file.stx_ctime)});
+    return known != before_.end() ? known->second : time_of(file.stx_ctime);
+  }
+  void note_name_taken(const Handle& file, const struct statx& before) {
+    constexpr std::size_t most_known = 4096;
+    const auto after = status_of(file);
+    if (!after || after->stx_nlink == 0) return;
+    const Duration earlier = last_other_change(before);
+    const std::scoped_lock guard(mutex_);
+    if (before_.size() == most_known) before_.clear();
+    before_[{after->stx_ino, time_of(after->stx_ctime)}] = earlier;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::pair<std::uint64_t, Duration>, Duration> before_;  // By inode and time of our change.
+};
+OwnChanges own_changes;
+
 // A file that is written again keeps its group, and is open to nobody new.
 int replace(const Spot& spot, const Handle& draft, const Handle& other, const struct statx& older,
             const local::Put& put) {
-  if (!put.replaces || time_of(older.stx_ctime).count() >= put.made_after_ns || older.stx_nlink != 1 ||
-      acl_of(other) != acl_of(draft) || is_open_elsewhere(other))
+  if (!put.replaces || own_changes.last_other_change(older).count() >= put.made_after_ns ||
+      has_names_left_out(older, put) || acl_of(other) != acl_of(draft) || is_open_elsewhere(other))
     return EEXIST;
   if (!ActingAs::is_root() && (older.stx_mode & S_IWUSR) == 0) return EACCES;
   const mode_t mode = put.entry.mode & ACCESSPERMS & (older.stx_mode | S_IXUSR | S_IXGRP | S_IXOTH);
@@ -383,14 +420,18 @@ int replace(const Spot& spot, const Handle& draft, const Handle& other, const st
     return errno;
   const int folder = spot.folder.fd();
   if (!give_name(draft, folder, put.draft) && errno != EEXIST) return errno;
-  return renameat(folder, put.draft.c_str(), folder, spot.name.c_str()) == 0 ? 0 : errno;
+  if (renameat(folder, put.draft.c_str(), folder, spot.name.c_str()) != 0) return errno;
+  own_changes.note_name_taken(other, older);
+  return 0;
 }
 
 // Gives a finished draft its name.
 OrErrno<Arrival> publish(const Spot& spot, const Handle& draft, const local::Put& put) {
   const Entry& entry = put.entry;
-  if (const int error = give_rights(spot, draft, entry)) return failure(error);
-  if (const int error = set_time(draft, entry)) return failure(error);
+  if (put.link_to.empty()) {
+    if (const int error = give_rights(spot, draft, entry)) return failure(error);
+    if (const int error = set_time(draft, entry)) return failure(error);
+  }
   if (give_name(draft, spot.folder.fd(), spot.name)) return Arrival::made;
   if (errno != EEXIST) return failure();
 
@@ -419,7 +460,19 @@ Handle open_draft(const Spot& spot, const local::Put& put) {
   return {spot.folder.fd(), put.draft, O_RDWR | O_CREAT | O_EXCL, 0600};
 }
 
+OrErrno<Arrival> put_link(const Spot& spot, const local::Put& put) {
+  const Handle copy = walk_to(put.link_to).open(O_RDONLY);
+  const auto status = status_of(copy), folder = status_of(spot.folder);
+  if (!status || !folder || !S_ISREG(status->stx_mode) || status->stx_uid != put.entry.uid ||
+      !has_same_size_and_time(*status, put.entry) || status->stx_mnt_id != folder->stx_mnt_id)
+    return failure(ESTALE);
+  const OrErrno<Arrival> arrival = publish(spot, copy, put);
+  unlinkat(spot.folder.fd(), put.draft.c_str(), 0);
+  return arrival;
+}
+
 OrErrno<Arrival> put_file(const Spot& spot, const local::Put& put) {
+  if (!put.link_to.empty()) return put_link(spot, put);
   Handle draft = open_draft(spot, put);
   if (draft.error() != 0) return failure(draft.error());
   const int error = write_piece(draft, put);
@@ -540,6 +593,7 @@ void take_away(const Entry& entry) {
   if (!status || !is_same_inode(*status, entry) || (is_file && !has_same_size_and_time(*status, entry)))
     return;
   unlinkat(spot.folder.fd(), spot.name.c_str(), S_ISDIR(entry.mode) ? AT_REMOVEDIR : 0);
+  if (is_file) own_changes.note_name_taken(thing, *status);
 }
 
 void change_mode_of_closed_folder(const Entry& entry, mode_t mode) {

@@ -37,7 +37,8 @@ struct Entry {
   std::uint32_t uid = 0, gid = 0;
   std::string acl;          // As its extended attribute has it.
   std::string default_acl;  // Of a folder that a Match has found.
-  std::uint64_t inode = 0;
+  std::uint64_t inode = 0, device = 0;
+  bool has_other_names = false;
   std::int64_t born_ns = 0;  // 0 if the file system does not say.
   Duration unchanged_for{};
   bool is_strangers = false;
@@ -80,6 +81,11 @@ struct Put {
   std::string draft;
   std::uint64_t offset = 0;
   std::string bytes;
+  bool was_renamed = false;              // As in Bond. Otherwise a file with other names is not replaced,
+  std::vector<std::string> other_names;  // unless they are among these, which the original has too.
+  // The original's copy under one of its other names. No bytes come, and ESTALE says that it cannot be
+  // linked.
+  std::string link_to;
 
   bool is_last() const { return offset + bytes.size() >= entry.size; }
 };

@@ -20,6 +20,7 @@ using Answer = OrErrno<local::Reply>;
 using local::Arrival;
 
 constexpr std::uint64_t piece_size = 256 << 10;
+constexpr std::size_t most_names = 16;  // Of one file, that are kept in mind. Any others are linked to those.
 // The last closes of a process and its children may still be under way when it has ended.
 constexpr int most_surveys = 4;
 constexpr Duration survey_pause = 25ms, fetch_poll = 50ms;
@@ -213,6 +214,7 @@ void Leftovers::survey(NodeId heir) {
   heir_ = heir;
   if (const Member* member = context_.roster.find(heir)) heirs_machine_ = member->machine;
   items_.clear();
+  names_.clear();
   items_charge_.set(0);
   ++surveys_;
   ask_heir(local::Look{}, [this](const Answer& reply) {
@@ -269,6 +271,11 @@ void Leftovers::add_item(local::Entry entry, bool is_on_the_way) {
   items_charge_.set(items_charge_.bytes() + sizeof(Items::value_type) + 2 * entry.path.size() +
                     entry.target.size() + entry.acl.size());
   const std::string path = entry.path;
+  if (entry.has_other_names && !items_.contains(path)) {
+    std::vector<std::string>& names = names_[{entry.device, entry.inode}];
+    if (names.size() < most_names) names.push_back(path);
+    items_charge_.set(items_charge_.bytes() + sizeof(Items::key_type) + path.size());
+  }
   items_.insert_or_assign(path, Item{.entry = std::move(entry), .is_on_the_way = is_on_the_way});
 }
 
@@ -331,15 +338,34 @@ void Leftovers::carry_next(Items::iterator item) {
       if (const auto thing = thing_at(entry.path); thing != things_->end()) {
         const Bond& bond = thing->second;
         put.replaces = bond.replaces || (bond.was_missed && S_ISDIR(entry.mode));
+        put.was_renamed = bond.was_renamed;
         put.made_after_ns = heirs_clock_ns_ - age_of(item->second, bond).count();
         // Frames that each make a folder if they miss it mean to share it.
         if (S_ISDIR(entry.mode))
           put.made_after_ns = bond.replaces ? std::numeric_limits<std::int64_t>::max() : job_.began_ns;
       }
-      return carry_piece(item, std::move(put));
+      return entry.has_other_names ? carry_name(item, std::move(put)) : carry_piece(item, std::move(put));
     }
   }
   seal_next(items_.rbegin());
+}
+
+// A file's later names become links to its first copy. If that cannot be, the name gets a copy of its own.
+void Leftovers::carry_name(Items::iterator item, local::Put put) {
+  put.other_names = names_[{put.entry.device, put.entry.inode}];
+  std::erase(put.other_names, item->first);
+  const auto first = std::ranges::find_if(put.other_names, [this](const std::string& name) {
+    const auto other = items_.find(name);
+    return other != items_.end() && other->second.arrival;
+  });
+  if (first == put.other_names.end()) return carry_piece(item, std::move(put));
+  local::Put link = put;
+  link.link_to = *first;
+  ask_heir(std::move(link), [this, item, put](const Answer& linked) {
+    if (!linked) return carry_piece(item, put);
+    item->second.arrival = linked->arrival;
+    carry_next(std::next(item));
+  });
 }
 
 void Leftovers::carry_piece(Items::iterator item, local::Put put) {

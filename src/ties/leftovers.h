@@ -68,6 +68,7 @@ class Leftovers {
   void fetch_parent();
   void await_parent();
   void carry_next(Items::iterator item);
+  void carry_name(Items::iterator item, local::Put put);
   void carry_piece(Items::iterator item, local::Put put);
   void seal_next(Items::reverse_iterator item);
   void hand_over();
@@ -96,6 +97,8 @@ class Leftovers {
   NodeId heir_ = no_node;  // The node that is given the copies.
   std::string heirs_machine_;
   Items items_;
+  // Of the files among them that have several, by device and inode.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, std::vector<std::string>> names_;
   Items shared_folders_;  // Which the first turn of clearing has passed over.
   Instant surveyed_at_;
   std::int64_t heirs_clock_ns_ = 0;  // No later than what the heir's clock showed at `surveyed_at_`.

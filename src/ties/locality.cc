@@ -146,6 +146,7 @@ void Locality::on(Vproc& process, const Made& made) {
     if (made.use == Use::made && !is_renamed) looks_.note(process, {path, Looked::How::made_folder});
   } else if (made.truncates) {
     bond.replaces = !looks_.has_seen(process.job().id, path);
+    bond.was_renamed = is_renamed;
   } else if (is_file) {
     looks_.note(process, {path});
   }

@@ -61,6 +61,7 @@ struct Bond {
   // On one machine it would have done away with an older one. A file was truncated or renamed onto, with no
   // look at it first; a folder was renamed, or removed before it was made.
   bool replaces = false;
+  bool was_renamed = false;        // Onto this name, which leaves an older file's other names alone.
   bool was_missed = false;         // A folder that was made after a look for it, perhaps for one to remove.
   std::optional<Maker> maker;      // It is brought with these rights, or else the job's.
   std::int64_t head_start_ns = 0;  // Of a copy: how much older than it the first original is.
