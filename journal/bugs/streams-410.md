@@ -4,8 +4,10 @@ After `exec 3<shot` in `vsh`, `cat /dev/fd/3/picture` on another node says "Not 
 
 **Found by** an independent test of the clients.
 
-**Cause,** which has not been traced. A real program is given a pipe in place of a descriptor of another node, and paths through it are not trapped.
+**Cause.** A real program is given a pipe in place of a descriptor of another node, and paths through it were not trapped.
 
-**Still open.** The program's node could open the folder again, once it has made sure that it is the same one. No fix has been tried.
+**Fix.** A program that opens or tests a path through such a descriptor, by `/dev/fd/N` or as the folder of `openat`, goes to the folder's node and gets the real one. If it cannot go, the call fails and `vp run` says why.
 
-`program-uses-a-folder-that-its-script-opened-on-another-node` shows it, and is expected to fail.
+**Test.** `program-uses-a-folder-that-its-script-opened-on-another-node`.
+
+**Cost.** Each `open` and `stat` of a program that holds a far folder is trapped.

@@ -55,7 +55,7 @@ Source open_nameless(const RealFd& file, const DescriptorImage::NamelessOpening&
 
 void add_kind(DistantKinds& kinds, const Stream& stream) {
   const std::uint32_t type = RemoteStreams::type_of(stream);
-  kinds.readable_file |= type == S_IFREG && stream->is_readable();
+  kinds.readable_file |= (type == S_IFREG || type == S_IFDIR) && stream->is_readable();
   kinds.writable_file |= type == S_IFREG && stream->is_writable();
   kinds.socket |= type == S_IFSOCK;
 }
