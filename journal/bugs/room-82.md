@@ -9,7 +9,5 @@ A real program's execution of `/bin/sh NAME` now counts as one of `NAME`. That i
 The case is `default-need-holds-a-script-with-no-first-line`. A program that says `/bin/sh ./frame` of its own accord now waits for room too.
 At first a script whose first argument was `/bin/sh` was taken for an interpreter of that, and did not run: `default-need-runs-a-script-with-no-first-line-that-is-given-a-shells-path`.
 
-**Still open.** Bash executes nothing more. The call that fails would have to be turned into `need`, which would be wrong for a caller that wants the error.
-The case is `default-need-holds-a-script-with-no-first-line-under-bash`.
-
-A user sees: `vp run --need` does not cover a script with no `#!` line if bash runs it.
+Bash executes nothing more after the kernel's refusal. So when bash is about to execute a text file with no `#!` that has a default need, it is made to execute `bash NAME` instead, which counts likewise.
+That is how bash treats such a file anyway. The case is `default-need-holds-a-script-with-no-first-line-under-bash`. A program that says `/bin/bash ./frame` of its own accord now waits for room too.

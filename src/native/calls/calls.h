@@ -70,6 +70,7 @@ Task owner_of_file(Syscall& call);
 Task futex(Syscall& call);
 Task share_memory(Syscall& call);
 Task exec(Syscall& call);
+Task hand_on_bare_script(Syscall& call);  // bare_scripts.cc. It may rewrite an execve.
 
 // pins.cc
 Task pin(Syscall& call, PinScope scope, std::string_view why);

@@ -215,10 +215,11 @@ Task share_memory(Syscall& call) {
 Task exec(Syscall& call) {
   if (call.process.services().places) co_await seek_program(call);
   if (call.is_answered()) co_return;
+  co_await hand_on_bare_script(call);
   note_execve(call);
   const RobustList held(call.tracee, call.thread.id);
   call.thread.may_be_executing = true;
-  if (held.is_empty()) co_return;
+  if (held.is_empty() && call.rewritten.arg(0) == call.arg(0)) co_return;
   held.show_to_kernel();
   co_await call.run();
   held.take_back();

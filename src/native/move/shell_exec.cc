@@ -74,9 +74,10 @@ std::vector<std::string> under_job_need(Process& process) {
   auto options = needs.find(std::string(last_component(given)));
   if (options == needs.end()) options = needs.find(std::string(last_component(path)));
   std::vector<std::string> command = procfs::strings_in(process.real_pid(), "cmdline");
-  // So the C library and dash run a script that the kernel has refused for want of a "#!".
-  const bool is_fallback =
-      options == needs.end() && given == _PATH_BSHELL && command.size() > 1 && command[0] == given;
+  // So the C library and dash run a script that the kernel has refused for want of a "#!". Bash is made to
+  // do likewise.
+  const bool is_shell = given == _PATH_BSHELL || given.ends_with("/bin/bash");
+  const bool is_fallback = options == needs.end() && is_shell && command.size() > 1 && command[0] == given;
   if (is_fallback) options = needs.find(std::string(last_component(command[1])));
   if (options == needs.end() || command.empty()) return {};
   // For a script, the kernel has put its interpreter, and perhaps an option, in front of its path.
