@@ -9,9 +9,9 @@
 **An attempt** followed all the arguments, and the words inside them, up to 32 KiB. Both cases passed. But a command that only mentioned a path on a stalled mount then never started, even one that probes that mount under `timeout`.
 We took it out again. `script-that-probes-a-stalled-mount-gets-its-timeout` guards against it.
 
-**Fix.** The link is noticed when a program opens, tests or enters a path that is in its arguments. If that leads into a local place, and home has the name, the program goes home. If it cannot, the two files are compared,
+**Fix.** The link is noticed when a program opens, tests or enters a path that is in its arguments. If that leads into a local place, and home has the name or its folder, the program goes home. If it cannot, the two files are compared,
 as for any local argument. A link that the program finds by itself is left alone, since it may lead to a cache of each machine's own.
 
-**Tests.** `frame-reads-its-ninth-argument-through-a-link` and `frame-reads-the-file-that-its-command-text-names-through-a-link`.
+**Tests.** `frame-reads-its-ninth-argument-through-a-link`, `frame-reads-the-file-that-its-command-text-names-through-a-link` and `frames-work-in-the-folder-that-their-command-text-names-through-a-link`.
 
 **Cost.** A program's arguments are read at each use of a path that may have a link in it.

@@ -532,22 +532,30 @@ Task vet(Syscall& call, int folder_index, int path_index, local::Vet what, bool 
 // file is meant. Answers only if the call is to be made again there.
 Task follow_argument(Syscall& call, int path_index, std::string given) {
   if (call.process.is_known_to_be_home || places_of(call).is_local(ties::normal_path(given))) co_return;
-  const std::string name = string_at(call, call.arg(path_index));
+  std::string name = string_at(call, call.arg(path_index));
+  // A shell makes the operand of `cd` absolute.
+  if (const std::string here = absolute(call, AT_FDCWD, ".");
+      name.starts_with(here.substr(0, here.size() - 1)))
+    name.erase(0, here.size() - 1);
   const std::string words = procfs::read(call.tracee.tid(), "cmdline");
   if (name.empty() || words.find(name, words.find('\0')) == words.npos) co_return;
   const std::string lane(ties::folder_of(given));
   const auto follow = [given] { return files::follow_links(given); };
   std::string path;
   co_await off_thread(call, lane, follow, path);
-  if (!places_of(call).is_inside(path) || places_of(call).is_untied(path) || ties::is_systems(path))
-    co_return;
-  const Sought sought{.aim = Sought::Aim::follow,
-                      .thing = {Kind::file, path},
-                      .cannot_move = call.process.lineage.borrows_memory};
-  while (!call.process.can_ask()) co_await call.changed();
-  const auto reply = call.process.ask([&] { call.self.seek(sought); });
-  while (!*reply) co_await call.changed();
-  if ((*reply)->error == Error::interrupted) co_await await_departure(call);
+  // A file that is yet to be made needs its folder.
+  const std::array wanted{path, std::string(ties::folder_of(path))};
+  for (const std::string& each : wanted) {
+    if (!places_of(call).is_inside(each) || places_of(call).is_untied(each) || ties::is_systems(each))
+      co_return;
+    const Sought sought{.aim = Sought::Aim::follow,
+                        .thing = {Kind::file, each},
+                        .cannot_move = call.process.lineage.borrows_memory};
+    while (!call.process.can_ask()) co_await call.changed();
+    const auto reply = call.process.ask([&] { call.self.seek(sought); });
+    while (!*reply) co_await call.changed();
+    if ((*reply)->error == Error::interrupted) co_return co_await await_departure(call);
+  }
 }
 
 Duration time_for_files() {
