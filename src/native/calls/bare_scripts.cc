@@ -1,5 +1,6 @@
-// Bash reads a script with no "#!" itself once the kernel has refused it, so nothing is executed that a default
-// need could be tied to. Such a script is therefore given to a new bash, which is how bash treats it anyway.
+// Bash reads a script with no "#!" itself once the kernel has refused it, so nothing is executed that a
+// default need could be tied to. Such a script is therefore given to a new bash, which is how bash treats it
+// anyway.
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -13,7 +14,8 @@ namespace {
 
 bool is_bare_script(const std::string& path) {
   struct stat file {};
-  if (stat(path.c_str(), &file) != 0 || !S_ISREG(file.st_mode) || access(path.c_str(), X_OK) != 0) return false;
+  if (stat(path.c_str(), &file) != 0 || !S_ISREG(file.st_mode) || access(path.c_str(), X_OK) != 0)
+    return false;
   std::string head(128, '\0');
   const ssize_t size = ::read(RealFd::open(path, O_RDONLY | O_NONBLOCK).get(), head.data(), head.size());
   head.resize(std::max<ssize_t>(size, 0));

@@ -634,7 +634,7 @@ Task use_name(Syscall& call) {
   // The program now relies on the mode that it has chosen.
   const bool changes_mode = number == SYS_chmod || number == SYS_fchmodat;
   if (changes_mode && call.result() == 0 && local::is_kept_closed(before.mode)) {
-    const auto unmark = [path = before.path, mode = call.int_arg(has_folder ? 2 : 1)] {
+    const auto unmark = [path = before.path, mode = call.int_arg(number == SYS_chmod ? 1 : 2)] {
       const RealFd folder = RealFd::open(path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
       return fchmod(folder.get(), mode & ~local::mark_of_kept_closed) == 0;
     };
