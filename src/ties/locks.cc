@@ -237,28 +237,37 @@ void Locks::on(const Answer& answer) {
   take(answer.token);
 }
 
+// A job that has given up its lock must not hold up another job, though its machine's mount has stalled.
 void Locks::on(const Recall& recall) {
   if (recall.ask.view != roster_.view().number) return;
   const Key& key = recall.key;
-  const auto claim = ours_.find(key);
-  if (claim == ours_.end() || key.job == recall.ask.key.job) return ask_kernel(recall);
-  if (has_left_machine(key.job)) {
+  if (!ours_.contains(key) || key.job == recall.ask.key.job) return ask_kernel(recall);
+  if (!may_outlast_job(key) && has_left_machine(key.job)) {
     give_up(key);
-  } else if (key.mode != Mode::database && claim->second.takers.empty() && !files_.is_local(key.path)) {
-    return ask_agent(recall);
+  } else if (key.mode != Mode::database && !files_.is_local(key.path)) {
+    return give_up_unless_agent_holds(key, [this, recall] { ask_kernel(recall); });
   }
   ask_kernel(recall);
 }
 
-// A job that has given up its lock must not hold up another job, though its machine's mount has stalled.
-void Locks::ask_agent(const Recall& recall) {
-  const Key& key = recall.key;
-  const auto answered = [this, recall, use = ours_.at(key).use](const OrErrno<local::Reply>& reply) {
-    const auto claim = ours_.find(recall.key);
-    if (!shows_lock(reply) && claim != ours_.end() && claim->second.use == use) give_up(recall.key);
-    ask_kernel(recall);
+// A shared file keeps its flock at its home, while its holders may all have gone to other machines.
+bool Locks::may_outlast_job(const Key& key) const {
+  return key.mode != Mode::database && !key.range && !files_.is_local(key.path);
+}
+
+void Locks::give_up_unless_agent_holds(const Key& key, std::function<void()> then) {
+  Claim& claim = ours_.at(key);
+  forget_ended_takers(claim);
+  if (!claim.takers.empty()) return then();
+  const auto answered = [this, key, use = claim.use,
+                         then = std::move(then)](const OrErrno<local::Reply>& reply) {
+    const auto found = ours_.find(key);
+    if (found != ours_.end() && found->second.use == use &&
+        (reply ? !shows_lock(reply) : has_left_machine(key.job)))
+      give_up(key);
+    then();
   };
-  files_.tend(ours_.at(key).job,
+  files_.tend(claim.job,
               local::TestLock{.path = key.path,
                               .only_for_writing = key.mode == Mode::write,
                               .only_of_records = key.range.has_value(),
@@ -308,12 +317,16 @@ void Locks::answer(const Recall& recall, bool is_held, std::uint64_t passed) {
                     roster_.here(), passed});
 }
 
-void Locks::give_up_unless_held(const Key& key, std::function<void(bool is_held)> then) {
-  Claim& claim = ours_.at(key);
+void Locks::forget_ended_takers(Claim& claim) const {
   std::erase_if(claim.takers, [this](Pid taker) {
     const Vproc* process = kernel_.find(taker);
     return process == nullptr || (process->must_yield() && !Kernel::is_stopped(*process));
   });
+}
+
+void Locks::give_up_unless_held(const Key& key, std::function<void(bool is_held)> then) {
+  Claim& claim = ours_.at(key);
+  forget_ended_takers(claim);
   if (!claim.takers.empty()) return then(true);
   claim.after_test.push_back(std::move(then));
   if (claim.test != 0) return;
@@ -421,7 +434,10 @@ void Locks::sweep() {
   last_swept_ = keys.size() == most_swept_at_once ? keys.back() : Key{};
   for (const Key& key : keys) {
     if (!ours_.contains(key)) continue;
-    if (has_left_machine(key.job)) {
+    const bool has_left = has_left_machine(key.job);
+    if (has_left && may_outlast_job(key)) {
+      give_up_unless_agent_holds(key, [] {});
+    } else if (has_left) {
       give_up(key);
     } else if (ours_.at(key).test == 0 &&
                (ours_.size() > most_idle_claims || key.mode == Mode::database || key.range)) {

@@ -95,7 +95,9 @@ class Locks {
   void on(NodeId asker, const Ask& ask);
   void on(const Answer& answer);
   void on(const Recall& recall);
-  void ask_agent(const Recall& recall);
+  void give_up_unless_agent_holds(const Key& key, std::function<void()> then);
+  bool may_outlast_job(const Key& key) const;
+  void forget_ended_takers(Claim& claim) const;
   void ask_kernel(const Recall& recall);
   bool recall_for(NodeId asker, const Ask& ask, Mode mode);
   void test_part(const Recall& recall);

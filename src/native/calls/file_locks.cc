@@ -249,6 +249,10 @@ Task lock_among_machines(Syscall& call, Aim aim, std::optional<ByteRange> range,
     if (call.is_answered()) co_return;
     if (found)
       path = (found->flags & O_APPEND) != 0 ? name_to_claim(call, found->path) : if_local(call, found->path);
+    // Any other shared file is locked by its home's kernel, so the claim must be made there.
+    if (found && path.empty() && !name_to_claim(call, found->path).empty() &&
+        !call.self.visit_home(proxy->stream()).refusal)
+      co_return co_await await_departure(call);
   }
   if (path.empty()) co_return co_await take(call);
   bool is_elsewhere = false;
