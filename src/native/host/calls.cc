@@ -8,6 +8,8 @@
 namespace vproc::stand_in {
 namespace {
 
+constexpr Duration drain_patience = 20s;
+
 // A process names any group but its own by number, and never a session or the cluster. A pidfd names a
 // process by its whole ID.
 Scope as_named_by(const Vproc& self, Scope target) {
@@ -142,6 +144,13 @@ bridge::VisitHome::Answer StandIn::act(const bridge::VisitHome& visit) {
   if (stream != nullptr && stream->kind() == Description::Kind::client) return {"only vp has it open"};
   const NodeId home = Streams::home_of_file(stream);
   if (home == no_node) return {"that node has failed"};
+  // A node that is being drained takes no process, but will send the file on.
+  if (visit.takes_descriptor && home != self_->node() && services_->node.roster().is_draining(home)) {
+    const Instant now = services_->node.timers().now();
+    awaits_drain_until_ = awaits_drain_until_.value_or(now + drain_patience);
+    if (now < *awaits_drain_until_) return {};
+  }
+  awaits_drain_until_.reset();
   if (home == self_->node()) {
     std::optional<LateLoan> loan = LateLoan{};
     if (visit.takes_descriptor) loan = services_->streams.lend_late(self_->job().id, stream);

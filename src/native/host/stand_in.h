@@ -165,7 +165,8 @@ class StandIn final : public Pproc {
     std::optional<std::string> refusal;
   };
   std::shared_ptr<Visit> visit_;
-  std::string obstacle_, last_refusal_;  // For listings.
+  std::optional<Instant> awaits_drain_until_;  // Of the node that it must visit.
+  std::string obstacle_, last_refusal_;        // For listings.
   bool has_last_debt_ = false;
   std::function<void()> once_stopped_;
   bool awaits_halted_ = false;
