@@ -205,19 +205,22 @@ bool has_record_lock(const Syscall& call, const procfs::Inode& file) {
   });
 }
 
-// Whether another descriptor has the same opening. A standard one is taken to be shared, without a search.
-bool is_shared(const Syscall& call, int fd) {
-  const auto is_held_by = [&](pid_t holder, const auto& descriptors) {
-    return std::ranges::any_of(descriptors, [&](int other) {
-      return (holder != call.process.real_pid() || other != fd) &&
-             syscall(SYS_kcmp, call.tracee.tid(), holder, KCMP_FILE, fd, other) == 0;
-    });
-  };
+// Whether a descriptor of `holder`, but for the program's `fd` itself, has the same opening.
+bool is_also_held_by(const Syscall& call, int fd, pid_t holder, const auto& descriptors) {
+  return std::ranges::any_of(descriptors, [&](int other) {
+    return (holder != call.process.real_pid() || other != fd) &&
+           syscall(SYS_kcmp, call.tracee.tid(), holder, KCMP_FILE, fd, other) == 0;
+  });
+}
+
+bool has_other_holder(const Syscall& call, int fd) {
   Services& services = call.process.services();
-  if (fd <= STDERR_FILENO || is_held_by(getpid(), services.streams.homes())) return true;
+  if (call.process.lineage.shares_state || is_also_held_by(call, fd, getpid(), services.streams.homes()))
+    return true;
   return std::ranges::any_of(services.processes, [&](const auto& entry) {
     const Process& other = *entry.second;
-    return other.is_running() && is_held_by(other.real_pid(), procfs::numbers_in(other.real_pid(), "fd"));
+    return &other != &call.process && other.is_running() &&
+           is_also_held_by(call, fd, other.real_pid(), procfs::numbers_in(other.real_pid(), "fd"));
   });
 }
 
@@ -261,11 +264,20 @@ RealFd very_opening(const Syscall& call, const Stream& log, const RealFd& other)
 // What the program's opening of a log may be exchanged for, away from the keeper.
 enum class Opening : std::uint8_t {
   own,     // A proxy.
-  locked,  // Nothing, but its appends can be trapped.
-  shared,  // Nothing: another holder's writes would go over what the keeper has appended.
+  kept,    // Nothing, since it has a lock or several descriptors. But its appends can be trapped.
+  shared,  // Nothing: another process's writes would go over what the keeper has appended.
 };
 
-Task gather(Syscall& call, int fd, int flags, Opening opening) {
+Opening opening_behind(const Syscall& call, int fd) {
+  if (has_other_holder(call, fd)) return Opening::shared;
+  const pid_t tid = call.tracee.tid();
+  const bool is_kept = fd <= STDERR_FILENO ||
+                       procfs::read(tid, fmt::format("fdinfo/{}", fd)).find("lock:") != std::string::npos ||
+                       is_also_held_by(call, fd, call.process.real_pid(), procfs::numbers_in(tid, "fd"));
+  return is_kept ? Opening::kept : Opening::own;
+}
+
+Task gather(Syscall& call, int fd, int flags, bool is_new) {
   if (!is_for_appending(flags)) co_return;
   Services& services = call.process.services();
   const auto file = procfs::inode_behind(call.tracee.tid(), fd);
@@ -278,10 +290,13 @@ Task gather(Syscall& call, int fd, int flags, Opening opening) {
   bool is_here = false;
   co_await seek_keeper(call, file->number, is_here);
   if (is_here) co_return co_await learn_size(call, fd, path);
+  const Opening opening = is_new ? Opening::own : opening_behind(call, fd);
   if (opening == Opening::shared) co_return;
   bool is_done = false;
-  if (opening == Opening::locked || has_record_lock(call, *file)) {
+  if (opening == Opening::kept || has_record_lock(call, *file)) {
     co_await watch_appends(call, *file, is_done);
+    // The keeper must find what was written before.
+    if (!is_new) co_await with_own_log(call, [](const RealFd& own, int) { fdatasync(own.get()); });
   } else {
     co_await put_proxy_in_place(call, fd, flags, is_done);
   }
@@ -295,7 +310,7 @@ Task skip(Syscall& call) {
   co_await call.run();
 }
 
-Task gather_log(Syscall& call, int fd, int flags) { return gather(call, fd, flags, Opening::own); }
+Task gather_log(Syscall& call, int fd, int flags) { return gather(call, fd, flags, /*is_new=*/true); }
 
 bool appends_to_far_log(const Syscall& call) {
   const std::set<procfs::Inode>& logs = call.process.services().far_logs;
@@ -334,10 +349,8 @@ Task begin_to_append(Syscall& call) {
   const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", call.int_arg(0)));
   const auto flags = static_cast<int>(procfs::field(info, "flags:", 8));
   if ((flags & O_APPEND) != 0) co_return;
-  Opening opening = info.find("lock:") != info.npos ? Opening::locked : Opening::own;
-  if (is_shared(call, call.int_arg(0))) opening = Opening::shared;
   co_await call.run();
-  if (call.result() == 0) co_await gather(call, call.int_arg(0), flags | O_APPEND, opening);
+  if (call.result() == 0) co_await gather(call, call.int_arg(0), flags | O_APPEND, /*is_new=*/false);
 }
 
 // The lock is the process's own, and so may be taken through another opening.
