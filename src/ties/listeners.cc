@@ -127,9 +127,7 @@ bool Listeners::share(const Vproc& process, const std::string& file, std::functi
   const Key key{job, {Thing::Kind::file, std::to_string(std::hash<std::string>()(file))}};
   const auto known = ours_.find(key);
   if (known == ours_.end()) {
-    const auto first = ours_.lower_bound({job, {Thing::Kind::file}}),
-               last = ours_.lower_bound({job, {Thing::Kind::fifo}});
-    if (std::cmp_greater_equal(std::distance(first, last), most_shared_files)) return false;
+    if (count_files(job) >= most_shared_files) return false;
   } else if (known->second.sharers.contains(process.pid())) {
     done(no_node);  // Whoever has come since has found this one.
     return true;
@@ -137,6 +135,31 @@ bool Listeners::share(const Vproc& process, const std::string& file, std::functi
   announce(process, key.second, [=, this] { find(job, key.second, done); });
   ours_.at(key).sharers.insert(process.pid());
   return true;
+}
+
+// Half of the job's room is left for the files that it locks.
+void Listeners::gather(const Vproc& process, const std::string& file, std::function<void(NodeId)> done) {
+  const Key key{process.job().id,
+                {Thing::Kind::file, "mapped " + std::to_string(std::hash<std::string>()(file))}};
+  const auto found = [this, key, done, pid = process.pid()](NodeId node) {
+    if (roster_.is_up(node) && roster_.find(node)->machine != roster_.machine()) return done(node);
+    const Vproc* caller = kernel_.find(pid);
+    if (caller == nullptr) {
+      give_up(key.first, key.second);
+      return done(roster_.here());
+    }
+    announce(*caller, key.second, [] {});
+    ours_.at(key).sharers.insert(pid);
+    done(roster_.here());
+  };
+  if (ours_.contains(key)) return found(roster_.here());
+  if (count_files(key.first) >= most_shared_files / 2) return done(roster_.here());
+  meet(key.first, key.second, /*settles_here=*/true, found);
+}
+
+std::size_t Listeners::count_files(JobId job) const {
+  return std::distance(ours_.lower_bound({job, {Thing::Kind::file}}),
+                       ours_.lower_bound({job, {Thing::Kind::fifo}}));
 }
 
 void Listeners::on(const Found& found) {

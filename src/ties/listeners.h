@@ -29,6 +29,9 @@ class Listeners {
   // Gives a node of another machine where a living process of the job does the same, or no_node. False if the
   // user may have no more listed, and then `done` is not called.
   bool share(const Vproc& process, const std::string& file, std::function<void(NodeId)> done);
+  // For a file that `process` is about to write through a mapping. Gives the node where its job does that,
+  // which is this one if it is on this machine. The file is then listed while the process is here.
+  void gather(const Vproc& process, const std::string& file, std::function<void(NodeId)> done);
 
   std::size_t size() const { return ours_.size() + table_.size() + questions_.size() + deferred_.size(); }
 
@@ -55,6 +58,7 @@ class Listeners {
 
   NodeId registrar_of(JobId job) const { return ties::registrar_of(roster_, job); }
   bool is_current(ViewNumber view) const { return view == roster_.view().number; }
+  std::size_t count_files(JobId job) const;
   void on(const Listed& listed);
   void on(const Found& found);
   void on(Incarnation asker, const Verify& question);

@@ -609,6 +609,8 @@ void Locality::seek(Vproc& process, const Sought& sought, std::function<void(boo
     return listeners_.announce(process, sought.thing, [done = std::move(done)] { done(false); });
   }
   if (sought.aim >= Sought::Aim::read_lock) return claim_lock(process, sought, done);
+  if (sought.aim == Sought::Aim::share && !sought.cannot_move)
+    return join_mappers(process, sought.thing.name, done);
   if (sought.aim == Sought::Aim::share || sought.aim == Sought::Aim::lock)
     return share(process, sought, done);
   if (sought.aim == Sought::Aim::create) {
@@ -734,6 +736,22 @@ void Locality::share(const Vproc& process, const Sought& sought,
   kernel_.add_notice(job, {.text = "the job locks more files at once than can be compared among its machines",
                            .forbids_success = true});
   done(false);
+}
+
+// Each machine writes whole pages back. One that cannot go may well be writing pages of its own, and goes on.
+void Locality::join_mappers(const Vproc& process, const std::string& file,
+                            const std::function<void(bool is_moving)>& done) {
+  listeners_.gather(process, file, [=, this, pid = process.pid()](NodeId node) {
+    const Vproc* caller = kernel_.find(pid);
+    if (caller == nullptr || node == roster_.here()) return done(false);
+    const std::optional<std::string> refusal = travel(*caller, node);
+    if (refusal) {
+      tell(*caller, fmt::format("{} is mapped for writing on more than one machine, where writes to one page "
+                                "overwrite each other; `vp run --place here` keeps a job on one",
+                                file));
+    }
+    done(!refusal);
+  });
 }
 
 void Locality::claim_lock(const Vproc& process, const Sought& sought,

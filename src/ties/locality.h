@@ -97,6 +97,8 @@ class Locality final : public TieKeeper {
   void remove_at_home(const Vproc& process, const local::Entry& file, const OnFound& done);
   void vet(Vproc& process, const Sought& sought, std::function<void(std::optional<Error>)> done);
   void share(const Vproc& process, const Sought& sought, const std::function<void(bool is_moving)>& done);
+  void join_mappers(const Vproc& process, const std::string& file,
+                    const std::function<void(bool is_moving)>& done);
   void claim_lock(const Vproc& process, const Sought& sought,
                   const std::function<void(bool must_wait)>& done);
   void meet(Pid pid, JobId job, const Thing& fifo, bool settles_here);

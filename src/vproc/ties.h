@@ -136,7 +136,7 @@ struct Sought {
     listen,   // The caller listens there, and others of its job should be able to find it.
     connect,  // Nothing listens there on this machine.
     create,   // This machine lacks the folder for a new file.
-    share,    // The caller has locked a shared file and mapped it for writing, as databases do.
+    share,    // The caller maps a shared file for writing. It `cannot_move` if it has locked that.
     lock,     // The caller is locking a later part of a local file, which other machines will not see.
     // These give `interrupted` while another machine has the lock. After success the host notes TriedLock.
     read_lock,  // On a file whose locks other machines do not see.

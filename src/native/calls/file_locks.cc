@@ -17,6 +17,7 @@ using Aim = Sought::Aim;
 
 constexpr Duration release_patience = 2s, database_patience = 20s;
 constexpr std::size_t most_refused_databases = 16;
+constexpr int most_trips_to_map = 3;
 constexpr off_t sqlite_first_lock = 0x4000'0000, sqlite_locked_bytes = 512;
 constexpr std::string_view sqlite_memory_suffix = "-shm";
 
@@ -197,14 +198,15 @@ void count_unlocking(const Syscall& call, const struct flock& lock) {
   if (const std::optional<ByteRange> range = range_of(call, lock)) count_range(call, path, *range, F_UNLCK);
 }
 
-enum class Purpose : std::uint8_t { to_take, to_ask, to_ask_own_job };
+enum class Purpose : std::uint8_t { to_take, to_ask, to_ask_own_job, to_join };
 
 // Answers nothing.
 Task seek(Syscall& call, Aim aim, std::string path, bool& is_elsewhere, std::optional<ByteRange> range = {},
           Purpose purpose = Purpose::to_take) {
   const Sought sought{.aim = aim,
                       .thing = {Thing::Kind::file, std::move(path)},
-                      .only_asks = purpose != Purpose::to_take,
+                      .cannot_move = aim == Aim::share && purpose != Purpose::to_join,
+                      .only_asks = purpose == Purpose::to_ask || purpose == Purpose::to_ask_own_job,
                       .range = range,
                       .only_of_own_job = purpose == Purpose::to_ask_own_job};
   while (!call.process.can_ask()) co_await call.changed();
@@ -435,6 +437,30 @@ Task claim_and_lock_record(Syscall& call) {
   if (range && call.is_answered() && call.result() == 0) co_await look_afresh(call);
 }
 
+// Whether it has been written since the job began, and is in no hidden folder, as caches are. Programs also
+// map their inputs for writing, and those that do must still spread.
+bool is_jobs_output(const Syscall& call, int fd, const std::string& path) {
+  struct statx file {};
+  const std::string link = procfs::path(call.tracee.tid(), fmt::format("fd/{}", fd));
+  if (path.find("/.") != path.npos || is_kernels_file(path) ||
+      statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_MTIME, &file) != 0)
+    return false;
+  const Duration modified = file.stx_mtime.tv_sec * 1s + file.stx_mtime.tv_nsec * 1ns;
+  return S_ISREG(file.stx_mode) && modified.count() >= call.self.job().began_ns;
+}
+
+// A descriptor that stays behind brings the program back, so its trips are counted.
+Task join_mappers(Syscall& call, std::string path) {
+  int& trips = call.process.accounts.trips_to_map;
+  bool is_moving = false;
+  if (trips < most_trips_to_map || call.process.is_leaving_to_map)
+    co_await seek(call, Aim::share, path, is_moving, {}, Purpose::to_join);
+  if (!is_moving) trips = 0;
+  if (is_moving && !call.process.is_leaving_to_map) ++trips;
+  call.process.is_leaving_to_map = is_moving;
+  if (is_moving) co_await await_departure(call);
+}
+
 }  // namespace
 
 Task flock(Syscall& call) {
@@ -477,8 +503,8 @@ Task lock_record(Syscall& call) {
   co_await claim_and_lock_record(call);
 }
 
-// A lock shows that the memory is for talking to others. Caches and outputs are mapped without one. It is too
-// late to move the program, so it is refused the memory that it would damage.
+// A lock shows that the memory is for talking to others. It is then too late to move the program, so it is
+// refused the memory that it would damage. Outputs are mapped without one.
 Task map_shared_file(Syscall& call) {
   Services& services = call.process.services();
   const pid_t tid = call.tracee.tid();
@@ -488,7 +514,9 @@ Task map_shared_file(Syscall& call) {
   const bool is_locked = services.unlisted_locks.has(*file, call.process.real_pid()) ||
                          procfs::read(tid, fmt::format("fdinfo/{}", fd)).find(" POSIX ") != std::string::npos;
   std::string path = name_of(call, fd);
-  if (!is_locked || path.empty() || services.places->is_local(path)) co_return;
+  if (path.empty() || services.places->is_local(path)) co_return;
+  if (!is_locked && is_jobs_output(call, fd, path)) co_await join_mappers(call, path);
+  if (!is_locked) co_return;
   const bool is_sqlites = path.ends_with(sqlite_memory_suffix);
   if (is_sqlites) path.resize(path.size() - sqlite_memory_suffix.size());
   bool is_elsewhere = false;

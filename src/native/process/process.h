@@ -131,6 +131,7 @@ struct Accounts {
   std::uint64_t copied_again = 0;              // Bytes that its last move sent twice.
   std::uint64_t nameless_bytes = 0;            // That it sent of nameless files.
   std::vector<std::string> refused_databases;  // It waited in vain for these, and has not got in since.
+  int trips_to_map = 0;                        // To where its job maps a file, since it last mapped one.
 };
 
 // What matters between a fork and the exec that may follow it.
@@ -189,6 +190,7 @@ class Process final : public Pproc {
   std::optional<int> connecting_socket;          // Goes along if the process is moved to a listener.
   bool seeks_its_argument = false;               // Which does not tie it meanwhile, since it may be at home.
   std::optional<Instant> awaits_database_until;  // That is open on another machine.
+  bool is_leaving_to_map = false;                // So this node's trip is among its accounts.
 
   Services& services() const { return *services_; }
   RemoteVproc& self() const { return *self_; }
