@@ -5,7 +5,12 @@ But if another machine keeps the log already, the two overwrite each other's lin
 
 **Found by** reading, and staged with the fix of files-110.
 
-**Still open.** To give the program a proxy lost lines, since the opening's other descriptors wrote over them ([files-95](files-95.md)). To trap its appends instead would do the same to the opening's other holders, whose writes no filter traps,
-even where nobody else appends. The case is `shared-opening-that-begins-to-append-overwrites-no-line`.
+**A partial fix.** Every standard descriptor was taken to be shared. Now, if the keeper is elsewhere, the agent looks. If no other process has the opening, as after `make >log 2>&1`, the program's appends are trapped and made at the keeper,
+through whichever descriptor, and so are its children's. The tests are `shared-opening-that-begins-to-append-overwrites-no-line` and `make-and-its-frames-write-to-a-log-that-another-machine-keeps`.
 
-A user sees: if a program such as `make` gives `O_APPEND` to an output that was opened with `>` on NFS, while a frame on another machine already has that file open with `>>`, lines can be lost, with status 0.
+**Cost.** Each such write costs as much as a shell's `>>` away from the keeper. A program with a seccomp filter of its own fails its job there, as it does with `>>`.
+
+**Still open** where another process has the opening too. To give the program a proxy lost lines, since the opening's other descriptors wrote over them ([files-95](files-95.md)).
+To trap its appends would do the same to those other holders, whose writes no filter traps, even where nobody else appends. The case is `opening-of-two-programs-that-begins-to-append-overwrites-no-line`.
+
+A user sees: if a program such as `make` gives `O_APPEND` to an output that its script opened for itself with `>` on NFS, while a frame on another machine already has that file open with `>>`, lines can be lost, with status 0.

@@ -6,6 +6,8 @@ A frame opened a log and was moved. While the node that it had left was being dr
 
 **Cause.** Such a call takes the program to the file's home, and a draining node refuses it. [files-227](files-227.md) mended only the case in which the home has come to the program. By reading, `mmap` meets the same refusal.
 
-**Still open.** The call would have to wait until the home has left that node, or the drain is over. That was not tried. The case is `log-can-be-locked-while-its-node-drains`.
+**A partial fix.** The call waits up to 20 s for the home to leave that node, or for the drain to end. The test is `log-can-be-locked-while-its-node-drains`.
 
-A user sees: while the node on which a moved program opened a file is being drained, the program's record lock on that file fails with `ENOLCK`, and `vp run` says why.
+**Still open.** The wait has a limit, since the drain may itself be waiting for this program, or for one that waits for it. The node would have to admit the program, as for [files-455](files-455.md). The case is `log-can-be-locked-while-its-nodes-drain-waits-for-that`.
+
+A user sees: while the node on which a moved program opened a file is being drained, the program's record lock on that file fails with `ENOLCK` if the file has not left that node in 20 s, and `vp run` says why.
