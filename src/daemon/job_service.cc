@@ -158,7 +158,8 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   const Starter starter{session.caller().uid, request.client};
   if (std::ranges::count(given_up_, starter) != 0)
     return call.fail(Error::refused, "its client has given it up");
-  auto job = create({session.caller(), request, "", usual_needs_}, is_from_afar);
+  auto job = create({session.caller(), request, "", usual_needs_}, is_from_afar,
+                    is_from_afar ? request.launch.host.substr(0, HOST_NAME_MAX) : "");
   if (!job) return call.fail(job.error().error, job.error().message);
   if (request.detached) {
     const Attached attached{job->id, request.grace, job->output};
@@ -176,7 +177,7 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
 }
 
 // Starts the first process, held back, and gives the record that must be opened in this turn.
-tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar,
+tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar, std::string clients_host,
                                                     const std::string& earlier_output) {
   const Caller& caller = plan.caller;
   StartJob& request = plan.request;
@@ -192,8 +193,8 @@ tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar
                 .retries = request.retries};
   if (request.detached && request.retries > 0) {
     request.launch.script.reset();
-    job.plan = encode(
-        Plan{caller, request, plan.home.empty() ? node_.roster().machine() : plan.home, plan.usual_needs});
+    const std::string& home = plan.home.empty() ? node_.roster().machine() : plan.home;
+    job.plan = encode(Plan{caller, request, home + '\n' + clients_host, plan.usual_needs});
     if (job.plan.size() > JobRecord::max_plan)
       return failure(Error::refused,
                      "the script and environment are too long to keep for --retry: put the script in a file");
@@ -224,7 +225,8 @@ tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar
                   .began_ns = Duration(std::chrono::system_clock::now().time_since_epoch()).count(),
                   .is_detached = request.detached,
                   .clients_output = std::move(clients_output),
-                  .names_at_client = std::move(names)};
+                  .names_at_client = std::move(names),
+                  .clients_host = std::move(clients_host)};
   job.scratch = scratch_.choose(owner, request.launch.environment);
   Program program{.arguments = std::move(request.launch.arguments),
                   .environment = std::move(request.launch.environment),
@@ -263,6 +265,11 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
   StartJob& request = plan->request;
   request.retries = ended.retries - 1;
   ++request.attempt;
+  std::string clients_host;
+  if (const std::size_t end = plan->home.find('\n'); end != std::string::npos) {
+    clients_host = plan->home.substr(end + 1);
+    plan->home.resize(end);
+  }
   const Roster& roster = node_.roster();
   if (!roster.is_open(roster.here()) && node_.balance().placer().next_peer() == no_node)
     return tl::unexpected(Reruns::Refusal{Error::unavailable, "no node takes work now"});
@@ -271,7 +278,7 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
   const bool is_tied = is_from_afar && (object_to_paths(request.launch, host_, /*has_home=*/true) ||
                                         host_.places.ties(ties::normal_path(ended.output)));
   const NodeId at_home = is_tied ? roster.peer_on(plan->home, ended.id.number) : no_node;
-  auto job = create(*plan, is_from_afar && at_home == no_node, ended.output);
+  auto job = create(*plan, is_from_afar && at_home == no_node, std::move(clients_host), ended.output);
   if (!job) return tl::unexpected(Reruns::Refusal{job.error().error, job.error().message});
   job->notices.add({.text = fmt::format("this is attempt {}: node failure killed the first process of job {}",
                                         request.attempt, ended.id.number),

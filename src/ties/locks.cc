@@ -125,16 +125,16 @@ Locks::Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kerne
 
 Locks::Key Locks::Key::of(const Job& job, const std::string& path, Mode mode,
                           std::optional<ByteRange> range) {
-  return {path, mode, job.home, job.uid, range, job.id};
+  return {path, mode, job.submitted_on(), job.uid, range, job.id};
 }
 
 // But for their ranges and jobs.
 bool Locks::Key::is_for_same_as(const Key& other) const {
-  return path == other.path && mode == other.mode && home == other.home && user == other.user &&
-         range.has_value() == other.range.has_value();
+  return path == other.path && mode == other.mode && submitted_on == other.submitted_on &&
+         user == other.user && range.has_value() == other.range.has_value();
 }
 
-NodeId Locks::registrar_for(const Key& key) const { return roster_.first_node_from(key.home); }
+NodeId Locks::registrar_for(const Key& key) const { return roster_.first_node_from(key.submitted_on); }
 
 void Locks::claim(const Vproc& process, const Sought& sought, Mode mode, Done done) {
   Key key = Key::of(process.job(), sought.thing.name, mode, sought.range);

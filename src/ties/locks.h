@@ -44,7 +44,7 @@ class Locks {
   struct Key {
     std::string path;
     Mode mode;
-    std::string home;  // Of the job. So is the user.
+    std::string submitted_on;  // Of the job. So is the user.
     Uid user;
     std::optional<ByteRange> range;
     JobId job;

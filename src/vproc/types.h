@@ -42,6 +42,10 @@ struct Job {
   OutputFile clients_output;  // Of its first client.
   // Patterns for the local names that its command means on its client's machine, where no node runs it.
   std::vector<std::string> names_at_client;
+  std::string clients_host;  // Empty unless it was submitted from another machine than `home`.
+
+  // Jobs that were submitted on one machine share their locks and their logs' keepers.
+  const std::string& submitted_on() const { return clients_host.empty() ? home : clients_host; }
 };
 
 constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }

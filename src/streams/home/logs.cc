@@ -67,7 +67,7 @@ Logs::Logs(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& 
       }) {
   homes.gather_log = std::bind_front(&Logs::gather, this);
   homes.keeps_log = [this](const Job& job, std::uint64_t inode, NodeId asker) {
-    return keeps({job.home, inode}, asker);
+    return keeps({job.submitted_on(), inode}, asker);
   };
   homes.return_log = std::bind_front(&Logs::give_back, this);
   post.on<Claim>([this](Incarnation from, const Claim& claim) { answer(from, claim); });
@@ -98,7 +98,7 @@ void Logs::gather(const std::shared_ptr<Home>& home) {
         if (log == nullptr) return;
         homes_.deputies().check_flush(*log, place);
         if (!place || files_.is_local(place->path) || is_kernels_file(place->path)) return settle_here(*log);
-        seek({log->open->job.home, place->inode}, log->id);
+        seek({log->open->job.submitted_on(), place->inode}, log->id);
       }));
 }
 

@@ -18,7 +18,7 @@ Notice risk_to_appends(std::string_view path, int error);  // For a log that its
 
 class Logs {
  public:
-  // By the jobs' home and by inode, since a file may have several names. Two files with one number merely
+  // By Job::submitted_on and by inode, since a file may have several names. Two files with one number merely
   // share a keeper.
   using Key = std::pair<std::string, std::uint64_t>;
   using Found = std::function<void(bool is_here)>;
