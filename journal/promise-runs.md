@@ -372,3 +372,6 @@ A new plot drains the coordinators under jobs that count needs, and then kills t
 - *The ticket.* A ticket was fetched while a node was down, and was then revoked. With `VP_NODE` naming that node, `vp` gave 75 and said that the node was not running, although it was up. That is what was left of promises-42.
 
 **Not settled.** In call 4382 of seed 910101, `vp run` said what it was waiting for 2.2 s after a Ctrl-C, with no fault. A `vp nodes` took 1.6 s at that time, so we suspect a want of processors.
+
+**After the first fixes.** Seed 910119 ran on 66d83877 (machines, 7x2, only `tally` and `relay`, under the new plot and the killing of all coordinators), with 20 faults and 46 jobs. One case shared its cores.
+P6 held. **P133 broke** in three jobs, each of which lost its origin and all the coordinators before etcd could store its counts, which is what is left of room-408. No job's counts fell short for the new plot alone.
