@@ -12,6 +12,7 @@ constexpr Duration suspend_patience = 1s;  // A silent node must not keep the us
 constexpr Duration kill_patience = 3s;
 constexpr Duration longest_handover = 500ms;  // On a cluster that answers at once.
 constexpr Duration time_to_tidy = 300ms;
+constexpr Duration longest_echo = 500ms;
 
 bool is_ignored(int signal) {
   struct sigaction action {};
@@ -66,10 +67,28 @@ void SignalRelay::await_signals() {
       boost::asio::posix::stream_descriptor::wait_read, [this](boost::system::error_code gone) {
         if (gone) return;
         for (signalfd_siginfo info{}; read(signals_.native_handle(), &info, sizeof info) > 0;) {
-          take(static_cast<int>(info.ssi_signo), info.ssi_code == SI_KERNEL);
+          const int signal = static_cast<int>(info.ssi_signo);
+          const bool from_terminal = info.ssi_code == SI_KERNEL;
+          if (!is_echo(signal, from_terminal ? 0 : static_cast<pid_t>(info.ssi_pid)))
+            take(signal, from_terminal);
         }
         await_signals();
       });
+}
+
+// A wrapper can make two signals of one: timeout(1) sends its own to us and then to its group, and others
+// pass on what our group has got too. That is not a user's second try, and must not cost the job its grace.
+bool SignalRelay::is_echo(int signal, pid_t sender) {
+  if (signal != SIGINT && signal != SIGTERM) return false;
+  const Instant now = std::chrono::steady_clock::now();
+  const auto earlier = std::exchange(may_be_echoed_, std::nullopt);
+  const bool would_be_second = !job_ || stage_ != Stage::running;
+  if (would_be_second && earlier && earlier->signal == signal && now - earlier->time < longest_echo) {
+    const bool is_passed_on = sender == getppid() && earlier->sender != sender;
+    if (sender != 0 && (is_passed_on || sender == getpgrp())) return true;
+  }
+  may_be_echoed_ = {signal, sender, now};
+  return false;
 }
 
 void SignalRelay::take(int signal, bool from_terminal) {

@@ -52,6 +52,7 @@ class SignalRelay {
   void await_signals();
   void take(int signal, bool from_terminal);
   void hold(int signal);
+  bool is_echo(int signal, pid_t sender);  // The terminal is sender 0.
   void interrupt(int signal);
   void leave_detached_job();
   void interrupt_group(Pgid group);
@@ -77,6 +78,12 @@ class SignalRelay {
 
   enum class Stage : std::uint8_t { running, interrupting, in_grace, killing } stage_ = Stage::running;
   Instant killed_at_{};
+  struct Arrival {
+    int signal;
+    pid_t sender;
+    Instant time;
+  };
+  std::optional<Arrival> may_be_echoed_;
   bool had_ctrl_c_ = false;
   int undelivered_ = 0;  // Ctrl-Cs for a foreground group.
   enum class KeptStop : std::uint8_t { none, for_any_command, for_fg } kept_stop_ = KeptStop::none;

@@ -15,6 +15,7 @@ using client::RevokeTickets;
 using client::TakeCensus;
 using client::WatchEvents;
 
+constexpr std::size_t most_watchers_per_user = 16;
 constexpr std::size_t most_unread_events = 1 << 20;  // Bytes.
 constexpr std::size_t room_for_counts = 440;         // Bytes of the 500 that the settings may have.
 constexpr const char* administrators_only = "only root, or the user who runs the cluster, may do that";
@@ -39,6 +40,7 @@ FarmService::FarmService(Sessions& sessions, Uid owner, SetSetting set_setting)
       [this](Session& session, auto request, auto call) { revoke(session.caller(), request, call); });
   sessions.on<WatchEvents>([this](Session& session, auto, auto call) { watch(session.restrictions, call); },
                            1);
+  sessions.limit_each_user<WatchEvents>(most_watchers_per_user);
   sessions.on<ReadRecorders>(
       [this](Session& session, auto request, auto call) {
         // It shows everybody's work, and makes every node send all that it has recorded.

@@ -41,6 +41,8 @@ std::string output_of(JobId job, const StartJob& request) {
   return std::filesystem::path(physical_directory(request.launch)) / fmt::format("vp-{}.out", job.number);
 }
 
+constexpr std::size_t most_waits_per_user = 4096;
+
 template <class Request>
 void fail_to_find(const ClientCall<Request>& call, Error error) {
   call.fail(error, error == Error::no_such_process ? "no such job" : "");
@@ -99,6 +101,7 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
   serve(sessions, &JobService::interrupt);
   serve(sessions, &JobService::explain_job);
   serve(sessions, &JobService::wait);
+  sessions.limit_each_user<WaitJob>(most_waits_per_user);
   serve(sessions, &JobService::list);
   add_listener(node_.kernel().hooks().leader_exited,
                [this](const LeaderExit& exit) { streams_.leader_exited(exit); });

@@ -70,6 +70,7 @@ void Session::answer(client::CallId call, std::string frame, bool last) {
   queue(std::move(frame));
   if (!last) return;
   --*open->second.count;
+  --*open->second.users_count;
   calls_.extract(open);  // Its action is destroyed only once the map is whole again.
 }
 
@@ -148,8 +149,15 @@ void Session::handle(std::string_view frame) {
   if (request->call != client::no_call) {
     std::size_t& count = open_by_request_[name];
     if (count >= handler.at_once) return refuse(fmt::format("at most {} '{}' calls at once", count, name));
+    std::size_t& users_count = sessions_.by_user_[caller_.uid].open_by_request[name];
+    if (users_count >= handler.per_user) {
+      const std::string why =
+          fmt::format("one user may have {} '{}' calls open on a node", users_count, name);
+      return queue(failure_frame(request->call, {Error::unavailable, why}));
+    }
     ++count;
-    calls_[request->call] = {.count = &count};
+    ++users_count;
+    calls_[request->call] = {.count = &count, .users_count = &users_count};
   }
   sessions_.node().post().recorder().count(Recorder::Kind::request, name);
   if (!handler.serve(*this, request->call, request->body)) {
@@ -175,6 +183,7 @@ void Session::close() {
   line_.reset();
   inbox_.clear();
   for (auto& [id, call] : std::exchange(calls_, {})) {
+    --*call.users_count;
     if (call.on_abandoned) call.on_abandoned();
   }
   sessions_.forget(*this);

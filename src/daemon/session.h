@@ -84,7 +84,8 @@ class Session : public std::enable_shared_from_this<Session> {
  private:
   friend class Sessions;
   struct OpenCall {
-    std::size_t* count;  // Of this session's open calls of the same request.
+    std::size_t* count;        // Of this session's open calls of the same request.
+    std::size_t* users_count;  // Of those of all its user's sessions.
     std::function<void()> on_abandoned;
   };
 

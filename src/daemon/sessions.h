@@ -65,6 +65,12 @@ class Sessions {
                                 return true;
                               }};
   }
+  // For a request whose calls one event answers all together, in a turn that is nobody's. All of one user's
+  // sessions may then have so many unanswered.
+  template <class Request>
+  void limit_each_user(std::size_t calls) {
+    routes_.at(Request::name).per_user = calls;
+  }
 
  private:
   friend class Session;
@@ -72,6 +78,7 @@ class Sessions {
     std::size_t at_once = 0;
     std::uint32_t oldest_version = 0;
     std::function<bool(Session&, client::CallId, std::string_view body)> serve;  // False if damaged.
+    std::size_t per_user = SIZE_MAX;
   };
 
   // One user's clients. Users with requests waiting take turns, and so do the sessions of each.
@@ -79,6 +86,7 @@ class Sessions {
     std::set<Session*> sessions;
     std::deque<std::weak_ptr<Session>> awake;
     std::size_t bytes = 0;
+    std::map<std::string_view, std::size_t> open_by_request;
   };
 
   template <class Request>

@@ -195,7 +195,9 @@ Duration SilenceGauge::read(int fd) {
 Fd raise_flag(std::uint64_t token) {
   Fd socket = open_socket(AF_UNIX, SOCK_DGRAM);
   const LocalName name = flag_name(token);
-  if (!socket || ::bind(socket.get(), name.data(), name.size()) != 0) return Fd();
+  // It takes no datagram, since one could hold a descriptor whose close would never return.
+  if (!socket || ::shutdown(socket.get(), SHUT_RD) != 0) return Fd();
+  if (::bind(socket.get(), name.data(), name.size()) != 0) return Fd();
   return socket;
 }
 

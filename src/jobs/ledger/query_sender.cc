@@ -7,6 +7,42 @@ QuerySender::QuerySender(Context& context) : context_(context) {
 }
 
 Ledger::Token QuerySender::ask(Question question, std::optional<Duration> patience, Done done) {
+  const bool awaits_end = question.kind == Question::Kind::end || question.kind == Question::Kind::rerun;
+  if (!awaits_end || patience || question.prompt_notices || question.wants_unstored_client)
+    return inquire(std::move(question), patience, std::move(done));
+  const Ledger::Token token{++last_token_};
+  const Subject subject{question.kind, question.job};
+  waiters_[token] = {subject, std::move(done)};
+  join(token, subject);
+  return token;
+}
+
+void QuerySender::join(Ledger::Token waiter, Subject subject) {
+  Wait& wait = waits_[subject];
+  wait.waiters.insert(waiter);
+  if (wait.waiters.size() > 1) return;
+  wait.inquiry = inquire({.kind = subject.first, .job = subject.second}, std::nullopt,
+                         std::bind_front(&QuerySender::end_wait, this, subject));
+}
+
+// A job's end is true for good, but a denial may be older than a waiter that joined later, who asks again.
+// Tokens rise with time.
+void QuerySender::end_wait(Subject subject, const Result<JobPage>& answer) {
+  const Wait wait = std::move(waits_.extract(subject).mapped());
+  std::vector<Ledger::Token> answered;
+  for (const Ledger::Token waiter : wait.waiters) {
+    if (answer || waiter < wait.inquiry) {
+      answered.push_back(waiter);
+    } else {
+      join(waiter, subject);
+    }
+  }
+  for (const Ledger::Token token : answered) {
+    if (const auto waiter = waiters_.extract(token)) waiter.mapped().done(answer);
+  }
+}
+
+Ledger::Token QuerySender::inquire(Question question, std::optional<Duration> patience, Done done) {
   const Ledger::Token token{++last_token_};
   question.view = context_.view();
   question.token = token;
@@ -32,6 +68,12 @@ void QuerySender::ask_again() {
 }
 
 void QuerySender::cancel(Ledger::Token token) {
+  if (const auto waiter = waiters_.extract(token)) {
+    const auto wait = waits_.find(waiter.mapped().subject);
+    if (wait == waits_.end() || wait->second.waiters.erase(token) == 0 || !wait->second.waiters.empty())
+      return;
+    token = waits_.extract(wait).mapped().inquiry;
+  }
   if (open_.erase(token) != 0) context_.tell_coordinators(Withdraw{context_.view(), token}, Urgency::lazy);
 }
 

@@ -18,7 +18,7 @@ class QuerySender {
   Ledger::Token ask(Question question, std::optional<Duration> patience, Done done);
   void ask_again();
   void cancel(Ledger::Token token);
-  std::size_t size() const { return open_.size(); }
+  std::size_t size() const { return open_.size() + waiters_.size(); }
 
  private:
   struct Inquiry {
@@ -30,12 +30,28 @@ class QuerySender {
     std::optional<JobId> next;  // Every reply is complete up to here.
     std::optional<Timer> patience;
   };
+  // All who wait here for the same end share one inquiry, so that they cost a coordinator one reply.
+  using Subject = std::pair<Question::Kind, JobId>;
+  struct Wait {
+    Ledger::Token inquiry{};
+    std::set<Ledger::Token> waiters;
+  };
+  struct Waiter {
+    Subject subject;
+    Done done;
+  };
+
+  Ledger::Token inquire(Question question, std::optional<Duration> patience, Done done);
+  void join(Ledger::Token waiter, Subject subject);
+  void end_wait(Subject subject, const Result<JobPage>& answer);
   bool is_settled(const Inquiry& inquiry) const;
   void on_reply(NodeId from, const Reply& reply);
   void finish(Ledger::Token token, Result<JobPage> answer);
 
   Context& context_;
   std::map<Ledger::Token, Inquiry> open_;
+  std::map<Subject, Wait> waits_;
+  std::map<Ledger::Token, Waiter> waiters_;
   std::uint64_t last_token_ = 0;
 };
 
