@@ -2,8 +2,10 @@
 
 #include <fmt/core.h>
 #include <netinet/in.h>
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -35,6 +37,33 @@ std::string origin_of(int socket, bool is_local) {
   // Any user of this machine may call from any of the loopback addresses.
   const bool is_loopback = address.size() == sizeof(in_addr) && address.front() == IN_LOOPBACKNET;
   return is_loopback ? "loopback" : std::string(address);
+}
+
+constexpr int peer_pidfd_option = 77;  // SO_PEERPIDFD, of Linux 6.5.
+
+bool kernel_names_peers(int socket) {
+  static const bool is_known = [socket] {
+    int process = -1;
+    socklen_t size = sizeof process;
+    if (::getsockopt(socket, SOL_SOCKET, peer_pidfd_option, &process, &size) != 0)
+      return errno != ENOPROTOOPT;
+    return static_cast<bool>(Fd(process));
+  }();
+  return is_known;
+}
+
+// A descriptor for the process that connected. An older kernel can give only that of whoever has its PID now.
+Fd process_of_peer(int socket) {
+  if (!kernel_names_peers(socket))
+    return Fd(static_cast<int>(::syscall(SYS_pidfd_open, peer_pid(socket).value_or(0), 0)));
+  int process = -1;
+  socklen_t size = sizeof process;
+  return ::getsockopt(socket, SOL_SOCKET, peer_pidfd_option, &process, &size) == 0 ? Fd(process) : Fd();
+}
+
+bool is_alive(const Fd& process) {
+  pollfd end{process.get(), POLLIN, 0};
+  return process && ::poll(&end, 1, 0) == 0;
 }
 
 }  // namespace
@@ -93,6 +122,8 @@ bool Gate::accept(const Fd& listener) {
     connection->channel().distrust();
   Stranger& stranger = strangers_[connection.get()];
   stranger = {connection, now(), origin_of(connection->channel().fd(), local)};
+  const int fd = connection->channel().fd();
+  if (local && !kernel_names_peers(fd)) stranger.process = process_of_peer(fd);
   set_cost(stranger, cost_of_connection);
   if (local) connection->on_ready(EPOLLIN);  // Its first packets are usually there, and belong in this turn.
   shed_strangers();
@@ -151,15 +182,18 @@ void Gate::on_close(Connection& connection) {
 
 void Gate::on_frame(Connection& connection, std::string_view frame) {
   const auto stranger = connection.shared_from_this();
+  const auto known = strangers_.find(&connection);
+  const Fd process = known != strangers_.end() ? std::move(known->second.process) : Fd();
   forget(connection);
-  const auto admitted = admit(stranger, frame);
+  const auto admitted = admit(stranger, frame, process);
   if (admitted) return;
   hooks_.turned_away(admitted.error());
   connection.send(encode(Reception(Refusal{false, admitted.error()})));
   connection.close();
 }
 
-Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, std::string_view hello) {
+Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, std::string_view hello,
+                      const Fd& process) {
   const auto version = Reader(hello).take<std::uint32_t>();
   const auto decoded = decode<Hello>(hello);
   const bool is_client = decoded && std::holds_alternative<ClientHello>(decoded->caller);
@@ -169,7 +203,7 @@ Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, std::string
         number_of(self_), wire_version, version));
   }
   if (!decoded) return failure("the greeting was damaged");
-  if (is_client) return admit(connection, std::get<ClientHello>(decoded->caller), version);
+  if (is_client) return admit(connection, std::get<ClientHello>(decoded->caller), version, process);
   return admit(connection, std::get<NodeHello>(decoded->caller));
 }
 
@@ -187,7 +221,7 @@ Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, const NodeH
 }
 
 Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, const ClientHello& hello,
-                      std::uint32_t version) {
+                      std::uint32_t version, const Fd& process) {
   const Tls* tls = connection->channel().tls();
   if (tls == nullptr) {
     auto identity = peer_identity(connection->channel().fd());
@@ -198,8 +232,14 @@ Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, const Clien
           "the caller is root outside the daemon's PID namespace; enter it, or call as another user");
     if (identity->uid == root_uid && is_peer_confined(connection->channel().fd()))
       return failure("the caller is root but lacks some of root's capabilities; call as another user");
-    hooks_.client(connection,
-                  {std::move(*identity), std::nullopt, hello.wants_passport, version == wire_version});
+    // What is learnt by the caller's PID holds only while the process that connected still has that PID.
+    const int fd = connection->channel().fd();
+    const bool owns_its_pid =
+        peer_pid(fd) == 0 || (kernel_names_peers(fd) ? is_alive(process_of_peer(fd)) : is_alive(process));
+    if (identity->uid == root_uid && !owns_its_pid)
+      return failure("the caller is root, but the process that connected cannot be found");
+    hooks_.client(connection, {std::move(*identity), std::nullopt, hello.wants_passport,
+                               owns_its_pid && version == wire_version});
     return {};
   }
   if (!hello.claims || key_name_of(*hello.claims) != tls->key_name())

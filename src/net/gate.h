@@ -18,7 +18,7 @@ struct ProvenClient {
   Identity identity;
   std::optional<TicketClaims> ticket;  // Empty for a caller on a Unix socket.
   bool wants_passport = false;
-  bool could_read_passport = true;
+  bool could_read_passport = true;  // Also false if the process that connected has gone.
 };
 
 // The first two must call Connection::serve on a connection that they keep.
@@ -39,6 +39,7 @@ class Gate final : private Connection::Owner, private Poller::Watcher {
     Instant came;
     std::string origin;    // The user, or for TCP the machine.
     std::size_t cost = 0;  // In bytes.
+    Fd process;            // That connected, if the kernel will not be able to say so later.
   };
 
   void on_ready(std::uint32_t events) override;
@@ -51,10 +52,10 @@ class Gate final : private Connection::Owner, private Poller::Watcher {
   void listen(std::uint32_t events);
   bool accept(const Fd& listener);
   void drop_strangers_from_before(Instant limit);
-  Outcome<> admit(const std::shared_ptr<Connection>& connection, std::string_view hello);
+  Outcome<> admit(const std::shared_ptr<Connection>& connection, std::string_view hello, const Fd& process);
   Outcome<> admit(const std::shared_ptr<Connection>& connection, const NodeHello& hello);
   Outcome<> admit(const std::shared_ptr<Connection>& connection, const ClientHello& hello,
-                  std::uint32_t version);
+                  std::uint32_t version, const Fd& process);
 
   Poller& poller_;
   Listeners listeners_;
