@@ -4,7 +4,7 @@ A program that became a managed shell passed on neither. The mask now goes to th
 
 **Found by** an independent review of version 0.2.0 (f0d7619).
 
-Tests: `alarm-ends-a-frame-that-waited-for-room`, `alarm-survives-the-start-of-a-script`, `blocked-signal-stays-blocked-under-need`, `frame-can-cancel-an-alarm-from-before-its-need`. The deadline is on the wall clock, so it is as good as the machines' agreement on that.
+Tests: `alarm-ends-a-frame-that-waited-for-room`, `alarm-survives-the-start-of-a-script`, `blocked-signal-stays-blocked-under-need`, `frame-can-cancel-an-alarm-from-before-its-need`. The deadline was on the wall clock until [core-568](core-568.md).
 
 At first the new program took over a fast timer at its full pace, and never ran if the signal was ignored. That timer is now slowed like any other: `fast-ignored-timer-does-not-hang-a-frame-under-need`. The scheduling policy and the I/O priority are carried since room-12.
 

@@ -118,8 +118,8 @@ struct Core {
   // moves/
   LargeImages large_images{roster, post, options.image_window};
   FullNodes full_nodes{timers, post, users, residents};
-  Departures departures{roster,       post,      barrier, hooks,     presences, residents,
-                        child_tables, in_flight, debts,   kept_jobs, parents,   job_notices};
+  Departures departures{roster,       timers,    post,  barrier,   hooks,   presences,  residents,
+                        child_tables, in_flight, debts, kept_jobs, parents, job_notices};
   Arrivals arrivals{roster,       timers,    post,         options,    hooks,      hosts,   claims,
                     users,        presences, scheduler,    residents,  debts,      parents, exits,
                     active_waves, children,  large_images, full_nodes, job_notices};

@@ -143,13 +143,17 @@ struct Birth {
 // The interval timers, which outlast an exec.
 struct Alarm {
   static constexpr Duration never = Duration::max() / 2;  // So that no sum overflows.
-  Duration due = never;                                   // ITIMER_REAL, on the wall clock.
+  // ITIMER_REAL. An agent has it on the wall clock, the core on its node's clock, and a move as the time
+  // left.
+  Duration due = never;
   Duration interval{};
   // ITIMER_VIRTUAL and ITIMER_PROF. They stand still in a managed process, which uses no processor time.
   struct OnProcessor {
     Duration left{}, interval{};
   };
   std::array<OnProcessor, 2> on_processor{};
+
+  void shift(Duration by) { due = due < never ? std::min(due + by, never) : never; }
 };
 
 struct WaitFor {

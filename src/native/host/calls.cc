@@ -223,6 +223,7 @@ void StandIn::act(bridge::BecomeShell shell) {
   if (shell.alarm) {
     shell.alarm->due = std::clamp(shell.alarm->due, Duration::zero(), Alarm::never);
     shell.alarm->interval = std::clamp(shell.alarm->interval, Duration::zero(), Alarm::never);
+    shell.alarm->shift(services_->node.timers().now().time_since_epoch());
     Kernel::exchange_alarm(*self_, shell.alarm);
   }
   self_->wake();

@@ -119,6 +119,7 @@ void StandIn::send_start(Image image) {
     ios_->add(start.unanswered.size(), std::move(io));
   }
   start.alarm = Kernel::exchange_alarm(*self_, std::nullopt);
+  if (start.alarm) start.alarm->shift(-services_->node.timers().now().time_since_epoch());
   start.places = services_->places;
   start.may_copy_ahead = services_->may_copy_ahead;
   start.is_tenant = Kernel::tenancy_of(*self_) != nullptr;

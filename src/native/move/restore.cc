@@ -334,7 +334,15 @@ class Restoration {
     add_posix_timers(table, process_, snapshot_.posix_timers);
     for (const int fd : blueprint_.descriptors.close_on_exec)
       table.add("fcntl", SYS_fcntl, fd, F_SETFD, FD_CLOEXEC);
-    add_timers(table, snapshot_, read_clock(CLOCK_MONOTONIC) - (snapshot_.clocks.daemons + clock_shift_));
+    const Duration elapsed = read_clock(CLOCK_MONOTONIC) - (snapshot_.clocks.daemons + clock_shift_);
+    add_timers(table, snapshot_, elapsed);
+    // It was noted by the wall clock of another machine.
+    const timeval left = snapshot_.timers.at(ITIMER_REAL).value.it_value;
+    if (process_.accounts.alarm && timerisset(&left)) {
+      process_.accounts.alarm->due =
+          read_clock(CLOCK_REALTIME) +
+          std::min<Duration>(left.tv_sec * 1s + left.tv_usec * 1us, Alarm::never / 2) - elapsed;
+    }
   }
 
   void set_registers(Thread& thread, const ThreadImage& image) const {

@@ -49,7 +49,10 @@ void RemoteVproc::on(bridge::Start start) {
   for (const std::uint64_t stream : start.unanswered)
     unanswered.push_back(Io::arrived(ios_, stream == 0 ? nullptr : streams.at(stream - 1)));
   auto blueprint = Blueprint::from(std::move(start.origin), std::move(streams), std::move(unanswered));
-  if (blueprint && start.alarm) blueprint->accounts.alarm = start.alarm;
+  if (blueprint && start.alarm) {
+    blueprint->accounts.alarm = start.alarm;
+    blueprint->accounts.alarm->shift(std::chrono::system_clock::now().time_since_epoch());
+  }
   if (process_) return process_->give_rest(std::move(blueprint));
   if (blueprint) adopt(std::make_unique<Process>(services_, std::move(blueprint)));
 }
@@ -189,6 +192,7 @@ void RemoteVproc::become_shell(Program program, SignalMask ignored, std::vector<
       key_, bridge::Launch::of(std::move(program), streams), {}, ignored, std::move(pending)};
   shell.blocked = process_->threads().front()->tracee.blocked();
   shell.alarm = process_->accounts.alarm;
+  if (shell.alarm) shell.alarm->shift(-std::chrono::system_clock::now().time_since_epoch());
   for (const Stream& stream : streams) shell.streams.push_back(RemoteStreams::key_of(stream));
   send_handling();
   services_.daemon.tell(shell);

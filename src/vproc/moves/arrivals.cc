@@ -24,6 +24,7 @@ Arrivals::Arrivals(const Roster& roster, Timers& timers, Post& post, const Kerne
                    Parents& parents, Exits& exits, ActiveWaves& active_waves, Children& children,
                    LargeImages& large_images, FullNodes& full_nodes, JobNotices& job_notices)
     : roster_(roster),
+      timers_(timers),
       post_(post),
       options_(options),
       hooks_(hooks),
@@ -247,6 +248,7 @@ void Arrivals::unpack(Resident& process, move::Parcel& parcel, const move::Commi
   if (process.debt != 0) debts_.backlogs().note_arrival(process.pv.job, process.debt);
   if (parcel.extras) {
     process.ensure_extras() = std::move(*parcel.extras);
+    if (process.extras->alarm) process.extras->alarm->shift(timers_.now().time_since_epoch());
     process.extras->marks.charge_to(process.memory());
     if (process.is_tenant() && hooks_.room != nullptr) hooks_.room->on_entered(process);
     active_waves_.age_marks_later();

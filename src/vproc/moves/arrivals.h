@@ -68,6 +68,7 @@ class Arrivals {
   NodeSet origins_to_confirm(const Resident& process, NodeId source) const;
 
   const Roster& roster_;
+  const Timers& timers_;
   Post& post_;
   const KernelOptions& options_;
   const KernelHooks& hooks_;

@@ -5,11 +5,12 @@
 
 namespace vproc {
 
-Departures::Departures(const Roster& roster, Post& post, Barrier& barrier, const KernelHooks& hooks,
-                       const Presences& presences, Residents& residents, ChildTables& child_tables,
-                       InFlight& in_flight, const Debts& debts, KeptJobs& kept_jobs, const Parents& parents,
-                       const JobNotices& job_notices)
+Departures::Departures(const Roster& roster, const Timers& timers, Post& post, Barrier& barrier,
+                       const KernelHooks& hooks, const Presences& presences, Residents& residents,
+                       ChildTables& child_tables, InFlight& in_flight, const Debts& debts,
+                       KeptJobs& kept_jobs, const Parents& parents, const JobNotices& job_notices)
     : roster_(roster),
+      timers_(timers),
       post_(post),
       hooks_(hooks),
       presences_(presences),
@@ -40,6 +41,8 @@ void Departures::send(Incarnation to, move::Commit commit, const std::vector<Res
     check_may_leave(*process, to);
     if (process->has_ties() && !roster_.is_on_this_machine(to.node)) process->extras->ties.leave_machine();
     commit.parcels.push_back(pack(*process, commit));
+    if (auto& extras = commit.parcels.back().extras; extras && extras->alarm)
+      extras->alarm->shift(-timers_.now().time_since_epoch());
     commit.parcels.back().backlog = debts_.copy(*process);
     commit.parcels.back().notices = job_notices_.unstored(process->pv.job);
     if (process->debt != 0) {

@@ -25,9 +25,10 @@ namespace vproc {
 
 class Departures {
  public:
-  Departures(const Roster& roster, Post& post, Barrier& barrier, const KernelHooks& hooks,
-             const Presences& presences, Residents& residents, ChildTables& child_tables, InFlight& in_flight,
-             const Debts& debts, KeptJobs& kept_jobs, const Parents& parents, const JobNotices& job_notices);
+  Departures(const Roster& roster, const Timers& timers, Post& post, Barrier& barrier,
+             const KernelHooks& hooks, const Presences& presences, Residents& residents,
+             ChildTables& child_tables, InFlight& in_flight, const Debts& debts, KeptJobs& kept_jobs,
+             const Parents& parents, const JobNotices& job_notices);
 
   // `landed` also runs if the destination dies first: the process had moved, and shares its fate.
   void send(Incarnation to, move::Commit commit, const std::vector<Resident*>& processes,
@@ -56,6 +57,7 @@ class Departures {
   void check_draining();
 
   const Roster& roster_;
+  const Timers& timers_;
   Post& post_;
   const KernelHooks& hooks_;
   const Presences& presences_;

@@ -47,7 +47,8 @@ bool may_reach_parent(const Pvproc& pv, SignalInfo::Audience audience) {
 
 Signals::Signals(Timers& timers, const KernelOptions& options, const KernelHooks& hooks, Scheduler& scheduler,
                  const Residents& residents, Exits& exits, Stops& stops)
-    : options_(options),
+    : timers_(timers),
+      options_(options),
       hooks_(hooks),
       scheduler_(scheduler),
       residents_(residents),
@@ -140,7 +141,7 @@ void Signals::raise(Resident& target, const SignalInfo& info) {
 void Signals::watch_alarm(Resident& process) {
   if (!process.extras || !process.extras->alarm) return;
   std::optional<Alarm>& alarm = process.extras->alarm;
-  const Duration now = hooks_.wall_clock();
+  const Duration now = timers_.now().time_since_epoch();
   // A process that is leaving may have been saved already, with its alarm.
   if (alarm->due <= now && process.state.is(Stage::settled)) {
     alarm->due = alarm->interval > Duration::zero() ? now + alarm->interval : Alarm::never;

@@ -37,6 +37,7 @@ class Signals {
   bool enqueue(Resident& target, const SignalInfo& info);
   bool must_wait_for_handlers(Resident& process);
 
+  const Timers& timers_;
   const KernelOptions& options_;
   const KernelHooks& hooks_;
   Scheduler& scheduler_;
