@@ -17,6 +17,7 @@ namespace {
 
 using namespace client;
 
+constexpr Duration patience_with_home = 60s;  // For a daemon to be back, so that a tied job can run again.
 constexpr Duration ledger_patience = 10s;
 constexpr Duration longest_hold = 1s;  // Less than a client waits for the answer to a ping.
 constexpr Duration start_patience = 2s;
@@ -281,6 +282,9 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
   const bool is_tied = is_from_afar && (object_to_paths(request.launch, host_, /*has_home=*/true) ||
                                         host_.places.ties(ties::normal_path(ended.output)));
   const NodeId at_home = is_tied ? roster.peer_on(plan->home, ended.id.number) : no_node;
+  const auto waited = std::chrono::abs(ledger_.options().wall_clock() - ended.ended.value_or(WallTime()));
+  if (is_tied && at_home == no_node && waited < patience_with_home)
+    return tl::unexpected(Reruns::Refusal{Error::unavailable, "no node of its machine takes work now"});
   auto job = create(*plan, is_from_afar && at_home == no_node, std::move(clients_host), ended.output);
   if (!job) return tl::unexpected(Reruns::Refusal{job.error().error, job.error().message});
   job->notices.add({.text = fmt::format("this is attempt {}: node failure killed the first process of job {}",
