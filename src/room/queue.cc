@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t most_rows = 32;
 constexpr Duration turn_length = 500ms;
 constexpr Duration rest = 250ms;
+constexpr Duration ties_period = 2s, time_per_tie = 1ms;
 
 Demand before_all_of(JobId job) { return {.job = job, .niceness = INT8_MIN}; }
 
@@ -34,7 +35,8 @@ Queue::Queue(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Holds& 
       holds_(holds),
       report_timer_(timers, [this] { report(); }),
       rest_timer_(timers, [this] { end_rests(); }),
-      turn_timer_(timers, [this] { next_turn(); }) {
+      turn_timer_(timers, [this] { next_turn(); }),
+      ties_timer_(timers, [this] { review_ties(); }) {
   roster.on_change([this](const ViewChange&) {
     for (const auto& [demand, line] : lines_) note_change(demand);
   });
@@ -77,6 +79,7 @@ void Queue::join(Place& place, Vproc& process, const Demand& demand, Seniority s
   place.process_ = &process;
   place.seniority_ = seniority;
   ++size_;
+  if (place.range() == Place::Range::machine && !ties_timer_.is_set()) ties_timer_.set(ties_period);
   note_change(demand);
 }
 
@@ -120,21 +123,47 @@ void Queue::on(Incarnation from, const Grant& grant) {
 }
 
 // The process joins the line again when it runs, in its old place.
-void Queue::take_back(Pid pid, const Demand& demand, NodeId to, const MoveError& why, Place::Range& range) {
+void Queue::take_back(Pid pid, const Demand& demand, NodeId to, const MoveError& why, Place::Range range) {
   Vproc* process = kernel_.find(pid);
   if (process == nullptr) return;
   RARE("granted process cannot move, and waits again");
   Kernel::set_tenancy(*process, std::nullopt);
   process->wake();
   if (why.error != Error::refused) return;
-  const Ties* ties = Kernel::ties_of(*process);
-  if (ties != nullptr && ties->may_be_tied() && roster_.is_up(to) && !roster_.is_on_this_machine(to)) {
-    range = std::max(range, Place::Range::machine);
-  } else if (const auto line = lines_.find(demand); line != lines_.end()) {
+  if (range != Place::Range::farm && roster_.is_up(to) && !roster_.is_on_this_machine(to)) return;
+  if (const auto line = lines_.find(demand); line != lines_.end()) {
     line->second.is_resting = true;
     note_change(demand);
     rest_timer_.set_within(rest);
   }
+}
+
+// Nothing announces the end of a tie, and a process that waits for its own machine tries no move.
+void Queue::review_ties() {
+  TieKeeper* const keeper = kernel_.hooks().ties;
+  std::vector<std::tuple<Vproc*, Demand, Seniority>> tied;
+  for (const auto& [demand, line] : lines_) {
+    if (!demand.reach.machine || demand.reach.node != no_node) continue;
+    for (const auto& [seniority, place] : line.places) tied.emplace_back(place->process_, demand, seniority);
+  }
+  if (keeper == nullptr || tied.empty()) return;
+  ties_timer_.set(ties_period + time_per_tie * static_cast<int>(tied.size()));
+  for (const auto& [process, demand, seniority] : tied) {
+    keeper->check(*process, [this, demand = demand, seniority = seniority](const std::string& reason) {
+      if (reason.empty()) widen(demand, seniority);
+    });
+  }
+}
+
+void Queue::widen(const Demand& demand, Seniority seniority) {
+  const auto line = lines_.find(demand);
+  if (line == lines_.end() || !line->second.places.contains(seniority)) return;
+  Place& place = *line->second.places.at(seniority);
+  const Ties* ties = Kernel::ties_of(*place.process_);
+  if (ties != nullptr && !ties->certain_reason().empty()) return;
+  place.leave();
+  *place.range_ = Place::Range::farm;
+  place.process_->wake();
 }
 
 void Queue::end_rests() {

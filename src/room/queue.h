@@ -74,7 +74,9 @@ class Queue {
 
   void remove(Place& place);
   Place* first_in_line(const Demand& demand) const;
-  void take_back(Pid process, const Demand& demand, NodeId to, const MoveError& why, Place::Range& range);
+  void take_back(Pid process, const Demand& demand, NodeId to, const MoveError& why, Place::Range range);
+  void review_ties();
+  void widen(const Demand& demand, Seniority seniority);
   News& note_change(const Demand& demand);
   void end_rests();
   void next_turn();
@@ -89,7 +91,7 @@ class Queue {
   std::map<JobId, News> news_;
   std::map<JobId, Uid> crowded_;  // They have more demands than the matcher is told of at once.
   std::size_t turn_ = 0;
-  Timer report_timer_, rest_timer_, turn_timer_;
+  Timer report_timer_, rest_timer_, turn_timer_, ties_timer_;
 };
 
 }  // namespace vproc::room

@@ -151,8 +151,10 @@ void Waiter::fail(std::string_view reason, int status) {
   self_->exec(speaker(services_, std::move(state_), message, status));
 }
 
-// The drain now waits for it, and a draining node grants room only to a process that is known to be stuck.
 void Waiter::on_found_tied() {
+  // It was on its way to its room, which is now taken back.
+  if (Kernel::tenancy_of(*self_) != nullptr) return place_.narrow(room::Place::Range::machine);
+  // A drain now waits for it, and a draining node grants room only to a process that is known to be stuck.
   if (!place_.is_in_line() || place_.range() != room::Place::Range::farm) return;
   if (!services_.room.is_draining() || !services_.room.suits_this_node(wish_.need)) return;
   place_.narrow(room::Place::Range::machine);
