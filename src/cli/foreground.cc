@@ -63,6 +63,7 @@ Foreground::Foreground(client::Client& cluster, Keys keys)
                                     (streams_.terminal_use().modes->local & ICANON) == 0;
                            },
                        .interrupted = [this] { on_interrupt(); },
+                       .delivered = [this] { vouched_before_signal_ = streams_.writes_vouched_for(); },
                        .suspending = [this](bool has_begun) { on_suspending(has_begun); },
                        .unheard = [this](bool has_begun) { on_suspending(has_begun); },
                        .stopping = [this] { devices_.restore_terminal(); },
@@ -272,15 +273,19 @@ void Foreground::on_answer(const Answer<Status>& answer) {
   status_ = answer->shell_code();
   has_died_of_sigint_ = *answer == Status::killed(SIGINT);
   relay_.on_job_ended();
+  has_exited_ = answer->kind == Status::Kind::exited;
   if (was_interrupted_) drop_output_unless_read();
 }
 
+// A trap that was told that its write had succeeded may have removed the only other copy, so those bytes are
+// kept until the user gives them up. A job that only died of the signal has done nothing of the kind.
 void Foreground::drop_output_unless_read() {
   const auto progress = [this] {
     return devices_.output_taken() + (output_file_ ? output_file_->offset() : 0);
   };
   after(reader_patience, [this, progress, before = progress()] {
-    if (progress() != before) return drop_output_unless_read();
+    const bool is_owed = streams_.writes_vouched_for() > (has_exited_ ? 0 : vouched_before_signal_);
+    if (progress() != before || is_owed) return drop_output_unless_read();
     drop_output_ = true;
   });
 }

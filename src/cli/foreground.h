@@ -88,7 +88,8 @@ class Foreground {
   bool attached_once_ = false, shell_has_terminal_ = false;
   int refusals_ = 0;
   std::optional<int> status_;
-  bool has_died_of_sigint_ = false;
+  bool has_exited_ = false, has_died_of_sigint_ = false;  // Its first process.
+  std::size_t vouched_before_signal_ = 0;
   TerminalUse shared_use_;      // What our node has been told.
   std::set<std::string> told_;  // The prompt notices, which are not repeated at the end.
   Notices notices_;

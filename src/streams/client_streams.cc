@@ -70,8 +70,9 @@ class ClientStreams::Home {
     std::size_t queued = 0;
     bool was_full = false;  // A writer has been told to wait.
     bool is_file = false;
-    bool is_slow = false;      // Its last write could not be finished at once.
-    std::uint64_t passed = 0;  // All that has left the queue.
+    bool is_slow = false;       // Its last write could not be finished at once.
+    std::uint64_t passed = 0;   // All that has left the queue.
+    std::uint64_t vouched = 0;  // The end of the last write that waited, and was told that it had succeeded.
   };
   // Invariant: until the job is interrupted, nothing is answered while a regular file lacks output that came
   // before it. So the job finds its output there, and a write that the file refuses fails before its process
@@ -492,10 +493,17 @@ class ClientStreams::Home {
       Unsent next = std::move(unsent_.front());
       unsent_.pop_front();
       if (next.item.reply) add_failure_of_files(next.item.reply->answer, next.written);
+      if (next.written && next.item.reply->answer.count != 0) vouch_for(next);
       Writer out(frame_);
       out(next.item);
       if (frame_.size() >= chunk_size) send_(std::exchange(frame_, {}));
     }
+  }
+
+  void vouch_for(const Unsent& write) {
+    Place& place = place_of(*write.written);
+    place.vouched = write.awaited[&place - places_.data()];
+    if (place.passed < place.vouched) ++writes_vouched_for_;
   }
 
   void add_failure_of_files(Answer& answer, std::optional<Channel> written) {
@@ -516,6 +524,7 @@ class ClientStreams::Home {
   std::function<void(std::string)> send_;
   std::deque<Unsent> unsent_;
   bool awaits_files_ = true;
+  std::size_t writes_vouched_for_ = 0;
   std::string frame_;
   absl::btree_map<Incarnation, Asker> askers_;
   absl::btree_map<RequestName, Answer>
@@ -552,6 +561,9 @@ ClientLayout ClientStreams::layout() const {
     if (devices.is_terminal(static_cast<Channel>(fd))) layout.kinds[fd] = ClientLayout::Kind::terminal;
   }
   if (devices.is_input_a_file()) layout.kinds[0] = ClientLayout::Kind::file;
+  for (const Channel output : {Channel::output, Channel::error}) {
+    if (devices.is_file(output)) layout.kinds[static_cast<int>(output)] = ClientLayout::Kind::file;
+  }
   return layout;
 }
 
@@ -581,6 +593,11 @@ void ClientStreams::discard_input() { home_->discard_input(); }
 void ClientStreams::stop_awaiting_files() {
   home_->awaits_files_ = false;
   home_->send_frame();
+}
+
+std::size_t ClientStreams::writes_vouched_for() const {
+  const auto is_behind = [](const Home::Place& place) { return place.passed < place.vouched; };
+  return std::ranges::any_of(home_->places_, is_behind) ? home_->writes_vouched_for_ : 0;
 }
 
 int ClientStreams::lost_output() const {

@@ -18,7 +18,7 @@ namespace vproc {
 
 // What a node needs to know to start a job with a client's streams.
 struct ClientLayout {
-  // Only the standard input is ever shown as a regular file.
+  // Only the standard input is ever shown as a regular file. An output that is one may refuse a write.
   enum class Kind : std::uint8_t { pipe, terminal, file };
   std::array<Kind, 3> kinds{};  // Of stdin, stdout and stderr.
 };
@@ -101,6 +101,9 @@ class ClientStreams {
   void discard_input();
   // For a job that has been interrupted, whose traps must not spend their grace behind a stalled file server.
   void stop_awaiting_files();
+  // A write that waits for its answer may then be told that it has succeeded before its file has the bytes.
+  // This counts such writes so far, or gives 0 if the files have them all by now.
+  std::size_t writes_vouched_for() const;
 
  private:
   class Home;

@@ -107,6 +107,11 @@ Io Io::without_sigpipe() && {
   return std::move(*this);
 }
 
+Io Io::tested() && {
+  call_->task.is_tested = true;
+  return std::move(*this);
+}
+
 Io Io::within(const WorkingFolder& folder) && {
   std::get<PathOperation>(call_->task.what).start = folder;
   return std::move(*this);

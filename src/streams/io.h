@@ -95,6 +95,8 @@ class Io {
   // Gives EAGAIN instead of waiting for data or room.
   Io without_waiting() &&;
   Io without_sigpipe() &&;  // Or SIGXFSZ.
+  // For a write whose result decides what the caller does next. It is not written behind to a client's file.
+  Io tested() &&;
   // For a call on a path that begins with the folder's: see FileSystem::within.
   Io within(const WorkingFolder& folder) &&;
 

@@ -301,7 +301,9 @@ std::shared_ptr<Intake> Streams::take_ahead(JobId job, const Stream& stream, Int
 
 std::uint32_t Streams::credit_for_programs(JobId job, const Stream& stream) {
   if (stream == nullptr || !stream->is_writable()) return 0;
-  if (stream->kind() == Description::Kind::client) return parts_->queues.watch_credit(job);
+  // A file may refuse the bytes, and a program that was told otherwise may remove its own copy.
+  if (stream->kind() == Description::Kind::client)
+    return as_plain(*stream)->fields.leads_to_file ? 0 : parts_->queues.watch_credit(job);
   if (stream->kind() != Description::Kind::pipe) return 0;
   auto& holding = static_cast<Holding&>(*stream);
   holding.window = largest_window;

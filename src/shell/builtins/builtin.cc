@@ -92,7 +92,9 @@ Outcome run_builtin(Process& process, const Builtin& builtin, std::size_t first,
     outcome = error.status;
   }
   if (!call.errors.empty()) process.write(2, std::move(call.errors));
-  if (!call.out.empty()) process.write(1, std::move(call.out), builtin.name);
+  const bool is_tested =
+      instruction.has(Instruction::tested) || process.state.tested || process.has(Option::errexit);
+  if (!call.out.empty()) process.write(1, std::move(call.out), builtin.name, is_tested);
   if (outcome.kind == Outcome::Kind::finished) process.state.status = outcome.status;
   return outcome;
 }

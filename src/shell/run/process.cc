@@ -99,10 +99,11 @@ std::string_view Process::value_of(const Name& name, std::string_view if_unset) 
   return value != nullptr ? value->view() : if_unset;
 }
 
-void Process::write(int descriptor, std::string text, std::string_view builtin) {
+void Process::write(int descriptor, std::string text, std::string_view builtin, bool is_tested) {
   if (text.empty()) return;
   burn(text.size());
   Io io = Io::write(state.descriptors.get(descriptor), std::move(text), {file_size_limit(*state.settings)});
+  if (is_tested) io = std::move(io).tested();
   scratch().effects.push_back({std::move(io), Text(builtin)});
 }
 

@@ -48,7 +48,7 @@ class Process {
   std::string_view value_of(const Name& name, std::string_view if_unset = {}) const;
 
   // Output is queued, and written before the next instruction.
-  void write(int descriptor, std::string text, std::string_view builtin = {});
+  void write(int descriptor, std::string text, std::string_view builtin = {}, bool is_tested = false);
   void complain(std::string_view message);  // Adds the file and line.
   std::string complaint(std::string_view message) const;
   std::uint32_t line() const;

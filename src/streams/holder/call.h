@@ -45,6 +45,7 @@ struct Task {
   bool opening = false;  // An open that has its stream, and is checking it.
   bool may_wait = true;
   bool raises_sigpipe = true;
+  bool is_tested = false;  // See Io::tested.
   bool interrupted = false;
   std::optional<RequestName> repeats;  // A request that it left unanswered on another node.
 };

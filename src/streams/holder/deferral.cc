@@ -59,7 +59,9 @@ bool Deferral::defer(Call& call, Vproc& self, const Plain& stream) {
     const std::string_view rest = std::string_view(write->data).substr(call.result.count);
     // Only the client knows whether job control lets this process write just now.
     const bool is_terminal_shared = stream.is_terminal() && kernel_.uses_job_control(self);
-    if (!may_defer || is_terminal_shared || !queues_.has_credit(job, rest.size())) return false;
+    const bool needs_verdict = call.task.is_tested && stream.fields.leads_to_file;
+    if (!may_defer || is_terminal_shared || needs_verdict || !queues_.has_credit(job, rest.size()))
+      return false;
     kernel_.add_debt(self, queues_.add_output(job, self.pid(), nullptr, channel, rest));
     call.result.count = write->data.size();
     call.end(0);

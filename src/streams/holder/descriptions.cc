@@ -91,9 +91,10 @@ Stream Descriptions::null(int flags) {
 
 Stream Descriptions::client(Channel channel, ClientLayout::Kind kind) {
   const bool is_terminal = kind == ClientLayout::Kind::terminal;
+  const bool is_file = kind == ClientLayout::Kind::file;
   const bool is_input = channel == Channel::input;
-  return plain({channel, is_terminal || is_input, is_terminal || !is_input, is_terminal,
-                is_input && kind == ClientLayout::Kind::file});
+  return plain({channel, is_terminal || is_input, is_terminal || !is_input, is_terminal, is_input && is_file,
+                !is_input && is_file});
 }
 
 Stream Descriptions::plain(const Plain::Fields& fields) {

@@ -11,6 +11,7 @@ struct Plain final : Description {
     std::optional<Channel> channel;
     bool readable = false, writable = false, terminal = false;
     bool is_file = false;
+    bool leads_to_file = false;  // An output that is shown as a pipe, though the client's is a regular file.
     auto operator<=>(const Fields&) const = default;
   };
   explicit Plain(const Fields& of)
