@@ -70,6 +70,7 @@ void Client::handle(std::string_view frame) {
   const auto answer = decode<AnswerFrame>(frame);
   if (!answer) return fail_all(damaged().value());
   if (answer->call == passport_call) return uplink_->take_passport(answer->body);
+  if (answer->call == job_ticket_call) return uplink_->take_job_ticket(answer->body);
   if (answer->kind == AnswerFrame::Kind::failure) {
     Failure why = decode<Failure>(answer->body).value_or(damaged().value());
     if (answer->call == no_call) return fail_all(why);

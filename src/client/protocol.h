@@ -31,6 +31,8 @@ using CallId = std::uint64_t;
 inline constexpr CallId no_call = 0;  // A notice: the daemon answers only if it ends the connection.
 // Its items are fresh passports, which a node sends unasked to a client that it has given one.
 inline constexpr CallId passport_call = ~CallId{1};
+// Its item is a ticket for the job that the client is about to be given, if it has one for other nodes.
+inline constexpr CallId job_ticket_call = ~CallId{2};
 
 struct RequestFrame {
   std::uint32_t version = protocol_version;  // First in every version, so that a mismatch can be explained.

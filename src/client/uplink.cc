@@ -138,6 +138,10 @@ void Uplink::take_passport(std::string_view bytes) {
   if (is_first && !kept_elsewhere_.empty()) keep_elsewhere(kept_elsewhere_);
 }
 
+void Uplink::take_job_ticket(std::string_view bytes) {
+  if (auto ticket = decode<net::JobTicket>(bytes)) dialer_.take_job_ticket(std::move(*ticket));
+}
+
 // Another node of this machine could look for us here, so then there is no need.
 void Uplink::keep_elsewhere(const std::string& frame) {
   kept_elsewhere_ = frame;

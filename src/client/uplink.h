@@ -36,6 +36,7 @@ class Uplink {
   bool move_to(NodeId node);
   std::optional<net::Passport> passport() const;
   void take_passport(std::string_view bytes);
+  void take_job_ticket(std::string_view bytes);
   bool has_saved_ticket() const { return dialer_.passport() && !dialer_.has_passport_from_node(); }
   void learn_addresses(const std::vector<NodeRow>& nodes);
   void keep_elsewhere(const std::string& frame);

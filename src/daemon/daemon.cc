@@ -375,7 +375,7 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, const n
 
   const View& view = services_->node().roster().view();
   const net::Identity identity =
-      client.ticket ? client.identity : config_.access.identity_of_local(client.identity);
+      client.is_local() ? config_.access.identity_of_local(client.identity) : client.identity;
   if (services_->sessions().is_swamped_by(identity.uid)) return refuse("has too many connections of yours");
   Restrictions restrictions{.ban = [this, identity] { return config_.access.ban_on(identity); }};
   if (client.ticket) {
@@ -384,6 +384,12 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, const n
     };
     if (const auto lapse = restrictions.lapse())
       return connection->send(encode(net::Reception(net::Refusal{false, *lapse})));
+  }
+  if (client.job_ticket) {
+    restrictions.lapse = [] {
+      return "the ticket has expired or been revoked; run `vp cluster ticket` on a machine of the cluster";
+    };
+    restrictions.resumable = {client.job_ticket->job, client.job_ticket->client};
   }
 
   const std::size_t serving = std::ranges::count_if(view.members, &Member::is_open);
@@ -394,7 +400,7 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, const n
   }
   // This is decided now even if no passport is needed yet, since the caller's PID may later be another's.
   const bool may_have_passport =
-      !client.ticket && client.could_read_passport &&
+      client.is_local() && client.could_read_passport &&
       !may_be_in_job(connection->channel().fd(), looks_at_callers_[client.identity.uid]);
   if (may_have_passport && (client.wants_passport || has_other_machines())) {
     welcome.passport = passport_for(identity);
@@ -406,6 +412,12 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, const n
       open_session(services_->sessions(), std::move(connection), identity, std::move(restrictions));
   session.may_have_passport = may_have_passport;
   session.has_passport = has_passport;
+  if (!client.ticket && !may_have_passport)
+    return;  // A job's ticket must not outlast a change of the secret.
+  session.job_ticket = [this, identity](JobId job, std::uint64_t token) {
+    return client::answer_frame(client::job_ticket_call, client::AnswerFrame::Kind::item,
+                                credentials_.issue_for_job(identity, job, token));
+  };
 }
 
 bool Daemon::has_other_machines() const {

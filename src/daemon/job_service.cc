@@ -70,6 +70,13 @@ bool was_taken_for_exited(const JobRecord& job) {
   return job.client.is_detached() && job.kill_after && !job.background && job.notices.exit_code(0) == 0;
 }
 
+void give_job(Session& session, const JobRecord& job, std::uint64_t client) {
+  session.own_job = job.id;
+  session.owner_of_own_job = job.uid;
+  if (session.job_ticket && (session.has_passport || session.is_remote()))
+    session.announce(session.job_ticket(job.id, client));
+}
+
 }  // namespace
 
 template <class Request>
@@ -175,8 +182,7 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   }
   const JobRecord record =
       open(*job, AttachedClients::attacher(session, request.client), [this, id = job->id] { begin(id); });
-  session.own_job = record.id;
-  session.owner_of_own_job = record.uid;
+  give_job(session, record, static_cast<std::uint64_t>(request.client));
   clients_.attach(session, record, call.as<AttachJob>(), Attaching::first);
 }
 
@@ -386,6 +392,9 @@ void JobService::resume(Session& session, ResumeJob request, const ClientCall<Re
     const bool is_anothers =
         job && !job->client.is_detached() && ClientToken{job->client.session} != request.client;
     if (is_anothers) return call.fail_and_dismiss({Error::refused, AttachedClients::taken_over});
+    // A job's ticket gives no right to a job that has since lost its client, or to a later one with that ID.
+    if (job && session.restrictions.resumable && ClientToken{job->client.session} != request.client)
+      return call.fail_and_dismiss({Error::refused, *session.restrictions.lapse()});
     if (job && was_taken_for_exited(*job) && session.caller().may_control(job->uid)) {
       Notices loss;
       loss.add({"the job was hung up, and its later output lost, because its client's connection broke"});
@@ -410,8 +419,7 @@ void JobService::take_over(Session& session, const Attacher& client, const Resul
   if (clients_.is_attached(session)) return call.fail(Error::invalid, std::string(one_job));
   if (ledger_.excess_of(job->uid) == Excess::written)
     return call.fail(Error::unavailable, AttachedClients::too_fast);
-  session.own_job = job->id;
-  session.owner_of_own_job = job->uid;
+  give_job(session, *job, client.session);
   clients_.take_over(session, client, *job, call);
 }
 

@@ -13,6 +13,15 @@ template <class Request, class... Kinds>
 constexpr bool is_one_of = (std::is_same_v<Request, Kinds> || ...);
 
 template <class Request>
+bool resumes(const Request& request, const std::optional<std::pair<JobId, std::uint64_t>>& resumable) {
+  if constexpr (is_one_of<Request, client::ResumeJob, client::StandBy>) {
+    return resumable == std::pair(request.job, static_cast<std::uint64_t>(request.client));
+  } else {
+    return false;
+  }
+}
+
+template <class Request>
 bool keeps_to_own_job(const Request& request, std::optional<JobId> own) {
   using namespace client;
   if constexpr (is_one_of<Request, InterruptJob, ExplainJob, WaitJob>) {

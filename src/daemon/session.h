@@ -31,6 +31,9 @@ struct Caller {
 struct Restrictions {
   std::function<std::optional<std::string>()> lapse;  // Anything but to see its own job to the end.
   std::function<std::optional<std::string>()> ban;    // To start a job.
+  // Of a client that came with a job's ticket: the job that it may resume in spite of the lapse, and its
+  // token.
+  std::optional<std::pair<JobId, std::uint64_t>> resumable;
 };
 
 // The way back to the client. Destroying it closes the connection. No method may call into the session.
@@ -61,7 +64,9 @@ class Session : public std::enable_shared_from_this<Session> {
   std::optional<JobId> own_job;  // The last that it was attached to.
   Uid owner_of_own_job{};
   bool may_have_passport = false;
-  bool has_passport = false;      // From this node.
+  bool has_passport = false;  // From this node.
+  // Gives the frame with a ticket for that job and token. Null for a client that may have no ticket.
+  std::function<std::string(JobId, std::uint64_t)> job_ticket;
   std::string_view only_request;  // Unless it is empty, all others are dropped. For one that is about to end.
 
   // The rest is for handlers, which run inside a turn.

@@ -92,6 +92,7 @@ class Sessions {
   template <class Request>
   static std::optional<std::string> objection_to(const Request& request, const Session& session) {
     if (!session.restrictions.lapse || keeps_to_own_job(request, session.own_job)) return std::nullopt;
+    if (resumes(request, session.restrictions.resumable)) return std::nullopt;
     return session.restrictions.lapse();
   }
 

@@ -47,6 +47,14 @@ std::string with_secret(std::string_view name, SecretId secret) {
   return fmt::format("{}@{:08x}", name, secret);
 }
 
+template <class Claims>
+std::string name_by_hash(std::string_view kind, const Claims& claims) {
+  const std::string bytes = encode(claims);
+  Key hash{};
+  SHA256(bytes_of(bytes), bytes.size(), hash.data());
+  return with_secret(fmt::format("{}:{}", kind, hex_of(hash)), claims.secret);
+}
+
 std::int64_t seconds_since_1970(Duration from_now) {
   return std::chrono::system_clock::to_time_t(std::chrono::system_clock::now() + from_now);
 }
@@ -74,12 +82,8 @@ Key Signer::sign(std::string_view bytes) const {
   return signature;
 }
 
-std::string key_name_of(const TicketClaims& claims) {
-  const std::string bytes = encode(claims);
-  Key hash{};
-  SHA256(bytes_of(bytes), bytes.size(), hash.data());
-  return with_secret("ticket:" + hex_of(hash), claims.secret);
-}
+std::string key_name_of(const TicketClaims& claims) { return name_by_hash("ticket", claims); }
+std::string key_name_of(const JobClaims& claims) { return name_by_hash("job", claims); }
 
 bool has_expired(const TicketClaims& claims) { return claims.expires < seconds_since_1970(0s); }
 
@@ -187,6 +191,11 @@ std::uint64_t Credentials::fingerprint() const {
 
 Ticket Credentials::issue(Identity identity, std::uint32_t stamp) const {
   const TicketClaims claims{std::move(identity), seconds_since_1970(ticket_life), stamp, secrets_.front().id};
+  return {claims, key(key_name_of(claims))};
+}
+
+JobTicket Credentials::issue_for_job(Identity identity, JobId job, std::uint64_t client) const {
+  const JobClaims claims{std::move(identity), job, client, secrets_.front().id};
   return {claims, key(key_name_of(claims))};
 }
 

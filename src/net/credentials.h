@@ -44,9 +44,23 @@ struct Ticket {
   Key key{};
 };
 
+// What a node vouches for about a client that it has given a job. It never lapses, but is good only for
+// seeing that job to its end, and only while the job's record names that client.
+struct JobClaims {
+  Identity identity;
+  JobId job;
+  std::uint64_t client = 0;
+  SecretId secret = 0;
+};
+struct JobTicket {
+  JobClaims claims;
+  Key key{};
+};
+
 inline constexpr std::string_view heartbeat_key_name = "heartbeat";
 // The names of the keys for TLS end with the ID of their secret.
 std::string key_name_of(const TicketClaims& claims);
+std::string key_name_of(const JobClaims& claims);
 
 class Credentials {
  public:
@@ -82,6 +96,7 @@ class Credentials {
   std::uint64_t fingerprint() const;
 
   Ticket issue(Identity identity, std::uint32_t stamp) const;
+  JobTicket issue_for_job(Identity identity, JobId job, std::uint64_t client) const;
 
  private:
   struct Secret {

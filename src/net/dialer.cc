@@ -67,6 +67,8 @@ class Dialer::Search {
     return tl::unexpected(Refusal{true, excuse_});
   }
 
+  bool was_ticket_refused() const { return was_ticket_refused_; }
+
  private:
   // One node's refusal is not the cluster's: that node may have the wrong time, or be of another release.
   bool is_refused() const { return refusers_.size() > calls_.size() + unready_.size(); }
@@ -109,7 +111,8 @@ class Dialer::Search {
     }
     ClientHello hello{.wants_passport = options_.wants_passport};
     if (!entry) hello.claims = dialer_.passport_->ticket.claims;
-    channel->send(encode(Hello{.caller = hello}));
+    const bool is_for_job = !entry && dialer_.needs_job_ticket();
+    channel->send(encode(is_for_job ? Hello{.caller = dialer_.job_ticket_->claims} : Hello{.caller = hello}));
     calls_.push_back({node, std::move(channel)});
     return true;
   }
@@ -128,8 +131,11 @@ class Dialer::Search {
     const auto address = Address::parse(known);
     Fd socket = address ? connect_tcp(*address) : Fd();
     if (!socket) return nullptr;
-    const Ticket& ticket = passport->ticket;
-    return std::make_unique<Channel>(std::move(socket), Tls::client(key_name_of(ticket.claims), ticket.key));
+    const auto open_with = [&](const auto& ticket) {
+      return std::make_unique<Channel>(std::move(socket),
+                                       Tls::client(key_name_of(ticket.claims), ticket.key));
+    };
+    return dialer_.needs_job_ticket() ? open_with(*dialer_.job_ticket_) : open_with(passport->ticket);
   }
 
   bool must_yield() const {
@@ -174,6 +180,7 @@ class Dialer::Search {
     } else {
       final_ = refusal;
       refusers_.insert(answered.node);
+      was_ticket_refused_ |= answered.channel->tls() != nullptr;
     }
   }
 
@@ -185,7 +192,7 @@ class Dialer::Search {
   std::set<NodeId> refusers_, unready_;  // By their latest answers: for good, or for now.
   Refusal final_;
   std::string excuse_ = "no node is running";
-  bool worth_retrying_ = false;
+  bool worth_retrying_ = false, was_ticket_refused_ = false;
 };
 
 Dialer::Dialer(Directory directory) : directory_(std::move(directory)) {}
@@ -224,6 +231,10 @@ tl::expected<Dialed, Refusal> Dialer::connect(const DialOptions& options) {
       }
     }
   }
+  Search search(*this, options);
+  auto dialed = search.run();
+  if (dialed || !search.was_ticket_refused() || !job_ticket_ || needs_job_ticket()) return dialed;
+  refused_key_ = passport_->ticket.key;
   return Search(*this, options).run();
 }
 

@@ -38,6 +38,8 @@ class Dialer {
   tl::expected<Dialed, Refusal> connect(const DialOptions& options);
   const std::optional<Passport>& passport() const { return passport_; }
   void take_passport(Passport from_node);
+  // It is used once a search has found only nodes that refuse the passport's ticket, until that is replaced.
+  void take_job_ticket(JobTicket ticket) { job_ticket_ = std::move(ticket); }
   // For a node that has joined or moved since the passport was made. False if that address is no news.
   bool learn_address(NodeId node, const std::string& address);
   const Directory& directory() const { return directory_; }
@@ -48,9 +50,12 @@ class Dialer {
   class Search;
 
   std::string address_of(NodeId node) const;  // Empty if it is not known.
+  bool needs_job_ticket() const { return job_ticket_ && passport_ && passport_->ticket.key == refused_key_; }
 
   Directory directory_;
   std::optional<Passport> passport_;
+  std::optional<JobTicket> job_ticket_;
+  std::optional<Key> refused_key_;
   std::map<NodeId, std::string> learned_;
   bool is_passport_from_node_ = false;
   Duration round_trip_{};

@@ -204,7 +204,16 @@ Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, std::string
   }
   if (!decoded) return failure("the greeting was damaged");
   if (is_client) return admit(connection, std::get<ClientHello>(decoded->caller), version, process);
+  if (const auto* claims = std::get_if<JobClaims>(&decoded->caller)) return admit(connection, *claims);
   return admit(connection, std::get<NodeHello>(decoded->caller));
+}
+
+Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, const JobClaims& claims) {
+  const Tls* tls = connection->channel().tls();
+  if (tls == nullptr || key_name_of(claims) != tls->key_name())
+    return failure("the ticket is not for the job that it names");
+  hooks_.client(connection, {.identity = claims.identity, .job_ticket = claims});
+  return {};
 }
 
 Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, const NodeHello& hello) {

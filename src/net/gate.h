@@ -16,9 +16,12 @@ struct Listeners {
 
 struct ProvenClient {
   Identity identity;
-  std::optional<TicketClaims> ticket;  // Empty for a caller on a Unix socket.
+  std::optional<TicketClaims> ticket;  // Empty for a caller on a Unix socket, or with a job's ticket.
   bool wants_passport = false;
   bool could_read_passport = true;  // Also false if the process that connected has gone.
+  std::optional<JobClaims> job_ticket;
+
+  bool is_local() const { return !ticket && !job_ticket; }
 };
 
 // The first two must call Connection::serve on a connection that they keep.
@@ -54,6 +57,7 @@ class Gate final : private Connection::Owner, private Poller::Watcher {
   void drop_strangers_from_before(Instant limit);
   Outcome<> admit(const std::shared_ptr<Connection>& connection, std::string_view hello, const Fd& process);
   Outcome<> admit(const std::shared_ptr<Connection>& connection, const NodeHello& hello);
+  Outcome<> admit(const std::shared_ptr<Connection>& connection, const JobClaims& claims);
   Outcome<> admit(const std::shared_ptr<Connection>& connection, const ClientHello& hello,
                   std::uint32_t version, const Fd& process);
 

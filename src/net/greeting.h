@@ -28,7 +28,8 @@ struct NodeHello {
 
 struct Hello {
   std::uint32_t version = wire_version;  // First in every version, so that a mismatch can be explained.
-  std::variant<ClientHello, NodeHello> caller;
+  // The last is from a client whose ticket has been refused, and which has one for its job.
+  std::variant<ClientHello, NodeHello, JobClaims> caller;
 };
 
 // All that a client needs to use the nodes of other machines.

@@ -81,6 +81,12 @@ class FrameClient {
   void let_ticket_lapse() {
     input([](Session& session) { session.restrictions.lapse = [] { return "lapsed"; }; });
   }
+  void come_with_job_ticket(JobId job, client::ClientToken token) {
+    let_ticket_lapse();
+    input([=](Session& session) {
+      session.restrictions.resumable = {job, static_cast<std::uint64_t>(token)};
+    });
+  }
   void vanish() { input(&Session::disconnected); }
   void resume_reading() {
     wire->client_reads = true;

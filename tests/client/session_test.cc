@@ -65,6 +65,26 @@ TEST_F(SessionTest, ALapsedTicketServesOnlyItsOwnJob) {
   EXPECT_TRUE(client.await<Done>(client.start(SendSignal{{3, 1}, Scope::of(own), SIGKILL}), Kind::reply));
 }
 
+TEST_F(SessionTest, AJobsTicketResumesOnlyThatJobForThatClient) {
+  const ClientToken ours{7}, theirs{8};
+  const auto start = [](FrameClient& some, ClientToken token) {
+    const CallId run = some.start(StartJob{.client = token, .launch = shell_text("sleep 1000")});
+    return std::get<Attached>(some.await<StartJob::Item>(run, Kind::item).value()).job;
+  };
+  const JobId own = start(client, ours), other = start(bystander, theirs);
+  FrameClient back(cluster, NodeId{1}), late(cluster, NodeId{1});
+  back.come_with_job_ticket(own, ours);
+  for (const CallId call : {back.start(ResumeJob{theirs, other}), back.start(ResumeJob{theirs, own}),
+                            back.start(AttachJob{ours, own}), back.start(InterruptJob{{1, 1}, own}),
+                            back.start(StandBy{theirs, other}), back.start(ListJobs{})})
+    EXPECT_EQ(back.await<Failure>(call, Kind::failure).value().message, "lapsed");
+  ASSERT_TRUE(back.await<JobEvent>(back.start(ResumeJob{ours, own}), Kind::item));
+
+  ASSERT_TRUE(back.await<JobRecord>(back.start(DetachJob{}), Kind::reply));
+  late.come_with_job_ticket(own, ours);
+  EXPECT_EQ(late.await<Failure>(late.start(ResumeJob{ours, own}), Kind::failure).value().message, "lapsed");
+}
+
 TEST(Witnesses, OneThatTellsOfAnExitAgainAndAgainLeavesNoMoreToDo) {
   ServedCluster cluster(6);
   const ClientToken token{7};

@@ -58,6 +58,22 @@ TEST_F(SecurityTest, ATicketProvesNoOtherUser) {
   EXPECT_TRUE(node.clients.empty());
 }
 
+TEST_F(SecurityTest, AJobsTicketProvesOnlyWhatItNames) {
+  const JobTicket given = credentials.issue_for_job(ticket.claims.identity, JobId{5}, 7);
+  const auto call = [&] {
+    return Channel(connect_tcp(address), Tls::client(key_name_of(given.claims), given.key));
+  };
+  JobClaims other = given.claims;
+  other.job = JobId{6};
+  const std::string refusal = "the ticket is not for the job that it names";
+  EXPECT_EQ(greet(call(), {.caller = other}), refusal);
+  EXPECT_EQ(greet(locally(), {.caller = given.claims}), refusal);
+  EXPECT_EQ(greet(with_key(ticket.claims, ticket.key), {.caller = given.claims}), refusal);
+  EXPECT_EQ(greet(call(), {.caller = ClientHello{ticket.claims}}),
+            "the ticket is not for the user that it names");
+  EXPECT_EQ(greet(call(), {.caller = given.claims}), "welcome");
+}
+
 TEST_F(SecurityTest, ATicketDoesNotMakeANode) {
   EXPECT_EQ(
       greet(with_key(ticket.claims, ticket.key), {.caller = NodeHello{n2, n1, credentials.fingerprint()}}),
