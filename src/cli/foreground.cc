@@ -135,11 +135,14 @@ int Foreground::start(client::StartJob request, Keys keys) {
 }
 
 int Foreground::attach(JobId job) {
+  std::optional<FollowedFile> output;  // Of the last attempt. The next one appends to the same file.
   for (client::ClientOptions options = steadfast;; options.heeds_vp_node = false) {
     const auto cluster = client::Client::connect(options);
     if (!cluster) return report(cluster.error());
     Foreground self(**cluster, Keys::foreground_group);
     self.job_ = job;
+    self.output_file_ = std::exchange(output, std::nullopt);
+    self.follow_output();
     if (isatty(STDIN_FILENO) != 0)
       self.streams_.take_over(self.cluster_.call(client::RecallTerminal{job}).value_or(TerminalUse{}));
     self.send_attach();
@@ -148,6 +151,9 @@ int Foreground::attach(JobId job) {
     const std::optional<JobId> successor = self.await_successor();
     if (!successor) return status;
     job = *successor;
+    options.passport = (*cluster)->passport();
+    output = std::exchange(self.output_file_, std::nullopt);
+    if (output) output->expect_more();
     warn(fmt::format("the job runs again as job {}", job.number));
   }
 }
@@ -219,7 +225,7 @@ void Foreground::share_terminal_use() {
 }
 
 void Foreground::on_attached(const client::Attached& attached) {
-  if (!attached_once_ && !attached.output.empty()) {
+  if (!attached_once_ && !output_file_ && !attached.output.empty()) {
     output_file_.emplace(attached.output);
     follow_output();
   }

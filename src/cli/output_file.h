@@ -42,6 +42,7 @@ class FollowedFile {
   // Begins a copy, unless one is still under way. A failure may be that of an earlier one.
   net::Outcome<> copy();
   void note_last_write() { is_complete_ = true; }  // The file will gain no more.
+  void expect_more() { is_complete_ = is_finished_ = is_copy_of_complete_file_ = false; }
   bool is_copying() const { return copy_.valid(); }
   bool is_finished() const { return is_finished_; }  // All of it has been copied, since its last write.
   std::int64_t offset() const { return file_.offset(); }
