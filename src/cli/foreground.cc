@@ -226,7 +226,9 @@ void Foreground::share_terminal_use() {
 
 void Foreground::on_attached(const client::Attached& attached) {
   if (!attached_once_ && !output_file_ && !attached.output.empty()) {
-    output_file_.emplace(attached.output);
+    const auto objection = objection_to_reading(attached.output, attached.output_host);
+    if (objection) warn("the job's output is not shown, since " + *objection);
+    if (!objection) output_file_.emplace(attached.output);
     follow_output();
   }
   job_ = attached.job;

@@ -43,6 +43,11 @@ int print_log(const Options& options) {
         fmt::format("job {} was not started with --detach, so its output went to its client", job.id.number));
   }
 
+  if (const auto objection = objection_to_reading(job.output, job.output_host)) {
+    report(job.notices);
+    return complain(final_no, *objection);
+  }
+
   OutputFile output(job.output);
   const int status = options.follow ? follow(**cluster, job, output) : success;
   if (status != success) return status;

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/asio/ip/host_name.hpp>
 #include <climits>
 
 #include "cli/table.h"
@@ -23,6 +24,11 @@ bool has_room(int timeout_ms) {
 }
 
 }  // namespace
+
+std::optional<std::string> objection_to_reading(const std::string& path, const std::string& host) {
+  if (host.empty() || host == boost::asio::ip::host_name()) return std::nullopt;
+  return printable(path + " is " + host + "'s own, and is not on this machine");
+}
 
 net::Outcome<> OutputFile::create(bool emptied) const {
   const int flags = O_WRONLY | O_CREAT | O_NONBLOCK | O_NOCTTY | O_CLOEXEC | (emptied ? O_TRUNC : O_EXCL);

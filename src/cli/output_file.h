@@ -3,11 +3,15 @@
 
 #include <cstdint>
 #include <future>
+#include <optional>
 #include <string>
 
 #include "net/system.h"
 
 namespace vproc::cli {
+
+// Why a job's output cannot be read on this machine, if it is the own file of another `host`.
+std::optional<std::string> objection_to_reading(const std::string& path, const std::string& host);
 
 class OutputFile {
  public:

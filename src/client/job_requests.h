@@ -38,7 +38,8 @@ enum class ClientToken : std::uint64_t {};
 struct Attached {  // The job's streams lead to this connection.
   JobId job;
   Duration grace;
-  std::string output;  // Unless this is empty, its stdout and stderr lead to this file instead.
+  std::string output;       // Unless this is empty, its stdout and stderr lead to this file instead.
+  std::string output_host;  // As in JobRecord.
 };
 struct StreamFrame {  // Between ClientStreams and Streams. From the client it is a notice.
   static constexpr std::string_view name = "streams";

@@ -153,7 +153,7 @@ Attacher AttachedClients::attacher(const Session& session, ClientToken client) {
 void AttachedClients::attach(const Session& session, const JobRecord& job, const JobCall& call,
                              Attaching attaching) {
   Client& taken = *(attachments_[&session] = std::unique_ptr<Client>(new Client{ledger_, job, call}));
-  call.send(client::Attached{job.id, job.grace, job.output});
+  call.send(client::Attached{job.id, job.grace, job.output, job.output_host});
   call.on_abandoned([this, &session] { vacate(session); });
   taken.streams = streams_.attach(
       job.id, [call](std::string bytes) { call.send(client::StreamFrame{bytes}); }, attaching);

@@ -251,6 +251,8 @@ tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar
 
   job.id = (*leader)->job().id;
   if (request.detached) job.output = output_of(job.id, request);
+  if (request.detached && host_.places.ties(ties::normal_path(job.output)))
+    job.output_host = request.launch.host.substr(0, HOST_NAME_MAX);
   // Invariant: a job that has done anything is listed. Were it to run at once, this node could die with the
   // only record of a job that has shown its ID and has children elsewhere.
   node_.kernel().hold_back(job.id);

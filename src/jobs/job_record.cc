@@ -12,6 +12,7 @@ void JobRecord::merge(const JobRecord& other) {
     grace = other.grace;
     background = other.background;
     output = other.output;
+    output_host = other.output_host;
     name = other.name;
     retries = other.retries;
   }

@@ -69,6 +69,8 @@ struct JobRecord {
   // How to do that. It holds the user's environment, so it never leaves the coordinators and their store.
   std::string plan;
   std::optional<JobId> successor;  // The job that runs it again.
+  // Unless it is empty, `output` is that host's own, and the same path elsewhere leads to another file.
+  std::string output_host;
 
   static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 128 << 10;
   bool is_owed_rerun() const {

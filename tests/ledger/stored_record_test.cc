@@ -51,6 +51,7 @@ TEST(StoredRecord, ThatCanBeReadInBothLayoutsIsReadInItsOwn) {
     EXPECT_EQ(decode_stored_record(previous), record);
     previous.erase(previous.find("desk") + 4, 1);
     ambiguous += decode<JobRecord>(previous).has_value();
+    previous.pop_back();  // It has no `output_host` either.
     EXPECT_EQ(decode_stored_record(previous), record);
   }
   EXPECT_GT(ambiguous, 0);

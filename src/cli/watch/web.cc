@@ -60,6 +60,11 @@ Json json_of(const std::map<std::uint32_t, Group>& groups) {
   return rows;
 }
 
+std::string tail_of(const std::string& path) {
+  const auto log = OutputFile(path).tail(log_shown);
+  return log ? *log : log.error();
+}
+
 Json details_of(const JobRecord& job) {
   Json details{{"failures", Json::array()}, {"notices", job.notices.describe()}, {"output", job.output}};
   for (const auto& [pid, need] : job.progress.or_blank().failures.by_pid) {
@@ -70,8 +75,8 @@ Json details_of(const JobRecord& job) {
                                    {"command", need.command}});
   }
   if (job.output.empty()) return details;
-  const auto log = OutputFile(job.output).tail(log_shown);
-  details["log"] = log ? *log : log.error();
+  const auto objection = objection_to_reading(job.output, job.output_host);
+  details["log"] = objection ? *objection : tail_of(job.output);
   return details;
 }
 
