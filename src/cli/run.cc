@@ -168,8 +168,10 @@ void add_local_files_meant_by(const Words& arguments, Words& paths) {
   }
 }
 
-void name_output_file(std::vector<std::string>& environment) {
+void name_output_files(std::vector<std::string>& environment) {
   struct stat file {};
+  if (fstat(STDERR_FILENO, &file) == 0 && S_ISREG(file.st_mode))
+    environment.push_back(fmt::format("{}{}", client::error_file_variable, file.st_ino));
   if (fstat(STDOUT_FILENO, &file) != 0 || !S_ISREG(file.st_mode)) return;
   std::error_code ignored;
   environment.push_back(fmt::format("{}{} {} {}", client::output_file_variable,
@@ -190,7 +192,7 @@ int launch(Options& options, Words arguments, Keys keys) {
     const bool is_pwd = std::string_view(*variable).starts_with("PWD=");
     launch.environment.push_back(is_pwd ? "PWD=" + launch.directory : *variable);
   }
-  if (!options.detach) name_output_file(launch.environment);
+  if (!options.detach) name_output_files(launch.environment);
   if (const auto folder = files::identify_folder(AT_FDCWD, ".")) {
     const auto [volume, inode, birth] = folder->identity;
     launch.environment.push_back(fmt::format("{}{} {} {}", folder_identity_variable, volume, inode, birth));

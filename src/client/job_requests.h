@@ -62,6 +62,8 @@ struct MayStart {
 // The entry of a job's environment that gives the volume, inode and path of the file that is the client's
 // stdout.
 inline constexpr std::string_view output_file_variable = "VP_OUTPUT_IDENTITY=";
+// The entry before that one, with the inode of the file that is its stderr.
+inline constexpr std::string_view error_file_variable = "VP_ERROR_INODE=";
 
 // A connection carries one job at a time. It is answered with the first process's status when no process is
 // left. A detached job gets `Attached` once its record is safe and it no longer depends on the node, and a

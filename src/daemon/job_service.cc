@@ -212,6 +212,7 @@ tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar
   const bool has_prologue = request.detached || is_from_afar || !takes_work();
   const Briefing briefing = take_briefing(request.launch, has_prologue);
   OutputFile clients_output = take_output_file(request.launch);
+  const std::uint64_t inode_of_clients_errors = take_number(request.launch, error_file_variable);
   if (request.retries > 0 || request.attempt > 1)
     set_variable(request.launch.environment, "VP_ATTEMPT", request.attempt);
   room::Parsed<ProgramNeeds> needs = room::parse_program_needs(request.needs);
@@ -235,6 +236,7 @@ tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar
                   .began_ns = Duration(std::chrono::system_clock::now().time_since_epoch()).count(),
                   .is_detached = request.detached,
                   .clients_output = std::move(clients_output),
+                  .inode_of_clients_errors = inode_of_clients_errors,
                   .names_at_client = std::move(names),
                   .clients_host = std::move(clients_host)};
   job.scratch = scratch_.choose(owner, request.launch.environment);

@@ -6,6 +6,8 @@
 #include <climits>
 #include <sstream>
 
+#include "base/numbers.h"
+
 namespace vproc {
 namespace {
 
@@ -90,6 +92,14 @@ OutputFile take_output_file(client::Launch& launch) {
   OutputFile file;
   std::getline(entry >> file.volume >> file.inode >> std::ws, file.path, '\0');
   return file.path.starts_with('/') && file.path.size() < PATH_MAX ? file : OutputFile{};
+}
+
+std::uint64_t take_number(client::Launch& launch, std::string_view variable) {
+  if (launch.environment.empty() || !launch.environment.back().starts_with(variable)) return 0;
+  const auto number =
+      parse_number<std::uint64_t>(std::string_view(launch.environment.back()).substr(variable.size()));
+  launch.environment.pop_back();
+  return number.value_or(0);
 }
 
 const std::string& physical_directory(const client::Launch& launch) {

@@ -203,7 +203,7 @@ Stream Streams::adopt(const Job& job, std::shared_ptr<File> file, int flags) {
 }
 
 void Streams::seek_keeper(const Job& job, std::uint64_t inode, std::function<void(bool)> done) {
-  parts_->logs.seek_for_program({job.submitted_on(), inode}, job.id, std::move(done));
+  parts_->logs.seek_for_program(job, inode, std::move(done));
 }
 
 Descriptors Streams::client_descriptors(const ClientLayout& layout) {

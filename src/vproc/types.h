@@ -37,15 +37,19 @@ struct Job {
   ProgramNeeds needs;
   bool has_terminal = false;  // Its first client was at one.
   std::string home;  // The machine where its first attempt began. May be empty if there can be only one.
-  std::int64_t began_ns = 0;  // Since 1970, by the clock of the node that began it.
-  bool is_detached = false;   // From its start, so that its output is appended to a file.
-  OutputFile clients_output;  // Of its first client.
+  std::int64_t began_ns = 0;                  // Since 1970, by the clock of the node that began it.
+  bool is_detached = false;                   // From its start, so that its output is appended to a file.
+  OutputFile clients_output;                  // Of its first client.
+  std::uint64_t inode_of_clients_errors = 0;  // If that client's stderr is a regular file.
   // Patterns for the local names that its command means on its client's machine, where no node runs it.
   std::vector<std::string> names_at_client;
   std::string clients_host;  // Empty unless it was submitted from another machine than `home`.
 
   // Jobs that were submitted on one machine share their locks and their logs' keepers.
   const std::string& submitted_on() const { return clients_host.empty() ? home : clients_host; }
+  bool may_be_clients_file(std::uint64_t inode) const {
+    return inode != 0 && (inode == clients_output.inode || inode == inode_of_clients_errors);
+  }
 };
 
 constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }

@@ -31,7 +31,8 @@ struct Logs::Claim {
   ViewNumber view = 0;
   Key key;
   JobId job;
-  bool is_kept = false;  // By the sender, since an earlier view.
+  bool is_kept = false;     // By the sender, since an earlier view.
+  bool is_clients = false;  // The job's client may write to it too.
 };
 struct Logs::Keeper {
   static constexpr std::string_view name = "KeeperOfLog";
@@ -106,12 +107,16 @@ void Logs::seek(const Key& key, const StreamId& id) {
   const auto home = homes_.find(id);
   if (home == nullptr || !home->open || !home->open->seeks_keeper) return;
   if (const auto kept = kept_.find(key); kept != kept_.end()) return join(home, kept->second);
-  ask_registrar(key, {home->open->job.id, id});
+  ask_registrar(key, {home->open->job.id, id, home->open->job.may_be_clients_file(key.second)});
 }
 
-void Logs::seek_for_program(const Key& key, JobId job, Found done) {
+void Logs::seek_for_program(const Job& job, std::uint64_t inode, Found done) {
+  seek_for_program({job.submitted_on(), inode}, job.id, job.may_be_clients_file(inode), std::move(done));
+}
+
+void Logs::seek_for_program(const Key& key, JobId job, bool is_clients, Found done) {
   const auto kept = kept_.find(key);
-  if (kept == kept_.end()) return ask_registrar(key, {job, std::move(done)});
+  if (kept == kept_.end()) return ask_registrar(key, {job, std::move(done), is_clients});
   kept->second.is_idle = false;
   kept->second.use->borrowers.insert(job);
   done(true);
@@ -121,7 +126,8 @@ void Logs::ask_registrar(const Key& key, Seeker seeker) {
   std::vector<Seeker>& seekers = seekers_[key];
   seekers.push_back(std::move(seeker));
   if (seekers.size() == 1)
-    post_.send(registrar_of(key), Claim{roster_.view().number, key, seekers.front().job});
+    post_.send(registrar_of(key),
+               Claim{roster_.view().number, key, seekers.front().job, false, seekers.front().is_clients});
 }
 
 // The file may have been opened here before an earlier keeper's last append. Locating it finds its size anew.
@@ -147,10 +153,24 @@ void Logs::answer(Incarnation asker, const Claim& claim) {
   if (claim.view != roster_.view().number) return;
   if (!claim.is_kept && !barrier_.is_settled())
     return deferred_.push_back([this, asker, claim] { answer(asker, claim); });
-  const Listing listed = table_.try_emplace(claim.key, Listing{asker.node, claim.job}).first->second;
+  if (!table_.contains(claim.key))
+    table_.emplace(claim.key, Listing{name_keeper(asker.node, claim), claim.job});
+  const Listing listed = table_.at(claim.key);
   if (!claim.is_kept && listed.job != claim.job && listed.keeper != asker.node)
     return post_.send(listed.keeper, Query{claim, asker});
   post_.send(asker, Keeper{claim, listed.keeper});
+}
+
+NodeId Logs::name_keeper(NodeId asker, const Claim& claim) {
+  const auto is_beside_client = [&](NodeId node) {
+    return roster_.is_up(node) && roster_.find(node)->machine == claim.key.first;
+  };
+  const NodeId here = roster_.here();
+  if (!claim.is_clients || is_beside_client(asker) || !is_beside_client(here) || !roster_.is_open(here))
+    return asker;
+  kept_.try_emplace(claim.key);
+  sweep_timer_.set_within(sweep_interval);
+  return here;
 }
 
 void Logs::on(const Query& query) {
@@ -186,7 +206,7 @@ void Logs::on(const Keeper& keeper) {
   };
   for (const Seeker& seeker : seekers) {
     const auto for_program = [&](const Found& done) {
-      is_here ? seek_for_program(key, seeker.job, done) : done(false);
+      is_here ? seek_for_program(key, seeker.job, seeker.is_clients, done) : done(false);
     };
     std::visit(Overloaded{for_home, for_program}, seeker.who);
   }
@@ -300,7 +320,7 @@ void Logs::start_view() {
   unlisted_ = kept_.size();
   for (const auto& [key, kept] : kept_) post_.send(registrar_of(key), Claim{view, key, {}, true});
   for (const auto& [key, seekers] : seekers_)
-    post_.send(registrar_of(key), Claim{view, key, seekers.front().job});
+    post_.send(registrar_of(key), Claim{view, key, seekers.front().job, false, seekers.front().is_clients});
 }
 
 void Logs::finish_recovery() {

@@ -1,6 +1,7 @@
 // Appends from two machines overwrite each other on a file server. So all openings of one shared
 // file for appending, by the jobs that began on one machine, have their homes on one node, the log's
-// *keeper*. That is the first to open it, for as long as the log is in use there.
+// *keeper*. That is the first to open it, for as long as the log is in use there. But a client appends to its
+// own files itself, so their keeper is on the machine where its job began, if a node there takes work.
 //
 // A *registrar* names the keepers. It is the first node that is up on that machine, or else on the next. Its
 // table is rebuilt in every view, and it names a new keeper only in a settled one.
@@ -30,13 +31,14 @@ class Logs {
   Logs(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& homes, Handover& handover,
        FileSystem& files, Hooks hooks);
 
-  void seek_for_program(const Key& key, JobId job, Found done);  // As Streams::seek_keeper.
+  void seek_for_program(const Job& job, std::uint64_t inode, Found done);  // As Streams::seek_keeper.
   std::size_t size() const { return kept_.size() + seekers_.size() + table_.size(); }
 
  private:
   struct Seeker {
     JobId job;
     std::variant<StreamId, Found> who;
+    bool is_clients = false;  // As in Claim.
   };
   struct Claim;
   struct Keeper;
@@ -54,9 +56,11 @@ class Logs {
   NodeId registrar_of(const Key& key) const;
   void gather(const std::shared_ptr<Home>& home);
   void seek(const Key& key, const StreamId& id);
+  void seek_for_program(const Key& key, JobId job, bool is_clients, Found done);
   void ask_registrar(const Key& key, Seeker seeker);
   void seek_soon(const Key& key, const StreamId& id);
   void answer(Incarnation asker, const Claim& claim);
+  NodeId name_keeper(NodeId asker, const Claim& claim);
   void on(const Keeper& keeper);
   void on(const Query& query);
   void join(const std::shared_ptr<Home>& home, Kept& kept);

@@ -1,0 +1,19 @@
+# clients-543: the client's appends overwrote those of its job
+
+With `vp run shot >>log` on a file server, lines that a frame on another machine appended to the log by its name were lost, with status 0.
+
+**Found by** an independent test of the clients.
+
+**Cause.** The client appends through its own descriptor, at the size that its machine has cached. The log's keeper was whichever node opened it first.
+
+**Fix.** The keeper of a file that is the client's stdout or stderr is a node of the machine where the job began, so one kernel makes all the appends.
+
+**Tests.** `client-and-frames-append-to-one-log` and `clients-errors-and-busy-frames-append-to-one-log`.
+
+**Cost.** A job and a claim for a log each have a new field. Appends to such a file cross the network.
+
+**Still open.** No keeper can be beside a client whose machine has no node that takes work, or whose job began elsewhere by `VP_NODE`. Nor is one moved if another job has the log already.
+To send the job's appends to the client's stdout would put them in the wrong place after `vp attach`, and lose them once the client had gone. The client would have to send its own to the keeper, which was not built.
+The case is `workstation-and-frames-append-to-one-log`.
+
+A user sees: if `vp run shot >>log` is typed on a workstation, and the job also appends to that log by its name, lines can be lost on NFS, with status 0.
