@@ -4,8 +4,11 @@ Under `nohup vp run`, the job dies of a SIGHUP that one of its processes sends. 
 
 **Found by** an independent test of the clients.
 
-**Cause.** `client::Launch` carries no dispositions, and a job begins with the default for every signal.
+**Cause.** `client::Launch` carried no dispositions, and a job began with the default for every signal.
 
-**Still open.** No fix has been tried. SIGINT and SIGQUIT need care, since a `vp run` that was started with `&` ignores them and must still be able to end its job.
+**Fix.** The client names the signals that it ignores in an entry of the job's environment, which the node removes, and the first process begins with those ignored.
+SIGINT, SIGQUIT, the stops, SIGPIPE and SIGCHLD are left out. Shells and launchers ignore those without being asked, and the contract says what the keys and a closed pipe do to a job.
 
-`job-ignores-the-signals-that-its-caller-ignores` shows it, and is expected to fail.
+**Test.** `job-ignores-the-signals-that-its-caller-ignores`.
+
+**Cost.** As on Linux, a script under `nohup` cannot trap SIGHUP. If its client vanishes, it is killed when the grace is over.

@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <boost/asio/ip/host_name.hpp>
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 
@@ -179,6 +180,19 @@ void name_output_files(std::vector<std::string>& environment) {
                                     fs::read_symlink("/proc/self/fd/1", ignored).native()));
 }
 
+// The keys and a closed pipe must have their effect, whatever vp has inherited: a shell starts `vp run &`
+// with SIGINT and SIGQUIT ignored, and `$(vp run)` with the stops ignored.
+SignalMask signals_to_ignore() {
+  constexpr std::array never_ignored{SIGINT, SIGQUIT, SIGTSTP, SIGTTIN, SIGTTOU, SIGPIPE, SIGCHLD};
+  SignalMask ignored = 0;
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    struct sigaction action {};
+    const bool is_ignored = sigaction(signal, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
+    if (is_ignored && std::ranges::count(never_ignored, signal) == 0) ignored |= bit_of(signal);
+  }
+  return ignored;
+}
+
 int launch(Options& options, Words arguments, Keys keys) {
   client::Launch& launch = options.request.launch;
   launch.host = boost::asio::ip::host_name();
@@ -192,6 +206,8 @@ int launch(Options& options, Words arguments, Keys keys) {
     const bool is_pwd = std::string_view(*variable).starts_with("PWD=");
     launch.environment.push_back(is_pwd ? "PWD=" + launch.directory : *variable);
   }
+  if (const SignalMask ignored = signals_to_ignore(); ignored != 0)
+    launch.environment.push_back(fmt::format("{}{}", client::ignored_signals_variable, ignored));
   if (!options.detach) name_output_files(launch.environment);
   if (const auto folder = files::identify_folder(AT_FDCWD, ".")) {
     const auto [volume, inode, birth] = folder->identity;

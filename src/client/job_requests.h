@@ -64,6 +64,8 @@ struct MayStart {
 inline constexpr std::string_view output_file_variable = "VP_OUTPUT_IDENTITY=";
 // The entry before that one, with the inode of the file that is its stderr.
 inline constexpr std::string_view error_file_variable = "VP_ERROR_INODE=";
+// And the one before that, with the mask of the signals that the job is to ignore from its start.
+inline constexpr std::string_view ignored_signals_variable = "VP_IGNORED_SIGNALS=";
 
 // A connection carries one job at a time. It is answered with the first process's status when no process is
 // left. A detached job gets `Attached` once its record is safe and it no longer depends on the node, and a

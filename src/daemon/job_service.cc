@@ -213,6 +213,7 @@ tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar
   const Briefing briefing = take_briefing(request.launch, has_prologue);
   OutputFile clients_output = take_output_file(request.launch);
   const std::uint64_t inode_of_clients_errors = take_number(request.launch, error_file_variable);
+  const SignalMask ignored = take_number(request.launch, ignored_signals_variable);
   if (request.retries > 0 || request.attempt > 1)
     set_variable(request.launch.environment, "VP_ATTEMPT", request.attempt);
   room::Parsed<ProgramNeeds> needs = room::parse_program_needs(request.needs);
@@ -250,6 +251,9 @@ tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar
   const Result<Vproc*> leader =
       node_.kernel().start_job(owner, shell_.start_briefed(std::move(program), briefing));
   if (!leader) return failure(leader.error());
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    if ((ignored & bit_of(signal)) != 0) (*leader)->set_disposition(signal, Disposition::ignored);
+  }
 
   job.id = (*leader)->job().id;
   if (request.detached) job.output = output_of(job.id, request);
