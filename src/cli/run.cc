@@ -65,8 +65,15 @@ bool names_own_descriptor(const std::string& name) {
 }
 
 bool names_own_output(const std::string& name) {
-  const std::string path = fs::absolute(name).lexically_normal();
-  return path == "/dev/stdout" || path == "/dev/stderr" || names_own_descriptor(name);
+  constexpr int most_links = 40;
+  fs::path path = fs::absolute(name);
+  std::error_code is_no_link;
+  for (int links = 0; links < most_links && !is_no_link; ++links) {
+    const fs::path normal = path.lexically_normal();
+    if (normal == "/dev/stdout" || normal == "/dev/stderr" || names_own_descriptor(path)) return true;
+    path = path.parent_path() / fs::read_symlink(path, is_no_link);
+  }
+  return false;
 }
 
 struct Invocation {

@@ -15,6 +15,7 @@
 #include "cli/watch/farm.h"
 #include "cli/watch/http.h"
 #include "client/signals.h"
+#include "files/start_apart.h"
 #include "page.h"
 
 namespace vproc::cli {
@@ -23,6 +24,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 constexpr std::size_t events_kept = 60;
 constexpr std::size_t log_shown = 16 << 10;
+constexpr Duration log_patience = 1s;
 
 http::Response as_json(const Json& json) {
   return {200, json.dump(-1, ' ', false, Json::error_handler_t::replace), "application/json"};
@@ -60,12 +62,25 @@ Json json_of(const std::map<std::uint32_t, Group>& groups) {
   return rows;
 }
 
-std::string tail_of(const std::string& path) {
-  const auto log = OutputFile(path).tail(log_shown);
-  return log ? *log : log.error();
-}
+// Reads the ends of logs. One that is slow to come is given to the page's next question.
+class Tails {
+ public:
+  std::string of(const std::string& path) {
+    auto& reading = under_way_[path];
+    if (!reading.valid()) {
+      reading = files::start_apart([path] { return OutputFile(path).tail(log_shown); });
+      std::ignore = reading.wait_for(log_patience);
+    }
+    if (reading.wait_for(0s) != std::future_status::ready) return "waiting for the server of " + path;
+    const auto log = under_way_.extract(path).mapped().get();
+    return log ? *log : log.error();
+  }
 
-Json details_of(const JobRecord& job) {
+ private:
+  std::map<std::string, std::future<net::Outcome<std::string>>> under_way_;
+};
+
+Json details_of(const JobRecord& job, Tails& tails) {
   Json details{{"failures", Json::array()}, {"notices", job.notices.describe()}, {"output", job.output}};
   for (const auto& [pid, need] : job.progress.or_blank().failures.by_pid) {
     details["failures"].push_back({{"pid", pid.number},
@@ -76,7 +91,7 @@ Json details_of(const JobRecord& job) {
   }
   if (job.output.empty()) return details;
   const auto objection = objection_to_reading(job.output, job.output_host);
-  details["log"] = objection ? *objection : tail_of(job.output);
+  details["log"] = objection ? *objection : tails.of(job.output);
   return details;
 }
 
@@ -180,8 +195,8 @@ class Dashboard {
   }
 
   void show_job(JobId job, const http::Respond& respond) {
-    client_.start(client::ListJobs{job}, [respond](const client::Answer<client::ListJobs::Reply>& answer) {
-      respond(response_to(answer, [](const auto& reply) { return details_of(reply.rows.at(0).record); }));
+    client_.start(client::ListJobs{job}, [this, respond](const client::Answer<client::ListJobs::Reply>& answer) {
+      respond(response_to(answer, [this](const auto& reply) { return details_of(reply.rows.at(0).record, tails_); }));
     });
   }
 
@@ -225,6 +240,7 @@ class Dashboard {
   }
 
   client::Client& client_;
+  Tails tails_;
   std::string token_;
   std::deque<Json> moves_, changes_;  // The latest first.
   bool following_ = false;
