@@ -14,7 +14,8 @@ struct ClientPlace {
   enum class State : std::uint8_t {
     attached,  // At `node`, or last seen there and expected back. If it is not there, we ask again soon.
     detached,  // Output is discarded and input is at its end, until a client attaches.
-    gone,      // Hung up: writes fail with EIO, and input is at its end.
+    gone,      // The job has ended: writes fail with EIO, and input is at its end.
+    hung_up,  // The same, but only a terminal's input ends. Any other has been cut off, and its readers wait.
   };
   State state = State::gone;
   NodeId node{};

@@ -13,8 +13,13 @@ constexpr Duration first_pause = 20ms, longest_pause = 500ms;
 constexpr Duration absence_life = 250ms;  // A client may attach, so word that there is none goes stale.
 constexpr Duration route_life = 10s;
 
-Answer answer_without_client(State state, const Operation& operation) {
-  const auto credit = state == State::gone ? std::optional(Credit{}) : std::nullopt;
+// A reader would take an error for the end of its input too. The grace of the hang-up ends its wait.
+Answer answer_without_client(State state, const Operation& operation, bool is_terminal) {
+  const auto credit = state != State::detached ? std::optional(Credit{}) : std::nullopt;
+  const auto* await = std::get_if<Await>(&operation);
+  const bool wants_input =
+      await != nullptr ? await->direction == Direction::in : std::holds_alternative<Read>(operation);
+  if (state == State::hung_up && wants_input && !is_terminal) return {.error = EAGAIN, .credit = credit};
   if (std::holds_alternative<Read>(operation) || std::holds_alternative<Await>(operation) ||
       std::holds_alternative<CountInput>(operation))
     return {.credit = credit};
@@ -113,8 +118,10 @@ void ClientRoutes::send(Route& route, Token token) {
   Operation operation = call != nullptr  ? call->next_request()
                         : open.last != 0 ? Operation(keeper_->delivery(route.job, open.after, open.last))
                                          : Keep{open.keeps};
-  if (route.place->state != State::attached)
-    return answer(route, token, answer_without_client(route.place->state, operation));
+  if (route.place->state != State::attached) {
+    const bool is_terminal = call != nullptr && call->stream != nullptr && call->stream->is_terminal();
+    return answer(route, token, answer_without_client(route.place->state, operation, is_terminal));
+  }
 
   Token oldest = route.requests.begin()->first;
   if (!route.to_keep.empty()) oldest = std::min(oldest, *route.to_keep.begin());
