@@ -445,6 +445,7 @@ void Foreground::settle_doubts() {
   const Notices given = std::exchange(notices_, {});
   for (Notice notice : given.all()) {
     const bool is_doubt = notice.text == output_in_doubt;
+    if (notice.text == output_refused && streams_.lost_output() != 0) continue;  // We tell of it ourselves.
     if (!is_doubt || has_reconnected_ || !start_) notices_.add(std::move(notice));
   }
 }

@@ -23,6 +23,8 @@ namespace {
 
 constexpr Duration file_patience = 20ms;  // For which a call on a file server may keep us from signals.
 
+const dev_t full_device = makedev(MEM_MAJOR, 7);  // /dev/full
+
 // Not of a master, since to open that again would make another terminal.
 bool is_pseudo_terminal(int fd) {
   struct stat status {};
@@ -42,11 +44,14 @@ struct StandardDevices::State {
           start(S_ISREG(descriptor.type()) ? lseek(fd, 0, SEEK_CUR) : -1) {
       struct stat status {};
       if (fstat(fd, &status) == 0) identity = {status.st_dev, status.st_ino};
+      is_storing_device =
+          S_ISBLK(status.st_mode) || (S_ISCHR(status.st_mode) && status.st_rdev == full_device);
     }
     std::shared_ptr<Descriptor> shared;  // With a thread that may outlast us.
     Descriptor& descriptor;
     bool is_terminal, may_stall;
-    off_t start;  // Its first offset, or -1 if it has none.
+    bool is_storing_device = false;  // Like a file, it may be full.
+    off_t start;                     // Its first offset, or -1 if it has none.
     off_t written = 0;
     std::pair<dev_t, ino_t> identity;
     std::array<std::shared_ptr<void>, 2> watches;  // By Direction.
@@ -275,7 +280,8 @@ bool StandardDevices::is_pipe(Channel channel) const {
 }
 
 bool StandardDevices::is_file(Channel channel) const {
-  return S_ISREG(state_->device(channel).descriptor.type());
+  const auto& device = state_->device(channel);
+  return S_ISREG(device.descriptor.type()) || device.is_storing_device;
 }
 
 bool StandardDevices::lead_to_one_place(Channel first, Channel second) const {

@@ -512,6 +512,7 @@ class ClientStreams::Home {
       if (written == channel && answer.count != 0)
         answer = {.error = error_of(channel), .credit = answer.credit};
       if (answer.credit) answer.credit = {.is_closed = true};
+      answer.has_lost_output = true;
     }
   }
 

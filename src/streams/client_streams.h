@@ -16,6 +16,10 @@
 
 namespace vproc {
 
+// A notice for the job's record. The client that has lost the output says so itself, with the cause.
+inline constexpr std::string_view output_refused =
+    "some of the job's output was lost, as its client could not write it";
+
 // What a node needs to know to start a job with a client's streams.
 struct ClientLayout {
   // Only the standard input is ever shown as a regular file. An output that is one may refuse a write.
@@ -49,7 +53,7 @@ class ClientDevices {
   virtual OrErrno<std::string> look(const FileCall& /*call*/) { return tl::unexpected(ESPIPE); }
 
   virtual bool is_pipe(Channel /*channel*/) const { return false; }
-  virtual bool is_file(Channel /*channel*/) const { return false; }  // A regular one.
+  virtual bool is_file(Channel /*channel*/) const { return false; }  // Or a device that stores.
   virtual bool lead_to_one_place(Channel /*first*/, Channel /*second*/) const { return true; }
   virtual Instant now() const { return {}; }  // By a clock that runs on while the client is stopped.
 

@@ -136,8 +136,8 @@ struct Answer {
   std::uint64_t count = 0;
   std::string data;
   std::optional<TerminalState> terminal;
-  bool background = false;  // The caller may not use the terminal now.
-  bool reserved = false;    // It keeps its place in a client's frames.
+  bool background = false;       // The caller may not use the terminal now.
+  bool has_lost_output = false;  // From a client: its file has refused some.
   std::optional<Credit> credit;
   std::string loan;
   bool is_loan_exclusive = false;       // From a node: see Account::Loan.

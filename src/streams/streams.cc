@@ -70,6 +70,7 @@ struct Streams::Parts {
     holdings.expect_damage = std::bind_front(&Kernel::expect_notice, &core);
     holdings.end_of_backlog = std::bind_front(&Queues::end_of, &queues);
     holdings.on_damaged = std::bind_front(&Calls::tell_of_damage, &calls);
+    clients.on_lost_output([&core](JobId job) { core.add_notice(job, {std::string(output_refused)}); });
     clients.on_loan([this](JobId job, std::string_view bytes) { loans.accept(job, nullptr, bytes, false); });
     holdings.on_loan([this](JobId job, const Loans::Source& source, const Answer& answer) {
       loans.accept(job, source, answer.loan, answer.is_loan_exclusive);

@@ -145,6 +145,7 @@ void ClientRoutes::answer(Route& route, Token token, Answer answer) {
   route.pause = {};
   const OpenRequest request = std::move(route.requests.extract(found).mapped());
   route.to_keep.erase(request.keeps);
+  if (answer.has_lost_output) note_lost_output(route.job);  // Before the answer lets the job end.
   if (answer.credit) keeper_->on_credit(route.job, *answer.credit);
   if (!answer.loan.empty()) loan_(route.job, answer.loan);
   if (request.last != 0) keeper_->on_delivered(route.job, request.last);
@@ -154,6 +155,14 @@ void ClientRoutes::answer(Route& route, Token token, Answer answer) {
   if (call == nullptr) return;
   call->accept(std::move(answer), route.waiters);
   if (has_borrower_died) route.waiters.wake_all();
+}
+
+void ClientRoutes::note_lost_output(JobId job) {
+  constexpr std::size_t most_remembered = 256;
+  if (std::ranges::count(with_lost_output_, job) != 0) return;
+  if (with_lost_output_.size() == most_remembered) with_lost_output_.pop_front();
+  with_lost_output_.push_back(job);
+  lost_output_(job);
 }
 
 void ClientRoutes::stall(Route& route, Token up_to) {

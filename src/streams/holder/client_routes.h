@@ -6,6 +6,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <deque>
 
 #include "link/post.h"
 #include "streams/attachment.h"
@@ -19,6 +20,7 @@ class ClientRoutes {
   ClientRoutes(Roster& roster, Timers& timers, Post& post, const StreamHooks& hooks);
   void set_keeper(BacklogKeeper& keeper) { keeper_ = &keeper; }
   void on_loan(std::function<void(JobId, std::string_view bytes)> handler) { loan_ = std::move(handler); }
+  void on_lost_output(std::function<void(JobId)> handler) { lost_output_ = std::move(handler); }
 
   // Sends a stretch of the job's backlog, and again if need be.
   void deliver(JobId job, Debt after, Debt last);
@@ -55,6 +57,7 @@ class ClientRoutes {
   void open(Route& route, OpenRequest request);
   void send(Route& route, Token token);
   void answer(Route& route, Token token, Answer answer);
+  void note_lost_output(JobId job);
   static void stall(Route& route, Token up_to);
   void stall_backlog(const Route& route, Token up_to, bool is_stranded);
   void lose(Route& route);
@@ -69,6 +72,8 @@ class ClientRoutes {
   const StreamHooks& hooks_;
   BacklogKeeper* keeper_ = nullptr;
   std::function<void(JobId, std::string_view)> loan_;
+  std::function<void(JobId)> lost_output_;
+  std::deque<JobId> with_lost_output_;  // The latest that we have told of.
   absl::btree_map<JobId, std::shared_ptr<Route>> routes_;
   Token next_token_ = 1;
 };
