@@ -71,9 +71,11 @@ Answer<void> Uplink::connect() {
   }
   const Instant deadline = net::now() + wanted.timeout;
   auto dialed = dialer_.connect(wanted);
-  if (!dialed && dialed.error().retryable && wanted.node &&
-      look_up_address(*wanted.node, std::max(deadline - net::now(), dial_timeout)))
-    dialed = dialer_.connect(wanted);
+  if (!dialed && dialed.error().retryable && wanted.node) {
+    const Answer<bool> is_new = look_up_address(*wanted.node, std::max(deadline - net::now(), dial_timeout));
+    if (!is_new) return tl::unexpected(is_new.error());
+    if (*is_new) dialed = dialer_.connect(wanted);
+  }
   if (!dialed) {
     return failure(dialed.error().retryable ? Error::unavailable : Error::refused, dialed.error().reason);
   }
@@ -83,10 +85,11 @@ Answer<void> Uplink::connect() {
 }
 
 // A saved ticket has only the addresses of the nodes that were up when it was fetched. True if that node has
-// one that we lacked.
-bool Uplink::look_up_address(NodeId node, Duration patience) {
+// one that we lacked. It fails if the others refuse the ticket.
+Answer<bool> Uplink::look_up_address(NodeId node, Duration patience) {
   if (!has_saved_ticket()) return false;
   const auto witness = dialer_.connect({.avoid = {node}, .timeout = patience});
+  if (!witness && !witness.error().retryable) return failure(Error::refused, witness.error().reason);
   const auto nodes = witness ? list_nodes(*witness->channel, patience) : std::nullopt;
   if (!nodes) return false;
   const auto row = std::ranges::find(*nodes, node, &NodeRow::node);

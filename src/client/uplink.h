@@ -47,7 +47,7 @@ class Uplink {
   struct Line;
 
   Answer<NodeId> find_node_on(std::string_view machine);
-  bool look_up_address(NodeId node, Duration patience);
+  Answer<bool> look_up_address(NodeId node, Duration patience);
   void adopt(net::Dialed dialed);
   void await_input();
   void flush();
