@@ -41,6 +41,7 @@ struct StandardDevices::State {
         : shared(std::make_shared<Descriptor>(fd)),
           descriptor(*shared),
           is_terminal(isatty(fd) != 0),
+          may_block(is_terminal && (fcntl(fd, F_GETFL) & O_NONBLOCK) == 0 && tcgetsid(fd) != getsid(0)),
           may_stall(descriptor.may_be_remote()),
           start(S_ISREG(descriptor.type()) ? lseek(fd, 0, SEEK_CUR) : -1) {
       struct stat status {};
@@ -52,7 +53,9 @@ struct StandardDevices::State {
     }
     std::shared_ptr<Descriptor> shared;  // With a thread that may outlast us.
     Descriptor& descriptor;
-    bool is_terminal, may_stall;
+    bool is_terminal;
+    bool may_block;  // A terminal that we could not open again, and whose job control does not bind us.
+    bool may_stall;
     bool is_storing_device = false;  // Like a file, it may be full.
     off_t start;                     // Its first offset, or -1 if it has none.
     off_t written = 0;
@@ -139,10 +142,10 @@ struct StandardDevices::State {
     return result;
   }
 
-  // Makes a call on a regular file. One that takes long gives EAGAIN and goes on, and its result is for the
-  // next call with the same `question`.
+  // Makes a call on a regular file, or on a terminal that may block. One that takes long gives EAGAIN and
+  // goes on, and its result is for the next call with the same `question`.
   OrErrno<std::string> ask(Device& file, const std::string& question, FileOperation operation) {
-    if (!file.may_stall) return perform(operation, file.descriptor);
+    if (!file.may_stall && !file.may_block) return perform(operation, file.descriptor);
     const auto is_over = [&file](Duration patience) {
       return file.answer.wait_for(patience) == std::future_status::ready;
     };
@@ -224,11 +227,13 @@ std::size_t StandardDevices::unread(Channel channel) {
 OrErrno<std::size_t> StandardDevices::write(Channel channel, std::string_view data) {
   auto& device = state_->device(channel);
   OrErrno<std::size_t> count;
-  if (S_ISREG(device.descriptor.type())) {
+  if (S_ISREG(device.descriptor.type()) || device.may_block) {
     // After EAGAIN our caller offers the same bytes again, perhaps with more behind them.
     count = state_->ask(device, "write", Write{std::string(data)}).map([](const std::string& bytes) {
       return decode<std::size_t>(bytes).value_or(0);
     });
+    if (device.may_block && !device.answer.valid())
+      count = state_->watch_if_blocked(device, Direction::out, count);
   } else {
     count = state_->watch_if_blocked(device, Direction::out, device.descriptor.write(data));
   }
