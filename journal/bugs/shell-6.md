@@ -15,5 +15,6 @@ Tests: `two-shells-on-a-machine-have-different-pids` and `lone-shell-knows-the-m
 To expand `$$` as the real PID was rejected. A child's `getppid`, a signal's sender and `getpid` after `exec` would all differ from it, unless every PID that a real program sees were translated.
 
 Test: `lone-shell-can-be-probed-by-its-pid`.
+The process that the caller knows only relays signals to the one that runs the script, and cannot relay SIGSTOP or SIGKILL. No fix for that was built: `lone-shell-takes-sigstop-and-sigkill-as-sh-does`.
 
-A user sees: outside a cluster, other programs cannot signal or probe a `vsh` by its `$$`.
+A user sees: outside a cluster, other programs cannot signal or probe a `vsh` by its `$$`. SIGSTOP for the PID that its caller knows does not stop the script, and SIGKILL for that PID ends its children too.

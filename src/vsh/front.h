@@ -20,6 +20,7 @@ class Front {
   struct Signal {
     int number = 0;
     bool from_terminal = false;
+    bool is_for_group = false;  // It came to the back itself, whose PID nobody has been given.
   };
   int signal_descriptor() const { return signals_; }  // Readable when take_signal has something.
   std::optional<Signal> take_signal();

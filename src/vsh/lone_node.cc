@@ -121,6 +121,7 @@ void LoneNode::watch_signals() {
 }
 
 void LoneNode::forward(Front::Signal signal) {
+  if (signal.is_for_group) return signal_subshells(signal.number);
   const Pid leader = leader_of(job_.id);
   const auto foreground = terminal_.foreground();
   if (signal.number == SIGCONT && std::exchange(is_stopped_, false)) {
@@ -138,6 +139,18 @@ void LoneNode::forward(Front::Signal signal) {
   if (!signal.from_terminal || signal.number == SIGHUP) return kill(Scope::of(leader), signal.number);
   if (signal.number != SIGWINCH) terminal_.discard_input();
   kill(Scope::of(foreground.value_or(group_led_by(leader))), signal.number);
+}
+
+// The front and the real programs are members of the real group, and so have had the signal already.
+void LoneNode::signal_subshells(int signal) {
+  const Pid leader = leader_of(job_.id);
+  std::vector<Pid> subshells;
+  for (Vproc* process : node_.kernel().residents()) {
+    const bool is_shell = node_.kernel().pproc_of(*process).kind() == HostKind::shell;
+    if (is_shell && process->pid() != leader && process->pgid() == group_led_by(leader))
+      subshells.push_back(process->pid());
+  }
+  for (const Pid subshell : subshells) kill(Scope::of(subshell), signal);
 }
 
 void LoneNode::kill(Scope target, int signal) {

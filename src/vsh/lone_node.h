@@ -28,6 +28,7 @@ class LoneNode {
   void on_leader_exit(const LeaderExit& exit);
   void watch_signals();
   void forward(Front::Signal signal);
+  void signal_subshells(int signal);
   void kill(Scope target, int signal);
 
   Front front_;
