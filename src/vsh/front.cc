@@ -87,7 +87,8 @@ Front Front::start() {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != front.pid_) _exit(1);
   sigemptyset(&set);
-  for (const int number : {courier(), SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2}) sigaddset(&set, number);
+  for (const int number : {courier(), SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2})
+    sigaddset(&set, number);
   front.signals_ = signalfd(-1, &set, SFD_CLOEXEC | SFD_NONBLOCK);
   sigemptyset(&set);
   sigaddset(&set, SIGCHLD);  // The host of real programs wants it.
@@ -101,7 +102,8 @@ std::optional<Front::Signal> Front::take_signal() {
     const auto number = static_cast<int>(info.ssi_signo);
     if (number == courier() && static_cast<pid_t>(info.ssi_pid) == pid_)
       return Signal{info.ssi_int & ~terminal_flag, (info.ssi_int & terminal_flag) != 0};
-    if (number != courier() && info.ssi_code == SI_USER) return Signal{.number = number, .is_for_group = true};
+    if (number != courier() && info.ssi_code == SI_USER)
+      return Signal{.number = number, .is_for_group = true};
   }
   return std::nullopt;
 }

@@ -102,7 +102,11 @@ Io as_opened(const Syscall& call, const Stream& stream, Io io) {
   return stream->is_terminal() ? std::move(io) : std::move(io).without_sigpipe();
 }
 
-long failure(int error) { return error == EINTR ? restart_if_asked : -error; }
+// Linux interrupts no call on a regular file, and stdio would drop its buffer.
+long failure(int error, const Stream& stream) {
+  if (error != EINTR) return -error;
+  return RemoteStreams::type_of(stream) == S_IFREG ? restart_always : restart_if_asked;
+}
 
 void write_behind(Syscall& call, const Stream& stream, const Buffers& buffers) {
   std::string data(buffers.size(), '\0');
@@ -139,7 +143,7 @@ Task read_much(Syscall& call, Stream file, Registers asked, bool is_at_offset) {
     if (!buffers.scatter(result.data, count)) co_return call.fail(EFAULT);
     count += result.data.size();
   } while (result.data.size() >= largest_request && count < buffers.size());
-  call.answer(count > 0 ? static_cast<long>(count) : failure(result.error));
+  call.answer(count > 0 ? static_cast<long>(count) : failure(result.error, file));
 }
 
 WriteTerms terms_of(const Syscall& call) { return {file_size_limit(call), maker_of(call)}; }
@@ -238,7 +242,7 @@ Task read(Syscall& call) {
     co_await call.perform(as_opened(call, stream, Io::read(stream, std::min(buffers.size(), largest_piece))),
                           stream->is_terminal(), result);
   }
-  if (result.error != 0) co_return call.answer(failure(result.error));
+  if (result.error != 0) co_return call.answer(failure(result.error, stream));
   if (inflow.note_read(stream, result.data.size()) && call.number() == SYS_read && may_use_shortcut(call))
     inflow.try_conduit(proxy, call.self.key());
   call.answer(buffers.scatter(result.data) ? std::ssize(result.data) : -EFAULT);
@@ -302,7 +306,7 @@ Task write(Syscall& call) {
     proxy->show_ready(Direction::out, false);
   if (result.error == EFBIG && terms.size_limit && written == 0) co_return refuse_for_size(call);
   if (result.needs_sigpipe && !stream->is_terminal()) call.process.signals().send_to(call.thread, SIGPIPE);
-  call.answer(written > 0 ? static_cast<long>(written) : failure(result.error));
+  call.answer(written > 0 ? static_cast<long>(written) : failure(result.error, stream));
 }
 
 Task read_at(Syscall& call) {
@@ -334,7 +338,7 @@ Task write_file_at(Syscall& call, Stream file, Registers asked) {
     co_await on_file(call, file, piece, result);
     if (result.error == 0) count += piece.data.size();
   }
-  call.answer(count > 0 ? static_cast<long>(count) : failure(result.error));
+  call.answer(count > 0 ? static_cast<long>(count) : failure(result.error, file));
 }
 
 // FIONREAD. It waits only for input that has been lent to another node.
@@ -376,7 +380,7 @@ Task lseek(Syscall& call) {
   IoResult result;
   co_await call.perform(Io::seek(proxy->stream(), static_cast<std::int64_t>(call.arg(1)), call.int_arg(2)),
                         false, result);
-  call.answer(result.error != 0 ? failure(result.error) : static_cast<long>(result.count));
+  call.answer(result.error != 0 ? failure(result.error, proxy->stream()) : static_cast<long>(result.count));
 }
 
 // Programs take EINVAL to mean that they should read and write instead.
