@@ -15,15 +15,16 @@ Nor may the daemon just forget a stopped waiter: one that is stopped between its
 **Fix.** All claims of the jobs that one user began on one machine are compared, at that machine's first node. Three changes keep one job from holding up another.
 
 - When a stop has taken a waiter out of its kernel, its agent says so at once, and it no longer counts as a holder. It claims the lock again when it is continued.
-- A waiter whose file has a home waits between its tries, and not at the home.
+- A waiter whose file has a home waits there with no claim. When it has the lock it claims that again, and lets go if another machine has come in between.
+  At first it claimed anew for each try, and about one stop in eight caught it with a claim.
 - When another job wants a claim on a shared path, the holder's agent is asked first, which looks only at its own descriptors and at its count of ranges ([files-459](files-459.md)). The mount is asked only if the job may really have the lock.
 
 `F_GETLK` gives 0 as the PID of another job's holder, as it does on one machine.
 
-**Tests.** `two-jobs-take-turns-at-a-lock-in-tmp` and `two-jobs-take-turns-at-locks-on-a-mount-with-local-locks`. `stopped-scripts-wait-for-a-lock-holds-up-no-other-job` joins the two guards.
+**Tests.** `two-jobs-take-turns-at-a-lock-in-tmp`, `scripts-of-two-jobs-take-turns-at-a-lock` and `two-jobs-take-turns-at-locks-on-a-mount-with-local-locks`. `stopped-scripts-wait-for-a-lock-holds-up-no-other-job` joins the two guards.
 
 **Cost.** Such jobs now wait for each other, as on Linux, also at a lock in `/tmp` that was meant for each machine's own device or helper. Nothing but the lock is shared: a job that finds it taken does not find the other job's socket or files on another machine.
-Locks in `/run`, outside `/run/lock`, remain each machine's own. A waiter whose file has a home tries every 30 ms or so, and not every 10. The messages about claims have changed, and so has the agent's question.
+Locks in `/run`, outside `/run/lock`, remain each machine's own. The messages about claims have changed, and so has the agent's question.
 
 **Limits.** Jobs of different users, or from different machines, are not compared, for the reasons in [files-420](files-420.md). [files-456](files-456.md) and [files-457](files-457.md) now apply among such jobs too.
 A process that is stopped in the instant between a grant and its call counts as the holder, as if it had got the lock first.

@@ -216,9 +216,9 @@ Task seek(Syscall& call, Aim aim, std::string path, bool& is_elsewhere, std::opt
 }
 
 // Has the call made again after a pause, whose length differs so that no waiter is always last.
-Task try_later(Syscall& call, long after_signal, Duration shortest = 20ms) {
+Task try_later(Syscall& call, long after_signal) {
   const Timers& timers = call.process.services().timers;
-  const Instant until = timers.now() + shortest + timers.now().time_since_epoch() * 7919 % (10 * shortest);
+  const Instant until = timers.now() + 20ms + timers.now().time_since_epoch() * 7919 % 200ms;
   call.doze();
   while (timers.now() < until && !call.was_interrupted() && !call.process.is_held()) {
     call.process.wake_within(until - timers.now());
@@ -227,15 +227,24 @@ Task try_later(Syscall& call, long after_signal, Duration shortest = 20ms) {
   call.answer(call.was_interrupted() ? after_signal : restart_always);
 }
 
-// The caller waits between its tries, and not at the file's home, where it would count as the lock's holder
-// even while it is stopped.
-Task flock_by_claim(Syscall& call, Stream file, std::string path, bool waits) {
+// A waiter must not count as the lock's holder, since it may be stopped. So it waits at the file's home with
+// no claim. Once it has the lock it claims that again, and lets go if another machine has come in between.
+Task flock_by_claim(Syscall& call, Stream file, Aim aim, std::string path, bool waits) {
   note_open_files_lock(call);
+  const int how = call.int_arg(1) & ~LOCK_NB;
   IoResult result;
-  co_await call.perform(Io::lock(std::move(file), call.int_arg(1) & ~LOCK_NB).without_waiting(), false,
-                        result);
-  call.self.note(TriedLock{std::move(path)});
-  if (waits && result.error == EWOULDBLOCK) co_return co_await try_later(call, restart_if_asked, 5ms);
+  co_await call.perform(Io::lock(file, how).without_waiting(), false, result);
+  call.self.note(TriedLock{path});
+  if (waits && result.error == EWOULDBLOCK) {
+    co_await call.perform(Io::lock(file, how), false, result);
+    bool is_elsewhere = false;
+    if (result.error == 0) co_await seek(call, aim, path, is_elsewhere);
+    if (is_elsewhere) {
+      co_await call.perform(Io::lock(file, LOCK_UN), false, result);
+      co_return co_await try_later(call, restart_if_asked);
+    }
+    if (result.error == 0) call.self.note(TriedLock{path});
+  }
   call.answer(result.error == EINTR ? restart_if_asked : -result.error);
 }
 
@@ -262,7 +271,7 @@ Task lock_among_machines(Syscall& call, Aim aim, std::optional<ByteRange> range,
   if (is_elsewhere && !waits) co_return call.fail(EWOULDBLOCK);
   if (is_elsewhere) co_return co_await try_later(call, restart_if_asked);
   if (const Stream stream = call.number() == SYS_flock ? served_file_in(call) : nullptr)
-    co_return co_await flock_by_claim(call, stream, path, waits);
+    co_return co_await flock_by_claim(call, stream, aim, path, waits);
   call.thread.claimed_lock = TriedLock{path, range};
   co_await take(call);
   if (!call.is_answered()) co_await call.run();
