@@ -118,9 +118,9 @@ class Dialer::Search {
   }
 
   std::unique_ptr<Channel> call_locally(const Directory::Entry& entry) {
-    Fd socket = connect_local(entry.address);
+    Fd socket = connect_local(entry.address, entry.owner);
     if (!socket && errno == EAGAIN) worth_retrying_ = true;
-    if (!socket || peer_uid(socket.get()) != entry.owner) return nullptr;
+    if (!socket) return nullptr;
     return std::make_unique<Channel>(std::move(socket));
   }
 

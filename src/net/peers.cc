@@ -103,8 +103,8 @@ Peers::Line* Peers::dial(NodeId to) {
   if (!route) return nullptr;
   Fd socket;
   if (route->local) {
-    socket = connect_local(route->address);
-    if (socket && peer_uid(socket.get()) != Uid{::geteuid()}) {
+    socket = connect_local(route->address, Uid{::geteuid()});
+    if (!socket && errno == EPERM) {
       hooks_.refused(to,
                      "it runs as another user; nodes of one machine need one user, or transport = \"tls\"");
       return nullptr;

@@ -12,6 +12,7 @@
 #include <cstring>
 
 #include "base/numbers.h"
+#include "os/impatience.h"
 
 namespace vproc::net {
 namespace {
@@ -132,8 +133,13 @@ Fd listen_local(std::string_view address, int type) {
 
 Fd connect_tcp(const Address& address) { return connect_to(open_tcp(address), address); }
 
-Fd connect_local(std::string_view address, int type) {
-  return connect_to(open_socket(AF_UNIX, type), LocalName(address));
+Fd connect_local(std::string_view address, Uid owner, int type) {
+  Fd socket = connect_to(open_socket(AF_UNIX, type), LocalName(address));
+  if (!socket || peer_uid(socket.get()) == owner) return socket;
+  const os::Impatience impatience;  // The stranger may have sent descriptors already.
+  socket = {};
+  errno = EPERM;
+  return socket;
 }
 
 bool is_getting_through(int fd) {

@@ -39,7 +39,8 @@ Fd bind_udp(const Address& address);
 Fd listen_local(std::string_view address, int type = SOCK_STREAM);
 // The connection may still be under way. If it fails, so does the first read or write.
 Fd connect_tcp(const Address& address);
-Fd connect_local(std::string_view address, int type = SOCK_STREAM);
+// Anybody can take a local name. This fails with EPERM if the listener is not `owner`'s.
+Fd connect_local(std::string_view address, Uid owner, int type = SOCK_STREAM);
 
 // False if the kernel is still connecting, or resending: the way to the other machine may be broken.
 bool is_getting_through(int fd);

@@ -19,8 +19,7 @@ std::string name_for(const net::Credentials& credentials) {
 }  // namespace
 
 os::Fd connect_to_watcher(const net::Credentials& credentials) {
-  os::Fd socket = net::connect_local(name_for(credentials), SOCK_SEQPACKET);
-  return socket && net::peer_uid(socket.get()) == Uid{::geteuid()} ? std::move(socket) : os::Fd();
+  return net::connect_local(name_for(credentials), Uid{::geteuid()}, SOCK_SEQPACKET);
 }
 
 os::Fd listen_as_watcher(const net::Credentials& credentials) {

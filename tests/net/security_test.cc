@@ -28,7 +28,7 @@ class SecurityTest : public testing::Test {
     });
     return outcome;
   }
-  Channel locally() { return Channel(connect_local(address_of(n1))); }
+  Channel locally() { return Channel(connect_local(address_of(n1), Uid{::geteuid()})); }
   Channel with_key(const TicketClaims& claims, const Key& key) {
     return {connect_tcp(address), Tls::client(key_name_of(claims), key)};
   }
