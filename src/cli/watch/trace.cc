@@ -1,5 +1,6 @@
 // vp trace: the nodes' flight recorders, as a file in the JSON trace format that Perfetto opens.
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <cstdio>
 #include <cstring>
@@ -17,11 +18,12 @@ using Kind = Recorder::Kind;
 using observe::Recording;
 
 constexpr int clock_readings = 5;
+constexpr const char* usual_output = "vp-trace.json";
 
 struct Options {
   std::uint32_t job = 0;
   double seconds = 2;
-  std::string output = "vp-trace.json";
+  std::string output;
 };
 
 // What must be added to a time on that node's clock to give one on the asking node's. It is wrong by at most
@@ -131,6 +133,13 @@ class Trace {
   std::map<std::tuple<NodeId, NodeId, std::uint32_t>, Ends> batches_;     // By sender, receiver and size.
 };
 
+// Anybody can foresee the usual name, and leave a link there. So it is replaced, and never written through.
+std::FILE* open_output(const Options& options) {
+  if (!options.output.empty()) return std::fopen(options.output.c_str(), "w");
+  if (::unlink(usual_output) != 0 && errno != ENOENT) return nullptr;
+  return std::fopen(usual_output, "wx");
+}
+
 int trace(const Options& options) {
   const auto client = client::Client::connect();
   if (!client) return report(client.error());
@@ -142,11 +151,10 @@ int trace(const Options& options) {
       });
   if (!gaps) return report(gaps.error());
 
-  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(options.output.c_str(), "w"),
-                                                             std::fclose);
+  const std::string name = options.output.empty() ? usual_output : options.output;
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(open_output(options), std::fclose);
   if (!file) {
-    warn(fmt::format("cannot write {}: {}; name another file with --output", options.output,
-                     std::strerror(errno)));
+    warn(fmt::format("cannot write {}: {}; name another file with --output", name, std::strerror(errno)));
     return 1;
   }
   Trace trace(file.get());
@@ -160,7 +168,7 @@ int trace(const Options& options) {
   trace.finish();
   for (const NodeId node : *gaps)
     warn(fmt::format("node {} did not answer, and is left out", number_of(node)));
-  fmt::print("{}: {} nodes. Open it in Perfetto.\n", options.output, recordings.size());
+  fmt::print("{}: {} nodes. Open it in Perfetto.\n", name, recordings.size());
   return success;
 }
 
