@@ -6,6 +6,7 @@
 #include <random>
 
 #include <boost/asio/ip/host_name.hpp>
+#include <boost/crc.hpp>
 #include <map>
 #include <numeric>
 #include <set>
@@ -28,6 +29,42 @@ constexpr std::uint16_t local_ports = 21000;  // Below the range from which the 
 Outcome<> write_all(const Folder& folder, const Files& files) {
   for (const auto& [name, contents] : files) {
     if (auto written = net::write_file(folder.secret(name), contents, 0600); !written) return written;
+  }
+  return {};
+}
+
+// The last line of a local node's file, by which a later plan can tell whether the rest has been edited.
+constexpr std::string_view stamp_label = "# Written by `vp cluster up`, with the checksum ";
+
+std::string stamp_for(std::string_view config) {
+  boost::crc_32_type sum;
+  sum.process_bytes(config.data(), config.size());
+  return fmt::format("{}{:08x}\n", stamp_label, sum.checksum());
+}
+
+bool is_edited(std::string_view config) {
+  const std::size_t stamp = config.rfind(stamp_label);
+  if (stamp != std::string_view::npos) return config.substr(stamp) != stamp_for(config.substr(0, stamp));
+  return config.find("allow_") != std::string_view::npos;  // An earlier release wrote it.
+}
+
+// Stamps the nodes' files. One that the operator has edited is kept if the plan for it is the same as before.
+Outcome<> respect_edits(const Folder& folder, std::uint16_t nodes, Files& files) {
+  for (Server node{Server::Kind::node, 1}; node.number <= nodes; ++node.number)
+    files[node.config_name()] += stamp_for(files[node.config_name()]);
+  for (const Server old : folder.planned()) {
+    if (!old.is_node()) continue;
+    const fs::path path = folder.secret(old.config_name());
+    const std::string config = net::read_file(path).value_or("");
+    if (!is_edited(config)) continue;
+    const auto next = files.find(old.config_name());
+    if (next == files.end() ||
+        config.find(next->second.substr(next->second.rfind(stamp_label))) == std::string::npos) {
+      return failure(
+          fmt::format("{} has been edited, and these options would undo that: give none, or remove the file",
+                      path.native()));
+    }
+    next->second = config;
   }
   return {};
 }
@@ -241,6 +278,7 @@ Outcome<> write_plan(const Folder& folder, const LocalPlan& plan) {
         node_config(node, fmt::format("{}:{}", *host, local_ports + node.number),
                     (*own)[node] + settings_for(plan.places) + lease_setting(plan.lease_ms) +
                         settings_for(plan.room, node, plan.nodes) + rest);
+  if (auto respected = respect_edits(folder, plan.nodes, files); !respected) return respected;
   // Nothing is removed until all is written, since a folder with no plan is taken for a new cluster's.
   if (auto written = write_all(folder, files); !written) return written;
   for (const Server old : folder.planned()) {
