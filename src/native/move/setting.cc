@@ -106,14 +106,14 @@ std::string memory_policy_of(pid_t pid) {
 
 }  // namespace
 
-Setting capture_setting(const Process& process, bool with_arguments) {
+Setting capture_setting(const Process& process, bool with_arguments, bool needs_program) {
   const pid_t pid = process.real_pid();
   check_threads(process);
   const std::string status = procfs::read(pid, "status");
   Setting setting;
   setting.path = procfs::read_link(pid, "exe");
   setting.directory = procfs::read_link(pid, "cwd");
-  for (const std::string& path : {setting.path, setting.directory}) {
+  for (const std::string& path : {needs_program ? setting.path : "", setting.directory}) {
     if (path.ends_with(" (deleted)")) throw Refusal(fmt::format("it is using {}", path));
   }
   setting.umask = procfs::field(status, "Umask:", 8);

@@ -6,7 +6,8 @@
 namespace vproc::native {
 
 // Throws Refusal if a process that was started afresh with this setting would differ from it.
-Setting capture_setting(const Process& process, bool with_arguments);
+// Unless it `needs_program`, the file that it runs may have been removed.
+Setting capture_setting(const Process& process, bool with_arguments, bool needs_program = true);
 // Whether it has the rights, the root and the mounts that its agent has, so that a path means the same to
 // both.
 bool is_unconfined(const Process& process);

@@ -62,9 +62,13 @@ std::string to_pass_on(Scheduling scheduling) {
 
 }  // namespace
 
+bool runs_vsh(const Process& process) {
+  const std::string program = procfs::read_link(process.real_pid(), "exe");
+  return program.ends_with("/vsh") || program.ends_with("/vsh (deleted)");
+}
+
 bool is_need(const Process& process) {
-  return procfs::read_link(process.real_pid(), "exe").ends_with("/vsh") &&
-         procfs::read(process.real_pid(), "comm") == "need\n";
+  return runs_vsh(process) && procfs::read(process.real_pid(), "comm") == "need\n";
 }
 
 std::vector<std::string> under_job_need(Process& process) {
@@ -97,7 +101,7 @@ bool become_shell(Process& process) {
   Setting setting;
   Descriptors descriptors;
   try {
-    setting = capture_setting(process, true);
+    setting = capture_setting(process, true, /*needs_program=*/!runs_vsh(process));
     descriptors = adopt_descriptors(process);
   } catch (const Refusal& refusal) {
     if (!under_need.empty())

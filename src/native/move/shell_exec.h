@@ -9,6 +9,9 @@ namespace vproc::native {
 
 class Process;
 
+// Whether its program is vsh, even if an upgrade has replaced that file since.
+bool runs_vsh(const Process& process);
+
 // These are for a process that has just executed a program. The second gives the command line that runs that
 // program under the `need` which its job has for it, and is empty if there is none or it is under one
 // already.

@@ -540,7 +540,7 @@ void Process::on_executed() {
   accounts.copied_again = 0;
   traits.command = bridge::command_line(procfs::strings_in(real_pid(), "cmdline"));
   const bool waits_for_room = is_need(*this) || !under_job_need(*this).empty();
-  traits.is_to_be_managed = waits_for_room || procfs::read_link(real_pid(), "exe").ends_with("/vsh");
+  traits.is_to_be_managed = waits_for_room || runs_vsh(*this);
   self_->note_exec();
   accounts.owes_report_of_exec = std::exchange(accounts.is_known_as_clone, false);
   if (traits.has_changed_user) self_->set_user(procfs::user_ids(real_pid()));  // The saved one has changed.
