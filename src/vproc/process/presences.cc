@@ -12,6 +12,19 @@ bool is_needed_by_wave(const Presence& presence) {
   return (presence.closing ? presence.listings : presence.waves) != 0;
 }
 
+// The memory of those parts of a job's description whose size its user chooses.
+std::size_t weight_of(const Job& job) {
+  constexpr std::size_t bytes_per_entry = 128;
+  const auto weigh = [](const std::vector<std::string>& words) {
+    std::size_t bytes = words.capacity() * sizeof(std::string);
+    for (const std::string& word : words) bytes += word.size();
+    return bytes;
+  };
+  std::size_t bytes = weigh(job.names_at_client) + job.clients_output.path.size();
+  for (const auto& [program, options] : job.needs) bytes += bytes_per_entry + program.size() + weigh(options);
+  return bytes;
+}
+
 }  // namespace
 
 Presences::Presences(Timers& timers, Post& post, Claims& claims, Users& users)
@@ -46,6 +59,7 @@ Presence& Presences::acquire(Scope scope, const std::shared_ptr<const Job>& job,
   if (scope.kind == Scope::Kind::job) {
     presence.user = &users_.of(job->uid);
     presence.memory = new MemoryAccount(presence.user->memory);
+    presence.user->memory->add(weight_of(*job));
   }
   created(presence);
   claims_.hold(claim_for(scope));
@@ -99,6 +113,7 @@ void Presences::leave_idle() {
     const Urgency urgency = presence->closing ? Urgency::prompt : Urgency::lazy;
     INVARIANT(presence->members() == 0, "this node leaves the node set of {}, which has members here",
               scope.id.number);
+    if (scope.kind == Scope::Kind::job) presence->user->memory->remove(weight_of(*presence->job));
     leaving(*presence);
     presences_.erase(scope);
     claims_.release(claim_for(scope), urgency);
