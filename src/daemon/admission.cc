@@ -12,7 +12,7 @@
 namespace vproc {
 namespace {
 
-constexpr std::uint32_t nobody = 65534;
+constexpr std::uint32_t nobody = 65534, roots_group = 0;
 constexpr int most_ancestors = 64;        // So that a long chain of processes cannot keep the daemon busy.
 constexpr std::size_t most_looks = 4000;  // Nor many calls.
 
@@ -30,8 +30,13 @@ std::optional<pid_t> parent_in(std::string_view status) {
 }  // namespace
 
 net::Identity AccessRules::identity_of_local(net::Identity caller) const {
-  if (!squashes_root || caller.uid != root_uid) return caller;
-  return {Uid{nobody}, nobody, {}};
+  if (!squashes_root) return caller;
+  if (caller.uid == root_uid) return {Uid{nobody}, nobody, {}};
+  if (caller.uid == Uid{::geteuid()}) return caller;  // A daemon that is not root cannot change its groups.
+  // A container gives root's group to any user that it does not know.
+  if (caller.gid == roots_group) caller.gid = nobody;
+  std::erase(caller.groups, roots_group);
+  return caller;
 }
 
 std::optional<std::string> AccessRules::ban_on(const net::Identity& caller) const {
