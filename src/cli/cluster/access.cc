@@ -1,6 +1,8 @@
 #include "cli/cluster/access.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <random>
 
@@ -45,13 +47,22 @@ constexpr std::array step_files{"etcd.key.next", "etcd.key", "etcd.crt", "creden
 
 fs::path draft_of(fs::path file) { return file += ".new"; }
 
+// Waits until a file, or a folder's names, would outlast a loss of power. It need not exist.
+Outcome<> make_lasting(const fs::path& path) {
+  const net::Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file ? ::fsync(file.get()) == 0 || errno == EINVAL : errno == ENOENT) return {};
+  return net::system_failure(path.native());
+}
+
+// Each name changes only once what came before it is on the disk.
 Outcome<> put_drafts_in_place(const fs::path& folder) {
   for (const fs::path name : step_files) {
     const fs::path file = folder / name;
+    if (auto synced = make_lasting(folder); !synced) return synced;
     if (::rename(draft_of(file).c_str(), file.c_str()) != 0 && errno != ENOENT)
       return net::system_failure(file.native());
   }
-  return {};
+  return make_lasting(folder);
 }
 
 // etcd.crt is both our certificate, which comes first, and the list of those that we trust.
@@ -83,9 +94,16 @@ Outcome<> draft_etcd_key(const fs::path& folder, Stage from) {
 Outcome<> draft_step(const fs::path& folder, const net::Credentials& present) {
   std::error_code ignored;
   for (const fs::path name : step_files) fs::remove(draft_of(folder / name), ignored);
-  return draft_etcd_key(folder, present.stage()).and_then([&] {
-    return present.advanced().save(draft_of(folder / "credentials"));
-  });
+  const fs::path last = draft_of(folder / "credentials"), unfinished = draft_of(last);
+  auto done = draft_etcd_key(folder, present.stage());
+  if (done) done = present.advanced().save(unfinished);
+  for (const fs::path name : step_files) {
+    if (done) done = make_lasting(draft_of(folder / name));
+  }
+  if (done) done = make_lasting(unfinished);
+  if (done) done = make_lasting(folder);
+  if (done && ::rename(unfinished.c_str(), last.c_str()) != 0) return net::system_failure(last.native());
+  return done;
 }
 
 std::string_view news_of(Stage reached) {
