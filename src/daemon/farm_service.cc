@@ -15,7 +15,7 @@ using client::RevokeTickets;
 using client::TakeCensus;
 using client::WatchEvents;
 
-constexpr std::size_t most_watchers_per_user = 16;
+constexpr std::size_t most_watchers_per_user = 16, most_censuses_per_user = 64;
 constexpr std::size_t most_unread_events = 1 << 20;  // Bytes.
 constexpr std::size_t room_for_counts = 440;         // Bytes of the 500 that the settings may have.
 constexpr const char* administrators_only = "only root, or the user who runs the cluster, may do that";
@@ -54,6 +54,7 @@ FarmService::FarmService(Sessions& sessions, Uid owner, SetSetting set_setting)
   sessions.on<TakeCensus>([this](Session&, auto, auto call) {
     survey_.take([call](const observe::Census& census) { call.reply(census); });
   });
+  sessions.limit_each_user<TakeCensus>(most_censuses_per_user);
 }
 
 void FarmService::drain(const Caller& caller, DrainNode request, const ClientCall<DrainNode>& call) {
