@@ -108,6 +108,14 @@ long failure(int error, const Stream& stream) {
   return RemoteStreams::type_of(stream) == S_IFREG ? restart_always : restart_if_asked;
 }
 
+// The client's stdout and stderr look like pipes, even if they are not.
+bool leads_to_clients_file(const Syscall& call, const Stream& stream) {
+  if (stream->kind() != Description::Kind::client || stream->is_readable()) return false;
+  const Job& job = call.self.job();
+  const bool is_output = RemoteStreams::is_clients_output(stream);
+  return (is_output ? job.clients_output.inode : job.inode_of_clients_errors) != 0;
+}
+
 void write_behind(Syscall& call, const Stream& stream, const Buffers& buffers) {
   std::string data(buffers.size(), '\0');
   if (!buffers.gather(0, data)) return call.fail(EFAULT);
@@ -143,6 +151,7 @@ Task read_much(Syscall& call, Stream file, Registers asked, bool is_at_offset) {
     if (!buffers.scatter(result.data, count)) co_return call.fail(EFAULT);
     count += result.data.size();
   } while (result.data.size() >= largest_request && count < buffers.size());
+  if (is_at_offset && result.error == EINTR) count = 0;  // It can be made again from its start.
   call.answer(count > 0 ? static_cast<long>(count) : failure(result.error, file));
 }
 
@@ -306,6 +315,8 @@ Task write(Syscall& call) {
     proxy->show_ready(Direction::out, false);
   if (result.error == EFBIG && terms.size_limit && written == 0) co_return refuse_for_size(call);
   if (result.needs_sigpipe && !stream->is_terminal()) call.process.signals().send_to(call.thread, SIGPIPE);
+  if (written == 0 && result.error == EINTR && leads_to_clients_file(call, stream))
+    co_return call.answer(restart_always);
   call.answer(written > 0 ? static_cast<long>(written) : failure(result.error, stream));
 }
 
