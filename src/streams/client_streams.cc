@@ -358,6 +358,8 @@ class ClientStreams::Home {
     if (Answer ready = await_room(channel); ready.error != 0) return ready;
     if (error_of(channel) != 0) return {.error = error_of(channel)};
     enqueue(channel, data);
+    if (devices_.is_pipe(channel)) flush(place_of(channel));  // Its reader may have gone already.
+    if (error_of(channel) != 0) return {.error = error_of(channel)};
     return {.count = data.size()};
   }
 
