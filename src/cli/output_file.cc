@@ -31,6 +31,12 @@ std::optional<std::string> objection_to_reading(const std::string& path, const s
 }
 
 net::Outcome<> OutputFile::create(bool emptied) const {
+  struct stat status {};
+  if (emptied && ::stat(path_.c_str(), &status) == 0 && S_ISFIFO(status.st_mode)) {
+    // To open and close it would give its reader the end of the file.
+    if (::access(path_.c_str(), W_OK) != 0) return net::system_failure("cannot write " + path_);
+    return {};
+  }
   const int flags = O_WRONLY | O_CREAT | O_NONBLOCK | O_NOCTTY | O_CLOEXEC | (emptied ? O_TRUNC : O_EXCL);
   if (!net::Fd(::open(path_.c_str(), flags, 0666)) && errno != EEXIST)
     return net::system_failure("cannot write " + path_);
