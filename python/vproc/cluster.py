@@ -27,6 +27,7 @@ class Cluster:
     def __init__(self, folder: Optional[os.PathLike] = None, node: Optional[NodeName] = None, vp: str = "vp"):
         """`folder` and `node` stand for VP_CLUSTER and VP_NODE."""
         self._vp = vp
+        folder = folder and os.path.abspath(folder)  # A job may be run in another directory.
         self._variables = {name: str(value) for name, value in (("VP_CLUSTER", folder), ("VP_NODE", node)) if value}
 
     def run(self, command: Command, *, input: str = "", cwd=None, place: Optional[str] = None,
@@ -109,19 +110,21 @@ class Cluster:
             try:
                 complaints = []  # Those since the last event.
                 for line in watcher.stdout:
-                    if not line.startswith("{"):
+                    is_event = line.startswith("{")
+                    if not is_event:
                         complaints.append(line)
-                        continue
-                    while complaints:
+                    while complaints and (is_event or "may have been missed" in line):  # Any other may be vp's last word.
                         warnings.warn(complaints.pop(0).strip().removeprefix("vp: "), RuntimeWarning, stacklevel=2)
-                    yield json.loads(line)
+                    if is_event:
+                        yield json.loads(line)
                 raise error_for(watcher.wait(), "".join(complaints))
             finally:
                 watcher.terminate()
 
     def _call(self, words: list, input: str = "", **options) -> subprocess.CompletedProcess:
         """The streams are decoded here, since subprocess would also change their line endings."""
-        done = subprocess.run([self._vp, *map(str, words)], env={**os.environ, **self._variables},
+        words = [word if isinstance(word, bytes) else str(word) for word in words]
+        done = subprocess.run([self._vp, *words], env={**os.environ, **self._variables},
                               input=os.fsencode(input), capture_output=True, **options)
         done.stdout, done.stderr = os.fsdecode(done.stdout), os.fsdecode(done.stderr)
         return done

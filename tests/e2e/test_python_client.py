@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import warnings
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -21,6 +22,16 @@ class Client(ClusterTest):
     def setUp(self):
         self.farm = vproc.Cluster(self.cluster.folder, node=1, vp=VP)
         self.enterContext(contextlib.chdir(self.cluster.files))  # Where a detached job's output goes.
+
+    def test_missed_events_are_told_of_though_no_other_follows(self):
+        vp = self.write("vp", "#!/bin/sh\necho 'vp: went on to another node; events may have been missed' >&2")
+        os.chmod(vp, 0o755)
+        with warnings.catch_warnings(action="error"), self.assertRaisesRegex(RuntimeWarning, "missed"):
+            next(vproc.Cluster(vp=os.path.abspath(vp)).events())
+
+    def test_arguments_may_be_bytes_and_the_folder_relative(self):
+        farm = vproc.Cluster(os.path.relpath(self.cluster.folder), vp=VP)
+        self.assertEqual(farm.run(["echo", b"x"], cwd="/").stdout, "x\n")
 
     def test_run_gives_the_output_and_any_status(self):
         done = self.farm.run('read -r word; echo "$word" & wait; echo oops >&2; exit 75', input="hello\n")
