@@ -362,6 +362,24 @@ NodeSet Coordinator::suspects_to_unseat() const {
   return suspects.reset(number_of(heard_last));
 }
 
+// Those that have no data path, but must stay in the view. Nobody can reach their matcher or their records.
+// They keep their seats while a verdict is due, which a new term would delay, or if too few could take them.
+NodeSet Coordinator::stranded_coordinators(const Charter& next, const NodeSet& candidates) const {
+  NodeSet stranded;
+  std::size_t heirs = 0;
+  for (const auto& [node, watched] : watch_.members()) {
+    const Enrolment* enrolment = next.find_alive(node);
+    if (enrolment == nullptr) continue;
+    if (enrolment->cut_off) return {};
+    if (next.is_coordinator(node)) {
+      stranded[number_of(node)] = watched.latest && watched.latest->cut_off;
+    } else if (candidates.test(number_of(node)) && enrolment->member.is_open()) {
+      ++heirs;
+    }
+  }
+  return stranded.count() <= heirs ? stranded : NodeSet();
+}
+
 void Coordinator::apply_succession(Charter& next) const {
   NodeSet candidates;
   NodeSet unfit;
@@ -384,6 +402,7 @@ void Coordinator::apply_succession(Charter& next) const {
     RARE("a coordinator took over from a lost majority");
     unfit |= suspects_to_unseat();
   }
+  if (watch_.hears_coordinators()) unfit |= stranded_coordinators(next, candidates);
   // Nobody votes on itself, so of fewer than three, one that is to be removed must first give up its seat.
   if (next.coordinators.size() < most_coordinators) unfit |= next.cut_off();
   std::vector<NodeId> chosen = choose_coordinators(next, unfit, candidates, !may_change_seats_by_choice());

@@ -47,6 +47,7 @@ class Coordinator {
   bool apply_own_leave(Charter& next) const;
   bool apply_joins(Charter& next) const;
   NodeSet suspects_to_unseat() const;
+  NodeSet stranded_coordinators(const Charter& next, const NodeSet& candidates) const;
   void apply_succession(Charter& next) const;
   bool is_condemned(NodeId node) const;
   bool is_admissible(NodeId node, const Applicant& applicant) const;

@@ -1,5 +1,4 @@
 // Room while no view can settle, because more busy nodes have lost their data path than may be removed.
-#include <gtest/gtest-spi.h>
 
 #include "sim/farm/farm.h"
 #include "support/seeds.h"
@@ -81,7 +80,6 @@ TEST(Unsettled, NoFrameIsSentToANewNodeWhereItCouldNotFork) {
   });
 }
 
-// Expected to fail: membership-7.
 TEST(Unsettled, CoresAreGrantedThoughTheMatcherHasNoDataPath) {
   int stuck = 0;
   for (std::uint64_t seed = 1; seed <= 5; ++seed) {
@@ -89,7 +87,7 @@ TEST(Unsettled, CoresAreGrantedThoughTheMatcherHasNoDataPath) {
     const NodeId node = unsettle(farm, true).healthy.back();
     stuck += succeeds(farm, {Uid{2}, "need true", node}) ? 0 : 1;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stuck, 0), "stuck");
+  EXPECT_EQ(stuck, 0);
 }
 
 }  // namespace
