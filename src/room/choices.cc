@@ -33,6 +33,8 @@ double obstacles(const NodeBook& node, Amount wanted) {
 }  // namespace
 
 bool Matcher::could_run(const Backlog& backlog, const NodeBook& node) const {
+  const NodeId id = node.member->node;
+  if (id != backlog.next_source && shunned_.contains({id, backlog.demand->user})) return false;
   return backlog.may_run_on(*node.member, roster_.view()) && claims_.leave_enough_for(backlog);
 }
 

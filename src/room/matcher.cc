@@ -11,6 +11,7 @@ namespace {
 constexpr Duration tick_interval = 500ms;
 constexpr Duration shortest_frame = 1s;
 constexpr Duration wish_patience = 1s;  // For a need that may move to any node.
+constexpr Duration shunning = 5s;       // Of a node that has turned a process away.
 constexpr int frames_before_stuck = 8;
 constexpr int full_rounds_per_frame = 32;
 constexpr std::size_t grants_per_round = 512;
@@ -34,6 +35,9 @@ Matcher::Matcher(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
     if (!is_current(shortage.view)) return;
     books_.node(from.node)->is_short = shortage.is_short;
     look_at(from.node);
+  });
+  post.on<TurnedAway>([this](Incarnation, const TurnedAway& refusal) {
+    if (is_current(refusal.view)) shunned_[{refusal.node, refusal.user}] = timers_.now() + shunning;
   });
   post.on<MoveWanted>([this](Incarnation from, const MoveWanted& wanted) {
     if (!is_current(wanted.view)) return;
@@ -68,6 +72,7 @@ void Matcher::start_view() {
   books_.start_view(is_current(roster_.view().number));
   changed_.clear();
   wishes_.clear();
+  shunned_.clear();
   askers_.clear();
   claims_.clear();
 }
@@ -129,6 +134,8 @@ void Matcher::tick() {
   claims_.pass_time(span);
   turns_.pass_time(span, frame);
   if (claims_.review()) look_everywhere();
+  if (std::erase_if(shunned_, [this](const auto& entry) { return entry.second <= timers_.now(); }) != 0)
+    look_everywhere();
   for (NodeBook* node : std::vector(books_.kept())) {
     node->is_stuck = timers_.now() - node->last_change > frames_before_stuck * frame;
     if (node->is_stuck || node->is_short || roster_.is_suspect(node->member->node)) stop_keeping(*node);

@@ -102,6 +102,14 @@ struct Shortage {
   bool is_short;
 };
 
+// A process that had been granted room on that node was not let in, as when its user is at a limit there.
+struct TurnedAway {
+  static constexpr std::string_view name = "RoomTurnedAway";
+  ViewNumber view;
+  NodeId node;
+  Uid user;
+};
+
 struct Grant {
   static constexpr std::string_view name = "RoomGranted";
   HoldId hold;

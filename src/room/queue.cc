@@ -131,6 +131,7 @@ void Queue::take_back(Pid pid, const Demand& demand, NodeId to, const MoveError&
   process->wake();
   if (why.error != Error::refused) return;
   if (range != Place::Range::farm && roster_.is_up(to) && !roster_.is_on_this_machine(to)) return;
+  post_.send(matcher_of(roster_), TurnedAway{roster_.view().number, to, demand.user});
   if (const auto line = lines_.find(demand); line != lines_.end()) {
     line->second.is_resting = true;
     note_change(demand);
