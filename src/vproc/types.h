@@ -147,8 +147,8 @@ struct Birth {
 // The interval timers, which outlast an exec.
 struct Alarm {
   static constexpr Duration never = Duration::max() / 2;  // So that no sum overflows.
-  // ITIMER_REAL. An agent has it on the wall clock, the core on its node's clock, and a move as the time
-  // left.
+  // ITIMER_REAL. An agent has it on the wall clock, the core on its node's clock, and a message as the
+  // time left.
   Duration due = never;
   Duration interval{};
   // ITIMER_VIRTUAL and ITIMER_PROF. They stand still in a managed process, which uses no processor time.
