@@ -8,6 +8,9 @@ namespace {
 constexpr Duration sweep_interval = 1s;
 constexpr std::size_t most_idle_claims = 256, most_swept_at_once = 4096;
 constexpr std::size_t bytes_per_claim = 1024;  // Besides its path, here and at the registrar.
+constexpr Duration longest_turn = 500ms, demand_lifetime = 1s;
+// Those who give way are let in for a moment in each such period, in case the holder is waiting for them.
+constexpr Duration longest_giving_way = 60s;
 constexpr int rounds_of_search = 3;
 
 bool clash(Locks::Mode one, Locks::Mode other) {
@@ -29,6 +32,7 @@ struct Locks::Ask {
   Key key;
   std::vector<Grant> passed;
   bool only_of_own_job = false;  // Then nothing is granted, and a lock that is free is held by no_node.
+  bool waits_its_turn = false;
 };
 struct Locks::Answer {
   static constexpr std::string_view name = "LockClaimed";
@@ -75,6 +79,7 @@ struct Locks::Present {
 
 Locks::Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, FileSystem& files)
     : roster_(roster),
+      timers_(timers),
       post_(post),
       barrier_(barrier),
       kernel_(kernel),
@@ -139,10 +144,12 @@ NodeId Locks::registrar_for(const Key& key) const { return roster_.first_node_fr
 void Locks::claim(const Vproc& process, const Sought& sought, Mode mode, Done done) {
   Key key = Key::of(process.job(), sought.thing.name, mode, sought.range);
   if (key.range && !key.range->is_valid()) key.range.emplace();
+  if (sought.waits_its_turn && must_give_way(key)) return done(roster_.here());
   // A user with no memory left waits for idle claims to be swept.
   if (process.memory().is_full() && ours_.size() > most_idle_claims && !ours_.contains(key))
     return done(roster_.here());
-  requests_[++last_token_] = {key, process.pid(), sought.only_asks, sought.only_of_own_job, std::move(done)};
+  requests_[++last_token_] = {
+      key, process.pid(), sought.only_asks, sought.only_of_own_job, sought.waits_its_turn, std::move(done)};
   take(last_token_);
 }
 
@@ -178,8 +185,8 @@ void Locks::tried(const Vproc& process, const std::string& path, std::optional<B
 
 void Locks::ask(std::uint64_t token) {
   const Request& request = requests_.at(token);
-  post_.send(registrar_for(request.key),
-             Ask{roster_.view().number, token, request.key, request.passed, request.only_of_own_job});
+  post_.send(registrar_for(request.key), Ask{roster_.view().number, token, request.key, request.passed,
+                                             request.only_of_own_job, request.waits_its_turn});
 }
 
 void Locks::on(NodeId asker, const Ask& ask) {
@@ -310,7 +317,23 @@ void Locks::test_part(const Recall& recall) {
               lifetime_.guard(tested));
 }
 
+void Locks::note_demand(const Key& key) {
+  if (key.mode != Mode::write || !ours_.contains(key)) return;
+  const Instant now = timers_.now();
+  const auto [demand, is_new] = demands_.try_emplace(key.of_no_job());
+  if (is_new || now - demand->second.latest > demand_lifetime) demand->second.since = now;
+  demand->second.latest = now;
+}
+
+bool Locks::must_give_way(const Key& key) const {
+  const auto demand = demands_.find(key.of_no_job());
+  const Instant now = timers_.now();
+  return demand != demands_.end() && now - demand->second.latest <= demand_lifetime &&
+         (now - demand->second.since) % longest_giving_way >= longest_turn;
+}
+
 void Locks::answer(const Recall& recall, bool is_held, std::uint64_t passed) {
+  if (is_held && recall.ask.waits_its_turn) note_demand(recall.key);
   if (!roster_.is_up(recall.asker)) return;
   post_.send(recall.asker,
              Answer{recall.ask.view, recall.ask.token, is_held ? Answer::Kind::held : Answer::Kind::ask_again,
@@ -348,6 +371,7 @@ void Locks::give_up_unless_held(const Key& key, std::function<void(bool is_held)
 void Locks::give_up(const Key& key) {
   post_.send(registrar_for(key), Withdraw{key, ours_.at(key).grant});
   const auto waiters = std::move(ours_.at(key).after_test);
+  demands_.erase(key.of_no_job());
   ours_.erase(key);
   for (const auto& waiter : waiters) waiter(false);
 }

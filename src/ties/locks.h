@@ -10,6 +10,9 @@
 // range is wanted and the rest is held, the claim is *suspended*: its node takes no more locks by it, so the
 // part stays free, and the registrar passes over it for that request.
 //
+// A machine whose processes pass a lock among themselves would keep it for ever. So once another machine has
+// waited for a while, new waiters there *give way*: they are told that the lock is elsewhere.
+//
 // A lock's holder may go on to another node of the machine. So a claim stays while its job is on the machine,
 // and when a node dies, its neighbours *presume* a claim on each local file that their processes have open.
 #pragma once
@@ -51,6 +54,7 @@ class Locks {
     auto operator<=>(const Key&) const = default;
 
     static Key of(const Job& job, const std::string& path, Mode mode, std::optional<ByteRange> range = {});
+    Key of_no_job() const { return {path, mode, submitted_on, user, range, {}}; }
     bool is_for_same_as(const Key& other) const;
   };
   struct Claim {
@@ -71,7 +75,7 @@ class Locks {
   struct Request {
     Key key;
     Pid process;
-    bool only_asks = false, only_of_own_job = false;
+    bool only_asks = false, only_of_own_job = false, waits_its_turn = false;
     Done done;
     std::vector<Grant> passed;  // Suspended claims, by which nothing of this range is held.
   };
@@ -80,6 +84,10 @@ class Locks {
     std::size_t unanswered = 0;
     int fruitless = 0;  // Rounds in a row. One can miss a process that is moving.
     bool is_wanted = false;
+  };
+  // Of other machines, for a write lock that is held here.
+  struct Demand {
+    Instant since, latest;
   };
   struct AskIfPresent;
   struct Present;
@@ -100,6 +108,8 @@ class Locks {
   void forget_ended_takers(Claim& claim) const;
   void ask_kernel(const Recall& recall);
   bool recall_for(NodeId asker, const Ask& ask, Mode mode);
+  void note_demand(const Key& key);
+  bool must_give_way(const Key& key) const;
   void test_part(const Recall& recall);
   void answer(const Recall& recall, bool is_held, std::uint64_t passed = 0);
   void take(std::uint64_t token);
@@ -114,11 +124,13 @@ class Locks {
   void sweep();
 
   Roster& roster_;
+  const Timers& timers_;
   Post& post_;
   Barrier& barrier_;
   Kernel& kernel_;
   FileSystem& files_;
   std::map<Key, Claim> ours_;
+  std::map<Key, Demand> demands_;  // By the keys of our claims, with no job.
   std::map<std::uint64_t, Request> requests_;
   std::uint64_t last_token_ = 0;
   std::size_t unconfirmed_ = 0;  // Of the claims that were restated in this view.

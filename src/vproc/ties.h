@@ -164,6 +164,7 @@ struct Sought {
                            // is removed for it.
   std::optional<ByteRange> range;  // Of a record lock on a shared file.
   bool only_of_own_job = false;    // For one that only asks about a lock.
+  bool waits_its_turn = false;     // For a lock, of which it holds none in that file.
 };
 
 // One of the user's own.

@@ -198,25 +198,35 @@ void count_unlocking(const Syscall& call, const struct flock& lock) {
   if (const std::optional<ByteRange> range = range_of(call, lock)) count_range(call, path, *range, F_UNLCK);
 }
 
-enum class Purpose : std::uint8_t { to_take, to_ask, to_ask_own_job, to_join };
+enum class Purpose : std::uint8_t {
+  to_take,
+  to_ask,
+  to_ask_own_job,
+  to_join,
+  to_take_in_turn,
+  to_ask_in_turn
+};
 
 // Answers nothing.
 Task seek(Syscall& call, Aim aim, std::string path, bool& is_elsewhere, std::optional<ByteRange> range = {},
           Purpose purpose = Purpose::to_take) {
-  const Sought sought{.aim = aim,
-                      .thing = {Thing::Kind::file, std::move(path)},
-                      .cannot_move = aim == Aim::share && purpose != Purpose::to_join,
-                      .only_asks = purpose == Purpose::to_ask || purpose == Purpose::to_ask_own_job,
-                      .range = range,
-                      .only_of_own_job = purpose == Purpose::to_ask_own_job};
+  const Sought sought{
+      .aim = aim,
+      .thing = {Thing::Kind::file, std::move(path)},
+      .cannot_move = aim == Aim::share && purpose != Purpose::to_join,
+      .only_asks = purpose == Purpose::to_ask || purpose == Purpose::to_ask_own_job ||
+                   purpose == Purpose::to_ask_in_turn,
+      .range = range,
+      .only_of_own_job = purpose == Purpose::to_ask_own_job,
+      .waits_its_turn = purpose == Purpose::to_take_in_turn || purpose == Purpose::to_ask_in_turn};
   while (!call.process.can_ask()) co_await call.changed();
   const auto reply = call.process.ask([&] { call.self.seek(sought); });
   while (!*reply) co_await call.changed();
   is_elsewhere = (*reply)->error.has_value();
 }
 
-// Has the call made again after a pause, whose length differs so that no waiter is always last.
-Task try_later(Syscall& call, long after_signal) {
+// Its length differs, so that no waiter is always last. Answers nothing.
+Task pause(Syscall& call) {
   const Timers& timers = call.process.services().timers;
   const Instant until = timers.now() + 20ms + timers.now().time_since_epoch() * 7919 % 200ms;
   call.doze();
@@ -224,7 +234,36 @@ Task try_later(Syscall& call, long after_signal) {
     call.process.wake_within(until - timers.now());
     co_await call.changed();
   }
+}
+
+// Has the call made again after a pause.
+Task try_later(Syscall& call, long after_signal) {
+  co_await pause(call);
   call.answer(call.was_interrupted() ? after_signal : restart_always);
+}
+
+// Has the call made again once the lock seems free. The thread sleeps all that time, so any signal ends its
+// wait.
+Task await_other_machine(Syscall& call, Aim aim, std::string path, std::optional<ByteRange> range,
+                         bool gives_way) {
+  const auto must_return = [&] { return call.was_interrupted() || call.process.is_held(); };
+  for (bool is_elsewhere = true; is_elsewhere && !must_return();) {
+    co_await pause(call);
+    if (!must_return())
+      co_await seek(call, aim, path, is_elsewhere, range,
+                    gives_way ? Purpose::to_ask_in_turn : Purpose::to_ask);
+  }
+  call.answer(call.was_interrupted() ? restart_if_asked : restart_always);
+}
+
+// Such a caller must not give way to those who may be waiting for it.
+bool may_have_lock(const Syscall& call) {
+  const pid_t tid = call.tracee.tid();
+  const UnlistedLocks& unlisted = call.process.services().unlisted_locks;
+  const auto file = procfs::inode_behind(tid, call.int_arg(0));
+  return !file || file_proxy_in(call) != nullptr || unlisted.has(*file, UnlistedLocks::open_file) ||
+         unlisted.has(*file, call.process.real_pid()) ||
+         procfs::read(tid, fmt::format("fdinfo/{}", call.int_arg(0))).find("\nlock:") != std::string::npos;
 }
 
 // A waiter must not count as the lock's holder, since it may be stopped. So it waits at the file's home with
@@ -261,15 +300,19 @@ Task lock_among_machines(Syscall& call, Aim aim, std::optional<ByteRange> range,
     if (found)
       path = (found->flags & O_APPEND) != 0 ? name_to_claim(call, found->path) : if_local(call, found->path);
     // Any other shared file is locked by its home's kernel, so the claim must be made there.
-    if (found && path.empty() && !name_to_claim(call, found->path).empty() &&
-        !call.self.visit_home(proxy->stream()).refusal)
-      co_return co_await await_departure(call);
+    if (found && path.empty() && !name_to_claim(call, found->path).empty()) {
+      const auto visit = call.self.visit_home(proxy->stream(), /*takes_descriptor=*/true);
+      if (!visit.refusal) co_return co_await await_departure(call);
+      if (visit.descriptor >= 0) path = found->path;  // Its home has come here.
+    }
   }
   if (path.empty()) co_return co_await take(call);
   bool is_elsewhere = false;
-  co_await seek(call, aim, path, is_elsewhere, range);
+  const bool gives_way = waits && !may_have_lock(call);
+  co_await seek(call, aim, path, is_elsewhere, range,
+                gives_way ? Purpose::to_take_in_turn : Purpose::to_take);
   if (is_elsewhere && !waits) co_return call.fail(EWOULDBLOCK);
-  if (is_elsewhere) co_return co_await try_later(call, restart_if_asked);
+  if (is_elsewhere) co_return co_await await_other_machine(call, aim, path, range, gives_way);
   if (const Stream stream = call.number() == SYS_flock ? served_file_in(call) : nullptr)
     co_return co_await flock_by_claim(call, stream, aim, path, waits);
   call.thread.claimed_lock = TriedLock{path, range};
