@@ -21,7 +21,7 @@ Nor may the daemon just forget a stopped waiter: one that is stopped between its
 
 `F_GETLK` gives 0 as the PID of another job's holder, as it does on one machine.
 
-**Tests.** `two-jobs-take-turns-at-a-lock-in-tmp`, `scripts-of-two-jobs-take-turns-at-a-lock` and `two-jobs-take-turns-at-locks-on-a-mount-with-local-locks`. `stopped-scripts-wait-for-a-lock-holds-up-no-other-job` joins the two guards.
+**Tests.** `two-jobs-take-turns-at-a-lock-in-tmp`, `scripts-of-two-jobs-take-turns-at-a-lock` and `two-jobs-take-turns-at-locks-on-a-mount-with-local-locks`. `stopped-scripts-wait-for-a-lock-holds-up-no-other-job` and `stopped-jobs-many-waiters-keep-no-other-job-from-a-lock` join the two guards. The fix caused [files-502](files-502.md) and [files-503](files-503.md), which were mended.
 
 **Cost.** Such jobs now wait for each other, as on Linux, also at a lock in `/tmp` that was meant for each machine's own device or helper. Nothing but the lock is shared: a job that finds it taken does not find the other job's socket or files on another machine.
 Locks in `/run`, outside `/run/lock`, remain each machine's own. The messages about claims have changed, and so has the agent's question.

@@ -11,4 +11,4 @@ This is what [files-54](files-54.md) left. A `flock` through a descriptor that a
 **Still open.** A program that cannot go takes the lock with no claim, as before. To refuse it would fail the frames under `need`, whose locks through one inherited descriptor are right today.
 Nor is a caller moved for a file that is open for appending, whose lock must not depend on its keeper. Its node makes the claim, which is of no use if holders on several nodes keep the opening elsewhere. The case is `lock-through-an-inherited-descriptor-holds-for-a-program-that-cannot-move`.
 
-A user sees: on a mount with local locks, a `flock` on a descriptor that was opened on another node does not keep out a process on another machine, if the caller cannot move or the descriptor is for appending.
+A user sees: on a mount with local locks, a `flock` on a descriptor that was opened on another node does not keep out a process on another machine, if the caller cannot go to that node or the descriptor is for appending.

@@ -22,6 +22,7 @@ constexpr Duration ledger_patience = 10s;
 constexpr Duration longest_hold = 1s;  // Less than a client waits for the answer to a ping.
 constexpr Duration start_patience = 2s;
 constexpr std::size_t most_given_up = 256;
+constexpr std::string_view host_variable = "VP_SUBMITTED_ON=";
 constexpr std::string_view one_job = "a connection carries one job at a time";
 
 constexpr int cannot_run = 126;  // As a shell says of a command that it found.
@@ -35,6 +36,20 @@ bool is_sane_output(const std::string& path) {
 void set_variable(std::vector<std::string>& environment, const std::string& name, std::uint32_t value) {
   std::erase_if(environment, [&](const std::string& variable) { return variable.starts_with(name + '='); });
   environment.push_back(fmt::format("{}={}", name, value));
+}
+
+std::string clients_host_in(const Launch& launch) {
+  for (const std::string& entry : launch.environment) {
+    if (entry.starts_with(host_variable)) return entry.substr(host_variable.size(), HOST_NAME_MAX);
+  }
+  return {};
+}
+
+// It goes in the environment, so that later attempts have it too, and so do the jobs that this one starts.
+void note_clients_host(Launch& launch) {
+  if (!clients_host_in(launch).empty()) return;
+  launch.environment.insert(launch.environment.begin(),
+                            std::string(host_variable) + launch.host.substr(0, HOST_NAME_MAX));
 }
 
 std::string output_of(JobId job, const StartJob& request) {
@@ -169,8 +184,8 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   const Starter starter{session.caller().uid, request.client};
   if (std::ranges::count(given_up_, starter) != 0)
     return call.fail(Error::refused, "its client has given it up");
-  auto job = create({session.caller(), request, "", usual_needs_}, is_from_afar,
-                    is_from_afar ? request.launch.host.substr(0, HOST_NAME_MAX) : "");
+  if (is_from_afar) note_clients_host(request.launch);
+  auto job = create({session.caller(), request, "", usual_needs_}, is_from_afar);
   if (!job) return call.fail(job.error().error, job.error().message);
   if (request.detached) {
     const Attached attached{job->id, request.grace, job->output};
@@ -187,7 +202,7 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
 }
 
 // Starts the first process, held back, and gives the record that must be opened in this turn.
-tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar, std::string clients_host,
+tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar,
                                                     const std::string& earlier_output) {
   const Caller& caller = plan.caller;
   StartJob& request = plan.request;
@@ -203,8 +218,8 @@ tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar
                 .retries = request.retries};
   if (request.detached && request.retries > 0) {
     request.launch.script.reset();
-    const std::string& home = plan.home.empty() ? node_.roster().machine() : plan.home;
-    job.plan = encode(Plan{caller, request, home + '\n' + clients_host, plan.usual_needs});
+    job.plan = encode(
+        Plan{caller, request, plan.home.empty() ? node_.roster().machine() : plan.home, plan.usual_needs});
     if (job.plan.size() > JobRecord::max_plan)
       return failure(Error::refused,
                      "the script and environment are too long to keep for --retry: put the script in a file");
@@ -239,7 +254,7 @@ tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar
                   .clients_output = std::move(clients_output),
                   .inode_of_clients_errors = inode_of_clients_errors,
                   .names_at_client = std::move(names),
-                  .clients_host = std::move(clients_host)};
+                  .clients_host = clients_host_in(request.launch)};
   job.scratch = scratch_.choose(owner, request.launch.environment);
   Program program{.arguments = std::move(request.launch.arguments),
                   .environment = std::move(request.launch.environment),
@@ -283,11 +298,6 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
   StartJob& request = plan->request;
   request.retries = ended.retries - 1;
   ++request.attempt;
-  std::string clients_host;
-  if (const std::size_t end = plan->home.find('\n'); end != std::string::npos) {
-    clients_host = plan->home.substr(end + 1);
-    plan->home.resize(end);
-  }
   const Roster& roster = node_.roster();
   if (!roster.is_open(roster.here()) && node_.balance().placer().next_peer() == no_node)
     return tl::unexpected(Reruns::Refusal{Error::unavailable, "no node takes work now"});
@@ -299,7 +309,7 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
   const auto waited = std::chrono::abs(ledger_.options().wall_clock() - ended.ended.value_or(WallTime()));
   if (is_tied && at_home == no_node && waited < patience_with_home)
     return tl::unexpected(Reruns::Refusal{Error::unavailable, "no node of its machine takes work now"});
-  auto job = create(*plan, is_from_afar && at_home == no_node, std::move(clients_host), ended.output);
+  auto job = create(*plan, is_from_afar && at_home == no_node, ended.output);
   if (!job) return tl::unexpected(Reruns::Refusal{job.error().error, job.error().message});
   job->notices.add({.text = fmt::format("this is attempt {}: node failure killed the first process of job {}",
                                         request.attempt, ended.id.number),

@@ -37,9 +37,7 @@ class JobService {
   struct Plan {
     Caller caller;
     client::StartJob request;
-    // The machine on which it was started. Empty for a first attempt. As it is stored, a newline and
-    // Job::clients_host follow, so that a plan which lacks those can still be read.
-    std::string home;
+    std::string home;  // The machine on which it was started. Empty for a first attempt.
     ProgramNeeds usual_needs;
   };
   using Starter = std::pair<Uid, client::ClientToken>;
@@ -50,7 +48,7 @@ class JobService {
     return starts_expected_ != 0 && node_.timers().now() < starts_expected_until_;
   }
   void start(Session& session, client::StartJob request, const ClientCall<client::StartJob>& call);
-  tl::expected<JobRecord, client::Failure> create(Plan plan, bool is_from_afar, std::string clients_host,
+  tl::expected<JobRecord, client::Failure> create(Plan plan, bool is_from_afar,
                                                   const std::string& earlier_output = {});
   JobRecord open(const JobRecord& job, std::optional<Attacher> client, std::function<void()> prepared);
   tl::expected<JobId, Reruns::Refusal> run_again(const JobRecord& ended);

@@ -1,0 +1,14 @@
+# files-503: a job never got a lock that another job's workers passed among themselves
+
+They were on another machine, and `flock -w 10` gave 1.
+
+**Found by** an independent attempt to break the fix of [files-222](files-222.md), which caused it among jobs. Within a job it was older.
+
+**Cause.** A claim let in every new waiter of its own node, so no recall found it idle.
+
+**Fix.** Once another machine has waited for a write lock for half a second, new waiters at the holder's node are told that it is elsewhere, until the claim has been given up.
+A call that does not wait is never refused for this. Nor is a caller that may hold a lock in that file already.
+
+**Test.** `job-gets-its-turn-at-a-lock-that-another-jobs-workers-share`.
+
+**Cost.** A busy lock changes machines about twice a second, and lies idle for a moment each time. `Sought` and `ClaimLock` have a new field.

@@ -1,0 +1,11 @@
+# files-505: a workstation's shot and the job that it started lost lines of one log
+
+**Found by** an independent attempt to break the fix of [files-501](files-501.md), which caused it.
+
+**Cause.** The shot counted as the workstation's, and the job that it started with `vp run` as its node's machine's. So the log had two keepers.
+
+**Fix.** The workstation's name is in the job's environment, as `VP_SUBMITTED_ON`. A job that is started with that variable counts as the workstation's too.
+
+**Test.** `workstations-shot-and-the-job-that-it-starts-append-to-one-log`.
+
+**Cost.** Such jobs have one more variable. One that is started with an emptied environment counts as its own machine's.
