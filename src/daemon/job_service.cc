@@ -217,15 +217,18 @@ tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar
                 .name = request.label,
                 .retries = request.retries};
   if (request.detached && request.retries > 0) {
-    request.launch.script.reset();
+    std::optional<std::string> script = std::exchange(request.launch.script, std::nullopt);
     job.plan = encode(
         Plan{caller, request, plan.home.empty() ? node_.roster().machine() : plan.home, plan.usual_needs});
+    request.launch.script = std::move(script);
     if (job.plan.size() > JobRecord::max_plan)
       return failure(Error::refused,
                      "the script and environment are too long to keep for --retry: put the script in a file");
   }
   const bool has_prologue = request.detached || is_from_afar || !takes_work();
-  const Briefing briefing = take_briefing(request.launch, has_prologue);
+  Briefing briefing = take_briefing(request.launch, has_prologue);
+  // A detached job's caller may change the file as soon as it has the job's ID.
+  if (has_prologue && !request.detached) briefing.script.reset();
   OutputFile clients_output = take_output_file(request.launch);
   const std::uint64_t inode_of_clients_errors = take_number(request.launch, error_file_variable);
   const SignalMask ignored = take_number(request.launch, ignored_signals_variable);

@@ -69,8 +69,7 @@ std::vector<std::string> names_at_client(const client::Launch& launch, const Hos
 Briefing take_briefing(client::Launch& launch, bool has_prologue) {
   constexpr std::size_t longest_script = 32 << 10;  // The job reads a longer one for itself.
   Briefing briefing;
-  if (!has_prologue && launch.script && launch.script->size() <= longest_script)
-    briefing.script = launch.script;
+  if (launch.script && launch.script->size() <= longest_script) briefing.script = launch.script;
   WorkingFolder::Identity identity;
   if (!launch.environment.empty() && launch.environment.back().starts_with(folder_identity_variable)) {
     std::istringstream(launch.environment.back().substr(folder_identity_variable.size())) >>

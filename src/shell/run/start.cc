@@ -79,6 +79,7 @@ struct CommandLine {
   Input input;
   Text name;
   Arguments arguments;
+  bool has_text = false;  // By -c.
 };
 
 CommandLine calling_need(const Text& name, Arguments operands) {
@@ -113,6 +114,7 @@ CommandLine read_command_line(Process& process) {
   if (!words.empty() && (words.front() == "-" || words.front() == "--")) take();
 
   if (has_text) {
+    result.has_text = true;
     if (words.empty()) raise_error("-c requires an argument");
     result.input.text = take();
     if (!words.empty()) result.name = take();
@@ -187,7 +189,9 @@ Flow start_shell(Process& process) {
   Settings& settings = unshare(state.settings);
   const bool hands_on = is_need(settings.name);
   settings.name = command_line.name;
-  settings.briefing = {};
+  // A job's prologue keeps the script for the shell that it executes.
+  const bool is_prologue = command_line.has_text && process.self.job().is_detached;
+  settings.briefing = {.script = is_prologue ? std::move(settings.briefing.script) : std::nullopt};
   settings.shell_pid = process.self.pid().number;
   // To ignore SIGCHLD would be to lose our children's statuses.
   if (!hands_on) process.self.set_disposition(SIGCHLD, Disposition::default_action);
