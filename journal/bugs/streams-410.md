@@ -8,6 +8,8 @@ After `exec 3<shot` in `vsh`, `cat /dev/fd/3/picture` on another node says "Not 
 
 **Fix.** A program that opens or tests a path through such a descriptor, by `/dev/fd/N` or as the folder of `openat`, goes to the folder's node and gets the real one. If it cannot go, the call fails and `vp run` says why.
 
-**Test.** `program-uses-a-folder-that-its-script-opened-on-another-node`.
+`vsh` itself could use no such path, on any node. It now asks the folder's node for its present path.
+
+**Tests.** `program-uses-a-folder-that-its-script-opened-on-another-node` and `shell-uses-names-in-a-folder-that-it-has-open`.
 
 **Cost.** Each `open` and `stat` of a program that holds a far folder is trapped.

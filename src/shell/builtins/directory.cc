@@ -76,6 +76,8 @@ Outcome cd(Invocation& call) {
   bool announces = target == "-";
   if (announces) target = process.value_of(names::oldpwd);
   if (target.empty()) target = ".";
+  const std::string real = process.through_descriptor(fmt::format("{}/", target.substr(0, PATH_MAX)));
+  if (!real.empty()) target = real;
 
   OrErrno<std::string> directory = tl::unexpected(ENOENT);
   const std::string_view first = target.substr(0, target.find('/'));

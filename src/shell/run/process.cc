@@ -168,7 +168,19 @@ std::string Process::reach(std::string_view path) {
   return whole;
 }
 
+std::string Process::through_descriptor(std::string_view path) {
+  const std::size_t number = path.find("/fd/");
+  const std::size_t rest = number == path.npos ? number : path.find('/', number + std::strlen("/fd/"));
+  if (rest == path.npos) return {};
+  const Stream named = state.descriptors.get(descriptor_named_by(path.substr(0, rest)).value_or(-1));
+  if (services.streams.type_of(named) != S_IFDIR) return {};
+  const auto folder = decode<OpenFileStatus>(ask([&] { return Io::on_file(named, {}); }).data);
+  if (!folder || !folder->path.starts_with('/') || folder->path.ends_with(removed_mark)) return {};
+  return folder->path + std::string(path.substr(rest, PATH_MAX));
+}
+
 const Answer& Process::stat(std::string_view path, bool follow_link) {
+  if (const std::string real = through_descriptor(path); !real.empty()) return stat(real, follow_link);
   const bool is_news = asked_ == scratch().answers.size();
   const Answer& answer = ask_about(without_own_folder(path),
                                    [&] { return Io::stat(reach(path), follow_link, state.descriptors); });
@@ -177,6 +189,7 @@ const Answer& Process::stat(std::string_view path, bool follow_link) {
 }
 
 const Answer& Process::list(std::string_view path) {
+  if (const std::string real = through_descriptor(path); !real.empty()) return list(real);
   const Answer& listing = ask_about(without_own_folder(path), [&] { return Io::list(reach(path)); });
   if (path != "/dev/fd/" && path != "/proc/self/fd/") return listing;
   Answer& own = scratch().answers[asked_ - 1] = {};
@@ -187,6 +200,7 @@ const Answer& Process::list(std::string_view path) {
 }
 
 bool Process::can_access(std::string_view path, int mode) {
+  if (const std::string real = through_descriptor(path); !real.empty()) return can_access(real, mode);
   const bool is_news = asked_ == scratch().answers.size();
   const int error = ask_about(without_own_folder(path), [&] {
                       return Io::access(reach(path), mode, state.descriptors);
@@ -248,6 +262,7 @@ const Answer* Process::open_anew(std::string_view path, int flags) {
 
 const Answer& Process::open(std::string_view path, int flags) {
   constexpr int most_tries_to_open = 100;
+  if (const std::string real = through_descriptor(path); !real.empty()) return open(real, flags);
   if (const Answer* anew = open_anew(path, flags)) return *anew;
   if (is_about_caller(path) &&
       ask([] { return Io::stat(std::string(mark_of_jobs_proc), true, {}); }).error == 0)

@@ -82,6 +82,8 @@ class Process {
   std::string absolute(std::string_view path) const;
   // The same, for a call that is about to start. Throws Suspended while the shell goes to the path's machine.
   std::string reach(std::string_view path);
+  // The real path for one such as /dev/fd/3/name, which leads through a folder that we have open. Else empty.
+  std::string through_descriptor(std::string_view path);
   const Answer& stat(std::string_view path, bool follow_link = true);
   const Answer& list(std::string_view path);
   bool can_access(std::string_view path, int mode);
