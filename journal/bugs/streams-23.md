@@ -15,6 +15,8 @@ It does so for writing as well, and empties the file only once the path is known
 In a detached job, a file that is open for appending may be its log, under any descriptor, and is left as it is: `echo >/dev/stderr` must not destroy the job's output, any more than it does a client's.
 The cases are `detached-job-keeps-its-output-through-dev-stderr` and `detached-job-keeps-its-output-through-a-saved-descriptor`. A real program's `>/dev/stderr` does empty that log, as it would under `nohup`.
 
-**Still open.** If the file's path no longer leads to it, the shell duplicates the descriptor. Only the file's home could open it anew. The case is `shell-opens-dev-fd-of-a-removed-file-anew`.
+A file that has been removed is opened anew through the descriptor that the job's agent has, if that is on the shell's node. The case is `shell-opens-dev-fd-of-a-removed-file-anew`.
 
-A user sees: in `vsh`, `/dev/fd/3` of a file that has been removed goes on from where the script had got to, where Linux starts again at the top.
+**Still open.** On another node that agent does not have it, and the shell duplicates the descriptor. Only the file's home could open it anew. The case is `shell-opens-dev-fd-of-a-removed-far-file-anew`.
+
+A user sees: in `vsh`, `/dev/fd/3` of a file that was opened on another node, and has been removed, goes on from where the script had got to, where Linux starts again at the top.

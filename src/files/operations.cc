@@ -144,6 +144,27 @@ OrErrno<std::size_t> write_pieces(Descriptor& file, std::string_view data,
   return written;
 }
 
+// For "INODE PATH (deleted)", which no script can ask for, since its paths are made absolute. Our own files
+// in memory are not to be had.
+OrErrno<std::shared_ptr<Descriptor>> open_removed(const std::string& name, int flags) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc/self/fd", error), end; !error && entry != end;
+       entry.increment(error)) {
+    std::error_code ignored;
+    const std::string path = std::filesystem::read_symlink(entry->path(), ignored);
+    if (path.starts_with("/memfd:") || std::string_view(name).substr(name.find(' ') + 1) != path) continue;
+    const os::Fd held(open(entry->path().c_str(), O_PATH | O_CLOEXEC));
+    struct stat file {};
+    if (fstat(held.get(), &file) != 0 || !S_ISREG(file.st_mode) ||
+        fmt::format("{} {}", file.st_ino, path) != name)
+      continue;
+    const int fd = open(fmt::format("/proc/self/fd/{}", held.get()).c_str(), flags | O_CLOEXEC | O_NONBLOCK);
+    if (fd < 0) return last_error();
+    return std::make_shared<Descriptor>(fd, Descriptor::Origin::opened_here);
+  }
+  return tl::unexpected(ENOENT);
+}
+
 // The fence's SIGSTOP interrupts calls on some file systems.
 template <class Call>
 auto uninterrupted(Call call) {
@@ -188,6 +209,7 @@ StartingPoint::~StartingPoint() { starting_point = nullptr; }
 
 // No magic links: through /proc/self/fd, a path could reach this process's own descriptors.
 OrErrno<std::shared_ptr<Descriptor>> Open::perform() const {
+  if (!path.starts_with('/') && path.ends_with(removed_mark)) return open_removed(path, flags);
   open_how how{.flags = static_cast<std::uint32_t>(flags | O_CLOEXEC | O_NOCTTY | O_NONBLOCK),
                .mode = (flags & O_CREAT) != 0 ? mode & 07777 : 0,
                .resolve = RESOLVE_NO_MAGICLINKS};

@@ -245,8 +245,11 @@ const Answer* Process::open_anew(std::string_view path, int flags) {
   }
   // Nothing is made or emptied until the path is known to lead to that file.
   const std::size_t index = asked_;
+  // A removed file is asked for as "INODE PATH", which only the agent that has it open can find.
+  const std::string name =
+      old.path.ends_with(removed_mark) ? fmt::format("{} {}", old.file.inode, old.path) : old.path;
   const Stream anew =
-      ask([&] { return Io::open(old.path, flags & ~(O_CREAT | O_TRUNC), 0, state.descriptors); }).stream;
+      ask([&] { return Io::open(name, flags & ~(O_CREAT | O_TRUNC), 0, state.descriptors); }).stream;
   const FileStatus found = anew != nullptr ? describe(anew).file : FileStatus{};
   const ties::Locality* locality = services.options.locality;
   const bool may_be_a_twin = locality != nullptr && locality->places().is_local(old.path);
