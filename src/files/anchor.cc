@@ -17,6 +17,8 @@
 #include <fstream>
 #include <sstream>
 
+#include "files/present_path.h"
+
 namespace vproc::files {
 namespace {
 
@@ -217,10 +219,7 @@ OrErrno<WorkingFolder> identify_folder(int start, const char* path) {
 OrErrno<std::string> Anchor::present_path() {
   const std::scoped_lock lock(mutex_);
   if (!held_) return tl::unexpected(ENOENT);
-  std::error_code error;
-  std::string path = fs::read_symlink(fmt::format("/proc/self/fd/{}", held_.get()), error);
-  if (error) return tl::unexpected(error.value());
-  return path;
+  return present_path_of(held_.get(), folder_.path);
 }
 
 OrErrno<int> Anchor::descriptor() {

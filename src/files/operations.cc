@@ -18,6 +18,7 @@
 #include <fstream>
 
 #include "files/acting_as.h"
+#include "files/present_path.h"
 #include "os/fd.h"
 
 namespace vproc::files {
@@ -259,9 +260,8 @@ OrErrno<std::string> Resolve::perform() const {
   const At at(path);
   const os::Fd found(at.folder == AT_FDCWD ? -1 : openat(at.folder, at.path.c_str(), O_PATH | O_CLOEXEC));
   if (at.folder != AT_FDCWD && !found) return last_error();
-  const auto resolved =
-      found ? std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", found.get()), error)
-            : std::filesystem::canonical(path, error);
+  if (found) return present_path_of(found.get(), path);
+  const auto resolved = std::filesystem::canonical(path, error);
   if (error) return tl::unexpected(error.value());
   return resolved.string();
 }

@@ -176,6 +176,8 @@ std::string Process::through_descriptor(std::string_view path) {
   if (services.streams.type_of(named) != S_IFDIR) return {};
   const auto folder = decode<OpenFileStatus>(ask([&] { return Io::on_file(named, {}); }).data);
   if (!folder || !folder->path.starts_with('/') || folder->path.ends_with(removed_mark)) return {};
+  const Answer& named_so = ask([&] { return Io::stat(folder->path, true, state.descriptors); });
+  if (named_so.error != 0 || named_so.status.inode != folder->file.inode) return {};
   return folder->path + std::string(path.substr(rest, PATH_MAX));
 }
 
