@@ -16,3 +16,6 @@ The agent remembers that it changed such a file itself by taking a name from it,
 
 **Cost.** A later frame that truncates just one name of such a file fails the job, with both files kept, as for any file with two names. `Bond`, `Entry` and `Put` have more fields.
 A name that cannot be linked, since its folder is on another mount there, gets a copy of its own.
+
+An independent attack found that the first version spared an older file's other name although the frame had written into that file before renaming onto it, and gave a new file the mode of one that its link replaced.
+Both are mended: `what-a-frame-writes-to-a-linked-file-outlasts-a-rename-onto-it` and `frames-new-file-keeps-its-mode-when-its-link-replaces-a-private-one`.

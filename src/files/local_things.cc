@@ -415,8 +415,9 @@ int replace(const Spot& spot, const Handle& draft, const Handle& other, const st
     return EEXIST;
   if (!ActingAs::is_root() && (older.stx_mode & S_IWUSR) == 0) return EACCES;
   const mode_t mode = put.entry.mode & ACCESSPERMS & (older.stx_mode | S_IXUSR | S_IXGRP | S_IXOTH);
-  if (fchown(draft.fd(), older.stx_uid, older.stx_gid) != 0 ||
-      fchmod(draft.fd(), mode | (older.stx_mode & 0111)) != 0)
+  const bool keeps_own_rights = put.was_renamed && put.entry.has_other_names;  // Which those names share.
+  if (!keeps_own_rights && (fchown(draft.fd(), older.stx_uid, older.stx_gid) != 0 ||
+                            fchmod(draft.fd(), mode | (older.stx_mode & 0111)) != 0))
     return errno;
   const int folder = spot.folder.fd();
   if (!give_name(draft, folder, put.draft) && errno != EEXIST) return errno;

@@ -146,7 +146,10 @@ void Locality::on(Vproc& process, const Made& made) {
     if (made.use == Use::made && !is_renamed) looks_.note(process, {path, Looked::How::made_folder});
   } else if (made.truncates) {
     bond.replaces = !looks_.has_seen(process.job().id, path);
-    bond.was_renamed = is_renamed;
+    // What was written under that name before would have shown under an older file's other names.
+    const Bond* earlier = bond_to(process, path);
+    bond.was_renamed =
+        is_renamed && (earlier == nullptr || earlier->use < Use::touched || earlier->was_renamed);
   } else if (is_file) {
     looks_.note(process, {path});
   }
