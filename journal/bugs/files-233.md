@@ -15,3 +15,6 @@ as for any local argument. A link that the program finds by itself is left alone
 **Tests.** `frame-reads-its-ninth-argument-through-a-link`, `frame-reads-the-file-that-its-command-text-names-through-a-link` and `frames-work-in-the-folder-that-their-command-text-names-through-a-link`.
 
 **Cost.** A program's arguments are read at each use of a path that may have a link in it.
+
+An independent attack found that the first version missed removals and renames, and took a part of an option, as in `--cache-size`, for the link's name. Both are mended:
+`frame-removes-the-file-that-its-command-text-names-through-a-link` and `frames-spread-though-an-option-holds-the-name-of-their-caches-link`.

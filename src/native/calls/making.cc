@@ -157,6 +157,7 @@ bool may_lead_to_local_place(const Syscall& call, const std::string& given) {
 
 Task vet(Syscall& call, int folder_index, int path_index, local::Vet what, bool creates,
          bool* is_free = nullptr);
+Task follow_argument(Syscall& call, int path_index, std::string given, bool follows_last = true);
 
 // Home will not hear of what the call has done to a stand-in.
 void note_change(const Syscall& call, const LocalName& before) {
@@ -249,7 +250,9 @@ Task rename(Syscall& call, std::string from, std::string to, int flags) {
   const bool has_folders = call.number() != SYS_rename;
   for (const int end : {0, 1}) {
     const local::Vet name{.path = end == 0 ? from : to, .follows_last = false};
-    if (!call.is_answered() && may_lead_to_local_place(call, name.path))
+    if (call.is_answered() || !may_lead_to_local_place(call, name.path)) continue;
+    co_await follow_argument(call, has_folders ? 2 * end + 1 : end, name.path, /*follows_last=*/false);
+    if (!call.is_answered())
       co_await vet(call, has_folders ? 2 * end : no_folder_argument, has_folders ? 2 * end + 1 : end, name,
                    /*creates=*/end == 1);
   }
@@ -528,19 +531,39 @@ Task vet(Syscall& call, int folder_index, int path_index, local::Vet what, bool 
   if (!found->paths.empty() && places.is_inside(found->paths.front())) call.fail(ENOENT);
 }
 
+// Whether that is an argument, or a word of one. `words` is the whole command line.
+bool has_word(std::string_view words, std::string_view name) {
+  using namespace std::string_view_literals;
+  constexpr std::string_view separators = "\0 \t\n'\"`;:,|&<>()=@"sv;
+  if (name.starts_with("./")) name.remove_prefix(2);
+  while (name.ends_with('/')) name.remove_suffix(1);
+  if (name.empty()) return false;
+  for (std::size_t at = words.find(name, words.find('\0')); at != words.npos; at = words.find(name, at + 1)) {
+    std::string_view before = words.substr(0, at), after = words.substr(at + name.size());
+    if (before.ends_with("./")) before.remove_suffix(2);
+    if (after.starts_with('/')) after.remove_prefix(1);
+    if (!before.empty() && separators.find(before.back()) != separators.npos &&
+        (after.empty() || separators.find(after.front()) != separators.npos))
+      return true;
+  }
+  return false;
+}
+
 // For a path that seems shared. If the program was given it, and a link leads it into a local place, home's
 // file is meant. Answers only if the call is to be made again there.
-Task follow_argument(Syscall& call, int path_index, std::string given) {
+Task follow_argument(Syscall& call, int path_index, std::string given, bool follows_last) {
   if (call.process.is_known_to_be_home || places_of(call).is_local(ties::normal_path(given))) co_return;
-  std::string name = string_at(call, call.arg(path_index));
-  // A shell makes the operand of `cd` absolute.
-  if (const std::string here = absolute(call, AT_FDCWD, ".");
-      name.starts_with(here.substr(0, here.size() - 1)))
-    name.erase(0, here.size() - 1);
+  const std::string name = string_at(call, call.arg(path_index));
   const std::string words = procfs::read(call.tracee.tid(), "cmdline");
-  if (name.empty() || words.find(name, words.find('\0')) == words.npos) co_return;
+  // A shell makes the operand of `cd` absolute.
+  const std::string here = procfs::read_link(call.tracee.tid(), "cwd") + '/';
+  if (!has_word(words, name) && !(name.starts_with(here) && has_word(words, name.substr(here.size()))))
+    co_return;
   const std::string lane(ties::folder_of(given));
-  const auto follow = [given] { return files::follow_links(given); };
+  const auto follow = [given, lane, follows_last] {
+    return follows_last ? files::follow_links(given)
+                        : ties::normal_path(files::follow_links(lane) + given.substr(lane.size()));
+  };
   std::string path;
   co_await off_thread(call, lane, follow, path);
   // A file that is yet to be made needs its folder.
@@ -865,6 +888,12 @@ Task look(Syscall& call) {
       has_folder ? path_argument(call, 0, 1) : path_argument(call, no_folder_argument, 0);
   std::string path = ties::normal_path(given);
   LocalName before;
+  if (!places_of(call).is_local(path) && may_lead_to_local_place(call, given)) {
+    const int flags = number == SYS_statx ? call.int_arg(2) : number == SYS_newfstatat ? call.int_arg(3) : 0;
+    const bool follows_last = !removes && number != SYS_lstat && (flags & AT_SYMLINK_NOFOLLOW) == 0;
+    co_await follow_argument(call, has_folder ? 1 : 0, given, follows_last);
+    if (call.is_answered()) co_return;
+  }
   const bool removes_folder = removes && !unlinks(call);
   if (removes_folder && may_lead_to_local_place(call, given)) co_await locate(call, given, before);
   if (before.is_stand_in) {
@@ -873,10 +902,6 @@ Task look(Syscall& call) {
     co_return;
   }
   if (!removes && !places_of(call).is_local(path) && may_lead_to_local_place(call, given)) {
-    const int flags = number == SYS_statx ? call.int_arg(2) : number == SYS_newfstatat ? call.int_arg(3) : 0;
-    if (number != SYS_lstat && (flags & AT_SYMLINK_NOFOLLOW) == 0)
-      co_await follow_argument(call, has_folder ? 1 : 0, given);
-    if (call.is_answered()) co_return;
     co_await call.run();
     if (call.result() == -ENOENT) co_await note_miss_through_link(call, given);
     co_return;
