@@ -13,3 +13,9 @@ After `exec 3<shot` in `vsh`, `cat /dev/fd/3/picture` on another node says "Not 
 **Tests.** `program-uses-a-folder-that-its-script-opened-on-another-node` and `shell-uses-names-in-a-folder-that-it-has-open`.
 
 **Cost.** Each `open` and `stat` of a program that holds a far folder is trapped.
+
+At first `ls -l /proc/self/fd` failed beside such a descriptor. A path that ends at the descriptor is now never refused: `program-lists-its-descriptors-beside-a-far-folder`.
+
+**Still open.** Calls other than `open` and `stat` are not trapped for this. The case is `program-makes-a-name-in-a-folder-that-its-script-opened-on-another-node`.
+
+A user sees: a program on another node gets "Not a directory" from `fchdir`, `mkdir` or `unlinkat` through a folder that its script has open, unless it has first opened or tested a name there.

@@ -69,16 +69,19 @@ void restart_knowing(Syscall& call, int path_index, const std::shared_ptr<Proxy>
 
 // A name can be looked up only in the real folder, so a call that starts from a far one is made at its home.
 // `path` is 0 for a call on the descriptor itself.
-Task visit_far_folder(Syscall& call, int folder, Address path) {
+Task visit_far_folder(Syscall& call, int folder, Address path, bool follows_last = true) {
   const std::string name = path != 0 ? string_at(call, path) : "";
+  bool goes_through = !name.empty();
   if (name.starts_with('/')) {
     const std::size_t number = name.find("/fd/");
     const std::size_t end = number == name.npos ? number : name.find('/', number + std::strlen("/fd/"));
     folder = descriptor_named_by(std::string_view(name).substr(0, end)).value_or(-1);
+    goes_through = end != name.npos;
+    if (!goes_through && !follows_last) co_return;
   }
   const auto proxy = folder >= 0 ? proxy_at(call, folder) : nullptr;
   if (proxy == nullptr || RemoteStreams::type_of(proxy->stream()) != S_IFDIR) co_return;
-  if (!name.empty()) co_return co_await go_home(call, proxy->stream(), ENOTDIR, "use a folder");
+  if (goes_through) co_return co_await go_home(call, proxy->stream(), ENOTDIR, "use a folder");
   if (!call.self.visit_home(proxy->stream()).refusal) co_await await_departure(call);
 }
 
@@ -344,7 +347,8 @@ Task status(Syscall& call) {
                                                       : 0;
   const bool has_folder = call.number() != SYS_stat;
   co_await visit_far_folder(call, has_folder ? call.int_arg(0) : AT_FDCWD,
-                            is_by_path ? call.arg(has_folder ? 1 : 0) : 0);
+                            is_by_path ? call.arg(has_folder ? 1 : 0) : 0,
+                            (flags & AT_SYMLINK_NOFOLLOW) == 0);
   if (call.is_answered() || (is_by_path && (flags & AT_SYMLINK_NOFOLLOW) != 0)) co_return;
   const auto proxy = is_by_path ? file_named_by(call, call.arg(call.number() == SYS_stat ? 0 : 1))
                                 : call.process.services().proxies.behind(call.tracee.tid(), call.int_arg(0));
@@ -365,7 +369,8 @@ Task status(Syscall& call) {
 // As on Linux, the file is opened anew: by its own path if that will do, or else at its home. Where neither
 // is possible the program gets the proxy again.
 Task open_far_file(Syscall& call, int path_index, int flags, bool& is_far_file) {
-  co_await visit_far_folder(call, path_index == 0 ? AT_FDCWD : call.int_arg(0), call.arg(path_index));
+  co_await visit_far_folder(call, path_index == 0 ? AT_FDCWD : call.int_arg(0), call.arg(path_index),
+                            (flags & O_NOFOLLOW) == 0);
   if (call.is_answered()) co_return;
   const auto proxy = (flags & O_NOFOLLOW) == 0 ? file_named_by(call, call.arg(path_index)) : nullptr;
   is_far_file = proxy != nullptr;
