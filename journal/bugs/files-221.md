@@ -13,6 +13,6 @@ A detached job's later attempts keep their home, so their arguments are not read
 
 **Cost.** From such a machine, a `-c` text that only uses `/tmp/NAME` for scratch is refused too, and so is a pattern such as `grep /tmp/foo`. Every `vp run` looks up to 16 more names.
 
-[files-234](files-234.md) took most of those refusals back.
+[files-234](files-234.md) took the commonest of those refusals back.
 
 **Limits.** The text of a script's file is not read: most that mention `/tmp` only want scratch, and nothing tells which. See [files-234](files-234.md).

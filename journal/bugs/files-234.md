@@ -7,7 +7,11 @@ And after that fix, `grep /tmp/foo log` and `-c 'mktemp /tmp/x.XXXXXX'` were ref
 
 **Cause.** Words cannot tell a name from a pattern, or the artist's file from scratch.
 
-**Fix.** The words now only say which names at the top of a local place may be meant: those that begin as a mentioned path does, and any word of a text that mentions the place itself. What exists decides.
+**An attempt** let every mention run unless a matching file existed at the start, and took any word for a name in a place that was mentioned as a whole. An independent attack broke it both ways: a job missed a `/tmp/cancel`
+that came later, `sort -T /tmp *.txt` was refused, and `vp run` hung on a word that was a link to a stalled mount. We took it out again. `workstations-job-sees-a-file-that-comes-to-its-tmp-later`, `workstations-job-reads-no-hidden-file-of-the-farms-tmp`,
+`workstations-job-may-keep-its-scratch-in-tmp` and `job-starts-though-a-word-of-its-text-is-a-link-to-a-stalled-mount` guard against it.
+
+**Fix,** of the plain forms. A path inside a local place is refused as before, unless it is the pattern of `grep`, `sed` or `awk`, has `XXX` or `$$` in its name, or is first mentioned after `>`. Those paths, the names after `cd /tmp`, and what is copied to `/tmp` or listed there, are watched.
 
 - If the client's machine has such a name, or a word leads into a local place by a link or by `..`, the job is refused.
 - If the job's home has one, the first process ends with status 126 before it has done anything.
@@ -15,7 +19,9 @@ And after that fix, `grep /tmp/foo log` and `-c 'mktemp /tmp/x.XXXXXX'` were ref
 
 **Tests.** `workstations-text-uses-no-other-machines-tmp`, `workstations-job-may-search-for-a-local-path` and `workstations-job-spares-a-file-that-only-the-farm-has-in-tmp`.
 
-**Cost.** Every `vp run` looks up to 32 more names. `render -o /tmp/new` fails at its end, with the picture on the farm's machine, where it was refused at once. A mere mention is still refused if a file has that name,
-if the place is one that the operator added, or if the job is detached with `--retry`. `Job` has one more field.
+**Cost.** Every `vp run` looks up to 32 more names. `render >/tmp/new` fails at its end, with the file on the farm's machine, where it was refused at once. A word that happens to be the name of a link into `/tmp` is refused, except after `echo` or `printf`.
+Any mention is still refused if the place is one that the operator added, or if the job is detached with `--retry`. `Job` has one more field.
 
-**Limits.** The text of a script's file is not read. Its names are local files made outside the job, which the contract lets differ by machine.
+**Still open.** No reading of words finds a path that is built as the job runs. The job would need a home with no node, whose client answers for its local places. The case is `workstations-job-builds-no-path-into-another-machines-tmp`.
+
+A user sees: from a workstation or a drained machine, a script, or a `-c` text that builds a path in `/tmp` from pieces, uses another machine's file, with status 0; and most commands that only mention a path there are refused.

@@ -20,9 +20,8 @@
 #include "cli/table.h"
 #include "client/limits.h"
 #include "files/anchor.h"
-#include "files/links.h"
 #include "room/need.h"
-#include "ties/places.h"
+#include "ties/mentions.h"
 
 namespace vproc::cli {
 namespace {
@@ -139,25 +138,38 @@ Words files_among(const Words& arguments) {
   return paths;
 }
 
-// A text may only mention a mount that has stalled, so this asks no file server but that of our directory.
-bool has_link(const std::string& path, const std::string& here) {
-  const bool is_below = path.starts_with(here);
-  const open_how how{
-      .flags = O_PATH | O_CLOEXEC,
-      .resolve = RESOLVE_NO_SYMLINKS | std::uint64_t(is_below ? RESOLVE_NO_XDEV : RESOLVE_CACHED)};
-  const long fd =
-      syscall(SYS_openat2, AT_FDCWD, path.c_str() + (is_below ? here.size() : 0), &how, sizeof how);
-  if (fd < 0) return errno == ELOOP;
-  close(static_cast<int>(fd));
-  return false;
+// A text may only mention a mount that has stalled, so this reads no link but those on the root's mount and
+// below our directory, `here`. Where it cannot go on, the path is taken as it stands.
+std::string follow_near_links(std::string path, const std::string& here, const ties::Places& places) {
+  constexpr int most_links = 8;
+  int links = 0;
+  for (std::size_t end = 0; end < path.size() && !places.is_local(path);) {
+    end = std::min(path.find('/', end + 1), path.size());
+    const std::string name = path.substr(0, end);
+    if (here.starts_with(name + '/')) continue;
+    const open_how how{.flags = O_PATH | O_NOFOLLOW | O_CLOEXEC,
+                       .resolve = RESOLVE_NO_SYMLINKS | RESOLVE_NO_XDEV};
+    const char* relative = name.c_str() + (name.starts_with(here) ? here.size() : 0);
+    const os::Fd found(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, relative, &how, sizeof how)));
+    if (!found) break;
+    std::string target(PATH_MAX, '\0');
+    const ssize_t size = readlinkat(found.get(), "", target.data(), target.size());
+    if (size <= 0) continue;
+    if (++links > most_links) break;
+    target.resize(size);
+    if (!target.starts_with('/')) target.insert(0, std::string(ties::folder_of(name)) + '/');
+    path = ties::normal_path(target + path.substr(end));
+    end = 0;
+  }
+  return path;
 }
 
 void add_local_files_meant_by(const Words& arguments, Words& paths) {
-  constexpr std::size_t most_words = 32;
   const ties::Places places = ties::Places::usual();
   const std::string here = paths.front() + (paths.front() == "/" ? "" : "/");
+  const ties::Mentions mentions = ties::mentions_in(arguments, places);
   paths.emplace_back();
-  for (const std::string& pattern : places.patterns_for(arguments)) {
+  for (const std::string& pattern : mentions.patterns) {
     glob_t found{};
     if (glob(pattern.c_str(), GLOB_NOSORT, nullptr, &found) == 0) {
       const std::span<char*> names(found.gl_pathv, found.gl_pathc);
@@ -166,11 +178,9 @@ void add_local_files_meant_by(const Words& arguments, Words& paths) {
     }
     globfree(&found);
   }
-  for (const std::string& word : ties::first_words_in(arguments, most_words)) {
-    if (word.starts_with('-') || places.is_local(ties::normal_path(word))) continue;
-    std::string path = ties::normal_path(word.starts_with('/') ? word : here + word);
-    if (!places.is_local(path) && !ties::is_installed(path) && has_link(path, here))
-      path = files::follow_links(path);
+  for (const std::string& word : mentions.other_words) {
+    std::string path =
+        follow_near_links(ties::normal_path(word.starts_with('/') ? word : here + word), here, places);
     if (places.ties(path) && !ties::is_systems(path) && !path.starts_with(here))
       paths.push_back(std::move(path));
   }

@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "base/numbers.h"
+#include "ties/mentions.h"
 
 namespace vproc {
 namespace {
@@ -50,6 +51,8 @@ std::optional<std::string> object_to_paths(const client::Launch& launch, const H
     if (here.places.is_inside(path) && !ties::is_systems(path) && (may_run_again || !usual.is_inside(path)))
       paths.push_back(std::move(path));
   }
+  if (!has_home)
+    std::ranges::move(ties::mentions_in(launch.arguments, here.places).files, std::back_inserter(paths));
   for (const std::string& path : paths) {
     if (!here.places.ties(ties::normal_path(path))) continue;
     return fmt::format("{} is {}'s own, and no node there can run the job: use a folder that the farm shares",
@@ -63,7 +66,7 @@ std::vector<std::string> names_at_client(const client::Launch& launch, const Hos
   ties::Places usual = ties::Places::usual();
   usual.untied = here.places.untied;
   usual.scratch = here.places.scratch;
-  return usual.patterns_for(std::span(launch.arguments).subspan(1));
+  return ties::mentions_in(launch.arguments, usual).patterns;
 }
 
 Briefing take_briefing(client::Launch& launch, bool has_prologue) {

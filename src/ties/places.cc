@@ -25,27 +25,6 @@ std::string_view without_option(std::string_view word) {
   return has_option ? word.substr(2) : word;
 }
 
-std::size_t plain_length(std::string_view name, std::string_view others = "") {
-  const auto is_plain = [&](char letter) {
-    return std::isalnum(static_cast<unsigned char>(letter)) != 0 || letter == '.' || letter == '_' ||
-           letter == '-' || others.find(letter) != others.npos;
-  };
-  return std::ranges::find_if_not(name, is_plain) - name.begin();
-}
-
-// Whether each mention of a local place as a whole is like `mktemp -p /tmp` or `TMPDIR=/tmp`.
-bool is_only_for_scratch(std::span<const std::string> arguments, std::string_view place) {
-  for (const std::string_view argument : arguments) {
-    for (std::size_t at = argument.find(place); at != argument.npos; at = argument.find(place, at + 1)) {
-      const std::string_view before = argument.substr(0, at);
-      if (!before.ends_with("-p ") && !before.ends_with("tmpdir=") && !before.ends_with("TMPDIR=") &&
-          !before.ends_with("TMPDIR:-"))
-        return false;
-    }
-  }
-  return true;
-}
-
 // Scripts choose these paths, and std::filesystem::path allocates memory for each name in one.
 std::string_view take_name(std::string_view& path) {
   const std::string_view name = path.substr(0, path.find('/'));
@@ -66,23 +45,6 @@ std::string normal_path(std::string_view path) {
     normal += name;
   }
   return normal.empty() ? "/" : normal;
-}
-
-std::vector<std::string> first_words_in(std::span<const std::string> arguments, std::size_t most) {
-  constexpr std::size_t most_bytes = 64 << 10;
-  std::vector<std::string> words;
-  std::size_t bytes = 0;
-  for (const std::string_view argument : arguments) {
-    for (std::size_t start = 0; start < argument.size();) {
-      const std::size_t end = std::min(argument.find_first_of(separators, start), argument.size());
-      const std::string_view word = argument.substr(start, end - start);
-      bytes += word.size() + 1;
-      if (words.size() == most || bytes > most_bytes) return words;
-      if (!word.empty() && std::ranges::count(words, word) == 0) words.emplace_back(word);
-      start = end + 1;
-    }
-  }
-  return words;
 }
 
 std::optional<std::string> objection_to_local_place(std::string_view path) {
@@ -171,39 +133,6 @@ std::vector<std::string> Places::named_in(std::span<const std::string> arguments
     }
   }
   return paths;
-}
-
-// A name may be only the beginning of what is meant, as in "/tmp/picture.%04d". With the place itself, as in
-// "cd /tmp; cat scene", any word may be a name there.
-std::vector<std::string> Places::patterns_for(std::span<const std::string> arguments) const {
-  constexpr std::size_t most_paths = 32, most_words = 64, longest = 64;
-  std::set<std::string> patterns, whole_places;
-  for (const std::string& path : named_in(arguments)) {
-    if (is_systems(path)) continue;
-    const std::string place(place_of(path));
-    if (path == place) {
-      whole_places.insert(place);
-      continue;
-    }
-    const std::string_view name = std::string_view(path).substr(place.size() + 1, longest);
-    patterns.insert(place + '/' +
-                    std::string(name.substr(0, patterns.size() < most_paths ? plain_length(name) : 0)) + '*');
-  }
-  for (const std::string& place : whole_places) {
-    if (is_only_for_scratch(arguments, place)) continue;
-    for (std::string_view word : first_words_in(arguments, most_words)) {
-      if (word == "ls" || word == "find" || word == "du") word = "*";
-      if (word.starts_with("./")) word.remove_prefix(2);
-      if (word.starts_with('-') || ties(normal_path(word))) continue;
-      const std::string_view first = word.substr(0, word.find('/')), last = word.substr(word.rfind('/') + 1);
-      for (const std::string_view name : {first, last}) {
-        if (name.find_first_not_of('.') != name.npos && name.size() <= longest &&
-            plain_length(name, "*?") == name.size())
-          patterns.insert(place + '/' + std::string(name));
-      }
-    }
-  }
-  return {patterns.begin(), patterns.end()};
 }
 
 std::vector<std::string> Places::seeming_shared_in(std::span<const std::string> arguments,
