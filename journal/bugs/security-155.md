@@ -12,4 +12,4 @@ and is brought as the open folder would have been. So whoever plants a folder at
 
 **Test.** `colleagues-closed-folder-stays-closed-where-a-frame-writes`.
 
-**Cost.** Such a frame sees the mode 5700 on its folder.
+**Cost.** Such a frame sees the mode 5700 on its folder, and passes that on to a copy ([security-522](security-522.md)).
