@@ -21,9 +21,6 @@ bool is_systems(std::string_view path);
 // links.
 bool is_installed(std::string_view path);
 
-// The distinct words of arguments such as "cat a >b", in order.
-std::vector<std::string> first_words_in(std::span<const std::string> arguments, std::size_t most);
-
 // What is wrong with a setting's normal path, if anything: the end of a sentence that begins with its name.
 std::optional<std::string> objection_to_local_place(std::string_view path);
 std::optional<std::string> objection_to_scratch(std::string_view path);
@@ -47,9 +44,6 @@ struct Places {
 
   // The paths that tie among a program's arguments, whole or as in "--out=/tmp/a" and "cat /tmp/a >b".
   std::vector<std::string> named_in(std::span<const std::string> arguments) const;
-  // Shell patterns for the names at the top of a local place that the arguments may mean. They need no
-  // quoting.
-  std::vector<std::string> patterns_for(std::span<const std::string> arguments) const;
   // Those that could be paths, and seem shared, made absolute. Of many, only the first in each of a few
   // folders.
   std::vector<std::string> seeming_shared_in(std::span<const std::string> arguments,
