@@ -195,9 +195,11 @@ class Dashboard {
   }
 
   void show_job(JobId job, const http::Respond& respond) {
-    client_.start(client::ListJobs{job}, [this, respond](const client::Answer<client::ListJobs::Reply>& answer) {
-      respond(response_to(answer, [this](const auto& reply) { return details_of(reply.rows.at(0).record, tails_); }));
-    });
+    client_.start(
+        client::ListJobs{job}, [this, respond](const client::Answer<client::ListJobs::Reply>& answer) {
+          respond(response_to(
+              answer, [this](const auto& reply) { return details_of(reply.rows.at(0).record, tails_); }));
+        });
   }
 
   void show_groups(JobId job, const http::Respond& respond) {
