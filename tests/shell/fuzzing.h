@@ -6,7 +6,7 @@
 namespace vproc {
 
 // Small enough that a fuzzer reaches each of them quickly.
-inline constexpr ShellOptions tight_limits{
+inline const ShellOptions tight_limits{
     .max_depth = 100, .max_process_bytes = 1 << 18, .max_job_bytes = 1 << 20};
 inline constexpr std::uint32_t few_processes = 12;
 

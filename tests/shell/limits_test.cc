@@ -7,7 +7,7 @@
 namespace vproc {
 namespace {
 
-constexpr ShellOptions small{.max_process_bytes = 4 << 20, .max_job_bytes = 16 << 20};
+const ShellOptions small{.max_process_bytes = 4 << 20, .max_job_bytes = 16 << 20};
 
 void expect_failure(const std::string& script, std::string_view complaint) {
   Workbench bench(small, 200);
