@@ -15,7 +15,8 @@ namespace {
 constexpr std::string_view usage =
     "usage: need [-c CORES] [-m SIZE] [-r NAME=COUNT] [-t TAG] [--retry N] COMMAND [ARG...]";
 constexpr int usage_error = 2;
-constexpr std::size_t most_options = 128;  // In words.
+constexpr std::size_t most_options = 128;      // In words.
+constexpr std::size_t most_refusals = 65'536;  // As many as can have been queued.
 const Name attempt_name("VP_ATTEMPT");
 
 void set_code(State& state, Services& services, std::string_view text) {
@@ -239,8 +240,21 @@ void Retrier::send(vproc::Scope heirs, const SignalInfo& signal) {
 }
 
 bool Retrier::is_sending() {
-  if (wish_.is_signalling && self_->take_result()) wish_.is_signalling = false;
-  return wish_.is_signalling;
+  if (!wish_.is_signalling) return false;
+  const std::optional<Vproc::CallResult> result = self_->take_result();
+  if (!result) return true;
+  wish_.is_signalling = false;
+  const std::optional<Sent> sent = std::exchange(awaited_, std::nullopt);
+  if (sent && result->error == Error::queue_full && refused_.size() < most_refusals)
+    refused_.push_back(*sent);
+  return false;
+}
+
+bool Retrier::take_refusal(std::uint32_t sender, int signal) {
+  const auto found = std::ranges::find(refused_, Sent{sender, static_cast<std::uint8_t>(signal)});
+  if (found == refused_.end()) return false;
+  refused_.erase(found);
+  return true;
 }
 
 // SIGSTOP cannot be caught, so it is passed on from the stop. Our calls take turns, so no SIGCONT overtakes
@@ -289,11 +303,13 @@ void Retrier::pass_on_signals() {
 void Retrier::pass_on(const SignalInfo& signal) {
   const bool is_heeded = !wish_.ignored.contains(signal.signal);
   wish_.is_told_to_end |= is_heeded && asks_to_end(signal.signal);
-  if (is_heeded && default_action(signal.signal) == DefaultAction::stop)
+  // If we are stopped already, whatever continues us also ends this stop.
+  if (is_heeded && default_action(signal.signal) == DefaultAction::stop && !self_->must_yield())
     wish_.told_to_stop_by = signal.signal;
   const std::optional<vproc::Scope> heirs = heirs_of(signal);
   if (!heirs) return;
   if (signal.signal == SIGCONT) wish_.stopped_heirs.reset();
+  if (signal.audience == SignalInfo::Audience::process) awaited_ = {signal.sender, signal.signal};
   send(*heirs, signal);
 }
 

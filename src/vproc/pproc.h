@@ -58,6 +58,8 @@ class Pproc {
   virtual bool is_handling_signals() const { return false; }
   // Whether it stands in for another process, and has yet to pass a signal on to it. A sender waits for that.
   virtual bool is_passing_on_signals() const { return false; }
+  // True once for each such signal of that sender's for which the other process's queue had no room.
+  virtual bool take_refusal(std::uint32_t /*sender*/, int /*signal*/) { return false; }
   // Whether it keeps the status of a child that had this number, which a new child must then not have.
   virtual bool remembers_child(std::uint32_t /*number*/) const { return false; }
 

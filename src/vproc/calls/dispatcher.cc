@@ -88,8 +88,8 @@ void Dispatcher::serve(Resident& target, const request::Any& request, ReturnAddr
                    const auto error = kills_.receive(target, signal);
                    if (error == Error::unavailable) return courier_.bounce(back);
                    if (error || signal.info.signal == 0) return answer({error});
-                   const auto finish = [this, pid = target.pv.pid, back] {
-                     kills_.answer_once_passed_on(pid, back);
+                   const auto finish = [this, pid = target.pv.pid, signal, back] {
+                     kills_.answer_once_passed_on(pid, signal, back);
                    };
                    if (!Stops::is_awaited(signal.info.signal)) return finish();
                    stops_.once_changed(target.pv.pid, finish);

@@ -57,28 +57,39 @@ void Kills::send(Pid target, const request::Signal& signal, std::function<void(R
   courier_.send(target, signal,
                 [this, target, signal, done = std::move(done)](const request::Answer& answer, NodeId) {
                   if (std::holds_alternative<request::LeftWithSignal>(answer.detail))
-                    return send(target, signal, [done](Result<>) { done({}); });
+                    return send(target, signal, [done](Result<> again) {
+                      done(!again && again.error() == Error::queue_full ? again : Result<>());
+                    });
                   done(answer.error ? fail(*answer.error) : Result<>());
                 });
 }
 
-void Kills::answer_once_passed_on(Pid target, ReturnAddress back) {
-  const Resident* process = residents_.find(target);
-  if (process == nullptr || !is_passing_on(*process)) return courier_.answer(back, {});
-  senders_.emplace_back(target, back);
+void Kills::answer_once_passed_on(Pid target, const request::Signal& signal, ReturnAddress back) {
+  Resident* process = residents_.find(target);
+  if (process == nullptr) return courier_.answer(back, {});
+  if (!is_passing_on(*process)) return answer(*process, {target, signal, back});
+  senders_.push_back({target, signal, back});
   pause_ = shortest_pause;
   senders_timer_.set_within(pause_);
 }
 
+void Kills::answer(Resident& target, const Sender& sender) {
+  const SignalInfo& info = sender.signal.info;
+  if (!target.pproc || !target.pproc->take_refusal(info.sender, info.signal))
+    return courier_.answer(sender.back, {});
+  target.ensure_extras().marks.note_refusal(sender.signal.id);
+  courier_.answer(sender.back, {Error::queue_full});
+}
+
 void Kills::answer_senders() {
-  for (const auto& [target, back] : std::exchange(senders_, {})) {
-    const Resident* process = residents_.find(target);
+  for (const Sender& sender : std::exchange(senders_, {})) {
+    Resident* process = residents_.find(sender.target);
     if (process == nullptr) {
-      courier_.answer(back, {std::nullopt, request::LeftWithSignal{}});
+      courier_.answer(sender.back, {std::nullopt, request::LeftWithSignal{}});
     } else if (is_passing_on(*process)) {
-      senders_.emplace_back(target, back);
+      senders_.push_back(sender);
     } else {
-      courier_.answer(back, {});
+      answer(*process, sender);
     }
   }
   pause_ = std::min(2 * pause_, longest_pause);

@@ -24,9 +24,16 @@ class Kills {
   // A signal addressed to this process alone. A repeat succeeds and does nothing.
   std::optional<Error> receive(Resident& target, const request::Signal& signal);
   // Follows `receive`. The sender's next signal could otherwise overtake one that the target passes on.
-  void answer_once_passed_on(Pid target, ReturnAddress back);
+  void answer_once_passed_on(Pid target, const request::Signal& signal, ReturnAddress back);
 
  private:
+  struct Sender {
+    Pid target;
+    request::Signal signal;
+    ReturnAddress back;
+  };
+
+  void answer(Resident& target, const Sender& sender);
   void send(Pid target, const request::Signal& signal, std::function<void(Result<>)> done);
   void answer_senders();
 
@@ -39,8 +46,8 @@ class Kills {
   SignalLanes lanes_;
   std::map<Uid, std::size_t> overdrafts_;  // Marks left lately although their user's memory was full.
   Timer overdraft_timer_;
-  std::vector<std::pair<Pid, ReturnAddress>> senders_;  // Their targets are passing signals on.
-  Duration pause_{};                                    // Until the next look at those targets.
+  std::vector<Sender> senders_;  // Their targets are passing signals on.
+  Duration pause_{};             // Until the next look at those targets.
   Timer senders_timer_;
 };
 
