@@ -23,9 +23,9 @@ records = {base64.b64decode(e["key"]): base64.b64decode(e["value"]) for e in ent
 del records[b"/vproc/jobs/last-write"]
 assert len(records) == 2, records
 for key, record in records.items():
-    at = past(record, 0, "nnntnnnnnnnnt")  # That release lacked the field which comes next.
+    at = past(record, 0, "nnntnnnnnnnnt")  # That release lacked the field which comes next, and the last.
     assert record[at:at + 2] == b"\0\1", record
-    if sys.argv[1] == "previous": subprocess.run([*etcdctl, "put", key], input=record[:at] + record[at + 1:], check=True)
+    if sys.argv[1] == "previous": subprocess.run([*etcdctl, "put", key], input=record[:at] + record[at + 1:-1], check=True)
 END
 vpd --config node-1.toml --replace-coordinators >/mnt/node1.log 2>&1 &
 await grep -q joined /mnt/node1.log
