@@ -1,11 +1,15 @@
-# clients-548: `vp run --retry shot >>all` left the lost attempt's lines in the file
+# clients-548: `vp run --retry shot >>all` leaves the lost attempt's lines in the file
 
-They were there twice, with status 0, although a file that has had nothing else is to be cut back.
+They are there twice, with status 0, although a file that has had nothing else is to be cut back.
 
 **Found by** an independent test of the clients.
 
-**Cause.** The client left alone any file that it appends to.
+**Cause.** The client leaves alone any file that it appends to.
 
-**Fix.** It notes such a file's size at the start, and cuts back to that if the file has grown by just what it wrote. It asks the file's server for the size.
+**A failed attempt.** It noted such a file's size at the start, and cut back to that if the file had grown by just what it wrote. An independent attack showed two such clients cutting out a finished shot's line, so that was undone.
+`retry-cuts-no-other-shots-line-from-a-shared-log` guards that.
 
-**Test.** `retried-job-appends-its-output-once`.
+**Still open.** No check can make the cut safe, since another process may append between the look at the size and the cut. To fail the job instead would hit every retried shot that only appends to a log.
+The case is `retried-job-appends-its-output-once`.
+
+A user sees: with `vp run --retry 1 shot >>all`, the lines of a lost attempt stay in the file, so they can be there twice, with status 0.

@@ -11,7 +11,6 @@
 #include <algorithm>
 #include <boost/asio/steady_timer.hpp>
 #include <csignal>
-#include <utility>
 
 #include "files/operations.h"
 #include "files/start_apart.h"
@@ -46,8 +45,6 @@ struct StandardDevices::State {
           start(S_ISREG(descriptor.type()) ? lseek(fd, 0, SEEK_CUR) : -1) {
       struct stat status {};
       if (fstat(fd, &status) == 0) identity = {status.st_dev, status.st_ino};
-      if (start >= 0 && (fcntl(fd, F_GETFL) & (O_APPEND | O_ACCMODE)) == (O_APPEND | O_WRONLY))
-        start = status.st_size;
       is_storing_device =
           S_ISBLK(status.st_mode) || (S_ISCHR(status.st_mode) && status.st_rdev == full_device);
     }
@@ -255,11 +252,11 @@ void StandardDevices::rewind() {
   const auto& output = state_->device(Channel::output);
   const int fd = output.descriptor.fd();
   const off_t end = output.start + output.written;
-  if (output.start < 0 || lead_to_one_place(Channel::output, Channel::error)) return;
-  struct statx status {};  // From the server, since another machine may have appended.
-  if (statx(fd, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status) != 0) return;
-  if (output.written == 0 || std::cmp_not_equal(status.stx_size, end) || lseek(fd, 0, SEEK_CUR) != end)
+  struct stat status {};
+  if (output.start < 0 || (fcntl(fd, F_GETFL) & O_APPEND) != 0 ||
+      lead_to_one_place(Channel::output, Channel::error))
     return;
+  if (fstat(fd, &status) != 0 || status.st_size != end || lseek(fd, 0, SEEK_CUR) != end) return;
   if (ftruncate(fd, output.start) == 0) lseek(fd, output.start, SEEK_SET);
 }
 
