@@ -6,8 +6,15 @@ After `vp run` was killed, a trap's `cat part && rm part` lost both. A job that 
 
 **Cause.** A job that has been hung up has no client, and its streams were served like those of one that was started so: writes succeeded, and reads found the end.
 
-**Fix.** Its writes fail with `EIO`, as on a terminal that has been hung up. A read of the terminal finds the end, as on Linux. Any other read waits for the signal or for the end of the grace, since most readers take an error for the end too.
+**Fix.** Its writes to a stdout that is no terminal fail with `EIO`. A read of a stdin that is a file waits for the signal or for the end of the grace, since most readers take an error for the end too.
 
 **Tests.** `hung-up-job-keeps-the-part-that-it-cannot-hand-over` and `hung-up-job-finds-no-end-in-the-middle-of-its-input`.
 
-**Cost.** A handler that gives up when it cannot print does not finish.
+**Cost.** A handler that gives up when it cannot write to that stdout, as under `set -e`, does not finish.
+
+**A failed attempt.** At first every write failed, and every read but the terminal's waited. An independent attack showed that a handler then saved nothing if it first printed to stderr, or read `/dev/null`.
+`hung-up-job-that-prints-a-line-still-saves-its-work` and `hung-up-job-finds-the-end-of-an-empty-input` guard that.
+
+**Still open.** A node cannot tell a pipe that was cut off from `/dev/null`, or from one that had ended. The case is `hung-up-job-finds-no-end-in-the-middle-of-its-piped-input`.
+
+A user sees: if `vp run` is killed while its stdin is a pipe, a job that outlasts the SIGHUP finds the end of its input there, and may act on a part as if it were the whole.

@@ -15,7 +15,7 @@ struct ClientPlace {
     attached,  // At `node`, or last seen there and expected back. If it is not there, we ask again soon.
     detached,  // Output is discarded and input is at its end, until a client attaches.
     gone,      // The job has ended: writes fail with EIO, and input is at its end.
-    hung_up,  // The same, but only a terminal's input ends. Any other has been cut off, and its readers wait.
+    hung_up,   // Writes to a redirected stdout fail, and reads of a file wait. Otherwise as when detached.
   };
   State state = State::gone;
   NodeId node{};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/invariant.h"
+#include "streams/holder/descriptions.h"
 
 namespace vproc::streams {
 namespace {
@@ -13,13 +14,16 @@ constexpr Duration first_pause = 20ms, longest_pause = 500ms;
 constexpr Duration absence_life = 250ms;  // A client may attach, so word that there is none goes stale.
 constexpr Duration route_life = 10s;
 
-// A reader would take an error for the end of its input too. The grace of the hang-up ends its wait.
-Answer answer_without_client(State state, const Operation& operation, bool is_terminal) {
+// A reader would take an error for the end of its file too, so it waits until the grace of the hang-up is
+// over. A handler that says what it is doing must still get to save its work, so only the stdout proper
+// fails.
+Answer answer_without_client(State state, const Operation& operation, const Plain* stream) {
   const auto credit = state != State::detached ? std::optional(Credit{}) : std::nullopt;
-  const auto* await = std::get_if<Await>(&operation);
-  const bool wants_input =
-      await != nullptr ? await->direction == Direction::in : std::holds_alternative<Read>(operation);
-  if (state == State::hung_up && wants_input && !is_terminal) return {.error = EAGAIN, .credit = credit};
+  if (state == State::hung_up && stream != nullptr) {
+    if (stream->fields.is_file && std::holds_alternative<Read>(operation))
+      return {.error = EAGAIN, .credit = credit};
+    if (stream->is_terminal() || stream->fields.channel != Channel::output) state = State::detached;
+  }
   if (std::holds_alternative<Read>(operation) || std::holds_alternative<Await>(operation) ||
       std::holds_alternative<CountInput>(operation))
     return {.credit = credit};
@@ -119,8 +123,8 @@ void ClientRoutes::send(Route& route, Token token) {
                         : open.last != 0 ? Operation(keeper_->delivery(route.job, open.after, open.last))
                                          : Keep{open.keeps};
   if (route.place->state != State::attached) {
-    const bool is_terminal = call != nullptr && call->stream != nullptr && call->stream->is_terminal();
-    return answer(route, token, answer_without_client(route.place->state, operation, is_terminal));
+    const Plain* stream = call != nullptr && call->stream != nullptr ? as_plain(*call->stream) : nullptr;
+    return answer(route, token, answer_without_client(route.place->state, operation, stream));
   }
 
   Token oldest = route.requests.begin()->first;
