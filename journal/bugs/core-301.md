@@ -15,3 +15,4 @@ With it, a client can resume the job while the job's record names it, and then d
 **Tests.** `workstation-sees-its-job-through-a-drain-after-a-revocation` and `client-outlives-a-node-whose-clock-is-behind`; `AJobsTicketResumesOnlyThatJobForThatClient` and `AJobsTicketProvesOnlyWhatItNames` for its limits.
 
 **Cost.** The greeting has a third form, and a node sends one more frame as a client on a farm of several machines gets its job. Whoever once had a job can connect and list the nodes until the secret is changed.
+An independent attack showed that a thief could so take all of the user's connections to a node. Those made with such tickets may now take only a quarter of them. That limit has no test of its own.

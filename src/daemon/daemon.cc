@@ -386,6 +386,13 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, const n
       return connection->send(encode(net::Reception(net::Refusal{false, *lapse})));
   }
   if (client.job_ticket) {
+    // Such a ticket cannot be revoked, so those who hold one must leave the user most of the connections.
+    const auto is_alike = [&](const auto& session) {
+      return session->restrictions.resumable && session->caller().uid == identity.uid;
+    };
+    const std::size_t alike = std::ranges::count_if(services_->sessions().all(), is_alike);
+    if (alike >= config_.user_limits.connections / 4)
+      return refuse("has too many connections of yours whose tickets have lapsed");
     restrictions.lapse = [] {
       return "the ticket has expired or been revoked; run `vp cluster ticket` on a machine of the cluster";
     };
