@@ -14,6 +14,7 @@ After `vp run` was killed, a trap's `cat part && rm part` lost both. A job that 
 
 **A failed attempt.** At first every write failed, and every read but the terminal's waited. An independent attack showed that a handler then saved nothing if it first printed to stderr, or read `/dev/null`.
 `hung-up-job-that-prints-a-line-still-saves-its-work` and `hung-up-job-finds-the-end-of-an-empty-input` guard that.
+A read that waits asks again twice a second, since a new client would not know of it: `attach-gives-input-to-a-hung-up-jobs-reader`.
 
 **Still open.** A node cannot tell a pipe that was cut off from `/dev/null`, or from one that had ended. The case is `hung-up-job-finds-no-end-in-the-middle-of-its-piped-input`.
 

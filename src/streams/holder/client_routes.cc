@@ -203,6 +203,7 @@ void ClientRoutes::on_timer(JobId job) {
   if (!route->place) return locate(*route);
   if (route->requests.empty() && route->waiters.empty()) return void(routes_.erase(job));
   route->timer.set(route_life);
+  if (route->place->state == State::hung_up) route->waiters.wake_all();  // A client may have attached since.
 }
 
 void ClientRoutes::locate(Route& route) {
@@ -219,7 +220,7 @@ void ClientRoutes::settle_at(Route& route, ClientPlace place) {
   }
   route.place = place;
   route.learned = timers_.now();
-  route.timer.set(route_life);
+  route.timer.set(place.state == State::hung_up ? 2 * absence_life : route_life);
   if (place.state == State::attached && !roster_.is_up(place.node)) {
     stall(route, next_token_);
     stall_backlog(route, next_token_, true);
