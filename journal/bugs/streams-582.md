@@ -11,4 +11,4 @@ For the client's stdout, the agent changes the mode or the owner, with the calle
 
 Tests: `chmod-of-dev-stdout-closes-a-far-file`, `fchmod-closes-the-jobs-redirected-output` and `far-file-is-reached-by-any-name`.
 
-Cost: a trap for each such call in those programs, and two more calls if its path may have a link. What is left, for the client's files, is in [streams-18](streams-18.md).
+Cost: a trap for each such call in those programs, and two more calls if its path may have a link. What is left, for the client's files, is in [streams-18](streams-18.md). The fix brought [streams-590](streams-590.md).
