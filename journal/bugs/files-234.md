@@ -24,4 +24,7 @@ Any mention is still refused if the place is one that the operator added, or if 
 
 **Still open.** No reading of words finds a path that is built as the job runs. The job would need a home with no node, whose client answers for its local places. The case is `workstations-job-builds-no-path-into-another-machines-tmp`.
 
-A user sees: from a workstation or a drained machine, a script, or a `-c` text that builds a path in `/tmp` from pieces, uses another machine's file, with status 0; and most commands that only mention a path there are refused.
+The fix brought a false refusal, which an independent attack on it found: `cd /tmp; echo $((2 * 3))` and `cd /tmp; ls /mnt/frames` are refused if the client's `/tmp` holds anything, since the words cannot tell these from `cd /tmp; rm *`.
+We keep it, because that command used to remove another machine's files with status 0. The case is `workstations-job-works-in-tmp-though-its-text-has-a-star-or-an-ls`.
+
+A user sees: from a workstation or a drained machine, a script, or a `-c` text that builds a path in `/tmp` from pieces, uses another machine's file, with status 0; and most commands that only mention a path there are refused, as is `cd /tmp` with a later `*` or `ls`.
