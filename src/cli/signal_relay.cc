@@ -85,6 +85,8 @@ bool SignalRelay::is_echo(int signal, pid_t sender) {
   const bool would_be_second = !job_ || stage_ != Stage::running;
   if (would_be_second && earlier && earlier->signal == signal && now - earlier->time < longest_echo) {
     const bool is_passed_on = sender == getppid() && earlier->sender != sender;
+    // timeout(1) does both, so what it has passed on may have an echo of its own.
+    if (sender != 0 && is_passed_on) may_be_echoed_ = {signal, sender, now};
     if (sender != 0 && (is_passed_on || sender == getpgrp())) return true;
   }
   may_be_echoed_ = {signal, sender, now};
