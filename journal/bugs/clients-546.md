@@ -18,4 +18,8 @@ A read that waits asks again twice a second, since a new client would not know o
 
 **Still open.** A node cannot tell a pipe that was cut off from `/dev/null`, or from one that had ended. The case is `hung-up-job-finds-no-end-in-the-middle-of-its-piped-input`.
 
+**A second failed attempt.** Every read of a stdin that is no terminal was made to wait, and writes were left alone. That case passed, but `hung-up-job-finds-the-end-of-an-empty-input` failed.
+So did the same script with a pipe that it had read to its end: the handler was killed at the end of the grace with no checkpoint, which it saves today. So it is not enough to tell `/dev/null` apart at the start.
+The end of the input would have to be in the job's record before any reader is told of it, which was not built.
+
 A user sees: if `vp run` is killed while its stdin is a pipe, a job that outlasts the SIGHUP finds the end of its input there, and may act on a part as if it were the whole.
