@@ -8,8 +8,10 @@ With `vp run -c 'cat part && rm part' | upload`, where `upload` had already fail
 
 **Fix.** It tries first, if the write waits for its answer. The case is `part-is-kept-if-the-clients-reader-has-already-gone`.
 
-**Still open.** A closed stdout is replaced by `/dev/null`, so that the connection to the node does not take its number. The job would have to begin without that descriptor, which has not been tried.
-The case is `part-is-kept-if-the-clients-output-is-closed`.
-A shell's `echo` to a pipe is still written behind, even as a condition. To make that wait has not been tried: `line-is-kept-if-the-clients-reader-has-already-gone`.
+**A closed output.** With `vp run ... >&-` the job's writes succeeded too, since the client puts `/dev/null` there so that its connection does not take the number.
+The job now begins without a stdout or stderr that its client began without. The case is `part-is-kept-if-the-clients-output-is-closed`.
+The client says so in one more variable of the launch, which the node takes out. No message's layout has changed. `vp attach` does not give such a job the stream.
 
-A user sees: with `vp run ... >&-` the job's writes succeed and go nowhere, so `cat part && rm part` loses both, with status 0. So does a shell's first `echo` into a pipe whose reader has already gone.
+**Still open.** A shell's `echo` to a pipe is still written behind, even as a condition. To make that wait has not been tried: `line-is-kept-if-the-clients-reader-has-already-gone`.
+
+A user sees: a shell's first `echo` into a pipe whose reader has already gone succeeds, so `echo "$line" && rm part` loses both, with status 0.

@@ -1,5 +1,4 @@
 // vp: finds the subcommand, parses its options, and runs it.
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -9,6 +8,7 @@
 #include <cstring>
 
 #include "cli/command.h"
+#include "cli/standard_descriptors.h"
 #include "net/version.h"
 #include "os/coverage.h"
 
@@ -47,13 +47,6 @@ Examples:
 
 Run 'vp COMMAND --help' for a command's options.
 )");
-}
-
-// A closed standard descriptor would otherwise be taken by the connection to the node.
-void fill_standard_descriptors() {
-  for (int fd = STDIN_FILENO; fd <= STDERR_FILENO; ++fd) {
-    if (fcntl(fd, F_GETFD) < 0) open("/dev/null", O_RDWR);
-  }
 }
 
 int run(const Command& command, std::vector<std::string> arguments) {

@@ -17,7 +17,9 @@
 #include "cli/arguments.h"
 #include "cli/command.h"
 #include "cli/foreground.h"
+#include "cli/standard_descriptors.h"
 #include "cli/table.h"
+#include "client/closed_outputs.h"
 #include "client/limits.h"
 #include "files/anchor.h"
 #include "room/need.h"
@@ -223,6 +225,8 @@ int launch(Options& options, Words arguments, Keys keys) {
     const bool is_pwd = std::string_view(*variable).starts_with("PWD=");
     launch.environment.push_back(is_pwd ? "PWD=" + launch.directory : *variable);
   }
+  if (!options.detach && closed_outputs() != 0)
+    launch.environment.push_back(fmt::format("{}{}", client::closed_outputs_variable, closed_outputs()));
   if (const SignalMask ignored = signals_to_ignore(); ignored != 0)
     launch.environment.push_back(fmt::format("{}{}", client::ignored_signals_variable, ignored));
   if (!options.detach) name_output_files(launch.environment);

@@ -7,6 +7,7 @@
 
 #include "base/callbacks.h"
 #include "base/invariant.h"
+#include "client/closed_outputs.h"
 #include "client/limits.h"
 #include "daemon/need_program.h"
 #include "jobs/diagnosis.h"
@@ -232,6 +233,7 @@ tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar
   OutputFile clients_output = take_output_file(request.launch);
   const std::uint64_t inode_of_clients_errors = take_number(request.launch, error_file_variable);
   const SignalMask ignored = take_number(request.launch, ignored_signals_variable);
+  const std::uint64_t closed_outputs = take_number(request.launch, closed_outputs_variable);
   if (request.retries > 0 || request.attempt > 1)
     set_variable(request.launch.environment, "VP_ATTEMPT", request.attempt);
   room::Parsed<ProgramNeeds> needs = room::parse_program_needs(request.needs);
@@ -266,6 +268,9 @@ tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar
                   .limits = limits_unlike_own(request.launch.limits),
                   .niceness = std::clamp(request.launch.niceness, 0, 19),
                   .descriptors = streams_.client_descriptors(request.layout)};
+  for (const int fd : {STDOUT_FILENO, STDERR_FILENO}) {
+    if ((closed_outputs & (1U << fd)) != 0) program.descriptors.close(fd);
+  }
   const Result<Vproc*> leader =
       node_.kernel().start_job(owner, shell_.start_briefed(std::move(program), briefing));
   if (!leader) return failure(leader.error());
