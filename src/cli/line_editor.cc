@@ -176,6 +176,11 @@ OrErrno<std::size_t> LineEditor::write(Channel channel, std::string_view data) {
   return written;
 }
 
+void LineEditor::discard_typing() {
+  discard_lines_ahead();
+  StandardDevices::discard_typing();
+}
+
 void LineEditor::edit_line() {
   if (!libedit_) libedit_ = std::make_unique<Libedit>(*this);
   state_ = State::editing;

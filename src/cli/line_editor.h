@@ -24,6 +24,8 @@ class LineEditor : public StandardDevices {
   OrErrno<std::string> read(Channel channel, std::size_t limit, Until until) override;
   OrErrno<bool> probe(Channel channel) override;
   OrErrno<std::size_t> write(Channel channel, std::string_view data) override;
+  void discard_typing() override;
+  void discard_lines_ahead() { ahead_.clear(); }
 
   // libedit cannot be driven by events, so it drives: call `edit_line` from outside the loop, and it runs
   // the loop while it waits for keys.
