@@ -1,14 +1,17 @@
-# streams-590: a relative `chmod` of a redirected output starts from the wrong mode
+# streams-590: a relative `chmod` of a redirected output started from the wrong mode
 
-`vp run chmod g+w /dev/stdout >out` turns 644 into 620, with status 0. So it can be for another node's file that is open only for writing, or is named through a link.
+`vp run chmod g+w /dev/stdout >out` turned 644 into 620, with status 0. So it was for another node's file that is open only for writing, or is named through a link.
 
 **Found by** an independent attack on the fix of [streams-582](streams-582.md), which brought it. Before that fix the mode stayed 644.
 
-**Cause.** The change now reaches the file, but `stat` still shows the proxy's pipe, whose mode is 600.
+**Cause.** The change reached the file, but `stat` still showed the proxy's pipe, whose mode is 600.
 
-**Still open.** No fix was built. The proxy's pipe could be given the file's permission bits. The fix of streams-582 stays, since without it a key that its writer had made private was left open to everybody.
-Here the file gains no right that was not asked for, except its owner's to read and write.
+**Fix.** `stat` and its kin are trapped in a program that holds such an output. If one of them finds the proxy through a link, it is made again.
+Another node's file is shown as `fstat` shows it. The client's stdout still looks like a pipe, but with the permissions that the file has at that moment.
+On a machine that does not see that file they stay 600, and `chmod` is refused there.
+The pipe itself is not given the file's mode, since that would go stale when the file is made private by its own name.
 
-The case is `relative-chmod-keeps-the-rest-of-the-outputs-mode`.
+Tests: `relative-chmod-keeps-the-rest-of-the-outputs-mode` and `outputs-mode-is-shown-by-any-name`.
 
-A user sees: `chmod g+w /dev/stdout`, or any change that is worked out from the present mode, starts from 600 if that is the job's redirected output or another node's file, so others can lose the right to read it.
+Cost: a trap for each `fstat` in those programs, and for each `stat` by name, which a cluster of several machines trapped already.
+For each one that is about the client's stdout the agent looks the file up, and so the program may wait for its file server. No message has changed.

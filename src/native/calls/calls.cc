@@ -57,8 +57,8 @@ namespace {
 
 Task status_or_look(Syscall& call) {
   if (std::ranges::count(status_calls, call.number()) != 0 && call.number() != SYS_lstat)
-    co_await status(call);
-  if (!call.is_answered()) co_await look(call);
+    co_return co_await status(call);
+  co_await look(call);
 }
 
 Task dispatch(Syscall& call) {

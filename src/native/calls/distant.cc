@@ -120,14 +120,14 @@ RealFd find_clients_file(const OutputFile& output, bool may_be_a_twin) {
   return is_same ? std::move(file) : RealFd();
 }
 
-// The client's stdout looks like a pipe, since it cannot be sought. A program that would read its own output
-// is shown the file instead, if the file's path leads to it here.
+// The client's stdout looks like a pipe, since it cannot be sought. If the file's path leads to it here, the
+// pipe has the file's permissions, and a program that would read its own output is shown the file instead.
 Task identify_clients_output(Syscall& call, std::optional<OpenFileStatus>& found) {
   const OutputFile output = call.self.job().clients_output;
-  if (output.path.empty() || call.arg(0) != STDOUT_FILENO) co_return;
   const std::string program = procfs::read_link(call.tracee.tid(), "exe");
-  if (std::ranges::none_of(output_comparers, [&](const char* name) { return program.ends_with(name); }))
-    co_return;
+  const bool compares =
+      call.arg(0) == STDOUT_FILENO &&
+      std::ranges::any_of(output_comparers, [&](const char* name) { return program.ends_with(name); });
   Services& services = call.process.services();
   const bool may_be_a_twin = services.places && services.places->is_local(output.path);
   const auto find = [output, may_be_a_twin]() -> OrErrno<FileStatus> {
@@ -143,7 +143,8 @@ Task identify_clients_output(Syscall& call, std::optional<OpenFileStatus>& found
                                  });
   };
   co_await call.await(look);
-  if (S_ISREG(here->mode) && here->inode == output.inode) found = {*here};
+  if (!S_ISREG(here->mode) || here->inode != output.inode) co_return;
+  found = {compares ? *here : FileStatus{.mode = S_IFIFO | (here->mode & ALLPERMS)}};
 }
 
 void show_as_stat(Syscall& call, Address at, const FileStatus& file) {
@@ -295,6 +296,28 @@ Task find_proxy_by_opening(Syscall& call, int folder, Address path, std::shared_
   co_await call.inject(close_it);
 }
 
+// For a stat or one of its kin that has succeeded.
+std::shared_ptr<Proxy> proxy_shown_by(const Syscall& call) {
+  const Proxies& proxies = call.process.services().proxies;
+  if (call.number() == SYS_statx) {
+    const auto shown = call.tracee.load<struct statx>(call.arg(4)).value_or((struct statx){});
+    return proxies.find({makedev(shown.stx_dev_major, shown.stx_dev_minor), shown.stx_ino, S_IFIFO});
+  }
+  const Address at = call.arg(call.number() == SYS_newfstatat ? 2 : 1);
+  const auto shown = call.tracee.load<struct stat>(at).value_or((struct stat){});
+  return proxies.find({shown.st_dev, shown.st_ino, S_IFIFO});
+}
+
+// If a link leads the call to a file's proxy, has it made again.
+Task status_of_other_name(Syscall& call, int path_index) {
+  if (is_look(call)) co_await look(call);
+  if (!call.process.services().proxies.has_files() && call.self.job().clients_output.path.empty()) co_return;
+  if (!call.is_answered() && may_lead_through_link(call, path_index - 1, path_index)) co_await call.run();
+  if (!call.is_answered() || call.result() != 0) co_return;
+  const auto proxy = proxy_shown_by(call);
+  if (is_file(proxy) || is_clients_file(call, proxy)) restart_knowing(call, path_index, proxy);
+}
+
 }  // namespace
 
 std::shared_ptr<Proxy> proxy_for(const Syscall& call, std::uint32_t type, int index) {
@@ -349,15 +372,22 @@ Task status(Syscall& call) {
   co_await visit_far_folder(call, has_folder ? call.int_arg(0) : AT_FDCWD,
                             is_by_path ? call.arg(has_folder ? 1 : 0) : 0,
                             (flags & AT_SYMLINK_NOFOLLOW) == 0);
-  if (call.is_answered() || (is_by_path && (flags & AT_SYMLINK_NOFOLLOW) != 0)) co_return;
-  const auto proxy = is_by_path ? file_named_by(call, call.arg(call.number() == SYS_stat ? 0 : 1))
-                                : call.process.services().proxies.behind(call.tracee.tid(), call.int_arg(0));
+  if (call.is_answered()) co_return;
+  if (is_by_path && (flags & AT_SYMLINK_NOFOLLOW) != 0) {
+    if (is_look(call)) co_await look(call);
+    co_return;
+  }
+  const int path_index = has_folder ? 1 : 0;
+  const auto proxy =
+      is_by_path ? proxy_named_by(call, call.arg(path_index)) : proxy_at(call, call.int_arg(0));
+  if (is_by_path && !is_file(proxy) && !is_clients_file(call, proxy))
+    co_return co_await status_of_other_name(call, path_index);
   if (proxy == nullptr) co_return;
   const std::uint32_t type = RemoteStreams::type_of(proxy->stream());
   std::optional<OpenFileStatus> found;
   if (type == S_IFSOCK) found = {{.mode = S_IFSOCK | ACCESSPERMS}};
   if (type == S_IFREG) co_await describe(call, proxy->stream(), found);
-  if (RemoteStreams::is_clients_output(proxy->stream())) co_await identify_clients_output(call, found);
+  if (is_clients_file(call, proxy)) co_await identify_clients_output(call, found);
   if (!found) co_return;
   if (type == S_IFREG) co_await identify(call, *found);
   co_await call.run();

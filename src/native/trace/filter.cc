@@ -239,11 +239,6 @@ void trap_distant(Rules& rules, const DistantKinds& held) {
   }
 }
 
-// The statx of a shortcut has the pass in its descriptor, and so goes by.
-void trap_output_status(Rules& rules) {
-  rules.trap({SYS_fstat, SYS_newfstatat, SYS_statx}, {{0, SCMP_CMP_EQ, STDOUT_FILENO, 0}});
-}
-
 void trap_rights(Rules& rules) {
   rules.trap({SYS_chmod, SYS_fchmod, SYS_fchmodat, SYS_chown, SYS_fchown, SYS_fchownat}, {has_no_pass});
 }
@@ -261,7 +256,7 @@ void trap_logs(Rules& rules, const DistantKinds& held) {
 }
 
 // But for the statx of a shortcut, which comes before each read or write and has the pass in its descriptor.
-void trap_devices(Rules& rules) {
+void trap_status(Rules& rules) {
   for (const int call : status_calls) {
     if (call != SYS_statx) rules.trap({call});
   }
@@ -321,7 +316,7 @@ std::vector<sock_filter> compile(const Traps& traps) {
   trap_advice(rules);
   trap_pins(rules);
   trap_nonblocking(rules);
-  if (traps.devices) trap_devices(rules);
+  if (traps.devices || traps.output_status || traps.distant.writable_file) trap_status(rules);
   for (const int clock : {CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID}) {
     if (traps.cpu_clocks) rules.trap({SYS_clock_gettime}, {int_is(0, clock)});
   }
@@ -329,8 +324,6 @@ std::vector<sock_filter> compile(const Traps& traps) {
   for (const int call : timed_waits) rules.trap({call}, {is_set(timeout_argument)});
   if (level >= TrapLevel::streams) trap_streams(rules, traps);
   trap_distant(rules, traps.distant);
-  const bool has_status_traps = traps.devices || traps.distant != DistantKinds{};
-  if (traps.output_status && !has_status_traps) trap_output_status(rules);
   if (traps.output_status) trap_rights(rules);
   if (level >= TrapLevel::terminal) trap_terminal(rules);
   if (traps.making) trap_making(rules);
