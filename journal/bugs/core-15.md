@@ -8,4 +8,4 @@ The gateway now asks each member of the view that brought the death to say when 
 
 The case is `reconnected-client-hears-of-a-death-amid-other-failures`. Two tests in `tests/streams` held output back only by keeping the view from settling, and now also keep one member's answer back. It costs two messages a node, for each view with a death, from each node that has such a client.
 
-That case can also meet [core-460](core-460.md), so `client-whose-second-node-lives-hears-of-a-death-amid-other-failures` is the one that must pass.
+That case also met [core-460](core-460.md) by chance. `client-whose-second-node-lives-hears-of-a-death-amid-other-failures` cannot.

@@ -8,9 +8,18 @@
 So it waits for the last words that the latest death calls for ([core-15](core-15.md)), which takes one more verdict. We staged both choices, by letting the client know only some nodes.
 If the second node lives, the report came after 6.5 to 7.2 s in 24 runs. If it fails, the report came after 12.7 to 13.2 s in 8 runs, and as late at 7e86621.
 
-**Still open.** Output would have to carry the view in which it was written, so that a new node asks only for what that view calls for. It would still have to hear from the members that have since fallen silent, unless each node always kept track of who has given it their last words. That was not tried.
+**Fix.** A request to the client carries the view of the last death before it was made, and keeps it when it is sent again. After each death, a node that has no last words says so to the coordinators.
+A gateway that asks the members for their last words also asks the coordinators up to which view no member had any. Output that is no later than that goes on at once, so a member that has since fallen silent does not hold it up.
+A member that has told the coordinator nothing, such as one that has just joined, must answer the gateway itself.
+If the gateway has any last words of the job, or a member may have some, output waits as before, which keeps the order of [core-16](core-16.md). A node that is brought a dead node's lines takes back what it has said.
 
-**Tests.** `client-whose-second-node-fails-too-hears-of-a-death-in-10-s` shows it every time. The older case is unchanged, and is listed with it, since it meets this bug by chance.
-`client-whose-second-node-lives-hears-of-a-death-amid-other-failures` is the same case with the other choice, and must pass, so that core-15 is still guarded.
+**Limits.** The old wait also remains for output that reaches the gateway behind some that was written after the latest death, since a gateway keeps the order in which output came.
 
-A user sees: if two nodes of a `vp run` fail one after the other while others go on failing, a report of a death can reach its terminal after 13 s.
+**A first version** had each node also speak to the coordinators as it joined. That traffic changed the course of two simulated tests in which no node dies, and they failed:
+`GroupSignals.ThoseThatWaitForASilentNodeKeepNoneFromReachableMembers` and `ShotCrossings`. Now nothing is sent until a node dies.
+
+**Tests.** `client-whose-second-node-fails-too-hears-of-a-death-in-10-s` showed it every time, and `client-whose-second-node-lives-hears-of-a-death-amid-other-failures` is the same case with the other choice. Both are unchanged, as is the older case.
+`Behind.WordOfAnEarlierDeathWaitsOnlyForTheLastWordsOfThatDeath` checks both that the report goes on and that it waits for a line that is still on its way.
+
+**Cost.** For each view with a death, one message from each node to each coordinator, and two for each coordinator from each node that has a reconnected client.
+The nodes' protocol changes: `ToClient` has one more field, and `HasNoLastWords`, `AskIfNoLastWords` and `NobodyHasLastWords` are new. The clients' protocol does not.

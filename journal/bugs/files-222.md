@@ -28,3 +28,7 @@ Locks in `/run`, outside `/run/lock`, remain each machine's own. The messages ab
 
 **Limits.** Jobs of different users, or from different machines, are not compared, for the reasons in [files-420](files-420.md). [files-456](files-456.md) and [files-457](files-457.md) now apply among such jobs too.
 A process that is stopped in the instant between a grant and its call counts as the holder, as if it had got the lock first.
+
+**Still open** for those jobs, as an independent reader pointed out. No fix was built for them. The case is `two-users-take-turns-at-a-lock-in-tmp`.
+
+A user sees: jobs of two users, or from two machines, can both hold one lock in `/tmp` or on a mount with local locks, and lose updates, with status 0.

@@ -12,3 +12,8 @@ A call that does not wait is never refused for this. Nor is a caller that may ho
 **Test.** `job-gets-its-turn-at-a-lock-that-another-jobs-workers-share`.
 
 **Cost.** A busy lock changes machines about twice a second, and lies idle for a moment each time. `Sought` and `ClaimLock` have a new field.
+
+**Still open.** An independent attack found that a waiter whose descriptor appends takes no turns, since it may hold the lock already. No fix was built. This came with [files-222](files-222.md), which we keep, since such jobs used to hold the lock together.
+The case is `job-gets-its-turn-at-a-lock-on-a-log-that-another-jobs-workers-share`.
+
+A user sees: on a mount with local locks, a job may never get the `flock` of a log that it has opened with `>>`, while another job's workers pass that lock among themselves.

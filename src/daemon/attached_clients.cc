@@ -379,9 +379,7 @@ void AttachedClients::abandon(JobRecord job, std::string_view why) {
 void AttachedClients::locate_client(JobId job, std::function<void(ClientPlace)> done) {
   ledger_.await_client(job, {}, [done = std::move(done)](Result<JobRecord> record) {
     if (!record || record->ended) return done({ClientPlace::State::gone});
-    const bool is_hung_up = record->kill_after && !record->background;
-    if (record->client.is_detached())
-      return done({is_hung_up ? ClientPlace::State::hung_up : ClientPlace::State::detached});
+    if (record->client.is_detached()) return done({ClientPlace::State::detached});
     done({ClientPlace::State::attached, record->client.node.node});
   });
 }

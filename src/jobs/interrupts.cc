@@ -51,8 +51,8 @@ void Interrupts::interrupt(const Order& order, std::function<void(Result<>)> del
 }
 
 // Invariant: if this node dies, the record says what is left to do. Until the signal is delivered it names a
-// lost client, so the job is hung up again; from then on it has a `kill_after`. Detaching keeps the job's
-// traps from waiting for that client when they write.
+// lost client, so the job is hung up again; from then on it has a `kill_after`. Detaching lets the job's
+// traps write.
 void Interrupts::hang_up(JobRecord job) {
   job.kill_after = job.kill_after.value_or(job.grace);
   interrupt({request_named(std::string_view("hang up"), job.id), job.id, root_uid, SIGHUP, job.grace},

@@ -14,8 +14,7 @@ struct ClientPlace {
   enum class State : std::uint8_t {
     attached,  // At `node`, or last seen there and expected back. If it is not there, we ask again soon.
     detached,  // Output is discarded and input is at its end, until a client attaches.
-    gone,      // The job has ended: writes fail with EIO, and input is at its end.
-    hung_up,   // Writes to a redirected stdout fail, and reads of a file wait. Otherwise as when detached.
+    gone,      // Hung up: writes fail with EIO, and input is at its end.
   };
   State state = State::gone;
   NodeId node{};

@@ -296,6 +296,7 @@ struct ToClient {
   static constexpr std::string_view name = "ToClient";
   JobId job;
   std::string_view request;  // An encoded ClientRequest, which the gateway need not read.
+  ViewNumber loss = 0;       // It can tell of no death that came after this view.
 };
 struct FromClient {
   static constexpr std::string_view name = "FromClient";

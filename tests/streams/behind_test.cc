@@ -389,6 +389,37 @@ TEST(Behind, NoLineComesAfterWordOfItsWritersDeathHoweverLongItsOldNodeIsSilent)
   EXPECT_EQ(farm.devices.output, "set\nlast\nkilled by node failure\n");
 }
 
+// The client finds a node only after a second death, for which node 7 cannot give its last words. If the
+// child's old node has some for the first death, the report must still wait for them.
+TEST(Behind, WordOfAnEarlierDeathWaitsOnlyForTheLastWordsOfThatDeath) {
+  for (const bool has_last_words : {false, true}) {
+    ShellCluster farm({.nodes = 8, .balancing = false});
+    Cluster& cluster = farm.cluster();
+    const NodeId gateway{8};
+    const auto kill = [&](NodeId node) {
+      cluster.crash(node);
+      return cluster.run_until([&] { return !cluster.node(NodeId{1})->roster().is_up(node); }, 10s);
+    };
+    farm.start(
+        "{ migrate 4; echo set; sleep 1; echo last; migrate 5; sleep 99; } & wait $!; echo $WAIT_REASON");
+    ASSERT_TRUE(await_output(farm, "set\n"));
+    if (has_last_words) farm.stop_client(3s);
+    cluster.run_for(2s);
+    farm.disconnect(ClientPlace::State::attached);
+    cluster.network().slow_data(NodeId{4}, gateway, 20s);
+    ASSERT_TRUE(kill(NodeId{5}));
+    cluster.run_for(1s);
+    for (const NodeId to : cluster.nodes()) cluster.network().slow_data(NodeId{7}, to, 20s);
+    ASSERT_TRUE(kill(NodeId{6}));
+    farm.reconnect(gateway);
+    cluster.run_for(2s);
+    const std::string all = "set\nlast\nkilled by node failure\n";
+    EXPECT_EQ(farm.devices.output, has_last_words ? "set\n" : all);
+    expect_clean_end(farm);
+    EXPECT_EQ(farm.devices.output, all);
+  }
+}
+
 // The gateway holds everything from node 6's death on, since its client has reconnected, no view settles,
 // and node 7 cannot say that it has given its last words.
 // Meanwhile a child writes and dies, its parent says so and moves, and the parent's new node dies too. The

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/invariant.h"
-#include "streams/holder/descriptions.h"
 
 namespace vproc::streams {
 namespace {
@@ -14,16 +13,8 @@ constexpr Duration first_pause = 20ms, longest_pause = 500ms;
 constexpr Duration absence_life = 250ms;  // A client may attach, so word that there is none goes stale.
 constexpr Duration route_life = 10s;
 
-// A reader would take an error for the end of its file too, so it waits until the grace of the hang-up is
-// over. A handler that says what it is doing must still get to save its work, so only the stdout proper
-// fails.
-Answer answer_without_client(State state, const Operation& operation, const Plain* stream) {
-  const auto credit = state != State::detached ? std::optional(Credit{}) : std::nullopt;
-  if (state == State::hung_up && stream != nullptr) {
-    if (stream->fields.is_file && std::holds_alternative<Read>(operation))
-      return {.error = EAGAIN, .credit = credit};
-    if (stream->is_terminal() || stream->fields.channel != Channel::output) state = State::detached;
-  }
+Answer answer_without_client(State state, const Operation& operation) {
+  const auto credit = state == State::gone ? std::optional(Credit{}) : std::nullopt;
   if (std::holds_alternative<Read>(operation) || std::holds_alternative<Await>(operation) ||
       std::holds_alternative<CountInput>(operation))
     return {.credit = credit};
@@ -104,6 +95,7 @@ Task ClientRoutes::bequeath(const Call& call) {
 
 void ClientRoutes::open(Route& route, OpenRequest request) {
   const Token token = next_token_++;
+  request.loss = roster_.last_loss();
   route.requests.emplace(token, std::move(request));
   if (!route.place) return;
   const bool is_stale = route.place->state == State::attached ? !roster_.is_up(route.place->node)
@@ -122,10 +114,8 @@ void ClientRoutes::send(Route& route, Token token) {
   Operation operation = call != nullptr  ? call->next_request()
                         : open.last != 0 ? Operation(keeper_->delivery(route.job, open.after, open.last))
                                          : Keep{open.keeps};
-  if (route.place->state != State::attached) {
-    const Plain* stream = call != nullptr && call->stream != nullptr ? as_plain(*call->stream) : nullptr;
-    return answer(route, token, answer_without_client(route.place->state, operation, stream));
-  }
+  if (route.place->state != State::attached)
+    return answer(route, token, answer_without_client(route.place->state, operation));
 
   Token oldest = route.requests.begin()->first;
   if (!route.to_keep.empty()) oldest = std::min(oldest, *route.to_keep.begin());
@@ -135,7 +125,8 @@ void ClientRoutes::send(Route& route, Token token) {
       encode(ClientRequest{token, token - oldest, open.channel, open.user, std::move(operation),
                            call != nullptr ? call->task.repeats : std::nullopt,
                            has_borrower_died ? route.borrower : std::nullopt});
-  post_.send(route.place->node, ToClient{route.job, request}, Urgency::prompt, Bearing::of(route.job));
+  const ViewNumber loss = has_borrower_died ? roster_.last_loss() : open.loss;
+  post_.send(route.place->node, ToClient{route.job, request, loss}, Urgency::prompt, Bearing::of(route.job));
 }
 
 void ClientRoutes::answer(Route& route, Token token, Answer answer) {
@@ -203,7 +194,6 @@ void ClientRoutes::on_timer(JobId job) {
   if (!route->place) return locate(*route);
   if (route->requests.empty() && route->waiters.empty()) return void(routes_.erase(job));
   route->timer.set(route_life);
-  if (route->place->state == State::hung_up) route->waiters.wake_all();  // A client may have attached since.
 }
 
 void ClientRoutes::locate(Route& route) {
@@ -220,7 +210,7 @@ void ClientRoutes::settle_at(Route& route, ClientPlace place) {
   }
   route.place = place;
   route.learned = timers_.now();
-  route.timer.set(place.state == State::hung_up ? 2 * absence_life : route_life);
+  route.timer.set(route_life);
   if (place.state == State::attached && !roster_.is_up(place.node)) {
     stall(route, next_token_);
     stall_backlog(route, next_token_, true);

@@ -37,6 +37,7 @@ class ClientRoutes {
     std::optional<TerminalUser> user;
     Token keeps = 0;           // Unless 0, it has no call, and is a Keep.
     Debt after = 0, last = 0;  // Unless `last` is 0, it has no call, and is a Deliver.
+    ViewNumber loss = 0;       // The last before it was made.
   };
   struct Route {
     Route(ClientRoutes& routes, JobId id);

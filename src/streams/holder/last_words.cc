@@ -7,10 +7,13 @@ namespace vproc::streams {
 
 LastWords::LastWords(Roster& roster, Post& post, Barrier& barrier, Queues& backlogs)
     : roster_(roster), post_(post), backlogs_(backlogs) {
+  roster.on_change([this](const ViewChange& change) { has_seen_death_ |= change.died.any(); });
   barrier.add_participant([this](Barrier::Done done) {
     on_all_kept_ = std::move(done);
     give_to_gateways();
     given_in_ = roster_.view().number;
+    if (std::exchange(has_seen_death_, false) && unacknowledged_ == 0)
+      tell_coordinators({given_in_}, Urgency::lazy);
     for (const auto& [gateway, answer] : std::exchange(askers_, {})) post_.send(gateway, answer);
     report_if_kept();
   });
@@ -23,6 +26,11 @@ LastWords::LastWords(Roster& roster, Post& post, Barrier& barrier, Queues& backl
     if (given_in_ == roster_.view().number) return post_.send(from, LastWordsGiven{message.loss});
     askers_.emplace_back(from, LastWordsGiven{message.loss});
   });
+  post.on<HasNoLastWords>(
+      [this](Incarnation from, HasNoLastWords message) { has_none_up_to_[from.node] = message.up_to; });
+  post.on<AskIfNoLastWords>([this](Incarnation from, AskIfNoLastWords message) {
+    post_.send(from, answer_for_members(message.loss), Urgency::prompt, Bearing::none());
+  });
   post.on<ConfirmBacklog>([this](Incarnation from, ConfirmBacklog message) {
     confirm_when_safe(from, message, backlogs_.end_of(message.job));
   });
@@ -33,6 +41,7 @@ LastWordsName LastWords::name_of(const Key& key) const {
 }
 
 void LastWords::note_move(JobId job, Debt debt, Incarnation destination) {
+  if (!roster_.is_alive(destination)) tell_coordinators({}, Urgency::prompt);
   const Key key(job, destination);
   const bool is_new = !moves_.contains(key);
   Moved& moved = moves_[key];
@@ -73,6 +82,23 @@ void LastWords::give_to_gateways() {
 
 void LastWords::report_if_kept() {
   if (unacknowledged_ == 0 && on_all_kept_) std::exchange(on_all_kept_, nullptr)();
+}
+
+void LastWords::tell_coordinators(HasNoLastWords message, Urgency urgency) {
+  for (const NodeId node : roster_.view().coordinators) post_.send(node, message, urgency, Bearing::none());
+}
+
+NobodyHasLastWords LastWords::answer_for_members(ViewNumber loss) const {
+  NobodyHasLastWords answer{loss, loss, {}};
+  for (const Member& member : roster_.view().members) {
+    const auto said = has_none_up_to_.find(member.node);
+    if (said == has_none_up_to_.end() || said->second < member.since) {
+      answer.except.push_back({member.node, member.since});
+    } else {
+      answer.up_to = std::min(answer.up_to, said->second);
+    }
+  }
+  return answer;
 }
 
 }  // namespace vproc::streams

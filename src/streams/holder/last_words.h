@@ -41,6 +41,21 @@ struct LastWordsGiven {
   static constexpr std::string_view name = "LastWordsGiven";
   ViewNumber loss = 0;
 };
+// To each coordinator after a death, so that a gateway need not ask a member that has since fallen silent.
+struct HasNoLastWords {
+  static constexpr std::string_view name = "HasNoLastWords";
+  ViewNumber up_to = 0;  // For the deaths up to this view. 0 takes back what was said before.
+};
+struct AskIfNoLastWords {
+  static constexpr std::string_view name = "AskIfNoLastWords";
+  ViewNumber loss = 0;
+};
+struct NobodyHasLastWords {
+  static constexpr std::string_view name = "NobodyHasLastWords";
+  ViewNumber loss = 0;  // As in the question.
+  ViewNumber up_to = 0;
+  std::vector<Incarnation> except;  // These have said nothing, and must answer for themselves.
+};
 struct ForgetLastWords {
   static constexpr std::string_view name = "ForgetLastWords";
   LastWordsName words;
@@ -82,6 +97,8 @@ class LastWords {
   void confirm_when_safe(Incarnation gateway, ConfirmBacklog question, Debt debt);
   void give_to_gateways();
   void report_if_kept();
+  void tell_coordinators(HasNoLastWords message, Urgency urgency);
+  NobodyHasLastWords answer_for_members(ViewNumber loss) const;
 
   Roster& roster_;
   Post& post_;
@@ -90,7 +107,9 @@ class LastWords {
   std::size_t unacknowledged_ = 0;
   Barrier::Done on_all_kept_;
   ViewNumber given_in_ = 0;
+  bool has_seen_death_ = false;                                 // Since it last gave them.
   std::vector<std::pair<Incarnation, LastWordsGiven>> askers_;  // Until they have been given in this view.
+  absl::btree_map<NodeId, ViewNumber> has_none_up_to_;          // On a coordinator: what each node last said.
 };
 
 }  // namespace vproc::streams

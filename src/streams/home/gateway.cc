@@ -53,7 +53,7 @@ class Gateway::Client final : public Attachment {
         retirement_(gateway.timers_, [this] { std::exchange(on_retired_, nullptr)(); }) {}
   ~Client() override { detach(); }
 
-  void forward(Incarnation from, std::string_view request) {
+  void forward(Incarnation from, std::string_view request, ViewNumber loss) {
     Owed& owed = owed_[from];
     ++owed.replies;
     owed.last = Reader(request).take<Token>();
@@ -62,8 +62,9 @@ class Gateway::Client final : public Attachment {
     asked_.push_back({{from, owed.last}, last_calls_in(request)});
     if (frames_.empty()) gateway_->post_.send(gateway_->roster_.here(), SendFrame{job_});
     const auto& living = gateway_->living();
-    if (frames_.empty() || frames_.back().is_full() || frames_.back().living != living)
-      frames_.push_back({living});
+    if (frames_.empty() || frames_.back().is_full() || frames_.back().living != living ||
+        frames_.back().loss != loss)
+      frames_.push_back({living, loss});
     Writer out(frames_.back().bytes);
     out(FrameToClient{from, request});
     ++frames_.back().requests;
@@ -186,6 +187,7 @@ class Gateway::Client final : public Attachment {
  private:
   struct Frame {
     std::shared_ptr<const Living> living;  // In the view in which all of it came.
+    ViewNumber loss = 0;  // The last that it can tell of. It may have waited for another gateway since.
     std::string bytes;
     std::size_t requests = 0;
     bool is_full() const { return bytes.size() >= 4 * chunk_size; }
@@ -239,7 +241,14 @@ class Gateway::Client final : public Attachment {
   // On a first connection, or one that has caught up, what a move has passed is ahead of any word of a death.
   bool must_wait(const Frame& frame) const {
     return predecessor_ || (may_lack_words_ && gateway_->awaits_last_words_ &&
-                            frame.living->last_loss > gateway_->has_words_up_to_);
+                            frame.living->last_loss > gateway_->has_words_up_to_ && !needs_no_words(frame));
+  }
+
+  // If the job has any last words, their place among the frames depends on all the deaths so far.
+  bool needs_no_words(const Frame& frame) const {
+    const auto& all = gateway_->last_words_;
+    const auto words = all.lower_bound({job_});
+    return frame.loss <= gateway_->no_words_up_to_ && (words == all.end() || words->first.job != job_);
   }
 
   absl::btree_map<LastWordsName, std::string> take_owed_words() {
@@ -306,6 +315,8 @@ Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
     if (roster_.last_loss() != roster_.view().number) return;
     absl::erase_if(last_words_, [&](const auto& words) { return !roster_.is_alive(words.first.source); });
     awaits_last_words_ = true;
+    no_words_up_to_ = 0;
+    assurances_.clear();
     for (const auto& [job, client] : clients_) client->on_loss();
     if (!unheard_.empty()) note_words_given();
   });
@@ -313,7 +324,20 @@ Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
     const auto asked = unheard_.find(message.loss);
     if (asked == unheard_.end()) return;
     asked->second.erase(from);
-    if (asked->second.empty()) note_words_given();
+    if (asked->second.empty()) return note_words_given();
+    if (message.loss != roster_.last_loss()) return;
+    for (auto& [up_to, awaited] : assurances_) awaited.erase(from);
+    use_assurances();
+  });
+  post.on<NobodyHasLastWords>([this](Incarnation, const NobodyHasLastWords& message) {
+    const auto asked = unheard_.find(message.loss);
+    if (message.loss != roster_.last_loss() || asked == unheard_.end()) return;
+    absl::btree_set<Incarnation> awaited;
+    for (const Incarnation node : message.except) {
+      if (asked->second.contains(node)) awaited.insert(node);
+    }
+    assurances_.emplace_back(message.up_to, std::move(awaited));
+    use_assurances();
   });
   barrier.on_settled([this] { resume(); });
   post.on<KeepLastWords>([this](Incarnation from, KeepLastWords message) {
@@ -339,7 +363,7 @@ Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
   post.on<ToClient>([this](Incarnation from, ToClient message) {
     Client* client = recipient(message.job);
     if (client == nullptr) return post_.send(from, ClientNotHere{message.job});
-    client->forward(from, message.request);
+    client->forward(from, message.request, message.loss);
   });
   post.on<AskTaken>([this](Incarnation from, AskTaken message) {
     const bool has_old_client =
@@ -380,6 +404,7 @@ const std::shared_ptr<const Gateway::Living>& Gateway::living() {
 void Gateway::resume() {
   awaits_last_words_ = false;
   unheard_.clear();
+  assurances_.clear();
   for (const auto& [job, client] : clients_) client->catch_up();
   send_frames();
 }
@@ -393,6 +418,8 @@ void Gateway::ask_for_last_words() {
     unheard_[loss].insert({member.node, member.since});
     post_.send(member.node, GiveLastWords{loss});
   }
+  for (const NodeId node : roster_.view().coordinators)
+    post_.send(node, AskIfNoLastWords{loss}, Urgency::prompt, Bearing::none());
 }
 
 void Gateway::note_words_given() {
@@ -402,6 +429,14 @@ void Gateway::note_words_given() {
   }
   unheard_.erase(unheard_.begin(), unheard_.upper_bound(has_words_up_to_));
   send_frames();
+}
+
+void Gateway::use_assurances() {
+  const ViewNumber before = no_words_up_to_;
+  for (const auto& [up_to, awaited] : assurances_) {
+    if (awaited.empty()) no_words_up_to_ = std::max(no_words_up_to_, up_to);
+  }
+  if (no_words_up_to_ != before) send_frames();
 }
 
 void Gateway::send_frames() {

@@ -33,6 +33,7 @@ class Gateway {
   void resume();
   void ask_for_last_words();
   void note_words_given();
+  void use_assurances();
   void send_frames();
 
   Roster& roster_;
@@ -48,6 +49,9 @@ class Gateway {
   // By the view of a death: the members that have yet to say that we have the last words that it calls for.
   absl::btree_map<ViewNumber, absl::btree_set<Incarnation>> unheard_;
   ViewNumber has_words_up_to_ = 0;
+  ViewNumber no_words_up_to_ = 0;  // As a coordinator has said since the last death.
+  // What coordinators have said since then, each with the members that must first answer for themselves.
+  std::vector<std::pair<ViewNumber, absl::btree_set<Incarnation>>> assurances_;
 };
 
 }  // namespace vproc::streams

@@ -55,6 +55,7 @@ on 4 vp cluster restart --no-wait 4
 start shot on 1 victim vp run --place here -c '{ until migrate 4; do sleep 0.1; done 2>/dev/null; echo there; until [ -e go ]; do sleep 0.1; done; } & wait $!; echo "$WAIT_REASON"'
 within 30 said shot there || fail "node 4 takes no work"
 ! within 12 ended shot || fail "$(cat shot.out shot.err)"
+said squat sent || fail "set-up: the daemon never called the name"
 touch go
 finish shot 30
 expect 0 "there exited"
