@@ -109,6 +109,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [A reading of the tree, and a newcomer's first hour](review.md)
 - [Counting frames, running a job again, and limits on memory](progress.md)
 - [Runs of the check of every promise](promise-runs.md)
+- [The long runs after the fixes](long-runs.md)
 
 ## Bugs
 

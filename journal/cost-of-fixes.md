@@ -77,3 +77,20 @@ We compared 0.2.0 (f0d7619) with 361303e in the same way. Every status was right
 | A real program writes 200 MiB to the client's file | 882, 816, 734 | 1,142, 1,201, 1,090 | 1.4 |
 
 The client's pipe is no longer lent ([clients-264](bugs/clients-264.md)), so each line that a shell reads from it takes a round trip. A list that is given as a file is still lent.
+
+## With the fixes of protocol 6
+
+We compared 0.2.0 (f0d7619) with 9100a0c in the same way. Every status was right in every run. That build lacks [core-460](bugs/core-460.md) and [streams-590](bugs/streams-590.md), whose entries give their costs.
+
+| In ms | 0.2.0 | With the fixes | Ratio of the medians |
+|---|---|---|---|
+| The main job, Ctrl-C to prompt: median of 15 trials | 21.7, 23.4, 24.3 | 21.8, 24.4, 23.1 | 0.99 |
+| The main job, launch | 64, 69, 66 | 71, 77, 69 | 1.07 |
+| The main job, Ctrl-C in mid-launch: median of 5 trials | 37, 40, 35 | 36, 42, 35 | 0.96 |
+| 2,000 real programs on 200 nodes, Ctrl-C to prompt: median of 8 trials | 37.8, 43.5, 43.2 | 40.1, 38.9, 37.7 | 0.90 |
+| The same, launch | 233, 316, 267 | 271, 275, 250 | 1.01 |
+| `vp run seq 3000000 >file` | 128, 139, 130 | 1,757, 1,838, 1,649 | 14 |
+| 30,000 lines from `python3 -u` to the client's file | 474, 597, 524 | 14,594, 17,283, 15,581 | 30 |
+
+In the first five rows the two builds' ranges overlap. The last two are the cost of [clients-262](bugs/clients-262.md): each write of a real program to the client's file now waits for that file's answer.
+From a workstation each such write also takes a round trip of the network. Output to a pipe or a terminal is still written behind, and a detached job writes its file itself.

@@ -11,4 +11,4 @@ Native `agent` and `hosting` made no report, but one test of each failed, becaus
 A first campaign was ended by hand, since each move of a sanitized `witness` took many seconds. That program is now built without sanitizers.
 
 **What was not.** The unit programs `streams` and `room` were ended for lack of time, after 16 and 6 minutes of processor time and with no report. `membership` and the other files of e2e and native were not run.
-So `make test-sanitized` has still not been seen to pass in full.
+[A later run](../long-runs.md) had all of them, with no report and one failure. So `make test-sanitized` has still not been seen to pass in full.
