@@ -6,6 +6,7 @@ The builds 7e866212 and ccae3505 both said "protocol 5", but about 25 of their m
 
 **Cause.** Version 5 had not been released, so we recorded its layouts again and did not raise it. That went round the test which is there to prevent this.
 
-**Fix.** Both protocols are now at version 6, so such a node says "cannot join" and the farm carries on. Its layouts are those of 731a9548: the few commits before that one which also say 6 lack the messages of [core-460](core-460.md), and must not be mixed with it.
+**Fix.** Both protocols were raised to version 6, so such a node says "cannot join" and the farm carries on.
+We then made the same mistake with the messages of [core-460](core-460.md), as an independent reader pointed out, so the nodes' protocol is now at 7.
 
 **Test.** `tests/layout` fails whenever a layout changes under one version, and `tests/e2e/test_upgrade.py` shows the refusal. No test has the older build, so none fails without this change.

@@ -9,3 +9,5 @@ A pasted command was taken for a password, though `getpass` had discarded what w
 **Fix.** A flush of the input, Ctrl-Z and Ctrl-\\ discard them too.
 
 Test: `question-is-not-answered-by-the-rest-of-a-paste`. It costs nothing.
+
+An independent attack found that Ctrl-Z then discarded the paste under `stty noflsh` too. That is mended: `paste-outlasts-ctrl-z-under-noflsh`.

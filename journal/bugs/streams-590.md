@@ -15,3 +15,8 @@ Tests: `relative-chmod-keeps-the-rest-of-the-outputs-mode` and `outputs-mode-is-
 
 Cost: a trap for each `fstat` in those programs, and for each `stat` by name, which a cluster of several machines trapped already.
 For each one that is about the client's stdout the agent looks the file up, and so the program may wait for its file server. No message has changed.
+On one machine, `find /usr/include -size +1k >list` took 3.8 s and not 0.14, in one run each.
+
+**A regression, mended.** An independent attack found that a frame which only prints then hung while its own machine's mount of the log was stalled, since stdio calls `fstat` first.
+Such a call now waits for 2 s at most, and then shows the pipe's own permissions, from which a relative `fchmod` would still go wrong. To make no lookup for `fstat` at all was tried, and failed both tests above.
+The case is `frame-prints-though-its-machines-mount-of-the-log-has-stalled`.

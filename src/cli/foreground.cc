@@ -376,7 +376,9 @@ std::optional<Pgid> Foreground::offer_to_foreground(int signal) {
   const auto group = group_for_keys();
   if (group && signal == SIGWINCH) devices_.resize();
   if (group && signal != SIGWINCH) streams_.discard_input();
-  if (group && (signal == SIGTSTP || signal == SIGQUIT)) devices_.discard_lines_ahead();
+  termios modes{};
+  const bool keeps_typing = tcgetattr(STDIN_FILENO, &modes) == 0 && (modes.c_lflag & NOFLSH) != 0;
+  if (group && (signal == SIGTSTP || signal == SIGQUIT) && !keeps_typing) devices_.discard_lines_ahead();
   if (group && signal == SIGINT) devices_.cancel_line();
   return group;
 }

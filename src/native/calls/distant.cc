@@ -9,6 +9,7 @@
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
+#include <boost/asio/steady_timer.hpp>
 #include <cstring>
 
 #include "files/acting_as.h"
@@ -122,7 +123,8 @@ RealFd find_clients_file(const OutputFile& output, bool may_be_a_twin) {
 
 // The client's stdout looks like a pipe, since it cannot be sought. If the file's path leads to it here, the
 // pipe has the file's permissions, and a program that would read its own output is shown the file instead.
-Task identify_clients_output(Syscall& call, std::optional<OpenFileStatus>& found) {
+Task identify_clients_output(Syscall& call, bool is_by_path, std::optional<OpenFileStatus>& found) {
+  constexpr Duration patience_of_fstat = 2s;
   const OutputFile output = call.self.job().clients_output;
   const std::string program = procfs::read_link(call.tracee.tid(), "exe");
   const bool compares =
@@ -135,7 +137,10 @@ Task identify_clients_output(Syscall& call, std::optional<OpenFileStatus>& found
     return files::Stat{output.path, true}.perform();
   };
   const auto here = std::make_shared<FileStatus>();
+  boost::asio::steady_timer patience(services.agent.loop(), patience_of_fstat);
   const auto look = [&](const std::function<void()>& done) {
+    // Nearly every program calls fstat before it prints, and one that only prints needs no file server.
+    if (!is_by_path && !compares) patience.async_wait([done](boost::system::error_code) { done(); });
     services.agent.workers().run(std::hash<std::string>{}(output.path), find,
                                  [here, done](const OrErrno<FileStatus>& status) {
                                    *here = status.value_or(FileStatus{});
@@ -387,7 +392,7 @@ Task status(Syscall& call) {
   std::optional<OpenFileStatus> found;
   if (type == S_IFSOCK) found = {{.mode = S_IFSOCK | ACCESSPERMS}};
   if (type == S_IFREG) co_await describe(call, proxy->stream(), found);
-  if (is_clients_file(call, proxy)) co_await identify_clients_output(call, found);
+  if (is_clients_file(call, proxy)) co_await identify_clients_output(call, is_by_path, found);
   if (!found) co_return;
   if (type == S_IFREG) co_await identify(call, *found);
   co_await call.run();

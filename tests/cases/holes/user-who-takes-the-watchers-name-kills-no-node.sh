@@ -3,6 +3,7 @@
 machines 4
 build squat <<'END'
 #include <arpa/inet.h>
+#include <errno.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <sched.h>
@@ -40,7 +41,8 @@ int main(int, char** words) {
       int line = stuffed(!strcmp(words[2], "lingers"));
       struct { struct cmsghdr head; int fd; } rights = {{CMSG_LEN(sizeof line), SOL_SOCKET, SCM_RIGHTS}, line};
       struct msghdr message = {.msg_iov = &(struct iovec){"x", 1}, .msg_iovlen = 1, .msg_control = &rights, .msg_controllen = sizeof rights};
-      while (poll(&(struct pollfd){listener, POLLIN}, 1, -1), sendmsg(accept(listener, NULL, NULL), &message, MSG_NOSIGNAL) != 1) {}
+      while (poll(&(struct pollfd){listener, POLLIN}, 1, -1), sendmsg(accept(listener, NULL, NULL), &message, MSG_NOSIGNAL) != 1)
+        if (errno != EBADF) puts("sent too late"), fflush(stdout);
       close(line);
       puts("sent"), fflush(stdout);
     }
