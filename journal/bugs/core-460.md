@@ -23,3 +23,8 @@ If the gateway has any last words of the job, or a member may have some, output 
 
 **Cost.** For each view with a death, one message from each node to each coordinator, and two for each coordinator from each node that has a reconnected client.
 The nodes' protocol changes: `ToClient` has one more field, and `HasNoLastWords`, `AskIfNoLastWords` and `NobodyHasLastWords` are new. The clients' protocol does not.
+
+**Still open.** An independent attack showed that the report still takes 13 s if a line that was written after the latest verdict gets ahead of it: `report-of-a-death-does-not-wait-behind-that-of-a-later-one`.
+It also timed the plain form at 9.6 to 10.1 s, which is not always within the promise. So the two cases that meet that form stay on the list of expected failures, where they were, although they have passed since the fix. The unit test guards the fix.
+
+A user sees: if two nodes of a `vp run` fail one after the other while others go on failing, a report of a death can reach its terminal just after 10 s, or after 13 s if other processes of the job print at that moment.
