@@ -58,3 +58,22 @@ Each file in `journal/bugs` that was added or changed has a "Found by" line, and
 [ops-607](../bugs/ops-607.md) and the older [checks-3](../bugs/checks-3.md) have no test that fails without their fixes, and say so. Parts of the fixes of clients-603, core-301, files-502, ops-602, security-567 and security-620 have none either, as their files say.
 
 The files and commit messages since ccae3505 give no name of anybody who did the work, no number from an issue tracker, and no path of the machine on which it was done.
+
+## A second reading, up to 5414367e
+
+Somebody else, who also changed none of it, read what changed in `tests` after 876d1283, and ran the cases named here on a heavily loaded machine. Nothing in `sim` changed.
+
+**No check is looser than at ccae3505.** Three cases in `holes` and `layouts.txt` only follow the nodes' protocol to 7.
+[core-460](../bugs/core-460.md) is back on the list of open bugs, so its two old cases are again expected to fail, which is less strict than at 876d1283. Its new case failed as described, after 13.1 s.
+
+- **`user-who-takes-the-watchers-name-kills-no-node` does not always fail without its fix.** Of four runs on ccae3505, two passed, one failed, and one had not ended when it was stopped after 60 s. One run of its previous form was stopped likewise. The attack has to win a race.
+  Its set-up now accepts "sent too late" as well, so it demands only that the daemon called the name. That removes a way to fail by chance. It passed its one run with the fix.
+- **`tests/e2e/test_open_schedules.py` fails today for the right reason.** Two traces of its schedule were identical, and ended with the violation that it looks for.
+  But it could go wrong in two ways. A missing `vpsim` raises an error, which counts as the expected failure. And it ignores the exit status, so a crash or a reworded message would look like a fix, although that at least fails the suite.
+
+The cases for the two mends in 01c3a493 each failed on the build before it, and passed on the build with it, in one run each. An attack on the mends found the following, for which no case was kept.
+
+- **The limit of 2 s on `fstat` trades a wait for a wrong answer.** With the frame's mount of the log stalled for 4 s, `fstat` of its output showed mode 600 for a file of mode 644. The build before waited, and showed 644.
+  [streams-590](../bugs/streams-590.md) admits this, but at 5414367e neither the README's known issues nor `open.txt` has it.
+- Each program pays the 2 s anew while the mount is stalled. Five in a row and then a hundred at once took 13 s. No line was lost, and the job ended well once the mount was back.
+- **Ctrl-C still discards the rest of a paste under `stty noflsh`,** where bash runs it. It does so at ccae3505 too, so the mend did not cause it, and it is not listed. Ctrl-Z and Ctrl-\\ keep the paste.
