@@ -9,3 +9,5 @@ A user took the name of the watcher's socket while the machine's daemon was rest
 **Fix.** `connect_local` takes the owner that it expects, and closes a stranger's connection under `os::Impatience`, which ends such a wait.
 
 **Test.** `user-who-takes-the-watchers-name-kills-no-node`. The other two callers have no case of their own.
+
+The case is a race, and does not always fail without the fix. On the build before it, it failed in three runs of three, and then, on a very busy machine, passed in two of four.

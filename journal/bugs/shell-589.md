@@ -11,3 +11,7 @@ A pasted command was taken for a password, though `getpass` had discarded what w
 Test: `question-is-not-answered-by-the-rest-of-a-paste`. It costs nothing.
 
 An independent attack found that Ctrl-Z then discarded the paste under `stty noflsh` too. That is mended: `paste-outlasts-ctrl-z-under-noflsh`.
+
+**Still open.** Ctrl-C discards it under `noflsh`, as it did before this fix. No fix was built. The case is `paste-outlasts-ctrl-c-under-noflsh`.
+
+A user sees: after `stty noflsh`, Ctrl-C in `vp shell` still discards the rest of a paste.

@@ -20,3 +20,7 @@ On one machine, `find /usr/include -size +1k >list` took 3.8 s and not 0.14, in 
 **A regression, mended.** An independent attack found that a frame which only prints then hung while its own machine's mount of the log was stalled, since stdio calls `fstat` first.
 Such a call now waits for 2 s at most, and then shows the pipe's own permissions, from which a relative `fchmod` would still go wrong. To make no lookup for `fstat` at all was tried, and failed both tests above.
 The case is `frame-prints-though-its-machines-mount-of-the-log-has-stalled`.
+
+**Still open.** Those are the two answers that a node has while the mount stalls: to wait, or to give the pipe's permissions. The client would have to be asked, which was not built. The case is `frame-sees-its-logs-mode-though-its-mount-is-slow`.
+
+A user sees: while a frame's own mount of the client's output file stalls, `fstat` of its stdout takes 2 s and gives the permissions 600, from which a relative `fchmod` would start.

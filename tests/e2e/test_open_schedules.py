@@ -7,7 +7,12 @@ from harness import VSH
 
 
 class OpenSchedules(unittest.TestCase):
+    def setUp(self):
+        """What goes wrong here is no expected failure."""
+        command = [Path(VSH).with_name("vpsim"), "trace", "2000000000015981"]
+        self.verdict = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).stdout.splitlines()[-1]
+        self.assertRegex(self.verdict, "every promise held|its child was given to a subreaper")
+
     @unittest.expectedFailure  # core-609
     def test_a_lost_orphan_goes_to_one_subreaper(self):
-        run = subprocess.run([Path(VSH).with_name("vpsim"), "trace", "2000000000015981"], capture_output=True, text=True)
-        self.assertNotIn("its child was given to a subreaper", run.stdout + run.stderr)
+        self.assertEqual(self.verdict, "every promise held")
