@@ -375,3 +375,23 @@ A new plot drains the coordinators under jobs that count needs, and then kills t
 
 **After the first fixes.** Seed 910119 ran on 66d83877 (machines, 7x2, only `tally` and `relay`, under the new plot and the killing of all coordinators), with 20 faults and 46 jobs. One case shared its cores.
 P6 held. **P133 broke** in three jobs, each of which lost its origin and all the coordinators before etcd could store its counts, which is what is left of room-408. No job's counts fell short for the new plot alone.
+
+## On 731a9548
+
+These were run by a ninth person who wrote none of the fixes, one at a time, on four cores of a machine whose load average rose to over 100. The check was not changed, and both had `--workers 400`.
+A third run, on machines with seed 920103, was not begun for want of time. Commit 01c3a493 changed `src/` later, and these runs do not cover it.
+
+| Seed | Options | Faults | Jobs | Result |
+|---|---|---|---|---|
+| 920101 | Machines, 7x2, `--seconds 60` | 77 | 3,567 | **P18** (membership-7), **P41** (membership-3), **P79** (the Ctrl-C below), **P106** (streams-110 twice, streams-73, promises-1 and the lock below) **and P141** (programs-17, twice) **broke.** It is **also void,** since `few_are_removed_for_their_data_path`, `watchers_miss_no_death_unawares` and `jobs_end_through_a_stall` saw nothing. Eight of its faults were starvation |
+| 920102 | One machine, 18 nodes, `--seconds 45` | 46 | 2,418 | It is valid, and nothing broke |
+
+Neither run lost confirmed data. P6 and P133 held in both, though each run killed all the coordinators at once. Breaches were matched to known bugs by their symptoms and their faults.
+Seed 920101 was judged a second time, to print all of its breaches, on the cores of seed 920102 while that ran.
+
+**Two breaches of seed 920101 match no known bug, and are not settled.**
+- *The lock.* In `habits-2266` a program got `EIO` on a log that it appended to under `flock`. It had been moved away from its first node, and that node was killed just as it was due to take the lock again. `vp run` said that a lock or bytes were lost, and gave 1.
+  If it held the lock then, P107 asks for just that, and the judge of P106 is too strict. The record does not say whether it did.
+  Three variants were staged once each on 731a9548. A program that held the lock got the same error and notice, while one that was idle, and one that was waiting for the lock, went on unharmed.
+- *The Ctrl-C.* `stubborn-8545` ended 5.1 s after a Ctrl-C, with a grace of 2 s and no fault, where the judge allows 5 s. A `vp ps` took 2.7 s at that time, so we suspect a want of processors, as in seed 810102.
+  The machines' wall clocks were also made to jump 2.8 s after the Ctrl-C, when the grace should already have ended. It was not staged.
