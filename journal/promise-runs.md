@@ -396,4 +396,4 @@ Seed 920101 was judged a second time, to print all of its breaches, on the cores
 - *The Ctrl-C.* `stubborn-8545` ended 5.1 s after a Ctrl-C, with a grace of 2 s and no fault, where the judge allows 5 s. A `vp ps` took 2.7 s at that time, so we suspect a want of processors, as in seed 810102.
   The machines' wall clocks were also made to jump 2.8 s after the Ctrl-C, when the grace should already have ended. It was not staged.
 
-One more run, of seed 920104 on one machine, was begun on 01c3a493, the last commit that changes `src/`, by an author of the fixes. It is **void:** we ended it after 330 s, before it had given a verdict, so as to free the machine.
+One more run, of seed 920104 on one machine, was begun on 01c3a493, by an author of the fixes. It is **void:** we ended it after 330 s, before it had given a verdict, so as to free the machine.

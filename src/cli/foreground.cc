@@ -376,9 +376,11 @@ std::optional<Pgid> Foreground::offer_to_foreground(int signal) {
   const auto group = group_for_keys();
   if (group && signal == SIGWINCH) devices_.resize();
   if (group && signal != SIGWINCH) streams_.discard_input();
-  termios modes{};
-  const bool keeps_typing = tcgetattr(STDIN_FILENO, &modes) == 0 && (modes.c_lflag & NOFLSH) != 0;
-  if (group && (signal == SIGTSTP || signal == SIGQUIT) && !keeps_typing) devices_.discard_lines_ahead();
+  // A file would be asked too, and its server may have stalled.
+  if (group && (signal == SIGTSTP || signal == SIGQUIT) && devices_.is_terminal(Channel::input)) {
+    termios modes{};
+    if (tcgetattr(STDIN_FILENO, &modes) != 0 || (modes.c_lflag & NOFLSH) == 0) devices_.discard_lines_ahead();
+  }
   if (group && signal == SIGINT) devices_.cancel_line();
   return group;
 }
