@@ -1,4 +1,4 @@
-"""Reads open.txt, the list of open bugs. As a program, it holds the README's known issues to that list."""
+"""Reads open.txt, the list of open bugs. As a program, it holds docs/known-issues.md and the README's count to that list."""
 import re
 import sys
 from pathlib import Path
@@ -22,10 +22,10 @@ def exists(test):
 
 def complaints():
     bugs, readme = read(), (TOP / "README.md").read_text()
-    section = readme.partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    section = (TOP / "docs/known-issues.md").read_text()
     described = re.findall(r"^- .*\(([a-z]+-\d+)\)$", section, re.M)
     if described != list(bugs):
-        yield f"The README's known issues are {described}, but the open bugs are {list(bugs)}."
+        yield f"The known issues are {described}, but the open bugs are {list(bugs)}."
     if f"{len(bugs)} known bugs" not in readme.partition("\n## ")[0]:
         yield f"The top of the README does not say that there are {len(bugs)} known bugs."
     for bug, tests in bugs.items():
