@@ -1,8 +1,6 @@
 # The farm gives each job a TMPDIR. A real program opens a log on the file server where its job began, and another opens it on a
 # second machine. Then they append in turn. Both lines are there. Control: the farm gives jobs no TMPDIR.
-mkdir -m 1777 scratch
-control || vp() { if [ "${2:-}" = plan ]; then command vp "$@" --scratch /mnt/scratch; else command vp "$@"; fi; }
-machines 2
+scratch=$(either /mnt/scratch '') machines 2
 file_server 1 2
 mkdir steps
 cat >frame <<'END'

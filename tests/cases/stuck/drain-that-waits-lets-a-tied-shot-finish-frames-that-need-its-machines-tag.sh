@@ -3,7 +3,7 @@ vp() {
 	command vp "$@" || return
 	[ "${2:-}" != plan ] || sed -i '1i tags = ["gpu"]' /run/farm/198.18.0.4/private/node-*.toml
 }
-machines 4
+scratch='' machines 4
 cat >shot <<'END'
 d=$(mktemp -d)
 for frame in 1 2 3; do need -t gpu -r nuke=1 sh -c ": >begun; until [ -e go ]; do sleep 0.1; done; echo >$d/$frame" & done

@@ -1,6 +1,6 @@
 # A shot keeps its files in /tmp, so it is tied to its machine, and has frames in the queue. `vp drain --wait` waits for it to end,
 # so those frames must run. Control: no drain.
-machines 4
+scratch='' machines 4
 cat >shot <<'END'
 d=$(mktemp -d)
 for frame in 1 2 3; do need -r nuke=1 sh -c ": >begun; until [ -e go ]; do sleep 0.1; done; echo >$d/$frame" & done
