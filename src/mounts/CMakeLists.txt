@@ -1,0 +1,1 @@
+vproc_library(mounts USES vproc_base)

@@ -1,0 +1,31 @@
+// A mount, as /proc/PID/mountinfo lists it.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace vproc::mounts {
+
+struct Mount {
+  std::uint64_t id = 0, device = 0;
+  std::string root;  // The folder of its file system that it shows.
+  std::string path;
+  std::string type, source;
+  std::vector<std::string> options;  // Of its file system, such as "vers=4.2".
+
+  bool has_option(std::string_view option) const;
+  // Whether other machines may have the very same files. Any type that we do not know is taken to be so.
+  bool is_served() const;
+  // Whether a folder's offset means the same entry to a new opening, though entries have come and gone.
+  bool keeps_offsets_in_folders() const;
+};
+
+// A mount comes after those that it covers. Empty if the text is damaged.
+std::vector<Mount> parse_mountinfo(std::string_view text);
+
+// Both are absolute, and have no ".", ".." or final slash.
+bool is_at_or_below(std::string_view path, std::string_view folder);
+
+}  // namespace vproc::mounts

@@ -1,0 +1,1 @@
+vproc_test(mounts USES vproc_mounts)
