@@ -26,6 +26,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [A daemon that dies on a living machine, and the length of the lease](obituaries.md)
 - [An etcd member cannot know that its disk is old](old-disks.md)
 - [When to tell a client that its job has ended](job-status.md)
+- [A stored format that can grow, and an upgrade with no option](stored-format.md), and [the tests that changed](retired/ledger.md)
 - [A grace that stops for a silent node](grace.md)
 - [The client: a short path, and a node that may vanish](client.md)
 

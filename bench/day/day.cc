@@ -57,7 +57,7 @@ class Day {
     licences_free_ = static_cast<int>(options_.licences * options_.nodes);
     if (licences_free_ != 0) farm_.set_count("lic", licences_free_);
     if (!options_.moves)
-      farm_.set(std::string(balance::Settings::key), encode(balance::Settings{.enabled = false}));
+      farm_.set(std::string(balance::Settings::key), balance::Settings{.enabled = false}.as_stored());
     for (int shot = 0; shot < 2 * artists; ++shot) submit(shot % artists);
     run_for(warm_up);
     is_measuring_ = true;

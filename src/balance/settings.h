@@ -11,6 +11,7 @@ namespace vproc::balance {
 struct Settings {
   static constexpr const char* key = "balance";
   static Settings in(const View& view);
+  std::string as_stored() const;
 
   bool enabled = true;
   std::uint32_t moves_per_minute = 6000;  // The most that the balancer makes, in the whole cluster.

@@ -74,7 +74,7 @@ void FarmService::adjust(const Caller& caller, AdjustBalance request, const Clie
   const bool may_set = caller.may_control(owner_);
   if (wanted != present && !may_set) return call.fail(Error::not_permitted, administrators_only);
   const bool sets = may_set && (request.enabled || request.moves_per_minute);
-  const bool is_set = !sets || set(balance::Settings::key, encode(wanted));
+  const bool is_set = !sets || set(balance::Settings::key, wanted.as_stored());
   call.reply({present, is_set && wanted == present && node_.barrier().is_settled()});
 }
 

@@ -203,7 +203,7 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
 }
 
 // Starts the first process, held back, and gives the record that must be opened in this turn.
-tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar,
+tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_afar,
                                                     const std::string& earlier_output) {
   const Caller& caller = plan.caller;
   StartJob& request = plan.request;
@@ -218,10 +218,8 @@ tl::expected<JobRecord, Failure> JobService::create(Plan plan, bool is_from_afar
                 .name = request.label,
                 .retries = request.retries};
   if (request.detached && request.retries > 0) {
-    std::optional<std::string> script = std::exchange(request.launch.script, std::nullopt);
-    job.plan = encode(
-        Plan{caller, request, plan.home.empty() ? node_.roster().machine() : plan.home, plan.usual_needs});
-    request.launch.script = std::move(script);
+    job.plan = encode_stored_plan(
+        {caller, request, plan.home.empty() ? node_.roster().machine() : plan.home, plan.usual_needs});
     if (job.plan.size() > JobRecord::max_plan)
       return failure(Error::refused,
                      "the script and environment are too long to keep for --retry: put the script in a file");
@@ -301,8 +299,8 @@ JobRecord JobService::open(const JobRecord& job, std::optional<Attacher> client,
 }
 
 tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ended) {
-  std::optional<Plan> plan = decode<Plan>(ended.plan);
-  if (!plan) return tl::unexpected(Reruns::Refusal{Error::refused, "another version of vproc started it"});
+  std::optional<JobPlan> plan = decode_stored_plan(ended.plan);
+  if (!plan) return tl::unexpected(Reruns::Refusal{Error::refused, "its stored request is damaged"});
   StartJob& request = plan->request;
   request.retries = ended.retries - 1;
   ++request.attempt;

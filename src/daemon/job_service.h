@@ -2,6 +2,7 @@
 #pragma once
 
 #include "daemon/attached_clients.h"
+#include "daemon/job_plan.h"
 #include "daemon/job_start.h"
 #include "daemon/listing_queue.h"
 #include "jobs/progress_collector.h"
@@ -33,13 +34,6 @@ class JobService {
   void start_agents_early(std::function<void(const Job&)> start) { start_agent_ = std::move(start); }
 
  private:
-  // All that is needed to run a job, or to run it again from another node.
-  struct Plan {
-    Caller caller;
-    client::StartJob request;
-    std::string home;  // The machine on which it was started. Empty for a first attempt.
-    ProgramNeeds usual_needs;
-  };
   using Starter = std::pair<Uid, client::ClientToken>;
 
   std::optional<std::string> reason_to_start_elsewhere();
@@ -48,7 +42,7 @@ class JobService {
     return starts_expected_ != 0 && node_.timers().now() < starts_expected_until_;
   }
   void start(Session& session, client::StartJob request, const ClientCall<client::StartJob>& call);
-  tl::expected<JobRecord, client::Failure> create(Plan plan, bool is_from_afar,
+  tl::expected<JobRecord, client::Failure> create(JobPlan plan, bool is_from_afar,
                                                   const std::string& earlier_output = {});
   JobRecord open(const JobRecord& job, std::optional<Attacher> client, std::function<void()> prepared);
   tl::expected<JobId, Reruns::Refusal> run_again(const JobRecord& ended);

@@ -1,5 +1,6 @@
 #include "daemon/services.h"
 
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <boost/asio/ip/host_name.hpp>
@@ -32,6 +33,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
                    [] {
                      return std::chrono::floor<WallTime>(std::chrono::system_clock::now().time_since_epoch());
                    },
+               .log = [](std::string_view line) { spdlog::error("{}", line); },
                .silent_window = config.client_timeout,
                .has_client = net::is_flag_raised}),
       scratch_(node_.roster(), node_.timers(), node_.barrier(), node_.kernel(), ledger_, files_,

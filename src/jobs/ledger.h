@@ -30,7 +30,8 @@ enum class Excess : std::uint8_t { none, kept, written };
 
 struct LedgerOptions {
   std::function<WallTime()> wall_clock;  // Required.
-  Duration retention = 24h;              // Of finished jobs.
+  std::function<void(std::string_view line)> log = [](std::string_view) {};
+  Duration retention = 24h;  // Of finished jobs.
   // Of those that have been kept for `least_age`, no more than so many stay. A job that was left detached has
   // told its status to nobody, so more of those do.
   Duration least_age = 10min;

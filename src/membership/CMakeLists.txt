@@ -1,1 +1,1 @@
-vproc_library(membership USES vproc_link)
+vproc_library(membership USES vproc_link vproc_stored)

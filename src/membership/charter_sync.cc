@@ -58,26 +58,27 @@ void CharterSync::miss_store() { context_.lacks_store |= context_.charter.is_coo
 
 // A coordinator takes its place back through the store alone. Without this check, one that cannot understand
 // the others would be counted in their majority.
-bool CharterSync::may_use(std::string_view record) {
-  const auto theirs = Reader(record).take<std::uint32_t>();
+bool CharterSync::may_use(const Charter& charter) {
   const MembershipOptions& options = context_.options;
-  if (theirs == options.protocol || options.replace_coordinators) return true;
-  if (std::exchange(refused_protocol_, theirs) != theirs) {
+  if (charter.number == 0 || charter.protocol == options.protocol || options.replace_coordinators)
+    return true;
+  const bool is_earlier = charter.protocol < options.protocol;
+  if (is_earlier && earlier_farm_.has_stopped(charter)) return true;
+  if (std::exchange(refused_protocol_, charter.protocol) != charter.protocol) {
     context_.log(
         "cannot join: the cluster speaks protocol {}, and this build speaks {}. Install the cluster's build "
-        "here; or stop every node, upgrade them all, and start one with --replace-coordinators",
-        theirs, options.protocol);
+        "here; or stop every node, install this build everywhere, and start {}",
+        charter.protocol, options.protocol,
+        is_earlier ? "them. They join within seconds" : "one with --replace-coordinators");
   }
   return false;
 }
 
 void CharterSync::take_record(const Store::Entries& entries) {
   const auto found = entries.find(record_key);
-  if (found != entries.end() && !may_use(found->second)) return;
   std::optional<Charter> stored = found == entries.end() ? Charter{} : decode_stored_charter(found->second);
-  if (!stored || !stored->is_well_formed()) {
-    return context_.log("the store's {} is damaged, or was written by another version", record_key);
-  }
+  if (!stored || !stored->is_well_formed()) return context_.log("the store's {} is damaged", record_key);
+  if (!may_use(*stored)) return;
   if (context_.charter.number != 0 && stored->cluster != context_.charter.cluster) {
     return context_.log("the store has lost this cluster's record: stop every daemon, then start them");
   }
@@ -93,7 +94,7 @@ void CharterSync::disown(ViewNumber stored) {
   fresh.cluster = context_.random();
   fresh.number += leap;
   Store::Transaction swap{.expected = {view_fence(stored)},
-                          .writes = {view_fence(fresh.number), {record_key, encode(fresh)}}};
+                          .writes = {view_fence(fresh.number), {record_key, encode_stored_charter(fresh)}}};
   context_.store.commit(std::move(swap), lifetime_.guard([this, stored](Result<bool> made) {
     if (made && *made)
       context_.log("the store has gone back from view {} to {}", context_.charter.number, stored);
@@ -106,7 +107,7 @@ void CharterSync::commit(Charter next) {
   committing_ = true;
   next.protocol = context_.options.protocol;
   Store::Transaction swap{.expected = {view_fence(context_.charter.number)},
-                          .writes = {view_fence(next.number), {record_key, encode(next)}}};
+                          .writes = {view_fence(next.number), {record_key, encode_stored_charter(next)}}};
   context_.store.commit(std::move(swap), lifetime_.guard([this, next = std::move(next)](Result<bool> made) {
     committing_ = false;
     if (next.number <= context_.charter.number) return;

@@ -3,6 +3,7 @@
 
 #include "base/lifetime.h"
 #include "membership/context.h"
+#include "membership/earlier_farm.h"
 
 namespace vproc::membership {
 
@@ -33,7 +34,7 @@ class CharterSync {
   void read_record();
   void end_reading(bool is_answered);
   void miss_store();
-  bool may_use(std::string_view record);
+  bool may_use(const Charter& charter);
   void take_record(const Store::Entries& entries);
   void disown(ViewNumber stored);
   void announce();
@@ -46,6 +47,7 @@ class CharterSync {
   bool reading_ = false;
   bool committing_ = false;
   std::optional<std::uint32_t> refused_protocol_;  // Logged once.
+  EarlierFarm earlier_farm_{context_};
   Assembly assembly_;
   ViewNumber fetched_from_ = 0;  // Our view when we last fetched,
   Instant fetch_again_{};        // and when to give up on that.

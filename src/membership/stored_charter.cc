@@ -1,67 +1,61 @@
 #include "membership/stored_charter.h"
 
-#include "base/wire.h"
+#include "stored/earlier_layouts.h"
+#include "stored/format.h"
+
+namespace vproc::stored {
+
+using namespace membership;
+
+template <>
+constexpr auto fields<Capacity> = std::tuple{
+    Field{1, &Capacity::cores},
+    Field{2, &Capacity::memory},
+    Field{3, &Capacity::tags},
+    Field{4, &Capacity::copies_ahead},
+};
+template <>
+constexpr auto fields<Member> = std::tuple{
+    Field{1, &Member::node},       Field{2, &Member::since},   Field{3, &Member::draining},
+    Field{4, &Member::takes_work}, Field{5, &Member::machine}, Field{6, &Member::address},
+    Field{7, &Member::capacity},
+};
+template <>
+constexpr auto fields<Enrolment> = std::tuple{
+    Field{1, &Enrolment::member},          Field{2, &Enrolment::nonce},        Field{3, &Enrolment::lease},
+    Field{4, &Enrolment::is_beside_store}, Field{5, &Enrolment::alive},        Field{6, &Enrolment::fate},
+    Field{7, &Enrolment::cut_off},         Field{8, &Enrolment::held_nothing}, Field{9, &Enrolment::changed},
+};
+template <>
+constexpr auto fields<FormerTerm> = std::tuple{
+    Field{1, &FormerTerm::ended_by},
+    Field{2, &FormerTerm::coordinators},
+    Field{3, &FormerTerm::lease},
+};
+template <>
+constexpr auto fields<Setting> = std::tuple{Field{1, &Setting::value}, Field{2, &Setting::changed}};
+template <>
+constexpr auto fields<Charter> = std::tuple{
+    Field{1, &Charter::cluster},      Field{2, &Charter::number},           Field{3, &Charter::term},
+    Field{4, &Charter::coordinators}, Field{5, &Charter::former},           Field{6, &Charter::lease},
+    Field{7, &Charter::sound},        Field{8, &Charter::nearest_to_store}, Field{9, &Charter::settings},
+    Field{10, &Charter::nodes},       NotStored{11, &Charter::protocol},
+};
+
+}  // namespace vproc::stored
 
 namespace vproc::membership {
-namespace {
 
-constexpr std::uint32_t previous_protocol = 4;
-
-struct PreviousEnrolment {
-  Member member;
-  std::uint64_t nonce = 0;
-  Duration lease{};
-  bool is_beside_store = false;
-  bool alive = false;
-  Enrolment::Fate fate = Enrolment::Fate::silent;
-  bool cut_off = false;
-  ViewNumber changed = 0;
-};
-
-struct PreviousCharter {
-  std::uint32_t protocol = 0;
-  std::uint64_t cluster = 0;
-  ViewNumber number = 0;
-  ViewNumber term = 0;
-  std::vector<NodeId> coordinators;
-  std::vector<std::vector<NodeId>> former;
-  Duration lease{};
-  Duration former_lease{};
-  NodeId nearest_to_store = no_node;
-  std::map<std::string, std::string> settings;
-  boost::container::flat_map<NodeId, PreviousEnrolment> nodes;
-};
-
-// The former terms are dropped: every daemon of that release has been stopped.
-Charter converted(PreviousCharter old) {
-  Charter charter{.protocol = old.protocol,
-                  .cluster = old.cluster,
-                  .number = old.number,
-                  .term = old.term,
-                  .coordinators = std::move(old.coordinators),
-                  .lease = old.lease,
-                  .nearest_to_store = old.nearest_to_store};
-  for (const auto& [key, value] : old.settings) charter.settings[key] = {value, old.number};
-  for (const auto& [node, was] : old.nodes) {
-    charter.nodes[node] = {.member = was.member,
-                           .nonce = was.nonce,
-                           .lease = was.lease,
-                           .is_beside_store = was.is_beside_store,
-                           .alive = was.alive,
-                           .fate = was.fate,
-                           .cut_off = was.cut_off,
-                           .changed = was.changed};
-  }
-  return charter;
+std::string encode_stored_charter(const Charter& charter) {
+  return encode(charter.protocol) + stored::write(charter);
 }
 
-}  // namespace
-
 std::optional<Charter> decode_stored_charter(std::string_view record) {
-  if (Reader(record).take<std::uint32_t>() != previous_protocol) return decode<Charter>(record);
-  std::optional<PreviousCharter> old = decode<PreviousCharter>(record);
-  if (!old) return std::nullopt;
-  return converted(std::move(*old));
+  Reader in(record);
+  const auto protocol = in.take<std::uint32_t>();
+  std::optional<Charter> charter = stored::read<Charter>(stored::upgrade_charter(protocol, in.rest()));
+  if (charter) charter->protocol = protocol;
+  return charter;
 }
 
 }  // namespace vproc::membership

@@ -1,11 +1,11 @@
-// Reads the charter as the store has it. A farm that is upgraded as a whole keeps its store, and with it its
-// counts and revocations, so the layout of the previous release is read too.
+// The charter as the store has it. In every build it begins with the number of its writer's protocol.
 #pragma once
 
 #include "membership/charter.h"
 
 namespace vproc::membership {
 
+std::string encode_stored_charter(const Charter& charter);
 std::optional<Charter> decode_stored_charter(std::string_view record);
 
 }  // namespace vproc::membership

@@ -8,7 +8,7 @@
 namespace vproc::net {
 
 extern const std::string_view release;  // Such as "1.2.3".
-// Rises whenever a message between nodes, a record in the store or a greeting changes.
+// Rises whenever a message between nodes or a greeting changes.
 extern const std::uint32_t wire_version;
 
 }  // namespace vproc::net

@@ -64,8 +64,7 @@ class Upgrade(InstalledFarm):
         for machine in self.first_three:
             machine.stop_service("vpd", signal.SIGKILL)
             machine.install(f"{VPD}-incompatible")
-        self.first.start_service("vpd", "--replace-coordinators")
-        for machine in self.first_three[1:]:
+        for machine in self.first_three:
             machine.start_service("vpd")
         eventually(lambda: all("joined" in machine.log().partition("vpd next")[2] for machine in self.first_three), "all to join")
         self.assertEqual(self.first.vp("wait", job).returncode, 7)

@@ -37,24 +37,17 @@ TEST(StoredRecord, ThatOfProtocolFiveIsRead) {
   EXPECT_EQ(killed.status, Status::killed(SIGTERM));
 }
 
+// Some of these fit protocol 7's layout too, in which the count of frames becomes the length of a text.
 TEST(StoredRecord, ThatCanBeReadInBothLayoutsIsReadInItsOwn) {
-  JobRecord record;
+  using namespace std::string_literals;
+  JobRecord record{.grace = {}, .status = Status::exited(0), .ended = std::chrono::years(57)};
   record.client.machine = "desk";
-  record.status = Status::exited(0);
-  record.ended = std::chrono::years(57);
-  int ambiguous = 0;
   for (std::uint64_t frames = 0; frames < 30; ++frames) {
-    Progress progress;
-    progress.total.begun = frames;
-    record.progress = progress;
-    std::string previous = encode(record);
-    EXPECT_EQ(decode_stored_record(previous), record);
-    previous.erase(previous.find("desk") + 4, 1);
-    ambiguous += decode<JobRecord>(previous).has_value();
-    previous.pop_back();  // It has no `output_host` either.
+    record.progress.ensure().total.begun = frames;
+    const std::string previous = std::string(12, '\0') + "\4desk\1\0\0"s + encode(record.ended) +
+                                 "\0\0\0\0\0\1"s + encode(frames) + std::string(8, '\0');
     EXPECT_EQ(decode_stored_record(previous), record);
   }
-  EXPECT_GT(ambiguous, 0);
 }
 
 }  // namespace

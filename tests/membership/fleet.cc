@@ -13,6 +13,7 @@ std::string address_of(NodeId node) { return fmt::format("192.168.100.100:{}", 2
 struct Fleet::Daemon {
   NodeId node{};
   std::uint64_t boot = 0;
+  std::uint32_t protocol = 0;
   int rate_percent = 100;
   bool paused = false;
   std::vector<std::function<void()>> inputs;
@@ -51,6 +52,7 @@ bool Fleet::run_until(const std::function<bool()>& done, Duration limit) {
 void Fleet::start(NodeId node, bool replace_coordinators) {
   Daemon& daemon = *(daemons_[node] = std::make_unique<Daemon>());
   daemon.node = node;
+  daemon.protocol = protocol_;
   daemon.boot = random_.next();
   daemon.rate_percent += random_.one_of({-1, 0, 1}) * options_.drift_percent;
   daemon.timers.set_now(clock(daemon));
@@ -64,18 +66,21 @@ void Fleet::start(NodeId node, bool replace_coordinators) {
       .replace_coordinators = replace_coordinators,
       .lease = options_.lease,
       .takes_work = node != options_.no_work,
-      .is_beside_store = options_.is_beside_store && number_of(node) <= options_.per_machine};
+      .is_beside_store = options_.is_beside_store && number_of(node) <= options_.per_machine,
+      .protocol = protocol_};
   daemon.membership = std::make_unique<Membership>(options, daemon.timers, *daemon.store, hooks_for(daemon));
   turn(daemon);
 }
 
 MembershipHooks Fleet::hooks_for(Daemon& daemon) {
   MembershipHooks hooks;
-  hooks.send = [this, from = daemon.node](NodeId to, const std::string&, std::string_view datagram) {
+  hooks.send = [this, from = daemon.node, protocol = daemon.protocol](NodeId to, const std::string&,
+                                                                      std::string_view datagram) {
     EXPECT_LE(datagram.size(), Membership::max_datagram);
     ++datagrams_;
     if (tap_ && !tap_(from, to, datagram)) return;
-    network_.carry(from, to, [this, to, bytes = std::string(datagram)] {
+    network_.carry(from, to, [this, to, protocol, bytes = std::string(datagram)] {
+      if (daemons_.contains(to) && daemons_.at(to)->protocol != protocol) return;
       on(to, [bytes](Membership& membership) { membership.receive(bytes); });
     });
   };

@@ -37,6 +37,7 @@ class Fleet {
 
   // For daemons that start from now on.
   void set_lease(Duration lease) { options_.lease = lease; }
+  void set_protocol(std::uint32_t protocol) { protocol_ = protocol; }
   void start(NodeId node, bool replace_coordinators = false);  // Crashes it first if need be.
   void crash(NodeId node);
   void crash_announced(NodeId node);  // Its machine sends its obituary.
@@ -85,6 +86,7 @@ class Fleet {
   std::map<NodeId, Duration> without_data_;  // Since when.
   NodeSet idle_;
   Tap tap_;
+  std::uint32_t protocol_ = 0;
   int expulsions_ = 0;
   std::size_t datagrams_ = 0;
 };

@@ -7,12 +7,10 @@
 namespace vproc::ledger {
 namespace {
 
-constexpr const char* folder = "jobs/";
+constexpr const char* unreadable_folder = "unreadable/";
 constexpr const char* last_write_key = "jobs/last-write";
 constexpr Duration retry_delay = 200ms;
 constexpr std::size_t enough_bytes = 512 << 10;  // For one write. etcd takes 1.5 MiB.
-
-std::string key_of(JobId job) { return fmt::format("{}{}.{}", folder, job.number, job.birth); }
 
 }  // namespace
 
@@ -62,7 +60,7 @@ void Archive::begin_loading() {
 
 void Archive::load(std::optional<Store::Bookmark> from) {
   if (!from) begin_loading();
-  context_.store.read_page({folder, context_.options.page_size, std::move(from)},
+  context_.store.read_page({std::string(records_folder), context_.options.page_size, std::move(from)},
                            lifetime_.guard([this](const Result<Store::Page>& page) {
                              if (!page) return retry(retry_delay);
                              take(page->entries);
@@ -74,12 +72,24 @@ void Archive::load(std::optional<Store::Bookmark> from) {
                            }));
 }
 
+std::optional<JobRecord> Archive::read(const std::string& key, const std::string& value) {
+  std::optional<JobRecord> record = decode_stored_record(value);
+  const std::optional<JobId> job = job_with_key(key);
+  if (record && record->id == job) return record;
+  context_.options.log(fmt::format("the store's {} is damaged", key));
+  if (!job) return std::nullopt;
+  unreadable_[*job] = value;
+  if (record_table_.find(*job) == nullptr) record_table_.merge(in_place_of_unreadable(*job));
+  note_change(*job);
+  return std::nullopt;
+}
+
 void Archive::take(const Store::Entries& entries) {
   Stored news{context_.view(), {}};
   for (const auto& [key, value] : entries) {
     if (key == last_write_key) {
       last_write_ = value;
-    } else if (const auto record = decode_stored_record(value)) {
+    } else if (const auto record = read(key, value)) {
       if (note_stored(*record) && loaded_) news.records.push_back(*record);  // A write that seemed to fail.
       if (record_table_.entries().at(record->id).stored == *record) unseen_.erase(record->id);
     }
@@ -106,11 +116,15 @@ void Archive::write() {
                                  .writes = {{last_write_key, number}}};
   Stored stored{context_.view(), {}};
   std::size_t bytes = 0;
-  while (!changed_.empty() && transaction.writes.size() < Store::max_writes && bytes < enough_bytes) {
+  while (!changed_.empty() && transaction.writes.size() + 2 <= Store::max_writes && bytes < enough_bytes) {
     const JobId job = changed_.extract(changed_.begin()).value();
+    if (auto damaged = unreadable_.extract(job)) {
+      bytes += damaged.mapped().size();
+      transaction.writes.push_back({unreadable_folder + key_of(job), std::move(damaged.mapped())});
+    }
     Store::Entry& write = transaction.writes.emplace_back(Store::Entry{key_of(job), std::nullopt});
     if (const auto found = record_table_.entries().find(job); found != record_table_.entries().end()) {
-      write.value = encode(stored.records.emplace_back(found->second.record()));
+      write.value = encode_stored_record(stored.records.emplace_back(found->second.record()));
       bytes += write.value->size();
     }
   }

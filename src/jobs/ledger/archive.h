@@ -26,6 +26,7 @@ class Archive {
  private:
   void begin_loading();
   void load(std::optional<Store::Bookmark> from = std::nullopt);
+  std::optional<JobRecord> read(const std::string& key, const std::string& value);
   void take(const Store::Entries& entries);
   void finish_loading();
   void write();
@@ -40,7 +41,8 @@ class Archive {
   bool busy_ = true;
   std::optional<std::string> last_write_;  // Its number, as the store has it.
   std::set<JobId> changed_;
-  std::set<JobId> unseen_;  // Known before this load began, and not yet found in it whole.
+  std::set<JobId> unseen_;                   // Known before this load began, and not yet found in it whole.
+  std::map<JobId, std::string> unreadable_;  // The write that replaces such a record sets its bytes aside.
   Timer write_timer_;
   Timer retry_timer_;
   Lifetime lifetime_;

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include "membership/view_fence.h"
+#include "stored/earlier_layouts.h"
+#include "stored/format.h"
 
 namespace vproc::ledger {
 namespace {
@@ -55,7 +57,11 @@ void OrphanArchive::read() {
     if (!entries) return timer_.set(write_delay);
     stored_.emplace();
     for (const auto& [key, value] : *entries) {
-      if (auto list = decode<List>(value)) stored_->insert(std::move(*list));
+      if (auto list = stored::read<List>(stored::upgrade_orphans(value))) {
+        stored_->insert(std::move(*list));
+      } else {
+        context_.options.log(fmt::format("the store's {} is damaged", key));
+      }
     }
     note_change();
     if (loaded_) std::exchange(loaded_, nullptr)(*stored_);
@@ -74,8 +80,8 @@ void OrphanArchive::write() {
   });
   for (const auto& [node, jobs] : lists_) {
     if (!has_room() || std::exchange((*stored_)[node], jobs) == jobs) continue;
-    bytes +=
-        transaction.writes.emplace_back(Store::Entry{key_of(node), encode(List{node, jobs})}).value->size();
+    bytes += transaction.writes.emplace_back(Store::Entry{key_of(node), stored::write(List{node, jobs})})
+                 .value->size();
   }
   if (transaction.writes.empty()) return;
   is_busy_ = true;

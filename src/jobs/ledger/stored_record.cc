@@ -1,36 +1,98 @@
 #include "jobs/ledger/stored_record.h"
 
-#include "base/wire.h"
+#include <fmt/core.h>
+
+#include "base/numbers.h"
+#include "stored/earlier_layouts.h"
+#include "stored/format.h"
+
+namespace vproc::stored {
+
+template <>
+constexpr auto fields<Status> = std::tuple{Field{1, &Status::kind}, Field{2, &Status::code}};
+template <>
+constexpr auto fields<ClientAttachment> = std::tuple{
+    Field{1, &ClientAttachment::sequence}, Field{2, &ClientAttachment::node},
+    Field{3, &ClientAttachment::session},  Field{4, &ClientAttachment::toggles},
+    Field{5, &ClientAttachment::machine},  Field{6, &ClientAttachment::has_stopped_job},
+};
+template <>
+constexpr auto fields<Notice> = std::tuple{
+    Field{1, &Notice::text},
+    Field{2, &Notice::forbids_success},
+    Field{3, &Notice::nodes},
+};
+template <>
+constexpr auto fields<JobScratch> = std::tuple{
+    Field{1, &JobScratch::path},
+    Field{2, &JobScratch::gid},
+    Field{3, &JobScratch::groups},
+    Field{4, &JobScratch::remover},
+};
+template <>
+constexpr auto fields<Tally> = std::tuple{
+    Field{1, &Tally::begun},
+    Field{2, &Tally::done},
+    Field{3, &Tally::failed},
+    Field{4, &Tally::cpu_us},
+};
+template <>
+constexpr auto fields<FailedNeed> = std::tuple{
+    Field{1, &FailedNeed::node},
+    Field{2, &FailedNeed::status},
+    Field{3, &FailedNeed::command},
+};
+template <>
+constexpr auto fields<FailedNeeds> = std::tuple{Field{1, &FailedNeeds::by_pid}};
+template <>
+constexpr auto fields<Progress> = std::tuple{
+    Field{1, &Progress::total},
+    Field{2, &Progress::departed},
+    Field{3, &Progress::failures},
+};
+template <>
+constexpr auto fields<JobRecord> = std::tuple{
+    Field{1, &JobRecord::id},           Field{2, &JobRecord::uid},      Field{3, &JobRecord::command},
+    Field{4, &JobRecord::started},      Field{5, &JobRecord::grace},    Field{6, &JobRecord::background},
+    Field{7, &JobRecord::client},       Field{8, &JobRecord::status},   Field{9, &JobRecord::ended},
+    Field{10, &JobRecord::kill_after},  Field{11, &JobRecord::notices}, Field{12, &JobRecord::output},
+    Field{13, &JobRecord::scratch},     Field{14, &JobRecord::name},    Field{15, &JobRecord::progress},
+    Field{16, &JobRecord::retries},     Field{17, &JobRecord::plan},    Field{18, &JobRecord::successor},
+    Field{19, &JobRecord::output_host},
+};
+
+}  // namespace vproc::stored
 
 namespace vproc::ledger {
-namespace {
 
-std::optional<JobRecord> decode_without_host(std::string_view bytes) {
-  return decode<JobRecord>(std::string(bytes) + encode(std::string()));
+std::string key_of(JobId job) { return fmt::format("{}{}.{}", records_folder, job.number, job.birth); }
+
+std::optional<JobId> job_with_key(std::string_view key) {
+  const std::size_t dot = key.find('.');
+  if (!key.starts_with(records_folder) || dot == std::string_view::npos) return std::nullopt;
+  const auto number = parse_number<std::uint32_t>(key.substr(0, dot).substr(records_folder.size()));
+  const auto birth = parse_number<std::uint32_t>(key.substr(dot + 1));
+  if (!number || !birth) return std::nullopt;
+  const JobId job{*number, *birth};
+  return is_valid(job.origin()) && !job.is_bare() && key_of(job) == key ? std::optional(job) : std::nullopt;
 }
 
-// The previous release's records lack only `has_stopped_job` and `output_host`.
-std::optional<JobRecord> decode_previous(std::string_view bytes) {
-  JobRecord head;
-  Reader in(bytes);
-  in(head.id, head.uid, head.command, head.started, head.grace, head.background);
-  in(head.client.sequence, head.client.node, head.client.session, head.client.toggles, head.client.machine);
-  if (!in.ok()) return std::nullopt;
-  std::string widened(bytes);
-  widened.insert(bytes.size() - in.rest().size(), encode(false));
-  return decode_without_host(widened);
-}
+std::string encode_stored_record(const JobRecord& record) { return stored::write(record); }
 
-}  // namespace
-
-// A record does not say which layout it has, and a few can be read in both. What is a job's end in the
-// previous one is then the length of a grace in the present one, and no grace lasts for decades.
 std::optional<JobRecord> decode_stored_record(std::string_view bytes) {
-  std::optional<JobRecord> present = decode<JobRecord>(bytes);
-  if (!present) present = decode_without_host(bytes);
-  if (present && present->kill_after < std::chrono::years(30)) return present;
-  const std::optional<JobRecord> previous = decode_previous(bytes);
-  return previous ? previous : present;
+  std::optional<JobRecord> record = stored::read<JobRecord>(stored::upgrade_job_record(bytes));
+  if (record && record->ended && !record->status) return std::nullopt;
+  return record;
+}
+
+JobRecord in_place_of_unreadable(JobId job) {
+  JobRecord record{
+      .id = job, .command = "(unreadable record)", .background = true, .client = {.sequence = 1}};
+  record.notices.add(
+      {fmt::format("the job's record cannot be read, so what became of the job is unknown: etcd "
+                   "keeps its bytes as unreadable/{}",
+                   key_of(job))});
+  return record;
 }
 
 }  // namespace vproc::ledger

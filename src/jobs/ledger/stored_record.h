@@ -1,5 +1,4 @@
-// Reads a job's record as the store has it. A farm that is upgraded as a whole keeps its store, and with it
-// the statuses of its jobs, so the layout of the previous release is read too.
+// A job's record as the store has it.
 #pragma once
 
 #include <optional>
@@ -9,6 +8,13 @@
 
 namespace vproc::ledger {
 
+inline constexpr std::string_view records_folder = "jobs/";
+std::string key_of(JobId job);
+std::optional<JobId> job_with_key(std::string_view key);
+
+std::string encode_stored_record(const JobRecord& record);
 std::optional<JobRecord> decode_stored_record(std::string_view bytes);
+// Keeps a job listed, and its ID reserved, though its record cannot be read. It can never give status 0.
+JobRecord in_place_of_unreadable(JobId job);
 
 }  // namespace vproc::ledger

@@ -1,0 +1,65 @@
+#include "daemon/job_plan.h"
+
+#include "stored/earlier_layouts.h"
+#include "stored/format.h"
+
+namespace vproc::stored {
+
+using client::Launch;
+using client::StartJob;
+
+template <>
+constexpr auto fields<Caller> = std::tuple{
+    Field{1, &Caller::uid},
+    Field{2, &Caller::gid},
+    Field{3, &Caller::groups},
+};
+template <>
+constexpr auto fields<ResourceLimit> = std::tuple{
+    Field{1, &ResourceLimit::resource},
+    Field{2, &ResourceLimit::soft},
+    Field{3, &ResourceLimit::hard},
+};
+template <>
+constexpr auto fields<Launch> = std::tuple{
+    Field{1, &Launch::arguments}, Field{2, &Launch::environment}, Field{3, &Launch::directory},
+    Field{4, &Launch::umask},     Field{5, &Launch::limits},      Field{6, &Launch::niceness},
+    Field{7, &Launch::host},      Field{8, &Launch::own_paths},   NotStored{9, &Launch::script},
+};
+template <>
+constexpr auto fields<StartJob> = std::tuple{
+    NotStored{1, &StartJob::client},
+    Field{2, &StartJob::launch},
+    Field{3, &StartJob::command},
+    NotStored{4, &StartJob::layout},
+    Field{5, &StartJob::place},
+    Field{6, &StartJob::grace},
+    Field{7, &StartJob::detached},
+    Field{8, &StartJob::output},
+    Field{9, &StartJob::needs},
+    Field{10, &StartJob::label},
+    Field{11, &StartJob::retries},
+    Field{12, &StartJob::attempt},
+    NotStored{13, &StartJob::has_terminal},
+};
+template <>
+constexpr auto fields<JobPlan> = std::tuple{
+    Field{1, &JobPlan::caller},
+    Field{2, &JobPlan::request},
+    Field{3, &JobPlan::home},
+    Field{4, &JobPlan::usual_needs},
+};
+
+}  // namespace vproc::stored
+
+namespace vproc {
+
+std::string encode_stored_plan(const JobPlan& plan) { return stored::write(plan); }
+
+std::optional<JobPlan> decode_stored_plan(std::string_view bytes) {
+  std::optional<JobPlan> plan = stored::read<JobPlan>(stored::upgrade_plan(bytes));
+  if (plan && plan->request.launch.arguments.empty()) return std::nullopt;
+  return plan;
+}
+
+}  // namespace vproc

@@ -1,0 +1,1 @@
+vproc_library(stored USES vproc_base)

@@ -1,0 +1,45 @@
+# shellcheck shell=bash disable=SC2154
+# The etcd of a cluster on this machine.
+
+store() { (cd "$VP_CLUSTER/private" && etcdctl --endpoints unix://etcd1:2379 "$@"); }
+
+# with_store_alone COMMAND...: stops the cluster, and runs the command while only its etcd is up.
+with_store_alone() {
+	local n
+	vp cluster down --keep
+	for n in 1 2 3; do start "etcd$n" env -C "$VP_CLUSTER/private" vp cluster etcd "etcd$n.json"; done
+	await store endpoint health
+	"$@"
+	for n in 1 2 3; do signal KILL "etcd$n"; done
+	for n in 1 2 3; do await ended "etcd$n"; done
+}
+
+put_back_store() {
+	local key value
+	store del --prefix /vproc/
+	while read -r key value; do
+		[ -z "$value" ] || base64 -d <<<"$value" | store put "$key"
+	done <"lib/stores/$1/store.txt"
+	cp "lib/stores/$1"/node-?.toml "$VP_CLUSTER/private"
+}
+
+statuses() {
+	local name
+	for name; do
+		vp wait "$(vp jobs --json | jq "map(select(.name == \"$name\")) | min_by(.started).job")" && echo 0 || echo $?
+	done
+}
+
+# upgrades_whole COMMIT: the farm that stores/record.sh left under that build starts under this one, with all that it had.
+upgrades_whole() {
+	cluster 3
+	with_store_alone put_back_store "$1" >/dev/null
+	try up 40 vp cluster up
+	[ "$status" = 0 ] || fail "$seen"
+	try waits 40 statuses failed killed frames unfinished retried
+	expect 0 "7 143 0 137 0"
+	try log 5 cat retried.log
+	expect 0 "attempt 2 of sh010"
+	vp count --json | jq -e '.[0] | .name == "licence" and .count == 7' >/dev/null || fail "the count is now $(vp count)"
+	vp balance --json | jq -e '.[0] | .balancer == "off" and .rate == 120' >/dev/null || fail "the balancer is now $(vp balance --json)"
+}
