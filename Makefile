@@ -34,7 +34,7 @@ lint: configure
 	clang-format --dry-run --Werror $$($(LIST_SOURCES))
 	tools/check-layers
 	@cmake --build $(BUILD) --target build.ninja  # So that the compilation database has any new file.
-	find src -name '*.cc' | xargs -P $(JOBS) -n 1 clang-tidy-16 --quiet -p $(BUILD)
+	tools/lint-scripts & scripts=$$!; tools/tidy --jobs $(JOBS) $(BUILD); tidy=$$?; wait $$scripts && exit $$tidy
 
 format:
 	clang-format -i $$($(LIST_SOURCES))
