@@ -26,4 +26,30 @@ inline std::vector<std::string> interpreter_and_options(std::string_view text) {
   return words;
 }
 
+inline bool is_posix_shell(std::string_view interpreter) {
+  const std::string_view name = interpreter.substr(interpreter.rfind('/') + 1);
+  return name == "sh" || name == "vsh";
+}
+
+// The same words, if a byte-order mark or white space comes before the `#!`, and they name no POSIX shell.
+// The kernel overlooks such a line, but sh would misread the script. Otherwise none.
+inline std::vector<std::string> displaced_interpreter(std::string_view text) {
+  constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
+  const std::size_t start =
+      text.find_first_not_of(" \t\r\n", text.starts_with(byte_order_mark) ? byte_order_mark.size() : 0);
+  if (start == 0 || start == text.npos || !text.substr(start).starts_with("#!")) return {};
+  std::vector<std::string> words = interpreter_and_options(text.substr(start));
+  if (!words.empty() && is_posix_shell(words.front())) words.clear();
+  return words;
+}
+
+// Whether the interpreter's name ends in a carriage return, so that it cannot be found. `env -S` drops one.
+inline bool has_windows_first_line(std::string_view text) {
+  const std::string_view line = text.substr(0, text.find('\n'));
+  if (!line.starts_with("#!") || !line.ends_with('\r') || line.find("-S") != line.npos) return false;
+  return interpreter_and_options(line).size() == 1;
+}
+inline constexpr std::string_view advice_on_windows_lines =
+    "its lines end as on Windows (CRLF): save it with Unix line ends, or run dos2unix on it";
+
 }  // namespace vproc

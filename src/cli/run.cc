@@ -44,12 +44,11 @@ struct Options {
 
 // Whether vsh should read it: it is no binary, and has no `#!` or names sh or vsh there.
 bool is_shell_script(std::string_view head) {
-  if (head.starts_with("\177ELF")) return false;
+  if (head.starts_with("\177ELF") || !displaced_interpreter(head).empty()) return false;
   head = head.substr(0, head.find('\n'));
   if (!head.starts_with("#!")) return head.find('\0') == std::string_view::npos;
   const Words words = interpreter_and_options(head);
-  const fs::path name = words.empty() ? "" : fs::path(words.front()).filename();
-  return name == "sh" || name == shell_name;
+  return !words.empty() && is_posix_shell(words.front());
 }
 
 // Options for the shell from a first line such as "#!/bin/sh -e".
@@ -85,7 +84,7 @@ struct Invocation {
 
 // A name with no slash means a file here if there is one, as for sh, and otherwise a program on PATH.
 std::optional<Invocation> invocation_of(std::string& name) {
-  const Invocation program{{"-c", R"(exec "$@")", shell_name}, Keys::foreground_group};
+  Invocation program{{"-c", R"(exec "$@")", shell_name}, Keys::foreground_group};
   std::error_code error;
   const fs::file_status file = fs::status(name, error);
   const bool has_slash = name.find('/') != std::string::npos;
@@ -107,8 +106,13 @@ std::optional<Invocation> invocation_of(std::string& name) {
   std::string text(longest_sent_script, '\0');
   text.resize(static_cast<std::size_t>(source.read(text.data(), std::ssize(text)).gcount()));
   const std::string head = text.substr(0, 256);
+  if (has_windows_first_line(head)) {
+    warn(fmt::format("{}: {}", name, advice_on_windows_lines));
+    return std::nullopt;
+  }
   if (!source.is_open() || !is_shell_script(head)) {
     if (!has_slash) name.insert(0, "./");
+    std::ranges::move(displaced_interpreter(head), std::back_inserter(program.before));
     return program;
   }
   Invocation script{shebang_options(head, {"--"})};

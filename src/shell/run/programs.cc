@@ -116,7 +116,10 @@ std::optional<std::vector<std::string>> options_for_vsh(Process& process, std::s
   return words;
 }
 
-std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_view search_path) {
+enum class Role { command, interpreter };
+
+std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_view search_path,
+                                    Role role = Role::command) {
   const std::string_view name = words.front();
   if (const std::vector<Text> operands = under_job_need(process.self, name, words);
       name == "need" || !operands.empty()) {
@@ -144,6 +147,15 @@ std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_v
   // A real vsh would be a cluster of its own, and could not trace its programs while we trace it.
   if (is_start_of_vsh(header.data) || (header.error != 0 && is_named_vsh(*path)))
     return new_shell(process, std::move(program));
+  if (has_windows_first_line(header.data))
+    throw ShellError{fmt::format("{}: {}", name, advice_on_windows_lines), 127};
+  if (const std::vector<std::string> interpreter = displaced_interpreter(header.data); !interpreter.empty()) {
+    if (role == Role::interpreter) cannot_run(name, ENOEXEC);
+    std::vector<Text> command(interpreter.begin(), interpreter.end());
+    command.emplace_back(*path);
+    command.insert(command.end(), words.begin() + 1, words.end());
+    return load_program(process, command, search_path, Role::interpreter);
+  }
   const std::string_view first_line = std::string_view(header.data).substr(0, header.data.find('\n'));
   const std::optional<std::vector<std::string>> options =
       header.error == 0 ? options_for_vsh(process, first_line) : std::nullopt;

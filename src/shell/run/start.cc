@@ -80,6 +80,7 @@ struct CommandLine {
   Text name;
   Arguments arguments;
   bool has_text = false;  // By -c.
+  bool is_login = false;  // By -l.
 };
 
 CommandLine calling_need(const Text& name, Arguments operands) {
@@ -107,6 +108,7 @@ CommandLine read_command_line(Process& process) {
   bool has_text = false, chose_monitor = false;
   words = words.subspan(parse_options(words, result.options, [&](char letter, bool) {
     has_text = has_text || letter == 'c';
+    result.is_login = result.is_login || letter == 'l';
     chose_monitor = chose_monitor || letter == 'm';
     return letter == 'c' || letter == 'l';
   }));
@@ -137,6 +139,13 @@ CommandLine read_command_line(Process& process) {
   return result;
 }
 
+// Frames are a stack, so the last file that is given to this is read first.
+void read_first_if_present(State& state, std::string_view quoted_file) {
+  state.frames.emplace_back(Input{.kind = Input::Kind::eval,
+                                  .file = state.settings->name,
+                                  .text = Text(fmt::format("if [ -r {0} ]; then . {0}; fi", quoted_file))});
+}
+
 void become_interactive(Process& process) {
   State& state = process.state;
   guard_interactive_shell(process);
@@ -150,9 +159,7 @@ void become_interactive(Process& process) {
   const std::optional<std::string> script = script_for_prompt(process, names::env, "");
   const std::string file =
       script ? fmt::format("\"$({})\"", *script) : quote(expand_prompt(process, names::env));
-  state.frames.emplace_back(Input{.kind = Input::Kind::eval,
-                                  .file = state.settings->name,
-                                  .text = Text(fmt::format("if [ -r {0} ]; then . {0}; fi", file))});
+  read_first_if_present(state, file);
 }
 
 }  // namespace
@@ -212,6 +219,10 @@ Flow start_shell(Process& process) {
   state.frames.emplace_back(std::move(command_line.input));
   state.started = true;
   if (process.is_interactive()) become_interactive(process);
+  if (command_line.is_login) {
+    read_first_if_present(state, R"("${HOME-}/.profile")");
+    read_first_if_present(state, "/etc/profile");
+  }
   return Flow::again;
 }
 
