@@ -26,7 +26,7 @@ int hold_signals() {
   sigemptyset(&held);
   sigaddset(&held, SIGINT);
   sigaddset(&held, SIGCONT);
-  for (const int signal : {SIGTERM, SIGHUP, SIGQUIT, SIGTSTP, SIGWINCH}) {
+  for (const int signal : {SIGTERM, SIGHUP, SIGQUIT, SIGTSTP, SIGWINCH, SIGUSR1, SIGUSR2}) {
     if (!is_ignored(signal)) sigaddset(&held, signal);
   }
   sigprocmask(SIG_BLOCK, &held, nullptr);
@@ -112,6 +112,7 @@ void SignalRelay::take(int signal, bool from_terminal) {
   }
   if (!job_ && ends) hooks_.interrupted();
   if (!job_) return hold(signal);
+  if (signal == SIGUSR1 || signal == SIGUSR2) return send_in_turn(Scope::of(leader_of(job_->job)), signal);
   if (signal == SIGHUP && !job_->output.empty() && stage_ == Stage::running) return leave_detached_job();
   if (signal == SIGTERM || signal == SIGHUP) return interrupt(signal);
   if (signal == SIGTSTP && kept_stop_ != KeptStop::for_any_command && hooks_.handover() != Handover::none)

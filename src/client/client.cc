@@ -74,6 +74,7 @@ void Client::handle(std::string_view frame) {
   if (answer->kind == AnswerFrame::Kind::failure) {
     Failure why = decode<Failure>(answer->body).value_or(damaged().value());
     if (answer->call == no_call) return fail_all(why);
+    if (why.error == Error::refused && repeat_with_new_ticket(answer->call)) return;
     return finish(answer->call, tl::unexpected(std::move(why)));
   }
   if (answer->kind == AnswerFrame::Kind::reply) return finish(answer->call, answer->body);
@@ -82,6 +83,12 @@ void Client::handle(std::string_view frame) {
   if (call == pending_.end()) return;
   call->second.has_begun = true;
   if (!call->second.on_item || !call->second.on_item(answer->body)) finish(answer->call, damaged());
+}
+
+bool Client::repeat_with_new_ticket(CallId id) {
+  const auto call = pending_.find(id);
+  return call != pending_.end() && call->second.if_lost == IfLost::repeat && !needs_verdict() &&
+         uplink_->go_home_for_ticket();
 }
 
 bool Client::needs_verdict() const {

@@ -153,6 +153,7 @@ class Client {
   bool send(std::string_view frame);
   void keep_frame_elsewhere(const std::string& frame);
   void handle(std::string_view frame);
+  bool repeat_with_new_ticket(CallId id);  // False if the call's refusal stands.
   bool needs_verdict() const;
   void reconnected();
   void on_search_failed(Duration spent, Duration persistence, const std::string& why);

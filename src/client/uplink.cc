@@ -57,7 +57,9 @@ Uplink::~Uplink() = default;
 
 Answer<void> Uplink::connect() {
   net::DialOptions wanted;
-  const char* named = options_.heeds_vp_node ? std::getenv("VP_NODE") : nullptr;
+  // The node through which a job was submitted may be on another machine, or gone.
+  const bool heeds_name = options_.heeds_vp_node && !net::farm_that_passed_on("VP_NODE");
+  const char* named = heeds_name ? std::getenv("VP_NODE") : nullptr;
   if (named != nullptr && is_machine_name(named)) {
     const Answer<NodeId> node = find_node_on(named);
     if (!node) return tl::unexpected(node.error());
@@ -159,7 +161,12 @@ void Uplink::await_input() {
     if (line.expired()) return;
     silent_for_ = {};
     is_out_of_touch_ = found_nobody_ = false;
-    if (!line_->channel->receive(listener_.on_frame)) {
+    // A frame may make us leave this line. Its calls are then made again, so their answers here are stale.
+    const bool is_open = line_->channel->receive([&](std::string_view frame) {
+      if (!line.expired()) listener_.on_frame(frame);
+    });
+    if (line.expired()) return;
+    if (!is_open) {
       line_.reset();
       return await_tick({});
     }
@@ -229,6 +236,13 @@ bool Uplink::move_to(NodeId node) {
   adopt(std::move(*dialed));
   listener_.on_reconnect();
   return true;
+}
+
+bool Uplink::go_home_for_ticket() {
+  if (!dialer_.has_passport_from_node() || dialer_.directory().find(node_)) return false;
+  const bool is_ticket_good = dialer_.connect({.node = node_, .timeout = dial_timeout}).has_value();
+  if (is_ticket_good) return false;
+  return std::ranges::any_of(dialer_.directory().nodes(), [this](NodeId own) { return move_to(own); });
 }
 
 bool Uplink::move_on() {

@@ -34,6 +34,8 @@ class Uplink {
   bool has_input() const;
   bool move_on();  // False if no node answered.
   bool move_to(NodeId node);
+  // If our ticket has lapsed, goes to a node of this machine, which needs none and gives a new one.
+  bool go_home_for_ticket();
   std::optional<net::Passport> passport() const;
   void take_passport(std::string_view bytes);
   void take_job_ticket(std::string_view bytes);

@@ -11,6 +11,7 @@
 #include "etcd/etcd_store.h"
 #include "membership/types.h"
 #include "net/directory.h"
+#include "net/own_farm.h"
 #include "net/socket.h"
 #include "room/need.h"
 #include "ties/places.h"
@@ -59,6 +60,7 @@ struct Config {
   // setting.
   ProgramNeeds needs;
   std::string folder_of_need;  // No setting: the daemon finds it.
+  net::Farm farm;              // Nor is this.
   AccessRules access;
   UserLimits user_limits;
   ties::Places places;

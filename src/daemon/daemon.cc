@@ -51,6 +51,10 @@ net::Outcome<std::unique_ptr<Daemon>> Daemon::open(Config config, bool replace_c
   if (!credentials) return net::failure(credentials.error());
   auto listeners = net::Listeners::open(config.address);
   if (!listeners) return net::failure(listeners.error());
+  config.farm = {credentials->fingerprint(), Uid{geteuid()}};
+  listeners->for_jobs = net::listen_local(config.farm.address_of(config.node));
+  if (!listeners->for_jobs)
+    spdlog::warn("a vp inside a job cannot call this node, since another process listens in its name");
   net::Fd udp = net::bind_udp(config.address);
   if (!udp) return net::system_failure("cannot take heartbeats at " + config.address.text());
   auto faults = config.faults.empty() ? nullptr : net::Faults::map(config.faults);

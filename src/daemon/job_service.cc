@@ -132,9 +132,10 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
   node_.kernel().hooks().first_group_stops = std::bind_front(&Streams::first_group_stops, &streams_);
 }
 
-void JobService::provide(ProgramNeeds needs, std::string folder_of_need) {
+void JobService::provide(ProgramNeeds needs, std::string folder_of_need, const net::Farm& farm) {
   usual_needs_ = std::move(needs);
   folder_of_need_ = std::move(folder_of_need);
+  farm_ = farm;
 }
 
 std::optional<std::string> JobService::reason_to_start_elsewhere() {
@@ -238,6 +239,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   if (!needs) return failure(Error::invalid, needs.error());
   needs->insert(plan.usual_needs.begin(), plan.usual_needs.end());
   add_to_path(request.launch.environment, folder_of_need_);
+  net::name_farm_in(request.launch.environment, farm_);
   const bool has_default_output = request.output.empty();
   if (!earlier_output.empty()) request.output = earlier_output;
   std::vector<std::string> names;

@@ -10,6 +10,7 @@
 #include "jobs/reruns.h"
 #include "jobs/send_off.h"
 #include "jobs/stalls.h"
+#include "net/own_farm.h"
 #include "shell/host.h"
 
 namespace vproc {
@@ -29,7 +30,7 @@ class JobService {
   Reruns& reruns() { return reruns_; }
 
   // The operator's needs for programs, and the folder that has the program `need`.
-  void provide(ProgramNeeds needs, std::string folder_of_need);
+  void provide(ProgramNeeds needs, std::string folder_of_need, const net::Farm& farm);
   // `start` is called for a job that is sure to need its agent here, while its record is being stored.
   void start_agents_early(std::function<void(const Job&)> start) { start_agent_ = std::move(start); }
 
@@ -77,6 +78,7 @@ class JobService {
   ListingQueue listings_{node_};
   ProgramNeeds usual_needs_;
   std::string folder_of_need_;
+  net::Farm farm_;
   std::function<void(const Job&)> start_agent_ = [](const Job&) {};
   std::size_t starts_expected_ = 0;  // Of clients that were told that they may.
   Instant starts_expected_until_{};

@@ -57,7 +57,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
       census_(node_, agents_) {
   if (config.heeds_ties) files_.is_in_local_place = std::bind_front(&ties::Places::is_local, config.places);
   sessions().limit_users(config.user_limits);
-  clients_.jobs().provide(config.needs, config.folder_of_need);
+  clients_.jobs().provide(config.needs, config.folder_of_need, config.farm);
   clients_.jobs().start_agents_early([this](const Job& job) { std::ignore = agents_.of(job); });
   add_drain_duties(node_, streams_, ledger_, clients_.jobs());
   node_.balance().drain().add_duty([this] {

@@ -23,6 +23,7 @@ Outcome<std::optional<Passport>> saved_passport() {
   const char* path = std::getenv("VP_TICKET");
   if (path == nullptr || *path == '\0') return std::nullopt;
   const auto bytes = read_file(path);
+  if (!bytes && farm_that_passed_on("VP_TICKET")) return std::nullopt;  // It is a workstation's own file.
   if (!bytes) return failure("VP_TICKET: " + bytes.error());
   auto passport = decode<Passport>(*bytes);
   if (!passport) return failure(fmt::format("VP_TICKET: {} was not made by `vp cluster ticket`", path));

@@ -28,7 +28,9 @@ Directory Directory::for_client() {
   // Anyone can make a folder in /tmp, and must not thereby be handed this user's jobs.
   struct stat status {};
   const bool is_ours = ::lstat(own.c_str(), &status) == 0 && status.st_uid == ::geteuid();
-  return Directory(named_folder() != nullptr || is_ours ? own : system_folder);
+  Directory directory(named_folder() != nullptr || is_ours ? own : system_folder);
+  directory.jobs_farm_ = farm_that_passed_on("VP_CLUSTER");
+  return directory;
 }
 
 std::optional<NodeId> parse_node(std::string_view text) {
@@ -37,6 +39,7 @@ std::optional<NodeId> parse_node(std::string_view text) {
 }
 
 std::vector<NodeId> Directory::nodes() const {
+  if (jobs_farm_) return jobs_farm_->nodes_here();
   std::vector<NodeId> nodes;
   const std::unique_ptr<DIR, int (*)(DIR*)> listing(::opendir((folder_ / "nodes").c_str()), ::closedir);
   while (const dirent* entry = listing ? ::readdir(listing.get()) : nullptr) {
@@ -51,6 +54,10 @@ std::filesystem::path Directory::path_of(NodeId node) const {
 }
 
 std::optional<Directory::Entry> Directory::find(NodeId node) const {
+  if (jobs_farm_) {
+    if (!std::ranges::binary_search(nodes(), node)) return std::nullopt;
+    return Entry{jobs_farm_->address_of(node), jobs_farm_->daemons_user};
+  }
   const auto path = path_of(node);
   const auto line = read_file(path);
   struct stat status {};

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "net/own_farm.h"
 #include "net/socket.h"
 
 namespace vproc::net {
@@ -16,6 +17,7 @@ std::filesystem::path own_cluster_folder();
 class Directory {
  public:
   // VP_CLUSTER; or else the user's own cluster, if there is one; or else the machine's.
+  // Inside a job that has not set VP_CLUSTER itself: this machine's nodes of the job's cluster.
   static Directory for_client();
   explicit Directory(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
@@ -34,6 +36,7 @@ class Directory {
   std::filesystem::path path_of(NodeId node) const;
 
   std::filesystem::path folder_;
+  std::optional<Farm> jobs_farm_;  // It stands in for the folder, which may be another machine's.
 };
 
 std::optional<NodeId> parse_node(std::string_view text);

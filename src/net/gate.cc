@@ -91,15 +91,18 @@ Gate::Gate(Poller& poller, Listeners listeners, NodeId self, const Credentials& 
 Gate::~Gate() {
   poller_.forget(listeners_.local.get());
   poller_.forget(listeners_.tcp.get());
+  if (listeners_.for_jobs) poller_.forget(listeners_.for_jobs.get());
 }
 
 void Gate::listen(std::uint32_t events) {
   poller_.watch(listeners_.local.get(), events, *this);
   poller_.watch(listeners_.tcp.get(), events, *this);
+  if (listeners_.for_jobs) poller_.watch(listeners_.for_jobs.get(), events, *this);
 }
 
 void Gate::on_ready(std::uint32_t) {
-  for (const Fd* listener : {&listeners_.local, &listeners_.tcp}) {
+  for (const Fd* listener : {&listeners_.local, &listeners_.tcp, &listeners_.for_jobs}) {
+    if (!*listener) continue;
     for (int count = 0; count < 256 && accept(*listener);) ++count;
   }
 }
@@ -114,7 +117,7 @@ bool Gate::accept(const Fd& listener) {
     }
     return false;
   }
-  const bool local = &listener == &listeners_.local;
+  const bool local = &listener != &listeners_.tcp;
   const auto connection = std::make_shared<Connection>(
       poller_, std::move(socket), local ? nullptr : Tls::server(credentials_), static_cast<Owner&>(*this));
   connection->channel().limit_frames(longest_hello);

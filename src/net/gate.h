@@ -12,6 +12,7 @@ namespace vproc::net {
 struct Listeners {
   static Outcome<Listeners> open(const Address& address);
   Fd local, tcp;
+  Fd for_jobs;  // See own_farm.h. It may be missing.
 };
 
 struct ProvenClient {
