@@ -1,0 +1,39 @@
+# What exactness costs the file server: the requests of a frame whose machine has run the same frame before.
+# Each limit is 1.5 times, or 50 more than, what one refresh of each inode takes without vproc.
+declare -A limits=([/v4 imports]=354 [/v4 textures]=56 [/v3 imports]=654 [/v3 textures]=759)
+
+requests() {
+	FOLDER=/ on 2 awk -v mount="$1" '/^device/ { ours = $5 == mount; table = 0 } ours && table { sum += $2 } /per-op/ { table = 1 }
+		END { print sum }' /proc/self/mountstats
+}
+
+for mount in $mounts; do
+	folder "$mount"
+	mkdir -p show/seq/shot/{tex,py/{0..9}} && cd show/seq/shot || exit
+	FOLDER+=/show/seq/shot
+	python3 - <<-'EOF'
+		import compileall, pathlib
+		for i in range(200): pathlib.Path(f"py/{i % 10}/m{i}.py").write_text("x = 1\n")
+		for i in range(500): pathlib.Path(f"tex/{i}.tx").write_bytes(b"x" * 65536)
+		compileall.compile_dir("py", quiet=1)
+	EOF
+	cat >imports.py <<-'EOF'
+		import os, sys
+		sys.path[:1] = [f"{os.getcwd()}/py/{i}" for i in range(10)]
+		print(all(__import__(f"m{i}").x for i in range(200)))
+	EOF
+	cat >textures.py <<-'EOF'
+		import os
+		print(all(open(f"{os.getcwd()}/tex/{i}.tx", "rb").read() == b"x" * 65536 for i in range(500)))
+	EOF
+	for load in imports textures; do
+		for cache in cold warm warm; do
+			before=$(requests "$mount")
+			check "$load, on $mount" '0: True' "$(outcome ann timeout 300 vp run need -t second python3 -SB $load.py)"
+			made=$(($(requests "$mount") - before))
+			echo "$load, on $mount, $cache: $made requests"
+		done
+		limit=${limits[$mount $load]:-}
+		[ -z "$limit" ] || ((made <= limit)) || fault "$load, on $mount: $made requests, where $limit are allowed"
+	done
+done
