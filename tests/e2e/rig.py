@@ -21,6 +21,7 @@ HOME = Path("/srv")  # Of every rig's folder, since each machine hides the usual
 OWN_PLACES = ("/tmp", "/var/tmp", "/dev/shm", "/run")
 NAMESPACES = ("--mount", "--net", "--ipc", "--uts")
 NFS_LIKE = Path(VP).with_name("nfs-like")
+NFS_OPTIONS = "lookupcache=none,actimeo=1,local_lock=posix"
 
 
 @functools.cache
@@ -135,7 +136,7 @@ class Rig(Cluster):
             ip link set port{machine} master switch up""")
         space.sh(f"ip address add {address(machine)}/24 dev eth0; ip link set eth0 up")
         if self.nfs:
-            mount = subprocess.Popen([*space.enter(), self.bin / NFS_LIKE.name, self.files], stdout=subprocess.PIPE)
+            mount = subprocess.Popen([*space.enter(), self.bin / NFS_LIKE.name, "-o", NFS_OPTIONS, self.files], stdout=subprocess.PIPE)
             with mount.stdout:
                 assert mount.stdout.readline() == b"mounted\n", "cannot mount the shared folder"
             self.mounts[machine] = mount

@@ -1,47 +1,30 @@
-# file_server MACHINE...: each sees /mnt/server as /mnt/files, through a mount of its own with NFS's caching. Data is trusted
-# until the next open, and an open file's size for three seconds.
-# With `staged=1`, a machine runs its /tmp/at-flush during its next flush, and its /tmp/deny makes its next lookup fail.
-# With `own_numbers=1`, each machine numbers the inodes itself.
+# file_server MACHINE...: each sees /mnt/server as /mnt/files, through a mount of its own that imitates an NFS client.
+# `caching`, `locking` and `options` hold options of tests/rig/nfs_like.cc. Where they are empty, NFS's defaults apply.
+# The process that serves machine N's mount is called viewN.
 file_server() {
-	gcc -O1 -DSTAGED="${staged:-0}" -DOWN_NUMBERS="${own_numbers:-0}" -D_GNU_SOURCE -I/usr/include/fuse3 -o view -x c - -lfuse3 <<'END'
-#define FUSE_USE_VERSION 31
-#include <errno.h>
-#include <fcntl.h>
-#include <fuse.h>
-#include <stdlib.h>
-#include <unistd.h>
-typedef struct fuse_file_info Open;
-static int server;
-#define AT(path) server, (path[1] ? path + 1 : ".")
-static int result(long value) { return value < 0 ? -errno : value; }
-static void* begin(struct fuse_conn_info* link, struct fuse_config* config) {
-	config->entry_timeout = 0, config->attr_timeout = 3, config->use_ino = !OWN_NUMBERS, config->hard_remove = 1;
-	return NULL;
+	local n wanted=server=/mnt/server,${caching-lookupcache=none,actimeo=3},${locking-local_lock=all},${options:-}
+	mkdir -p server files
+	chmod 1777 server
+	for n; do
+		start "view$n" on "$n" nfs-like -o "$(tr -s , <<<"$wanted,rw")" files
+		await said "view$n" mounted
+	done
 }
-static int look(const char* path, struct stat* s, Open* f) {
-	if (STAGED && !f && path[1] && unlink("/tmp/deny") == 0) return -ENOENT;
-	return result(f ? fstat(f->fh, s) : fstatat(AT(path), s, 0));
-}
-static int flush(const char* path, Open* f) { return system("! mv /tmp/at-flush /tmp/flushing || sh /tmp/flushing") ? -EIO : 0; }
-static int make(const char* path, mode_t mode, Open* f) {
-	f->fh = openat(AT(path), O_RDWR | (f->flags & (O_CREAT | O_EXCL | O_TRUNC)), mode);
-	return (int)f->fh < 0 ? -errno : 0;
-}
-static int take(const char* path, Open* f) { return make(path, 0, f); }
-static int get(const char* path, char* data, size_t size, off_t at, Open* f) { return result(pread(f->fh, data, size, at)); }
-static int put(const char* path, const char* data, size_t size, off_t at, Open* f) { return result(pwrite(f->fh, data, size, at)); }
-static int cut(const char* path, off_t size, Open* f) { return f ? result(ftruncate(f->fh, size)) : -ENOSYS; }
-static int leave(const char* path, Open* f) { return close(f->fh); }
-static int folder(const char* path, mode_t mode) { return result(mkdirat(AT(path), mode)); }
-static int node(const char* path, mode_t mode, dev_t device) { return result(mknodat(AT(path), mode, device)); }
-static int erase(const char* path) { return result(unlinkat(AT(path), 0)); }
-int main(int count, char** words) {
-	server = open("/mnt/server", O_PATH);
-	const struct fuse_operations calls = {.init = begin, .getattr = look, .create = make, .open = take, .read = get, .write = put,
-		.truncate = cut, .release = leave, .mkdir = folder, .mknod = node, .unlink = erase, .flush = STAGED ? flush : NULL};
-	return fuse_main(count, words, &calls, NULL);
-}
-END
-	mkdir server files
-	for n; do on "$n" ./view -o allow_other files; done
+
+# on_nfs OUTPUT [SHELL...]: in a new folder on the file server, the #! script on stdin prints OUTPUT as a job, or for the control on one machine.
+# With SHELLs it is run by each, and has the words of `changes`. tests/debian has this word too, and runs the same cases on real NFS.
+on_nfs() {
+	local text shell folder shells=("${@:2}")
+	text=$(cat)
+	if [ ! -e server ]; then
+		plan='--cores 2 --tag 2-4=far --tag 2=second --tag 3=third' machines 4
+		caching='' locking='' file_server 1 2 3 4
+	fi
+	for shell in "${shells[@]:-}"; do
+		folder=$(mktemp -d server/XXXX)
+		cp lib/changes "$folder"
+		install /dev/stdin "$folder/script" <<<"${shell:+#!/bin/$shell$'\n'. ./changes$'\n'}$text"
+		try "job$shell" 30 on 1 env -C "files/${folder#*/}" $(either 'vp run' "PATH=/mnt/lib/plain:$PATH") ./script
+		expect 0 "$1"
+	done
 }

@@ -1,7 +1,7 @@
 # Two subshells on two machines append to one log on the file server. Just after the second has opened it, its machine drops
 # the log's name from its cache, as it may when two processes create the file at once. Every line is there.
 machines 3
-staged=1 file_server 1 2 3
+options=staged file_server 1 2 3
 trigger on 3 sh -c 'echo "touch /tmp/deny; stat /mnt/files/log; touch /mnt/forgot" >/tmp/at-flush'
 cat >shot <<'END'
 after() { until [ -e $1 ]; do sleep 0.05; done; }

@@ -1,7 +1,7 @@
 # A subshell opens a log on the file server, which is slow to answer. Meanwhile another on a second machine appends a line
 # and is done. Both lines are there.
 machines 3
-staged=1 file_server 1 2 3
+options=staged file_server 1 2 3
 on 3 sh -c "echo 'touch /mnt/opened; until [ -e /mnt/written ]; do sleep 0.05; done; sleep $(either 1.5 0)' >/tmp/at-flush"
 cat >shot <<'END'
 (migrate 3; echo two >>files/log) &

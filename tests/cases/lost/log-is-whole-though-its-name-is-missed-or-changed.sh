@@ -1,7 +1,7 @@
 # Subshells on two machines append to one log on the file server. The first machine once fails to find its name, and both lines
 # are there. Then a log is rotated just as the second machine opens it. Both lines are there, or the job fails.
 machines 3
-staged=1 file_server 1 2 3
+options=staged file_server 1 2 3
 cat >shot <<'END'
 after() { until [ -e $1 ]; do sleep 0.05; done; }
 (migrate 2; exec 3>>files/$1; : >$1.first; after $1.second; echo one >&3; : >$1.written) &

@@ -1,8 +1,7 @@
 # A job has a database in WAL mode open when its machine's mount stalls. The artist ends that job, and runs another on a healthy machine,
 # which can write to the database. Control: nothing stalls.
 machines 3
-file_server 1 3
-start view on 2 ./view -f -o allow_other files
+file_server 1 2 3
 await on 2 mountpoint -q files
 cat >frame <<'END'
 #!/usr/bin/python3
@@ -15,11 +14,11 @@ END
 chmod +x frame
 start first on 1 vp run --place here -c 'migrate 2; exec ./frame 1000'
 await said first 1
-trigger signal STOP view
+trigger signal STOP view2
 sleep 2
 signal TERM first
 await ended first
 sleep 4 # Nothing shows when a claim is given up.
 try second 20 on 1 vp run --place here -c 'migrate 3; exec ./frame 0'
-signal CONT view
+signal CONT view2
 expect 0 2

@@ -1,8 +1,7 @@
 # A job once wrote to a database in WAL mode, closed it, and works on. Later its machine's mount stalls. Another job, which has nothing on
 # that machine, can still write to the database. Control: nothing stalls.
 machines 3
-file_server 1 3
-start view on 2 ./view -f -o allow_other files
+file_server 1 2 3
 await on 2 mountpoint -q files
 cat >frame <<'END'
 #!/usr/bin/python3
@@ -16,7 +15,7 @@ chmod +x frame
 start first on 1 vp run --place here -c 'migrate 2; ./frame; echo over; sleep 1000'
 await said first over
 sleep 6 # Nothing shows when an idle claim is given up, which takes a second.
-trigger signal STOP view
+trigger signal STOP view2
 try second 30 on 1 vp run --place here -c 'migrate 3; ./frame'
-signal CONT view
+signal CONT view2
 expect 0 2

@@ -1,8 +1,7 @@
 # A script wrote to an SQLite database, closed it, and now waits for a frame on another machine. The mount on the script's machine stalls.
 # The frame can still write to the database. Control: nothing stalls.
 machines 3
-file_server 1 3
-start view on 2 ./view -f -o allow_other files
+file_server 1 2 3
 await on 2 mountpoint -q files
 cat >frame <<'END'
 #!/usr/bin/python3
@@ -16,8 +15,8 @@ chmod +x frame
 start shot on 1 vp run --place here -c 'migrate 2; ./frame; (migrate 3; echo away; until [ -e go ]; do sleep 0.1; done; exec ./frame)'
 await said shot away
 sleep 6 # Nothing shows when an idle claim is given up.
-trigger signal STOP view
+trigger signal STOP view2
 : >go
 finish shot 20
-signal CONT view
+signal CONT view2
 expect 0 "1 away 2"

@@ -5,7 +5,7 @@ file_server 1 2
 echo 'migrate 2; : >there; until [ -e go ]; do sleep 0.1; done; /bin/echo hi; python3 -c "print(1)"' >shot
 start job on 1 sh -c 'exec vp run --place here shot >files/log'
 await test -e there
-mount=$(pgrep -n -x view)
+mount=${pid_of[view2]}
 trigger kill -s STOP "$mount"
 touch go
 finish job 15

@@ -5,7 +5,7 @@ file_server 1 2
 echo 'migrate 2; : >there; until [ -e go ]; do sleep 0.1; done; python3 -c "import os; os.write(2, b\"%o\" % (os.fstat(1).st_mode & 0o777))" 2>mode' >shot
 start job on 1 sh -c 'umask 22; exec vp run --place here shot >files/log'
 await test -e there
-mount=$(pgrep -n -x view)
+mount=${pid_of[view2]}
 trigger kill -s STOP "$mount"
 touch go
 within 8 test -s mode || true

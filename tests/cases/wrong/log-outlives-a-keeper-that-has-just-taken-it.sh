@@ -2,7 +2,7 @@
 # has written anything. The program's line is appended all the same.
 machines 6
 keeper=$(plain_worker)
-staged=1 file_server 1 "$keeper"
+options=staged file_server 1 "$keeper"
 cat >shot <<'END'
 (migrate $1; exec 3>>files/log; : >opened; until [ -e written ]; do sleep 0.05; done) &
 until [ -e go ]; do sleep 0.05; done
