@@ -103,6 +103,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [A job's own /proc](proc.md)
 - [A job does not hang on an artist's machine](artists-machine.md)
 - [Separate machines on one host](rig.md)
+- [Real NFS, and imitations that tell the truth](real-nfs.md)
 - [What the running system got wrong](faults-found.md)
 - [Floods, and other things that the main job never does](floods.md)
 - [The promises, checked from outside](promise-check.md)

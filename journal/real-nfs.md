@@ -1,0 +1,51 @@
+# Real NFS, and imitations that tell the truth
+
+**Problem.** Until 2262ee74, vproc had run only on imitations of NFS, and they cached no names. Its first run on Debian 12's kernel, with a real server and default options, gave wrong answers with status 0.
+
+## What the first run found
+
+Four machines, each with its own NFS client, in an emulated guest. The figures count failing runs.
+
+| Fault | NFS 4.2 | NFS 3 |
+|---|---|---|
+| After `mv out kept; mkdir out`, a second pass overwrote 4 of 6 kept frames | 2/2 | 0/2 |
+| After a save in Blender's manner, 4 of 6 frames read the old scene | 2/2 | 2/2 |
+| A parent found 2 of 6 frames after `wait`, and `make` kept an old movie | 2/2 | 2/2 |
+| A shell could not find its own file after a move | 2/2 | 2/2 |
+| A drain lost a shell's removed open file. A move lost Python's on both | 0/2 | 2/2 |
+| A frame got `ESTALE` when its script removed a temporary file | 4/4 | Not run |
+
+It also found that a stalled scratch server held up every new job, that `vp jobs` did not name the stalled path, that the recipe for lost coordinators failed with `cgroup` set,
+that a frame stuck on NFS kept a crashed node from restarting, and that no program with an eventfd moves on Linux 6.1. In all, 13 of 19 cases failed.
+
+## The guest
+
+[tests/debian](../tests/debian/README.md) is that guest. It is emulated, since build machines often have no `/dev/kvm`.
+
+| Option | Cost of each run, on three busy cores | Chosen |
+|---|---|---|
+| Boot the guest and its four machines every time | 125 s before the package is installed | No |
+| Boot once, save the running guest, and wake a copy | A few seconds. The saved memory takes 640 MB | Yes |
+| Copy the three programs in, with no package | Not measured. It would not test what users install | No |
+
+A guest that is stopped before it is saved wakes stopped, so it is saved while it runs. One that has a 9p folder mounted cannot be saved, so it mounts that again when it wakes.
+
+## The imitation
+
+There were two, both on libfuse's interface of paths, and both with the caching of names switched off.
+
+| Option | Verdict |
+|---|---|
+| Turn the kernel's FUSE caches on | By reasoning: `statx(AT_STATX_FORCE_SYNC)` on a folder refreshes no name there, so no fair fix could pass |
+| Cache paths in the old programs | By reasoning: a stale name must lead to the old inode, as for the renamed folder, and a path cannot |
+| One program on the interface of inodes, where the kernel keeps no names and the program's own cache decides | Chosen: `tests/rig/nfs_like.cc` |
+
+On 2262ee74 it gives what real NFS gave in `parent-reads-after-wait`: a new file is missing, a removed one exists, a written one is empty, a backed-up one is old and an open one has not grown, while `ls`, globs,
+and rewritten and replaced files are right. The cases `*-on-nfs` are run on both, from the same files.
+
+Where it differs from NFS:
+- It trusts everything for a full minute, where NFS begins with 3 s for files and 30 s for folders.
+- A refusal of permission fetches the attributes again, so a stale mode shows only when it allows too much.
+- `/proc` shows a removed open file as deleted, and not as `.nfs*`.
+- FUSE tells of a last close late, so a lock that does not wait, and the removal of an open file, take 0.1 s to be sure.
+- It holds a descriptor for each inode that the kernel remembers.
