@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/invariant.h"
+#include "room/matcher.h"
 
 namespace vproc::bench {
 namespace {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "node/turn_store.h"
+#include "base/callbacks.h"
 #include "sim/cluster/memory_store.h"
 
 namespace vproc::sim {
@@ -99,6 +100,7 @@ void Machine::admit(Incarnation self) {
   driver.links.catch_up = [this](ViewNumber view, NodeId peer) { membership_->catch_up(view, peer); };
   node_ = std::make_unique<Node>(self, options, std::move(driver));
   node_->barrier().on_settled([this] { membership_->note_settled(node_->roster().view().number); });
+  add_listener(node_->kernel().hooks().ready, [this, self] { membership_->note_ready(self); });
   if (cluster_.options().trace || !cluster_.observers_.empty()) {
     node_->post().observe([this](auto... message) { observe(message...); });
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "room/matcher.h"
+
 namespace vproc::balance {
 namespace {
 

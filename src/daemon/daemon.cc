@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "base/callbacks.h"
 #include "base/invariant.h"
 #include "daemon/crash_report.h"
 #include "daemon/need_program.h"
@@ -326,6 +327,7 @@ void Daemon::begin_life(Incarnation self) {
   services_->farm().show_credentials([this] { return credentials_.checksum(); });
   services_->node().barrier().on_settled(
       [this] { membership_->note_settled(services_->node().roster().view().number); });
+  add_listener(services_->node().kernel().hooks().ready, [this, self] { membership_->note_ready(self); });
   turn_watch_.watch(services_->node(), net::now);
   services_->extend_lease(membership_->lease_end());
   if (mailboxes_) mailboxes_->serve(self.since);

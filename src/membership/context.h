@@ -25,6 +25,7 @@ class Context {
   // not answered since.
   bool lacks_store = false;
   ViewNumber settled = 0;  // The latest view that this daemon has seen settle.
+  ViewNumber served = 0;  // Its latest incarnation that became ready for work.
 
   NodeId here() const { return options.node; }
   Instant now() const { return timers.now(); }

@@ -195,7 +195,7 @@ void Membership::Agent::appeal() {
 void Membership::Agent::end_incarnation() {
   context.log("{} by view {}", wishes.leaving ? "released" : "declared dead", context.charter.number);
   if (is_cut_off()) context.log("it has no data path, and will come back once full-size probes pass");
-  invitations_.start_again(context.settled >= lease->since());
+  invitations_.start_again(context.served == lease->since());
   coordinator.reset();
   lease.reset();
   lost_timer_.cancel();
@@ -327,6 +327,8 @@ bool Membership::set_setting(std::string key, std::string value, ViewNumber seen
 }
 
 void Membership::note_settled(ViewNumber view) { agent_->context.settled = view; }
+
+void Membership::note_ready(Incarnation self) { agent_->context.served = self.since; }
 
 void Membership::leave(std::function<void()> done) { agent_->leave(std::move(done)); }
 

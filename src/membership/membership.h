@@ -34,6 +34,8 @@ class Membership {
   bool set_setting(std::string key, std::string value, ViewNumber seen);
   // Every member has recovered from the change to that view.
   void note_settled(ViewNumber view);
+  // The incarnation has heard from every other member, and can take work.
+  void note_ready(Incarnation self);
   // Gives up the lease for good, and asks to be dropped from the view at once. `done` follows `expelled`;
   // without the store or the coordinators that never happens, so do not wait long.
   void leave(std::function<void()> done);

@@ -35,7 +35,7 @@ void Takeover::advance(Duration ran, bool has_store) {
 // silent.
 bool Takeover::may_have_outlived_the_others() const {
   const ViewNumber ours = watch_.members().at(context_.here()).since;
-  return context_.settled != 0 || is_noted_ || std::ranges::any_of(watch_.members(), [&](const auto& entry) {
+  return context_.served != 0 || is_noted_ || std::ranges::any_of(watch_.members(), [&](const auto& entry) {
            const auto& [node, watched] = entry;
            if (node == context_.here() || !watched.latest) return false;
            return watched.since < ours || context_.charter.is_coordinator(node);

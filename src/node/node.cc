@@ -21,8 +21,8 @@ Node::Node(Incarnation self, const NodeOptions& options, NodeDriver driver)
       links_(roster_, timers_, post_, options.links, driver_.links),
       barrier_(roster_, post_),
       kernel_(roster_, timers_, post_, barrier_, options.kernel),
-      room_(roster_, timers_, post_, barrier_, kernel_, driver_.on_record),
-      memory_watch_(roster_, timers_, post_, kernel_, room_),
+      room_(roster_, timers_, post_, kernel_, driver_.on_record),
+      memory_watch_(roster_, timers_, kernel_, room_),
       balance_(roster_, timers_, post_, barrier_, kernel_, room_, memory_watch_, driver_.set_draining,
                options.kernel.seed) {}
 

@@ -19,21 +19,43 @@ Demand Booking::as_granted() const {
   return granted;
 }
 
-void Books::start_view(bool is_matcher) {
+void Books::clear() {
   nodes_.clear();
   bookings_.clear();
   kept_.clear();
   booked_.clear();
-  is_complete_ = false;
-  if (!is_matcher) return;
-  totals_ = counts_in(roster_.view());
-  for (const Member& member : roster_.view().members)
-    nodes_[member.node] = {&member, Amount::of(member.capacity)};
+  awaited_.clear();
 }
 
-void Books::on_settled() {
-  is_complete_ = true;
-  for (auto& [id, node] : nodes_) node.has_reported = true;
+std::vector<NodeId> Books::follow_view(Tenure tenure) {
+  totals_ = counts_in(roster_.view());
+  std::vector<NodeId> opened;
+  for (const Member& member : roster_.view().members) {
+    if (NodeBook* known = node(member.node)) {
+      known->member = member;
+      continue;
+    }
+    nodes_[member.node] = {member, Amount::of(member.capacity)};
+    opened.push_back(member.node);
+    if (member.since < tenure) awaited_.insert(member.node);
+  }
+  return opened;
+}
+
+void Books::note_report(NodeBook& node) {
+  node.has_reported = true;
+  awaited_.erase(node.member.node);
+}
+
+void Books::close(NodeId node) {
+  nodes_.erase(node);
+  awaited_.erase(node);
+}
+
+void Books::end_offers_to(const NodeSet& dead) {
+  for (auto& [id, booking] : bookings_) {
+    if (dead.test(number_of(booking.offered_to))) booking.offered_to = no_node;
+  }
 }
 
 NodeBook* Books::node(NodeId id) {
@@ -50,7 +72,7 @@ Booking& Books::add(HoldId id, const Demand& demand, NodeBook& node, Amount amou
   const auto [entry, is_new] = bookings_.try_emplace(id, Booking{demand, timers_.now() - age});
   Booking& booking = entry->second;
   if (is_new) book_counts(demand.need.counts);
-  if (!booking.nodes.try_emplace(node.member->node, amount).second) return booking;
+  if (!booking.nodes.try_emplace(node.member.node, amount).second) return booking;
   node.free = node.free - amount;
   node.holds.insert(id);
   turns_.add_held(booking.demand, amount);
@@ -63,7 +85,7 @@ bool Books::remove(HoldId id, NodeBook& node) {
     if (nodes_.at(at).leaving == id) nodes_.at(at).leaving.reset();
   }
   std::erase_if(node.movable, [id](const Obstacle& obstacle) { return obstacle.id == id; });
-  const Amount amount = booking.nodes.extract(node.member->node).mapped();
+  const Amount amount = booking.nodes.extract(node.member.node).mapped();
   node.free = node.free + amount;
   node.holds.erase(id);
   node.last_change = timers_.now();
@@ -78,7 +100,7 @@ bool Books::remove(HoldId id, NodeBook& node) {
 void Books::keep(NodeBook& node, Backlog& backlog) {
   node.kept_for = &backlog;
   node.kept_since = node.last_change = timers_.now();
-  backlog.kept.push_back(node.member->node);
+  backlog.kept.push_back(node.member.node);
   backlog.cores_passed = 0;
   kept_.push_back(&node);
   for (const HoldId id : node.holds) {
@@ -88,15 +110,15 @@ void Books::keep(NodeBook& node, Backlog& backlog) {
     if (!booking.was_asked_to_move && need.cores < backlog.demand->need.cores)
       node.movable.push_back({id, need.cores, need.memory, booking.since + copying});
   }
-  turns_.add_kept(*backlog.demand, backlog.demand->need.on(node.member->capacity));
+  turns_.add_kept(*backlog.demand, backlog.demand->need.on(node.member.capacity));
 }
 
 void Books::stop_keeping(NodeBook& node) {
   Backlog& backlog = *std::exchange(node.kept_for, nullptr);
-  std::erase(backlog.kept, node.member->node);
+  std::erase(backlog.kept, node.member.node);
   std::erase(kept_, &node);
   node.movable.clear();
-  turns_.remove_kept(*backlog.demand, backlog.demand->need.on(node.member->capacity));
+  turns_.remove_kept(*backlog.demand, backlog.demand->need.on(node.member.capacity));
 }
 
 void Books::book_counts(const Counts& counts) {
@@ -110,7 +132,7 @@ void Books::return_counts(const Counts& counts) {
 std::uint64_t Books::total_of(const std::string& name) const { return count_of(totals_, name); }
 
 std::uint64_t Books::free_of(const std::string& name) const {
-  if (!is_complete_) return 0;
+  if (!is_complete()) return 0;
   return total_of(name) - std::min(total_of(name), count_of(booked_, name));
 }
 

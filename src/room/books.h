@@ -1,8 +1,8 @@
 // The matcher's copy of what every node holds, and of the nodes that it is emptying for wide needs.
 //
-// Invariant: once the view is settled, every hold on a live node is in these books. They may also list holds
-// whose release is on its way. So whatever they show as free is free. Until then they show no counted
-// thing as free, and are right only about the nodes that have reported.
+// Invariant: every hold on a node that has reported is in these books. They may also list holds whose release
+// is on its way. So whatever they show as free on such a node is free. No counted thing is free until each node
+// that may have had orders from an earlier matcher has reported or died.
 #pragma once
 
 #include "room/turns.h"
@@ -29,7 +29,7 @@ struct Obstacle {
 };
 
 struct NodeBook {
-  const Member* member = nullptr;
+  Member member;
   Amount free;
   std::set<HoldId> holds;
   Backlog* kept_for = nullptr;
@@ -37,13 +37,13 @@ struct NodeBook {
   std::vector<Obstacle> movable;  // While it is kept.
   std::optional<HoldId> leaving;  // One at a time, since they share its network.
   bool is_short = false;          // Of memory, so it is given nothing.
-  bool has_reported = false;      // Its holds, in this view.
+  bool has_reported = false;      // Its holds, in this tenure.
   Instant last_change;
   bool is_stuck =
       false;  // It was kept for long and nothing ended, so it is not kept again until something does.
 
-  Amount size() const { return Amount::of(member->capacity); }
-  bool has_room_for(const Need& need) const { return free.covers(need.on(member->capacity)); }
+  Amount size() const { return Amount::of(member.capacity); }
+  bool has_room_for(const Need& need) const { return free.covers(need.on(member.capacity)); }
 };
 
 class Books {
@@ -51,8 +51,16 @@ class Books {
   Books(const Roster& roster, const Timers& timers, Turns& turns)
       : roster_(roster), timers_(timers), turns_(turns) {}
 
-  void start_view(bool is_matcher);
-  void on_settled();
+  void clear();
+  // Takes in the view's counts, drains and new members, and gives those members. The dead must be closed
+  // first.
+  std::vector<NodeId> follow_view(Tenure tenure);
+  void note_report(NodeBook& node);
+  // Forgets a dead node, which must hold nothing and not be kept.
+  void close(NodeId node);
+  void end_offers_to(const NodeSet& dead);
+  bool is_complete() const { return awaited_.empty(); }
+
   Booking& add(HoldId id, const Demand& demand, NodeBook& node, Amount amount, Duration age);
   // Whether counted things have come free.
   bool remove(HoldId id, NodeBook& node);
@@ -82,7 +90,7 @@ class Books {
   std::map<HoldId, Booking> bookings_;
   std::vector<NodeBook*> kept_;  // The longest kept first.
   Counts totals_, booked_;
-  bool is_complete_ = false;
+  std::set<NodeId> awaited_;  // Living nodes that are older than the tenure, and have not reported.
 };
 
 }  // namespace vproc::room

@@ -33,9 +33,9 @@ double obstacles(const NodeBook& node, Amount wanted) {
 }  // namespace
 
 bool Matcher::could_run(const Backlog& backlog, const NodeBook& node) const {
-  const NodeId id = node.member->node;
-  if (id != backlog.next_source && shunned_.contains({id, backlog.demand->user})) return false;
-  return backlog.may_run_on(*node.member, roster_.view()) && claims_.leave_enough_for(backlog);
+  const NodeId id = node.member.node;
+  if (shunned_.contains({id, backlog.demand->user, id == backlog.next_source})) return false;
+  return backlog.may_run_on(node.member, roster_.view()) && claims_.leave_enough_for(backlog);
 }
 
 // The first user in turn who has work that fits takes the room, unless that would pass over a wide need once
@@ -55,7 +55,7 @@ Matcher::Choice Matcher::choose(const NodeBook& node) {
     std::optional<Passed> own;
     for (Backlog* backlog : account->lineup) {
       if (!could_run(*backlog, node)) continue;
-      const Amount wanted = backlog->demand->need.on(node.member->capacity);
+      const Amount wanted = backlog->demand->need.on(node.member.capacity);
       if (!node.free.covers(wanted)) {
         if (!own && !node.is_stuck && backlog->available > backlog->kept.size())
           own = Passed{backlog, standing, obstacles(node, wanted)};
@@ -91,9 +91,9 @@ void Matcher::note_passing(const Backlog& served) {
 
 bool Matcher::could_take(const NodeBook& node, HoldId id, const Booking& booking) const {
   const Need need = booking.as_granted().need;
-  const Capacity& capacity = node.member->capacity;
+  const Capacity& capacity = node.member.capacity;
   const bool has_room = !node.is_short && need.suits(capacity) && node.has_room_for(need);
-  return roster_.accepts_work(node.member->node) && (node.holds.contains(id) || has_room);
+  return node.has_reported && roster_.accepts_work(node.member.node) && (node.holds.contains(id) || has_room);
 }
 
 void Matcher::book_move(HoldId id, NodeId source, NodeBook& to) {
@@ -101,10 +101,10 @@ void Matcher::book_move(HoldId id, NodeId source, NodeBook& to) {
   const Duration age = timers_.now() - booking.since;
   const bool is_booked = to.holds.contains(id);
   const Demand demand = booking.as_granted();
-  books_.add(id, demand, to, demand.need.on(to.member->capacity), age);
+  books_.add(id, demand, to, demand.need.on(to.member.capacity), age);
   post_.send(
-      to.member->node,
-      Reserve{roster_.view().number, roster_.incarnation_of(source), {id, demand, true}, age, is_booked});
+      to.member.node,
+      Reserve{*tenure_, roster_.incarnation_of(source), {id, demand, true}, age, is_booked});
 }
 
 // A need that is to leave its node goes before any waiting work.
@@ -114,7 +114,7 @@ void Matcher::grant_wishes() {
     const Booking* booking = books_.find(id);
     NodeBook* best = nullptr;
     for (auto& [number, node] : books_.nodes()) {
-      if (booking == nullptr || number == wish.source || !wish.reach.includes(*node.member)) continue;
+      if (booking == nullptr || number == wish.source || !wish.reach.includes(node.member)) continue;
       if (wish.reach.node == no_node && node.kept_for != nullptr) continue;
       if (could_take(node, id, *booking) && (best == nullptr || node.free.cores < best->free.cores))
         best = &node;
@@ -123,7 +123,8 @@ void Matcher::grant_wishes() {
       book_move(id, wish.source, *best);
       return true;
     }
-    const bool is_silent = roster_.is_suspect(wish.reach.node);
+    const NodeBook* named = books_.node(wish.reach.node);
+    const bool is_silent = named != nullptr && (!named->has_reported || roster_.is_suspect(wish.reach.node));
     if (booking != nullptr && (is_silent || timers_.now() < wish.until)) return false;
     post_.send(wish.source, NoRoom{id});
     return true;
@@ -131,7 +132,7 @@ void Matcher::grant_wishes() {
 }
 
 bool Matcher::take_from_kept_node(NodeBook& node, bool has_other_use) {
-  if (!may_move_ || !barrier_.is_settled()) return false;
+  if (!may_move_) return false;
   for (NodeBook* kept : books_.kept()) {
     if (kept->leaving || (has_other_use && timers_.now() - kept->kept_since < patience_with_obstacles))
       continue;
@@ -140,7 +141,7 @@ bool Matcher::take_from_kept_node(NodeBook& node, bool has_other_use) {
         return false;
       const Booking& booking = *books_.find(obstacle.id);
       return booking.nodes.size() == 1 && booking.offered_to == no_node &&
-             booking.demand.reach.includes(*node.member) && could_take(node, obstacle.id, booking);
+             booking.demand.reach.includes(node.member) && could_take(node, obstacle.id, booking);
     };
     const auto chosen = std::ranges::find_if(kept->movable, could_come);
     if (chosen == kept->movable.end()) continue;
@@ -149,7 +150,7 @@ bool Matcher::take_from_kept_node(NodeBook& node, bool has_other_use) {
     kept->movable.erase(chosen);
     kept->leaving = id;
     books_.find(id)->was_asked_to_move = true;
-    book_move(id, kept->member->node, node);
+    book_move(id, kept->member.node, node);
     return true;
   }
   return false;

@@ -1,36 +1,22 @@
 #include "room/holds.h"
 
+#include "base/callbacks.h"
 #include "base/invariant.h"
 
 namespace vproc::room {
 
-Holds::Holds(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
-    : roster_(roster), timers_(timers), post_(post), overdue_timer_(timers, [this] { report(); }) {
+Holds::Holds(Roster& roster, Timers& timers, Post& post, Liaison& liaison)
+    : roster_(roster), timers_(timers), post_(post), liaison_(liaison) {
   post.on<Reserve>([this](Incarnation, const Reserve& order) { on(order); });
-  post.on<HoldingsNoted>([this](Incarnation, HoldingsNoted noted) {
-    if (noted.view == roster_.view().number && reported_) std::exchange(reported_, nullptr)();
-  });
   roster.on_change([this](const ViewChange& change) { on(change); });
-  // Once the view is settled, the matcher has heard of every hold.
-  barrier.add_participant([this](Barrier::Done done) {
-    if (holds_.empty()) {
-      if (has_settled_) overdue_timer_.set(settling_patience);
-      return done();
-    }
-    report();
-    reported_ = std::move(done);
-  });
-  barrier.on_settled([this] {
-    has_settled_ = true;
-    overdue_timer_.cancel();
-  });
+  add_listener(liaison.called, [this] { report(); });
 }
 
 void Holds::report() {
-  Holdings holdings{roster_.view().number};
+  Holdings holdings;
   for (const auto& [id, hold] : holds_)
     holdings.rows.push_back({id, hold.demand, hold.amount, timers_.now() - hold.since});
-  post_.send(matcher_of(roster_), holdings);
+  liaison_.tell(std::move(holdings));
 }
 
 const Hold* Holds::find(HoldId id) const {
@@ -39,32 +25,32 @@ const Hold* Holds::find(HoldId id) const {
 }
 
 void Holds::on(const Reserve& order) {
-  if (order.view != roster_.view().number) return;
+  if (!liaison_.follows(order.tenure)) return;
   const Grant& grant = order.grant;
   const Member& self = *roster_.find(roster_.here());
+  const bool has_source = roster_.is_alive(order.source);
   if (!holds_.contains(grant.hold)) {
     const Amount amount = grant.demand.need.on(self.capacity);
     const bool fits =
         grant.demand.need.suits(self.capacity) && Amount::of(self.capacity).covers(held_ + amount);
     const bool is_welcome = self.is_open() || (!grant.is_move && order.source == roster_.self() &&
                                                grant.demand.is_stuck_on(self, roster_.view()));
-    if (!fits || !is_welcome || order.is_booked) {
+    if (!fits || !is_welcome || !has_source || order.is_booked) {
       RARE("node refuses what the matcher has chosen it for");
-      if (!order.is_booked) post_.send(matcher_of(roster_), Released{order.view, grant.hold});
+      if (!order.is_booked) liaison_.tell(Released{grant.hold});
       if (grant.is_move) post_.send(order.source, NoRoom{grant.hold, false});
       return;
     }
     held_ = held_ + amount;
     holds_[grant.hold] = {grant.demand, amount, timers_.now() - order.age};
   }
+  if (!has_source) return;
   holds_.at(grant.hold).awaited.insert(order.source);
   post_.send(order.source, grant);
 }
 
 // Nothing more arrives from a node once a view has declared it dead.
 void Holds::on(const ViewChange& change) {
-  reported_ = nullptr;
-  overdue_timer_.cancel();
   if (change.died.none()) return;
   std::vector<HoldId> abandoned;
   for (auto& [id, hold] : holds_) {
@@ -118,7 +104,7 @@ void Holds::release_if_unused(HoldId id) {
             "the holds here do not add up to what this node counts as held");
   held_ = held_ - hold.amount;
   holds_.erase(id);
-  post_.send(matcher_of(roster_), Released{roster_.view().number, id});
+  liaison_.tell(Released{id});
   on_released(id);
 }
 

@@ -6,8 +6,7 @@
 
 #include <absl/container/btree_set.h>
 
-#include "link/barrier.h"
-#include "room/protocol.h"
+#include "room/liaison.h"
 
 namespace vproc::room {
 
@@ -22,7 +21,7 @@ struct Hold {
 
 class Holds {
  public:
-  Holds(Roster& roster, Timers& timers, Post& post, Barrier& barrier);
+  Holds(Roster& roster, Timers& timers, Post& post, Liaison& liaison);
 
   const Hold* find(HoldId id) const;
   const std::map<HoldId, Hold>& all() const { return holds_; }
@@ -47,11 +46,9 @@ class Holds {
   Roster& roster_;
   Timers& timers_;
   Post& post_;
+  Liaison& liaison_;
   std::map<HoldId, Hold> holds_;
   Amount held_;
-  Barrier::Done reported_;
-  bool has_settled_ = false;  // Until a view has, this node gives out no PIDs, so it offers no room.
-  Timer overdue_timer_;       // For a node that had nothing to report as the view began.
 };
 
 }  // namespace vproc::room

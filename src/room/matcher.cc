@@ -18,58 +18,48 @@ constexpr std::size_t grants_per_round = 512;
 
 }  // namespace
 
-Matcher::Matcher(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
+Matcher::Matcher(Roster& roster, Timers& timers, Post& post)
     : roster_(roster),
       timers_(timers),
       post_(post),
-      barrier_(barrier),
       turns_(roster),
       books_(roster, timers, turns_),
       claims_(roster, turns_, books_),
       round_timer_(timers, [this] { match(); }),
       tick_timer_(timers, [this] { tick(); }) {
-  post.on<Holdings>([this](Incarnation from, const Holdings& holdings) { on(from.node, holdings); });
-  post.on<Waiting>([this](Incarnation from, const Waiting& waiting) { on(from.node, waiting); });
-  post.on<Released>([this](Incarnation from, const Released& released) { on(from.node, released); });
-  post.on<Shortage>([this](Incarnation from, const Shortage& shortage) {
-    if (!is_current(shortage.view)) return;
-    books_.node(from.node)->is_short = shortage.is_short;
-    look_at(from.node);
-  });
-  post.on<TurnedAway>([this](Incarnation, const TurnedAway& refusal) {
-    if (is_current(refusal.view)) shunned_[{refusal.node, refusal.user}] = timers_.now() + shunning;
-  });
-  post.on<MoveWanted>([this](Incarnation from, const MoveWanted& wanted) {
-    if (!is_current(wanted.view)) return;
-    const Duration patience = wanted.reach.node == no_node ? wish_patience : 0s;
-    wishes_[wanted.hold] = {from.node, wanted.reach, timers_.now() + patience};
-    look_at(from.node);
-  });
+  listen<Holdings>();
+  listen<Waiting>();
+  listen<Released>();
+  listen<Shortage>();
+  listen<TurnedAway>();
+  listen<MoveWanted>();
   post.on<AskOccupancy>([this](Incarnation from, AskOccupancy ask) {
-    if (!is_current(roster_.view().number)) return;
+    if (!tenure_) return;
     askers_.emplace_back(from, ask.round);
     round_timer_.set_within(0s);
   });
-  roster.on_change([this](const ViewChange&) { start_view(); });
-  barrier.on_settled([this] {
-    books_.on_settled();
-    if (size() != 0 || !askers_.empty()) look_everywhere();
-  });
+  roster.on_change([this](const ViewChange& change) { on(change); });
 }
 
-bool Matcher::is_current(ViewNumber view) const {
-  return view == roster_.view().number && matcher_of(roster_) == roster_.here();
+void Matcher::on(const ViewChange& change) {
+  const ViewNumber view = roster_.view().number;
+  const bool has_skipped = view != std::exchange(last_view_, view) + 1;
+  const bool has_seat = matcher_of(roster_) == roster_.here();
+  if (tenure_ && (has_skipped || !has_seat)) end_tenure(has_seat);
+  if (!has_seat) return;
+  if (!tenure_) tenure_ = view;
+  if (change.died.any()) bury(change.died);
+  turns_.follow_view();
+  for (const NodeId node : books_.follow_view(*tenure_))
+    post_.send(node, Call{*tenure_}, Urgency::prompt, Bearing::none());
+  if (size() != 0 || !askers_.empty()) look_everywhere();
 }
 
-bool Matcher::may_grant() const {
-  return barrier_.is_settled() || timers_.now() - view_began_ >= settling_patience;
-}
-
-void Matcher::start_view() {
-  view_began_ = timers_.now();
-  for (const NodeBook* node : books_.kept()) on_kept(node->member->node, false);
-  turns_.start_view(is_current(roster_.view().number));
-  books_.start_view(is_current(roster_.view().number));
+void Matcher::end_tenure(bool keeps_seat) {
+  tenure_.reset();
+  for (const NodeBook* node : books_.kept()) on_kept(node->member.node, false);
+  turns_.end_tenure(keeps_seat);
+  books_.clear();
   changed_.clear();
   wishes_.clear();
   shunned_.clear();
@@ -77,17 +67,44 @@ void Matcher::start_view() {
   claims_.clear();
 }
 
+// What a dead node held is free at its verdict, counted things too. It cannot have passed a need on unknown
+// to these books, since a need leaves only for room that is in them already.
+void Matcher::bury(const NodeSet& dead) {
+  const auto is_dead = [&](NodeId node) { return dead.test(number_of(node)); };
+  books_.end_offers_to(dead);
+  for (const auto& [user, job] : turns_.drop_sources(dead)) sweep(user, job);
+  std::erase_if(wishes_, [&](const auto& entry) { return is_dead(entry.second.source); });
+
+  std::vector<NodeId> closed;
+  for (auto& [number, node] : books_.nodes()) {
+    if (!is_dead(number)) continue;
+    if (node.kept_for != nullptr) stop_keeping(node);
+    for (const HoldId id : std::set(node.holds)) {
+      RARE("a dead node's room is struck from the books");
+      // A need that was to move there may never get its Grant.
+      for (const auto& [other, amount] : books_.find(id)->nodes) {
+        if (!is_dead(other)) post_.send(other, NoRoom{id, false});
+      }
+      release(id, node);
+    }
+    closed.push_back(number);
+  }
+  for (const NodeId node : closed) {
+    books_.close(node);
+    changed_.erase(node);
+  }
+}
+
 void Matcher::on(NodeId from, const Holdings& holdings) {
-  if (!is_current(holdings.view)) return;
-  for (const Holdings::Row& row : holdings.rows)
-    books_.add(row.hold, row.demand, *books_.node(from), row.amount, row.age);
-  books_.node(from)->has_reported = true;
+  NodeBook& node = *books_.node(from);
+  for (const Holdings::Row& row : holdings.rows) books_.add(row.hold, row.demand, node, row.amount, row.age);
+  const bool was_complete = books_.is_complete();
+  books_.note_report(node);
   look_at(from);
-  post_.send(from, HoldingsNoted{holdings.view});
+  if (books_.is_complete() && !was_complete) look_everywhere();
 }
 
 void Matcher::on(NodeId from, const Waiting& waiting) {
-  if (!is_current(waiting.view)) return;
   for (const HoldId id : waiting.answered) {
     if (Booking* booking = books_.find(id)) end_offer(*booking);
   }
@@ -96,16 +113,38 @@ void Matcher::on(NodeId from, const Waiting& waiting) {
 }
 
 void Matcher::on(NodeId from, const Released& released) {
-  Booking* booking = is_current(released.view) ? books_.find(released.hold) : nullptr;
-  if (booking == nullptr || !booking->nodes.contains(from)) return;
-  const bool was_unanswered = booking->offered_to != no_node;
-  const Demand& demand = booking->demand;
-  const auto [user, job] = std::pair(demand.user, demand.job);
-  end_offer(*booking);
-  const bool frees_counts = books_.remove(released.hold, *books_.node(from));
+  NodeBook& node = *books_.node(from);
+  if (node.holds.contains(released.hold)) release(released.hold, node);
+}
+
+void Matcher::on(NodeId from, const Shortage& shortage) {
+  books_.node(from)->is_short = shortage.is_short;
+  look_at(from);
+}
+
+// What waits on that node may be the very work that has its user at a limit there, so it is shunned only if it
+// was turned away itself.
+void Matcher::on(NodeId from, const TurnedAway& refusal) {
+  const Instant until = timers_.now() + shunning;
+  shunned_[{refusal.node, refusal.user, false}] = until;
+  if (from == refusal.node) shunned_[{refusal.node, refusal.user, true}] = until;
+}
+
+void Matcher::on(NodeId from, const MoveWanted& wanted) {
+  const Duration patience = wanted.reach.node == no_node ? wish_patience : 0s;
+  wishes_[wanted.hold] = {from, wanted.reach, timers_.now() + patience};
+  look_at(from);
+}
+
+void Matcher::release(HoldId id, NodeBook& node) {
+  Booking& booking = *books_.find(id);
+  const bool was_unanswered = booking.offered_to != no_node;
+  const auto [user, job] = std::pair(booking.demand.user, booking.demand.job);
+  end_offer(booking);
+  const bool frees_counts = books_.remove(id, node);
   if (was_unanswered) sweep(user, job);
   if (frees_counts || was_unanswered) look_everywhere();
-  look_at(from);
+  look_at(node.member.node);
 }
 
 void Matcher::end_offer(Booking& booking) {
@@ -122,13 +161,12 @@ void Matcher::sweep(Uid user, JobId job) {
 
 void Matcher::stop_keeping(NodeBook& node) {
   books_.stop_keeping(node);
-  on_kept(node.member->node, false);
-  look_at(node.member->node);
+  on_kept(node.member.node, false);
+  look_at(node.member.node);
 }
 
 void Matcher::tick() {
   const Duration span = std::min(timers_.now() - std::exchange(last_tick_, timers_.now()), 2 * tick_interval);
-  if (!may_grant()) return tick_timer_.set(tick_interval);
   // At any moment, the needs that are running are on average about half over.
   const Duration frame = std::max(2 * books_.mean_age(), shortest_frame);
   claims_.pass_time(span);
@@ -138,7 +176,7 @@ void Matcher::tick() {
     look_everywhere();
   for (NodeBook* node : std::vector(books_.kept())) {
     node->is_stuck = timers_.now() - node->last_change > frames_before_stuck * frame;
-    if (node->is_stuck || node->is_short || roster_.is_suspect(node->member->node)) stop_keeping(*node);
+    if (node->is_stuck || node->is_short || roster_.is_suspect(node->member.node)) stop_keeping(*node);
   }
   // No message says that a node is no longer a suspect, or that a need has run for long enough to be moved.
   const bool have_suspects_changed = std::exchange(suspects_, roster_.suspects()) != roster_.suspects();
@@ -161,19 +199,18 @@ void Matcher::look_everywhere() {
 // The fullest nodes are filled first, which leaves whole ones for wide needs. No node is kept for a need
 // until every node has been tried for it.
 void Matcher::match() {
-  if (!is_current(roster_.view().number)) return;
-  if (!may_grant()) return round_timer_.set(view_began_ + settling_patience - timers_.now());
+  if (!tenure_) return;
   tick_timer_.set_within(tick_interval);
-  if (barrier_.is_settled()) {
+  if (books_.is_complete()) {
     for (const auto& [asker, round] : std::exchange(askers_, {}))
       post_.send(asker, TellOccupancy{round, books_.occupancy()});
-    grant_wishes();
   }
+  grant_wishes();
 
   std::vector<NodeBook*> nodes;
   const auto consider = [&](NodeBook& node) {
-    if (node.has_reported && node.free.cores != 0 && !node.is_short && node.member->takes_work &&
-        !roster_.is_suspect(node.member->node))
+    if (node.has_reported && node.free.cores != 0 && !node.is_short && node.member.takes_work &&
+        !roster_.is_suspect(node.member.node))
       nodes.push_back(&node);
   };
   const std::set<NodeId> changed = std::exchange(changed_, {});
@@ -211,7 +248,7 @@ bool Matcher::fill(NodeBook& node, bool may_keep) {
       RARE("node is kept for a wide need");
       books_.keep(node, *choice.backlog);
       claims_.drop(*choice.backlog);
-      on_kept(node.member->node, true);
+      on_kept(node.member.node, true);
     } else {
       note_passing(*choice.backlog);
       grant(node, *choice.backlog);
@@ -221,14 +258,14 @@ bool Matcher::fill(NodeBook& node, bool may_keep) {
 }
 
 void Matcher::grant(NodeBook& node, Backlog& backlog) {
-  const HoldId id{roster_.view().number, ++last_serial_};
+  const HoldId id{*tenure_, ++last_serial_};
   const Demand& demand = *backlog.demand;
   const NodeId source = backlog.next_source;
-  books_.add(id, demand, node, demand.need.on(node.member->capacity), 0s).offered_to = source;
+  books_.add(id, demand, node, demand.need.on(node.member.capacity), 0s).offered_to = source;
   turns_.offer(backlog);
   claims_.drop(backlog);
   if (backlog.kept.size() > backlog.available) stop_keeping(*books_.node(backlog.kept.back()));
-  post_.send(node.member->node, Reserve{id.view, roster_.incarnation_of(source), {id, demand}});
+  post_.send(node.member.node, Reserve{*tenure_, roster_.incarnation_of(source), {id, demand}});
   --grants_left_;
 }
 

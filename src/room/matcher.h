@@ -1,15 +1,15 @@
-// Matches waiting work to free room, on one coordinator. It holds only counts, which the nodes give it again
-// in each view, and it sends nothing while nobody asks for room. journal/room.md says why it is so.
+// Matches waiting work to free room, on one coordinator. It stores nothing: the nodes tell each new matcher
+// what they hold and what waits. journal/room.md and journal/matcher-tenure.md say why it is so.
 #pragma once
 
-#include "link/barrier.h"
+#include "link/post.h"
 #include "room/claims.h"
 
 namespace vproc::room {
 
 class Matcher {
  public:
-  Matcher(Roster& roster, Timers& timers, Post& post, Barrier& barrier);
+  Matcher(Roster& roster, Timers& timers, Post& post);
 
   // Whether running needs may be moved to empty a node for a wide one.
   void allow_moves(bool allowed) { may_move_ = allowed; }
@@ -23,18 +23,37 @@ class Matcher {
     Reach reach;
     Instant until;
   };
+  // A user's work that is not to be sent to a node for a while.
+  struct Shunning {
+    NodeId node;
+    Uid user;
+    bool waits_there;
+    auto operator<=>(const Shunning&) const = default;
+  };
   struct Choice {
     Backlog* backlog = nullptr;
     bool is_to_keep = false;  // It does not fit yet.
     bool is_for_newcomer = false;
   };
 
-  bool is_current(ViewNumber view) const;
-  bool may_grant() const;
-  void start_view();
+  // Handles a node's messages of this tenure, and drops those of any other.
+  template <class M>
+  void listen() {
+    post_.on<M>([this](Incarnation from, const M& message) {
+      if (message.tenure == tenure_) on(from.node, message);
+    });
+  }
+
+  void on(const ViewChange& change);
+  void end_tenure(bool keeps_seat);
+  void bury(const NodeSet& dead);
   void on(NodeId from, const Holdings& holdings);
   void on(NodeId from, const Waiting& waiting);
   void on(NodeId from, const Released& released);
+  void on(NodeId from, const Shortage& shortage);
+  void on(NodeId from, const TurnedAway& refusal);
+  void on(NodeId from, const MoveWanted& wanted);
+  void release(HoldId id, NodeBook& node);
   void end_offer(Booking& booking);
   void sweep(Uid user, JobId job);
   void tick();
@@ -59,19 +78,20 @@ class Matcher {
   Roster& roster_;
   Timers& timers_;
   Post& post_;
-  Barrier& barrier_;
   Turns turns_;
   Books books_;
   Claims claims_;
+  std::optional<Tenure> tenure_;  // While this node has the seat.
+  ViewNumber last_view_ = 0;
   bool may_move_ = true;
   std::uint64_t last_serial_ = 0;
   std::set<NodeId> changed_;  // Nodes to look at in the next round.
   bool has_all_changed_ = false;
   std::size_t grants_left_ = 0;                        // In this round.
   std::map<HoldId, Wish> wishes_;                      // Running needs whose nodes want them moved.
-  std::map<std::pair<NodeId, Uid>, Instant> shunned_;  // Until when that user's work is not sent there.
+  std::map<Shunning, Instant> shunned_;  // Until then.
   std::vector<std::pair<Incarnation, std::uint64_t>> askers_;
-  Instant view_began_, last_tick_, last_full_round_;
+  Instant last_tick_, last_full_round_;
   NodeSet suspects_;  // At the last tick.
   Timer round_timer_, tick_timer_;
 };

@@ -17,7 +17,7 @@ namespace vproc::room {
 class MemoryWatch {
  public:
   // Adds itself to KernelHooks::metered.
-  MemoryWatch(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Room& room);
+  MemoryWatch(Roster& roster, Timers& timers, Kernel& kernel, Room& room);
 
   // The machine's memory, in bytes. It needs no turn, and says whether `act_on_machine` has anything to do in
   // one.
@@ -52,7 +52,6 @@ class MemoryWatch {
 
   Roster& roster_;
   Timers& timers_;
-  Post& post_;
   Kernel& kernel_;
   Room& room_;
   std::map<Pid, std::uint64_t> resident_;  // Of every real program here.

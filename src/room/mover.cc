@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/callbacks.h"
 #include "base/invariant.h"
 #include "room/queue.h"
 
@@ -19,11 +20,12 @@ MoveResult refusal(std::string reason, Error error = Error::refused) {
 
 }  // namespace
 
-Mover::Mover(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Holds& holds)
+Mover::Mover(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Liaison& liaison, Holds& holds)
     : roster_(roster),
       timers_(timers),
       post_(post),
       kernel_(kernel),
+      liaison_(liaison),
       holds_(holds),
       step_timer_(timers, [this] {
         for (const HoldId id : std::exchange(due_, {})) step(id);
@@ -40,8 +42,7 @@ Mover::Mover(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Holds& 
                                               : fmt::format("node {} has no room for its need of {}",
                                                             number_of(to), need)));
   });
-  // The matcher has forgotten what it was asked, and may not have the holds again before the view is settled.
-  roster.on_change([this](const ViewChange&) {
+  add_listener(liaison.called, [this] {
     for (const auto& [id, move] : moves_) {
       if (move.to == Incarnation{}) ask(id);
     }
@@ -105,7 +106,7 @@ void Mover::begin(HoldId id, Move move) {
 }
 
 void Mover::ask(HoldId id) {
-  post_.send(matcher_of(roster_), MoveWanted{roster_.view().number, id, moves_.at(id).reach});
+  liaison_.tell(MoveWanted{id, moves_.at(id).reach});
 }
 
 void Mover::on(Incarnation from, const Grant& grant) {

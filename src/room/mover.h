@@ -14,7 +14,7 @@ class Mover {
  public:
   using Done = std::function<void(std::optional<MoveResult>)>;  // As for RoomKeeper::move.
 
-  Mover(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Holds& holds);
+  Mover(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Liaison& liaison, Holds& holds);
 
   // To that node, or with no_node to any that has room soon. If a user has named one tenant, a failure means
   // that this one has not left, or is back.
@@ -61,6 +61,7 @@ class Mover {
   Timers& timers_;
   Post& post_;
   Kernel& kernel_;
+  Liaison& liaison_;
   Holds& holds_;
   std::map<HoldId, Move> moves_;
   std::vector<HoldId> due_;  // Steps are taken from a timer, since a move may be answered inside its call.

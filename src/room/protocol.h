@@ -1,5 +1,6 @@
 // How room is given out. One coordinator is the *matcher*, which knows how much work waits and what each node
-// holds, and which forgets both at each new view. A grant takes these steps:
+// holds. It sends each node one Call, gets back its Holdings and all that waits there, and keeps its books
+// from then on. models/room.pml checks the rules. A grant takes these steps:
 //
 //   Waiting   the waiting processes' node -> matcher   how many processes want what
 //   Reserve   matcher -> the chosen node               that node books its own room, or says Released
@@ -57,8 +58,17 @@ struct Seniority {
   auto operator<=>(const Seniority&) const = default;
 };
 
-// Invariant: a message to or from the matcher counts only in the view that it names. So whatever a node has
-// booked is in its Holdings for the next view, or was booked by the matcher of that view.
+// The unbroken run of views in which one node has been the matcher, named by the first of them. A matcher
+// that skips a view begins a new tenure, since another node may have had the seat in that view.
+//
+// Invariant: a message to or from the matcher counts only in the tenure that it names. So each hold on a node
+// is in its Holdings for the tenure that it follows, or was booked in that tenure before it was made.
+using Tenure = ViewNumber;
+
+struct Call {
+  static constexpr std::string_view name = "RoomCall";
+  Tenure tenure = 0;
+};
 
 struct Waiting {
   static constexpr std::string_view name = "RoomWanted";
@@ -67,16 +77,12 @@ struct Waiting {
     std::uint32_t count = 0;
     Seniority first;
   };
-  ViewNumber view;
   JobId job;
   Uid user;
   std::vector<Row> rows;         // They replace the sender's earlier rows for that job.
   std::vector<HoldId> answered;  // Grants that the counts already allow for.
+  Tenure tenure = 0;
 };
-
-// A view that has not settled by then may not for hours. Room is then granted on the nodes that have sent
-// their Holdings, to needs that take no counted thing.
-constexpr Duration settling_patience = 5s;
 
 struct Holdings {
   static constexpr std::string_view name = "RoomHoldings";
@@ -86,28 +92,23 @@ struct Holdings {
     Amount amount;
     Duration age;
   };
-  ViewNumber view;
   std::vector<Row> rows;
-};
-
-struct HoldingsNoted {
-  static constexpr std::string_view name = "RoomHoldingsNoted";
-  ViewNumber view;
+  Tenure tenure = 0;
 };
 
 // The sender's machine has begun or ceased to be short of memory, whatever its needs hold.
 struct Shortage {
   static constexpr std::string_view name = "RoomShortage";
-  ViewNumber view;
   bool is_short;
+  Tenure tenure = 0;
 };
 
 // A process that had been granted room on that node was not let in, as when its user is at a limit there.
 struct TurnedAway {
   static constexpr std::string_view name = "RoomTurnedAway";
-  ViewNumber view;
   NodeId node;
   Uid user;
+  Tenure tenure = 0;
 };
 
 struct Grant {
@@ -119,7 +120,7 @@ struct Grant {
 
 struct Reserve {
   static constexpr std::string_view name = "ReserveRoom";
-  ViewNumber view;
+  Tenure tenure = 0;
   Incarnation source;  // Where the processes will come from.
   Grant grant;
   Duration age{};
@@ -136,15 +137,15 @@ struct Settle {
 
 struct Released {
   static constexpr std::string_view name = "RoomReleased";
-  ViewNumber view;
   HoldId hold;
+  Tenure tenure = 0;
 };
 
 struct MoveWanted {
   static constexpr std::string_view name = "RoomForMoveWanted";
-  ViewNumber view;
   HoldId hold;
   Reach reach;
+  Tenure tenure = 0;
 };
 
 struct NoRoom {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/callbacks.h"
 #include "base/invariant.h"
 
 namespace vproc::room {
@@ -28,16 +29,17 @@ void Place::narrow(Range range) {
   *range_ = std::max(*range_, range);
 }
 
-Queue::Queue(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Holds& holds)
+Queue::Queue(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Liaison& liaison, Holds& holds)
     : roster_(roster),
       post_(post),
       kernel_(kernel),
+      liaison_(liaison),
       holds_(holds),
       report_timer_(timers, [this] { report(); }),
       rest_timer_(timers, [this] { end_rests(); }),
       turn_timer_(timers, [this] { next_turn(); }),
       ties_timer_(timers, [this] { review_ties(); }) {
-  roster.on_change([this](const ViewChange&) {
+  add_listener(liaison.called, [this] {
     for (const auto& [demand, line] : lines_) note_change(demand);
   });
 }
@@ -131,7 +133,7 @@ void Queue::take_back(Pid pid, const Demand& demand, NodeId to, const MoveError&
   process->wake();
   if (why.error != Error::refused) return;
   if (range != Place::Range::farm && roster_.is_up(to) && !roster_.is_on_this_machine(to)) return;
-  post_.send(matcher_of(roster_), TurnedAway{roster_.view().number, to, demand.user});
+  liaison_.tell(TurnedAway{to, demand.user});
   if (const auto line = lines_.find(demand); line != lines_.end()) {
     line->second.is_resting = true;
     note_change(demand);
@@ -204,11 +206,11 @@ void Queue::report() {
       crowded_[job] = news.user;
       turn_timer_.set_within(turn_length);
     }
-    Waiting waiting{roster_.view().number, job, news.user, {}, std::move(news.answered)};
+    Waiting waiting{job, news.user, {}, std::move(news.answered)};
     for (const auto* line : lines)
       waiting.rows.push_back(
           {line->first, static_cast<std::uint32_t>(line->second.places.size()), first_of(line)});
-    post_.send(matcher_of(roster_), waiting);
+    liaison_.tell(std::move(waiting));
     on_change(job);
   }
 }

@@ -51,7 +51,7 @@ class Place {
 
 class Queue {
  public:
-  Queue(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Holds& holds);
+  Queue(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Liaison& liaison, Holds& holds);
 
   void join(Place& place, Vproc& process, const Demand& demand, Seniority seniority);
   // Gives the room to the first process in line that can take it, and moves that process there.
@@ -85,6 +85,7 @@ class Queue {
   Roster& roster_;
   Post& post_;
   Kernel& kernel_;
+  Liaison& liaison_;
   Holds& holds_;
   Lines lines_;  // Those of one job are neighbours.
   std::size_t size_ = 0;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/invariant.h"
+#include "room/matcher.h"
 
 namespace vproc::room {
 namespace {
@@ -14,15 +15,16 @@ constexpr Duration survey_patience = 1s;
 
 }  // namespace
 
-Room::Room(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, OnRecord on_record)
+Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord on_record)
     : roster_(roster),
       post_(post),
       kernel_(kernel),
       on_record_(std::move(on_record)),
-      holds_(roster, timers, post, barrier),
-      queue_(roster, timers, post, kernel, holds_),
-      mover_(roster, timers, post, kernel, holds_),
-      matcher_(roster, timers, post, barrier),
+      liaison_(post, kernel),
+      holds_(roster, timers, post, liaison_),
+      queue_(roster, timers, post, kernel, liaison_, holds_),
+      mover_(roster, timers, post, kernel, liaison_, holds_),
+      matcher_(std::make_unique<Matcher>(roster, timers, post)),
       borrow_timer_(timers,
                     [this] {
                       for (const Pid pid : std::exchange(borrowers_, {})) {
@@ -49,13 +51,17 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel&
   post.on<TellOccupancy>([this](Incarnation, const TellOccupancy& told) {
     if (told.round == survey_round_) answer_surveys(told.occupancy);
   });
-  barrier.on_settled([this] { wake_followers(); });
   roster.on_change([this](const ViewChange& change) {
+    wake_followers();
     if (!surveys_.empty()) ask_matcher();
     if (change.died.none()) return;
     for (const auto& [id, hold] : holds_.all()) end_if_beheaded(hold);
   });
 }
+
+Room::~Room() = default;
+
+std::size_t Room::size() const { return holds_.all().size() + queue_.size() + mover_.size() + matcher_->size(); }
 
 Room::Answer Room::ask(Place& place, Vproc& process, const Request& request) {
   if (const Tenancy* tenancy = Kernel::tenancy_of(process)) {

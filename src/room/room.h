@@ -2,11 +2,12 @@
 // thread. docs/room.md describes it for users, and protocol.h has its messages.
 #pragma once
 
-#include "room/matcher.h"
 #include "room/mover.h"
 #include "room/queue.h"
 
 namespace vproc::room {
+
+class Matcher;
 
 // For the layers that watch and limit needs. All are optional, and must change nothing in the core.
 struct RoomHooks {
@@ -29,7 +30,8 @@ class Room final : private RoomKeeper {
   using OnRecord = std::function<const Member*(NodeId)>;
 
   // Takes KernelHooks::room for itself.
-  Room(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, OnRecord on_record);
+  Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord on_record);
+  ~Room();
 
   struct Request {
     const Need& need;
@@ -60,9 +62,10 @@ class Room final : private RoomKeeper {
   RoomHooks& hooks() { return hooks_; }
   const Holds& holds() const { return holds_; }
   const Queue& queue() const { return queue_; }
-  Matcher& matcher() { return matcher_; }
+  Liaison& liaison() { return liaison_; }
+  Matcher& matcher() { return *matcher_; }
   // Of all its tables. It reaches 0 soon after the last need has ended.
-  std::size_t size() const { return holds_.all().size() + queue_.size() + mover_.size() + matcher_.size(); }
+  std::size_t size() const;
 
  private:
   void on_entered(Vproc& tenant) override;
@@ -87,10 +90,11 @@ class Room final : private RoomKeeper {
   Kernel& kernel_;
   OnRecord on_record_;
   RoomHooks hooks_;
+  Liaison liaison_;
   Holds holds_;
   Queue queue_;
   Mover mover_;
-  Matcher matcher_;
+  std::unique_ptr<Matcher> matcher_;
   std::uint16_t last_suitable_ = 1;  // The search for a node that could meet a need begins here.
   std::vector<Pid> borrowers_;       // Inner needs that wait for their need's move to end.
   std::map<Pid, NodeId> kept_from_;  // Waiting processes, and their parents' draining nodes.

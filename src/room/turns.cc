@@ -18,12 +18,27 @@ void for_each_use(Account& account, const Demand& demand, const auto& act) {
 
 }  // namespace
 
-void Turns::start_view(bool is_matcher) {
-  if (!is_matcher) accounts_.clear();
+void Turns::follow_view() {
   farm_ = {};
   for (const Member& member : roster_.view().members) {
     if (member.is_open()) farm_ = farm_ + Amount::of(member.capacity);
   }
+  are_contenders_stale_ = true;
+}
+
+std::vector<std::pair<Uid, JobId>> Turns::drop_sources(const NodeSet& dead) {
+  const auto is_dead = [&](const auto& source) { return dead.test(number_of(source.first)); };
+  std::vector<std::pair<Uid, JobId>> jobs;
+  for (auto& [user, account] : accounts_) {
+    for (auto& [demand, backlog] : account.backlogs) {
+      if (std::erase_if(backlog.sources, is_dead) != 0) jobs.emplace_back(user, demand.job);
+    }
+  }
+  return jobs;
+}
+
+void Turns::end_tenure(bool is_matcher) {
+  if (!is_matcher) accounts_.clear();
   for (auto& [user, account] : accounts_) {
     Account past{.all = {.lead = account.all.lead}, .is_newcomer = account.is_newcomer};
     for (const auto& [name, use] : account.by_count) past.by_count[name].lead = use.lead;

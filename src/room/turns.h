@@ -62,8 +62,11 @@ class Turns {
 
   explicit Turns(const Roster& roster) : roster_(roster) {}
 
-  // Forgets all but past use, and that too on a node that is not the matcher.
-  void start_view(bool is_matcher);
+  // Forgets all but past use, and that too on a node that is no longer the matcher.
+  void end_tenure(bool is_matcher);
+  void follow_view();
+  // Forgets what waited on those nodes, and what was offered to them. Gives the jobs that are to be swept.
+  std::vector<std::pair<Uid, JobId>> drop_sources(const NodeSet& dead);
   // Whether the message offers work that the matcher had none of.
   bool on(NodeId from, const Waiting& waiting);
   void offer(Backlog& backlog);

@@ -71,10 +71,12 @@ void on_view(Core& core, const ViewChange& change) {
 
 // Every node has recovered in this view, so absence can be proved again.
 void on_settled(Core& core) {
+  const bool was_ready = core.tracker.can_allocate();
   core.tracker.on_settled();
   core.departures.on_settled();
   core.forks.on_settled();
   core.reviews.on_settled();
+  if (!was_ready) core.hooks.ready();
 }
 
 }  // namespace

@@ -49,6 +49,8 @@ struct NextSignal {
 
 // What the core tells and asks the layers above it. All are optional.
 struct KernelHooks {
+  // Kernel::is_ready has just become true.
+  std::function<void()> ready = [] {};
   // Where a placeable child should start.
   std::function<NodeId(const Vproc& child, const Birth&)> place;
   // Runs on the node where the leader ended. A leader that is lost with its node causes no call.

@@ -85,18 +85,23 @@ MembershipHooks Fleet::hooks_for(Daemon& daemon) {
     });
   };
   hooks.admitted = [&daemon](Incarnation self) { daemon.since = self.since; };
-  hooks.view_changed = [this, &daemon](const View& view) {
+  // There is no barrier here.
+  const auto settle = [&daemon] {
+    daemon.membership->note_settled(daemon.view);
+    daemon.membership->note_ready({daemon.node, daemon.since});
+  };
+  hooks.view_changed = [this, &daemon, settle](const View& view) {
     EXPECT_GT(view.number, std::exchange(daemon.view, view.number));
     learn(view);
-    if (holds_lease(daemon.node)) daemon.membership->note_settled(daemon.view);
+    if (holds_lease(daemon.node)) settle();
   };
   hooks.expelled = [this, &daemon] {
     daemon.since = 0;
     ++expulsions_;
   };
-  hooks.lease_extended = [this, &daemon] {
+  hooks.lease_extended = [this, &daemon, settle] {
     check_lease(daemon);
-    daemon.membership->note_settled(daemon.view);  // There is no barrier here.
+    settle();
   };
   hooks.suspects_changed = [&daemon](const NodeSet& suspects) { daemon.suspects = suspects; };
   hooks.load = [&daemon] { return Load{.processes = 10U * number_of(daemon.node)}; };
