@@ -1,13 +1,18 @@
 #include "room/turns.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace vproc::room {
 namespace {
 
 constexpr double frames_of_history = 0.5;
 
-Demand before_all_of(JobId job) { return {.job = job, .niceness = INT8_MIN}; }
+auto backlogs_of(Account& account, JobId job) {
+  const auto first = account.backlogs.lower_bound({.job = job, .niceness = INT8_MIN});
+  const auto is_of_another = [job](const auto& entry) { return entry.first.job != job; };
+  return std::ranges::subrange(first, std::find_if(first, account.backlogs.end(), is_of_another));
+}
 
 double seconds_in(Duration span) { return std::chrono::duration<double>(span).count(); }
 
@@ -22,6 +27,9 @@ void Turns::follow_view() {
   farm_ = {};
   for (const Member& member : roster_.view().members) {
     if (member.is_open()) farm_ = farm_ + Amount::of(member.capacity);
+  }
+  for (auto& [user, account] : accounts_) {
+    for (const auto& [job, held] : account.jobs) account.changed_jobs.insert(job);
   }
   are_contenders_stale_ = true;
 }
@@ -54,19 +62,20 @@ double Turns::share_of(Amount amount) const {
   return std::max(fraction(amount.cores, farm_.cores), fraction(amount.memory, farm_.memory));
 }
 
-Account& Turns::change(Uid user) {
+Account& Turns::change(Uid user, JobId job) {
   Account& account = accounts_.try_emplace(user, Account{.is_newcomer = true}).first->second;
-  account.is_lineup_stale = are_contenders_stale_ = true;
+  account.changed_jobs.insert(job);
+  are_contenders_stale_ = true;
   return account;
 }
 
 bool Turns::on(NodeId from, const Waiting& waiting) {
-  auto& backlogs = change(waiting.user).backlogs;
+  Account& account = change(waiting.user, waiting.job);
   bool has_more = false;
   std::set<const Backlog*> named;
   for (const Waiting::Row& row : waiting.rows) {
     if (row.demand.job != waiting.job || row.demand.user != waiting.user) continue;
-    auto& [demand, backlog] = *backlogs.try_emplace(row.demand).first;
+    auto& [demand, backlog] = *account.backlogs.try_emplace(row.demand).first;
     backlog.demand = &demand;
     Backlog::Source& source = backlog.sources[from];
     has_more |= backlog.available <= backlog.kept.size() && row.count > source.offered;
@@ -74,28 +83,32 @@ bool Turns::on(NodeId from, const Waiting& waiting) {
     source.first = row.first;
     named.insert(&backlog);
   }
-  for (auto entry = backlogs.lower_bound(before_all_of(waiting.job));
-       entry != backlogs.end() && entry->first.job == waiting.job; ++entry) {
-    const auto source = entry->second.sources.find(from);
-    if (source != entry->second.sources.end() && !named.contains(&entry->second)) source->second.count = 0;
+  for (auto& [demand, backlog] : backlogs_of(account, waiting.job)) {
+    const auto source = backlog.sources.find(from);
+    if (source != backlog.sources.end() && !named.contains(&backlog)) source->second.count = 0;
   }
   return has_more;
 }
 
 void Turns::sweep(Uid user, JobId job, const std::function<void(Backlog&)>& dropping) {
-  auto& backlogs = change(user).backlogs;
-  auto entry = backlogs.lower_bound(before_all_of(job));
-  while (entry != backlogs.end() && entry->first.job == job) {
+  Account& account = change(user, job);
+  auto [entry, end] = backlogs_of(account, job);
+  while (entry != end) {
     Backlog& backlog = entry->second;
     std::erase_if(backlog.sources,
                   [](const auto& one) { return one.second.count + one.second.offered == 0; });
-    if (backlog.sources.empty()) dropping(backlog);
-    entry = backlog.sources.empty() ? backlogs.erase(entry) : std::next(entry);
+    if (!backlog.sources.empty()) {
+      ++entry;
+      continue;
+    }
+    dropping(backlog);
+    account.lineup.leave(backlog);
+    entry = account.backlogs.erase(entry);
   }
 }
 
 void Turns::offer(Backlog& backlog) {
-  Account& account = change(backlog.demand->user);
+  Account& account = change(backlog.demand->user, backlog.demand->job);
   account.is_newcomer = false;
   for (const auto& [name, count] : backlog.demand->need.counts) {
     for (Backlog* other : account.lineup) other->idle_claims.erase(name);
@@ -107,18 +120,18 @@ void Turns::offer(Backlog& backlog) {
 }
 
 void Turns::end_offer(const Demand& demand, NodeId source) {
-  --change(demand.user).backlogs.at(demand).sources.at(source).offered;
+  --change(demand.user, demand.job).backlogs.at(demand).sources.at(source).offered;
 }
 
 void Turns::add_held(const Demand& demand, Amount amount) {
-  Account& account = change(demand.user);
+  Account& account = change(demand.user, demand.job);
   account.is_newcomer = false;
   for_each_use(account, demand, [&](Use& use) { use.held = use.held + amount; });
   account.jobs[demand.job] = account.jobs[demand.job] + amount;
 }
 
 void Turns::remove_held(const Demand& demand, Amount amount) {
-  Account& account = change(demand.user);
+  Account& account = change(demand.user, demand.job);
   for_each_use(account, demand, [&](Use& use) { use.held = use.held - amount; });
   Amount& of_job = account.jobs[demand.job];
   of_job = of_job - amount;
@@ -126,7 +139,7 @@ void Turns::remove_held(const Demand& demand, Amount amount) {
 }
 
 void Turns::add_kept(const Demand& demand, Amount amount) {
-  Account& account = change(demand.user);
+  Account& account = change(demand.user, demand.job);
   const bool is_newcomer = account.is_newcomer;
   add_held(demand, amount);
   for_each_use(account, demand, [&](Use& use) { use.kept = use.kept + amount; });
@@ -135,7 +148,7 @@ void Turns::add_kept(const Demand& demand, Amount amount) {
 
 void Turns::remove_kept(const Demand& demand, Amount amount) {
   remove_held(demand, amount);
-  for_each_use(change(demand.user), demand, [&](Use& use) { use.kept = use.kept - amount; });
+  for_each_use(change(demand.user, demand.job), demand, [&](Use& use) { use.kept = use.kept - amount; });
 }
 
 // Use counts only against that of users who are waiting, so nobody pays for having had an idle farm, and
@@ -158,11 +171,11 @@ void Turns::update_leads(const std::vector<Rival>& rivals, Duration span) const 
 }
 
 void Turns::pass_time(Duration span, Duration frame) {
+  contenders();  // Or the changed jobs would pile up while no node has room.
   history_ = frames_of_history * seconds_in(frame);
   std::vector<Rival> for_room;
   std::map<std::string_view, std::vector<Rival>> for_counts;
   for (auto& [user, account] : accounts_) {
-    account.is_lineup_stale = true;  // Some source may have become a suspect, or ceased to be one.
     for_room.push_back({&account.all, !account.backlogs.empty()});
     std::set<const Use*> awaited;
     for (const auto& [demand, backlog] : account.backlogs) {
@@ -185,7 +198,7 @@ void Turns::pass_time(Duration span, Duration frame) {
 
 void Turns::charge(const Demand& demand, const std::string& count, Duration span) {
   const Amount amount{demand.need.cores, demand.need.memory};
-  Account& account = change(demand.user);
+  Account& account = change(demand.user, demand.job);
   account.was_charged = true;
   Backlog& backlog = account.backlogs.at(demand);
   ++backlog.idle_claims[count];
@@ -198,9 +211,11 @@ double Turns::standing_for(const Account& account, const std::string& count) con
   return use == account.by_count.end() ? 0 : standing(use->second);
 }
 
-void Turns::line_up(Account& account) const {
-  account.lineup.clear();
-  for (auto& [demand, backlog] : account.backlogs) {
+void Turns::line_up(Account& account, JobId job) const {
+  const auto held = account.jobs.find(job);
+  for (auto& [demand, backlog] : backlogs_of(account, job)) {
+    account.lineup.leave(backlog);
+    backlog.share_of_job = held == account.jobs.end() ? 0 : share_of(held->second);
     backlog.available = 0;
     for (const auto& [node, source] : backlog.sources) {
       if (source.count <= source.offered || roster_.is_suspect(node)) continue;
@@ -210,20 +225,27 @@ void Turns::line_up(Account& account) const {
       }
       backlog.available += source.count - source.offered;
     }
-    if (backlog.available != 0) account.lineup.push_back(&backlog);
+    if (backlog.available != 0) account.lineup.enter(backlog);
   }
-  std::ranges::stable_sort(account.lineup, {}, [&](const Backlog* backlog) {
-    const auto job = account.jobs.find(backlog->demand->job);
-    return std::tuple(backlog->demand->niceness, job == account.jobs.end() ? 0 : share_of(job->second),
-                      backlog->first);
-  });
+}
+
+void Turns::follow_suspects() {
+  const NodeSet changed = std::exchange(suspects_, roster_.suspects()) ^ roster_.suspects();
+  if (changed.none()) return;
+  const auto has_changed = [&](const auto& source) { return changed.test(number_of(source.first)); };
+  for (const auto& [user, account] : accounts_) {
+    for (const auto& [demand, backlog] : account.backlogs) {
+      if (std::ranges::any_of(backlog.sources, has_changed)) change(user, demand.job);
+    }
+  }
 }
 
 const std::vector<Turns::Contender>& Turns::contenders() {
+  follow_suspects();
   if (!std::exchange(are_contenders_stale_, false)) return contenders_;
   contenders_.clear();
   for (auto& [user, account] : accounts_) {
-    if (std::exchange(account.is_lineup_stale, false)) line_up(account);
+    for (const JobId job : std::exchange(account.changed_jobs, {})) line_up(account, job);
     if (!account.lineup.empty()) contenders_.push_back({&account, standing(account.all)});
   }
   std::ranges::stable_sort(contenders_, {}, [](const Contender& one) {

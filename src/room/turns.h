@@ -5,37 +5,9 @@
 // A user also has a standing for each counted thing, in which only the needs that take that thing count.
 #pragma once
 
-#include "room/protocol.h"
+#include "room/lineup.h"
 
 namespace vproc::room {
-
-// All the waiting processes that have one demand.
-struct Backlog {
-  struct Source {
-    std::uint32_t count = 0;    // As that node last said.
-    std::uint32_t offered = 0;  // Grants that it has yet to answer.
-    Seniority first;
-  };
-
-  const Demand* demand = nullptr;
-  std::map<NodeId, Source> sources;
-  std::vector<NodeId> kept;        // Nodes that are being emptied for it.
-  std::uint64_t cores_passed = 0;  // To its user's later work, since it was last served.
-  // How often it has left each counted thing idle, since its user was last given any of that.
-  Counts idle_claims;
-  // How much of each counted thing its user's later work has taken, since it was served or left that idle.
-  Counts counts_passed;
-  // Up to date while it is in a lineup.
-  std::uint32_t available = 0;
-  NodeId next_source = no_node;
-
-  // No process can move to a draining node.
-  bool may_run_on(const Member& node, const View& view) const {
-    if (node.is_open()) return demand->suits(node);
-    return next_source == node.node && demand->is_stuck_on(node, view);
-  }
-  Seniority first;
-};
 
 struct Use {
   Amount held;      // With the room that is kept for this user,
@@ -50,9 +22,8 @@ struct Account {
   bool is_newcomer = false;
   bool was_charged = false;  // For a claim that it did not use, so that to be new earns it no other.
   std::map<Demand, Backlog> backlogs;
-  // The backlogs that have a process to give, in the order in which they are to be served.
-  std::vector<Backlog*> lineup;
-  bool is_lineup_stale = false;
+  Lineup lineup;  // Of the backlogs that have a process to give.
+  std::set<JobId> changed_jobs;  // Their places in the lineup are out of date.
 };
 
 class Turns {
@@ -88,7 +59,7 @@ class Turns {
   };
   // The users who have work to give, the first in turn first, with their lineups up to date.
   const std::vector<Contender>& contenders();
-  const std::vector<Backlog*>& lineup_of(Uid contender) const { return accounts_.at(contender).lineup; }
+  const Lineup& lineup_of(Uid contender) const { return accounts_.at(contender).lineup; }
   double fair_share() const {
     return 1.0 / static_cast<double>(std::max<std::size_t>(contenders_.size(), 1));
   }
@@ -105,11 +76,13 @@ class Turns {
   double share_of(Amount amount) const;
   double standing(const Use& use) const { return share_of(use.held) + use.lead / history_; }
   void update_leads(const std::vector<Rival>& rivals, Duration span) const;
-  void line_up(Account& account) const;
-  Account& change(Uid user);
+  void line_up(Account& account, JobId job) const;
+  void follow_suspects();
+  Account& change(Uid user, JobId job);
 
   const Roster& roster_;
   Amount farm_;
+  NodeSet suspects_;  // The lineups leave out what waits on these.
   double history_ = 1;  // Seconds. To have held a share for so long weighs as much as holding it now.
   std::map<Uid, Account> accounts_;
   std::vector<Contender> contenders_;
