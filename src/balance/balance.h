@@ -35,7 +35,8 @@ class Balance final : private Residents {
     std::unique_ptr<Timer> patience;
   };
 
-  std::size_t count() const override { return kernel_.resident_count() - room_.queue().size(); }
+  std::size_t count() const override { return kernel_.resident_count() - queued(); }
+  std::size_t queued() const override { return room_.queue().size(); }
   std::uint64_t cores_held() const override { return room_.holds().held().cores; }
   std::int64_t spare_memory() const override { return memory_.spare(); }
   bool is_machine_short() const override { return memory_.is_machine_short(); }

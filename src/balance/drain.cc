@@ -67,29 +67,35 @@ DrainProgress Drain::take_duties() {
 }
 
 DrainProgress Drain::move_processes() {
-  const std::vector<Resident> residents = residents_.all();
-  if (!residents.empty() && placer_.next_peer() == no_node) {
-    return {.stuck = {fmt::format("{} processes: no other node can take work", residents.size())}};
-  }
+  const std::size_t count = residents_.count() + residents_.queued();
+  if (count != 0 && placer_.next_peer() == no_node)
+    return {.stuck = {fmt::format("{} processes: no other node can take work", count)}};
+  // A list of 200,000 takes longer to make than a step, so each is worked off before the next is made. But
+  // only a fresh one can show that all who are left are stuck.
   DrainProgress progress;
+  if (queue_.empty() || count <= refusals_.size()) progress.stuck = list_residents();
+  if (count > progress.stuck.size())
+    progress.waiting_for = fmt::format("{} processes to move", count - progress.stuck.size());
+  start_moves();
+  return progress;
+}
+
+std::vector<std::string> Drain::list_residents() {
+  std::vector<std::string> stuck;
   std::map<Pid, Refusal> still_here;
   queue_.clear();
-  for (const Resident& resident : residents) {
+  for (const Resident& resident : residents_.all()) {
     const auto refusal = refusals_.find(resident.pid);
     const bool due = refusal == refusals_.end() || refusal->second.retry_at <= timers_.now();
     if (due && !moving_.contains(resident.pid)) queue_.push_back(resident.pid);
     if (refusal == refusals_.end()) continue;
     if (refusal->second.times >= refusals_believed) {
-      progress.stuck.push_back(fmt::format("process {}: {}", resident.pid.number, refusal->second.reason));
+      stuck.push_back(fmt::format("process {}: {}", resident.pid.number, refusal->second.reason));
     }
     still_here.insert(refusals_.extract(refusal));
   }
   refusals_ = std::move(still_here);
-  if (const std::size_t left = residents.size() - progress.stuck.size(); left > 0) {
-    progress.waiting_for = fmt::format("{} processes to move", left);
-  }
-  start_moves();
-  return progress;
+  return stuck;
 }
 
 void Drain::start_moves() {

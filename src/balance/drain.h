@@ -43,6 +43,8 @@ class Drain {
   void step();
   DrainProgress take_duties();
   DrainProgress move_processes();
+  // Queues those that are due to be tried, and names those that are stuck.
+  std::vector<std::string> list_residents();
   void start_moves();
   NodeId destination_for(Pid pid) const;
   void moved(Pid pid, const MoveResult& result);

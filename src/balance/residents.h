@@ -21,13 +21,15 @@ struct Resident {
 class Residents {
  public:
   virtual ~Residents() = default;
-  virtual std::size_t count() const = 0;
+  virtual std::size_t count() const = 0;  // Without those that wait for room.
+  virtual std::size_t queued() const { return 0; }
   virtual std::uint64_t cores_held() const { return 0; }  // By needs, whose processes `running` leaves out.
   virtual std::int64_t spare_memory() const = 0;          // Bytes. Below 0 if the node is short.
   virtual bool is_machine_short() const = 0;  // Then even needs within their limits are in danger.
   // Both are in order of PID, which keeps siblings together.
   virtual std::vector<Resident> all() const = 0;
   virtual std::vector<Resident> running() const = 0;
+  // `no_such_process` if it is no longer here.
   virtual void move(Pid pid, NodeId to, std::function<void(MoveResult)> done) = 0;
 };
 
