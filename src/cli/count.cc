@@ -17,6 +17,7 @@ int count(const AdjustCount& request, bool json) {
   auto reply = follow(request, 20, [](const auto& so_far) { return so_far.in_force; });
   if (!reply) return report(reply.error());
   if (!reply->in_force) return complain(try_again, "some node or coordinator is not answering");
+  if (request.removes) return success;
   if (!request.label.empty() && !reply->totals.contains(request.label))
     return complain(final_no,
                     fmt::format("the farm has no {0}; 'vp count {0} N' says how many it has", request.label));
@@ -37,16 +38,17 @@ const Command count_command(
     "count", "Show or set how many the farm has of something counted", [](CLI::App& app) -> Action {
       const auto request = std::make_shared<AdjustCount>();
       const auto json = std::make_shared<bool>();
-      app.add_option("NAME", request->label, "Such as a kind of licence (default: all)")
+      CLI::Option* name_option = app.add_option("NAME", request->label, "Such as a kind of licence (default: all)")
           ->check([](const std::string& name) {
             const auto label = room::parse_label(name);
             return label ? "" : label.error();
           });
-      app.add_option("N", request->total, "How many there are")->check(CLI::Range(0, 1'000'000));
+      CLI::Option* total_option = app.add_option("N", request->total, "How many there are")->check(CLI::Range(0, 1'000'000));
+      app.add_flag("--remove", request->removes, "Forget the count")->needs(name_option)->excludes(total_option);
       add_json(app, *json);
       app.footer(
           "'need -r NAME=COUNT' waits until that many are free, and holds them while its command runs.\n"
-          "Lowering a count ends nothing that is running.");
+          "Lowering or removing a count ends nothing that is running, and what waits for it goes on waiting.");
       return [=] { return count(*request, *json); };
     });
 

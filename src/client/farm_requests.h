@@ -39,6 +39,7 @@ struct AdjustCount {
   };
   std::string label;
   std::optional<std::uint32_t> total;
+  bool removes = false;  // With no total.
 };
 
 // Voids the tickets that a user was given up to a view. Repeat it until the answer is `in_force`.

@@ -20,6 +20,14 @@ constexpr std::size_t most_unread_events = 1 << 20;  // Bytes.
 constexpr std::size_t room_for_counts = 440;         // Bytes of the 500 that the settings may have.
 constexpr const char* administrators_only = "only root, or the user who runs the cluster, may do that";
 
+bool would_fit(Counts totals, const std::string& label, std::uint32_t wanted) {
+  totals[label] = wanted;
+  std::size_t size = 0;
+  for (const auto& [name, total] : totals)
+    size += fmt::format("{}{}={} ", room::count_prefix, name, total).size();
+  return size <= room_for_counts;
+}
+
 }  // namespace
 
 FarmService::FarmService(Sessions& sessions, Uid owner, SetSetting set_setting)
@@ -85,30 +93,26 @@ bool FarmService::set(std::string key, std::string value) const {
 
 void FarmService::count(const Caller& caller, const AdjustCount& request,
                         const ClientCall<AdjustCount>& call) {
-  Counts totals = room::counts_in(node_.roster().view());
-  const auto present = totals.find(request.label);
-  const auto set_count = [&] {
-    return set(std::string(room::count_prefix) + request.label, std::to_string(*request.total));
-  };
-  if (!request.total || (present != totals.end() && present->second == *request.total)) {
-    if (request.total && caller.may_control(owner_) && !set_count()) return call.reply({});
-    // The matcher answers only in a view that every node has.
-    return node_.room().survey([call, totals](const Result<room::Occupancy>& held) {
-      call.reply({totals, held ? held->counts : Counts{}, held.has_value()});
-    });
+  const Counts totals = room::counts_in(node_.roster().view());
+  if (request.total || request.removes) {
+    const auto present = totals.find(request.label);
+    const bool is_so = present == totals.end() ? request.removes : present->second == request.total;
+    const bool may_set = caller.may_control(owner_);
+    if (!is_so && !may_set) return call.fail(Error::not_permitted, administrators_only);
+    if (const auto label = room::parse_label(request.label); !label)
+      return call.fail(Error::invalid, label.error());
+    if (!is_so && request.total && !would_fit(totals, request.label, *request.total))
+      return call.fail(Error::refused,
+                       fmt::format("the names and numbers of all counts may have {} bytes; 'vp count NAME "
+                                   "--remove' forgets one",
+                                   room_for_counts));
+    const std::string value = request.total ? std::to_string(*request.total) : "";
+    const bool is_set = !may_set || set(std::string(room::count_prefix) + request.label, value);
+    if (!is_so || !is_set || !node_.barrier().is_settled()) return call.reply({});
   }
-  if (!caller.may_control(owner_)) return call.fail(Error::not_permitted, administrators_only);
-  if (const auto label = room::parse_label(request.label); !label)
-    return call.fail(Error::invalid, label.error());
-  std::size_t size = 0;
-  totals[request.label] = *request.total;
-  for (const auto& [name, total] : totals)
-    size += fmt::format("{}{}={} ", room::count_prefix, name, total).size();
-  if (size > room_for_counts)
-    return call.fail(Error::refused,
-                     fmt::format("the names and numbers of all counts may have {} bytes", room_for_counts));
-  set_count();
-  call.reply({});
+  node_.room().survey([call, totals](const Result<room::Occupancy>& held) {
+    call.reply({totals, held ? held->counts : Counts{}, held.has_value()});
+  });
 }
 
 void FarmService::revoke(const Caller& caller, RevokeTickets request, const ClientCall<RevokeTickets>& call) {

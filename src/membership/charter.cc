@@ -7,6 +7,9 @@
 namespace vproc::membership {
 namespace {
 
+// One entry of the settings stands for all that were removed, so that no late wish brings one back.
+constexpr const char* last_removal = "";
+
 std::size_t most_removed_of(std::size_t size) { return std::max<std::size_t>(size / 10, 1); }
 
 }  // namespace
@@ -54,8 +57,13 @@ bool Charter::stands_aside(NodeId node) const {
   return ahead >= most_removed_of(size);
 }
 
-bool Charter::has_set_since(const std::string& key, ViewNumber view) const {
+std::string_view Charter::setting(const std::string& key) const {
   const auto found = settings.find(key);
+  return found == settings.end() ? std::string_view() : found->second.value;
+}
+
+bool Charter::has_set_since(const std::string& key, ViewNumber view) const {
+  const auto found = settings.find(settings.contains(key) ? key : last_removal);
   return found != settings.end() && found->second.changed > view;
 }
 
@@ -70,7 +78,9 @@ bool Charter::has_working_member() const {
 
 View Charter::view() const {
   View view{.number = number, .coordinators = coordinators};
-  for (const auto& [key, setting] : settings) view.settings.emplace(key, setting.value);
+  for (const auto& [key, setting] : settings) {
+    if (key != last_removal) view.settings.emplace(key, setting.value);
+  }
   std::ranges::stable_partition(view.coordinators, [this](NodeId node) { return node == nearest_to_store; });
   view.members.reserve(nodes.size());
   for (const auto& [node, enrolment] : nodes) {
@@ -140,6 +150,11 @@ void Charter::choose_lease() {
   if (longest == 0s) return;
   if (longest < lease) end_term();
   lease = longest;
+}
+
+void Charter::set(const std::string& key, const std::string& value) {
+  settings.erase(key);
+  settings[value.empty() ? last_removal : key] = {value, number};
 }
 
 Enrolment& Charter::amend(NodeId node) {

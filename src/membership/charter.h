@@ -61,6 +61,9 @@ struct Charter {
   bool may_cut_off(NodeId node, bool holds_nothing) const;
   // Whether it is one of those, beyond the limit. Views go on without it, but to users it is still a suspect.
   bool stands_aside(NodeId node) const;
+  // Empty if there is no such setting.
+  std::string_view setting(const std::string& key) const;
+  // A key that is absent counts as set by the latest removal of any.
   bool has_set_since(const std::string& key, ViewNumber view) const;
   // Whether any coordinator, or any member, is one that can be given work.
   bool has_working_coordinator() const;
@@ -78,6 +81,7 @@ struct Charter {
   Enrolment& admit(Member member, std::uint64_t nonce, Duration wanted_lease);
   // Takes the longest lease that a member asks for. A shorter one begins a new term.
   void choose_lease();
+  void set(const std::string& key, const std::string& value);  // An empty value removes it.
   Enrolment& amend(NodeId node);
   void appoint(std::vector<NodeId> successors);
   void end_term();

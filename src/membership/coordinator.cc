@@ -272,7 +272,7 @@ bool Coordinator::apply_wishes(Charter& next) const {
       changed = true;
     }
     if (wish.setting && !next.has_set_since(wish.setting->key, wish.setting->made_in)) {
-      next.settings[wish.setting->key] = {wish.setting->value, next.number};
+      next.set(wish.setting->key, wish.setting->value);
       changed = true;
     }
   }

@@ -31,6 +31,7 @@ class Membership {
   void set_draining(bool draining);
   // Asks for an entry of View::settings, having seen view `seen`. Together they have at most 500 bytes. Call
   // it at least once a second until it returns true: a view has then set that value since the first call.
+  // An empty value removes the entry.
   bool set_setting(std::string key, std::string value, ViewNumber seen);
   // Every member has recovered from the change to that view.
   void note_settled(ViewNumber view);

@@ -13,7 +13,7 @@ bool SettingWishes::ask(SettingWish wish) {
   const auto earlier = asked_.find(wish.key);
   if (earlier != asked_.end() && earlier->second.wish.value == wish.value) {
     const bool is_set = charter.has_set_since(wish.key, earlier->second.wish.made_in);
-    if (!is_set || charter.settings.at(wish.key).value == wish.value) {
+    if (!is_set || charter.setting(wish.key) == wish.value) {
       earlier->second.until = context_.now() + life;
       return is_set;
     }

@@ -654,6 +654,18 @@ TEST_F(MembershipTest, ASettingThatWasHeldUpDoesNotUndoALaterOne) {
   EXPECT_FALSE(fleet->run_until([&] { return fleet->view().settings.at("pace") != "10"; }, 5s));
 }
 
+TEST_F(MembershipTest, ASettingThatWasHeldUpDoesNotUndoItsRemoval) {
+  form({});
+  const NodeId late = fleet->any_bystander();
+  set_pace(coordinators()[0], "10");
+  fleet->run_for(3s);
+  for (const NodeId node : coordinators()) fleet->network().slow(late, node, 1s);
+  set_pace(late, "500");
+  set_pace(coordinators()[0], "");
+  fleet->run_for(5s);
+  EXPECT_TRUE(fleet->view().settings.empty());
+}
+
 TEST_F(MembershipTest, ASettingEndsWithItsCall) {
   form({});
   const NodeId node = fleet->any_bystander();
