@@ -19,7 +19,7 @@ import sys
 sys.dont_write_bytecode = True
 import daemons
 from farm import Farm
-from modes import MODES
+from modes import MODES, turnover
 from shot import Cluster, Linux
 
 
@@ -44,6 +44,11 @@ def parse_options():
                         help="for --mode fault: a silent one, or a daemon's death that its machine announces")
     parser.add_argument("--fail-machine", nargs=3, metavar=("NAME", "FAIL", "REPAIR"),
                         help="for --mode fault: a machine, and commands that return once it has failed and is mended")
+    parser.add_argument("--every", type=float, nargs="+", default=[1], metavar="S",
+                        help="for --mode turnover: seconds between events, or 0 for none. Each is measured in turn")
+    parser.add_argument("--events", choices=turnover.EVENTS, default="mixed", help="for --mode turnover: 'orderly' has no silent failure")
+    parser.add_argument("--seconds", type=float, default=30, help="for --mode turnover: for how long probes start")
+    parser.add_argument("--patience", type=float, default=21, help="for --mode turnover: seconds after which a probe is late")
     parser.add_argument("--trace-over", type=float, metavar="MS", help="save a trace of each Ctrl-C that takes longer")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
     options = parser.parse_args()

@@ -15,7 +15,7 @@ RETRYABLE, LOST = 75, 137
 now = time.monotonic
 
 
-def require(condition, complaint):
+def require(condition: object, complaint: str) -> None:
     if not condition:
         raise SystemExit(f"FAILED: {complaint}")
 

@@ -1,11 +1,13 @@
 """Each mode takes a Farm and the options, checks every answer, and returns its figures."""
-from modes import capacity, faults, moves, shapes, signals, stopping, waiting
+from modes import capacity, faults, moves, shapes, signals, stopping, turnover, waiting
 
 MODES = {
     "main": stopping.main,
     "together": stopping.together,
     "shapes": shapes.shapes,
     "fault": faults.fault,
+    "turnover": turnover.turnover,
+    "mass-failure": turnover.mass_failure,
     "big-group": signals.big_group,
     "small-signals": signals.small_signals,
     "flood": signals.flood,

@@ -25,6 +25,13 @@ class Modes(ClusterTest):
     def test_a_node_killed_at_ctrl_c(self):
         self.assertGreater(self.bench("fault")["reported_lost"], 0)
 
+    def test_nodes_that_come_and_go(self):
+        figures = self.bench("turnover", "--events", "orderly", "--seconds", "2")["windows"][0]
+        self.assertEqual((figures["need_ms"]["late"], figures["need_ms"]["other_statuses"]), (0, []))
+
+    def test_a_mass_failure(self):
+        self.assertEqual(self.bench("mass-failure")["overdue"], 0)
+
     def test_the_other_modes(self):
         for mode in ("together", "shapes", "big-group", "small-signals", "flood", "churn", "throughput", "waiting", "moves"):
             with self.subTest(mode):
