@@ -94,6 +94,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Large shells beside small jobs: images in pieces, and rests](large-shells.md)
 - [Room: who matches waiting work to free room](room.md)
 - [The matcher keeps its books through views](matcher-tenure.md)
+- [Machines that lose packets](lossy-links.md)
 - [Cores as a weight, with no cgroup](cores-as-a-weight.md)
 
 ## Checking

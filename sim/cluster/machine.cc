@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "node/turn_store.h"
 #include "base/callbacks.h"
+#include "node/turn_store.h"
 #include "sim/cluster/memory_store.h"
 
 namespace vproc::sim {

@@ -38,17 +38,22 @@ const Command count_command(
     "count", "Show or set how many the farm has of something counted", [](CLI::App& app) -> Action {
       const auto request = std::make_shared<AdjustCount>();
       const auto json = std::make_shared<bool>();
-      CLI::Option* name_option = app.add_option("NAME", request->label, "Such as a kind of licence (default: all)")
-          ->check([](const std::string& name) {
-            const auto label = room::parse_label(name);
-            return label ? "" : label.error();
-          });
-      CLI::Option* total_option = app.add_option("N", request->total, "How many there are")->check(CLI::Range(0, 1'000'000));
-      app.add_flag("--remove", request->removes, "Forget the count")->needs(name_option)->excludes(total_option);
+      CLI::Option* name_option =
+          app.add_option("NAME", request->label, "Such as a kind of licence (default: all)")
+              ->check([](const std::string& name) {
+                const auto label = room::parse_label(name);
+                return label ? "" : label.error();
+              });
+      CLI::Option* total_option =
+          app.add_option("N", request->total, "How many there are")->check(CLI::Range(0, 1'000'000));
+      app.add_flag("--remove", request->removes, "Forget the count")
+          ->needs(name_option)
+          ->excludes(total_option);
       add_json(app, *json);
       app.footer(
           "'need -r NAME=COUNT' waits until that many are free, and holds them while its command runs.\n"
-          "Lowering or removing a count ends nothing that is running, and what waits for it goes on waiting.");
+          "Lowering or removing a count ends nothing that is running, and what waits for it goes on "
+          "waiting.");
       return [=] { return count(*request, *json); };
     });
 

@@ -25,8 +25,11 @@ class Context {
   // not answered since.
   bool lacks_store = false;
   ViewNumber settled = 0;  // The latest view that this daemon has seen settle.
-  ViewNumber served = 0;  // Its latest incarnation that became ready for work.
+  ViewNumber served = 0;   // Its latest incarnation that became ready for work.
+  // It repeats a coordinator's finding for a while, so that all of them know of it, new ones too.
+  Instant lossy_until = Instant::min();
 
+  bool is_lossy() const { return now() < lossy_until; }
   NodeId here() const { return options.node; }
   Instant now() const { return timers.now(); }
   MembershipTiming timing() const {

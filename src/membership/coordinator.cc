@@ -78,8 +78,9 @@ bool Coordinator::on(const Heartbeat& heartbeat, ViewNumber view, const Peer& fr
   const Duration lease = granted ? std::min(context_.timing().lease, mandate_.remaining()) : 0s;
   if (lease > 0s && !watch_.take_turn_to_answer(from.node, is_behind())) return true;
   if (lease > 0s) watch_.note_grant(from.node, lease);
-  context_.send(from, Acknowledgement{heartbeat.since, heartbeat.sent, term_, lease, mandate_.gives_word(),
-                                      watch_.packed_avoided(), watch_.sample_hints()});
+  context_.send(
+      from, Acknowledgement{heartbeat.since, heartbeat.sent, term_, lease, mandate_.gives_word(),
+                            watch_.finds_lossy(from.node), watch_.packed_avoided(), watch_.sample_hints()});
   return true;
 }
 
@@ -362,8 +363,9 @@ NodeSet Coordinator::suspects_to_unseat() const {
   return suspects.reset(number_of(heard_last));
 }
 
-// Those that have no data path, but must stay in the view. Nobody can reach their matcher or their records.
-// They keep their seats while a verdict is due, which a new term would delay, or if too few could take them.
+// Those that have no data path or a lossy one, but stay in the view. Their matcher and records are out of
+// reach. They keep their seats while a verdict is due, which a new term would delay, or if too few could take
+// them.
 NodeSet Coordinator::stranded_coordinators(const Charter& next, const NodeSet& candidates) const {
   NodeSet stranded;
   std::size_t heirs = 0;
@@ -372,7 +374,8 @@ NodeSet Coordinator::stranded_coordinators(const Charter& next, const NodeSet& c
     if (enrolment == nullptr) continue;
     if (enrolment->cut_off) return {};
     if (next.is_coordinator(node)) {
-      stranded[number_of(node)] = watched.latest && watched.latest->cut_off;
+      stranded[number_of(node)] =
+          (watched.latest && watched.latest->cut_off) || watch_.lossy().test(number_of(node));
     } else if (candidates.test(number_of(node)) && enrolment->member.is_open()) {
       ++heirs;
     }
@@ -381,11 +384,12 @@ NodeSet Coordinator::stranded_coordinators(const Charter& next, const NodeSet& c
 }
 
 void Coordinator::apply_succession(Charter& next) const {
+  const NodeSet unwell = watch_.avoided() | watch_.lossy();
   NodeSet candidates;
   NodeSet unfit;
   for (const auto& [node, watched] : watch_.members()) {
     candidates[number_of(node)] =
-        watched.latest && !watched.latest->lacks_store && !watch_.avoided().test(number_of(node));
+        watched.latest && !watched.latest->lacks_store && !unwell.test(number_of(node));
     // No view settles until every coordinator has loaded the jobs' records.
     unfit[number_of(node)] = watched.without_store >= longest_without_store && watch_.hears_coordinators();
   }

@@ -37,7 +37,8 @@ struct SettingWish {
 
 struct Heartbeat {
   ViewNumber since = 0;
-  Duration sent{};  // On the sender's clock. Others only echo it, and compare it with earlier ones.
+  Duration sent{};          // On the sender's clock. Others only echo it, and compare it with earlier ones.
+  std::uint8_t serial = 0;  // It wraps round. A gap shows a loss, where a late heartbeat shows only a stall.
   Load load;
   bool wants_answer = true;
   bool deaf = false;  // This coordinator's answers are not arriving, or not in time.
@@ -47,14 +48,16 @@ struct Heartbeat {
   bool is_mended = false;      // The charter says so too, but it has since proved its path.
   bool holds_nothing = false;  // Only with `cut_off`: its removal would harm no job.
   bool lacks_store = false;
+  bool is_lossy = false;  // Some coordinator has lately said so.
   std::optional<SettingWish> setting;
 };
 struct Acknowledgement {
   ViewNumber since = 0;
   Duration sent{};
   ViewNumber term = 0;
-  Duration lease{};     // This coordinator's grant, from `sent`. It may be zero.
-  bool steady = false;  // It gives its word that this term has not ended.
+  Duration lease{};       // This coordinator's grant, from `sent`. It may be zero.
+  bool steady = false;    // It gives its word that this term has not ended.
+  bool is_lossy = false;  // Many of this node's heartbeats are going missing.
   PackedNodes suspects;
   LoadHints hints;
 };

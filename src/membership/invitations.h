@@ -12,7 +12,8 @@ class Invitations {
   void on(const Invitation& invitation, NodeId from);
   // The coordinators that answer in time, and have done so throughout this node's probation.
   std::vector<NodeId> inviters() const;
-  // An incarnation has ended. From the second in a row that was never ready for work, the probation grows.
+  // An incarnation has ended. From the second in a row that was lossy or never ready for work, the probation
+  // grows.
   void start_again(bool has_served);
 
  private:

@@ -4,6 +4,11 @@
 #include "base/invariant.h"
 
 namespace vproc::membership {
+namespace {
+
+constexpr Duration time_to_recover = 10s;  // From being lossy.
+
+}  // namespace
 
 Lease::Lease(Context& context, ViewNumber since, const Wishes& wishes, std::function<void()> on_pulse)
     : context_(context),
@@ -19,6 +24,7 @@ Lease::Lease(Context& context, ViewNumber since, const Wishes& wishes, std::func
 void Lease::beat() {
   Heartbeat heartbeat{.since = since_,
                       .sent = context_.now().time_since_epoch(),
+                      .serial = ++serial_,
                       .load = context_.hooks.load ? context_.hooks.load() : Load{},
                       .draining = wishes_.draining,
                       .leaving = wishes_.leaving,
@@ -26,6 +32,7 @@ void Lease::beat() {
                       .is_mended = wishes_.is_mended,
                       .holds_nothing = wishes_.cut_off && context_.hooks.data_path.holds_nothing(),
                       .lacks_store = context_.lacks_store,
+                      .is_lossy = context_.is_lossy(),
                       .setting = wishes_.settings.next()};
 
   // Answering is most of a coordinator's work, so while all is well they take turns.
@@ -63,6 +70,10 @@ void Lease::on(Acknowledgement ack, NodeId from) {
     // It counts us as silent until a heartbeat says that we hear it again.
     if (grantor.is_deaf_to()) next_beat_.set_within(context_.timing().heartbeat / 10);
     grantor.unanswered = 0;
+  }
+  if (ack.is_lossy) {
+    if (!context_.is_lossy()) context_.log("its heartbeats to node {} keep being lost", number_of(from));
+    context_.lossy_until = context_.now() + time_to_recover;
   }
   hints_ = std::move(ack.hints);
   const NodeSet suspects = ack.suspects.unpack().reset(number_of(context_.here()));

@@ -43,6 +43,7 @@ class Lease {
   const ViewNumber since_;
   const Wishes& wishes_;
   ViewNumber term_ = 0;
+  std::uint8_t serial_ = 0;
   std::map<NodeId, Grantor> grantors_;  // The coordinators of that term. Grants of two terms never add up.
   Instant end_ = Instant::min();
   NodeSet suspects_;

@@ -195,7 +195,7 @@ void Membership::Agent::appeal() {
 void Membership::Agent::end_incarnation() {
   context.log("{} by view {}", wishes.leaving ? "released" : "declared dead", context.charter.number);
   if (is_cut_off()) context.log("it has no data path, and will come back once full-size probes pass");
-  invitations_.start_again(context.served == lease->since());
+  invitations_.start_again(context.served == lease->since() && !context.is_lossy());
   coordinator.reset();
   lease.reset();
   lost_timer_.cancel();
@@ -370,6 +370,7 @@ std::vector<NodeRow> Membership::table() const {
     if (suspects.test(number_of(node))) row.state = NodeState::suspect;
     if (row.state != NodeState::suspect) row.why.clear();
     if (watch == nullptr) continue;
+    if (watch->lossy().test(number_of(node))) row.why = "it is losing packets";
     const std::optional<Heartbeat>& latest = watch->members().at(node).latest;
     if (!latest) continue;
     row.load = latest->load;

@@ -67,7 +67,26 @@ void Watch::advance(Duration ran, Duration lease) {
     votes_.set(number_of(node));
   }
   list_avoided();
+  list_lossy(ran);
   survey_loads();
+}
+
+// So losses add up only on a link that loses more than one heartbeat in twenty.
+Duration Watch::price_of_a_loss() const { return 20 * context_.timing().heartbeat; }
+
+void Watch::list_lossy(Duration ran) {
+  std::vector<Duration> all;
+  all.reserve(members_.size());
+  for (auto& [node, watched] : members_) {
+    watched.losses = std::clamp<Duration>(watched.losses - ran, 0s, 3 * price_of_a_loss());
+    all.push_back(watched.losses);
+  }
+  const auto median = all.begin() + std::ssize(all) / 2;
+  std::ranges::nth_element(all, median);
+  most_losses_ = 2 * (price_of_a_loss() + *median);
+  lossy_.reset();
+  for (const auto& [node, watched] : members_)
+    lossy_[number_of(node)] = finds_lossy(node) || (watched.latest && watched.latest->is_lossy);
 }
 
 bool Watch::hear(NodeId node, const Heartbeat& heartbeat) {
@@ -76,6 +95,11 @@ bool Watch::hear(NodeId node, const Heartbeat& heartbeat) {
   const bool repeated = watched.latest && heartbeat.sent == watched.latest->sent;
   // Two may be sent in one instant. A repeat that comes later would put off our vote.
   if (repeated && watched.silence > 0s) return false;
+  // Two that were sent together may only have passed each other.
+  const bool is_late =
+      watched.latest && heartbeat.sent - watched.latest->sent > context_.timing().heartbeat * 3 / 2;
+  if (is_late && heartbeat.serial != static_cast<std::uint8_t>(watched.latest->serial + 1))
+    watched.losses += price_of_a_loss();
   watched.latest = heartbeat;
   // A node that we hear but cannot reach would have neither a lease nor a verdict, so it counts as silent.
   if (heartbeat.deaf) return false;
@@ -133,7 +157,7 @@ void Watch::survey_loads() {
   std::int64_t spare_mib = 0;
   for (const auto& [node, watched] : members_) {
     if (!watched.latest || watched.latest->draining || avoided_.test(number_of(node))) continue;
-    if (!context_.charter.nodes.at(node).member.takes_work) continue;
+    if (!context_.charter.nodes.at(node).member.takes_work || lossy_.test(number_of(node))) continue;
     light_.push_back({node, watched.latest->load});
     processes += watched.latest->load.processes;
     busy += watched.latest->load.busy;
@@ -145,7 +169,7 @@ void Watch::survey_loads() {
                   .busy = static_cast<std::uint32_t>(busy / count),
                   .size = static_cast<std::uint32_t>(size / count),
                   .spare_mib = static_cast<std::int32_t>(spare_mib / static_cast<std::int64_t>(count))};
-  NodeSet crowded;
+  NodeSet crowded = lossy_;
   std::uint32_t shedding = 0;
   // Heartbeats that straddle a launch make half the farm look crowded, so only the worst few are named.
   std::ranges::stable_sort(light_, std::greater(), [&](const PeerLoad& peer) {

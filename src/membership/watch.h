@@ -19,6 +19,7 @@ class Watch {
     Duration silence{};        // Counts only while this node runs,
     Duration held_against{};   // and this only while it also hears a majority of the coordinators.
     Duration without_store{};  // By its own account, while we had the store.
+    Duration losses{};         // Each run of lost heartbeats adds to it, and time wears it away.
 
     bool is_leaving() const { return latest && latest->leaving; }
   };
@@ -51,6 +52,10 @@ class Watch {
   // The suspects, and the nodes that are known to have died or to have no data path. Others avoid them.
   const NodeSet& avoided() const { return avoided_; }
   const PackedNodes& packed_avoided() const { return packed_avoided_; }
+  // Whether its heartbeats are lost much more often than most members'. If all are, the fault is ours.
+  bool finds_lossy(NodeId node) const { return members_.at(node).losses > most_losses_; }
+  // The nodes that we or another coordinator find so. They stay members, but get no seat and few processes.
+  const NodeSet& lossy() const { return lossy_; }
   const NodeSet& votes() const { return votes_; }
   // Nodes that we voted on and then heard. They get no lease from us until a new view voids the vote.
   const NodeSet& regrets() const { return regrets_; }
@@ -61,12 +66,15 @@ class Watch {
   void break_silence(NodeId node, Watched& watched);
   bool is_store_out() const;
   void list_avoided();
+  Duration price_of_a_loss() const;
+  void list_lossy(Duration ran);
   void survey_loads();
 
   Context& context_;
   const ViewNumber first_view_;
   std::map<NodeId, Watched> members_;
-  NodeSet suspects_, avoided_, votes_, regrets_;
+  NodeSet suspects_, avoided_, lossy_, votes_, regrets_;
+  Duration most_losses_{};
   PackedNodes packed_avoided_;
   LoadHints survey_;  // All but the sample.
   std::vector<PeerLoad> light_;

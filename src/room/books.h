@@ -1,8 +1,8 @@
 // The matcher's copy of what every node holds, and of the nodes that it is emptying for wide needs.
 //
 // Invariant: every hold on a node that has reported is in these books. They may also list holds whose release
-// is on its way. So whatever they show as free on such a node is free. No counted thing is free until each node
-// that may have had orders from an earlier matcher has reported or died.
+// is on its way. So whatever they show as free on such a node is free. No counted thing is free until each
+// node that may have had orders from an earlier matcher has reported or died.
 #pragma once
 
 #include "room/turns.h"

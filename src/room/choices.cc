@@ -102,9 +102,8 @@ void Matcher::book_move(HoldId id, NodeId source, NodeBook& to) {
   const bool is_booked = to.holds.contains(id);
   const Demand demand = booking.as_granted();
   books_.add(id, demand, to, demand.need.on(to.member.capacity), age);
-  post_.send(
-      to.member.node,
-      Reserve{*tenure_, roster_.incarnation_of(source), {id, demand, true}, age, is_booked});
+  post_.send(to.member.node,
+             Reserve{*tenure_, roster_.incarnation_of(source), {id, demand, true}, age, is_booked});
 }
 
 // A need that is to leave its node goes before any waiting work.

@@ -35,8 +35,9 @@ struct Backlog {
   }
 };
 
-// Backlogs with the same need and reach are of one *kind*: where the first does not fit, none does. So a lineup
-// shows only the first few of each kind, and a search of it takes no longer with 20,000 jobs than with 20.
+// Backlogs with the same need and reach are of one *kind*: where the first does not fit, none does. So a
+// lineup shows only the first few of each kind, and a search of it takes no longer with 20,000 jobs than
+// with 20.
 class Lineup {
  public:
   void enter(Backlog& backlog);

@@ -122,8 +122,8 @@ void Matcher::on(NodeId from, const Shortage& shortage) {
   look_at(from);
 }
 
-// What waits on that node may be the very work that has its user at a limit there, so it is shunned only if it
-// was turned away itself.
+// What waits on that node may be the very work that has its user at a limit there, so it is shunned only if
+// it was turned away itself.
 void Matcher::on(NodeId from, const TurnedAway& refusal) {
   const Instant until = timers_.now() + shunning;
   shunned_[{refusal.node, refusal.user, false}] = until;

@@ -87,8 +87,8 @@ class Matcher {
   std::uint64_t last_serial_ = 0;
   std::set<NodeId> changed_;  // Nodes to look at in the next round.
   bool has_all_changed_ = false;
-  std::size_t grants_left_ = 0;                        // In this round.
-  std::map<HoldId, Wish> wishes_;                      // Running needs whose nodes want them moved.
+  std::size_t grants_left_ = 0;          // In this round.
+  std::map<HoldId, Wish> wishes_;        // Running needs whose nodes want them moved.
   std::map<Shunning, Instant> shunned_;  // Until then.
   std::vector<std::pair<Incarnation, std::uint64_t>> askers_;
   Instant last_tick_, last_full_round_;

@@ -28,9 +28,7 @@ std::uint64_t bytes_in(const Weight& weight) {
 }  // namespace
 
 MemoryWatch::MemoryWatch(Roster& roster, Timers& timers, Kernel& kernel, Room& room)
-    : roster_(roster), timers_(timers), kernel_(kernel), room_(room), timer_(timers, [this] {
-        review();
-      }) {
+    : roster_(roster), timers_(timers), kernel_(kernel), room_(room), timer_(timers, [this] { review(); }) {
   add_listener(kernel.hooks().metered, [this](const Vproc& process, std::uint64_t, std::int64_t more_memory) {
     on_metered(process, more_memory);
   });
@@ -59,8 +57,7 @@ void MemoryWatch::act_on_machine() {
 }
 
 void MemoryWatch::tell_matcher() {
-  if (std::exchange(has_told_shortage_, is_short_) != is_short_)
-    room_.liaison().tell(Shortage{is_short_});
+  if (std::exchange(has_told_shortage_, is_short_) != is_short_) room_.liaison().tell(Shortage{is_short_});
 }
 
 std::int64_t MemoryWatch::spare() const {

@@ -105,9 +105,7 @@ void Mover::begin(HoldId id, Move move) {
   moves_.emplace(id, std::move(move));
 }
 
-void Mover::ask(HoldId id) {
-  liaison_.tell(MoveWanted{id, moves_.at(id).reach});
-}
+void Mover::ask(HoldId id) { liaison_.tell(MoveWanted{id, moves_.at(id).reach}); }
 
 void Mover::on(Incarnation from, const Grant& grant) {
   const Hold* hold = holds_.find(grant.hold);

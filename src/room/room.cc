@@ -61,7 +61,9 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
 
 Room::~Room() = default;
 
-std::size_t Room::size() const { return holds_.all().size() + queue_.size() + mover_.size() + matcher_->size(); }
+std::size_t Room::size() const {
+  return holds_.all().size() + queue_.size() + mover_.size() + matcher_->size();
+}
 
 Room::Answer Room::ask(Place& place, Vproc& process, const Request& request) {
   if (const Tenancy* tenancy = Kernel::tenancy_of(process)) {

@@ -22,7 +22,7 @@ struct Account {
   bool is_newcomer = false;
   bool was_charged = false;  // For a claim that it did not use, so that to be new earns it no other.
   std::map<Demand, Backlog> backlogs;
-  Lineup lineup;  // Of the backlogs that have a process to give.
+  Lineup lineup;                 // Of the backlogs that have a process to give.
   std::set<JobId> changed_jobs;  // Their places in the lineup are out of date.
 };
 
@@ -82,7 +82,7 @@ class Turns {
 
   const Roster& roster_;
   Amount farm_;
-  NodeSet suspects_;  // The lineups leave out what waits on these.
+  NodeSet suspects_;    // The lineups leave out what waits on these.
   double history_ = 1;  // Seconds. To have held a share for so long weighs as much as holding it now.
   std::map<Uid, Account> accounts_;
   std::vector<Contender> contenders_;

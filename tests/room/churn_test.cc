@@ -20,9 +20,10 @@ class Churn {
   }
 
   void start_frames(std::string_view options) {
-    farm.start({Uid{1},
-                fmt::format("while [ $((n += 1)) -le 1500 ]; do need {} --retry 9 sleep 0.5 & done; wait", options),
-                workers.front()});
+    farm.start(
+        {Uid{1},
+         fmt::format("while [ $((n += 1)) -le 1500 ]; do need {} --retry 9 sleep 0.5 & done; wait", options),
+         workers.front()});
     cluster.run_for(2s);
     longest_pause();
     messages.clear();
@@ -79,7 +80,8 @@ TEST(Churn, ANewMatcherGrantsCoresAtOnceAndLicencesAfterOneMoreVerdict) {
 
 TEST(Churn, AViewThatLeavesTheSeatRepeatsNothing) {
   Churn churn(1, false);
-  churn.farm.start({Uid{1}, "while [ $((n += 1)) -le 40 ]; do need sleep 999 & done; wait", churn.workers.front()});
+  churn.farm.start(
+      {Uid{1}, "while [ $((n += 1)) -le 40 ]; do need sleep 999 & done; wait", churn.workers.front()});
   churn.cluster.run_for(2s);
   churn.messages.clear();
   churn.farm.set_count("other", 1);
@@ -93,7 +95,8 @@ TEST(Churn, AMoveGoesElsewhereIfItsDestinationDiesBeforeTheGrant) {
     Churn churn(seed, trace);
     Cluster& cluster = churn.cluster;
     const NodeId source = churn.workers.back();
-    churn.farm.start({Uid{1}, fmt::format("need vsh -c 'migrate {}; exec sleep 999'", number_of(source)), source});
+    churn.farm.start(
+        {Uid{1}, fmt::format("need vsh -c 'migrate {}; exec sleep 999'", number_of(source)), source});
     cluster.run_for(1s);
     // The matcher chooses the lowest of nodes that are equally free.
     ASSERT_NE(cluster.view().coordinators.back(), NodeId{1});
@@ -101,7 +104,8 @@ TEST(Churn, AMoveGoesElsewhereIfItsDestinationDiesBeforeTheGrant) {
     std::optional<MoveResult> result;
     cluster.on(source, [&](Node& node) {
       const Pid tenant = *node.room().holds().all().begin()->second.tenants.begin();
-      node.room().move_away(*node.kernel().find(tenant), [&](MoveResult moved) { result = std::move(moved); });
+      node.room().move_away(*node.kernel().find(tenant),
+                            [&](MoveResult moved) { result = std::move(moved); });
     });
     ASSERT_TRUE(cluster.run_until([&] { return result.has_value(); }, 10s));
     EXPECT_TRUE(*result);
