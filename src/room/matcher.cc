@@ -200,7 +200,7 @@ void Matcher::look_everywhere() {
 // until every node has been tried for it.
 void Matcher::match() {
   if (!tenure_) return;
-  tick_timer_.set_within(tick_interval);
+  if (size() != 0 || !shunned_.empty()) tick_timer_.set_within(tick_interval);
   if (books_.is_complete()) {
     for (const auto& [asker, round] : std::exchange(askers_, {}))
       post_.send(asker, TellOccupancy{round, books_.occupancy()});

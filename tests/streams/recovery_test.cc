@@ -162,15 +162,18 @@ TEST(Recovery, EveryCallFailsOnAFileThatLacksBytesWhichWereAccepted) {
 }
 
 TEST(Recovery, AReaderIsKilledAndAWriterFailsIfThePathNowMeansAnotherFile) {
-  ShellCluster farm({.nodes = 6});
-  farm.start(R"(migrate 5; echo a >f; exec 3<f 4>>f; migrate 2; echo set; sleep 1
-    { read x <&3; echo survived; } & wait $!; echo $? $WAIT_REASON; echo b >&4 || echo failed)");
-  ASSERT_TRUE(await_output(farm, "set\n"));
-  farm.disk.create("/tmp/f")->bytes = "another\n";
-  crash_when_set(farm, {home}, 0s);
-  EXPECT_EQ(farm.devices.output, "set\n137 killed for lost input\nfailed\n");
-  EXPECT_EQ(farm.disk.find("/tmp/f")->bytes, "another\n");
-  EXPECT_TRUE(forbids_success(farm));
+  for_each_seed(Seeds::fixed(10), [](std::uint64_t seed, bool trace) {
+    ShellCluster farm({.nodes = 6, .seed = seed, .trace = trace});
+    farm.start(R"(migrate 5; echo a >f; exec 3<f 4>>f; migrate 2
+      { migrate 3; echo set; sleep 1; read x <&3; echo survived; } &
+      wait $!; echo $? $WAIT_REASON; echo b >&4 || echo failed)");
+    ASSERT_TRUE(await_output(farm, "set\n"));
+    farm.disk.create("/tmp/f")->bytes = "another\n";
+    crash_when_set(farm, {home}, 0s);
+    EXPECT_EQ(farm.devices.output, "set\n137 killed for lost input\nfailed\n");
+    EXPECT_EQ(farm.disk.find("/tmp/f")->bytes, "another\n");
+    EXPECT_TRUE(forbids_success(farm));
+  });
 }
 
 TEST(Recovery, APipeOutlivesTheNodeThatMadeItOnceItsReaderHasLeft) {
