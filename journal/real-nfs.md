@@ -24,11 +24,12 @@ that a frame stuck on NFS kept a crashed node from restarting, and that no progr
 
 | Option | Cost of each run, on three busy cores | Chosen |
 |---|---|---|
-| Boot the guest and its four machines every time | 125 s before the package is installed | No |
+| Boot the guest and its four machines every time | 80 s before the package is installed | No |
 | Boot once, save the running guest, and wake a copy | A few seconds. The saved memory takes 640 MB | Yes |
 | Copy the three programs in, with no package | Not measured. It would not test what users install | No |
 
 A guest that is stopped before it is saved wakes stopped, so it is saved while it runs. One that has a 9p folder mounted cannot be saved, so it mounts that again when it wakes.
+The machines have no udev. With it, each answered every device's events, and installing the package took 145 to 185 s in place of 45.
 
 ## The imitation
 

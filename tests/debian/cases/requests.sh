@@ -33,6 +33,9 @@ for mount in $mounts; do
 			made=$(($(requests "$mount") - before))
 			echo "$load, on $mount, $cache: $made requests"
 		done
+		before=$(requests "$mount")
+		on 2 setpriv --reuid ann --regid ann --init-groups python3 -SB $load.py
+		echo "$load, on $mount, without vproc: $(($(requests "$mount") - before)) requests"
 		limit=${limits[$mount $load]:-}
 		[ -z "$limit" ] || ((made <= limit)) || fault "$load, on $mount: $made requests, where $limit are allowed"
 	done

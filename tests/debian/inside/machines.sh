@@ -18,6 +18,7 @@ machine() {
 	cp /etc/hosts "$root/etc"
 	echo "render$n" >"$root/etc/hostname"
 	systemd-id128 new >"$root/etc/machine-id"
+	systemctl --root "$root" mask systemd-udevd{,-control.socket,-kernel.socket} systemd-udev-trigger # Each would answer every device for minutes.
 	ip link add "port$n" type veth peer name eth0 netns "render$n"
 	ip link set "port$n" master switch up
 	ip -n "render$n" -batch - <<<"address add 198.18.0.$n/24 dev eth0"$'\nlink set eth0 up\nlink set lo up'
