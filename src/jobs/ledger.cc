@@ -68,7 +68,7 @@ Ledger::Parts::Parts(Context given) : context(std::move(given)) {
     if (lost_jobs) lost_jobs->on(news);
   });
   context.roster.on_change([this](const ViewChange&) { on_view_change(); });
-  context.barrier.add_participant([this](const Barrier::Done& done) { recover(done); });
+  context.barrier.add_prerequisite([this](const Barrier::Done& done) { recover(done); });
   context.barrier.on_settled([this] {
     record_table.on_settled();
     leader_search.on_settled();

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "link/muster.h"
+#include "base/wait_group.h"
 
 namespace vproc {
 namespace {
@@ -28,7 +28,8 @@ struct Barrier::Settled {
   ViewNumber view;
 };
 
-Barrier::Barrier(Roster& roster, Post& post) : roster_(roster), post_(post) {
+Barrier::Barrier(Roster& roster, Timers& timers, Post& post)
+    : roster_(roster), post_(post), musters_(roster, timers, post) {
   roster.on_change([this](const ViewChange&) {
     begun_ = false;
     recovered_.reset();
@@ -45,12 +46,14 @@ Barrier::Barrier(Roster& roster, Post& post) : roster_(roster), post_(post) {
   post.on<Settled>([this](Incarnation, Settled message) {
     if (message.view == roster_.view().number && !is_settled()) settle();
   });
-  post.on<Muster::Call>(
-      [this](Incarnation from, Muster::Call) { post_.send(from, Muster::Answer{begun_ && busy_ == 0}); });
 }
 
 void Barrier::add_participant(std::function<void(Done)> recover) {
-  participants_.push_back(std::move(recover));
+  participants_.push_back({std::move(recover), false});
+}
+
+void Barrier::add_prerequisite(std::function<void(Done)> recover) {
+  participants_.push_back({std::move(recover), true});
 }
 
 void Barrier::on_settled(std::function<void()> listener) { listeners_.push_back(std::move(listener)); }
@@ -63,7 +66,18 @@ void Barrier::begin() {
     --busy_;
     advance();
   };
-  for (const auto& recover : participants_) recover(done);
+  const WaitGroup prerequisites([this, view = roster_.view().number] { musters_.let_answer(view); });
+  for (const auto& [recover, is_prerequisite] : participants_) {
+    if (!is_prerequisite) {
+      recover(done);
+      continue;
+    }
+    recover([done, met = prerequisites.add()] {
+      met();
+      done();
+    });
+  }
+  prerequisites.close();
   done();
 }
 
@@ -78,6 +92,7 @@ void Barrier::advance() {
 void Barrier::settle() {
   settled_ = roster_.view().number;
   for (const NodeId child : children()) post_.send(child, Settled{settled_});
+  musters_.on_settled();
   for (const auto& listener : listeners_) listener();
 }
 

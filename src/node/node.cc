@@ -19,7 +19,7 @@ Node::Node(Incarnation self, const NodeOptions& options, NodeDriver driver)
       roster_(self, driver_.share_memory),
       post_(roster_, timers_, driver_.spell_ends),
       links_(roster_, timers_, post_, options.links, driver_.links),
-      barrier_(roster_, post_),
+      barrier_(roster_, timers_, post_),
       kernel_(roster_, timers_, post_, barrier_, options.kernel),
       room_(roster_, timers_, post_, kernel_, driver_.on_record),
       memory_watch_(roster_, timers_, kernel_, room_),

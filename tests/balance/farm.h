@@ -61,7 +61,7 @@ class Farm {
     std::map<Pid, Process> processes;
     Roster roster;
     Post post{roster, farm.timers_};
-    Barrier barrier{roster, post};
+    Barrier barrier{roster, farm.timers_, post};
     Placer placer{roster, farm.timers_, 1};
     Balancer balancer{roster, farm.timers_, post, *this};
     Drain drain{roster, farm.timers_, barrier, *this, placer};

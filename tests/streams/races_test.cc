@@ -18,7 +18,7 @@ struct Part {
   Timers timers;
   Roster roster;
   Post post{roster, timers};
-  Barrier barrier{roster, post};
+  Barrier barrier{roster, timers, post};
   Homes homes{roster, timers, post, barrier, 1 << 20};
   Handover handover{roster, timers, post, barrier, homes, no_files(), nullptr};
   Arbiter arbiter{roster, post, barrier};

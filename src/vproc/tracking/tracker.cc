@@ -8,7 +8,6 @@ namespace vproc {
 namespace {
 
 constexpr int lap_bits = 12;  // The rest of a birth is the view that admitted the origin.
-constexpr Duration settling_patience = 500ms;
 
 std::uint64_t mix(std::uint64_t x) {
   x = (x ^ x >> 31) * 0x9e3779b97f4a7c15U;
@@ -22,7 +21,6 @@ Tracker::Tracker(const Roster& roster, Timers& timers, Post& post, Barrier& barr
                  std::uint64_t serial_offset)
     : roster_(roster),
       barrier_(barrier),
-      muster_(roster, timers, post),
       muster_timer_(timers, [this] { muster(); }),
       serials_(serials),
       // Each incarnation starts elsewhere, so that a PID that a user remembers is not soon someone else's.
@@ -189,7 +187,7 @@ void Tracker::when_whole(ViewNumber view, Scope scope, std::function<void()> ans
   if (view != roster_.view().number) return;
   if (is_whole(scope)) return answer();
   awaiting_whole_.emplace_back(scope, std::move(answer));
-  muster_timer_.set_within(settling_patience);
+  muster_timer_.set_within(0ms);
 }
 
 Tracker::Tenure& Tracker::tenure_of(NodeId origin) {
@@ -216,16 +214,17 @@ std::vector<Claim> Tracker::dead_claims() const {
 }
 
 void Tracker::muster() {
-  if (awaiting_whole_.empty() || muster_.is_under_way()) return;
+  if (awaiting_whole_.empty() || std::exchange(is_mustering_, true)) return;
   tenure_of(roster_.here());
   mustered_tenures_ = tenures_;
   mustered_claims_ = dead_claims();
   std::erase_if(mustered_claims_,
                 [](const Claim& claim) { return claim.role < Role::group || claim.role > Role::job; });
-  muster_.begin([this] { end_muster(); });
+  barrier_.musters().await(roster_.view().number, [this] { end_muster(); });
 }
 
 void Tracker::end_muster() {
+  is_mustering_ = false;
   const auto has_lasted = [this](NodeId origin) {
     return tenures_.contains(origin) && mustered_tenures_.contains(origin) &&
            tenures_.at(origin).since == mustered_tenures_.at(origin).since;

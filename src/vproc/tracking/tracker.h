@@ -18,7 +18,6 @@
 #include "base/event.h"
 #include "base/timers.h"
 #include "link/barrier.h"
-#include "link/muster.h"
 #include "vproc/tracking/claim.h"
 
 namespace vproc {
@@ -113,7 +112,7 @@ class Tracker {
   // As they were when the muster began.
   absl::btree_map<NodeId, Tenure> mustered_tenures_;
   std::vector<Claim> mustered_claims_;
-  Muster muster_;
+  bool is_mustering_ = false;
   Timer muster_timer_;
   std::pair<Pid, Uid> unclaimed_;  // The latest allocation.
   absl::btree_map<Uid, std::uint32_t> given_to_;
