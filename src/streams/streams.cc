@@ -149,6 +149,7 @@ Streams::Streams(Roster& roster, Timers& timers, Post& post, Barrier& barrier, K
                  FileSystem& files)
     : parts_(std::make_unique<Parts>(roster, timers, post, barrier, kernel, files)) {
   kernel.hooks().watch_holdings = std::bind_front(&Holdings::watch, &parts_->holdings);
+  kernel.hooks().unconfirmed_holdings = std::bind_front(&Holdings::unconfirmed, &parts_->holdings);
   kernel.hooks().backlogs = &parts_->queues;
   kernel.hooks().last_debt = std::bind_front(&Parts::last_debt, parts_.get());
   kernel.hooks().debt_of_act = [&parts = *parts_](Vproc& actor) {

@@ -82,6 +82,8 @@ struct KernelHooks {
     action();
     return Confirm();
   };
+  // The same for all that the job's processes hold here now. None of them leaves before that.
+  std::function<Confirm(JobId)> unconfirmed_holdings = [](JobId) { return Confirm(); };
   Backlogs* backlogs = nullptr;  // That layer's too.
   // Called, perhaps many times, for a process that is about to end or to leave this node. Gives a debt that
   // it incurs by doing so, or 0.

@@ -243,6 +243,17 @@ KernelHooks::Confirm Holdings::watch(const std::function<void()>& action) {
   };
 }
 
+KernelHooks::Confirm Holdings::unconfirmed(JobId job) {
+  std::vector<Token> tokens;
+  for (const auto& [token, hold] : holds_) {
+    const Holding* holding = find(hold.end);
+    if (holding != nullptr && holding->hold == token && holding->reference.job == job)
+      tokens.push_back(token);
+  }
+  if (tokens.empty()) return nullptr;
+  return [this, tokens = std::move(tokens)](std::function<void()> done) { confirm(tokens, std::move(done)); };
+}
+
 void Holdings::watch_unlocks(JobId job) {
   for (const auto& [token, hold] : holds_) {
     if (watched_ && hold.unlocks_for == job) watched_->push_back(token);

@@ -91,7 +91,8 @@ class Holdings {
   Stream share_here(Reference reference, std::uint32_t moves);  // Its home is this node.
   // KernelHooks::watch_holdings.
   KernelHooks::Confirm watch(const std::function<void()>& action);
-  void watch_unlocks(JobId job);  // See Streams::watch_unlocks.
+  KernelHooks::Confirm unconfirmed(JobId job);  // KernelHooks::unconfirmed_holdings.
+  void watch_unlocks(JobId job);                // See Streams::watch_unlocks.
 
   // `call` is on a Holding. If it is told to wait, it joins `waiters`.
   void ask(const std::shared_ptr<Call>& call, Waiters& waiters);

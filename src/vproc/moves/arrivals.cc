@@ -168,6 +168,8 @@ void Arrivals::on(Incarnation from, move::Commit&& commit) {
   }
   Reader images(commit.images);
   NodeSet origins;
+  std::vector<Pid> pids;
+  pids.reserve(commit.parcels.size());
   std::vector<KernelHooks::Confirm> unconfirmed;
   for (move::Parcel& parcel : commit.parcels) {
     KernelHooks::Confirm holdings;
@@ -178,6 +180,8 @@ void Arrivals::on(Incarnation from, move::Commit&& commit) {
                        number_of(from.node), parcel.pv.pid.number);
     if (copy == nullptr) continue;
     Resident& process = residents_.admit(std::move(copy), parcel.parent);
+    ++process.unconfirmed_arrivals;
+    pids.push_back(process.pv.pid);
     if (dynamic_cast<const Unreadable*>(process.pproc.get()) != nullptr)
       exits_.begin(process, Status::killed(SIGKILL));
     unpack(process, parcel, commit);
@@ -201,18 +205,21 @@ void Arrivals::on(Incarnation from, move::Commit&& commit) {
     active_waves_.age_marks_later();
   }
 
-  land_when_confirmed(from, commit.token, origins, unconfirmed);
+  land_when_confirmed(from, commit.token, std::move(pids), origins, unconfirmed);
 }
 
-// The source lets go of its claims and descriptors when it hears this.
-void Arrivals::land_when_confirmed(Incarnation source, std::uint64_t token, const NodeSet& origins,
-                                   const std::vector<KernelHooks::Confirm>& others) {
+// The source lets go of its claims and descriptors when it hears this, and the processes may move on.
+void Arrivals::land_when_confirmed(Incarnation source, std::uint64_t token, std::vector<Pid> pids,
+                                   const NodeSet& origins, const std::vector<KernelHooks::Confirm>& others) {
   std::vector<std::pair<NodeId, Claims::Sequence>> claimed;
   for (const NodeId origin : nodes_in(origins)) claimed.emplace_back(origin, claims_.sequence(origin));
-  const WaitGroup confirmed([this, source, token, claimed = std::move(claimed)] {
+  const WaitGroup confirmed([this, source, token, pids = std::move(pids), claimed = std::move(claimed)] {
     for (const auto& [origin, sequence] : claimed) {
       INVARIANT(claims_.is_confirmed(origin, sequence),
                 "a move lands before the tracker of origin {} has our claims", number_of(origin));
+    }
+    for (const Pid pid : pids) {
+      if (Resident* process = residents_.find(pid)) --process->unconfirmed_arrivals;
     }
     post_.send(source, move::Landed{token});
   });
@@ -221,7 +228,8 @@ void Arrivals::land_when_confirmed(Incarnation source, std::uint64_t token, cons
   confirmed.close();
 }
 
-// Our claim on a PID that the source itself tracks needs no confirmation: it gets there ahead of Landed.
+// Our claim on a PID that the source itself tracks needs no confirmation: it gets there ahead of Landed,
+// and if this node dies first the source makes a ghost of its own.
 // A place in a node set always does, since the confirmation is what brings us the active waves.
 NodeSet Arrivals::origins_to_confirm(const Resident& process, NodeId source) const {
   NodeSet origins = presences_.unconfirmed_origins(process.presence);

@@ -62,8 +62,8 @@ class Arrivals {
   void on(Incarnation from, move::Commit&& commit);
   std::unique_ptr<Resident> copy_for(Incarnation from, const move::Commit& commit, const move::Parcel& parcel,
                                      Reader& images, KernelHooks::Confirm& holdings);
-  void land_when_confirmed(Incarnation source, std::uint64_t token, const NodeSet& origins,
-                           const std::vector<KernelHooks::Confirm>& others);
+  void land_when_confirmed(Incarnation source, std::uint64_t token, std::vector<Pid> pids,
+                           const NodeSet& origins, const std::vector<KernelHooks::Confirm>& others);
   void unpack(Resident& process, move::Parcel& parcel, const move::Commit& commit);
   NodeSet origins_to_confirm(const Resident& process, NodeId source) const;
 

@@ -139,7 +139,7 @@ NodeSet Moves::unconfirmed_origins(const Resident& process) const {
   NodeSet origins = presences_.unconfirmed_origins(process.presence);
   if (!process.children) return origins;
   for (const auto& entry : process.children->entries()) {
-    origins |= presences_.unconfirmed_origins(std::array{entry.group});
+    origins |= presences_.unconfirmed_origins(std::array{entry.group, entry.session});
   }
   return origins;
 }
@@ -264,12 +264,32 @@ void Moves::on(const move::Reply& reply) {
   const Move::Step step = moves_.at(process->pv.pid).step;
   if (step == Move::Step::asking) return consent(process->pv.pid, reply.attempt);
   if (step != Move::Step::preparing) return;
+  const auto go_on = std::bind_front(&Moves::commit_once_confirmed, this, reply.pid, reply.attempt);
+  if (const auto holdings = hooks_.unconfirmed_holdings(process->pv.job)) return holdings(go_on);
+  go_on();
+}
+
+void Moves::commit_once_confirmed(Pid pid, move::Attempt attempt) {
+  Resident* process = moving(pid, attempt);
+  if (process == nullptr) return;
   // A child may have changed group since the move began.
-  if (is_pinned(*process, in_flight_, active_waves_) || unconfirmed_origins(*process).any()) {
-    postpone(*process);
-  } else {
-    commit(*process);
+  if (is_pinned(*process, in_flight_, active_waves_) || unconfirmed_origins(*process).any())
+    return postpone(*process);
+  if (!process->extras) return commit(*process);
+  NodeSet origins;
+  for (const auto& [child, deposit] : process->extras->deposits) {
+    for (const Pid id : deposit.ids_with(child)) {
+      if (!moves_.at(pid).deposit_claims.insert(id).second) continue;
+      claims_.hold({id, Role::deposit});
+      origins.set(number_of(id.origin()));
+    }
   }
+  if (origins.none()) return commit(*process);
+  claims_.confirm(origins, [this, pid, attempt] { commit_once_confirmed(pid, attempt); });
+}
+
+void Moves::release_deposit_claims(const Move& move) {
+  for (const Pid id : move.deposit_claims) claims_.release({id, Role::deposit}, Urgency::prompt);
 }
 
 void Moves::commit(Resident& process) {
@@ -282,6 +302,7 @@ void Moves::commit(Resident& process) {
                    [this, back = move.back, under_way = std::make_shared<Charge>(std::move(move.image))] {
                      courier_.answer(back, {});
                    });
+  release_deposit_claims(move);
 }
 
 std::optional<ReturnAddress> Moves::undo(Resident& process) {
@@ -290,6 +311,7 @@ std::optional<ReturnAddress> Moves::undo(Resident& process) {
   if (!entry) return std::nullopt;
   const Move& move = entry.mapped();
   process.moving_to = {};
+  release_deposit_claims(move);
   if (move.step != Move::Step::asking) {
     RARE("frozen process is thawed");
     if (process.state.is(Stage::frozen)) process.state.become(Stage::settled, process.pv.pid);

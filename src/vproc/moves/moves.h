@@ -4,9 +4,13 @@
 // known to be in the process's node sets. Only then is it frozen, so a silent node costs it nothing. A
 // large process is frozen twice, for a moment each, and runs in between while its host copies its memory
 // ahead.
+//
+// Invariant (the gate): nothing leaves a node until each claim and hold that travels with it is confirmed. So
+// a process is never more than one hop beyond a node that its trackers and its streams' homes know of.
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "base/timers.h"
 #include "link/post.h"
@@ -64,6 +68,7 @@ class Moves {
     MovePurpose purpose = MovePurpose::asked;
     bool has_outline = false;  // The destination has been sent one.
     bool has_caught_up = false;
+    absl::btree_set<Pid> deposit_claims;  // A subreaper's deposits are claimed only while they travel.
   };
 
   std::optional<request::Answer> objection(const Resident& process, const request::Move& request) const;
@@ -79,7 +84,9 @@ class Moves {
   void freeze_after_copy(Resident& process);
   void on(const move::Reply& reply);
   void post_image(const Resident& process, std::string_view image);
+  void commit_once_confirmed(Pid pid, move::Attempt attempt);
   void commit(Resident& process);
+  void release_deposit_claims(const Move& move);
   void refuse(Resident& process, const std::string& reason);
   std::optional<ReturnAddress> undo(Resident& process);
   void give_up_on_silent_nodes();

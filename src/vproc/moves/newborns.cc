@@ -12,6 +12,7 @@ Newborns::Newborns(const Roster& roster, Timers& timers, const KernelHooks& hook
                    Debts& debts, const ActiveWaves& active_waves, LargeImages& large_images,
                    const FullNodes& full_nodes, Departures& departures)
     : roster_(roster),
+      timers_(timers),
       hooks_(hooks),
       tracker_(tracker),
       claims_(claims),
@@ -39,6 +40,14 @@ void Newborns::add(Resident& child, const Resident& parent, const ForkOptions& o
   waiting_.push_back({child.pv.pid, birth, options.node, nullptr, options.follows_sibling});
   has_news_ = true;
   ++added_;
+  const KernelHooks::Confirm holdings = hooks_.unconfirmed_holdings(child.pv.job);
+  if (!holdings) return;
+  const auto since = std::make_shared<std::optional<Instant>>(timers_.now());
+  waiting_.back().unconfirmed_since = since;
+  holdings([this, since] {
+    since->reset();
+    has_news_ = true;
+  });
 }
 
 void Newborns::send() {
@@ -65,9 +74,11 @@ void Newborns::send() {
     } else if (child->must_wait_to_be_saved()) {
       retry_.set_within(landing_poll);
       unsent.push_back(newborn);
-    } else if (awaits_debt(*child) || (child->has_ties() && awaits_release(*child, newborn))) {
+    } else if (awaits_holdings(newborn) || awaits_debt(*child) ||
+               (child->has_ties() && awaits_release(*child, newborn))) {
       unsent.push_back(newborn);
-    } else if (const NodeId to = choose_node(*child, newborn); unconfirmed.none() && can_leave(*child, to)) {
+    } else if (const NodeId to = choose_node(*child, newborn);
+               unconfirmed.none() && !newborn.has_unconfirmed_holdings() && can_leave(*child, to)) {
       batches[to].emplace_back(child, newborn.birth);
       ++placed;
     } else {
@@ -81,6 +92,13 @@ void Newborns::send() {
   waiting_.insert(waiting_.begin(), unsent.begin(), unsent.end());
   for (const auto& [to, batch] : batches) send(to, batch);
   if (awaited.any()) await_confirmation(awaited);
+}
+
+// Rather than wait for a home that may be silent, it starts beside its parent.
+bool Newborns::awaits_holdings(const Newborn& newborn) {
+  if (!newborn.has_unconfirmed_holdings()) return false;
+  retry_.set_within(watch_interval);
+  return roster_.suspects().none() || timers_.now() < **newborn.unconfirmed_since + holdings_patience;
 }
 
 bool Newborns::awaits_release(Resident& child, Newborn& newborn) {

@@ -51,6 +51,7 @@ class Newborns {
   static constexpr std::size_t most_batches = 24;
   static constexpr Duration landing_poll = 20ms;  // The images under way may be those of moves.
   static constexpr Duration watch_interval = 100ms;
+  static constexpr Duration holdings_patience = 1s;
 
   struct Newborn {
     Pid pid;
@@ -59,6 +60,10 @@ class Newborns {
     // Once the keeper of ties has been asked, and holding a value once it has answered.
     std::shared_ptr<std::optional<bool>> is_tied;
     bool follows_sibling = false;
+    // Until its streams' homes know that this node holds them, this has the time of its birth.
+    std::shared_ptr<std::optional<Instant>> unconfirmed_since;
+
+    bool has_unconfirmed_holdings() const { return unconfirmed_since && unconfirmed_since->has_value(); }
   };
 
   using Batch = std::vector<std::pair<Resident*, Birth>>;
@@ -69,6 +74,7 @@ class Newborns {
     std::vector<Charge> charges;
   };
 
+  bool awaits_holdings(const Newborn& newborn);
   bool awaits_release(Resident& child, Newborn& newborn);
   bool awaits_debt(Resident& child);
   NodeId choose_node(Resident& child, Newborn& newborn);
@@ -85,6 +91,7 @@ class Newborns {
   void await_confirmation(const NodeSet& origins);
 
   const Roster& roster_;
+  const Timers& timers_;
   const KernelHooks& hooks_;
   const Tracker& tracker_;
   Claims& claims_;

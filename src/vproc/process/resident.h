@@ -89,6 +89,8 @@ class Resident : public Vproc, public Runnable {
   bool awaits_adoption = false;  // By the subreaper that it names as its parent. It neither moves nor leaves.
   std::uint16_t awaited_kin =
       0;  // Rounds of news for subreapers, or of one, that are unanswered. It stays here.
+  // Arrivals, its own or an adopted child's, whose claims the trackers have yet to confirm. It stays here.
+  std::uint32_t unconfirmed_arrivals = 0;
   bool asking_to_stop = false;  // It does not run until we know whether its group is orphaned.
   bool awaits_review = false;   // It was stopped as it entered its group, which may be orphaned.
 

@@ -101,14 +101,23 @@ void Children::on_orphan(Resident& subreaper, const request::Report& report, Ret
                        .version = report.version,
                        .changes = report.changes,
                        .born = report.born};
-    Entry& entry = child_tables_.enter(subreaper, orphan);
-    entry.regrouped = true;
-    if (hooks_.adopted) hooks_.adopted(report.child, subreaper.pv.pid);
+    Entry& entry = enter_adopted(subreaper, orphan);
     if (report.status.kind == Status::Kind::stopped) subreaper.children->set_news(entry, report.status);
     scheduler_.wake(subreaper);
     check_alive(subreaper, entry);
   }
   answer(subreaper.pv.job, back, {std::nullopt, subreaper.as_parent()}, Urgency::prompt, origins);
+}
+
+Children::Entry& Children::enter_adopted(Resident& subreaper, const Child& orphan) {
+  Entry& entry = child_tables_.enter(subreaper, orphan);
+  entry.regrouped = true;
+  if (hooks_.adopted) hooks_.adopted(orphan.pid, subreaper.pv.pid);
+  ++subreaper.unconfirmed_arrivals;
+  claims_.confirm(orphan.pid.origin(), [this, pid = subreaper.pv.pid] {
+    if (Resident* same = residents_.find(pid)) --same->unconfirmed_arrivals;
+  });
+  return entry;
 }
 
 void Children::on_deposit(Resident& subreaper, const request::Entrust& news) {
@@ -211,14 +220,12 @@ void Children::adopt_deposit(Resident& subreaper, Pid child, Deposit deposit) {
     deposit.status = Status::node_failure();
     subreaper.pv.left_orphans = true;
   }
-  Entry& entry = child_tables_.enter(subreaper, {.pid = child,
-                                                 .pgid = deposit.pgid,
-                                                 .sid = deposit.sid,
-                                                 .where = {roster_.self()},
-                                                 .has_execed = deposit.has_execed,
-                                                 .born = deposit.born});
-  entry.regrouped = true;
-  if (hooks_.adopted) hooks_.adopted(child, subreaper.pv.pid);
+  Entry& entry = enter_adopted(subreaper, {.pid = child,
+                                           .pgid = deposit.pgid,
+                                           .sid = deposit.sid,
+                                           .where = {roster_.self()},
+                                           .has_execed = deposit.has_execed,
+                                           .born = deposit.born});
   if (deposit.usage != Usage{}) subreaper.children->usage[child.number] = deposit.usage;
   if (deposit.user) subreaper.extras->zombie_users[child.number] = *deposit.user;
   record(subreaper, entry, deposit.status);

@@ -75,6 +75,7 @@ class Children {
   void offer_deposit(Pid subreaper, Pid child, std::size_t heir, ViewNumber view,
                      const std::function<void()>& done);
   Resident* wake_keeper(Pid subreaper, Pid child);
+  Entry& enter_adopted(Resident& subreaper, const Child& orphan);
   void adopt_deposit(Resident& subreaper, Pid child, Deposit deposit);
   void check_all_alive(Resident& parent);
   void check_alive(Resident& parent, Entry& entry);
