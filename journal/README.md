@@ -17,6 +17,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Orphaned groups: the stopped member remembers](orphaned-groups.md)
 - [Groups that empty, and are founded again](changing-groups.md)
 - [A parent that was lost: ask only when someone looks](lost-parents.md)
+- [Answers without a settled view](settling.md), and [the tests that changed](retired/settling.md)
 - [The end of a job needs no fan-in](job-end.md)
 
 ## Membership and jobs

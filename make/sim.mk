@@ -2,7 +2,7 @@
 VPSIM = $(BUILD)/bin/vpsim
 RUNS ?= 1000000
 
-.PHONY: vpsim sim sim-campaign sim-farm sim-costs plants
+.PHONY: vpsim sim sim-campaign sim-farm sim-costs plants models-long
 
 vpsim: configure
 	@cmake --build $(BUILD) -j $(JOBS) --target vpsim >&2
@@ -16,6 +16,7 @@ sim-campaign: vpsim
 	nice $(VPSIM) random --job-control --runs $(RUNS) --workers $(JOBS)
 	nice $(VPSIM) random --subreapers --runs $(RUNS) --workers $(JOBS)
 	nice $(VPSIM) random --sick-node --runs $(RUNS) --workers $(JOBS)
+	nice $(VPSIM) random --churn --runs $(RUNS) --workers $(JOBS)
 
 sim-farm: vpsim
 	$(VPSIM) scenarios sim/scenarios/farm.txt --from 1 --runs 1 --cpu-seconds 3600
@@ -25,3 +26,6 @@ sim-costs: vpsim
 
 plants: vpsim
 	sim/plants/run --jobs $(JOBS) --build $(BUILD)
+
+models-long:
+	models/long-searches models/settle.pml

@@ -1,6 +1,7 @@
 # A model lists its own checks in comments:
 #   // check: NAME -DFLAG...    the search must be complete, and find no error
 #   // refute: NAME -DFLAG...   with a rule taken out, the search must find an error
+# Those that begin with `long` are left to `make models-long`.
 file(GLOB models CONFIGURE_DEPENDS *.pml)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${models})
 foreach(model IN LISTS models)

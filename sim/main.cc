@@ -74,6 +74,8 @@ int run(int argc, char** argv) {
   random->add_flag_callback(
       "--sick-node", [&] { least_seed = sick_node_seeds; },
       "Demand progress beside a fault that never heals");
+  random->add_flag_callback(
+      "--churn", [&] { least_seed = churn_seeds; }, "Demand progress while nodes keep failing");
   random->callback([&] {
     if (campaign.first_seed < least_seed) campaign.first_seed += least_seed;
     fmt::print("{} runs from seed {}\n", campaign.runs, campaign.first_seed);

@@ -5,7 +5,8 @@
 **Cause,** as the trace and the code suggest. A process leaves a deposit with each of its subreapers, which names those with a better right. This one's node crashed, and only then did a nearer ancestor become a subreaper, so no deposit named it.
 When the lost process's parent ended, it handed the loss to the nearer one. The farther one offered its deposit only to that parent, found it gone, and adopted the process too.
 
-**Still open.** No fix was built. The parent would have to withdraw such a child's deposits before it counts as gone.
-`OpenSchedules.test_a_lost_orphan_goes_to_one_subreaper` in `tests/e2e` shows it, and is marked as expected to fail. `make plants` stops at this schedule, since it first demands that the simulator pass with no plant.
+**Mended.** To a subreaper that offers it a lost child, a parent is not gone until it has passed that child on. And a subreaper whose offers have all been turned down asks once more whether anybody has the process, before it adopts it.
 
-A user sees: if a process becomes a subreaper after a descendant has died with its node, but before that is known, it and a farther subreaper can both collect that descendant's status.
+To withdraw the deposits instead was rejected. The farther subreaper may have decided already, and it would not get the process if the nearer one's node then died.
+
+**Tests.** The scenario `late-subreaper`, and the plant `adopted-by-two`.

@@ -64,6 +64,8 @@ void Orphanings::arrive(const Process& process, const SignalInfo& info, const Ki
   if (hung_up != nullptr) {
     PROMISE(world_, hung_up == &process && from_core && info.signal == SIGCONT,
             "Signals: {} was hung up, but not continued", name_of(hung_up->pid));
+  } else if (from_core && info.signal == parent_death_signal) {
+    world_.expect_dead(*process.parent, "Signals: its child had its parent-death signal");
   } else if (from_core) {
     PROMISE(world_, info.signal == SIGHUP, "Signals: nobody sent {} to {}", signal_name(info.signal),
             name_of(process.pid));

@@ -8,6 +8,8 @@
 
 namespace vproc::sim {
 
+inline constexpr int parent_death_signal = SIGPWR;  // The one that probes ask for.
+
 class Orphanings {
  public:
   explicit Orphanings(World& world) : world_(world) {}

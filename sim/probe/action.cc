@@ -61,6 +61,7 @@ std::string describe(const Action& action) {
           [](const Inspect& inspect) { return "getpgid " + name_or_self(inspect.pid); },
           [](const AskIfOrphaned&) -> Text { return "ask if orphaned"; },
           [](const Subreap& change) -> Text { return change.is_subreaper ? "subreap" : "subreap no more"; },
+          [](const WatchParent&) -> Text { return "watch parent"; },
           [](const GetPpid&) -> Text { return "getppid"; },
       },
       action);

@@ -54,12 +54,13 @@ struct GetPpid {};
 struct Subreap {
   bool is_subreaper = true;
 };
+struct WatchParent {};  // Asks for a parent-death signal.
 
 }  // namespace act
 
 using Action = std::variant<act::Idle, act::Sleep, act::Fork, act::Exec, act::Exit, act::Wait, act::Signal,
                             act::Handle, act::Block, act::SetGroup, act::NewSession, act::Move, act::Inspect,
-                            act::AskIfOrphaned, act::GetPpid, act::Subreap>;
+                            act::AskIfOrphaned, act::GetPpid, act::Subreap, act::WatchParent>;
 
 struct Outcome {
   Vproc::CallResult call;

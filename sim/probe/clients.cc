@@ -129,12 +129,13 @@ void Clients::migrate(NodeId via, Uid caller, Pid pid, NodeId to, Done done) {
   });
 }
 
-void Clients::list(NodeId via, Scope scope, bool partial, std::function<void(const Result<Listing>&)> done) {
+void Clients::list(NodeId via, Scope scope, bool partial, std::function<void(const Result<Listing>&)> done,
+                   Duration patience) {
   attempt(via, "a listing", [=, this](Node& node, const auto& answered) {
     cluster_.trace("n{} client: list {}", number_of(node.roster().here()), name_of(scope));
     const Stamp call = testbed_.world().tick();
     const ViewNumber view = node.roster().view().number;
-    node.kernel().list(scope, 5s, partial, [=, this](const Result<Listing>& answer) {
+    node.kernel().list(scope, patience, partial, [=, this](const Result<Listing>& answer) {
       answered();
       cluster_.trace("client: list {} = {}", name_of(scope), describe(error_of(answer)));
       PROMISE(testbed_.world(), partial || !answer || answer->gaps.empty(), "a full listing has gaps");

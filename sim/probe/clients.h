@@ -19,7 +19,8 @@ class Clients {
   // As a new command with the last one's request ID would.
   void repeat_last_kill(NodeId via);
   void migrate(NodeId via, Uid caller, Pid pid, NodeId to, Done done = {});
-  void list(NodeId via, Scope scope, bool partial, std::function<void(const Result<Listing>&)> done = {});
+  void list(NodeId via, Scope scope, bool partial, std::function<void(const Result<Listing>&)> done = {},
+            Duration patience = 5s);
   void await_job_end(NodeId via, JobId job);
 
   // A call that is still owed an answer, not counting those that wait for a job to end.

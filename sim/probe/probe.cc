@@ -158,6 +158,10 @@ std::optional<Outcome> Probe::advance(Process& process, const Action& action) {
                           self_->set_disposition(handle.signal, handle.disposition);
                           return Outcome{};
                         },
+                        [&](const act::WatchParent&) -> Progress {
+                          self_->set_parent_death_signal(parent_death_signal);
+                          return Outcome{};
+                        },
                         [&](const act::Block& block) -> Progress {
                           process.inbox.set_blocked(block.mask);
                           self_->set_blocked(block.mask);

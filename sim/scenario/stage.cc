@@ -34,8 +34,9 @@ Setting read_setting(const Scenario& scenario, std::uint64_t seed, bool trace) {
       if (words.skip("limit")) setting.quirks.max_processes = words.number();
       if (words.skip("refusals")) setting.quirks.refuse_percent = words.number();
       if (words.skip("handlers")) setting.quirks.slow_handler_percent = words.number();
+      if (words.skip("obituaries")) setting.cluster.obituary_percent = words.number();
       if (!words.empty())
-        words.reject("nodes, pids, fanout, queue, limit, refusals or handlers, in that order");
+        words.reject("nodes, pids, fanout, queue, limit, refusals, handlers or obituaries, in that order");
     }
   }
   return setting;

@@ -4,6 +4,7 @@
 
 #include "sim/cluster/faults.h"
 #include "sim/probe/rest.h"
+#include "sim/trial/churn.h"
 #include "sim/trial/improviser.h"
 
 namespace vproc::sim {
@@ -16,6 +17,8 @@ enum class Climate : std::uint8_t {
   crashes,  // "Its processes are reported dead within 10 seconds."
   chaos,
   sickness,  // One sick node holds up only the jobs that have something there.
+  churn,  // "Work that had nothing on a failed node does not wait for it. Other work waits for at most five
+          // verdicts."
 };
 
 bool has_subreapers(std::uint64_t seed) { return seed >= subreaper_seeds && seed < sick_node_seeds; }
@@ -46,6 +49,7 @@ ClusterOptions draw_options(Random& random, Climate climate) {
   if (random.percent(35)) options.node.kernel.serials = random.between(3, 10);
   if (options.seed % 4 == 0) options.node.kernel.image_window = 4;  // Every image is sent ahead.
   if (random.percent(10)) options.node.kernel.signal_queue = random.between(1, 4);
+  if (climate == Climate::churn) Churn::adapt(options);
   return options;
 }
 
@@ -60,6 +64,8 @@ class RandomTrial {
     improviser_.take_charge(testbed_, clients_);
     if (seed >= job_control_seeds && seed < subreaper_seeds) improviser_.dwell_on_job_control();
     if (has_subreapers(seed)) improviser_.dwell_on_subreapers();
+    if (climate_ == Climate::churn && seed % 4 == 1) improviser_.dwell_on_job_control();
+    if (climate_ == Climate::churn && seed % 4 == 2) improviser_.dwell_on_subreapers();
     const Duration span = random_.one_of<Duration>({20ms, 300ms, 3s, 10s});
     improviser_.burst();
     for (int bursts = random_.between(1, 6); bursts > 0; --bursts) {
@@ -93,6 +99,7 @@ class RandomTrial {
       case Climate::stalls: return stall(span);
       case Climate::crashes: return crash_a_minority(span);
       case Climate::sickness: return work_beside_a_sick_node(span);
+      case Climate::churn: return Churn(testbed_, clients_, improviser_).run(span);
       case Climate::chaos:
         if (cluster_.options().nodes >= 5 && cluster_.options().seed % 5 == 0) return trickle(span);
         if (random_.percent(15)) drain_a_node(span);
@@ -237,16 +244,17 @@ class RandomTrial {
 Violation run_random_trial(std::uint64_t seed, bool trace) {
   Random random(seed);
   const int draw = random.between(0, 99);
-  const Climate climate = seed >= sick_node_seeds ? Climate::sickness
-                          : draw < 8              ? Climate::calm
-                          : draw < 12             ? Climate::stalls
-                          : draw < 22             ? Climate::crashes
-                                                  : Climate::chaos;
+  const Climate climate = seed >= churn_seeds       ? Climate::churn
+                          : seed >= sick_node_seeds ? Climate::sickness
+                          : draw < 8                ? Climate::calm
+                          : draw < 12               ? Climate::stalls
+                          : draw < 22               ? Climate::crashes
+                                                    : Climate::chaos;
   ClusterOptions options = draw_options(random, climate);
   options.trace = trace;
   if (climate == Climate::sickness) options.node.kernel.serials = KernelOptions().serials;
   if (trace) {
-    constexpr std::array climates{"calm", "stalls", "crashes", "chaos", "sickness"};
+    constexpr std::array climates{"calm", "stalls", "crashes", "chaos", "sickness", "churn"};
     fmt::print("seed {}: {}, {} nodes, {} PIDs each, queues of {}, fanout {}, {}% loss\n", seed,
                climates.at(static_cast<std::size_t>(climate)), options.nodes, options.node.kernel.serials,
                options.node.kernel.signal_queue, options.node.kernel.fanout, options.weather.loss_percent);

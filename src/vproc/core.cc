@@ -19,6 +19,10 @@ void connect_events(Core& core) {
     core.job_ends.on_emptied(job_led_by(claim.id));
     core.job_sizes.on_emptied(job_led_by(claim.id));
   });
+  core.tracker.recovered.connect([&core] {
+    core.forks.on_recovered();
+    core.hooks.ready();
+  });
   core.presences.created.connect(std::bind_front(&ActiveWaves::on_created, &core.active_waves));
   core.presences.leaving.connect(std::bind_front(&ActiveWaves::on_leaving, &core.active_waves));
   core.scheduler.arriving_copy_woken.connect(std::bind_front(&Arrivals::wake, &core.arrivals));
@@ -52,8 +56,9 @@ void on_view(Core& core, const ViewChange& change) {
   core.courier.on_view(change);
   core.resolver.on_view();
   core.active_waves.on_view(change);
-  core.wave_tree.on_view();
-  core.wave_sender.on_view();
+  core.row_gate.on_view();
+  core.wave_tree.on_view(change);
+  core.wave_sender.on_view(change);
   core.calls.on_view(change);
   core.large_images.on_view();
   core.full_nodes.on_view(change);
@@ -69,23 +74,13 @@ void on_view(Core& core, const ViewChange& change) {
   core.job_sizes.on_view();
 }
 
-// Every node has recovered in this view, so absence can be proved again.
-void on_settled(Core& core) {
-  const bool was_ready = core.tracker.can_allocate();
-  core.tracker.on_settled();
-  core.departures.on_settled();
-  core.forks.on_settled();
-  core.reviews.on_settled();
-  if (!was_ready) core.hooks.ready();
-}
-
 }  // namespace
 
 void Core::connect() {
   residents.make = std::bind_front(&SystemCalls::make_resident, &system_calls);
   connect_events(*this);
   roster.on_change([this](const ViewChange& change) { on_view(*this, change); });
-  barrier.on_settled([this] { on_settled(*this); });
+  barrier.on_settled([this] { tracker.on_settled(); });
 }
 
 }  // namespace vproc

@@ -48,6 +48,8 @@
 #include "vproc/tracking/claims.h"
 #include "vproc/tracking/tracker.h"
 #include "vproc/waves/active_waves.h"
+#include "vproc/waves/listings.h"
+#include "vproc/waves/row_gate.h"
 #include "vproc/waves/wave_sender.h"
 #include "vproc/waves/wave_tree.h"
 
@@ -104,7 +106,10 @@ struct Core {
   ActiveWaves active_waves{roster,    timers,    post, tracker, claims,  presences, scheduler,
                            residents, kept_jobs, rows, parents, signals, users};
   WaveTree wave_tree{roster, timers, post, options, in_flight, active_waves};
-  WaveSender wave_sender{roster, timers, post, barrier, tracker, presences, parents, active_waves, wave_tree};
+  RowGate row_gate{roster, post, active_waves};
+  Listings listings{courier, parents};
+  WaveSender wave_sender{roster,    timers,       post,      barrier, tracker,
+                         presences, active_waves, wave_tree, listings};
 
   // relatives/
   Children children{roster,    post,  hooks,     claims,  presences, scheduler, residents, child_tables,
@@ -118,16 +123,17 @@ struct Core {
   // moves/
   LargeImages large_images{roster, post, options.image_window};
   FullNodes full_nodes{timers, post, users, residents};
-  Departures departures{roster,       timers,    post,  barrier,   hooks,   presences,  residents,
-                        child_tables, in_flight, debts, kept_jobs, parents, job_notices};
+  Departures departures{roster,    timers,       post,      barrier, hooks,     claims,  presences,
+                        residents, child_tables, in_flight, debts,   kept_jobs, parents, job_notices};
   Arrivals arrivals{roster,       timers,    post,         options,    hooks,      hosts,   claims,
                     users,        presences, scheduler,    residents,  debts,      parents, exits,
                     active_waves, children,  large_images, full_nodes, job_notices};
-  Newborns newborns{roster,    timers,       hooks,        tracker,      claims,
-                    presences, scheduler,    residents,    child_tables, in_flight,
-                    debts,     active_waves, large_images, full_nodes,   departures};
-  Moves moves{roster,    timers,    post,  hooks,   claims,  presences,    scheduler,    parent_links,
-              residents, in_flight, debts, courier, parents, active_waves, large_images, departures};
+  Newborns newborns{roster,    timers,       hooks,        tracker,   claims, presences,
+                    scheduler, residents,    child_tables, in_flight, debts,  active_waves,
+                    row_gate,  large_images, full_nodes,   departures};
+  Moves moves{roster,    timers,       post,      hooks,        claims,    presences,
+              scheduler, parent_links, residents, in_flight,    debts,     courier,
+              parents,   active_waves, row_gate,  large_images, departures};
 
   // calls/
   Kills kills{timers, users, presences, residents, courier, resolver, signals, active_waves, wave_sender};

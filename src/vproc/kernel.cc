@@ -277,7 +277,7 @@ std::map<std::string, std::size_t> Kernel::census() const {
           {"job_ends", core.job_ends.size()},
           {"job_sizes", core.job_sizes.size()},
           {"marks", marks},
-          {"moves", core.moves.size()},
+          {"moves", core.moves.size() + core.row_gate.size()},
           {"newborns", core.newborns.size()},
           {"orphaned_groups", core.orphaned_groups.size()},
           {"parents", core.parent_links.size() + core.parents.size()},

@@ -56,6 +56,9 @@ void Dispatcher::dispatch(Pid target, const request::Any& request, ReturnAddress
   const auto* signal = std::get_if<request::Signal>(&request);
   PROTOCOL_INVARIANT(signal == nullptr || signal->info.signal == 0 || !target.is_bare(),
                      "a signal has come for whoever has number {}", target.number);
+  // To a subreaper that offers it a lost child, a parent is not gone until it has passed that child on.
+  const auto* offer = std::get_if<request::Offer>(&request);
+  if (offer != nullptr && children_.is_passing_on(target, offer->child)) return courier_.bounce(back);
   if (Resident* resident = residents_.find(target)) {
     if (resident->state.has_died() && !concerns_the_dying(*resident, request)) {
       RARE("request for a dying process");

@@ -67,6 +67,7 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
   const Presence& job = *caller.presence[Resident::in_job];
   if (job.full || job.members() >= caller.job().max_processes) return fail(Error::limit_reached);
   if (const auto refusal = users_.refusal(*job.user, residents_.size())) return fail(*refusal);
+  if (!tracker_.can_allocate()) tracker_.recover();
   const Result<Pid> pid = tracker_.allocate(
       caller.job().uid, [&](std::uint32_t number) { return caller.pproc->remembers_child(number); });
   if (!tracker_.can_allocate()) awaiting_pids_.insert(caller.pv.pid);
@@ -114,6 +115,7 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
     if (subreapers.size() > PvprocExtras::most_subreapers) subreapers.pop_back();
   }
   child.debt = caller.debt;
+  if (presences_.unconfirmed_origins(child.presence).any()) child.unlisted_up_to = UINT64_MAX;
   if (options.group == ForkOptions::Group::join || options.as_sibling) groups_.on_forked_into_group(child);
   if (caller.is_tenant() && hooks_.room != nullptr) {
     const Tenancy& tenancy = *caller.extras->tenancy;
@@ -125,7 +127,7 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
   return &child;
 }
 
-void Forks::on_settled() {
+void Forks::on_recovered() {
   for (const Pid pid : std::exchange(awaiting_pids_, {})) residents_.wake(pid);
 }
 

@@ -24,7 +24,7 @@ class Forks {
   Result<Vproc*> start_job(Job job, std::unique_ptr<Pproc> leader);
   Result<Vproc*> fork(Resident& caller, std::unique_ptr<Pproc> pproc, const ForkOptions& options);
 
-  void on_settled();
+  void on_recovered();
 
  private:
   using Entry = ChildTable::Entry;

@@ -21,7 +21,8 @@ struct JobEnds::Ended {
 JobEnds::JobEnds(const Roster& roster, Post& post, Tracker& tracker, Presences& presences)
     : roster_(roster), post_(post), tracker_(tracker), presences_(presences) {
   post.on<Watch>([this](Incarnation from, const Watch& request) {
-    tracker_.when_whole(request.view, Scope::of(request.job), [this, from, request] { on(from, request); });
+    tracker_.when_mustered(request.view, {leader_of(request.job), Role::job}, 0,
+                           [this, from, request] { on(from, request); });
   });
   post.on<Closing>([this](Incarnation, const Closing& news) { presences_.close(news.job); });
   post.on<Ended>([this](Incarnation, const Ended& news) {
@@ -46,13 +47,15 @@ void JobEnds::send_watch(JobId job, bool leader_gone) {
 }
 
 void JobEnds::on(Incarnation from, const Watch& request) {
-  const std::vector<NodeId> nodes = tracker_.holders(leader_of(request.job), Role::job);
-  if (nodes.empty()) return post_.send(from, Ended{request.job});
+  const Claim claim{leader_of(request.job), Role::job};
+  if (tracker_.resolve(claim.id, claim.role) != claim.id) return post_.send(from, Ended{request.job});
   auto& watchers = watched_[request.job];
   watchers.all.push_back(from);
   if (!request.leader_gone || watchers.leader_gone) return;
   watchers.leader_gone = true;
-  for (const NodeId node : nodes) post_.send(node, Closing{request.job}, Urgency::prompt, Bearing::none());
+  for (const NodeId node : tracker_.holders(claim.id, claim.role))
+    post_.send(node, Closing{request.job}, Urgency::prompt, Bearing::none());
+  tracker_.when_mustered(request.view, claim, request.view, [] {});  // Its ghosts go while the living leave.
 }
 
 void JobEnds::on_joined(JobId job, NodeId node) {

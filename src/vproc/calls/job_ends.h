@@ -1,5 +1,5 @@
 // Waiting for the last process of a job, when its leader's exit did not prove that it was the last.
-// The job has ended when its tracker knows its node set to be whole, and no node is left in it.
+// The job has ended when its node set has neither a node nor a ghost.
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -219,7 +219,10 @@ void Arrivals::land_when_confirmed(Incarnation source, std::uint64_t token, std:
                 "a move lands before the tracker of origin {} has our claims", number_of(origin));
     }
     for (const Pid pid : pids) {
-      if (Resident* process = residents_.find(pid)) --process->unconfirmed_arrivals;
+      Resident* process = residents_.find(pid);
+      if (process == nullptr) continue;
+      --process->unconfirmed_arrivals;
+      process->unlisted_up_to = active_waves_.latest();
     }
     post_.send(source, move::Landed{token});
   });

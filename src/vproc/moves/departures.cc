@@ -6,13 +6,15 @@
 namespace vproc {
 
 Departures::Departures(const Roster& roster, const Timers& timers, Post& post, Barrier& barrier,
-                       const KernelHooks& hooks, const Presences& presences, Residents& residents,
-                       ChildTables& child_tables, InFlight& in_flight, const Debts& debts,
-                       KeptJobs& kept_jobs, const Parents& parents, const JobNotices& job_notices)
+                       const KernelHooks& hooks, Claims& claims, const Presences& presences,
+                       Residents& residents, ChildTables& child_tables, InFlight& in_flight,
+                       const Debts& debts, KeptJobs& kept_jobs, const Parents& parents,
+                       const JobNotices& job_notices)
     : roster_(roster),
       timers_(timers),
       post_(post),
       hooks_(hooks),
+      claims_(claims),
       presences_(presences),
       residents_(residents),
       child_tables_(child_tables),
@@ -25,9 +27,10 @@ Departures::Departures(const Roster& roster, const Timers& timers, Post& post, B
     const auto found = departures_.find(news.token);
     if (found != departures_.end() && found->second.to == from) end(news.token);
   });
-  // A draining node takes a settled view to mean that nothing more is coming.
   barrier.add_participant([this](Barrier::Done done) {
+    // A draining node takes a settled view to mean that nothing more is coming.
     on_none_for_draining_ = std::move(done);
+    end_those_to_the_dead();  // Only now, since the copies' descriptors belong to a layer that hears later.
     check_draining();
   });
 }
@@ -138,9 +141,20 @@ void Departures::check_draining() {
     std::exchange(on_none_for_draining_, nullptr)();
 }
 
-// Departures to a dead node end only now, and not at its verdict. That node may have passed a process on, to
-// one whose claims were still in flight.
-void Departures::on_settled() {
+// A destination that died unconfirmed has passed on no member of a node set, so those need no ghost. But it
+// did not wait for word of the PIDs that this node tracks, and a subreaper may get what was lost with it.
+void Departures::leave_ghosts(const Resident& copy) {
+  const auto haunt = [this](Claim claim, Pgid group, Sid session) {
+    claims_.haunt(claim);
+    for (const Pid id : {leader_of(group), leader_of(session)}) claims_.haunt({id, Role::deposit});
+  };
+  haunt({copy.pv.pid, Role::host}, copy.pv.pgid, copy.pv.sid);
+  if (!copy.children) return;
+  for (const auto& entry : copy.children->entries())
+    haunt({entry.child.pid, Role::parent}, entry.child.pgid, entry.child.sid);
+}
+
+void Departures::end_those_to_the_dead() {
   std::vector<std::uint64_t> lost;
   for (const auto& [token, departure] : departures_) {
     if (!roster_.is_alive(departure.to)) lost.push_back(token);
@@ -148,6 +162,7 @@ void Departures::on_settled() {
   for (const std::uint64_t token : lost) {
     RARE("destination dies before the landing");
     report_lost_orphans(departures_.at(token));
+    for (const auto& copy : departures_.at(token).copies) leave_ghosts(*copy);
     end(token);
   }
 }

@@ -1,7 +1,7 @@
 // The source's side of a move from the commit on.
 //
 // Invariant: a process that has been committed never runs here again, and its frozen copy keeps its claims
-// and descriptors until the destination says that its own are confirmed.
+// and descriptors until the destination says that its own are confirmed, or has its verdict.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -20,13 +20,14 @@
 #include "vproc/process/resident.h"
 #include "vproc/process/residents.h"
 #include "vproc/reports/parents.h"
+#include "vproc/tracking/claims.h"
 
 namespace vproc {
 
 class Departures {
  public:
   Departures(const Roster& roster, const Timers& timers, Post& post, Barrier& barrier,
-             const KernelHooks& hooks, const Presences& presences, Residents& residents,
+             const KernelHooks& hooks, Claims& claims, const Presences& presences, Residents& residents,
              ChildTables& child_tables, InFlight& in_flight, const Debts& debts, KeptJobs& kept_jobs,
              const Parents& parents, const JobNotices& job_notices);
 
@@ -40,8 +41,6 @@ class Departures {
   std::size_t size() const { return departures_.size(); }
   void destroy_pprocs() { departures_.clear(); }
 
-  void on_settled();
-
  private:
   struct Departure {
     Incarnation to;
@@ -53,6 +52,8 @@ class Departures {
   void check_may_leave(const Resident& process, Incarnation to) const;
   move::Parcel pack(const Resident& process, move::Commit& commit) const;
   void report_lost_orphans(const Departure& departure) const;
+  void leave_ghosts(const Resident& copy);
+  void end_those_to_the_dead();
   void end(std::uint64_t token);
   void check_draining();
 
@@ -60,6 +61,7 @@ class Departures {
   const Timers& timers_;
   Post& post_;
   const KernelHooks& hooks_;
+  Claims& claims_;
   const Presences& presences_;
   Residents& residents_;
   ChildTables& child_tables_;

@@ -39,7 +39,7 @@ bool is_waiting_to_go_to(const Resident& process, NodeId node) {
 Moves::Moves(const Roster& roster, Timers& timers, Post& post, const KernelHooks& hooks, Claims& claims,
              const Presences& presences, Scheduler& scheduler, const ParentLinks& parent_links,
              const Residents& residents, const InFlight& in_flight, Debts& debts, Courier& courier,
-             Parents& parents, const ActiveWaves& active_waves, LargeImages& large_images,
+             Parents& parents, const ActiveWaves& active_waves, RowGate& row_gate, LargeImages& large_images,
              Departures& departures)
     : roster_(roster),
       timers_(timers),
@@ -55,6 +55,7 @@ Moves::Moves(const Roster& roster, Timers& timers, Post& post, const KernelHooks
       courier_(courier),
       parents_(parents),
       active_waves_(active_waves),
+      row_gate_(row_gate),
       large_images_(large_images),
       departures_(departures),
       queue_(post, roster, timers),
@@ -154,7 +155,11 @@ void Moves::consent(Pid pid, move::Attempt attempt) {
   if (process == nullptr || --moves_.at(pid).consents_left != 0) return;
   if (is_pinned(*process, in_flight_, active_waves_) || process->must_wait_to_be_saved())
     return postpone(*process);
-  freeze(*process);
+  Move& move = moves_.at(pid);
+  if (std::exchange(move.has_shown_rows, true)) return freeze(*process);
+  // Last, since the confirmation of its arrival may have brought a listing.
+  ++move.consents_left;
+  row_gate_.show(*process, [this, pid, attempt] { consent(pid, attempt); });
 }
 
 void Moves::freeze(Resident& process) {

@@ -31,6 +31,7 @@
 #include "vproc/routing/courier.h"
 #include "vproc/tracking/claims.h"
 #include "vproc/waves/active_waves.h"
+#include "vproc/waves/row_gate.h"
 
 namespace vproc {
 
@@ -39,7 +40,8 @@ class Moves {
   Moves(const Roster& roster, Timers& timers, Post& post, const KernelHooks& hooks, Claims& claims,
         const Presences& presences, Scheduler& scheduler, const ParentLinks& parent_links,
         const Residents& residents, const InFlight& in_flight, Debts& debts, Courier& courier,
-        Parents& parents, const ActiveWaves& active_waves, LargeImages& large_images, Departures& departures);
+        Parents& parents, const ActiveWaves& active_waves, RowGate& row_gate, LargeImages& large_images,
+        Departures& departures);
 
   void begin(Resident& process, const request::Move& request, ReturnAddress back);
   // The pproc may have finished freezing.
@@ -68,6 +70,7 @@ class Moves {
     MovePurpose purpose = MovePurpose::asked;
     bool has_outline = false;  // The destination has been sent one.
     bool has_caught_up = false;
+    bool has_shown_rows = false;
     absl::btree_set<Pid> deposit_claims;  // A subreaper's deposits are claimed only while they travel.
   };
 
@@ -105,6 +108,7 @@ class Moves {
   Courier& courier_;
   Parents& parents_;
   const ActiveWaves& active_waves_;
+  RowGate& row_gate_;
   LargeImages& large_images_;
   Departures& departures_;
   absl::btree_map<Pid, Move> moves_;

@@ -9,8 +9,8 @@ namespace vproc {
 Newborns::Newborns(const Roster& roster, Timers& timers, const KernelHooks& hooks, const Tracker& tracker,
                    Claims& claims, const Presences& presences, Scheduler& scheduler,
                    const Residents& residents, const ChildTables& child_tables, const InFlight& in_flight,
-                   Debts& debts, const ActiveWaves& active_waves, LargeImages& large_images,
-                   const FullNodes& full_nodes, Departures& departures)
+                   Debts& debts, const ActiveWaves& active_waves, RowGate& row_gate,
+                   LargeImages& large_images, const FullNodes& full_nodes, Departures& departures)
     : roster_(roster),
       timers_(timers),
       hooks_(hooks),
@@ -23,6 +23,7 @@ Newborns::Newborns(const Roster& roster, Timers& timers, const KernelHooks& hook
       in_flight_(in_flight),
       debts_(debts),
       active_waves_(active_waves),
+      row_gate_(row_gate),
       large_images_(large_images),
       full_nodes_(full_nodes),
       departures_(departures),
@@ -40,14 +41,16 @@ void Newborns::add(Resident& child, const Resident& parent, const ForkOptions& o
   waiting_.push_back({child.pv.pid, birth, options.node, nullptr, options.follows_sibling});
   has_news_ = true;
   ++added_;
-  const KernelHooks::Confirm holdings = hooks_.unconfirmed_holdings(child.pv.job);
-  if (!holdings) return;
-  const auto since = std::make_shared<std::optional<Instant>>(timers_.now());
-  waiting_.back().unconfirmed_since = since;
-  holdings([this, since] {
+  if (const auto holdings = hooks_.unconfirmed_holdings(child.pv.job)) holdings(close_gate(waiting_.back()));
+}
+
+// The result opens it.
+std::function<void()> Newborns::close_gate(Newborn& newborn) {
+  newborn.gated_since = std::make_shared<std::optional<Instant>>(timers_.now());
+  return [this, since = newborn.gated_since] {
     since->reset();
     has_news_ = true;
-  });
+  };
 }
 
 void Newborns::send() {
@@ -74,11 +77,11 @@ void Newborns::send() {
     } else if (child->must_wait_to_be_saved()) {
       retry_.set_within(landing_poll);
       unsent.push_back(newborn);
-    } else if (awaits_holdings(newborn) || awaits_debt(*child) ||
+    } else if (waits_at_gate(*child, newborn) || awaits_debt(*child) ||
                (child->has_ties() && awaits_release(*child, newborn))) {
       unsent.push_back(newborn);
     } else if (const NodeId to = choose_node(*child, newborn);
-               unconfirmed.none() && !newborn.has_unconfirmed_holdings() && can_leave(*child, to)) {
+               unconfirmed.none() && !newborn.is_gated() && can_leave(*child, to)) {
       batches[to].emplace_back(child, newborn.birth);
       ++placed;
     } else {
@@ -94,11 +97,14 @@ void Newborns::send() {
   if (awaited.any()) await_confirmation(awaited);
 }
 
-// Rather than wait for a home that may be silent, it starts beside its parent.
-bool Newborns::awaits_holdings(const Newborn& newborn) {
-  if (!newborn.has_unconfirmed_holdings()) return false;
+// Rather than wait long for a node that may be silent, it starts beside its parent.
+bool Newborns::waits_at_gate(const Resident& child, Newborn& newborn) {
+  if (!newborn.is_gated() && !std::exchange(newborn.has_been_shown, true) && child.unlisted_up_to != 0 &&
+      active_waves_.active() != 0)
+    row_gate_.show(child, close_gate(newborn));
+  if (!newborn.is_gated()) return false;
   retry_.set_within(watch_interval);
-  return roster_.suspects().none() || timers_.now() < **newborn.unconfirmed_since + holdings_patience;
+  return roster_.suspects().none() || timers_.now() < **newborn.gated_since + gate_patience;
 }
 
 bool Newborns::awaits_release(Resident& child, Newborn& newborn) {

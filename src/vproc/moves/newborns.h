@@ -24,6 +24,7 @@
 #include "vproc/tracking/claims.h"
 #include "vproc/tracking/tracker.h"
 #include "vproc/waves/active_waves.h"
+#include "vproc/waves/row_gate.h"
 
 namespace vproc {
 
@@ -32,8 +33,8 @@ class Newborns {
   Newborns(const Roster& roster, Timers& timers, const KernelHooks& hooks, const Tracker& tracker,
            Claims& claims, const Presences& presences, Scheduler& scheduler, const Residents& residents,
            const ChildTables& child_tables, const InFlight& in_flight, Debts& debts,
-           const ActiveWaves& active_waves, LargeImages& large_images, const FullNodes& full_nodes,
-           Departures& departures);
+           const ActiveWaves& active_waves, RowGate& row_gate, LargeImages& large_images,
+           const FullNodes& full_nodes, Departures& departures);
 
   void add(Resident& child, const Resident& parent, const ForkOptions& options);
   void send();
@@ -51,7 +52,7 @@ class Newborns {
   static constexpr std::size_t most_batches = 24;
   static constexpr Duration landing_poll = 20ms;  // The images under way may be those of moves.
   static constexpr Duration watch_interval = 100ms;
-  static constexpr Duration holdings_patience = 1s;
+  static constexpr Duration gate_patience = 1s;
 
   struct Newborn {
     Pid pid;
@@ -60,10 +61,11 @@ class Newborns {
     // Once the keeper of ties has been asked, and holding a value once it has answered.
     std::shared_ptr<std::optional<bool>> is_tied;
     bool follows_sibling = false;
-    // Until its streams' homes know that this node holds them, this has the time of its birth.
-    std::shared_ptr<std::optional<Instant>> unconfirmed_since;
+    bool has_been_shown = false;  // See RowGate.
+    // While it awaits word from its streams' homes or from listers, this says since when.
+    std::shared_ptr<std::optional<Instant>> gated_since;
 
-    bool has_unconfirmed_holdings() const { return unconfirmed_since && unconfirmed_since->has_value(); }
+    bool is_gated() const { return gated_since && gated_since->has_value(); }
   };
 
   using Batch = std::vector<std::pair<Resident*, Birth>>;
@@ -74,7 +76,8 @@ class Newborns {
     std::vector<Charge> charges;
   };
 
-  bool awaits_holdings(const Newborn& newborn);
+  std::function<void()> close_gate(Newborn& newborn);
+  bool waits_at_gate(const Resident& child, Newborn& newborn);
   bool awaits_release(Resident& child, Newborn& newborn);
   bool awaits_debt(Resident& child);
   NodeId choose_node(Resident& child, Newborn& newborn);
@@ -102,6 +105,7 @@ class Newborns {
   const InFlight& in_flight_;
   Debts& debts_;
   const ActiveWaves& active_waves_;
+  RowGate& row_gate_;
   LargeImages& large_images_;
   const FullNodes& full_nodes_;
   Departures& departures_;

@@ -63,7 +63,6 @@ class InFlight {
 
   // Calls `done`, perhaps at once, when none of what is awaited is in flight.
   void await(const Awaited& what, std::function<void()> done);
-  void cancel_waits() { waits_.clear(); }
 
   std::size_t size() const;
 

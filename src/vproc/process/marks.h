@@ -36,7 +36,7 @@ class Marks {
   }
   void note_refusal(RequestId id) { put({id.caller, id.sequence, 0, true}); }
   bool covers(RequestId id, ViewNumber begun_in) const { return begun_in < founded_in_ || covers(id); }
-  // The group was empty at some time in this view, once that had settled. So no member has been one
+  // The group was empty at some time after every node had this view. So no member has been one
   // throughout a call that began earlier, of which a new tracker may know nothing.
   void found_in(ViewNumber view) { founded_in_ = std::max(founded_in_, view); }
   void add(RequestId id) { put({id.caller, id.sequence, 0, was_refused(id)}); }

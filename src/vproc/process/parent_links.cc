@@ -56,6 +56,10 @@ ParentLinks::Siblings ParentLinks::children_of(Pid parent) const {
   return children;
 }
 
+bool ParentLinks::has_child(Pid parent, bool (*such_that)(const Resident*)) const {
+  return std::ranges::any_of(parents_.at(parent).children, such_that);
+}
+
 std::vector<Pid> ParentLinks::parents() const {
   std::vector<Pid> all;
   for (const auto& [parent, link] : parents_) all.push_back(parent);

@@ -24,6 +24,7 @@ class ParentLinks {
   NodeId node_of(Pid parent) const { return sighting_of(parent).node; }
   // Both are in order of PID.
   Siblings children_of(Pid parent) const;
+  bool has_child(Pid parent, bool (*such_that)(const Resident*)) const;
   std::vector<Pid> parents() const;
   std::size_t size() const { return parents_.size(); }
 

@@ -34,8 +34,8 @@ struct Presence : QueueHook {
   std::uint32_t references = 0;
   Claims::Sequence claim_sequence = 0;  // Once this is confirmed, every new wave finds this node.
   Instant idle_since;
-  // The waves that are active for it, and how many of those are listings. They keep this node in the node
-  // set, so that their findings can still be collected.
+  // The active waves that keep this node in the node set, so that it can be visited again, and how many of
+  // those are listings.
   std::uint32_t waves = 0, listings = 0;
 
   // For a job only.

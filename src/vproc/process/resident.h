@@ -91,6 +91,8 @@ class Resident : public Vproc, public Runnable {
       0;  // Rounds of news for subreapers, or of one, that are unanswered. It stays here.
   // Arrivals, its own or an adopted child's, whose claims the trackers have yet to confirm. It stays here.
   std::uint32_t unconfirmed_arrivals = 0;
+  // Listings up to this wave may have begun before the trackers knew that it was here. See RowGate.
+  std::uint64_t unlisted_up_to = 0;
   bool asking_to_stop = false;  // It does not run until we know whether its group is orphaned.
   bool awaits_review = false;   // It was stopped as it entered its group, which may be orphaned.
 

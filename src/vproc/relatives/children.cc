@@ -187,21 +187,36 @@ void Children::offer_deposit(Pid subreaper, Pid child, std::size_t heir, ViewNum
                              const std::function<void()>& done) {
   Resident* keeper = wake_keeper(subreaper, child);
   if (keeper == nullptr) return done();
-  auto& deposits = keeper->extras->deposits;
-  const Deposit& deposit = deposits.at(child);
-  if (heir >= deposit.nearer.size()) {
-    adopt_deposit(*keeper, child, deposits.extract(child).mapped());
-    return done();
-  }
+  const Deposit& deposit = keeper->extras->deposits.at(child);
+  if (heir >= deposit.nearer.size()) return adopt_if_still_lost(subreaper, child, view, done);
   const auto answered = [=, this](const request::Answer& answer, NodeId) {
     if (answer.error) return offer_deposit(subreaper, child, heir + 1, view, done);
-    if (Resident* same = wake_keeper(subreaper, child)) {
-      ViewNumber& seen_in = same->extras->deposits.at(child).seen_in;
-      seen_in = std::max(seen_in, view);
-    }
+    note_seen(subreaper, child, view);
     done();
   };
   courier_.send(deposit.nearer[heir], request::Offer{child, deposit}, answered);
+}
+
+// One of those may have handed it, as it ended, to a subreaper that is too new to be named in the deposit.
+void Children::adopt_if_still_lost(Pid subreaper, Pid child, ViewNumber view,
+                                   const std::function<void()>& done) {
+  const auto heard = [=, this](const request::Answer& answer, NodeId) {
+    if (!answer.error) {
+      RARE("a lost process has gone to a subreaper that its deposit does not name");
+      note_seen(subreaper, child, view);
+    } else if (Resident* keeper = wake_keeper(subreaper, child)) {
+      adopt_deposit(*keeper, child, keeper->extras->deposits.extract(child).mapped());
+    }
+    done();
+  };
+  courier_.send(child, request::Inspect{.is_for_deposit = true}, heard);
+}
+
+void Children::note_seen(Pid subreaper, Pid child, ViewNumber view) {
+  Resident* keeper = wake_keeper(subreaper, child);
+  if (keeper == nullptr) return;
+  ViewNumber& seen_in = keeper->extras->deposits.at(child).seen_in;
+  seen_in = std::max(seen_in, view);
 }
 
 // Null if it has left, or no longer has that deposit. Its wait may have been held up by the doubt.
@@ -401,9 +416,12 @@ void Children::adopt(Resident& parent, const std::vector<Child>& table) {
   for (const Child& child : table) {
     if (child_tables_.find(Pid{child.pid.number}) != nullptr) continue;
     const Entry& entry = child_tables_.enter(parent, child);
-    if (!child.is_zombie()) continue;
-    child_tables_.count_zombie(parent, entry, +1);
-    active_waves_.on_zombie(parent, child);
+    if (child.is_zombie()) {
+      child_tables_.count_zombie(parent, entry, +1);
+      active_waves_.on_zombie(parent, child);
+    } else {
+      active_waves_.on_living_child(parent, child);
+    }
   }
   if (parent.children) parent.children->sort_news();
   // The parent's source may not have seen every verdict. This check comes last, so that a loss is ordered

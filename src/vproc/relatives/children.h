@@ -45,6 +45,7 @@ class Children {
   void on_exits(Resident& parent, const request::Exited& exited, ReturnAddress back);
   void on_deposit(Resident& subreaper, const request::Entrust& news);
   void on_offer(Resident& heir, const request::Offer& offer, ReturnAddress back);
+  bool is_passing_on(Pid ended, Pid child) const { return orphans_.is_unsettled(ended, child); }
 
   // Tells its living children that it has changed group or session. `done` may run at once.
   void tell_children(Resident& parent, std::function<void()> done);
@@ -74,6 +75,8 @@ class Children {
   void check_deposit(const Resident& subreaper, Pid child);
   void offer_deposit(Pid subreaper, Pid child, std::size_t heir, ViewNumber view,
                      const std::function<void()>& done);
+  void adopt_if_still_lost(Pid subreaper, Pid child, ViewNumber view, const std::function<void()>& done);
+  void note_seen(Pid subreaper, Pid child, ViewNumber view);
   Resident* wake_keeper(Pid subreaper, Pid child);
   Entry& enter_adopted(Resident& subreaper, const Child& orphan);
   void adopt_deposit(Resident& subreaper, Pid child, Deposit deposit);

@@ -14,7 +14,7 @@ Reviews::Reviews(const Roster& roster, Timers& timers, Post& post, const Barrier
       active_waves_(active_waves),
       wave_sender_(wave_sender) {
   post.on<review::Ask>([this](Incarnation from, const review::Ask& question) {
-    tracker_.when_settled(question.view, [this, from, question] { on({from, question}); });
+    once_stops_are_known(question.group, question.view, [this, from, question] { on({from, question}); });
   });
   post.on<review::Vouched>([this](Incarnation, const review::Vouched& reply) { on(reply); });
   post.on<review::Noted>([this](Incarnation, const review::Noted& reply) { on(reply); });
@@ -24,13 +24,22 @@ bool Reviews::is_claimed(Pgid group, Role role) const {
   return tracker_.resolve(leader_of(group), role).has_value();
 }
 
+void Reviews::once_stops_are_known(Pgid group, ViewNumber view, std::function<void()> then) {
+  tracker_.when_mustered(view, {leader_of(group), Role::stopped}, view, std::move(then));
+}
+
+void Reviews::begin_unasked(Pgid group) {
+  once_stops_are_known(group, roster_.view().number, [this, group] { begin(group, {}); });
+}
+
 void Reviews::on_claimed(const Claim& claim) {
   if (claim.role < Role::anchor) return;
   const Pgid group = group_led_by(claim.id);
   if (claim.role == Role::stopped) {
-    with_stopped_.insert(group);
+    // It may have stopped before this view, and so have missed that view's review.
+    if (with_stopped_.insert(group).second && !barrier_.is_settled()) begin_unasked(group);
   } else if (is_claimed(group, Role::stranded) && is_claimed(group, Role::anchor)) {
-    if (barrier_.is_settled()) begin(group, {});
+    begin_unasked(group);
   }
 }
 
@@ -157,11 +166,8 @@ void Reviews::end(Pgid group, bool orphaned) {
 void Reviews::on_view() {
   reviews_.clear();
   absl::erase_if(with_stopped_, [&](Pgid group) { return !is_claimed(group, Role::stopped); });
-}
-
-// An anchor that was relied on, its parent, or the tracker that was to review its group may have died.
-void Reviews::on_settled() {
-  for (const Pgid group : with_stopped_) begin(group, {});
+  // An anchor that was relied on, its parent, or the tracker that was to review its group may have died.
+  for (const Pgid group : absl::btree_set<Pgid>(with_stopped_)) begin_unasked(group);
 }
 
 }  // namespace vproc

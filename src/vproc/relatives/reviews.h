@@ -32,7 +32,6 @@ class Reviews {
   std::size_t size() const { return reviews_.size() + with_stopped_.size(); }
 
   void on_view();
-  void on_settled();
 
  private:
   using Asker = std::pair<Incarnation, review::Ask>;
@@ -50,6 +49,8 @@ class Reviews {
   };
 
   bool is_claimed(Pgid group, Role role) const;
+  void once_stops_are_known(Pgid group, ViewNumber view, std::function<void()> then);
+  void begin_unasked(Pgid group);
   void on(const Asker& asker);
   void begin(Pgid group, std::vector<Asker> askers);
   void look(Pgid group);
@@ -68,7 +69,7 @@ class Reviews {
   Tracker& tracker_;
   const ActiveWaves& active_waves_;
   WaveSender& wave_sender_;
-  std::map<Pgid, Review> reviews_;  // Of this view, which is settled.
+  std::map<Pgid, Review> reviews_;  // Of this view.
   absl::btree_set<Pgid> with_stopped_;
 };
 

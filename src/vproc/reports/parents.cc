@@ -10,6 +10,13 @@ namespace {
 constexpr std::size_t checks_at_a_time = 32;
 constexpr Duration check_interval = 250ms;
 
+// Any other child finds out when it asks, reports or is listed. Its job is known to have lost a process by
+// then.
+bool must_hear_of_parents_end(const Resident* child) {
+  return child->has_subreapers() ||
+         (child->extras && (child->extras->parent_death_signal != 0 || child->extras->dies_with_parent));
+}
+
 }  // namespace
 
 struct Parents::ParentMoved {
@@ -249,14 +256,16 @@ void Parents::tell_children(Pid parent, const ParentInfo& news) {
 }
 
 // Parents last seen on a dead node are asked after at once. A hint can be stale, and a parent's last word to
-// its children may have died with its node, so all the others are asked too, but a few at a time.
+// its children may have died with its node, so those whose children must hear are asked too, a few at a
+// time.
 void Parents::on_view(const ViewChange& change) {
   if (roster_.last_loss() != roster_.view().number) return;
   unchecked_ = parent_links_.parents();
   std::erase_if(unchecked_, [&](Pid parent) {
-    const bool likely_dead = change.has_died(parent_links_.node_of(parent));
+    const NodeId hint = parent_links_.node_of(parent);
+    const bool likely_dead = change.has_died(hint) || !roster_.is_up(hint);
     if (likely_dead) check_alive(parent);
-    return likely_dead;
+    return likely_dead || !parent_links_.has_child(parent, must_hear_of_parents_end);
   });
   if (!unchecked_.empty()) timer_.set_within(check_interval);
 }

@@ -45,7 +45,8 @@ struct ClaimHash {
 struct ClaimChange {
   static constexpr std::string_view name = "Claim";
   // `reap` is a drop which adds that the process is gone for good, whoever still claims to host it.
-  enum class Op : std::uint8_t { add, drop, reap };
+  // `haunt` says that a node which has died may have had this claim, unknown to the tracker.
+  enum class Op : std::uint8_t { add, drop, reap, haunt };
   Claim claim;
   Op op = Op::add;
   ViewNumber view = 0;

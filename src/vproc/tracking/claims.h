@@ -1,7 +1,7 @@
 // The claimant's side of tracking: this node's claims, kept known to whoever tracks each ID.
 //
-// Invariant: a node that passes something on keeps its claims until the receiver's are confirmed. So a
-// tracker never sees a gap, in which it would free the ID or call the group empty.
+// Invariant: a node that passes something on keeps its claims until the receiver's are confirmed, or the
+// receiver has died. So a tracker never sees a gap, in which it would free the ID or call the group empty.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -22,6 +22,8 @@ class Claims {
   void hold(const Claim& claim);
   void release(const Claim& claim, Urgency urgency = Urgency::lazy);
   void release_reaped(const Claim& claim);
+  // For a claim that was passed to a node which has died before it was confirmed there.
+  void haunt(const Claim& claim) { tell(claim, ClaimChange::Op::haunt, Urgency::lazy); }
   bool holds(const Claim& claim) const { return counts_.contains(claim); }
 
   // Stands for all claims made so far on IDs of this origin.

@@ -7,7 +7,8 @@
 namespace vproc {
 namespace {
 
-constexpr int lap_bits = 12;  // The rest of a birth is the view that admitted the origin.
+constexpr int lap_bits = 12;                     // The rest of a birth is the view that admitted the origin.
+constexpr std::uint32_t serials_per_ghost = 16;  // More ghosts than that would keep too many PIDs from use.
 
 std::uint64_t mix(std::uint64_t x) {
   x = (x ^ x >> 31) * 0x9e3779b97f4a7c15U;
@@ -21,7 +22,7 @@ Tracker::Tracker(const Roster& roster, Timers& timers, Post& post, Barrier& barr
                  std::uint64_t serial_offset)
     : roster_(roster),
       barrier_(barrier),
-      muster_timer_(timers, [this] { muster(); }),
+      reconsider_timer_(timers, [this] { reconsider(); }),
       serials_(serials),
       // Each incarnation starts elsewhere, so that a PID that a user remembers is not soon someone else's.
       // Views are numbered alike in every cluster, so the offset must do that for a cluster's successor.
@@ -87,28 +88,39 @@ bool Tracker::Record::has(Role role) const {
   return first != holders.end() && first->role == role;
 }
 
-void Tracker::apply(NodeId from, const ClaimChange& change) {
-  const auto [id, role] = change.claim;
-  const Holder holder{role, from};
-  if (change.op == ClaimChange::Op::add) {
-    Record& record = records_[id];
-    if (id == unclaimed_.first && !record.is_counted) {
-      record.is_counted = true;
-      record.user = unclaimed_.second;
-      ++given_to_[record.user];
-      ++given_;
-    }
-    auto& holders = record.holders;
-    auto* const place = std::lower_bound(holders.begin(), holders.end(), holder);
-    if (place == holders.end() || *place != holder) holders.insert(place, holder);
-    if (role > Role::parent) claimed(change.claim, from);
-    return;
-  }
+void Tracker::Record::insert(Holder holder) {
+  auto* const place = std::lower_bound(holders.begin(), holders.end(), holder);
+  if (place == holders.end() || *place != holder) holders.insert(place, holder);
+}
 
+void Tracker::apply(NodeId from, const ClaimChange& change) {
+  switch (change.op) {
+    case ClaimChange::Op::add: return add(from, change.claim);
+    case ClaimChange::Op::drop: return drop(from, change.claim);
+    case ClaimChange::Op::reap: return drop(from, change.claim, true);
+    case ClaimChange::Op::haunt: return haunt(change.claim, std::min(change.view, roster_.view().number));
+  }
+}
+
+void Tracker::add(NodeId from, const Claim& claim) {
+  Record& record = records_[claim.id];
+  if (claim.id == unclaimed_.first && !record.is_counted) {
+    record.is_counted = true;
+    record.user = unclaimed_.second;
+    ++given_to_[record.user];
+    ++given_;
+  }
+  record.insert({claim.role, from});
+  if (claim.role > Role::parent) claimed(claim, from);
+}
+
+void Tracker::drop(NodeId from, const Claim& claim, bool reaped) {
+  const auto [id, role] = claim;
+  const Holder holder{role, from};
   const auto found = records_.find(id);
   if (found == records_.end()) return;
   Record& record = found->second;
-  record.reaped |= change.op == ClaimChange::Op::reap;
+  record.reaped |= reaped;
   auto* const place = std::lower_bound(record.holders.begin(), record.holders.end(), holder);
   if (place == record.holders.end() || *place != holder) return;
   record.holders.erase(place);
@@ -118,8 +130,9 @@ void Tracker::apply(NodeId from, const ClaimChange& change) {
     --given_;
   }
   if (record.holders.empty()) records_.erase(found);
-  if (was_last && role > Role::parent) emptied(change.claim);
-  if (!was_last || role != Role::deposit) return;
+  if (!was_last) return muster_if_deserted(claim);
+  if (role > Role::parent) emptied(claim);
+  if (role != Role::deposit) return;
   if (const auto waiting = awaiting_adoption_.extract(id)) {
     for (const auto& answer : waiting.mapped()) answer();
   }
@@ -159,92 +172,121 @@ std::optional<Tracker::Location> Tracker::find(Scope scope) const {
 
 void Tracker::locate(Scope scope, ViewNumber view, Asker asker, const std::function<void(Location)>& answer) {
   if (auto found = find(scope)) return answer(std::move(*found));
-  const auto conclude = [=, this] {
-    INVARIANT(barrier_.is_settled(), "ID {} may be called absent before all claims are in", scope.id.number);
-    answer(find(scope).value_or(Location{{scope.id.number, never_born}}));
-  };
-  if (asker == Asker::core) return when_settled(view, conclude);
-  when_adopted(view, scope.id, conclude);
+  if (view != roster_.view().number) return;
+  const auto ask_again = [=, this] { locate(scope, view, asker, answer); };
+  ViewNumber verdict = 0;
+  for (const Role role : {Role::host, Role::deposit, Role::parent})
+    verdict = std::max(verdict, haunted_in({scope.id, role}));
+  if (!is_sure(scope.id.origin(), verdict)) return defer(ask_again);
+  if (asker == Asker::user && find_deposit(scope.id)) return when_adopted(view, scope.id, ask_again);
+  answer(Location{{scope.id.number, never_born}});
+}
+
+void Tracker::when_mustered(ViewNumber view, Claim claim, ViewNumber up_to, std::function<void()> answer) {
+  if (view != roster_.view().number) return;
+  if (is_sure(claim.id.origin(), std::min(up_to, haunted_in(claim)))) return answer();
+  defer([=, this, answer = std::move(answer)] { when_mustered(view, claim, up_to, answer); });
 }
 
 void Tracker::when_adopted(ViewNumber view, Pid id, std::function<void()> answer) {
-  when_settled(view, [this, id, answer = std::move(answer)] {
-    for (auto at = records_.lower_bound(id); at != records_.end() && id.matches(at->first); ++at) {
-      if (at->second.has(Role::deposit)) return awaiting_adoption_[at->first].push_back(answer);
-    }
+  when_mustered(view, {id, Role::deposit}, view, [this, id, answer = std::move(answer)] {
+    if (const auto deposit = find_deposit(id)) return awaiting_adoption_[*deposit].push_back(answer);
     answer();
   });
 }
 
-void Tracker::when_settled(ViewNumber view, std::function<void()> answer) {
-  if (view != roster_.view().number) return;
-  if (barrier_.is_settled()) return answer();
-  RARE("tracker waits for the view to settle");
-  deferred_.push_back(std::move(answer));
+std::optional<Pid> Tracker::find_deposit(Pid id) const {
+  for (auto at = records_.lower_bound(id); at != records_.end() && id.matches(at->first); ++at) {
+    if (at->second.has(Role::deposit)) return at->first;
+  }
+  return std::nullopt;
 }
 
-void Tracker::when_whole(ViewNumber view, Scope scope, std::function<void()> answer) {
-  if (view != roster_.view().number) return;
-  if (is_whole(scope)) return answer();
-  awaiting_whole_.emplace_back(scope, std::move(answer));
-  muster_timer_.set_within(0ms);
+// Whether the origin's table is built and that muster is over. If not, this sees to it.
+bool Tracker::is_sure(NodeId origin, ViewNumber muster) {
+  rebuild(origin);
+  lay_ghosts();
+  if (barrier_.musters().is_over(muster)) return tenure_of(origin).table == Tenure::Table::built;
+  await_muster(muster);
+  return false;
+}
+
+void Tracker::defer(std::function<void()> question) {
+  RARE("tracker waits for a muster");
+  deferred_.push_back(std::move(question));
+}
+
+void Tracker::await_muster(ViewNumber view) {
+  if (!awaited_musters_.insert(view).second) return;
+  barrier_.musters().await(view, [this, view] {
+    awaited_musters_.erase(view);
+    reconsider_timer_.set_within(0ms);
+  });
+}
+
+void Tracker::reconsider() {
+  reconsider_timer_.cancel();
+  lay_ghosts();
+  if (!recovered_ && tenure_of(roster_.here()).table == Tenure::Table::built) {
+    recovered_ = true;
+    recovered();
+  }
+  for (const auto& ask_again : std::exchange(deferred_, {})) ask_again();
 }
 
 Tracker::Tenure& Tracker::tenure_of(NodeId origin) {
-  const bool has_all = origin == roster_.here() ? recovered_ : barrier_.is_settled();
-  return tenures_.try_emplace(origin, Tenure{term_of(origin), has_all ? 0 : 2}).first->second;
+  return tenures_.try_emplace(origin, Tenure{term_of(origin)}).first->second;
 }
 
-bool Tracker::is_whole(Scope scope) {
-  if (barrier_.is_settled()) return true;
-  if (scope.id.is_bare() || tenure_of(scope.id.origin()).musters_owed != 0) return false;
-  const auto found = records_.find(scope.id);
-  return found == records_.end() ||
-         !std::ranges::binary_search(found->second.holders, Holder{role_of(scope.kind), no_node});
+void Tracker::rebuild(NodeId origin) {
+  Tenure& tenure = tenure_of(origin);
+  if (tenure.table != Tenure::Table::partial) return;
+  tenure.table = Tenure::Table::rebuilding;
+  barrier_.musters().rebuild(tenure.since, [this, origin, since = tenure.since] {
+    const auto same = tenures_.find(origin);
+    if (same == tenures_.end() || same->second.since != since) return;
+    same->second.table = Tenure::Table::built;
+    reconsider_timer_.set_within(0ms);
+  });
 }
 
-std::vector<Claim> Tracker::dead_claims() const {
-  std::vector<Claim> dead;
-  for (const auto& [id, record] : records_) {
-    for (const Holder& holder : record.holders) {
-      if (holder.node == no_node) dead.push_back({id, holder.role});
-    }
+ViewNumber Tracker::haunted_in(Claim claim) const {
+  ViewNumber verdict = 0;
+  for (auto at = ghosts_.lower_bound({claim.id}); at != ghosts_.end() && claim.id.matches(at->first.id);
+       ++at) {
+    if (at->first.role == claim.role) verdict = std::max(verdict, at->second);
   }
-  return dead;
+  return verdict;
 }
 
-void Tracker::muster() {
-  if (awaiting_whole_.empty() || std::exchange(is_mustering_, true)) return;
-  tenure_of(roster_.here());
-  mustered_tenures_ = tenures_;
-  mustered_claims_ = dead_claims();
-  std::erase_if(mustered_claims_,
-                [](const Claim& claim) { return claim.role < Role::group || claim.role > Role::job; });
-  barrier_.musters().await(roster_.view().number, [this] { end_muster(); });
+void Tracker::haunt(const Claim& claim, ViewNumber verdict) {
+  if (barrier_.musters().is_over(verdict)) return;
+  records_[claim.id].insert({claim.role, no_node});
+  ViewNumber& latest = ghosts_[claim];
+  ghosts_by_verdict_.erase({latest, claim});
+  latest = std::max(latest, verdict);
+  ghosts_by_verdict_.insert({latest, claim});
 }
 
-void Tracker::end_muster() {
-  is_mustering_ = false;
-  const auto has_lasted = [this](NodeId origin) {
-    return tenures_.contains(origin) && mustered_tenures_.contains(origin) &&
-           tenures_.at(origin).since == mustered_tenures_.at(origin).since;
-  };
-  for (auto& [origin, tenure] : tenures_) {
-    if (has_lasted(origin) && tenure.musters_owed != 0) --tenure.musters_owed;
+// Somebody is always waiting for a job to end.
+void Tracker::muster_if_deserted(const Claim& claim) {
+  if (claim.role != Role::job || !ghosts_.contains(claim)) return;
+  const auto& all = records_.at(claim.id).holders;
+  const auto* const next = std::upper_bound(all.begin(), all.end(), Holder{claim.role, no_node});
+  if (next == all.end() || next->role != claim.role) await_muster(ghosts_.at(claim));
+}
+
+void Tracker::lay_ghosts() {
+  while (!ghosts_by_verdict_.empty() && barrier_.musters().is_over(ghosts_by_verdict_.begin()->first)) {
+    const Claim claim = ghosts_by_verdict_.extract(ghosts_by_verdict_.begin()).value().second;
+    ghosts_.erase(claim);
+    drop(no_node, claim);
   }
-  for (const Claim& claim : std::exchange(mustered_claims_, {})) {
-    RARE("a node set is rid of a dead node before the view has settled");
-    if (has_lasted(claim.id.origin())) apply(no_node, {claim, ClaimChange::Op::drop});
-  }
-  for (auto& [scope, answer] : std::exchange(awaiting_whole_, {}))
-    when_whole(roster_.view().number, scope, std::move(answer));
-  muster_timer_.set(0ms);
 }
 
 void Tracker::on_view(const ViewChange& change) {
   surrogates_.clear();
   deferred_.clear();
-  awaiting_whole_.clear();
   awaiting_adoption_.clear();
   const bool has_skipped = std::exchange(last_view_, roster_.view().number) + 1 != roster_.view().number;
   absl::erase_if(tenures_, [&](const auto& entry) {
@@ -254,27 +296,24 @@ void Tracker::on_view(const ViewChange& change) {
     return record.first.origin() != roster_.here() && !tenures_.contains(record.first.origin());
   });
   if (change.died.none()) return;
-  for (auto& [id, record] : records_) {
-    bool touched = false;
-    for (Holder& holder : record.holders) {
-      if (!change.has_died(holder.node)) continue;
-      holder.node = no_node;
-      touched = true;
+  std::vector<std::pair<NodeId, Claim>> dead;
+  for (const auto& [id, record] : records_) {
+    for (const Holder& holder : record.holders) {
+      if (change.has_died(holder.node)) dead.emplace_back(holder.node, Claim{id, holder.role});
     }
-    if (touched) std::ranges::sort(record.holders);
-    has_dead_holders_ |= touched;
   }
+  for (const auto& [node, claim] : dead) {
+    haunt(claim, roster_.view().number);
+    drop(node, claim);
+  }
+  if (ghosts_.size() > serials_ / serials_per_ghost) await_muster(roster_.view().number);
+  // Not before the first death, or every node of a cluster that is starting would call every other.
+  recover();
 }
 
 void Tracker::on_settled() {
-  recovered_ = true;
-  for (auto& [origin, tenure] : tenures_) tenure.musters_owed = 0;
-  mustered_claims_.clear();
-  if (std::exchange(has_dead_holders_, false)) {
-    for (const Claim& claim : dead_claims()) apply(no_node, {claim, ClaimChange::Op::drop});
-  }
-  for (const auto& answer : std::exchange(deferred_, {})) answer();
-  for (const auto& [scope, answer] : std::exchange(awaiting_whole_, {})) answer();
+  recover();
+  reconsider();
 }
 
 }  // namespace vproc

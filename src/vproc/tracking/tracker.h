@@ -1,14 +1,15 @@
 // The tracker's side of tracking: which nodes have a stake in each ID of the origins that we track.
 //
 // Nothing here is stored. The truth is the claims that other nodes hold, and they repeat them to a new
-// tracker. So "found" is always safe to say, and "absent" only in a settled view.
+// tracker, which has them all once it has *rebuilt* its table by two musters.
 //
-// The node set of a job, session or group can be known sooner. No process leaves a node before the tracker
-// has that node's claim, and the node keeps it until the tracker has the next one's. So the set is whole
-// unless one of its nodes has died, or the tracker is new, and then musters make it whole again.
+// Nothing leaves a node before the tracker has that node's claim, and the node keeps it until the tracker has
+// the next one's. So only a node that has died can have hidden something. Its claim stays, as a *ghost*,
+// until the muster for its verdict is over. An ID with neither claim nor ghost is absent.
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <functional>
@@ -33,13 +34,14 @@ class Tracker {
   ViewNumber term_of(NodeId origin) const;
 
   bool can_allocate() const { return recovered_; }
+  void recover() { rebuild(roster_.here()); }  // Sooner than a view would settle.
   // Next-fit. The caller must claim the PID before allocating another. A user may take nine tenths of the
   // PIDs that the others leave, wherever its processes have gone.
   Result<Pid> allocate(Uid user, const std::function<bool(std::uint32_t)>& avoids = {});
 
   void apply(NodeId from, const ClaimChange& change);
 
-  // The ID with its birth filled in, if some node claims it in this role.
+  // The ID with its birth filled in, if some node or ghost claims it in this role.
   std::optional<Pid> resolve(Pid id, Role role) const;
   // The live nodes that do.
   std::vector<NodeId> holders(Pid id, Role role) const;
@@ -53,18 +55,22 @@ class Tracker {
   // with nobody. The questions by which they find out must not.
   enum class Asker : std::uint8_t { core, user };
   void locate(Scope scope, ViewNumber view, Asker asker, const std::function<void(Location)>& answer);
-  // Runs `answer` once this view is settled, if it is `view`. An asker asks again in each new view.
-  void when_settled(ViewNumber view, std::function<void()> answer);
-  // The same, and once no subreaper is in doubt about a deposit that names this ID.
+  // Runs `answer`, in `view` or never, once the table is built and hides nothing that a node passed on before
+  // dying in view `up_to` or earlier. An asker asks again in each new view.
+  void when_mustered(ViewNumber view, Claim claim, ViewNumber up_to, std::function<void()> answer);
+  // The same, once no subreaper can be in doubt about a deposit that names this ID.
   void when_adopted(ViewNumber view, Pid id, std::function<void()> answer);
-  // As when_settled, or as soon as that node set is known to be whole.
-  void when_whole(ViewNumber view, Scope scope, std::function<void()> answer);
+  // The latest verdict among the claim's ghosts, or 0 if it has none.
+  ViewNumber haunted_in(Claim claim) const;
+  // The first of the views, none of them skipped, in which this node has tracked the origin.
+  ViewNumber tracked_since(NodeId origin) { return tenure_of(origin).since; }
 
   Event<const Claim&, NodeId> claimed;  // A node has made a claim on a group, session or job.
   Event<const Claim&> emptied;          // The last claim in such a role has gone.
+  Event<> recovered;                    // This node may give out PIDs from now on.
 
   std::size_t size() const {
-    return records_.size() + deferred_.size() + awaiting_whole_.size() + awaiting_adoption_.size();
+    return records_.size() + deferred_.size() + ghosts_.size() + awaiting_adoption_.size();
   }
 
   void on_view(const ViewChange& change);
@@ -73,7 +79,7 @@ class Tracker {
  private:
   struct Holder {
     Role role;
-    NodeId node;  // no_node once it has died, until the view settles: it may have been passing this on.
+    NodeId node;  // no_node for the ghost, which stands for all that have died.
     auto operator<=>(const Holder&) const = default;
   };
   struct Record {
@@ -82,21 +88,27 @@ class Tracker {
     bool is_counted = false;  // This incarnation gave the PID out,
     Uid user{};               // to this user.
     bool has(Role role) const;
+    void insert(Holder holder);
   };
 
-  // The views, none of them skipped, in which this node has tracked an origin.
   struct Tenure {
+    enum class Table : std::uint8_t { partial, rebuilding, built };
     ViewNumber since = 0;
-    // The first muster brings the claims. A node that died without answering it may have passed a process on,
-    // and the second finds that.
-    int musters_owed = 0;
+    Table table = Table::partial;
   };
 
   Tenure& tenure_of(NodeId origin);
-  bool is_whole(Scope scope);
-  std::vector<Claim> dead_claims() const;
-  void muster();
-  void end_muster();
+  void rebuild(NodeId origin);
+  bool is_sure(NodeId origin, ViewNumber muster);
+  void defer(std::function<void()> question);
+  void await_muster(ViewNumber view);
+  void reconsider();
+  void add(NodeId from, const Claim& claim);
+  void drop(NodeId from, const Claim& claim, bool reaped = false);
+  void haunt(const Claim& claim, ViewNumber verdict);
+  void muster_if_deserted(const Claim& claim);
+  void lay_ghosts();
+  std::optional<Pid> find_deposit(Pid id) const;
   std::optional<Location> find(Scope scope) const;
   NodeId choose_surrogate(NodeId origin) const;
 
@@ -105,20 +117,17 @@ class Tracker {
   absl::btree_map<Pid, Record> records_;
   mutable absl::flat_hash_map<NodeId, NodeId> surrogates_;  // For this view.
   std::vector<std::function<void()>> deferred_;
-  std::vector<std::pair<Scope, std::function<void()>>> awaiting_whole_;
   absl::btree_map<Pid, std::vector<std::function<void()>>> awaiting_adoption_;
   absl::btree_map<NodeId, Tenure> tenures_;  // Each is made when it is first needed.
   ViewNumber last_view_ = 0;
-  // As they were when the muster began.
-  absl::btree_map<NodeId, Tenure> mustered_tenures_;
-  std::vector<Claim> mustered_claims_;
-  bool is_mustering_ = false;
-  Timer muster_timer_;
+  absl::btree_map<Claim, ViewNumber> ghosts_;  // With the latest verdict that each stands for.
+  absl::btree_set<std::pair<ViewNumber, Claim>> ghosts_by_verdict_;
+  absl::btree_set<ViewNumber> awaited_musters_;
+  Timer reconsider_timer_;
   std::pair<Pid, Uid> unclaimed_;  // The latest allocation.
   absl::btree_map<Uid, std::uint32_t> given_to_;
   std::uint32_t given_ = 0;
   bool recovered_ = false;
-  bool has_dead_holders_ = false;
   std::uint32_t serials_, next_serial_, lap_ = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "vproc/waves/active_waves.h"
 
 #include "base/invariant.h"
+#include "vproc/signals/stops.h"
 
 namespace vproc {
 namespace {
@@ -10,8 +11,11 @@ constexpr Duration slow_spell = 10s;
 
 bool is_users(const Wave& wave) { return wave.is<purpose::Signal>() || wave.is<purpose::Probe>(); }
 
+// Whether it may need more of a node than the outcome, which can be left with the tracker.
+bool keeps_nodes(const Wave& wave) { return !is_users(wave) || Stops::is_awaited(wave.sender().signal); }
+
 void count(Presence* presence, const Wave& wave, int change) {
-  if (presence == nullptr) return;
+  if (presence == nullptr || !keeps_nodes(wave)) return;
   INVARIANT(change > 0 || presence->waves > 0, "presence {} has lost count of its waves",
             presence->scope.id.number);
   presence->waves += change;
@@ -74,9 +78,8 @@ ActiveWaves::ActiveWaves(const Roster& roster, Timers& timers, Post& post, const
     }
   });
   post.on<Retire>([this](Incarnation from, const Retire& news) { retire(news.id, news.outcome, from.node); });
-  post.on<KeepOutcome>([this](Incarnation, const KeepOutcome& news) {
-    if (Active* active = find(news.id)) active->findings.outcome.merge(news.outcome);
-  });
+  post.on<KeepOutcome>(
+      [this](Incarnation, const KeepOutcome& news) { add_findings(news.id, {news.outcome}); });
 }
 
 ActiveWaves::Active* ActiveWaves::find(RequestId id) {
@@ -94,6 +97,7 @@ void ActiveWaves::on(Incarnation from, const Learn& news) {
   if (active == nullptr) {
     activate(news.wave);
     if ((active = find(news.wave.id)) == nullptr) return;
+    active->teller = from;
     post_.send(from, Subscribe{news.wave.id}, Urgency::lazy, Bearing::none());
   }
   if (news.crosses_jobs) let_cross_jobs(*active);
@@ -110,7 +114,7 @@ void ActiveWaves::activate(const Wave& wave) {
     return note_over(wave);
   }
   const bool signals = wave.is<purpose::Signal>();
-  if (signals ? !is_signal(wave.signal()->info.signal) : wave.view != roster_.view().number) return;
+  if (signals ? !is_signal(wave.signal()->info.signal) : !roster_.is_alive(wave.started_on)) return;
   if (active_.empty()) post_.set_preface([this](NodeId peer, Bearing bearing) { tell(peer, bearing); });
   if (signals && wave.sender().sender != 0) on_signal_from_process();
   if (wave.is_hang_up()) hang_up_arrived(group_led_by(wave.scope.id));
@@ -204,24 +208,46 @@ void ActiveWaves::list_members(Active& active, const Presence* presence) {
   const Presence* job = presence != nullptr ? presences_.find(Scope::of(presence->job->id)) : nullptr;
   if (job == nullptr && !active.wave.scope.id.is_bare()) return;
   for (const Resident* process : job != nullptr ? job->residents : residents_.in_order())
-    list(active, *process);
+    list(active.wave.scope, *process, active.findings.as<ListFindings>());
 }
 
-void ActiveWaves::list(Active& active, const Resident& process) {
-  std::vector<ProcessRow>& rows = active.findings.as<ListFindings>().rows;
-  const Scope scope = active.wave.scope;
+void ActiveWaves::list(Scope scope, const Resident& process, ListFindings& found) const {
   if (process.is_in(scope)) {
-    rows.push_back(rows_.of(process));
-    if (parents_.is_in_doubt(process.ppid()))
-      active.findings.as<ListFindings>().doubts.push_back({process.pid(), Parents::succession_of(process)});
+    found.rows.push_back(rows_.of(process));
+    std::vector<Pid> succession = Parents::succession_of(process);
+    const bool is_in_doubt = parents_.is_in_doubt(process.ppid());
+    if (found.siblings.empty() || found.siblings.back().succession != succession)
+      found.siblings.push_back({std::move(succession)});
+    found.siblings.back().is_in_doubt |= is_in_doubt;
+    found.siblings.back().pids.push_back(process.pid());
+  }
+  if (process.extras) {
+    for (const auto& [pid, deposit] : process.extras->deposits) {
+      if (scope.includes(pid, deposit.pgid, deposit.sid, process.pv.job)) found.expected.push_back(pid);
+    }
   }
   if (!process.children) return;
   for (const auto& entry : process.children->entries()) {
     const Child& child = entry.child;
-    if (child.is_zombie() && scope.includes(child.pid, child.pgid, child.sid, process.pv.job)) {
-      rows.push_back(rows_.of(process, child));
+    if (!scope.includes(child.pid, child.pgid, child.sid, process.pv.job)) continue;
+    if (child.is_zombie()) {
+      found.rows.push_back(rows_.of(process, child));
+    } else {
+      found.expected.push_back(child.pid);
     }
   }
+}
+
+std::vector<std::pair<Wave, ListFindings>> ActiveWaves::listings_of(const Resident& process) const {
+  std::vector<std::pair<Wave, ListFindings>> listings;
+  for (const auto& [order, active] : active_) {
+    if (order > process.unlisted_up_to) break;
+    if (!active.wave.is<purpose::List>()) continue;
+    ListFindings found;
+    list(active.wave.scope, process, found);
+    if (!found.rows.empty() || !found.expected.empty()) listings.emplace_back(active.wave, std::move(found));
+  }
+  return listings;
 }
 
 bool ActiveWaves::note_member(Active& active, bool permitted) {
@@ -269,7 +295,7 @@ void ActiveWaves::on_arrival(Resident& process, const std::function<const Marks&
     Active& active = active_.at(order);
     const Wave& wave = active.wave;
     if (wave.is<purpose::List>()) {
-      list(active, process);
+      list(wave.scope, process, active.findings.as<ListFindings>());
     } else if (process.is_in(wave.scope)) {
       note_standing(active, process);
       const bool permitted = note_member(active, process.takes(wave.sender()));
@@ -305,6 +331,16 @@ void ActiveWaves::on_zombie(const Resident& parent, const Child& child) {
   }
 }
 
+void ActiveWaves::on_living_child(const Resident& parent, const Child& child) {
+  if (active_.empty()) return;
+  for (const std::uint64_t order : index_.near(child.pid, child.pgid, child.sid, parent.pv.job)) {
+    Active& active = active_.at(order);
+    if (active.wave.is<purpose::List>() &&
+        active.wave.scope.includes(child.pid, child.pgid, child.sid, parent.pv.job))
+      active.findings.as<ListFindings>().expected.push_back(child.pid);
+  }
+}
+
 void ActiveWaves::mark_active(Presence& presence) const {
   for (const std::uint64_t order : index_.near(presence.scope)) {
     const Wave& wave = active_.at(order).wave;
@@ -329,13 +365,21 @@ void ActiveWaves::on_leaving(const Presence& presence) {
   }
 }
 
-Findings ActiveWaves::findings(RequestId id, bool with_rows) const {
-  const auto order = order_of_.find(id);
-  if (order == order_of_.end()) return {retired(id).value_or(WaveOutcome{})};
-  const Active& active = active_.at(order->second);
-  if (active.wave.is<purpose::Join>()) return {active.findings.outcome, findings_for_joiner(active)};
-  if (active.wave.is<purpose::List>() && !with_rows) return {active.findings.outcome};
-  return active.findings;
+Findings ActiveWaves::findings(RequestId id, Part rows) {
+  Active* active = find(id);
+  if (active == nullptr) return {retired(id).value_or(WaveOutcome{})};
+  Findings& found = active->findings;
+  if (active->wave.is<purpose::Join>()) return {found.outcome, findings_for_joiner(*active)};
+  if (!active->wave.is<purpose::List>() || rows == Part::rest) return found;
+  if (rows == Part::none) return {found.outcome};
+  if (!active->first_rows) active->first_rows = std::exchange(found.as<ListFindings>(), {});
+  Findings given{found.outcome, *active->first_rows};
+  if (rows == Part::both) given.merge(Findings(found));
+  return given;
+}
+
+void ActiveWaves::add_findings(RequestId id, Findings&& found_elsewhere) {
+  if (Active* active = find(id)) active->findings.merge(std::move(found_elsewhere));
 }
 
 JoinFindings ActiveWaves::findings_for_joiner(const Active& active) const {
@@ -477,19 +521,24 @@ void ActiveWaves::forget(RequestId id) {
   if (active_.empty()) post_.set_preface(nullptr);
 }
 
-// Whoever was seeing a wave through, or would have told us of its end, may be dead. Its tracker then does
+// Whoever was seeing a signal through, or would have told us of its end, may be dead. Its tracker then does
 // both.
 void ActiveWaves::on_view(const ViewChange& change) {
-  std::vector<Wave> waves;
-  for (const auto& [order, active] : active_) waves.push_back(active.wave);
-  for (const Wave& wave : waves) {
-    if (!wave.is<purpose::Signal>()) forget(wave.id);
+  std::vector<RequestId> abandoned;
+  for (auto& [order, active] : active_) {
+    const Wave& wave = active.wave;
+    if (wave.is<purpose::Signal>()) {
+      if (change.died.any())
+        post_.send(tracker_.tracker_of(wave.scope.id.origin()), AdoptWave{wave, active.findings.outcome});
+    } else if (!roster_.is_alive(wave.started_on)) {
+      abandoned.push_back(wave.id);
+    } else if (change.has_died(active.teller.node)) {
+      active.teller = wave.started_on;
+      post_.send(active.teller, Subscribe{wave.id},
+                 Urgency::lazy);  // With a preface: it may have had no node set yet.
+    }
   }
-  if (change.died.none()) return;
-  for (const Wave& wave : waves) {
-    if (!wave.is<purpose::Signal>()) continue;
-    post_.send(tracker_.tracker_of(wave.scope.id.origin()), AdoptWave{wave});
-  }
+  for (const RequestId id : abandoned) forget(id);
 }
 
 void ActiveWaves::age_marks() {

@@ -33,6 +33,7 @@ namespace vproc {
 struct AdoptWave {
   static constexpr std::string_view name = "AdoptWave";
   Wave wave;
+  WaveOutcome outcome;  // On the asker's node, which may have left the node set.
 };
 
 class ActiveWaves {
@@ -60,19 +61,24 @@ class ActiveWaves {
   // Those that may have been for the group or session that has this number.
   Marks retired_signals(std::uint32_t number) const;
   bool is_hanging_up(Pgid group) const;
-  // Rows are large, so they are given only once asked for.
-  Findings findings(RequestId id, bool with_rows) const;
+  // Rows are large, so they are given in two parts. The first ends when it is first asked for.
+  enum class Part : std::uint8_t { none, first, rest, both };
+  Findings findings(RequestId id, Part rows = Part::none);
+  void add_findings(RequestId id, Findings&& found_elsewhere);
+  // What each listing that may miss the process would find of it and its children, if anything.
+  std::vector<std::pair<Wave, ListFindings>> listings_of(const Resident& process) const;
 
   // A new presence has no members, so it has had every active wave.
   void on_created(Presence& presence) const;
-  // The node of a job that is ending leaves without waiting for its waves, and the tracker keeps the proof
-  // that it had members.
+  // A node leaves a node set without waiting for most signals, and the tracker keeps the proof that it had
+  // members.
   void on_leaving(const Presence& presence);
   // If so it must not leave: it could outlive this node, which alone can tell the sender of the refusal.
   bool may_have_refused(const Resident& process) const;
   // `had` gives the marks that its group, session or job had at its source.
   void on_arrival(Resident& process, const std::function<const Marks&(Scope)>& had);
   void on_zombie(const Resident& parent, const Child& child);
+  void on_living_child(const Resident& parent, const Child& child);  // The parent has just arrived.
   // It may have become an anchor, or have stopped, since a wave that looks for those came by.
   void on_standing(const Resident& process);
 
@@ -80,6 +86,7 @@ class ActiveWaves {
   void on_signal_from_process();
 
   void age_marks_later() { ageing_.set_within(Marks::tick); }
+  std::uint64_t latest() const { return last_order_; }  // Waves are numbered as they are learnt.
   std::size_t active() const { return active_.size(); }
   std::size_t marks() const { return retired_.size(); }
 
@@ -100,6 +107,8 @@ class ActiveWaves {
     NodeSet told;
     std::vector<NodeId> subscribers;
     Findings findings;
+    Box<ListFindings> first_rows;
+    Incarnation teller;  // Of a wave that only looks: the node that is to tell us of its end, if any.
   };
   struct Listener {
     ViewNumber since = 0;     // Others may write to a new incarnation before we hear of the view.
@@ -123,7 +132,7 @@ class ActiveWaves {
   void signal_members(Active& active, Presence& presence);
   void seek_anchor(Active& active, const Presence& group);
   void list_members(Active& active, const Presence* presence);
-  void list(Active& active, const Resident& process);
+  void list(Scope scope, const Resident& process, ListFindings& found) const;
   void signal(Active& active, Resident& member, bool may_refuse);
   JoinFindings findings_for_joiner(const Active& active) const;
   static void note_standing(Active& active, const Resident& member);

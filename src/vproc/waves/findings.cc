@@ -25,7 +25,8 @@ void AnchorFindings::merge(AnchorFindings&& other) {
 
 void ListFindings::merge(ListFindings&& other) {
   std::ranges::move(other.rows, std::back_inserter(rows));
-  std::ranges::copy(other.doubts, std::back_inserter(doubts));
+  std::ranges::move(other.siblings, std::back_inserter(siblings));
+  std::ranges::copy(other.expected, std::back_inserter(expected));
 }
 
 void Findings::merge(Findings&& other) {

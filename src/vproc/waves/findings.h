@@ -35,12 +35,15 @@ struct AnchorFindings {
 };
 
 struct ListFindings {
-  struct Doubt {
-    Pid child;
-    std::vector<Pid> succession;  // Its parent first: see Parents::succession_of.
+  struct Siblings {
+    std::vector<Pid> succession;  // Their parent first: see Parents::succession_of.
+    bool is_in_doubt = false;     // That parent may have been lost with its node.
+    std::vector<Pid> pids;
   };
   std::vector<ProcessRow> rows;
-  std::vector<Doubt> doubts;  // Rows whose parent may have been lost with its node.
+  std::vector<Siblings> siblings;
+  // Members that a parent or subreaper knows of. One that is lost with its node comes back as a zombie.
+  std::vector<Pid> expected;
 
   void merge(ListFindings&& other);
 };

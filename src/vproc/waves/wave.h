@@ -7,7 +7,7 @@
 
 namespace vproc {
 
-// What a wave is for. All but a Signal only look, so they are forgotten at a view change and started afresh.
+// What a wave is for. All but a Signal only look, so they are forgotten if the node that started them dies.
 namespace purpose {
 
 struct Signal {
@@ -33,7 +33,7 @@ struct Wave {
   RequestId id;
   Scope scope;
   std::variant<purpose::Signal, purpose::Probe, purpose::Join, purpose::SeekAnchor, purpose::List> purpose;
-  ViewNumber view = 0;
+  Incarnation started_on;
 
   template <class Purpose>
   bool is() const {

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration signal_patience = 120ms;  // With a tracker or a relay, before going round it.
 constexpr Duration looking_patience = 1s;
 constexpr Duration glance_time = 800ms;
+constexpr int most_verdicts = 5;  // That a listing can need while its tracker stays.
 
 Result<> result_of(const WaveOutcome& outcome) {
   if (outcome.full) return fail(Error::queue_full);
@@ -32,28 +33,6 @@ bool awaits_adoptions(const Wave& wave) {
          (wave.is<purpose::Signal>() && !wave.is_hang_up());
 }
 
-// A process that moved or exited meanwhile was seen more than once.
-std::vector<ProcessRow> once_each(std::vector<ProcessRow> rows) {
-  std::ranges::stable_sort(rows, {}, [](const ProcessRow& row) { return row.pid.number; });
-  const auto repeats = std::ranges::unique(rows, {}, [](const ProcessRow& row) { return row.pid.number; });
-  rows.erase(repeats.begin(), repeats.end());
-  return rows;
-}
-
-// The row of a process that has not ended, among rows that are in order.
-ProcessRow* find_living(std::vector<ProcessRow>& rows, Pid pid) {
-  const auto row =
-      std::ranges::lower_bound(rows, pid.number, {}, [](const ProcessRow& each) { return each.pid.number; });
-  return row != rows.end() && row->pid == pid && row->state != RunState::zombie ? &*row : nullptr;
-}
-
-void give_to(Pid heir, std::vector<ProcessRow>& rows, const std::vector<Pid>& children) {
-  RARE("listing finds that a parent is gone");
-  for (const Pid child : children) {
-    if (ProcessRow* row = find_living(rows, child)) row->ppid = heir.number;
-  }
-}
-
 }  // namespace
 
 struct WaveSender::AskNodes {
@@ -61,32 +40,35 @@ struct WaveSender::AskNodes {
   Key key;
   std::uint64_t question;
   Wave wave;
-  Round round;
+  Stage stage;
+  ViewNumber view, last_loss;
 };
 struct WaveSender::Nodes {
   static constexpr std::string_view name = "NodeSet";
   Key key;
   std::uint64_t question;
   Pid id;
+  Tenure tenure;
   std::vector<NodeId> nodes;
+  ViewNumber haunted_in = 0;
   WaveOutcome outcome;  // So far, as the tracker knows it.
   Marks over;           // For a joiner: a group that has been empty has no member to remember its signals.
 };
 
 WaveSender::WaveSender(const Roster& roster, Timers& timers, Post& post, const Barrier& barrier,
-                       Tracker& tracker, const Presences& presences, Parents& parents,
-                       ActiveWaves& active_waves, WaveTree& wave_tree)
+                       Tracker& tracker, const Presences& presences, ActiveWaves& active_waves,
+                       WaveTree& wave_tree, Listings& listings)
     : roster_(roster),
       timers_(timers),
       post_(post),
       barrier_(barrier),
       tracker_(tracker),
       presences_(presences),
-      parents_(parents),
       active_waves_(active_waves),
-      wave_tree_(wave_tree) {
+      wave_tree_(wave_tree),
+      listings_(listings) {
   post.on<AskNodes>([this](Incarnation from, const AskNodes& question) { consider(from, question); });
-  post.on<AdoptWave>([this](Incarnation from, const AdoptWave& request) { adopt(from.node, request.wave); });
+  post.on<AdoptWave>([this](Incarnation from, const AdoptWave& request) { adopt(from.node, request); });
   post.on<Nodes>([this](Incarnation, const Nodes& answer) { on(answer); });
 }
 
@@ -120,7 +102,7 @@ void WaveSender::probe_group(Pgid group, std::function<void(Pgid, bool, const Jo
     const bool has_members = sending.findings.outcome.reached;
     // We ignore a wave that we know to be over, so the tracker cannot have told us of it as an active one.
     findings.marks.merge(active_waves_.retired_signals(sending.wave.scope.id.number));
-    if (!has_members) findings.marks.found_in(sending.wave.view);
+    if (!has_members) findings.marks.found_in(sending.tenure.value_or(Tenure{}).second);
     done(group_led_by(sending.wave.scope.id), has_members, findings);
   });
 }
@@ -136,10 +118,12 @@ void WaveSender::hang_up(Pgid group, std::function<void()> done) {
 }
 
 // At the tracker: finishes a signal whose sender may have died.
-void WaveSender::adopt(NodeId asker, const Wave& wave) {
+void WaveSender::adopt(NodeId asker, const AdoptWave& request) {
+  const Wave& wave = request.wave;
   if (const auto outcome = active_waves_.retired(wave.id))
     return active_waves_.tell_retired(asker, wave.id, *outcome);
   active_waves_.activate(wave);
+  active_waves_.add_findings(wave.id, {request.outcome});
   active_waves_.subscribe(wave.id, asker);
   if (!wave.is<purpose::Signal>()) return;
   if (std::ranges::any_of(sendings_, [&](const auto& sending) { return sending.second.wave.id == wave.id; }))
@@ -153,25 +137,31 @@ void WaveSender::list(Scope scope, Duration patience, bool partial,
   const Key key = start({{}, scope, purpose::List{}}, [partial, done = std::move(done)](Sending& sending) {
     if (!sending.gaps.empty() && !partial) return done(fail(Error::unavailable));
     std::vector<ProcessRow>& rows = sending.findings.as<ListFindings>().rows;
-    done(Listing{sending.gaps.empty() ? std::move(rows) : once_each(std::move(rows)),
+    done(Listing{sending.gaps.empty() ? std::move(rows) : Listings::once_each(std::move(rows)),
                  std::move(sending.gaps)});
   });
   Sending& sending = sendings_.at(key);
-  sending.deadline = std::make_unique<Timer>(timers_, [this, key, &sending, partial, patience] {
-    // Load alone must not fail it.
-    if (!partial && roster_.suspects().none()) return sending.deadline->set(patience);
-    const bool glanced = !sending.gaps.empty();
-    if (const NodeSet silent = wave_tree_.unanswered(sending.pass); silent.any())
-      sending.gaps = nodes_in(silent);
-    if (sending.gaps.empty()) sending.gaps = barrier_.awaited();
-    if (sending.gaps.empty()) sending.gaps = {tracker_.tracker_of(sending.wave.scope.id.origin())};
-    if (partial && !glanced) {
-      glance(key, sending);
-    } else {
-      finish(key);
-    }
-  });
+  sending.loss_at_deadline = roster_.last_loss();
+  const auto overdue = [this, key, &sending, partial, patience] {
+    // Load alone must not fail it, nor silent nodes that are getting their verdicts.
+    const bool is_advancing =
+        std::exchange(sending.loss_at_deadline, roster_.last_loss()) != roster_.last_loss();
+    if (!partial && (roster_.suspects().none() || (is_advancing && ++sending.extensions <= most_verdicts)))
+      return sending.deadline->set(patience);
+    give_up_listing(key, sending, partial);
+  };
+  sending.deadline = std::make_unique<Timer>(timers_, overdue);
   sending.deadline->set(patience);
+}
+
+void WaveSender::give_up_listing(Key key, Sending& sending, bool partial) {
+  const bool glanced = !sending.gaps.empty();
+  if (const NodeSet silent = wave_tree_.unanswered(sending.pass); silent.any())
+    sending.gaps = nodes_in(silent);
+  if (sending.gaps.empty()) sending.gaps = barrier_.awaited();
+  if (sending.gaps.empty()) sending.gaps = {tracker_.tracker_of(sending.wave.scope.id.origin())};
+  if (partial && !glanced) return glance(key, sending);
+  finish(key);
 }
 
 WaveSender::Key WaveSender::start(const Wave& wave, std::function<void(Sending&)> done) {
@@ -179,6 +169,7 @@ WaveSender::Key WaveSender::start(const Wave& wave, std::function<void(Sending&)
   Sending& sending =
       sendings_.try_emplace(key, timers_, [this, key] { flood(key, sendings_.at(key)); }).first->second;
   sending.wave = wave;
+  sending.wave.started_on = roster_.self();
   auto* const signal = std::get_if<purpose::Signal>(&sending.wave.purpose);
   if (signal != nullptr && signal->begun_in == 0) signal->begun_in = roster_.view().number;
   sending.done = std::move(done);
@@ -193,50 +184,49 @@ void WaveSender::restart(Key key, Sending& sending) {
     sending.findings = {};
     sending.targets.reset();
   }
-  sending.wave.view = roster_.view().number;
-  sending.round = sending.wave.is<purpose::List>() ? Round::flush : Round::deliver;
+  sending.tenure.reset();
+  sending.begun_in = roster_.view().number;
+  sending.last_loss = 0;
   sending.flushed_again = false;
-  sending.flood = 0;
-  ask_nodes(key, sending);
-  if (!sending.wave.is<purpose::Signal>()) return;
+  ask_nodes(key, sending, sending.wave.is<purpose::List>() ? Stage::flush : Stage::deliver);
+  if (!sending.wave.is<purpose::Signal>() || sending.flood != 0) return;
   const bool hopeless = roster_.is_suspect(tracker_.tracker_of(sending.wave.scope.id.origin()));
   sending.slow.set(hopeless ? 0ms : signal_patience);
 }
 
-void WaveSender::ask_nodes(Key key, Sending& sending) {
+void WaveSender::ask_nodes(Key key, Sending& sending, Stage stage) {
   const Scope scope = sending.wave.scope;
   const NodeId tracker =
       scope.kind == Scope::Kind::cluster ? roster_.here() : tracker_.tracker_of(scope.id.origin());
+  sending.stage = stage;
   sending.trackers.set(number_of(tracker));
   sending.question = ++last_number_;
-  post_.send(tracker, AskNodes{key, sending.question, sending.wave, sending.round});
+  post_.send(tracker,
+             AskNodes{key, sending.question, sending.wave, stage, roster_.view().number, sending.last_loss});
 }
 
-// A signal waits only for the nodes of its target. That it reached nobody takes a settled view, since the
-// proof of an earlier attempt may be anywhere.
 void WaveSender::consider(Incarnation from, const AskNodes& question) {
   const Wave& wave = question.wave;
-  const auto answer = [this, from, question] { on(from, question); };
-  const auto once_settled = [this, answer, wave, round = question.round] {
-    const bool may_find_nobody =
-        round == Round::flush || !tracker_.resolve(wave.scope.id, role_of(wave.scope.kind));
-    if (may_find_nobody && awaits_adoptions(wave))
-      return tracker_.when_adopted(wave.view, wave.scope.id, answer);
+  if (wave.scope.kind == Scope::Kind::cluster) return on(from, question);
+  const Claim claim{wave.scope.id, role_of(wave.scope.kind)};
+  const bool may_prove_absence = question.stage == Stage::flush && !wave.is<purpose::List>();
+  const ViewNumber up_to = may_prove_absence ? question.view : question.last_loss;
+  tracker_.when_mustered(question.view, claim, up_to, [this, from, question, claim] {
+    const auto answer = [this, from, question] { on(from, question); };
+    const bool may_miss_the_lost = question.stage == Stage::flush ||
+                                   (question.stage == Stage::collect && question.last_loss != 0) ||
+                                   !tracker_.resolve(claim.id, claim.role);
+    if (may_miss_the_lost && awaits_adoptions(question.wave))
+      return tracker_.when_adopted(question.view, claim.id, answer);
     answer();
-  };
-  const bool delivers = question.round == Round::deliver || question.round == Round::linger;
-  if (wave.scope.kind == Scope::Kind::cluster || !wave.is<purpose::Signal>() || !delivers)
-    return tracker_.when_settled(wave.view, once_settled);
-  tracker_.when_whole(wave.view, wave.scope, [this, answer, once_settled, wave] {
-    const bool has_members = tracker_.resolve(wave.scope.id, role_of(wave.scope.kind)).has_value();
-    if (has_members && !active_waves_.retired(wave.id)) return answer();
-    tracker_.when_settled(wave.view, once_settled);
   });
 }
 
 void WaveSender::on(Incarnation from, const AskNodes& question) {
   Wave wave = question.wave;
   Nodes answer{question.key, question.question, wave.scope.id};
+  if (wave.scope.kind != Scope::Kind::cluster)
+    answer.tenure = {roster_.here(), tracker_.tracked_since(wave.scope.id.origin())};
   if (wave.scope.kind == Scope::Kind::cluster) {
     answer.nodes = nodes_in(all_members(roster_));
   } else if (active_waves_.retired(wave.id)) {
@@ -244,16 +234,17 @@ void WaveSender::on(Incarnation from, const AskNodes& question) {
     active_waves_.note_over(wave);
   } else if (const auto id = tracker_.resolve(wave.scope.id, role_of(wave.scope.kind))) {
     answer.id = wave.scope.id = *id;
+    answer.haunted_in = tracker_.haunted_in({*id, role_of(wave.scope.kind)});
     answer.nodes = tracker_.holders(*id, role_of(wave.scope.kind));
     active_waves_.activate(wave);
   } else if (wave.is<purpose::Signal>()) {
     // The target has no members. The wave is retired at once, so that whoever founds the group next hears
     // that it is over.
-    active_waves_.retire(wave.id, active_waves_.findings(wave.id, false).outcome);
+    active_waves_.retire(wave.id, active_waves_.findings(wave.id).outcome);
     active_waves_.note_over(wave);
     active_waves_.charge_for(wave);
   }
-  answer.outcome = active_waves_.findings(wave.id, false).outcome;
+  answer.outcome = active_waves_.findings(wave.id).outcome;
   answer.outcome.burdens = active_waves_.is_burden(wave);
   if (wave.is<purpose::Join>()) answer.over = active_waves_.retired_signals(wave.scope.id.number);
   post_.send(from, answer);
@@ -265,28 +256,48 @@ void WaveSender::on(const Nodes& answer) {
   Sending& sending = found->second;
   sending.question = 0;
   sending.slow.cancel();
+  if (std::exchange(sending.tenure, answer.tenure).value_or(answer.tenure) != answer.tenure) {
+    RARE("wave restarts under a new tracker");
+    if (!sending.wave.is<purpose::Signal>()) retire(sending);
+    return restart(answer.key, sending);
+  }
+  sending.set_taken_in = roster_.view().number;
+  if (sending.stage == Stage::deliver || sending.stage == Stage::flush) sending.last_loss = answer.haunted_in;
   sending.wave.scope.id = answer.id;
   if (sending.wave.is<purpose::Join>()) {
     sending.findings.as<JoinFindings>().marks.merge(answer.over);
   } else {
     sending.findings.outcome.merge(answer.outcome);
   }
-  // A member may have gone to a node that the flush did not visit, and exited before that node heard of us.
-  if (sending.round == Round::collect && (set_of(answer.nodes) & ~sending.targets).any() &&
-      !sending.flushed_again) {
-    sending.flushed_again = true;
-    RARE("wave flushes nodes that joined meanwhile");
-    sending.round = Round::flush;
-  }
-  // Nodes that have left the set since an earlier round may hold the only proof that anyone was reached.
-  sending.targets = (sending.targets | set_of(answer.nodes)) & all_members(roster_);
-  if (sending.targets.none()) return finish(answer.key);
+  const NodeSet newcomers = set_of(answer.nodes) & all_members(roster_) & ~sending.targets;
+  // Nodes that have left the set under an earlier tracker may hold the only proof that anyone was reached.
+  sending.targets |= newcomers;
+  if (sending.targets.none() && answer.haunted_in == 0) return conclude(answer.key, sending);
 
+  // A member may have gone to a node that the flush did not visit, and exited before that node heard of us.
+  // Later newcomers have heard from the tracker, but the cluster has none.
+  if (sending.stage == Stage::collect && newcomers.any() && !sending.flushed_again) {
+    RARE("wave flushes nodes that joined meanwhile");
+    sending.flushed_again = sending.wave.scope.kind != Scope::Kind::cluster;
+    sending.stage = Stage::flush;
+    return visit(answer.key, sending, Round::flush, newcomers);
+  }
+  switch (sending.stage) {
+    case Stage::deliver: return visit(answer.key, sending, Round::deliver, sending.targets);
+    case Stage::catch_up: return visit(answer.key, sending, Round::deliver, newcomers);
+    case Stage::flush: return visit(answer.key, sending, Round::flush, sending.targets);
+    case Stage::collect: return visit(answer.key, sending, Round::collect, sending.targets);
+    case Stage::linger: return visit(answer.key, sending, Round::linger, sending.targets);
+    case Stage::check: return conclude(answer.key, sending);
+  }
+}
+
+void WaveSender::visit(Key key, Sending& sending, Round round, const NodeSet& nodes) {
+  if (nodes.none()) return end_stage(key, sending);
   active_waves_.activate(sending.wave);
   const Duration patience = sending.wave.is<purpose::Signal>() ? signal_patience : looking_patience;
-  sending.pass = wave_tree_.start(
-      sending.wave, sending.round, sending.targets, patience,
-      gather(answer.key, [this, key = answer.key](Sending& ended) { end_round(key, ended); }));
+  sending.pass = wave_tree_.start(sending.wave, round, nodes, patience,
+                                  gather(key, [this, key](Sending& ended) { end_stage(key, ended); }));
 }
 
 WaveTree::Progress WaveSender::gather(Key key, std::function<void(Sending&)> on_complete) {
@@ -299,59 +310,44 @@ WaveTree::Progress WaveSender::gather(Key key, std::function<void(Sending&)> on_
   };
 }
 
-// One round proves that every member was reached, but not that there were none: a member can slip from a
+// A delivery proves that every member was reached, but not that there were none: a member can slip from a
 // node that has yet to answer to one that has. Absence, and a full list, take a flush and then a collection.
-void WaveSender::end_round(Key key, Sending& sending) {
-  INVARIANT(sending.wave.view == roster_.view().number, "a round of view {} is counted in view {}",
-            sending.wave.view, roster_.view().number);
-  const bool known = has_proof(sending.wave, sending.findings);
-  if (!known && sending.round != Round::collect) {
-    sending.round = sending.round == Round::deliver ? Round::flush : Round::collect;
-  } else if (Stops::is_awaited(sending.wave.sender().signal) && sending.findings.outcome.reached &&
-             sending.round != Round::linger) {
-    sending.round = Round::linger;
-  } else if (sending.wave.is<purpose::List>()) {
-    return settle_doubts(key, sending);
-  } else {
-    return finish(key);
-  }
-  ask_nodes(key, sending);
+std::optional<WaveSender::Stage> WaveSender::next_stage(Sending& sending) const {
+  const Wave& wave = sending.wave;
+  const Stage stage = sending.stage;
+  const bool has_reached = sending.findings.outcome.reached;
+  const bool is_view_new = sending.set_taken_in != roster_.view().number;
+  if (stage == Stage::linger || (wave.is<purpose::Probe>() && has_reached)) return std::nullopt;
+  if (stage == Stage::deliver && (is_view_new || sending.last_loss != 0)) return Stage::catch_up;
+  if (!has_proof(wave, sending.findings) && stage != Stage::collect)
+    return stage == Stage::flush ? Stage::collect : Stage::flush;
+  if (Stops::is_awaited(wave.sender().signal) && has_reached) return Stage::linger;
+  if (is_view_new) return Stage::check;
+  return std::nullopt;
 }
 
-// A lost process is reported before its children hear of it. So a parent that is in doubt, and is not itself
-// listed, is asked after.
-void WaveSender::settle_doubts(Key key, Sending& sending) {
-  std::vector<ProcessRow>& rows = sending.findings.as<ListFindings>().rows;
-  rows = once_each(std::move(rows));
-  absl::btree_map<std::vector<Pid>, std::vector<Pid>> families;
-  for (const auto& [child, succession] : std::exchange(sending.findings.as<ListFindings>().doubts, {})) {
-    if (!succession.empty() && find_living(rows, succession.front()) == nullptr)
-      families[succession].push_back(child);
-  }
-  const auto current = [this, key, question = sending.question = ++last_number_]() -> Sending* {
-    const auto found = sendings_.find(key);
-    return found != sendings_.end() && found->second.question == question ? &found->second : nullptr;
+void WaveSender::end_stage(Key key, Sending& sending) {
+  if (const std::optional<Stage> next = next_stage(sending)) return ask_nodes(key, sending, *next);
+  conclude(key, sending);
+}
+
+void WaveSender::conclude(Key key, Sending& sending) {
+  if (!sending.wave.is<purpose::List>()) return finish(key);
+  sending.findings.merge(active_waves_.findings(sending.wave.id, ActiveWaves::Part::rest));  // See RowGate.
+  const bool has_seen_loss = sending.last_loss != 0 || roster_.last_loss() > sending.begun_in;
+  const auto if_still_wanted = [this, key]() -> ListFindings* {
+    const auto same = sendings_.find(key);
+    const bool is_wanted = same != sendings_.end() && same->second.gaps.empty();
+    return is_wanted ? &same->second.findings.as<ListFindings>() : nullptr;
   };
-  const auto one_less = after_all(families.size() + 1, [this, key, current] {
-    if (current() != nullptr) finish(key);
-  });
-  for (const auto& [succession, children] : families) {
-    parents_.find_living(succession,
-                         [current, one_less, parent = succession.front(), children = children](Pid living) {
-                           if (Sending* listing = current(); listing != nullptr && living != parent)
-                             give_to(living, listing->findings.as<ListFindings>().rows, children);
-                           one_less();
-                         });
-  }
-  one_less();
+  listings_.complete(sending.wave.scope, has_seen_loss, if_still_wanted, [this, key] { finish(key); });
 }
 
 // The tracker is silent or recovering. The call must wait for it, but reachable members need not.
 void WaveSender::flood(Key key, Sending& sending) {
   RARE("wave floods the cluster");
   active_waves_.activate(sending.wave);
-  sending.targets = all_members(roster_);
-  sending.flood = wave_tree_.start(sending.wave, Round::collect, sending.targets, signal_patience,
+  sending.flood = wave_tree_.start(sending.wave, Round::collect, all_members(roster_), signal_patience,
                                    gather(key, [](Sending&) {}));
 }
 
@@ -371,6 +367,11 @@ void WaveSender::finish(Key key) {
   Sending& sending = node.mapped();
   wave_tree_.cancel(sending.pass);
   wave_tree_.cancel(sending.flood);
+  retire(sending);
+  sending.done(sending);
+}
+
+void WaveSender::retire(Sending& sending) {
   WaveOutcome& outcome = sending.findings.outcome;
   if (const auto earlier = active_waves_.retired(sending.wave.id)) outcome.merge(*earlier);
   active_waves_.retire(sending.wave.id, outcome);
@@ -380,21 +381,27 @@ void WaveSender::finish(Key key) {
   sending.trackers.reset(number_of(roster_.here()));
   for (const NodeId tracker : nodes_in(sending.trackers))
     active_waves_.tell_retired(tracker, sending.wave.id, outcome);
-  sending.done(sending);
 }
 
-void WaveSender::on_view() {
+void WaveSender::on_view(const ViewChange& change) {
   for (auto& [key, sending] : sendings_) {
-    RARE("wave restarts in a new view");
-    if (sending.gaps.empty()) {
+    RARE("wave goes on in a new view");
+    sending.targets &= ~change.died;
+    if ((wave_tree_.unanswered(sending.pass) & change.died).any()) sending.last_loss = roster_.view().number;
+    const bool is_proving_absence = !sending.wave.is<purpose::List>() &&
+                                    (sending.stage == Stage::flush || sending.stage == Stage::collect);
+    if (is_proving_absence) {
+      // The proof of a member may have died with any node. Those that have no members soon leave the set.
+      wave_tree_.cancel(sending.pass);
+      sending.targets.reset();
+      sending.flushed_again = false;
+      ask_nodes(key, sending, has_proof(sending.wave, sending.findings) ? Stage::catch_up : Stage::flush);
+    } else if (sending.question != 0 && sending.wave.scope.id.is_bare() && !sending.tenure) {
+      retire(sending);  // The tracker may have taken it for one who no longer has that number.
       restart(key, sending);
-      continue;
+    } else if (sending.question != 0) {
+      ask_nodes(key, sending, sending.stage);
     }
-    // The new view has ended a glance, and with it the count of the nodes that had not answered.
-    sending.wave.id = fresh_id();
-    sending.wave.view = roster_.view().number;
-    sending.findings = {};
-    glance(key, sending);
   }
 }
 

@@ -18,7 +18,16 @@ InFlight::Awaited awaited_in(WaveTree::Round round, Scope scope, bool is_listing
           .joins = round == deliver,
           .fates = round != deliver,
           .stops = round == linger,
-          .adoptions = is_listing && round != glance};
+          .adoptions = is_listing && round == flush};
+}
+
+ActiveWaves::Part rows_for(WaveTree::Round round) {
+  switch (round) {
+    case WaveTree::Round::flush: return ActiveWaves::Part::first;
+    case WaveTree::Round::collect: return ActiveWaves::Part::rest;
+    case WaveTree::Round::glance: return ActiveWaves::Part::both;
+    default: return ActiveWaves::Part::none;
+  }
 }
 
 }  // namespace
@@ -31,7 +40,7 @@ struct WaveTree::Visited {
 };
 
 WaveTree::WaveTree(const Roster& roster, Timers& timers, Post& post, const KernelOptions& options,
-                   InFlight& in_flight, const ActiveWaves& active_waves)
+                   InFlight& in_flight, ActiveWaves& active_waves)
     : roster_(roster),
       timers_(timers),
       post_(post),
@@ -40,7 +49,6 @@ WaveTree::WaveTree(const Roster& roster, Timers& timers, Post& post, const Kerne
       active_waves_(active_waves) {
   // The wave itself has come just ahead of this, as the preface.
   post.on<Visit>([this](Incarnation from, const Visit& visit) {
-    if (visit.view != roster_.view().number) return;
     if (!visit.relay_to.empty()) return relay(from, visit);
     in_flight_.await(awaited_in(visit.round, visit.scope, visit.is_listing),
                      [this, from, visit] { answer(from, visit); });
@@ -59,8 +67,8 @@ WaveTree::Token WaveTree::start(const Wave& wave, Round round, const NodeSet& ta
   // After Ctrl-C the user is waiting for the exits, which these answers should not hold up.
   const Urgency urgency =
       wave.signal() != nullptr && wave.signal()->interrupt ? Urgency::lazy : Urgency::prompt;
-  Pass& pass = open({0, wave.id, wave.scope, round, roster_.view().number, urgency, wave.is<purpose::List>()},
-                    targets, std::move(progress));
+  Pass& pass =
+      open({0, wave.id, wave.scope, round, urgency, wave.is<purpose::List>()}, targets, std::move(progress));
   Visit visit = pass.visit;
   bool relayed = false;
   // A relay could let the search for an anchor overtake what the tracker has told a node before.
@@ -88,18 +96,27 @@ void WaveTree::visit_directly(const Pass& pass) {
 
 void WaveTree::relay(Incarnation asker, const Visit& visit) {
   const auto reply = std::make_shared<Visited>(Visited{visit.token, visit.relay_to});
-  visit_directly(
+  const Pass& pass =
       open(visit, set_of(visit.relay_to),
            [this, asker, reply, bearing = bearing_of(visit.scope)](Findings&& findings, bool complete) {
              reply->findings.merge(std::move(findings));
              if (complete) post_.send(asker, *reply, Urgency::prompt, bearing);
-           }));
+           });
+  visit_directly(pass);
+  excuse(pass, ~all_members(roster_));
+}
+
+// By post, so that no pass ends in the middle of a change of view.
+void WaveTree::excuse(const Pass& pass, const NodeSet& dead) {
+  if (const NodeSet excused = pass.pending & dead; excused.any())
+    post_.send(roster_.here(), Visited{pass.visit.token, nodes_in(excused)});
 }
 
 void WaveTree::answer(Incarnation asker, const Visit& visit) {
-  const bool with_rows = visit.round == Round::collect || visit.round == Round::glance;
-  post_.send(asker, Visited{visit.token, {roster_.here()}, active_waves_.findings(visit.wave, with_rows)},
-             visit.urgency, bearing_of(visit.scope));
+  post_.send(
+      asker,
+      Visited{visit.token, {roster_.here()}, active_waves_.findings(visit.wave, rows_for(visit.round))},
+      visit.urgency, bearing_of(visit.scope));
 }
 
 void WaveTree::on(Visited&& reply) {
@@ -119,9 +136,8 @@ NodeSet WaveTree::unanswered(Token token) const {
   return found == passes_.end() ? NodeSet() : found->second.pending;
 }
 
-void WaveTree::on_view() {
-  passes_.clear();
-  in_flight_.cancel_waits();
+void WaveTree::on_view(const ViewChange& change) {
+  for (const auto& [token, pass] : passes_) excuse(pass, change.died);
 }
 
 }  // namespace vproc

@@ -24,18 +24,18 @@ class WaveTree {
  public:
   enum class Round : std::uint8_t {
     deliver,  // Wait for members in flight.
-    flush,    // And for zombies in flight: afterwards, every member has been seen by some node.
-    collect,  // Wait only for children in doubt, and bring back the rows.
+    flush,    // And for zombies in flight: afterwards, every member has been seen. Brings back rows.
+    collect,  // Wait only for children in doubt, and bring back the rows found since.
     linger,   // After SIGSTOP or SIGCONT: wait until it has taken effect. See Stops.
-    glance,   // As collect, for a partial listing, which does not wait for adoptions.
+    glance,   // As collect, for a partial listing: bring back all the rows.
   };
   using Token = std::uint64_t;
   using Progress = std::function<void(Findings&& findings, bool complete)>;
 
   WaveTree(const Roster& roster, Timers& timers, Post& post, const KernelOptions& options,
-           InFlight& in_flight, const ActiveWaves& active_waves);
+           InFlight& in_flight, ActiveWaves& active_waves);
 
-  // `targets` must not be empty. Every pass ends silently at a view change.
+  // `targets` must not be empty. One that dies counts as having answered, with nothing.
   Token start(const Wave& wave, Round round, const NodeSet& targets, Duration reroute_after,
               Progress progress);
   void cancel(Token token) { passes_.erase(token); }
@@ -43,7 +43,7 @@ class WaveTree {
 
   std::size_t size() const { return passes_.size(); }
 
-  void on_view();
+  void on_view(const ViewChange& change);
 
  private:
   struct Visit {
@@ -52,7 +52,6 @@ class WaveTree {
     RequestId wave;
     Scope scope;
     Round round;
-    ViewNumber view;
     Urgency urgency;  // Of the answer.
     bool is_listing;
     std::vector<NodeId> relay_to;  // None: the receiver answers for itself.
@@ -66,6 +65,7 @@ class WaveTree {
   };
 
   Pass& open(Visit visit, const NodeSet& targets, Progress progress);
+  void excuse(const Pass& pass, const NodeSet& dead);
   void visit_directly(const Pass& pass);
   void relay(Incarnation asker, const Visit& visit);
   void answer(Incarnation asker, const Visit& visit);
@@ -76,7 +76,7 @@ class WaveTree {
   Post& post_;
   const KernelOptions& options_;
   InFlight& in_flight_;
-  const ActiveWaves& active_waves_;
+  ActiveWaves& active_waves_;
   absl::btree_map<Token, Pass> passes_;
   Token last_token_ = 0;
 };

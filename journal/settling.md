@@ -1,0 +1,58 @@
+# Answers without a settled view
+
+[The design](../docs/settling.md) is in the documents. This is how it was chosen.
+
+## The problem
+
+With one node of 1,000 falling silent every 3 s, no view settled. On real daemons, 96% of `need` and `vp ps` calls and 41% of Ctrl-Cs then hung for over 15 s.
+A silent node blocks the barrier for 4 s, so overlapping silences block it for ever. Absence, listings and departures to a dead node all waited for that barrier.
+Waves hid two more: a flood made every member a target for good, and each view restarted every wave.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Settle each job by itself, with a deputy for each tracker | Rejected by reasoning. A bare PID's tracker does not know the job, and losing a tracker with its deputy needs a muster anyway |
+| Ghosts and musters, with only the job's claims confirmed before a move | Unsafe. A passes a process to B and dies; C answers the muster; B passes it to C and dies; the PID's tracker says "absent" (`no_pid_gate` in `models/settle.pml`) |
+| The same, with two musters for a ghost | Unsafe. It only takes a third death (`no_gate_two_musters`) |
+| A gate that confirms every claim by a round trip ([the experiment](paths/settling-spike.patch)) | Safe, but a move went from 24 messages to 26, and each claim needed a sequence number |
+| **A gate that opens when the process has landed** | Chosen. 24 messages, and one counter for each process. A source that is the PID's origin is still not asked; if the destination dies it makes a ghost instead (`no_haunt` shows the need) |
+
+Room needs no gate: a hold does not travel, since the matcher books the destination first.
+
+## What each change gained
+
+Forty simulated nodes, of which one falls silent every 2.5 s for 30 s (`tests/node/unsettled_test.cc`; seconds, median of five seeds). "Before" was measured at 2262ee74, with the experiment's copy of these tests.
+
+| | Before | After | By |
+|---|---|---|---|
+| An unused PID is absent | 28.8 | 0.0 | Ghosts |
+| A PID that was lost with its origin is absent | 30.7 | 5.6 | The rebuild, with prompt answers |
+| A job ends, its child bound for a dead node | 30.8 | 0.0 | Departures end at the verdict |
+| A kill returns, one worker lost | 30.7 | 2.9 | A flood adds no targets |
+| A kill returns, the job on every node | 32.5 | 4.9 | Answers kept across views |
+| A listing of that job returns | not run | 10.2 | The same |
+
+Without failures nothing is added. In `make sim-costs` placement takes 8 messages, a move 24 and a signal to 20 nodes 95, as before.
+
+## What went wrong
+
+- **Random schedules do not find these races.** 1,500 passed with no gate, and 28,000 with no sweep. Both are scenarios now (`sim/scenarios/settling.txt`), and so are others that the plants showed to be missing.
+- **The first row gate held up every move in a listing's scope.** The new `--churn` workload failed 8 of its first 64 runs: a lister fell silent, and untouched jobs could not move for 4 s.
+  Nodes now give rows with their first answer, so only a process that arrives during the listing needs the gate. We changed the model to match.
+- **The model has no zombies.** A child that is lost during a listing comes back as a zombie on its parent's node, which may have answered already. Collecting again after each death never ends for a wide job.
+  So parents name their children, and after a death the lister asks for those that have no row.
+- **Idle nodes stayed in a node set for as long as a signal was active.** Under churn each of them could fall silent and cost the job's end two more verdicts. They now leave, and the tracker keeps their outcome.
+- **A wave that only looks was forgotten at each view,** which had hidden that nobody tells a node of its end if the node's teller dies. Six of 32,500 schedules left such a wave behind.
+- **"Five verdicts" does not hold for a listing whose processes' origins die too.** It may have to prove several absences in turn, each under a new tracker: 9 of 300 runs took over 22.5 s with nine of 14 nodes failing.
+  The promise is made only while the trackers stay, and the simulator demands twenty verdicts otherwise.
+
+## The sweep
+
+After any death every node asked after every parent: 720,000 messages at 4,000 nodes, against 27,000 without. It cannot just go. A parent moves from A to B, and B dies with its announcement undelivered;
+the child's hint names A, which lives, so its parent-death signal never comes. Only children with such a signal or a subreaper are swept now.
+
+Another child may so not know that it is an orphan, and if its own node dies, nobody names that node. But its job is already known to have lost a process: the parent.
+
+Two other ways were thought through and dropped. If the source announces the move, announcements can pass the commit, and exits bounce in the main job.
+If the child's tracker reports a ghost of its parent's claim, that misses a parent that exits as its node dies, and a tracker that changes meanwhile.

@@ -1,0 +1,33 @@
+// Turns what a listing's wave has found into its answer: each process once, with its true parent.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "base/wait_group.h"
+#include "vproc/reports/parents.h"
+#include "vproc/routing/courier.h"
+#include "vproc/waves/findings.h"
+
+namespace vproc {
+
+class Listings {
+ public:
+  Listings(Courier& courier, Parents& parents);
+
+  // Gives null once the listing has been given up. `done` is then not called.
+  using Found = std::function<ListFindings*()>;
+  // Puts the rows in order, and asks after what node failure has left in doubt. `done` may run at once.
+  void complete(Scope scope, bool has_seen_loss, const Found& found, std::function<void()> done);
+  // A process that moved or exited meanwhile was seen more than once.
+  static std::vector<ProcessRow> once_each(std::vector<ProcessRow> rows);
+
+ private:
+  void seek_unlisted(Scope scope, const Found& found, const WaitGroup& answers);
+  void settle_doubts(bool has_seen_loss, const Found& found, const WaitGroup& answers);
+
+  Courier& courier_;
+  Parents& parents_;
+};
+
+}  // namespace vproc
