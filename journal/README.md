@@ -14,6 +14,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Moves: the parent records the intent](moves.md)
 - [Moves of one process take turns](move-turns.md)
 - [Ties: things that exist on one machine only](ties.md)
+- [Exact shared files on NFS: epochs](epochs.md)
 - [Orphaned groups: the stopped member remembers](orphaned-groups.md)
 - [Groups that empty, and are founded again](changing-groups.md)
 - [A parent that was lost: ask only when someone looks](lost-parents.md)

@@ -6,4 +6,6 @@ Frames read the old scene, a parent found 2 frames of 6 after `wait`, and a seco
 
 **Cause.** vproc flushed the writer's data, but nothing refreshed the reader's caches. NFS keeps present and missing names for 30 to 60 s, and attributes for 3 to 60 s.
 
+**Mended** by [epochs](../epochs.md). A mount on which they cannot work, such as NFS 3 with default options, is refused aloud.
+
 **Tests.** The cases `*-on-nfs`, which `make test-debian` also runs on real NFS.

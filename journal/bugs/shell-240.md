@@ -16,7 +16,6 @@ A script's folder was renamed to `published`, and a new one took its name. A com
 
 **Cost.** One question to the agent for the first `&` after a wait. The shell's image has one more field.
 
-**Still open.** Neither part helps a shell that has already left, on a mount that counts its inodes: `frame-spares-its-folders-successor-on-a-mount-that-counts-inodes` fails with both. To the second machine, the folder and its successor
-then differ in nothing that it can ask for, and even a plain process there is taken into the successor. Only keeping every job on such a mount on one machine would mend that, and no shot would spread.
-
-A user sees: On a FUSE mount that numbers its inodes afresh, as sshfs does, a script's command that is already on another machine when its folder is renamed and replaced works in the new one, and can overwrite its files.
+**What was left is refused aloud.** Neither part helps a shell that has already left, on a mount that counts its inodes. To the second machine, the folder and its successor
+then differ in nothing that it can ask for. One machine cannot tell how a FUSE mount numbers its inodes, so [every FUSE mount is refused](../epochs.md) until the operator declares it, and SMB without `serverino` always is.
+An operator who declares such a mount against the documents gets the old behaviour. The case is `mount-that-counts-inodes-is-refused`.

@@ -91,6 +91,7 @@ OrErrno<std::shared_ptr<AgentLink>> Agents::of(const Job& job) {
   }
   link->channel_ = Channel::open(loop_, std::move(ours), hooks_for(*link));
   links_.emplace(job.id, link);
+  if (greet_) greet_(*link);
   if (!in_process_) sweep_later();
   return link;
 }

@@ -92,6 +92,9 @@ class Agents {
   // By then the agent and all its programs have been sent SIGKILL, and no message of its will come.
   void on_lost(std::function<void(AgentLink&)> listener) { listeners_.push_back(std::move(listener)); }
 
+  // `greet` may send each new agent its first messages.
+  void on_started(std::function<void(AgentLink&)> greet) { greet_ = std::move(greet); }
+
   // Call at each renewal. Agents and their programs freeze once CLOCK_BOOTTIME reads `deadline`, even if the
   // daemon is stopped.
   void renew_lease(Duration deadline);
@@ -117,6 +120,7 @@ class Agents {
   std::optional<InProcess> in_process_;
   Handlers<AgentLink&> handlers_;
   std::vector<std::function<void(AgentLink&)>> listeners_;
+  std::function<void(AgentLink&)> greet_;
 
   std::map<JobId, std::shared_ptr<AgentLink>> links_;
   std::unique_ptr<SpawnerLink> spawner_;

@@ -98,6 +98,7 @@ void Channel::read() {
 }
 
 void Channel::handle(const Frame& frame) {
+  if (herald_) herald_();
   const bool understood =
       hooks_.message ? hooks_.message(frame.kind, frame.bytes) : handlers_.handle(frame.kind, frame.bytes);
   if (!understood) fail(Failure::nonsense);

@@ -118,6 +118,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   }
   // It is called first by every `send`, and may put messages ahead of that one with `send_later`.
   void set_prelude(std::function<void()> prelude) { prelude_ = std::move(prelude); }
+  // It is called before each message that has come is handled.
+  void set_herald(std::function<void()> herald) { herald_ = std::move(herald); }
   // Keeps its place in the order, but leaves only with the next `send` or `flush`.
   template <class Message>
   void send_later(const Message& message) {
@@ -159,7 +161,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   boost::asio::posix::stream_descriptor socket_;
   Hooks hooks_;
-  std::function<void()> prelude_;
+  std::function<void()> prelude_, herald_;
   Handlers<> handlers_;
   std::vector<Kind> urgent_;
   std::string received_;     // The start of a frame.

@@ -20,7 +20,7 @@ void run_agent(Job job, os::Fd daemon, os::Fd spawner) {
   files::FileServer files(self);
   const NativeAgent programs(self, files);
   procview::JobProc proc(self, programs.directory());
-  files::StallWatch stalls(self, [&programs] { return programs.real_threads(); });
+  files::StallWatch stalls(self, files, [&programs] { return programs.real_threads(); });
   os::keep_saving_coverage(loop);
   loop.run();
 }

@@ -17,6 +17,10 @@ AgentReports::AgentReports(Node& node, agent::Agents& agents, const RealFiles& f
   agents.on<files::BytesRefused>([&node](const agent::AgentLink& link, const files::BytesRefused& refusal) {
     node.kernel().add_notice(link.job().id, refusal_of_bytes(std::clamp(refusal.error, EPERM, EHWPOISON)));
   });
+  agents.on<files::MountRefused>([&node](const agent::AgentLink& link, files::MountRefused refusal) {
+    node.kernel().add_notice(link.job().id,
+                             {.text = std::move(refusal.objection), .nodes = {node.roster().here()}});
+  });
   agents.on_lost([&node](const agent::AgentLink& link) {
     const JobId job = link.job().id;
     spdlog::warn("lost the agent of job {}: {}", job.number, link.loss()->why);

@@ -148,6 +148,27 @@ ties::Places read_places(Section& top) {
   return places;
 }
 
+std::vector<std::string> read_paths(Section& top, std::string_view key,
+                                    std::optional<std::string> (*objection_to)(std::string_view)) {
+  std::vector<std::string> paths;
+  for (const std::string& entry : top.has(key) ? top.texts(key, true) : std::vector<std::string>{}) {
+    paths.push_back(ties::normal_path(entry));
+    if (const auto objection = objection_to(paths.back()))
+      top.complain(key, fmt::format("has '{}', which {}", entry, *objection));
+  }
+  return paths;
+}
+
+// All three are empty, because only the operator knows what a mount caches and what never changes. `exact` or
+// `refreshable` lets jobs use a mount that is otherwise refused. `unchanging` spares the file server a
+// request for each file and folder that a frame looks at: set it for installed software (journal/epochs.md).
+mounts::Declarations read_mounts(Section& top, const ties::Places& places) {
+  return {.exact = read_paths(top, "exact", mounts::objection_to_declared_mount),
+          .refreshable = read_paths(top, "refreshable", mounts::objection_to_declared_mount),
+          .unchanging = read_paths(top, "unchanging", mounts::objection_to_unchanging),
+          .own = places.local};
+}
+
 Capacity read_capacity(Section& top) {
   const auto nodes = static_cast<std::uint32_t>(top.integer("nodes_on_machine", 1, max_node).value_or(1));
   Capacity capacity{std::max(os::usable_cores() / nodes, 1U), os::usable_memory() / nodes};
@@ -199,7 +220,8 @@ Config read_config(Section top) {
               "cgroup",           "user_agents",  "user_files",       "user_processes", "user_memory_mib",
               "user_connections", "scratch",      "local_places",     "untied_names",   "cores",
               "memory",           "tags",         "nodes_on_machine", "needs",          "copy_ahead",
-              "allow_users",      "allow_groups", "root_squash"});
+              "allow_users",      "allow_groups", "root_squash",      "exact",          "refreshable",
+              "unchanging"});
   Config config;
   config.node = static_cast<NodeId>(top.integer("node", 1, max_node).value_or(0));
   config.address = read_address(top);
@@ -233,6 +255,7 @@ Config read_config(Section top) {
   outside.files = top.integer("user_files", 1, 1 << 24).value_or(outside.files);
   outside.processes = top.integer("user_processes", 16, 1 << 22).value_or(outside.processes);
   config.places = read_places(top);
+  config.mounts = read_mounts(top, config.places);
   // Nodes that are called on loopback share one machine.
   const bool is_on_loopback =
       config.address.text().starts_with("127.") || config.address.text().starts_with("[::1]");

@@ -10,6 +10,7 @@
 #include "daemon/user_limits.h"
 #include "etcd/etcd_store.h"
 #include "membership/types.h"
+#include "mounts/verdict.h"
 #include "net/directory.h"
 #include "net/own_farm.h"
 #include "net/socket.h"
@@ -64,6 +65,7 @@ struct Config {
   AccessRules access;
   UserLimits user_limits;
   ties::Places places;
+  mounts::Declarations mounts;
   // Whether other nodes may have other local places. Without ties, nine small cases on four machines gave
   // wrong results. They are off only on a loopback address, where all nodes share one machine, since they
   // cost about 80 µs for each open that may create a file. Setting `local_places` turns them on there too, as

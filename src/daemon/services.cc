@@ -56,6 +56,9 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
       agent_reports_(node_, agents_, files_, clients_.jobs().stalls()),
       census_(node_, agents_) {
   if (config.heeds_ties) files_.is_in_local_place = std::bind_front(&ties::Places::is_local, config.places);
+  if (config.heeds_ties)
+    agents_.on_started(
+        [first = files::ShareMounts{config.mounts}](agent::AgentLink& link) { link.send(first); });
   sessions().limit_users(config.user_limits);
   clients_.jobs().provide(config.needs, config.folder_of_need, config.farm);
   clients_.jobs().start_agents_early([this](const Job& job) { std::ignore = agents_.of(job); });

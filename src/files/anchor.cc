@@ -222,6 +222,12 @@ OrErrno<std::string> Anchor::present_path() {
   return present_path_of(held_.get(), folder_.path);
 }
 
+std::vector<std::string> Anchor::paths_to_try() {
+  const std::scoped_lock lock(mutex_);
+  if (held_) return {};
+  return {folder_.path, folder_.logical_path};
+}
+
 OrErrno<int> Anchor::descriptor() {
   std::unique_lock lock(mutex_);
   if (held_) return held_.get();

@@ -23,6 +23,8 @@ class Anchor {
   // It is open for as long as this lives. ESTALE if the folder has been removed or moved out of sight, which
   // cannot be told apart.
   OrErrno<int> descriptor();
+  // The paths by which `descriptor` would look for it. None once it is open.
+  std::vector<std::string> paths_to_try();
   // ENOENT unless it is open already. This alone never waits for a file server.
   OrErrno<std::string> present_path();
   const std::string& path() const { return folder_.path; }

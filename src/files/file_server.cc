@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <boost/asio/post.hpp>
+
 #include "base/callbacks.h"
 
 namespace vproc::files {
@@ -19,6 +21,31 @@ local::TestLock* lock_test_in(PathRequest& request) {
   return tend != nullptr ? std::get_if<local::TestLock>(&tend->request) : nullptr;
 }
 
+OrErrno<std::shared_ptr<Descriptor>> perform(const Open& open) { return open.perform(); }
+
+// On a thread. `shared` and `anchor` may be null. A working directory's old path may lead anywhere by now, so
+// only the walk from the folder itself can fail the call.
+template <class Operation>
+auto walk_and_perform(SharedPaths* shared, Anchor* anchor, const std::string& top,
+                      const Operation& operation) {
+  if (shared != nullptr && anchor != nullptr) {
+    for (std::string& path : anchor->paths_to_try()) std::ignore = walk(*shared, {.path = std::move(path)});
+  }
+  const auto work = [&]() -> decltype(perform(operation)) {
+    const std::optional<Route> route = shared != nullptr ? route_of(operation) : std::nullopt;
+    if (!route) return perform(operation);
+    return walk(*shared, *route).and_then([&](const Reached&) { return perform(operation); });
+  };
+  return perform_from(anchor, work, top);
+}
+
+// Our own writes are flushed as they are made.
+OrErrno<std::string> refresh_and_perform(SharedPaths* shared, const FileOperation& operation,
+                                         Descriptor& file) {
+  if (shared == nullptr || std::holds_alternative<Write>(operation)) return perform(operation, file);
+  return shared->refresh_open_file(file.fd()).and_then([&] { return perform(operation, file); });
+}
+
 }  // namespace
 
 // A named pipe may be on a file server, which is not to be asked.
@@ -30,6 +57,7 @@ agent::PromptCalls::Lock pipe_lock(int fd) {
 
 FileServer::FileServer(agent::Agent& agent) : agent_(agent) {
   agent::Channel& channel = agent.channel();
+  channel.on_urgent<ShareMounts>(std::bind_front(&FileServer::share_mounts, this));
   channel.on<PathRequest>([this](PathRequest request) {
     local::TestLock* test = lock_test_in(request);
     if (test != nullptr && test->asks_only_agent)
@@ -40,12 +68,10 @@ FileServer::FileServer(agent::Agent& agent) : agent_(agent) {
       const OrErrno<std::string> found = anchor_for(*request.start)->present_path();
       return answer(request.id, found.map([](const std::string& present) { return encode(present); }));
     }
-    run_on_path(
-        request.id, path, request.start,
-        [operation = std::move(request.operation)] { return perform(operation); },
-        [this, id = request.id](const OrErrno<std::string>& result, bool is_wanted) {
-          if (is_wanted) answer(id, result);
-        });
+    run_on_path(request.id, path, request.start, std::move(request.operation),
+                [this, id = request.id](const OrErrno<std::string>& result, bool is_wanted) {
+                  if (is_wanted) answer(id, result);
+                });
   });
   channel.on<OpenRequest>(std::bind_front(&FileServer::open, this));
   channel.on<Release>([this](Release message) { anchors_.erase(message.number); });
@@ -53,6 +79,17 @@ FileServer::FileServer(agent::Agent& agent) : agent_(agent) {
   channel.on<WatchRequest>(std::bind_front(&FileServer::watch, this));
   channel.on<FileRequest>([this](FileRequest request) { enqueue(std::move(request)); });
   channel.on<CloseRequest>([this](CloseRequest request) { enqueue(request); });
+}
+
+// Any message may be an effect of what another machine has done, so each begins an epoch.
+void FileServer::share_mounts(ShareMounts message) {
+  const auto tell_daemon = [&agent = agent_](std::string objection) {
+    boost::asio::post(agent.loop(), [&agent, refusal = MountRefused{std::move(objection)}] {
+      agent.channel().send(refusal);
+    });
+  };
+  shared_ = std::make_shared<SharedPaths>(std::move(message.declared), tell_daemon);
+  agent_.channel().set_herald([shared = shared_] { shared->begin_epoch(); });
 }
 
 // In the node's own process, RealFiles takes the descriptor over itself.
@@ -90,9 +127,9 @@ std::shared_ptr<Anchor> FileServer::anchor_for(const Start& start) {
 }
 
 // `done` is given the result, and whether it is still wanted.
-template <class Work, class Done>
-void FileServer::run_on_path(CallId id, std::string_view path, const std::optional<Start>& start, Work work,
-                             Done done) {
+template <class Operation, class Done>
+void FileServer::run_on_path(CallId id, std::string_view path, const std::optional<Start>& start,
+                             Operation operation, Done done) {
   if (is_about_processes(path)) {
     const OrErrno<void> mounted = agent_.mount_proc();
     if (!mounted) return answer(id, tl::unexpected(mounted.error()));
@@ -104,7 +141,11 @@ void FileServer::run_on_path(CallId id, std::string_view path, const std::option
   const std::shared_ptr<Anchor> anchor = start ? anchor_for(*start) : nullptr;
   after_closes([=, this, lane = lane_of(path), top = start ? start->folder.path : ""] {
     agent_.workers().run(
-        lane, [=] { return *is_wanted ? perform_from(anchor.get(), work, top) : tl::unexpected(ECANCELED); },
+        lane,
+        [=, shared = shared_] {
+          return *is_wanted ? walk_and_perform(shared.get(), anchor.get(), top, operation)
+                            : tl::unexpected(ECANCELED);
+        },
         [=, this](auto result) {
           is_wanted_.erase(id);
           done(std::move(result), *is_wanted);
@@ -113,16 +154,15 @@ void FileServer::run_on_path(CallId id, std::string_view path, const std::option
 }
 
 void FileServer::open(OpenRequest request) {
-  run_on_path(
-      request.id, request.open.path, request.start, [open = request.open] { return open.perform(); },
-      [this, id = request.id, lane = lane_of(request.open.path)](OrErrno<std::shared_ptr<Descriptor>> opened,
-                                                                 bool is_wanted) {
-        if (!opened) return answer(id, tl::unexpected(opened.error()));
-        const AdoptedFile file{(*opened)->fd(), (*opened)->type()};
-        files_[file.fd] = {.descriptor = std::move(*opened), .opened_by = id, .lane = lane};
-        if (!is_wanted) return close(id, file.fd);
-        answer(id, encode(file));
-      });
+  run_on_path(request.id, request.open.path, request.start, request.open,
+              [this, id = request.id, lane = lane_of(request.open.path)](
+                  OrErrno<std::shared_ptr<Descriptor>> opened, bool is_wanted) {
+                if (!opened) return answer(id, tl::unexpected(opened.error()));
+                const AdoptedFile file{(*opened)->fd(), (*opened)->type()};
+                files_[file.fd] = {.descriptor = std::move(*opened), .opened_by = id, .lane = lane};
+                if (!is_wanted) return close(id, file.fd);
+                answer(id, encode(file));
+              });
 }
 
 void FileServer::abandon(CallId id) {
@@ -166,8 +206,8 @@ void FileServer::serve_waiting(int fd) {
     auto start = [this, fd, &file, lock, request = std::move(request)]() mutable {
       agent_.workers().run(
           file.lane,
-          [operation = std::move(request.operation), held = file.descriptor] {
-            return perform(operation, *held);
+          [operation = std::move(request.operation), held = file.descriptor, shared = shared_] {
+            return refresh_and_perform(shared.get(), operation, *held);
           },
           [this, fd, &file, lock, id = request.id](const OrErrno<std::string>& result) {
             if (lock && result) on_lock(fd, lock->how);
@@ -184,13 +224,23 @@ void FileServer::serve_waiting(int fd) {
   }
 }
 
-// The calls on all pipes take effect in the order in which they came, unless a pipe is stuck.
+// The calls on all pipes take effect in the order in which they came, unless a pipe is stuck or waits for a
+// sweep.
 void FileServer::serve_pipe(const std::shared_ptr<Descriptor>& pipe, FileRequest request) {
   const auto result = std::make_shared<OrErrno<std::string>>();
-  agent_.prompt_calls().run(
-      pipe_lock(pipe->fd()),
-      [=, operation = std::move(request.operation)] { *result = perform(operation, *pipe); },
-      [this, result, id = request.id] { answer(id, *result); });
+  const bool writes = std::holds_alternative<Write>(request.operation);
+  const auto done = [=, this, id = request.id] {
+    const bool has_news = result->has_value() ? !writes : result->error() == EPIPE;
+    if (!has_news) return answer(id, *result);
+    after_sweep(Sweep::flush, pipe->fd(), [=, this] { answer(id, *result); });
+  };
+  auto start = [=, this, operation = std::move(request.operation)]() mutable {
+    agent_.prompt_calls().run(
+        pipe_lock(pipe->fd()), [=, operation = std::move(operation)] { *result = perform(operation, *pipe); },
+        done);
+  };
+  if (!writes) return start();
+  after_sweep(Sweep::refresh, pipe->fd(), std::move(start));
 }
 
 void FileServer::close(CallId id, int fd) {
@@ -198,8 +248,10 @@ void FileServer::close(CallId id, int fd) {
   file.watches = {};
   const auto done = [this, id] { answer(id, ""); };
   if (!S_ISFIFO(file.descriptor->type())) return close_on_thread(std::move(file.descriptor), file.lane, done);
-  agent_.prompt_calls().run(
-      pipe_lock(fd), [pipe = file.descriptor] { pipe->close(); }, done);
+  after_sweep(Sweep::refresh, fd, [this, fd, done, pipe = file.descriptor] {
+    agent_.prompt_calls().run(
+        pipe_lock(fd), [pipe] { pipe->close(); }, done);
+  });
 }
 
 void FileServer::close_on_thread(std::shared_ptr<Descriptor> descriptor, agent::Workers::Lane lane,

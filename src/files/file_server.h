@@ -10,6 +10,7 @@
 
 #include "agent/agent.h"
 #include "files/protocol.h"
+#include "files/shared_paths.h"
 
 namespace vproc::files {
 
@@ -29,11 +30,16 @@ class FileServer {
   // Makes the file whose File::kernel_descriptor is `fd` fit to be given to a program, and returns `fd`.
   int lend(int fd);
   std::vector<int> descriptors() const;
+  // Null if the cluster has only one machine.
+  const std::shared_ptr<SharedPaths>& shared_paths() const { return shared_; }
 
   // Called once a lock on one of its files has been taken or given up. `how` is as for flock.
   std::function<void(int fd, int how)> on_lock = [](int, int) {};
   // Whether the job may have such a lock on this node. It must not wait for a file server.
   std::function<bool(const local::TestLock&)> may_hold = [](const local::TestLock&) { return true; };
+  // Calls `then` once the files of the real programs at that pipe have been swept.
+  std::function<void(Sweep, int pipe, std::function<void()> then)> after_sweep =
+      [](Sweep, int, const std::function<void()>& then) { then(); };
 
  private:
   struct Served {
@@ -45,8 +51,10 @@ class FileServer {
     std::array<std::shared_ptr<void>, 2> watches;  // By Direction.
   };
 
-  template <class Work, class Done>
-  void run_on_path(CallId id, std::string_view path, const std::optional<Start>& start, Work work, Done done);
+  void share_mounts(ShareMounts message);
+  template <class Operation, class Done>
+  void run_on_path(CallId id, std::string_view path, const std::optional<Start>& start, Operation operation,
+                   Done done);
   std::shared_ptr<Anchor> anchor_for(const Start& start);
   void open(OpenRequest request);
   void abandon(CallId id);
@@ -62,6 +70,7 @@ class FileServer {
   void answer(CallId id, const OrErrno<std::string>& result);
 
   agent::Agent& agent_;
+  std::shared_ptr<SharedPaths> shared_;
   std::map<int, Served> files_;
   std::map<std::uint64_t, std::shared_ptr<Anchor>> anchors_;                   // By Start::number.
   absl::flat_hash_map<CallId, std::shared_ptr<std::atomic<bool>>> is_wanted_;  // Of the calls on paths.

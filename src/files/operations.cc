@@ -19,6 +19,7 @@
 
 #include "files/acting_as.h"
 #include "files/present_path.h"
+#include "mounts/mount.h"
 #include "os/fd.h"
 
 namespace vproc::files {
@@ -53,6 +54,9 @@ struct At {
       path.erase(0, whole.find_first_not_of('/', starting_point->path.size()));
       if (path.empty()) path = ".";
     }
+  }
+  Route route(Route::Aim aim, bool follows_last = true) const {
+    return {.path = path, .aim = aim, .follows_last = follows_last, .folder = folder};
   }
   int folder = AT_FDCWD;
   std::string path;
@@ -413,10 +417,11 @@ OrErrno<FilePlace> Locate::perform(Descriptor& file) const {
   }
   if (holds_lock(fd)) return tl::unexpected(EBUSY);
   std::error_code error;
-  const auto path = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd), error);
-  if (error || status.st_nlink == 0) return tl::unexpected(ENOENT);
-  return FilePlace{without_false_mark(path, status),           flags,        status.st_ino, offset,
-                   static_cast<std::uint64_t>(status.st_size), status.st_uid};
+  const std::string path =
+      without_false_mark(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd), error), status);
+  if (error || status.st_nlink == 0 || mounts::is_removed(path)) return tl::unexpected(ENOENT);
+  return FilePlace{path,         flags, status.st_ino, offset, static_cast<std::uint64_t>(status.st_size),
+                   status.st_uid};
 }
 
 std::string_view path_of(const PathOperation& operation) {
@@ -426,6 +431,21 @@ std::string_view path_of(const PathOperation& operation) {
         return {};
       },
       operation);
+}
+
+std::optional<Route> route_of(const PathOperation& operation) {
+  const std::string path(path_of(operation));
+  if (path.empty() || is_about_processes(path) || std::holds_alternative<Tend>(operation))
+    return std::nullopt;
+  const auto* status = std::get_if<Stat>(&operation);
+  const bool enters = std::holds_alternative<List>(operation) || std::holds_alternative<Identify>(operation);
+  return At(path).route(enters ? Route::Aim::open : Route::Aim::look,
+                        status == nullptr || status->follow_link);
+}
+
+std::optional<Route> route_of(const Open& open) {
+  if (!open.path.starts_with('/') || is_about_processes(open.path)) return std::nullopt;
+  return At(open.path).route(Route::Aim::open);
 }
 
 OrErrno<std::string> perform(const PathOperation& operation) { return perform_and_encode(operation); }

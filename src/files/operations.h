@@ -10,6 +10,7 @@
 #include "base/wire.h"
 #include "files/anchor.h"
 #include "files/descriptor.h"
+#include "files/walk.h"
 
 namespace vproc::files {
 
@@ -130,6 +131,10 @@ void use_jobs_proc(int root);
 
 // The path that an operation may keep its caller waiting for, or else empty.
 std::string_view path_of(const PathOperation& operation);
+
+// What is walked before the operation, from this thread's StartingPoint.
+std::optional<Route> route_of(const PathOperation& operation);
+std::optional<Route> route_of(const Open& open);
 
 // The result is encoded. One that a signal interrupts is made again.
 OrErrno<std::string> perform(const PathOperation& operation);

@@ -2,10 +2,21 @@
 #pragma once
 
 #include "files/operations.h"
+#include "mounts/verdict.h"
 
 namespace vproc::files {
 
 using CallId = std::uint64_t;
+
+// An agent's first message, if its cluster may have several machines.
+struct ShareMounts {
+  mounts::Declarations declared;
+};
+
+// A process has tried to use a mount that cannot be made exact.
+struct MountRefused {
+  std::string objection;
+};
 
 struct AdoptedFile {
   int fd = -1;

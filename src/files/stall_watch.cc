@@ -67,8 +67,9 @@ std::string path_awaited_by(pid_t thread) {
 
 }  // namespace
 
-StallWatch::StallWatch(agent::Agent& agent, std::function<std::vector<pid_t>()> list_threads)
-    : agent_(agent), list_threads_(std::move(list_threads)), timer_(agent.loop()) {
+StallWatch::StallWatch(agent::Agent& agent, const FileServer& files,
+                       std::function<std::vector<pid_t>()> list_threads)
+    : agent_(agent), files_(files), list_threads_(std::move(list_threads)), timer_(agent.loop()) {
   look_later();
 }
 
@@ -82,6 +83,8 @@ void StallWatch::look_later() {
 }
 
 void StallWatch::look() {
+  const auto awaited = files_.shared_paths() ? files_.shared_paths()->path_awaited_for(period) : std::nullopt;
+  if (awaited) return agent_.channel().send(ProgramStalled{*awaited});
   const std::vector<pid_t> threads = list_threads_();
   if (std::ranges::count(threads, suspect_) != 0 && waits_for_files(suspect_)) return report(suspect_);
   suspect_ = 0;

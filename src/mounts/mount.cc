@@ -62,6 +62,15 @@ std::vector<Mount> parse_mountinfo(std::string_view text) {
   return mounts;
 }
 
+bool is_removed(std::string_view path) {
+  const std::string_view name = path.substr(path.rfind('/') + 1);
+  const auto is_hidden = [name](std::string_view start, std::size_t digits) {
+    return name.size() == start.size() + digits && name.starts_with(start) &&
+           name.find_first_not_of("0123456789abcdef", start.size()) == name.npos;
+  };
+  return name.ends_with(" (deleted)") || is_hidden(".nfs", 24) || is_hidden(".fuse_hidden", 16);
+}
+
 bool is_at_or_below(std::string_view path, std::string_view folder) {
   return !folder.empty() && path.starts_with(folder) &&
          (path.size() == folder.size() || folder == "/" || path[folder.size()] == '/');

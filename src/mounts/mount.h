@@ -25,6 +25,10 @@ struct Mount {
 // A mount comes after those that it covers. Empty if the text is damaged.
 std::vector<Mount> parse_mountinfo(std::string_view text);
 
+// Of an open or mapped file, by the path that /proc gives it. NFS and libfuse keep a removed file under a
+// hidden name, which goes with its last close on this machine.
+bool is_removed(std::string_view path);
+
 // Both are absolute, and have no ".", ".." or final slash.
 bool is_at_or_below(std::string_view path, std::string_view folder);
 

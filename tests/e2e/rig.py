@@ -107,7 +107,7 @@ class Rig(Cluster):
             self._make_folders()
             options = [str(word).format(files=self.files, plain=self.plain) for word in plan_options]
             subprocess.run([VP, "cluster", "plan", self.root / "farm", *map(address, self.machines), "--nodes-each",
-                            str(nodes_each), *options], check=True, stdout=subprocess.DEVNULL, umask=0o022)
+                            str(nodes_each), "--refreshable", "fuse", *options], check=True, stdout=subprocess.DEVNULL, umask=0o022)
             for config in self.root.glob("farm/*/private/node-*.toml"):
                 config.write_text(f"{settings}\n{config.read_text()}")
             self.power_on(*self.machines)

@@ -36,6 +36,15 @@ TEST(Mountinfo, GivesEachFieldUnescaped) {
   EXPECT_TRUE(parse_mountinfo("36 35 0:52 / /mnt rw - nfs4").empty());
 }
 
+TEST(RemovedFile, IsKnownByItsMarkOrItsHiddenName) {
+  for (const char* path :
+       {"/a/b (deleted)", "/a/.nfs00000000000a1b2c0000001f", "/.fuse_hidden0000000200000001"})
+    EXPECT_TRUE(is_removed(path)) << path;
+  for (const char* path : {"", "/a/.nfs", "/a/.nfs00000000000a1b2c0000001", "/a/.nfs00000000000a1b2c0000001g",
+                           "/a/x.nfs00000000000a1b2c0000001f"})
+    EXPECT_FALSE(is_removed(path)) << path;
+}
+
 TEST(Verdict, AMachinesOwnMountsNeedNothingWhateverIsDeclared) {
   const Declarations all{.refreshable = {"/"}};
   EXPECT_EQ(verdict_on("ext4", "rw", all).coherence, local);

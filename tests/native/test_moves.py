@@ -41,6 +41,12 @@ def share(only=None):
 """
 
 
+def tells_semaphores():
+    """Whether /proc says of what kind an eventfd is, as it does from Linux 6.5 on."""
+    with open(os.eventfd(0)) as counter, open(f"/proc/self/fdinfo/{counter.fileno()}") as info:
+        return "eventfd-semaphore" in info.read()
+
+
 class Moves(ProgramTest):
     nodes = 4  # So that any one can be drained.
 
@@ -106,8 +112,9 @@ print("ok")""")
         self.assertEndsWell(client)
 
     def test_the_descriptors_of_an_event_loop_travel(self):
+        kind = "semaphore" if tells_semaphores() else "counter"
         for ballast, user in ((0, None), (32, NOBODY if os.geteuid() == 0 else None)):  # The second is copied ahead.
-            client = self.launch(self.program("event_files"), ballast, user=user)
+            client = self.launch(self.program("event_files"), ballast, kind, user=user)
             self.move(client.pid, 5)
             self.assertEndsWell(client)
 
@@ -292,6 +299,7 @@ print("ok" if hashlib.md5(heap).digest() == before else "changed")""")
             "shares anon_inode:.eventpoll": "select.epoll(); share()",
             "one-shot": "select.epoll(); r, w = os.pipe(); os.write(w, b'x');"
                         "held.register(r, select.EPOLLIN | select.EPOLLONESHOT); held.poll(); os.read(r, 1)",
+            **({} if tells_semaphores() else {"may be a semaphore": "os.eventfd(1, os.EFD_SEMAPHORE)"}),
             **({"its user or group": f"os.setgid({NOBODY})"} if os.geteuid() == 0 else {}),
         }.items():
             with self.subTest(reason):

@@ -15,6 +15,7 @@
 #include "cli/cluster/plan.h"
 #include "cli/guard/guard.h"
 #include "cli/guard/saved_log_end.h"
+#include "mounts/verdict.h"
 #include "net/credentials.h"
 #include "net/directory.h"
 #include "room/need.h"
@@ -57,7 +58,25 @@ void add_no_work(CLI::App& app, std::string& nodes) {
   app.add_option("--no-work", nodes, "Nodes or machines that only serve clients, such as 3,7-9,desk4");
 }
 
+void add_mount_options(CLI::App& app, PlaceOptions& places) {
+  const auto add = [&app](const char* name, std::vector<std::string>& entries, const char* text,
+                          auto objection_to) {
+    app.add_option(name, entries, fmt::format("{}. May be repeated", text))
+        ->allow_extra_args(false)
+        ->check(
+            [=](const std::string& entry) { return objection_to(ties::normal_path(entry)).value_or(""); });
+  };
+  add("--exact", places.exact, "A shared mount, or a type of them, that never shows stale files",
+      mounts::objection_to_declared_mount);
+  add("--refreshable", places.refreshable, "A shared mount, or a type of them, that caches as NFS 4 does",
+      mounts::objection_to_declared_mount);
+  add("--unchanging", places.unchanging,
+      "A shared path that never changes under running jobs, such as installed software",
+      mounts::objection_to_unchanging);
+}
+
 void add_place_options(CLI::App& app, PlaceOptions& places) {
+  add_mount_options(app, places);
   app.add_option("--scratch", places.scratch,
                  "A folder that all machines share, for each job's private TMPDIR")
       ->check([](const std::string& path) {

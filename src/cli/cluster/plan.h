@@ -10,8 +10,12 @@ namespace vproc::cli {
 struct PlaceOptions {
   std::string scratch;
   std::vector<std::string> local, untied;
+  std::vector<std::string> exact, refreshable, unchanging;  // docs/shared-paths.md
 
-  bool empty() const { return scratch.empty() && local.empty() && untied.empty(); }
+  bool empty() const {
+    return scratch.empty() && local.empty() && untied.empty() && exact.empty() && refreshable.empty() &&
+           unchanging.empty();
+  }
 };
 
 // The settings of docs/room.md. The lists of sizes are repeated over the nodes.

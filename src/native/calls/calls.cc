@@ -8,6 +8,7 @@
 
 #include "native/process/process.h"
 #include "native/trace/name_calls.h"
+#include "native/trace/path_calls.h"
 
 namespace vproc::native::calls {
 namespace {
@@ -40,6 +41,11 @@ void note_nonblocking(Syscall& call) {
 }  // namespace
 
 namespace {
+
+Task note_semaphore(Syscall& call) {
+  call.process.traits.may_have_semaphore = true;
+  co_return;
+}
 
 Task note_advice(Syscall& call) {
   call.process.traits.has_advised = true;
@@ -121,6 +127,7 @@ Task dispatch(Syscall& call) {
       return is_record_lock(call) ? lock_record(call) : owner_of_file(call);
 
     case SYS_futex: return futex(call);
+    case SYS_eventfd2: return note_semaphore(call);
     case SYS_madvise: return note_advice(call);
     case SYS_mmap: return (call.int_arg(3) & MAP_TYPE) == map_droppable ? note_advice(call) : map(call);
     case SYS_shmat: return share_memory(call);
@@ -206,16 +213,22 @@ Task dispatch(Syscall& call) {
     case SYS_open: return open(call, 0);
     case SYS_openat: return open(call, 1);
 
-    default: return with_pid(call, 0);  // sched_setaffinity, prlimit64 and their kin.
+    default:  // What only the screen wants; and sched_setaffinity, prlimit64 and their kin.
+      return find_path_call(call.number()) != nullptr ? let_run() : with_pid(call, 0);
   }
+}
+
+Task dispatch_with_devices(Syscall& call) {
+  const bool shows_device = std::ranges::count(status_calls, call.number()) != 0;
+  if (shows_device && call.process.traits.devices.differ()) return with_known_device(call, dispatch(call));
+  return dispatch(call);
 }
 
 }  // namespace
 
 Task handle(Syscall& call) {
-  const bool shows_device = std::ranges::count(status_calls, call.number()) != 0;
-  if (shows_device && call.process.traits.devices.differ()) return with_known_device(call, dispatch(call));
-  return dispatch(call);
+  return call.process.services().shared_paths() ? screen(call, dispatch_with_devices)
+                                                : dispatch_with_devices(call);
 }
 
 }  // namespace vproc::native::calls

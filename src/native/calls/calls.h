@@ -19,6 +19,9 @@ Task handle(Syscall& call);
 // While the process is stopped or frozen: the call is made again afterwards.
 Task put_off(Syscall& call);
 
+// screen.cc
+Task screen(Syscall& call, Task (*handler)(Syscall&));
+
 // family.cc
 Task clone(Syscall& call);
 Task wait4(Syscall& call);
@@ -209,8 +212,7 @@ std::optional<Maker> maker_of(const Syscall& call);  // Empty if the caller has 
 Task make(Syscall& call);
 bool is_look(const Syscall& call);
 Task look(Syscall& call);
-Task seek_program(Syscall& call);             // Before an exec. It may have the call made again.
-Task refresh_temporary_files(Syscall& call);  // After a child has ended. Answers nothing.
+Task seek_program(Syscall& call);  // Before an exec. It may have the call made again.
 // `folder_index` is -1 for a call that takes no folder's descriptor.
 Task create(Syscall& call, int folder_index, int path_index, int flags);
 bool may_lead_through_link(const Syscall& call, int folder_index, int path_index);
@@ -221,6 +223,7 @@ Task trap_all_transfers(Syscall& call);                                 // And t
 Task guard_direct(Syscall& call);
 Task add_own_filter(Syscall& call);
 Task inject_second_filter(Syscall& call);  // Once the call has returned.
+Task inject_closes_filter(Syscall& call);  // Once the call has been answered.
 Task guard_pipes_in_doubt(Syscall& call);  // After a wait has collected a child. Answers nothing.
 Task write_while_in_doubt(Syscall& call);  // To a real descriptor.
 

@@ -19,6 +19,22 @@ void ask_for_pipes_in_doubt(Services& services) {
   }
 }
 
+// For a call that has its answer. Another can be made only once this one has returned.
+Task make_return(Syscall& call) {
+  call.doze();
+  if (call.is_running()) call.tracee.interrupt();
+  while (call.is_running()) co_await call.changed();
+}
+
+Task inject_filter(Syscall& call, Address filter, unsigned short length, bool& is_added) {
+  const Address program = filter - sizeof(sock_fprog);
+  call.tracee.store(program, sock_fprog{length, std::bit_cast<sock_filter*>(filter)});
+  auto add = RemoteCall::to(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+                            SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_SPEC_ALLOW, program);
+  co_await call.inject(add);
+  is_added = add.result == 0;
+}
+
 }  // namespace
 
 Task add_filter(Syscall& call, Address filter, unsigned short length) {
@@ -39,15 +55,20 @@ Task trap_all_transfers(Syscall& call) {
 }
 
 Task inject_second_filter(Syscall& call) {
-  const Address filter = call.stash(second_filter), program = filter - sizeof(sock_fprog);
-  call.tracee.store(program, sock_fprog{second_filter.size(), std::bit_cast<sock_filter*>(filter)});
-  auto add = RemoteCall::to(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
-                            SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_SPEC_ALLOW, program);
-  co_await call.inject(add);
-  if (add.result != 0) co_return;
+  bool is_added = false;
+  co_await inject_filter(call, call.stash(second_filter), second_filter.size(), is_added);
+  if (!is_added) co_return;
   Traits& traits = call.process.traits;
   if (std::exchange(traits.untrapped, Untrapped::no_longer) == Untrapped::no_longer)
     ++traits.added_filters;  // Another thread was quicker.
+}
+
+Task inject_closes_filter(Syscall& call) {
+  co_await make_return(call);
+  bool is_added = false;
+  co_await inject_filter(call, call.stash(closes_filter), closes_filter.size(), is_added);
+  Traits& traits = call.process.traits;
+  if (is_added && std::exchange(traits.has_closes_filter, true)) ++traits.added_filters;
 }
 
 // A write after `wait` has returned a pipe's last reader must bring SIGPIPE. But that reader's node may have
@@ -63,9 +84,7 @@ Task guard_pipes_in_doubt(Syscall& call) {
   };
   const Traits& traits = call.process.traits;
   if (traits.has_own_filter || std::ranges::none_of(services.pipes_in_doubt, is_written)) co_return;
-  call.doze();  // Another call can be made only once this one has returned.
-  if (call.is_running()) call.tracee.interrupt();
-  while (call.is_running()) co_await call.changed();
+  co_await make_return(call);
   remove_shortcuts(call);
   if (traits.untrapped == Untrapped::all || traits.untrapped == Untrapped::direct)
     co_await inject_second_filter(call);
@@ -92,6 +111,10 @@ Task write_while_in_doubt(Syscall& call) {
 
 Task guard_direct(Syscall& call) {
   if (call.process.traits.untrapped != Untrapped::direct) co_return;
+  const bool is_dup = call.number() == SYS_dup2 || call.number() == SYS_dup3;
+  const bool closes = is_dup || call.number() == SYS_close || call.number() == SYS_close_range;
+  if (closes && call.int_arg(is_dup ? 1 : 0) > STDOUT_FILENO)
+    co_return;  // It was closes_filter that trapped it.
   const bool stays_open = call.number() == SYS_dup2 || (call.number() == SYS_dup3 && call.int_arg(2) == 0);
   if (stays_open && call.process.services().proxies.behind(call.tracee.tid(), call.int_arg(0)) == nullptr)
     co_return;

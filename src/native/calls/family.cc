@@ -120,7 +120,6 @@ Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>
   if (what.peek) co_return;
   call.process.accounts.children.add(child->usage);
   call.process.seats.vacate(child->pid);
-  co_await refresh_temporary_files(call);
 }
 
 WaitFor group_or_own(const Syscall& call, std::uint32_t group) {

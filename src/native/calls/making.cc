@@ -913,31 +913,6 @@ Task look(Syscall& call) {
   co_await note_look(call, std::move(path), removes ? Looked::How::removed : Looked::How::found, is_plain);
 }
 
-// It was not the program that put its temporary files on a file server. NFS goes on showing an open file as
-// it was, after a child on another machine has written it, until its attributes are fetched anew.
-Task refresh_temporary_files(Syscall& call) {
-  if (!call.process.services().places || places_of(call).scratch.empty()) co_return;
-  const pid_t tid = call.tracee.tid();
-  std::vector<std::string> links;
-  for (const int fd : procfs::numbers_in(tid, "fd")) {
-    const std::string link = fmt::format("fd/{}", fd);
-    if (procfs::read_link(tid, link).starts_with(places_of(call).scratch + '/'))
-      links.push_back(procfs::path(tid, link));
-  }
-  if (links.empty()) co_return;
-  const auto refresh = [links] {
-    for (const std::string& link : links) {
-      struct statx file {};
-      if (statx(AT_FDCWD, link.c_str(), AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &file) == 0 &&
-          S_ISREG(file.stx_mode))
-        RealFd(::open(link.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-    }
-    return true;
-  };
-  bool is_refreshed = false;
-  co_await off_thread(call, places_of(call).scratch, refresh, is_refreshed);
-}
-
 Task make(Syscall& call) {
   constexpr int none = no_folder_argument;
   switch (call.number()) {

@@ -39,7 +39,12 @@ struct Held {
   bool is_shared_by_inode() const {
     return inode.type == S_IFIFO || (may_go_along && !EventFile::is_named(name));
   }
-  bool is_deleted() const { return name.ends_with(" (deleted)"); }
+  bool is_deleted() const { return mounts::is_removed(name); }
+  // Elsewhere it can only be read, written and sought in, which is all that is asked of a redirection.
+  bool may_be_left_behind() const {
+    const bool may_get_name = (flags & O_TMPFILE) == O_TMPFILE;
+    return fd() <= STDERR_FILENO || ((flags & O_ACCMODE) == O_WRONLY && !may_get_name);
+  }
 };
 
 constexpr int most_looks = 8;
@@ -101,6 +106,8 @@ std::string obstacle_in(const Held& held) {
   switch (held.inode.type) {
     case S_IFIFO: return {};
     case S_IFREG:
+      if (held.is_deleted() && !held.may_be_left_behind())
+        return fmt::format("it holds the removed file {}", held.name);
       if (is_reading_kernel_setting(held) || (!is_kernels && !held.name.starts_with("/sys/"))) return {};
       break;
     case S_IFDIR:
@@ -359,7 +366,7 @@ class Capture {
     if (!EventFile::is_named(held.name)) return nameless_opening(held);
     if (held.is_shared)
       throw Refusal(fmt::format("it shares {} (descriptor {}) with another process", held.name, held.fd()));
-    return EventFile::of(pid_, held.fd(), held.name, held.flags);
+    return EventFile::of(pid_, held.fd(), held.name, held.flags, process_.traits.may_have_semaphore);
   }
 
   Source socket_end(const Held& held) {
@@ -425,11 +432,8 @@ class Capture {
 
   static Source reopened(const Held& held) { return FileAtPath{held.name, held.flags, held.offset}; }
 
-  // Elsewhere it can only be read, written and sought in, which is all that is asked of a redirection.
   Source export_file(const Held& held) {
-    const bool may_get_name = (held.flags & O_TMPFILE) == O_TMPFILE;
-    if (held.fd() > STDERR_FILENO && ((held.flags & O_ACCMODE) != O_WRONLY || may_get_name)) {
-      if (held.is_deleted()) throw Refusal(fmt::format("it holds {}", held.name));
+    if (!held.may_be_left_behind()) {
       if (is_shared_log(held)) throw Refusal(fmt::format("it both reads and appends to {}", held.name));
       if (!held.is_shared)
         throw Refusal(fmt::format("another process is waiting for it to close {}", held.name));

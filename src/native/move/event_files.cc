@@ -62,10 +62,11 @@ Poller read_poller(pid_t pid, int fd, std::string_view info) {
 }
 
 // Older kernels do not say. A read would, but that would change the count.
-EventCounter read_counter(int fd, std::string_view info) {
+EventCounter read_counter(int fd, std::string_view info, bool may_be_semaphore) {
   const std::uint64_t count = procfs::field(info, "eventfd-count:", 16);
-  if (info.find("eventfd-semaphore:") == info.npos)
-    throw Refusal(fmt::format("it holds an eventfd (descriptor {}), which takes Linux 6.5 to read", fd));
+  if (may_be_semaphore && info.find("eventfd-semaphore:") == info.npos)
+    throw Refusal(fmt::format(
+        "it holds an eventfd (descriptor {}) that may be a semaphore, which takes Linux 6.5 to tell", fd));
   return {count, procfs::field(info, "eventfd-semaphore:") != 0};
 }
 
@@ -109,9 +110,9 @@ bool EventFile::is_named(std::string_view name) {
   return name == counter_name || name == signal_reader_name || name == timer_name || name == poller_name;
 }
 
-EventFile EventFile::of(pid_t pid, int fd, std::string_view name, int flags) {
+EventFile EventFile::of(pid_t pid, int fd, std::string_view name, int flags, bool may_be_semaphore) {
   const std::string info = info_of(pid, fd);
-  if (name == counter_name) return {read_counter(fd, info), flags};
+  if (name == counter_name) return {read_counter(fd, info, may_be_semaphore), flags};
   if (name == signal_reader_name) return {SignalReader{procfs::field(info, "sigmask:", 16)}, flags};
   if (name == timer_name) return {TimerFile{static_cast<int>(procfs::field(info, "clockid:"))}, flags};
   return {read_poller(pid, fd, info), flags};

@@ -43,7 +43,7 @@ struct EventFile {
 
   static bool is_named(std::string_view name);  // As /proc/PID/fd shows it.
   // Throws Refusal.
-  static EventFile of(pid_t pid, int fd, std::string_view name, int flags);
+  static EventFile of(pid_t pid, int fd, std::string_view name, int flags, bool may_be_semaphore);
   RealFd make() const;
 };
 

@@ -67,7 +67,7 @@ void add_unmappings(CallTable& table, const Mappings& before, const std::vector<
 }  // namespace
 
 std::optional<std::string> objection_to(const Mapping& mapping) {
-  const bool is_deleted = mapping.name.ends_with(" (deleted)");
+  const bool is_deleted = mounts::is_removed(mapping.name);
   if (mapping.shared && (is_deleted || !mapping.is_file() || (mapping.protection & PROT_WRITE) != 0))
     return fmt::format("it has shared memory ({})", mapping.name);
   const bool is_plain = mapping.name.empty() || mapping.name == "[heap]" || mapping.name == "[stack]" ||

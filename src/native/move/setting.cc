@@ -56,7 +56,8 @@ void check_rights(const Process& process, std::string_view status) {
     throw Refusal("it has given up capabilities");
   const int our_filters = (process.traits.untrapped == Untrapped::no_longer ? 2 : 1) +
                           (process.traits.has_bare_filter ? 1 : 0) +
-                          (process.traits.has_opens_filter ? 1 : 0) + process.traits.added_filters;
+                          (process.traits.has_opens_filter ? 1 : 0) +
+                          (process.traits.has_closes_filter ? 1 : 0) + process.traits.added_filters;
   if (procfs::field(status, "Seccomp_filters:") > procfs::field(agents, "Seccomp_filters:") + our_filters)
     throw Refusal("it has a seccomp filter of its own");
 }
@@ -114,7 +115,7 @@ Setting capture_setting(const Process& process, bool with_arguments, bool needs_
   setting.path = procfs::read_link(pid, "exe");
   setting.directory = procfs::read_link(pid, "cwd");
   for (const std::string& path : {needs_program ? setting.path : "", setting.directory}) {
-    if (path.ends_with(" (deleted)")) throw Refusal(fmt::format("it is using {}", path));
+    if (mounts::is_removed(path)) throw Refusal(fmt::format("it is using {}", path));
   }
   setting.umask = procfs::field(status, "Umask:", 8);
   setting.niceness = getpriority(PRIO_PROCESS, pid);

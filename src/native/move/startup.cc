@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 
 #include <cstring>
+#include <filesystem>
 
 #include "native/calls/calls.h"
 #include "native/move/restore.h"
@@ -101,6 +102,22 @@ Task restore_alarm(Tracee& tracee, Alarm alarm) {
   tracee.set_blocked(blocked);
 }
 
+// All that the new process opens before its calls are trapped.
+std::vector<files::Route> routes_in(const Blueprint& blueprint) {
+  using Aim = files::Route::Aim;
+  const Setting& setting = blueprint.setting;
+  std::vector<files::Route> routes{{setting.directory, Aim::open},
+                                   {std::filesystem::path(setting.directory) / setting.path, Aim::run}};
+  for (const DescriptorImage::Open& open : blueprint.descriptors.opens) {
+    if (const auto* file = std::get_if<FileAtPath>(&open.source)) routes.push_back({file->path, Aim::open});
+  }
+  if (!blueprint.snapshot) return routes;
+  for (const procfs::Mapping& mapping : blueprint.snapshot->mappings) {
+    if (mapping.is_file() && mapping.name != routes.back().path) routes.push_back({mapping.name, Aim::open});
+  }
+  return routes;
+}
+
 }  // namespace
 
 Startup::Startup(Process& process, std::unique_ptr<Blueprint> blueprint)
@@ -110,13 +127,34 @@ Startup::Startup(Process& process, std::unique_ptr<Blueprint> blueprint)
 }
 
 void Startup::begin() {
-  if (rest_) has_rest_.notify();
+  woken_.notify();
   if (std::exchange(has_begun_, true)) return;
   task_.emplace(bring_up()).start();
 }
 
+Task Startup::walk_paths() {
+  const auto shared = process_.services().shared_paths();
+  if (shared == nullptr) co_return;
+  const auto work = [shared, routes = routes_in(*blueprint_)]() -> OrErrno<void> {
+    for (const files::Route& route : routes) {
+      if (const auto reached = files::walk(*shared, route); !reached) return tl::unexpected(reached.error());
+    }
+    return {};
+  };
+  std::optional<OrErrno<void>> outcome;
+  const Lifetime wait;
+  process_.services().agent.workers().run(std::hash<std::string>()(blueprint_->setting.directory), work,
+                                          wait.guard([this, &outcome](const OrErrno<void>& walked) {
+                                            outcome = walked;
+                                            process_.self().wake();
+                                          }));
+  while (!outcome) co_await woken_.wait();
+  if (!*outcome) throw Refusal(std::string(describe_errno(outcome->error())));
+}
+
 Task Startup::bring_up() {
   try {
+    co_await walk_paths();
     SpawnRequest request = prepare_request();
     if (blueprint_->stage == Blueprint::Stage::outlined) {
       require_memory(blueprint_->memory);
@@ -165,7 +203,7 @@ Task Startup::bring_up() {
 }
 
 Task Startup::furnish(Injector& injector) {
-  while (!rest_) co_await has_rest_.wait();
+  while (!rest_) co_await woken_.wait();
   Blueprint* rest = rest_->get();
   if (rest == nullptr || rest->stage != Blueprint::Stage::running)
     throw Refusal("the destination cannot read its image");
@@ -176,6 +214,7 @@ Task Startup::furnish(Injector& injector) {
   *blueprint_ = std::move(*rest);
   process_.traits = blueprint_->traits;
   process_.accounts = blueprint_->accounts;
+  co_await walk_paths();
   co_await furnishing_->furnish(process_.threads().front()->tracee, injector, prepare_request());
   check_files(process_.real_pid(), *blueprint_);
   process_.traits.devices.find_nameless(process_.real_pid());
@@ -220,6 +259,7 @@ SpawnRequest Startup::prepare_request() {
                               : request.traps.direct == Traps{}.direct    ? Untrapped::none
                                                                           : Untrapped::direct;
   process_.traits.has_opens_filter = false;
+  process_.traits.has_closes_filter = false;
   process_.traits.log_filters = {};
   process_.traits.added_filters = 0;
   process_.traits.has_bare_filter = furnishing_.has_value();

@@ -12,7 +12,7 @@ class Startup {
 
   const Blueprint& blueprint() const { return *blueprint_; }
   bool has_begun() const { return has_begun_; }
-  // The process is woken when it is done. Call it again after `give_rest`.
+  // The process is woken when it is done. Call it again each time that it is woken.
   void begin();
   void give_rest(std::unique_ptr<Blueprint> rest) { rest_ = std::move(rest); }
   bool is_original_frozen() const { return rest_ || blueprint_->stage == Blueprint::Stage::running; }
@@ -26,13 +26,14 @@ class Startup {
 
  private:
   Task bring_up();
+  Task walk_paths();
   Task furnish(Injector& injector);
   SpawnRequest prepare_request();
 
   Process& process_;
   std::unique_ptr<Blueprint> blueprint_;
   std::optional<std::unique_ptr<Blueprint>> rest_;  // Of an outline. Null if it was damaged.
-  Rendezvous has_rest_;
+  Rendezvous woken_;
   std::optional<Furnishing> furnishing_;
   bool has_begun_ = false;
   std::optional<Spawned> spawned_;

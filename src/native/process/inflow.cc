@@ -66,15 +66,22 @@ void Inflow::close() {
 }
 
 void Inflow::on(const bridge::Borrowed& block) {
-  if (block.loan != loan_ || !conduit_ || !conduit_->is_open()) return;
-  if (block.data.empty()) {
+  if (!conduit_) return;
+  services_.circles.after(
+      files::Sweep::refresh, conduit_->proxy().inode(),
+      [this, loan = block.loan, data = std::string(block.data)]() mutable { take(loan, std::move(data)); });
+}
+
+void Inflow::take(std::uint64_t loan, std::string block) {
+  if (loan != loan_ || !conduit_ || !conduit_->is_open()) return;
+  if (block.empty()) {
     is_last_ = true;
     if (fed_ != 0) return;
     refused_ = RemoteStreams::key_of(conduit_->proxy().stream());
     refused_at_ = services_.timers.now();
     return;
   }
-  waiting_.emplace_back(block.data);
+  waiting_.push_back(std::move(block));
   feed();
 }
 

@@ -24,6 +24,7 @@ class Inflow {
 
  private:
   void on(const bridge::Borrowed& block);
+  void take(std::uint64_t loan, std::string block);
   void feed();
   std::size_t pump();
   void take_back();

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "files/protocol.h"
+#include "native/process/open_files.h"
 #include "native/process/services.h"
 #include "native/trace/procfs.h"
 #include "native/trace/real_fd.h"
@@ -22,12 +23,9 @@ bool is_regular_file(pid_t pid, int fd) {
   return inode && inode->type == S_IFREG;
 }
 
-// Other machines see only what has been flushed, and a program may keep its log open for hours. A network
-// file system flushes a file at each close, and may give its error to that close alone.
+// Other machines see only what has been flushed, and a program may keep its log open for hours.
 OrErrno<void> flush_log(pid_t pid, int fd) {
-  RealFd copy = is_regular_file(pid, fd) ? RealFd::borrow(pid, fd) : RealFd();
-  if (copy && close(copy.release()) != 0 && errno != EINTR) return tl::unexpected(errno);
-  return {};
+  return is_regular_file(pid, fd) ? flush_file(pid, fd) : OrErrno<void>();
 }
 
 // Once the first thread has ended, /proc shows the process's memory and descriptors only through another.

@@ -106,6 +106,7 @@ bool Outflow::is_busy(const Stream& stream) const {
 
 void Outflow::try_conduit(const std::shared_ptr<Proxy>& proxy) {
   if (conduit_ || proxy->direction() != Direction::out) return;
+  if (services_.circles.is_due(proxy->inode(), Sweep::flush)) return;  // Each write must wait for that.
   auto sluice = RealFd::pipe();
   if (fcntl(sluice.first.get(), F_SETPIPE_SZ, page_size) != page_size || !Conduit::enlarge(*proxy, capacity))
     return;

@@ -72,6 +72,7 @@ void Process::take_signals_while_waiting() {
 void Process::kill_real() {
   if (!is_running() || is_sent_kill_) return;
   is_sent_kill_ = true;
+  open_files.abandon();
   if (!threads_.front()->tracee.is_reaped()) kill(real_pid(), SIGKILL);
 }
 
@@ -93,11 +94,15 @@ void Process::hold_to_time_limit() const {
 
 void Process::run() {
   INVARIANT(!freezing_, "program {} is run while it is frozen", self_->pid().number);
-  if (std::exchange(stopped_, false)) signals_.carry_on(signals_.state());
+  if (std::exchange(stopped_, false)) {
+    signals_.carry_on(signals_.state());
+    open_files.catch_up();
+  }
   if (startup_) startup_->begin();
   if (!std::exchange(owns_signals_, true)) signals_.take_over();
   if (startup_ && !take_over_from_startup()) return;
-  if (end_) return self_->exit(end_->status);
+  if (end_ && open_files.flush_to_leave()) self_->exit(end_->status);
+  if (end_) return;
   pace();
   advance();
   hurry(false);
@@ -106,7 +111,7 @@ void Process::run() {
     is_reporting_exec_ = true;
     ask([this] { self_->report_exec(); });
   }
-  if (traits.is_to_be_managed && !stopped_ && !departure_ && can_ask()) {
+  if (traits.is_to_be_managed && !stopped_ && !departure_ && can_ask() && open_files.flush_to_leave()) {
     traits.is_to_be_managed = false;
     if (!become_shell(*this)) self_->wake();
   }
@@ -137,6 +142,7 @@ bool Process::take_over_from_startup() {
   }
   if (startup_->blueprint().stage == Blueprint::Stage::unstarted) check_program();
   startup_.reset();
+  open_files.note_start();
   if (has_shortcut(Direction::out)) services_->outflow.forget_sole_writer();
   set_child_handling(traits.children);
   return true;
@@ -292,6 +298,7 @@ bool Process::finish() {
 
 Pproc::Freeze Process::freeze(NodeId /*to*/) {
   if (startup_ && !startup_->has_begun()) return {};
+  if (startup_) startup_->begin();
   if (startup_ && !startup_->is_done()) return {not_yet};
   if (startup_ && !startup_->failure().empty()) return {Freeze::State::refused, startup_->failure()};
   if (end_) return {not_yet};
@@ -326,6 +333,7 @@ Pproc::Freeze Process::freeze(NodeId /*to*/) {
     advance();
     if (!std::ranges::all_of(threads_, &Thread::is_parked) || (awaited_reply_ && !placing_))
       return await_parking();
+    if (!open_files.flush_to_leave()) return {not_yet};
     look_around();
     departure_ = std::make_unique<Departure>(*this, placing_);
   }
@@ -409,6 +417,7 @@ void Process::thaw() {
   for (const RealFd& fd : std::exchange(made_blocking_, {}))
     fcntl(fd.get(), F_SETFL, fcntl(fd.get(), F_GETFL) | O_NONBLOCK);
   respites_ = {};
+  open_files.stay();
   freezing_ = false;
   hurry(false);
   signals_.carry_on(signals_.state());
@@ -452,7 +461,9 @@ void Process::on_thread_ended(Thread& thread, const Stop& end) {
   if (!is_leader) retire(thread);
   while (is_leader && !threads_.empty()) retire(*threads_.back());
   if (is_leader) end_ = end;
-  if (is_leader && !(startup_ && startup_->could_not_execute())) self_->exit(end.status);
+  if (is_leader) open_files.abandon();
+  if (is_leader && !(startup_ && startup_->could_not_execute()) && open_files.flush_to_leave())
+    self_->exit(end.status);
   self_->wake();
 }
 
@@ -499,6 +510,9 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   lineage.holds_kernel_pipe.reset();
   auto child = std::make_unique<Process>(*services_, nullptr);
   child->traits = traits;
+  services_->circles.join_by_pipes(*this);
+  child->circle = circle;
+  child->open_files.note_fork(open_files);
   child->signals_.maybe_ignored = signals_.maybe_ignored;
   child->traits.lists_processes = false;
   child->traits.pins.erase(PinScope::process);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "native/process/device_numbers.h"
+#include "native/process/open_files.h"
 #include "native/process/seats.h"
 #include "native/process/services.h"
 #include "native/process/signal_gate.h"
@@ -66,8 +67,9 @@ struct Traits {
   std::string command;
   // It has executed vsh, or a program that must wait for room, and has run none of it.
   bool is_to_be_managed = false;
-  bool lists_processes = false;  // It is a tool that does so, and /proc is not the job's own.
-  bool uses_signalfd = false;    // Or its ancestor did.
+  bool lists_processes = false;     // It is a tool that does so, and /proc is not the job's own.
+  bool uses_signalfd = false;       // Or its ancestor did.
+  bool may_have_semaphore = false;  // An eventfd of that kind. Before Linux 6.5, /proc does not tell.
   bool has_changed_user = false;
   bool has_own_filter = false;
   bool is_in_pid_namespace = false;     // Of the job's making, whose first process has forked.
@@ -75,6 +77,7 @@ struct Traits {
   bool has_advised = false;             // Some mapping may have advice that a move must keep.
   bool has_bare_filter = false;         // Beneath its real one, since its memory was copied ahead.
   bool has_opens_filter = false;        // Above its real one, since its session may have its own terminal.
+  bool has_closes_filter = false;       // Above its real one, since it has locked a shared file.
   bool may_open_terminal = false;       // It leads a session, and has held or made a pseudo-terminal.
   bool has_made_terminal = false;       // A pseudo-terminal. Or its ancestor has.
   bool had_own_terminal = false;        // Its session, or an ancestor's, has taken one.
@@ -184,6 +187,8 @@ class Process final : public Pproc {
   // By POSIX timer, on our monotonic clock: the program has been told of no expiry later than this.
   std::map<int, Duration> timers_told_until;
   Seats seats{*this};
+  OpenFiles open_files{*this};
+  Circle circle = Circle::none;
   int clones_under_way =
       0;  // Until they have returned, which after vfork is when the child has executed a program.
   int solitary_calls = 0;                        // While one is under way, the other threads are held.

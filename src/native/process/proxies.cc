@@ -122,6 +122,7 @@ void Proxies::await_last_close(const std::shared_ptr<Proxy>& proxy) {
     pollfd ours{.fd = proxy->our_end_.native_handle()};
     if (poll(&ours, 1, 0) != 1) return await_last_close(proxy);  // It has been opened again.
     send_strays(*proxy);
+    on_last_close(*proxy);
     by_stream_.erase(proxy->stream().get());
     by_inode_.erase(proxy->inode());
   };

@@ -85,6 +85,8 @@ class Proxies {
   void send_strays();
   void on(const bridge::StrayTaken& taken);
 
+  std::function<void(const Proxy&)> on_last_close = [](const Proxy&) {};
+
  private:
   void await_last_close(const std::shared_ptr<Proxy>& proxy);
   void watch_for_strays(const std::shared_ptr<Proxy>& proxy);

@@ -34,6 +34,14 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
     if (!test.only_of_records) return may_have_flock(test.path) || may_have_flock(test.path);
     return locked_ranges.may_hold(test.path, test.range, test.only_for_writing);
   };
+  files.after_sweep = [this](Sweep sweep, int pipe, std::function<void()> then) {
+    if (shared_paths() == nullptr || processes.empty()) return then();
+    circles.after(sweep, procfs::inode_behind(procfs::self, pipe).value_or(procfs::Inode{}), std::move(then));
+  };
+  // Its readers see the end only when we let go of the stream.
+  proxies.on_last_close = [this](const Proxy& proxy) {
+    circles.after(Sweep::flush, proxy.inode(), [stream = proxy.stream()] {});
+  };
   agent::Channel& channel = agent.channel();
   channel.on_urgent<bridge::Start>([this](bridge::Start start) {
     if (!places) places = std::move(start.places);
@@ -108,6 +116,10 @@ void Services::forget(bridge::Key process) {
 void Services::queue_step(bridge::Key process) {
   runnable_.push_back(process);
   turn_soon();
+}
+
+void Services::wake(bridge::Key process) const {
+  if (RemoteVproc* found = find(process)) found->wake();
 }
 
 std::shared_ptr<void> Services::make_token(std::function<void()> then) {

@@ -9,6 +9,7 @@
 #include "agent/agent.h"
 #include "base/lifetime.h"
 #include "native/process/adjustments.h"
+#include "native/process/circles.h"
 #include "native/process/close_watchers.h"
 #include "native/process/inflow.h"
 #include "native/process/locked_ranges.h"
@@ -42,9 +43,14 @@ struct Services {
 
   const ties::Places& local_places() const;  // The usual ones, if there is only one machine.
 
+  // Null if there is only one machine.
+  const std::shared_ptr<files::SharedPaths>& shared_paths() const { return files_.shared_paths(); }
+  std::set<procfs::Inode> open_files() const;  // The agent's and its programs'.
+
   RemoteVproc& add_child();
   void forget(bridge::Key process);
   void queue_step(bridge::Key process);
+  void wake(bridge::Key process) const;  // Unless it has gone.
   // Once the last copy of the result is gone, `then` is called from the event loop, and a turn follows.
   std::shared_ptr<void> make_token(std::function<void()> then);
 
@@ -54,6 +60,7 @@ struct Services {
   RemoteStreams streams;
   Proxies proxies;
   PidFiles pid_files{agent, daemon};
+  Circles circles{*this};
   Outflow outflow{*this};
   Inflow inflow{*this};
   OwnTerminals own_terminals{agent.loop(), daemon};
@@ -62,8 +69,9 @@ struct Services {
   // Files whose locked description we have held for processes elsewhere. Each has the time until which a
   // flock that it has refused is tried again, if there is one.
   std::map<procfs::Inode, std::optional<Instant>> lent_locks;
-  std::set<procfs::Inode> once_locked;     // By flock, or by an open file's record lock.
-  std::set<procfs::Inode> pipes_in_doubt;  // As the daemon last said: see calls/direct.cc.
+  std::set<procfs::Inode> once_locked;          // By flock, or by an open file's record lock.
+  std::set<procfs::Inode> locked_shared_files;  // By a program, at any time.
+  std::set<procfs::Inode> pipes_in_doubt;       // As the daemon last said: see calls/direct.cc.
   std::set<procfs::Inode> far_logs;  // Kept elsewhere, though a program here has been left a real descriptor.
   std::set<procfs::Inode>
       given_to_strangers;  // Through a socket. We cannot see whether they still have them.
@@ -80,7 +88,6 @@ struct Services {
   template <class Message>
   auto to_process();
   void find_users(const bridge::FindPipeUsers& question);
-  std::set<procfs::Inode> open_files() const;
   bool may_have_file(const LockedRanges::Taker& taker) const;
   bool may_have_flock(const std::string& path) const;
   void turn_soon();

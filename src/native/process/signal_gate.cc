@@ -255,6 +255,11 @@ void SignalGate::note_taken_from_core(const SignalInfo& info) const {
   process_.accounts.has_unseen_interrupt |= info.is_interrupt && info.signal == SIGINT;
 }
 
+// Ctrl-C follows no write of the job's, and so waits for no file server.
+void SignalGate::catch_up_for(const SignalInfo& info) const {
+  if (info.sender != 0 && info.sender != process_.self().pid().number) process_.open_files.catch_up();
+}
+
 void SignalGate::send(const SignalInfo& info, const procfs::ThreadStatus& status) {
   note_taken_from_core(info);
   const SignalMask bit = bit_of(info.signal);
@@ -267,6 +272,7 @@ void SignalGate::send(const SignalInfo& info, const procfs::ThreadStatus& status
   };
   const bool cancels_a_stop = info.signal == SIGCONT && std::ranges::any_of(process_.threads(), awaits_stop);
   if (ignored && !blocked && !cancels_a_stop) return;  // The kernel would wake a tracee even for this.
+  if ((status.caught & bit) != 0) catch_up_for(info);
   siginfo_t packed = pack_signal(info, SI_USER);
   // Over the user's limit on queued signals, it can still go without its sender.
   if (syscall(SYS_rt_sigqueueinfo, process_.real_pid(), info.signal, &packed) != 0)
@@ -289,6 +295,7 @@ int SignalGate::send_to(const Thread& thread, int signal, std::optional<std::uin
 
 int SignalGate::send_to(const Thread& thread, const SignalInfo& info) {
   if (info.signal != 0 && (stop_signals & bit_of(info.signal)) != 0) are_stops_undone_ = false;
+  catch_up_for(info);
   siginfo_t packed = pack_signal(info, SI_TKILL);
   return syscall(SYS_rt_tgsigqueueinfo, process_.real_pid(), thread.tracee.tid(), info.signal, &packed) == 0
              ? 0

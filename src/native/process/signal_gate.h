@@ -85,6 +85,7 @@ class SignalGate {
   bool has_left_handler() const;
   bool may_cut_handler_short(const procfs::ThreadStatus& status) const;
   bool is_surely_fatal(int signal, const procfs::ThreadStatus& status) const;
+  void catch_up_for(const SignalInfo& info) const;
   void send(const SignalInfo& info, const procfs::ThreadStatus& status);
   void note_taken_from_core(const SignalInfo& info) const;
   void unpack(siginfo_t& info) const;

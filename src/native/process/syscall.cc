@@ -75,6 +75,7 @@ Task Syscall::inject(RemoteCall& extra) {
   }
   extra.result = tracee.registers().result();
   tracee.set_blocked(own_mask);
+  process.open_files.note_opening(/*is_for_writing=*/true);
   self.wake();  // The core may be called only in the process's step.
   co_await changed();
 }

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/timers.h"
+#include "files/walk.h"
 #include "native/remote/remote_vproc.h"
 #include "native/trace/injector.h"
 #include "native/trace/tracee.h"
@@ -29,6 +30,8 @@ class Syscall {
   // What the kernel is to run.
   Registers rewritten;
   bool may_set_aside = true;  // Its Io, for a freeze: see `perform`.
+  // On a farm: where each of its paths leads, in the order of its arguments.
+  std::array<files::Reached, 2> reached;
 
   long number() const { return entry.call(); }
   Address arg(int index) const { return entry.arg(index); }

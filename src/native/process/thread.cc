@@ -20,15 +20,14 @@ constexpr std::array waiting_calls{SYS_wait4,           SYS_poll,           SYS_
                                    SYS_pselect6,        SYS_epoll_wait,     SYS_epoll_pwait, SYS_epoll_pwait2,
                                    SYS_rt_sigtimedwait, SYS_restart_syscall};
 
-// Whether the result may show what a signal has done to another process.
+}  // namespace
+
 bool brings_news(long call, long result) {
   if (result < 0)
     return result == -EPIPE || result == -ESRCH || result == -ECONNRESET || result == -ECONNREFUSED;
   if (call == SYS_getppid) return result == init_pid.number;
   return is_among(reading_calls, call) || (result > 0 && is_among(waiting_calls, call));
 }
-
-}  // namespace
 
 Thread::Thread(Process& process, std::uint32_t id, pid_t tid)
     : id(id),
@@ -44,10 +43,11 @@ Thread::Thread(Process& process, std::uint32_t id, pid_t tid)
       process_(process) {}
 
 void Thread::advance() {
+  if (unhandled_ && unhandled_->kind == Stop::Kind::signalled && process_.open_files.is_catching_up()) return;
   if (unhandled_) handle(*std::exchange(unhandled_, std::nullopt));
   if (handler_ && !handler_->is_done()) call_->changed_.notify();
   if (handler_ && handler_->is_done() && call_->conclude()) end_call();
-  if (parked_ && !process_.is_held() && !awaits_signal()) resume();
+  if (parked_ && !process_.is_held() && !process_.open_files.is_catching_up() && !awaits_signal()) resume();
 }
 
 // The gate keeps a signal back until the last handler has returned, but its effects must not come first. So
@@ -182,6 +182,7 @@ void Thread::on_trap(bool is_asked) {
     if (is_asked) return tracee.answer({});
     return tracee.resume_to_call_boundary();
   }
+  may_be_opening = false;
   call_.emplace(process_, *this, tracee.registers(), is_asked);
   if (!process_.is_held()) {
     wants_trap = false;

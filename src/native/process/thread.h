@@ -24,6 +24,9 @@ struct CallProgress {
   bool needs_trap() const { return written != 0 || has_deadline; }
 };
 
+// Whether the result may show what another process has done, or what a signal has done to it.
+bool brings_news(long call, long result);
+
 class Thread {
  public:
   Thread(Process& process, std::uint32_t id, pid_t tid);
@@ -64,6 +67,7 @@ class Thread {
   // From its call of execve to its next stop. Many kernels close the descriptors that do not survive under a
   // lock which a look at the process needs too, and a close may wait for a file server.
   bool may_be_executing = false;
+  bool may_be_opening = false;  // A file on NFS: from the trap of that call to the trap of its next.
   // The new program is there, but the process's traits are still the old one's.
   bool has_just_executed() const { return unhandled_ && unhandled_->kind == Stop::Kind::executed; }
   bool is_wound_back() const { return unanswered || wants_trap; }

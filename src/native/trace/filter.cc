@@ -6,6 +6,7 @@
 #include <linux/futex.h>
 #include <linux/sockios.h>
 #include <seccomp.h>
+#include <sys/eventfd.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/msg.h>
@@ -21,6 +22,7 @@
 #include <memory>
 #include <span>
 
+#include "native/trace/path_calls.h"
 #include "native/trace/pins.h"
 #include "native/trace/real_fd.h"
 
@@ -140,6 +142,7 @@ void trap_pins(Rules& rules) {
     }
   }
   rules.trap({SYS_semop, SYS_semtimedop});  // For SEM_UNDO.
+  rules.trap({SYS_eventfd2}, {{1, SCMP_CMP_MASKED_EQ, EFD_SEMAPHORE, EFD_SEMAPHORE}});
   rules.trap({SYS_pkey_alloc, SYS_pkey_free});
 }
 
@@ -275,11 +278,16 @@ void trap_terminal(Rules& rules) {
 
 void trap_making(Rules& rules) {
   for (const int call : making_calls) rules.trap({call});
-  for (const int call : looking_calls) rules.trap({call});
   rules.trap({SYS_fcntl}, {int_is(1, F_SETFL), {2, SCMP_CMP_MASKED_EQ, O_APPEND, O_APPEND}});
-  for (const int call : consulting_calls) rules.trap({call}, {has_no_pass});
-  trap_altering(rules);
-  rules.trap({SYS_open, SYS_openat});
+}
+
+// Three of them also stand for fstat and futimens.
+void trap_paths(Rules& rules) {
+  for (const PathCall& call : path_calls()) {
+    if (call.number != SYS_newfstatat && call.number != SYS_statx && call.number != SYS_utimensat)
+      rules.trap({static_cast<int>(call.number)}, {has_no_pass});
+  }
+  rules.trap({SYS_utimensat}, {is_set(1), has_no_pass});
   rules.trap({SYS_newfstatat}, {{3, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, 0}});
   rules.trap({SYS_statx}, {{2, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, 0}});
 }
@@ -327,6 +335,7 @@ std::vector<sock_filter> compile(const Traps& traps) {
   if (traps.output_status) trap_rights(rules);
   if (level >= TrapLevel::terminal) trap_terminal(rules);
   if (traps.making) trap_making(rules);
+  if (traps.making) trap_paths(rules);
   return level >= TrapLevel::streams ? with_transfer_pass(rules.compile()) : rules.compile();
 }
 

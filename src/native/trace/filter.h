@@ -116,6 +116,17 @@ inline constexpr std::array<sock_filter, 9> opens_filter{{
     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE),
 }};
 
+// Traps whatever can close a descriptor, and so give up a file's lock.
+inline constexpr std::array<sock_filter, 7> closes_filter{{
+    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_close, 4, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_close_range, 3, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_dup2, 2, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_dup3, 1, 0),
+    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE),
+}};
+
 inline constexpr unsigned map_droppable = 8;  // A type of mapping, from Linux 6.11, that comes with advice.
 
 unsigned filter_flags(bool has_listener);  // For the seccomp call.

@@ -30,10 +30,17 @@ static void a_signalfd_names_the_child(int fd) {
   CHECK(wait(NULL) == child);
 }
 
+static ssize_t read_in_two(int fd, void* into, size_t first, size_t size) {
+  return readv(fd, (struct iovec[]){{into, first}, {(char*)into + first, size - first}}, 2);
+}
+
 static void one_read_may_give_several(int fd) {
   struct signalfd_siginfo two[2];
   CHECK(raise(SIGUSR1) == 0 && sigqueue(getpid(), SIGRTMIN, (union sigval){.sival_int = 7}) == 0);
-  CHECK(readv(fd, (struct iovec[]){{two, 6}, {(char*)two + 6, sizeof two - 6}}, 2) == sizeof two);
+  // Linux 6.1 fills each buffer by itself, and so refuses one that is smaller than a signal.
+  ssize_t size = read_in_two(fd, two, 6, sizeof two);
+  if (size < 0 && errno == EINVAL) size = read_in_two(fd, two, sizeof two[0], sizeof two);
+  CHECK(size == sizeof two);
   CHECK(two[0].ssi_code == SI_TKILL && (pid_t)two[0].ssi_pid == getpid());
   CHECK(two[1].ssi_code == SI_QUEUE && two[1].ssi_int == 7 && two[1].ssi_errno == 0);
 }

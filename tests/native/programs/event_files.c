@@ -29,9 +29,11 @@ static void expect(int socket, const char* text) {
 static void say(int socket, const char* text) { CHECK(send(socket, text, strlen(text), 0) >= 0); }
 
 int main(int count, char** words) {
-  CHECK(count == 2);
+  CHECK(count == 3);
   take_ballast(words[1]);
-  const int counter = eventfd(0, EFD_CLOEXEC), semaphore = eventfd(2, EFD_SEMAPHORE | EFD_NONBLOCK);
+  const int counts_down = strcmp(words[2], "semaphore") == 0;
+  const int counter = eventfd(0, EFD_CLOEXEC),
+            semaphore = counts_down ? eventfd(2, EFD_SEMAPHORE | EFD_NONBLOCK) : eventfd(1, EFD_NONBLOCK);
   CHECK(eventfd_write(counter, UINT64_C(1) << 40) == 0);
 
   sigset_t signals;
@@ -76,7 +78,8 @@ int main(int count, char** words) {
   CHECK(ready(poller) == (UINT64_C(1) << 63 | 4 | 8 | 16));
   CHECK(eventfd_read(counter, &value) == 0 && value == UINT64_C(1) << 40 &&
         fcntl(counter, F_GETFD) == FD_CLOEXEC);
-  CHECK(eventfd_read(semaphore, &value) == 0 && value == 1 && eventfd_read(renumbered, &value) == 0);
+  CHECK(eventfd_read(semaphore, &value) == 0 && value == 1);
+  CHECK((counts_down || eventfd_write(semaphore, 1) == 0) && eventfd_read(renumbered, &value) == 0);
   FAILS(eventfd_read(semaphore, &value), EAGAIN);
   struct signalfd_siginfo signal;
   CHECK(read(reader, &signal, sizeof signal) > 0 && signal.ssi_signo == SIGUSR1);

@@ -1,0 +1,53 @@
+#include "files/mount_table.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <poll.h>
+#include <sys/sysmacros.h>
+
+#include <algorithm>
+#include <fstream>
+
+namespace vproc::files {
+
+std::string in_proc(pid_t thread, std::string_view name) {
+  return thread == this_process ? fmt::format("/proc/self/{}", name)
+                                : fmt::format("/proc/{}/{}", thread, name);
+}
+
+void MountTable::forget_if_changed() {
+  const std::scoped_lock lock(mutex_);
+  pollfd news{.fd = changes_.get(), .events = POLLPRI};
+  if (changes_ && poll(&news, 1, 0) == 0) return;
+  if (!changes_) changes_ = os::Fd(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
+  by_id_.clear();
+}
+
+OrErrno<mounts::Verdict> MountTable::verdict_on(const struct statx& thing, pid_t viewer) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto known = by_id_.find(thing.stx_mnt_id); known != by_id_.end()) return known->second;
+  auto verdict = judge(thing, viewer);
+  if (verdict) by_id_[thing.stx_mnt_id] = *verdict;
+  return verdict;
+}
+
+// No list has a mount that was detached, or that holds a changed root. Another mount of the same device
+// speaks for it, and failing that a refresh does no harm.
+OrErrno<mounts::Verdict> MountTable::judge(const struct statx& thing, pid_t viewer) const {
+  std::vector<mounts::Mount> all;
+  for (const pid_t thread : {viewer, this_process}) {
+    std::ifstream list(in_proc(thread, "mountinfo"));
+    if (!list) return tl::unexpected(errno);
+    std::string text;
+    std::getline(list, text, '\0');
+    std::ranges::move(mounts::parse_mountinfo(text), std::back_inserter(all));
+    const auto own = std::ranges::find(all, thing.stx_mnt_id, &mounts::Mount::id);
+    if (own != all.end()) return mounts::judge(*own, declared_);
+  }
+  const auto twin =
+      std::ranges::find(all, makedev(thing.stx_dev_major, thing.stx_dev_minor), &mounts::Mount::device);
+  return twin != all.end() ? mounts::judge(*twin, declared_)
+                           : mounts::Verdict{mounts::Coherence::refreshable};
+}
+
+}  // namespace vproc::files

@@ -1,0 +1,38 @@
+// The verdict on each mount that an agent has met. Several threads may use it, and it never waits for a file
+// server.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <map>
+#include <mutex>
+
+#include "base/errnos.h"
+#include "mounts/verdict.h"
+#include "os/fd.h"
+
+namespace vproc::files {
+
+inline constexpr pid_t this_process = 0;
+std::string in_proc(pid_t thread, std::string_view name);  // As "/proc/7/cwd".
+
+class MountTable {
+ public:
+  explicit MountTable(mounts::Declarations declared) : declared_(std::move(declared)) {}
+
+  const mounts::Declarations& declared() const { return declared_; }
+  // A new mount may get the ID of one that has gone. Call this before a round of `verdict_on`.
+  void forget_if_changed();
+  // `viewer` is a thread that has reached the thing, perhaps through mounts of its own.
+  OrErrno<mounts::Verdict> verdict_on(const struct statx& thing, pid_t viewer);
+
+ private:
+  OrErrno<mounts::Verdict> judge(const struct statx& thing, pid_t viewer) const;
+
+  const mounts::Declarations declared_;
+  std::mutex mutex_;  // Guards all below.
+  os::Fd changes_;    // Our mountinfo, which poll finds urgent after each change.
+  std::map<std::uint64_t, mounts::Verdict> by_id_;
+};
+
+}  // namespace vproc::files

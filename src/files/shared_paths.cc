@@ -1,0 +1,94 @@
+#include "files/shared_paths.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <filesystem>
+
+namespace vproc::files {
+namespace {
+
+constexpr std::size_t most_fresh = 1 << 18;  // Beyond that, things are refreshed again.
+
+}  // namespace
+
+OrErrno<struct statx> glance(int folder, const char* path) {
+  struct statx thing {};
+  constexpr unsigned wanted = STATX_TYPE | STATX_INO | STATX_NLINK | STATX_MNT_ID;
+  if (statx(folder, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, wanted, &thing) != 0)
+    return tl::unexpected(errno);
+  return thing;
+}
+
+OrErrno<mounts::Verdict> SharedPaths::verdict_behind(pid_t thread, int fd) {
+  mounts_.forget_if_changed();
+  return glance(AT_FDCWD, in_proc(thread, fmt::format("fd/{}", fd)).c_str())
+      .and_then([&](const struct statx& thing) { return mounts_.verdict_on(thing, thread); });
+}
+
+OrErrno<bool> SharedPaths::is_cached(const struct statx& thing, pid_t thread, int fd) {
+  if (!S_ISDIR(thing.stx_mode) && (!S_ISREG(thing.stx_mode) || thing.stx_nlink == 0)) return false;
+  mounts_.forget_if_changed();
+  return mounts_.verdict_on(thing, thread).map([&](const mounts::Verdict& verdict) {
+    if (verdict.coherence != mounts::Coherence::refreshable) return false;
+    std::error_code ignored;
+    const std::string path =
+        std::filesystem::read_symlink(in_proc(thread, fmt::format("fd/{}", fd)), ignored);
+    return !mounts_.declared().is_unchanging(path);
+  });
+}
+
+SharedPaths::Inode SharedPaths::inode_of(const struct statx& thing) {
+  return {thing.stx_dev_major, thing.stx_dev_minor, thing.stx_ino};
+}
+
+bool SharedPaths::is_fresh(const struct statx& thing) {
+  const std::scoped_lock lock(mutex_);
+  return fresh_in_ == epoch() && fresh_.contains(inode_of(thing));
+}
+
+// It counts for the epoch in which it began. Asking for a time as well would make NFS flush the file.
+OrErrno<void> SharedPaths::refresh(int fd, const struct statx& thing) {
+  if (is_fresh(thing)) return {};
+  const Epoch began_in = epoch();
+  for (struct statx fresh{}; statx(fd, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &fresh) != 0;) {
+    if (errno == ESTALE || errno == ENOENT || errno == EACCES) return {};
+    if (errno != EINTR) return tl::unexpected(errno);
+  }
+  const std::scoped_lock lock(mutex_);
+  if (began_in != epoch()) return {};
+  if (std::exchange(fresh_in_, began_in) != began_in || fresh_.size() >= most_fresh) fresh_.clear();
+  fresh_.insert(inode_of(thing));
+  return {};
+}
+
+// While a file is open for writing, NFS puts every change down to this machine, and keeps its pages.
+OrErrno<void> SharedPaths::refresh_open_file(int fd) {
+  const auto file = glance(fd);
+  if (!file) return {};  // The call that is to use it will find that too.
+  const OrErrno<bool> is_due = is_cached(*file, this_process, fd);
+  if (!is_due || !*is_due) return is_due.map([](bool) {});
+  std::error_code ignored;
+  const Wait wait(*this,
+                  std::filesystem::read_symlink(in_proc(this_process, fmt::format("fd/{}", fd)), ignored));
+  if ((fcntl(fd, F_GETFL) & O_ACCMODE) != O_RDONLY) posix_fadvise(fd, 0, 0, POSIX_FADV_DONTNEED);
+  return refresh(fd, *file);
+}
+
+SharedPaths::Wait::Wait(SharedPaths& shared, std::string path) : shared_(shared) {
+  const std::scoped_lock lock(shared_.mutex_);
+  place_ = shared_.waits_.emplace(shared_.waits_.end(), std::chrono::steady_clock::now(), std::move(path));
+}
+
+SharedPaths::Wait::~Wait() {
+  const std::scoped_lock lock(shared_.mutex_);
+  shared_.waits_.erase(place_);
+}
+
+std::optional<std::string> SharedPaths::path_awaited_for(Duration time) {
+  const std::scoped_lock lock(mutex_);
+  if (waits_.empty() || std::chrono::steady_clock::now() - waits_.front().first < time) return std::nullopt;
+  return waits_.front().second;
+}
+
+}  // namespace vproc::files

@@ -1,0 +1,73 @@
+// What a job's agent has refreshed of the machine's NFS caches: docs/shared-paths.md. Several threads may use
+// it.
+//
+// Invariant: a process learns of another machine's doings only through its daemon or through a file lock, and
+// each of those begins a new *epoch* first. So a file that has been refreshed in the present epoch shows
+// every change that any of this agent's processes can know of.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <atomic>
+#include <functional>
+#include <list>
+
+#include "base/timers.h"
+#include "files/mount_table.h"
+
+namespace vproc::files {
+
+enum class Epoch : std::uint64_t {};
+
+// What is done to open files: before news leaves this machine, and before a process here gets any.
+enum class Sweep : std::uint8_t { flush, refresh };
+
+// The type, inode and mount of a thing, as this machine has them cached. It never waits for a file server.
+OrErrno<struct statx> glance(int folder, const char* path = "");
+
+class SharedPaths {
+ public:
+  // `on_refusal` is given the objection to a mount that a process has tried to use, on any thread.
+  SharedPaths(mounts::Declarations declared, std::function<void(std::string)> on_refusal)
+      : mounts_(std::move(declared)), on_refusal_(std::move(on_refusal)) {}
+
+  MountTable& mounts() { return mounts_; }
+  OrErrno<mounts::Verdict> verdict_behind(pid_t thread, int fd);  // It never waits for a file server.
+  // Whether it is a file or folder that needs refreshing and flushing. It never waits either.
+  OrErrno<bool> is_cached(const struct statx& thing, pid_t thread, int fd);
+  void refuse(const mounts::Verdict& verdict) const { on_refusal_(verdict.objection); }
+
+  Epoch epoch() const { return Epoch{epoch_.load()}; }
+  void begin_epoch() { ++epoch_; }
+  bool is_fresh(const struct statx& thing);
+  // These ask the server, unless the thing is fresh. One that the server no longer has needs nothing.
+  OrErrno<void> refresh(int fd, const struct statx& thing);
+  OrErrno<void> refresh_open_file(int fd);
+
+  // Marks a call that may be waiting for a file server, for `vp jobs`.
+  class Wait {
+   public:
+    Wait(SharedPaths& shared, std::string path);
+    Wait(const Wait&) = delete;
+    ~Wait();
+
+   private:
+    SharedPaths& shared_;
+    std::list<std::pair<Instant, std::string>>::iterator place_;
+  };
+  std::optional<std::string> path_awaited_for(Duration time);
+
+ private:
+  using Inode = std::tuple<std::uint32_t, std::uint32_t, std::uint64_t>;
+  static Inode inode_of(const struct statx& thing);
+
+  MountTable mounts_;
+  const std::function<void(std::string)> on_refusal_;
+  std::atomic<std::uint64_t> epoch_ = 1;
+  std::mutex mutex_;  // Guards all below.
+  Epoch fresh_in_{};
+  absl::flat_hash_set<Inode> fresh_;
+  std::list<std::pair<Instant, std::string>> waits_;  // The oldest first.
+};
+
+}  // namespace vproc::files

@@ -1,0 +1,213 @@
+#include "files/walk.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+#include <linux/openat2.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <ranges>
+
+#include "files/interpreter.h"
+#include "files/shared_paths.h"
+
+namespace vproc::files {
+namespace {
+
+using Aim = Route::Aim;
+using mounts::Coherence;
+
+constexpr int most_links = 40, most_interpreters = 6;  // As in Linux, with the loader.
+
+OrErrno<std::string> read_link(int folder, const std::string& name) {
+  std::array<char, PATH_MAX> text;
+  const ssize_t size = readlinkat(folder, name.c_str(), text.data(), text.size());
+  if (size < 0) return tl::unexpected(errno);
+  return std::string(text.data(), size);
+}
+
+void append(std::string& path, std::string_view name) {
+  if (name == "..") {
+    path.resize(std::min(path.rfind('/'), path.size()));
+  } else if (name != ".") {
+    path.append("/").append(name);
+  }
+}
+
+bool is_fault_of_path(int error) {
+  return error == ENOENT || error == ENOTDIR || error == EACCES || error == EPERM || error == ELOOP ||
+         error == ENAMETOOLONG || error == ESTALE;
+}
+
+class Walk {
+ public:
+  Walk(SharedPaths& shared, const Route& route, bool may_wait)
+      : shared_(shared), route_(route), may_wait_(may_wait) {}
+
+  OrErrno<Reached> run() {
+    shared_.mounts().forget_if_changed();
+    OrErrno<void> progress = route_.path.starts_with('/') ? OrErrno<void>() : jump(link_to_folder());
+    if (progress) progress = take_up(route_.path);
+    std::optional<SharedPaths::Wait> wait;
+    if (may_wait_) wait.emplace(shared_, destination());
+    while (progress && !ahead_.empty()) progress = path_ == "/proc" ? leave_proc() : step();
+    if (progress && route_.aim != Aim::name) progress = settle();
+    if (!progress && !is_fault_of_path(progress.error())) return tl::unexpected(progress.error());
+    if (!progress) return Reached{.path = destination(), .is_cached = is_cached_};
+    return Reached{destination(), thing_.stx_mode & std::uint32_t{S_IFMT},
+                   makedev(thing_.stx_dev_major, thing_.stx_dev_minor), thing_.stx_ino, is_cached_};
+  }
+
+  // Of the regular file that was reached. A program that may only be executed keeps it to itself.
+  std::string interpreter() const {
+    const std::string link = in_proc(this_process, fmt::format("fd/{}", place_.get()));
+    const SharedPaths::Wait wait(shared_, path_);
+    return interpreter_named_in(os::Fd(open(link.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK)).get());
+  }
+
+ private:
+  std::string link_to_folder() const {
+    return route_.folder == AT_FDCWD ? "cwd" : fmt::format("fd/{}", route_.folder);
+  }
+
+  // If no more links are on the way.
+  std::string destination() const {
+    std::string path = path_;
+    for (const std::string& name : std::views::reverse(ahead_)) append(path, name);
+    return path.empty() ? "/" : path;
+  }
+
+  // Puts a path ahead of the names that are left. A final slash makes a link before it be followed.
+  OrErrno<void> take_up(const std::string& path) {
+    if (path.ends_with('/') && route_.aim != Aim::name) ahead_.emplace_back(".");
+    const std::vector<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
+    ahead_.insert(ahead_.end(), names.rbegin(), names.rend());
+    if (!path.starts_with('/')) return {};
+    return jump(route_.is_folder_root ? link_to_folder() : "root");
+  }
+
+  // Through one of the thread's links in /proc.
+  OrErrno<void> jump(const std::string& name) {
+    const std::string link = in_proc(route_.thread, name);
+    os::Fd found(open(link.c_str(), O_PATH | O_CLOEXEC));
+    const auto thing = found ? glance(found.get()) : tl::unexpected(errno);
+    if (!thing) return tl::unexpected(thing.error());
+    path_ = name == "root" ? "" : read_link(AT_FDCWD, link).value_or("");
+    if (path_ == "/") path_.clear();
+    place_ = std::move(found);
+    thing_ = *thing;
+    has_come_by_name_ = false;
+    return {};
+  }
+
+  // /proc is the job's own, and `self` there would mean us. A process leaves it by its own links.
+  OrErrno<void> leave_proc() {
+    const auto name = [this](std::size_t i) {
+      return i < ahead_.size() ? ahead_[ahead_.size() - 1 - i] : "";
+    };
+    const bool is_descriptor = name(1) == "fd" && !name(2).empty();
+    const bool is_own = name(0) == "self" || name(0) == "thread-self";
+    if (!is_own || (!is_descriptor && name(1) != "cwd" && name(1) != "root")) return tl::unexpected(ENOENT);
+    const std::size_t left = ahead_.size() - (is_descriptor ? 3 : 2);
+    if (left == 0 && !route_.follows_last) return tl::unexpected(ENOENT);
+    return jump(is_descriptor ? "fd/" + name(2) : name(1)).map([&] { ahead_.resize(left); });
+  }
+
+  OrErrno<void> step() {
+    if (const auto settled = settle(); !settled) return settled;
+    auto next = look_up(ahead_.back());
+    if (!next && next.error() == EACCES && route_.maker) {
+      const ActingAs caller(route_.maker);
+      next = look_up(ahead_.back());
+    }
+    const auto thing = next.and_then([](const os::Fd& fd) { return glance(fd.get()); });
+    if (!thing) return tl::unexpected(thing.error());
+    if (S_ISLNK(thing->stx_mode) && (ahead_.size() > 1 || route_.follows_last)) return follow(*next);
+    append(path_, ahead_.back());
+    ahead_.pop_back();
+    place_ = std::move(*next);
+    thing_ = *thing;
+    has_come_by_name_ = true;
+    return {};
+  }
+
+  // Only a look for a folder makes an automounter mount it.
+  OrErrno<os::Fd> look_up(const std::string& name) const {
+    open_how how{.flags = O_PATH | O_NOFOLLOW | O_CLOEXEC, .resolve = may_wait_ ? 0U : RESOLVE_CACHED};
+    if (ahead_.size() > 1) how.flags |= O_DIRECTORY;
+    for (;;) {
+      const long fd = syscall(SYS_openat2, place_.get(), name.c_str(), &how, sizeof how);
+      if (fd >= 0) return os::Fd(static_cast<int>(fd));
+      if (errno == EINTR) continue;
+      if (errno != ENOTDIR || (how.flags & O_DIRECTORY) == 0) return tl::unexpected(errno);
+      how.flags &= ~std::uint64_t{O_DIRECTORY};
+    }
+  }
+
+  OrErrno<void> follow(const os::Fd& link) {
+    if (!may_wait_ && !is_local_) return tl::unexpected(EAGAIN);
+    if (++links_ > most_links) return tl::unexpected(ELOOP);
+    return read_link(link.get(), "").and_then([this](const std::string& target) {
+      ahead_.pop_back();
+      return take_up(target);
+    });
+  }
+
+  // Makes the place that has been reached fit for the call: a folder for its names, and the end for itself.
+  OrErrno<void> settle() {
+    const auto verdict = shared_.mounts().verdict_on(thing_, route_.thread);
+    if (!verdict) return tl::unexpected(verdict.error());
+    is_local_ = verdict->coherence == Coherence::local;
+    is_cached_ = !is_local_ && verdict->coherence != Coherence::exact && path_.starts_with('/') &&
+                 !shared_.mounts().declared().is_unchanging(destination());
+    if (!is_cached_) return {};
+    // A listing of the folder above looks at a mount's top, and uses nothing in it.
+    const bool only_sees_top =
+        ahead_.empty() && route_.aim == Aim::look && (thing_.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+    const bool is_refused = verdict->coherence == Coherence::refused && !only_sees_top;
+    const bool is_opened = route_.aim != Aim::look && S_ISREG(thing_.stx_mode) && has_come_by_name_;
+    if (!is_refused && (is_opened || shared_.is_fresh(thing_))) return {};
+    if (!may_wait_) return tl::unexpected(EAGAIN);
+    if (!is_refused) return shared_.refresh(place_.get(), thing_);
+    shared_.refuse(*verdict);
+    return tl::unexpected(refused_mount);
+  }
+
+  SharedPaths& shared_;
+  const Route& route_;
+  const bool may_wait_;
+  std::vector<std::string> ahead_;  // The next name is the last.
+  int links_ = 0;
+  // Where we are.
+  os::Fd place_;
+  struct statx thing_ {};
+  std::string path_;  // Empty for the root.
+  bool has_come_by_name_ = false, is_local_ = true, is_cached_ = false;
+};
+
+}  // namespace
+
+OrErrno<Reached> walk(SharedPaths& shared, const Route& route) {
+  std::optional<Reached> first;
+  Route next = route;
+  for (int depth = 0; depth <= most_interpreters && (depth == 0 || !next.path.empty()); ++depth) {
+    Walk one(shared, next, /*may_wait=*/true);
+    auto reached = one.run();
+    if (!reached) return reached;
+    if (!first) first = *reached;
+    const bool runs = route.aim == Aim::run && reached->type == S_IFREG;
+    next = {.path = runs ? one.interpreter() : "", .aim = Aim::run, .thread = route.thread};
+  }
+  return *first;
+}
+
+OrErrno<Reached> walk_at_once(SharedPaths& shared, const Route& route) {
+  auto reached = Walk(shared, route, /*may_wait=*/false).run();
+  if (reached && route.aim == Aim::run && reached->type == S_IFREG) return tl::unexpected(EAGAIN);
+  return reached;
+}
+
+}  // namespace vproc::files

@@ -1,0 +1,50 @@
+// Goes along a path as the kernel is about to, and refreshes whatever the kernel would otherwise take from a
+// stale cache. Every call on a path is walked first, be it vsh's or a real program's.
+#pragma once
+
+#include <fcntl.h>
+
+#include <cstdint>
+#include <string>
+
+#include "base/errnos.h"
+#include "files/acting_as.h"
+
+namespace vproc::files {
+
+class SharedPaths;
+
+inline constexpr int refused_mount = EMEDIUMTYPE;
+
+// A path, as a call was given it.
+struct Route {
+  // What the call does with the thing at its end.
+  enum class Aim : std::uint8_t {
+    name,  // Makes, removes or renames it.
+    look,  // Reads or changes its attributes.
+    open,  // Or enters it.
+    run,   // Its interpreters are walked too.
+  };
+  std::string path;
+  Aim aim = Aim::look;
+  bool follows_last = true;
+  pid_t thread = 0;       // Whose root, working directory and descriptors count. 0 for this process's.
+  int folder = AT_FDCWD;  // Where a relative path starts.
+  bool is_folder_root = false;
+  std::optional<Maker> maker;  // A file server may let this user in where it keeps root out.
+};
+
+struct Reached {
+  std::string path;  // Absolute, and through all links. Past a missing name, or in /proc, it is as given.
+  std::uint32_t type = 0;  // The S_IFMT bits, or 0 if the walk did not get there.
+  std::uint64_t device = 0, inode = 0;
+  bool is_cached = false;  // It is, or would be, among what needs refreshing and flushing.
+};
+
+// It fails only if the call must fail too: with `refused_mount`, for a shortage, or as the server did. A path
+// that is merely wrong is left for the call to find so. It may wait for a file server.
+OrErrno<Reached> walk(SharedPaths& shared, const Route& route);
+// The same, but it gives EAGAIN rather than wait or refuse.
+OrErrno<Reached> walk_at_once(SharedPaths& shared, const Route& route);
+
+}  // namespace vproc::files

@@ -1,0 +1,177 @@
+// On a farm, every trapped call passes here: its paths are walked, and open files are swept if it sends or
+// brings news. Whatever may wait for a file server is done on a thread, and holds up only that call.
+#include <linux/openat2.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include "native/calls/calls.h"
+#include "native/process/process.h"
+#include "native/trace/path_calls.h"
+
+namespace vproc::native::calls {
+namespace {
+
+using files::Route;
+using Aim = Route::Aim;
+
+// Empty unless the call opens a path.
+std::optional<open_how> opening_of(const Syscall& call) {
+  switch (call.number()) {
+    case SYS_creat: return open_how{.flags = O_WRONLY | O_CREAT | O_TRUNC};
+    case SYS_open: return open_how{.flags = call.arg(1)};
+    case SYS_openat: return open_how{.flags = call.arg(2)};
+    case SYS_openat2: return call.tracee.load<open_how>(call.arg(2));
+    default: return std::nullopt;
+  }
+}
+
+// Empty unless it is the name of a UNIX socket in some folder.
+std::string path_in_address(const Syscall& call) {
+  std::string address(std::min<std::size_t>(call.arg(2) & UINT32_MAX, sizeof(sockaddr_un)), '\0');
+  if (address.size() <= sizeof(sa_family_t) || !call.tracee.read(call.arg(1), address) ||
+      address[0] != AF_UNIX)
+    return {};
+  return &address[sizeof(sa_family_t)];
+}
+
+// Empty if the call was given no path, and so is about a descriptor or is going to fail.
+std::optional<Route> route_of(const Syscall& call, const PathArgument& given,
+                              const std::optional<open_how>& how) {
+  const bool is_address = call.number() == SYS_bind || call.number() == SYS_connect;
+  const bool is_reversed = given.flags != no_argument && (call.arg(given.flags) & given.reversing_flag) != 0;
+  Route route{.path = is_address ? path_in_address(call) : string_at(call, call.arg(given.path)),
+              .aim = given.aim,
+              .follows_last = given.follows_last != is_reversed,
+              .thread = call.tracee.tid(),
+              .folder = given.folder == no_argument ? AT_FDCWD : call.int_arg(given.folder),
+              .maker = maker_of(call)};
+  if (route.path.empty() && route.aim != Aim::run) return std::nullopt;
+  if (!how) return route;
+  route.follows_last = (how->flags & O_NOFOLLOW) == 0 && (~how->flags & (O_CREAT | O_EXCL)) != 0;
+  route.is_folder_root = (how->resolve & RESOLVE_IN_ROOT) != 0;
+  if ((how->flags & O_PATH) != 0) route.aim = Aim::look;
+  return route;
+}
+
+// Answers the call only if it fails.
+Task walk(Syscall& call, Route route, files::Reached& reached) {
+  const auto shared = call.process.services().shared_paths();
+  const auto found = std::make_shared<OrErrno<files::Reached>>(files::walk_at_once(*shared, route));
+  const auto start = [&](const std::function<void()>& done) {
+    const auto work = [shared, route] { return files::walk(*shared, route); };
+    const std::size_t lane = std::hash<std::string_view>()(ties::folder_of(route.path));
+    call.process.services().agent.workers().run(lane, work, [found, done](OrErrno<files::Reached> result) {
+      *found = std::move(result);
+      done();
+    });
+  };
+  if (!*found) co_await call.await(start);
+  if (!*found) co_return call.fail(found->error() == out_of_processes ? ENOMEM : found->error());
+  reached = std::move(**found);
+}
+
+Task walk_paths(Syscall& call, const PathCall& known) {
+  const std::optional<open_how> how = opening_of(call);
+  for (std::size_t i = 0; i < known.paths().size() && !call.is_answered(); ++i) {
+    const std::optional<Route> route = route_of(call, known.paths()[i], how);
+    if (route) co_await walk(call, *route, call.reached.at(i));
+  }
+  if (!how) co_return;
+  const files::Reached& opened = call.reached[0];
+  if (opened.type == S_IFIFO)
+    call.process.services().circles.join(call.process, {opened.device, opened.inode, S_IFIFO});
+  if (!opened.is_cached) co_return;
+  call.thread.may_be_opening = true;
+  call.process.open_files.note_opening((how->flags & O_ACCMODE) != O_RDONLY);
+}
+
+bool is_lock(const Syscall& call) {
+  return call.number() == SYS_flock || (call.number() == SYS_fcntl && is_record_lock(call));
+}
+
+bool takes_descriptors(long call) {
+  return call == SYS_recvmsg || call == SYS_recvmmsg || call == SYS_pidfd_getfd;
+}
+
+std::shared_ptr<Proxy> proxy_in(const Syscall& call) {
+  return call.process.services().proxies.behind(call.tracee.tid(), call.int_arg(0));
+}
+
+// /proc cannot tell, since closing any descriptor of a file gives up the process's record locks.
+bool may_be_locked(const Syscall& call, int fd) {
+  const auto file = procfs::inode_behind(call.tracee.tid(), fd);
+  return file && call.process.services().locked_shared_files.contains(*file);
+}
+
+// An exit and a move are seen to by the process, and the bytes of a real pipe by whoever takes them out of
+// it.
+bool sends_news(const Syscall& call) {
+  switch (call.number()) {
+    case SYS_write:
+    case SYS_writev:
+    case SYS_pwritev2: {
+      const auto proxy = proxy_in(call);
+      return proxy != nullptr && carries_news(*proxy) && !call.thread.io;
+    }
+    case SYS_kill:
+    case SYS_tgkill:
+    case SYS_rt_sigqueueinfo:
+    case SYS_rt_tgsigqueueinfo: return std::cmp_not_equal(call.int_arg(0), call.self.pid().number);
+    case SYS_close: return may_be_locked(call, call.int_arg(0));
+    case SYS_dup2:
+    case SYS_dup3: return may_be_locked(call, call.int_arg(1));
+    case SYS_close_range:
+    case SYS_execve:
+    case SYS_execveat: return call.process.traits.has_closes_filter;
+    case SYS_tkill:
+    case SYS_pidfd_send_signal: return true;
+    default: return is_lock(call);
+  }
+}
+
+bool has_brought_news(const Syscall& call) {
+  if (is_lock(call)) return call.result() == 0;
+  const auto proxy = call.number() == SYS_read || call.number() == SYS_readv ? proxy_in(call) : nullptr;
+  const bool is_from_file = proxy != nullptr && RemoteStreams::type_of(proxy->stream()) == S_IFREG;
+  return brings_news(call.number(), call.result()) && !is_from_file;
+}
+
+Task sweep_files(Syscall& call, Sweep sweep) {
+  const std::weak_ptr<void> token = call.process.services().circles.sweep_for(call.process, sweep);
+  while (!token.expired()) co_await call.changed();
+}
+
+// The file server grants a lock with no word from the daemon, and a close gives it up with no trap.
+Task follow_lock(Syscall& call) {
+  if (!call.is_answered()) co_await call.run();
+  Services& services = call.process.services();
+  services.shared_paths()->begin_epoch();
+  const auto verdict = services.shared_paths()->verdict_behind(call.tracee.tid(), call.int_arg(0));
+  const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
+  if (call.result() != 0 || !file || file->type != S_IFREG) co_return;
+  if (verdict && verdict->coherence == mounts::Coherence::local) co_return;
+  services.locked_shared_files.insert(*file);
+  const Traits& traits = call.process.traits;
+  if (traits.has_closes_filter || traits.has_own_filter) co_return;
+  co_await inject_closes_filter(call);
+}
+
+}  // namespace
+
+Task screen(Syscall& call, Task (*handler)(Syscall&)) {
+  Services& services = call.process.services();
+  if (const PathCall* known = find_path_call(call.number())) co_await walk_paths(call, *known);
+  if (call.is_answered()) co_return;
+  if (takes_descriptors(call.number())) {
+    call.thread.may_be_opening = true;
+    call.process.open_files.note_opening(/*is_for_writing=*/true);
+  }
+  if (services.circles.is_due(call.process, Sweep::flush) && sends_news(call))
+    co_await sweep_files(call, Sweep::flush);
+  co_await handler(call);
+  if (is_lock(call)) co_await follow_lock(call);
+  if (call.is_answered() && services.circles.is_due(call.process, Sweep::refresh) && has_brought_news(call))
+    co_await sweep_files(call, Sweep::refresh);
+}
+
+}  // namespace vproc::native::calls

@@ -1,0 +1,152 @@
+#include "native/process/open_files.h"
+
+#include "native/process/process.h"
+#include "native/process/sharers.h"
+
+namespace vproc::native {
+namespace {
+
+constexpr int most_listings = 4;
+
+std::string link_to(pid_t tid, int fd) { return procfs::path(tid, fmt::format("fd/{}", fd)); }
+
+// A descriptor's link in /proc has the rights with which it was opened.
+bool needs(Sweep sweep, files::SharedPaths& shared, pid_t tid, int fd) {
+  const std::string link = link_to(tid, fd);
+  const auto file = files::glance(AT_FDCWD, link.c_str());
+  if (!file || !shared.is_cached(*file, tid, fd).value_or(true)) return false;
+  struct stat opening {};
+  return sweep == Sweep::refresh || (lstat(link.c_str(), &opening) == 0 && (opening.st_mode & S_IWUSR) != 0);
+}
+
+// The process runs on, and may be giving a file another number. So we list until nothing new turns up.
+OrErrno<std::set<int>> descriptors_for(Sweep sweep, files::SharedPaths& shared, pid_t tid) {
+  std::set<int> found;
+  for (int listing = 0; listing < most_listings; ++listing) {
+    const auto numbers = procfs::all_numbers_in(tid, "fd");
+    if (!numbers && is_no_answer(errno)) return tl::unexpected(errno);
+    const std::size_t before = found.size();
+    for (const int fd : numbers.value_or(std::vector<int>())) {
+      if (!found.contains(fd) && needs(sweep, shared, tid, fd)) found.insert(fd);
+    }
+    if (listing > 0 && found.size() == before) break;
+  }
+  return found;
+}
+
+// Only the descriptors of a process's first thread can be borrowed.
+OrErrno<void> refresh_file(files::SharedPaths& shared, pid_t tid, int fd) {
+  RealFd copy = needs(Sweep::flush, shared, tid, fd) ? RealFd::borrow(tid, fd) : RealFd();
+  if (!copy) copy = RealFd::open(link_to(tid, fd), O_PATH);
+  if (!copy && is_no_answer(errno)) return tl::unexpected(errno);
+  return shared.refresh_open_file(copy.get());
+}
+
+// Gives whether the process had any such file. A thread that has ended shows no descriptors.
+OrErrno<bool> sweep_files(Sweep sweep, files::SharedPaths& shared, const std::vector<pid_t>& tids) {
+  for (const pid_t tid : tids) {
+    const auto found = descriptors_for(sweep, shared, tid);
+    if (!found) return tl::unexpected(found.error());
+    OrErrno<bool> outcome = !found->empty();
+    for (const int fd : *found) {
+      const files::SharedPaths::Wait wait(shared, procfs::read_link(tid, fmt::format("fd/{}", fd)));
+      const auto done = sweep == Sweep::flush ? flush_file(tid, fd) : refresh_file(shared, tid, fd);
+      if (!done) outcome = tl::unexpected(done.error());
+    }
+    if (!procfs::read_link(tid, "exe").empty()) return outcome;
+  }
+  return true;
+}
+
+}  // namespace
+
+// A network file system flushes a file at each close, and may give its error to that close alone. NFS also
+// does so before it tells a file's time.
+OrErrno<void> flush_file(pid_t pid, int fd) {
+  RealFd copy = RealFd::borrow(pid, fd);
+  if (struct statx file{}; !copy)
+    statx(AT_FDCWD, link_to(pid, fd).c_str(), AT_STATX_FORCE_SYNC, STATX_MTIME, &file);
+  if (copy && close(copy.release()) != 0 && errno != EINTR) return tl::unexpected(errno);
+  return {};
+}
+
+void OpenFiles::note_start() {
+  const auto shared = process_.services().shared_paths();
+  if (shared == nullptr) return;
+  const bool has_seen = look_at_descriptors(process_, [&](pid_t tid, int fd) {
+    if (needs(Sweep::refresh, *shared, tid, fd)) note_opening(needs(Sweep::flush, *shared, tid, fd));
+  });
+  if (!has_seen) note_opening(true);
+  process_.services().circles.join_by_pipes(process_);
+  catch_up();
+}
+
+void OpenFiles::note_fork(const OpenFiles& parents) {
+  for (std::size_t i = 0; i < duties_.size(); ++i)
+    duties_.at(i).may_have_files = parents.duties_.at(i).may_have_files;
+}
+
+// Only a write that is trapped can wait for a flush.
+void OpenFiles::note_opening(bool is_for_writing) {
+  if (process_.services().shared_paths() == nullptr) return;
+  for (const Sweep sweep : {Sweep::refresh, Sweep::flush}) {
+    if (sweep == Sweep::flush && !is_for_writing) return;
+    duty(sweep).may_have_files = true;
+    ++duty(sweep).openings;
+  }
+  process_.services().outflow.forget_pipes_allowances();
+}
+
+bool OpenFiles::is_due(Sweep sweep) const {
+  const Duty& own = duties_.at(static_cast<int>(sweep));
+  if (!own.may_have_files || !process_.is_running()) return false;
+  return sweep == Sweep::flush || !own.served.empty() ||
+         refreshed_in_ != process_.services().shared_paths()->epoch();
+}
+
+void OpenFiles::request(Sweep sweep, std::shared_ptr<void> token) {
+  duty(sweep).waiting.push_back(std::move(token));
+  if (duty(sweep).served.empty()) begin(sweep);
+}
+
+void OpenFiles::begin(Sweep sweep) {
+  Services& services = process_.services();
+  Duty& own = duty(sweep);
+  own.served = std::exchange(own.waiting, {});
+  if (sweep == Sweep::refresh) refreshed_in_ = services.shared_paths()->epoch();
+  std::vector<pid_t> tids;
+  for (const auto& thread : process_.threads()) tids.push_back(thread->tracee.tid());
+  const bool is_opening = std::ranges::any_of(process_.threads(), &Thread::may_be_opening);
+  const auto end = [this, sweep, &own, is_opening, openings = own.openings](const OrErrno<bool>& had_files) {
+    if (!had_files && sweep == Sweep::refresh)
+      process_.self().add_notice({.text = fmt::format("a program's open files could not be refreshed: {}",
+                                                      describe_errno(had_files.error()))});
+    if (!had_files.value_or(true) && !is_opening && own.openings == openings) own.may_have_files = false;
+    own.served.clear();
+    if (!own.waiting.empty()) begin(sweep);
+  };
+  services.agent.workers().run(
+      std::hash<const void*>()(this),
+      [sweep, shared = services.shared_paths(), tids] { return sweep_files(sweep, *shared, tids); },
+      [sweep, &channel = services.agent.channel(),
+       end = lifetime_.guard(end)](const OrErrno<bool>& had_files) mutable {
+        if (!had_files && sweep == Sweep::flush) channel.send(files::BytesRefused{had_files.error()});
+        end(had_files);
+      });
+}
+
+void OpenFiles::abandon() {
+  duties_ = {};
+  stay();
+}
+
+void OpenFiles::catch_up() { catching_up_ = process_.services().circles.sweep_for(process_, Sweep::refresh); }
+
+bool OpenFiles::flush_to_leave() {
+  if (!leaving_) leaving_ = process_.services().circles.sweep_for(process_, Sweep::flush);
+  if (!leaving_->expired()) return false;
+  stay();
+  return true;
+}
+
+}  // namespace vproc::native

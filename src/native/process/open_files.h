@@ -1,0 +1,59 @@
+// A real program's open files on NFS. It reads and writes them with no trap, so they are flushed before its
+// news leaves the machine, and refreshed before it gets any: docs/shared-paths.md.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "files/shared_paths.h"
+
+namespace vproc::native {
+
+class Process;
+using files::Sweep;
+
+// Sends what the machine has cached of a process's writes. It may wait for a file server.
+OrErrno<void> flush_file(pid_t pid, int fd);
+
+class OpenFiles {
+ public:
+  explicit OpenFiles(Process& process) : process_(process) {}
+
+  void note_start();
+  void note_fork(const OpenFiles& parents);
+  void note_opening(bool is_for_writing);  // Before a call that may give it such a file.
+
+  bool is_due(Sweep sweep) const;
+  // Keeps `token` until a sweep that begins no sooner than now has ended.
+  void request(Sweep sweep, std::shared_ptr<void> token);
+  // Nobody waits for the files of a process that has been killed, since their server may be away.
+  void abandon();
+
+  // For news that comes outside any call. Its threads stay stopped meanwhile.
+  void catch_up();
+  bool is_catching_up() const { return !catching_up_.expired(); }
+  // Before it ends or leaves. Ask again whenever it is woken, until this is true or it stays after all.
+  bool flush_to_leave();
+  void stay() { leaving_.reset(); }
+
+ private:
+  struct Duty {
+    bool may_have_files = false;
+    std::uint64_t openings = 0;
+    std::vector<std::shared_ptr<void>> served, waiting;  // By the sweep under way, and for the next.
+  };
+  Duty& duty(Sweep sweep) { return duties_.at(static_cast<int>(sweep)); }
+  void begin(Sweep sweep);
+
+  Process& process_;
+  std::array<Duty, 2> duties_;
+  files::Epoch refreshed_in_{};  // When the last refresh began.
+  std::weak_ptr<void> catching_up_;
+  std::optional<std::weak_ptr<void>> leaving_;
+  Lifetime lifetime_;
+};
+
+}  // namespace vproc::native

@@ -1,0 +1,34 @@
+// Every system call that takes a path, and where it has it. On a farm the filter traps all of these.
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "files/walk.h"
+
+namespace vproc::native {
+
+inline constexpr int no_argument = -1;
+
+// The numbers are places among the call's arguments.
+struct PathArgument {
+  int folder = no_argument, path = no_argument;
+  files::Route::Aim aim = files::Route::Aim::look;
+  bool follows_last = true;
+  int flags = no_argument;
+  unsigned reversing_flag = 0;  // With that among them, `follows_last` is the other way.
+};
+
+struct PathCall {
+  long number = 0;
+  std::array<PathArgument, 2> arguments;
+
+  std::span<const PathArgument> paths() const {
+    return std::span(arguments).first(arguments[1].path == no_argument ? 1 : 2);
+  }
+};
+
+std::span<const PathCall> path_calls();
+const PathCall* find_path_call(long number);
+
+}  // namespace vproc::native

@@ -1,0 +1,1 @@
+../../cases/wrong/open-files-are-exact-after-any-news-on-nfs.sh
