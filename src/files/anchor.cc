@@ -8,6 +8,7 @@
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -17,7 +18,9 @@
 #include <fstream>
 #include <sstream>
 
+#include "files/folder_name.h"
 #include "files/present_path.h"
+#include "files/walk.h"
 
 namespace vproc::files {
 namespace {
@@ -108,6 +111,12 @@ Identity identity_of_folder(int fd) {
   return volume != 0 ? Identity{volume, found.stx_ino} : usual;
 }
 
+// It serves on this machine, while the folder is held open.
+Identity number_of(int fd) {
+  const auto found = glance(fd);
+  return found ? Identity{makedev(found->stx_dev_major, found->stx_dev_minor), found->stx_ino} : Identity{};
+}
+
 // For a folder that has one of the wanted one's own names. Machines may see a file server's handles
 // differently, and the server itself sees none.
 bool is_likely(const Identity& found, const Identity& wanted) {
@@ -126,21 +135,21 @@ os::Fd open_below(int folder, const fs::path& path) {
 }
 
 // Looks where the folder would be if it or one above it had been renamed, or moved into a neighbour.
-os::Fd search(const fs::path& path, const Identity& wanted) {
+os::Fd search(const fs::path& path, const Identity& wanted, Identity (*identify)(int) = identity_of) {
   int neighbours = 0;
   fs::path below = ".";
   for (fs::path level = path; level.has_relative_path(); level = level.parent_path()) {
     const std::unique_ptr<DIR, int (*)(DIR*)> parent(opendir(level.parent_path().c_str()), closedir);
     const fs::path renamed = std::exchange(below, level.filename() / below);
     if (parent == nullptr) continue;
-    if (identity_of(dirfd(parent.get())).volume != wanted.volume) break;
+    if (identify(dirfd(parent.get())).volume != wanted.volume) break;
     while (const dirent* entry = readdir(parent.get())) {
       const fs::path name = entry->d_name;
       if ((entry->d_type != DT_DIR && entry->d_type != DT_UNKNOWN) || name == "..") continue;
       if (entry->d_ino != wanted.inode && ++neighbours > most_neighbours) continue;
       for (const fs::path& rest : {renamed, below, path.filename()}) {
         os::Fd found = open_below(dirfd(parent.get()), name / rest);
-        if (found && is_certain(identity_of(found.get()), wanted)) return found;
+        if (found && is_certain(identify(found.get()), wanted)) return found;
       }
     }
   }
@@ -214,6 +223,28 @@ OrErrno<WorkingFolder> identify_folder(int start, const char* path) {
   if (error && (start == AT_FDCWD || *path == '/')) physical = fs::canonical(path, error);  // No /proc.
   if (error) return tl::unexpected(error.value());
   return WorkingFolder{.path = std::move(physical), .identity = identity_of_folder(found.get())};
+}
+
+OrErrno<void> renew_name(SharedPaths& shared, int folder) {
+  const auto held = glance(folder);
+  if (!held || !shared.is_cached(*held, this_process, folder).value_or(true)) return {};
+  std::error_code ignored;
+  const std::string link = fmt::format("/proc/self/fd/{}", folder);
+  std::string path = fs::read_symlink(link, ignored);
+  if (path.ends_with(removed_mark)) path.resize(path.size() - removed_mark.size());
+  const auto named = walk(shared, {.path = path, .aim = Route::Aim::name});
+  if (!named) return tl::unexpected(named.error());
+  const SharedPaths::Wait wait(shared, path);
+  struct statx now {};
+  if (statx(folder, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_NLINK, &now) != 0 || now.stx_nlink == 0) {
+    if (fs::read_symlink(link, ignored).native().ends_with(removed_mark)) return {};
+    return tl::unexpected(ESTALE);
+  }
+  const Identity own = number_of(folder);
+  // Below a folder that we may not enter, no path can mislead anybody.
+  if (named->type == 0 && access(path.c_str(), F_OK) != 0 && errno == EACCES) return {};
+  if (is_certain({named->device, named->inode}, own) || search(path, own, number_of)) return {};
+  return tl::unexpected(ESTALE);
 }
 
 OrErrno<std::string> Anchor::present_path() {

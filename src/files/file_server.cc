@@ -6,6 +6,7 @@
 #include <boost/asio/post.hpp>
 
 #include "base/callbacks.h"
+#include "files/folder_name.h"
 
 namespace vproc::files {
 namespace {
@@ -23,6 +24,11 @@ local::TestLock* lock_test_in(PathRequest& request) {
 
 OrErrno<std::shared_ptr<Descriptor>> perform(const Open& open) { return open.perform(); }
 
+bool gives_path(const Open& /*open*/) { return false; }
+bool gives_path(const PathOperation& operation) {
+  return std::holds_alternative<Resolve>(operation) || std::holds_alternative<Identify>(operation);
+}
+
 // On a thread. `shared` and `anchor` may be null. A working directory's old path may lead anywhere by now, so
 // only the walk from the folder itself can fail the call.
 template <class Operation>
@@ -34,6 +40,10 @@ auto walk_and_perform(SharedPaths* shared, Anchor* anchor, const std::string& to
   const auto work = [&]() -> decltype(perform(operation)) {
     const std::optional<Route> route = shared != nullptr ? route_of(operation) : std::nullopt;
     if (!route) return perform(operation);
+    if (route->folder != AT_FDCWD && gives_path(operation)) {
+      if (const auto renewed = renew_name(*shared, route->folder); !renewed)
+        return tl::unexpected(renewed.error());
+    }
     return walk(*shared, *route).and_then([&](const Reached&) { return perform(operation); });
   };
   return perform_from(anchor, work, top);

@@ -46,8 +46,9 @@ OrErrno<mounts::Verdict> MountTable::judge(const struct statx& thing, pid_t view
   }
   const auto twin =
       std::ranges::find(all, makedev(thing.stx_dev_major, thing.stx_dev_minor), &mounts::Mount::device);
-  return twin != all.end() ? mounts::judge(*twin, declared_)
-                           : mounts::Verdict{mounts::Coherence::refreshable};
+  return twin != all.end()
+             ? mounts::judge(*twin, declared_)
+             : mounts::Verdict{.coherence = mounts::Coherence::refreshable, .keeps_pages = true};
 }
 
 }  // namespace vproc::files

@@ -445,7 +445,7 @@ std::optional<Route> route_of(const PathOperation& operation) {
 
 std::optional<Route> route_of(const Open& open) {
   if (!open.path.starts_with('/') || is_about_processes(open.path)) return std::nullopt;
-  return At(open.path).route(Route::Aim::open);
+  return At(open.path).route((open.flags & O_ACCMODE) == O_RDONLY ? Route::Aim::open : Route::Aim::write);
 }
 
 OrErrno<std::string> perform(const PathOperation& operation) { return perform_and_encode(operation); }

@@ -9,6 +9,7 @@ namespace vproc::files {
 namespace {
 
 constexpr std::size_t most_fresh = 1 << 18;  // Beyond that, things are refreshed again.
+constexpr Duration settling_time = 2s;
 
 }  // namespace
 
@@ -18,6 +19,11 @@ OrErrno<struct statx> glance(int folder, const char* path) {
   if (statx(folder, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, wanted, &thing) != 0)
     return tl::unexpected(errno);
   return thing;
+}
+
+os::Fd reopen_to_read(int fd) {
+  const std::string link = in_proc(this_process, fmt::format("fd/{}", fd));
+  return os::Fd(open(link.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
 }
 
 OrErrno<mounts::Verdict> SharedPaths::verdict_behind(pid_t thread, int fd) {
@@ -62,17 +68,47 @@ OrErrno<void> SharedPaths::refresh(int fd, const struct statx& thing) {
   return {};
 }
 
-// While a file is open for writing, NFS puts every change down to this machine, and keeps its pages.
 OrErrno<void> SharedPaths::refresh_open_file(int fd) {
   const auto file = glance(fd);
   if (!file) return {};  // The call that is to use it will find that too.
   const OrErrno<bool> is_due = is_cached(*file, this_process, fd);
   if (!is_due || !*is_due) return is_due.map([](bool) {});
   std::error_code ignored;
-  const Wait wait(*this,
-                  std::filesystem::read_symlink(in_proc(this_process, fmt::format("fd/{}", fd)), ignored));
-  if ((fcntl(fd, F_GETFL) & O_ACCMODE) != O_RDONLY) posix_fadvise(fd, 0, 0, POSIX_FADV_DONTNEED);
-  return refresh(fd, *file);
+  const std::string path =
+      std::filesystem::read_symlink(in_proc(this_process, fmt::format("fd/{}", fd)), ignored);
+  const Wait wait(*this, path);
+  const bool is_written = (fcntl(fd, F_GETFL) & O_ACCMODE) != O_RDONLY || has_had_writer(path);
+  return is_written ? drop_changed_pages(fd, *file, path) : refresh(fd, *file);
+}
+
+void SharedPaths::note_writer(std::string_view path) {
+  const std::scoped_lock lock(mutex_);
+  written_.try_emplace(std::hash<std::string_view>()(path));
+}
+
+bool SharedPaths::has_had_writer(std::string_view path) {
+  const std::scoped_lock lock(mutex_);
+  return written_.contains(std::hash<std::string_view>()(path));
+}
+
+// A time that may still be the server's present one cannot show the next change.
+OrErrno<void> SharedPaths::drop_changed_pages(int fd, const struct statx& file, std::string_view path) {
+  if (const auto refreshed = refresh(fd, file); !refreshed) return refreshed;
+  struct statx now {};
+  statx(fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_CTIME | STATX_SIZE, &now);
+  const Version version{now.stx_ctime.tv_sec, now.stx_ctime.tv_nsec, now.stx_size};
+  const std::size_t key = std::hash<std::string_view>()(path);
+  if (const std::scoped_lock lock(mutex_); written_[key] == version) return {};
+  if (posix_fadvise(fd, 0, 0, POSIX_FADV_DONTNEED) == EBADF) {  // It was opened with O_PATH.
+    const os::Fd opened = reopen_to_read(fd);
+    if (!opened && is_no_answer(errno)) return tl::unexpected(errno);
+    posix_fadvise(opened.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+  if (now.stx_ctime.tv_sec * 1s + settling_time > std::chrono::system_clock::now().time_since_epoch())
+    return {};
+  const std::scoped_lock lock(mutex_);
+  written_[key] = version;
+  return {};
 }
 
 SharedPaths::Wait::Wait(SharedPaths& shared, std::string path) : shared_(shared) {

@@ -6,6 +6,7 @@
 // every change that any of this agent's processes can know of.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <atomic>
@@ -24,6 +25,7 @@ enum class Sweep : std::uint8_t { flush, refresh };
 
 // The type, inode and mount of a thing, as this machine has them cached. It never waits for a file server.
 OrErrno<struct statx> glance(int folder, const char* path = "");
+os::Fd reopen_to_read(int fd);  // For a regular file. It may wait for a file server.
 
 class SharedPaths {
  public:
@@ -44,6 +46,12 @@ class SharedPaths {
   OrErrno<void> refresh(int fd, const struct statx& thing);
   OrErrno<void> refresh_open_file(int fd);
 
+  // While a file is open for writing, NFS puts every change down to this machine, and keeps its pages for all
+  // who open it. So we watch the files that the job has opened so, and drop their pages when they change.
+  void note_writer(std::string_view path);
+  bool has_had_writer(std::string_view path);
+  OrErrno<void> drop_changed_pages(int fd, const struct statx& file, std::string_view path);
+
   // Marks a call that may be waiting for a file server, for `vp jobs`.
   class Wait {
    public:
@@ -59,6 +67,7 @@ class SharedPaths {
 
  private:
   using Inode = std::tuple<std::uint32_t, std::uint32_t, std::uint64_t>;
+  using Version = std::tuple<std::int64_t, std::uint32_t, std::uint64_t>;  // The last change, and the size.
   static Inode inode_of(const struct statx& thing);
 
   MountTable mounts_;
@@ -67,7 +76,8 @@ class SharedPaths {
   std::mutex mutex_;  // Guards all below.
   Epoch fresh_in_{};
   absl::flat_hash_set<Inode> fresh_;
-  std::list<std::pair<Instant, std::string>> waits_;  // The oldest first.
+  absl::flat_hash_map<std::size_t, Version> written_;  // By the path's hash: as of the last drop.
+  std::list<std::pair<Instant, std::string>> waits_;   // The oldest first.
 };
 
 }  // namespace vproc::files

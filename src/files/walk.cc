@@ -55,7 +55,9 @@ class Walk {
     if (may_wait_) wait.emplace(shared_, destination());
     while (progress && !ahead_.empty()) progress = path_ == "/proc" ? leave_proc() : step();
     if (progress && route_.aim != Aim::name) progress = settle();
+    if (progress && (route_.aim == Aim::open || route_.aim == Aim::write)) progress = settle_pages();
     if (!progress && !is_fault_of_path(progress.error())) return tl::unexpected(progress.error());
+    if (is_cached_ && route_.aim == Aim::write) shared_.note_writer(destination());
     if (!progress) return Reached{.path = destination(), .is_cached = is_cached_};
     return Reached{destination(), thing_.stx_mode & std::uint32_t{S_IFMT},
                    makedev(thing_.stx_dev_major, thing_.stx_dev_minor), thing_.stx_ino, is_cached_};
@@ -63,15 +65,16 @@ class Walk {
 
   // Of the regular file that was reached. A program that may only be executed keeps it to itself.
   std::string interpreter() const {
-    const std::string link = in_proc(this_process, fmt::format("fd/{}", place_.get()));
     const SharedPaths::Wait wait(shared_, path_);
-    return interpreter_named_in(os::Fd(open(link.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK)).get());
+    return interpreter_named_in(reopen_to_read(place_.get()).get());
   }
 
  private:
   std::string link_to_folder() const {
     return route_.folder == AT_FDCWD ? "cwd" : fmt::format("fd/{}", route_.folder);
   }
+
+  bool is_nameless() const { return !path_.empty() && !path_.starts_with('/'); }  // As a pipe is.
 
   // If no more links are on the way.
   std::string destination() const {
@@ -161,9 +164,10 @@ class Walk {
     const auto verdict = shared_.mounts().verdict_on(thing_, route_.thread);
     if (!verdict) return tl::unexpected(verdict.error());
     is_local_ = verdict->coherence == Coherence::local;
-    is_cached_ = !is_local_ && verdict->coherence != Coherence::exact && path_.starts_with('/') &&
-                 !shared_.mounts().declared().is_unchanging(destination());
-    if (!is_cached_) return {};
+    const bool may_change =
+        !is_local_ && !is_nameless() && !shared_.mounts().declared().is_unchanging(destination());
+    is_cached_ = may_change && verdict->keeps_pages;
+    if (!may_change || verdict->coherence == Coherence::exact) return {};
     // A listing of the folder above looks at a mount's top, and uses nothing in it.
     const bool only_sees_top =
         ahead_.empty() && route_.aim == Aim::look && (thing_.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
@@ -174,6 +178,12 @@ class Walk {
     if (!is_refused) return shared_.refresh(place_.get(), thing_);
     shared_.refuse(*verdict);
     return tl::unexpected(refused_mount);
+  }
+
+  OrErrno<void> settle_pages() {
+    if (!is_cached_ || !S_ISREG(thing_.stx_mode) || !shared_.has_had_writer(path_)) return {};
+    if (!may_wait_) return tl::unexpected(EAGAIN);
+    return shared_.drop_changed_pages(place_.get(), thing_, path_);
   }
 
   SharedPaths& shared_;

@@ -20,10 +20,11 @@ inline constexpr int refused_mount = EMEDIUMTYPE;
 struct Route {
   // What the call does with the thing at its end.
   enum class Aim : std::uint8_t {
-    name,  // Makes, removes or renames it.
-    look,  // Reads or changes its attributes.
-    open,  // Or enters it.
-    run,   // Its interpreters are walked too.
+    name,   // Makes, removes or renames it.
+    look,   // Reads or changes its attributes.
+    open,   // Or enters it.
+    write,  // Opens it for writing.
+    run,    // Its interpreters are walked too.
   };
   std::string path;
   Aim aim = Aim::look;

@@ -48,7 +48,8 @@ Verdict judge_nfs(const Mount& mount, bool has_fine_times) {
   const bool counts_changes = mount.type == "nfs4" || has_any(mount, {"vers=4.0", "vers=4.1", "vers=4.2"});
   if (!counts_changes && !has_fine_times && !mount.has_option("lookupcache=none"))
     return refuse(mount, "NFS 3 can miss a change to a folder", "mount it with vers=4.2 or lookupcache=none");
-  return {mount.has_option("noac") ? Coherence::exact : Coherence::refreshable};
+  return {.coherence = mount.has_option("noac") ? Coherence::exact : Coherence::refreshable,
+          .keeps_pages = true};
 }
 
 Verdict judge_smb(const Mount& mount) {
@@ -90,6 +91,7 @@ std::optional<std::string> objection_to_unchanging(std::string_view entry) {
 Verdict judge(const Mount& mount, const Declarations& declared) {
   Verdict verdict = judge_coherence(mount, declared);
   if (verdict.coherence == Coherence::local) return verdict;
+  verdict.keeps_pages |= verdict.coherence == Coherence::refreshable;
   const bool keeps_all = has_any(mount, {"nolock", "local_lock=all", "nobrl", "localflock", "localflocks"});
   verdict.keeps_flocks_local = keeps_all || mount.has_option("local_lock=flock");
   verdict.keeps_record_locks_local = keeps_all || mount.has_option("local_lock=posix");

@@ -37,6 +37,8 @@ struct Verdict {
   std::string objection;  // If it is refused: a sentence that names the mount and the remedy.
   // On a shared mount: such a lock keeps no other machine out.
   bool keeps_flocks_local = false, keeps_record_locks_local = false;
+  // The pages of a file that is mapped, or open for writing, can be stale. On NFS that is so even with noac.
+  bool keeps_pages = false;
 };
 
 Verdict judge(const Mount& mount, const Declarations& declared);

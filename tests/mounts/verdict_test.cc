@@ -59,6 +59,8 @@ TEST(Verdict, Nfs4IsRefreshedUnlessItCachesNothing) {
   EXPECT_EQ(verdict_on("nfs4", "rw,vers=4.2,acregmin=0,acregmax=0,acdirmin=0,acdirmax=0").coherence,
             refreshable);
   EXPECT_EQ(verdict_on("nfs4", "rw,sync,vers=4.2,noac").coherence, exact);
+  EXPECT_TRUE(verdict_on("nfs4", "rw,sync,vers=4.2,noac").keeps_pages);
+  EXPECT_FALSE(verdict_on("nfs4", "rw,vers=4.2", {.exact = {"nfs4"}}).keeps_pages);
   EXPECT_TRUE(is_refused_for(verdict_on("nfs4", "rw,vers=4.2,nocto"), "without nocto"));
 }
 

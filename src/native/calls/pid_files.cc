@@ -59,7 +59,6 @@ Task pidfd_open(Syscall& call) {
 }
 
 Task pidfd_getfd(Syscall& call) {
-  call.process.traits.may_have_semaphore = true;
   call.refuse(EPERM, "cannot take another process's descriptor (pidfd_getfd)");
   co_return;
 }

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include "files/folder_name.h"
 #include "native/calls/calls.h"
 #include "native/process/process.h"
 #include "native/trace/path_calls.h"
@@ -49,25 +50,33 @@ std::optional<Route> route_of(const Syscall& call, const PathArgument& given,
   if (!how) return route;
   route.follows_last = (how->flags & O_NOFOLLOW) == 0 && (~how->flags & (O_CREAT | O_EXCL)) != 0;
   route.is_folder_root = (how->resolve & RESOLVE_IN_ROOT) != 0;
+  if ((how->flags & O_ACCMODE) != O_RDONLY) route.aim = Aim::write;
   if ((how->flags & O_PATH) != 0) route.aim = Aim::look;
   return route;
+}
+
+template <class Work, class Result>
+Task on_thread(Syscall& call, std::string_view lane, const Work& work, Result& result) {
+  const auto found = std::make_shared<Result>();
+  const auto start = [&](const std::function<void()>& done) {
+    call.process.services().agent.workers().run(std::hash<std::string_view>()(lane), work,
+                                                [found, done](Result outcome) {
+                                                  *found = std::move(outcome);
+                                                  done();
+                                                });
+  };
+  co_await call.await(start);
+  result = std::move(*found);
 }
 
 // Answers the call only if it fails.
 Task walk(Syscall& call, Route route, files::Reached& reached) {
   const auto shared = call.process.services().shared_paths();
-  const auto found = std::make_shared<OrErrno<files::Reached>>(files::walk_at_once(*shared, route));
-  const auto start = [&](const std::function<void()>& done) {
-    const auto work = [shared, route] { return files::walk(*shared, route); };
-    const std::size_t lane = std::hash<std::string_view>()(ties::folder_of(route.path));
-    call.process.services().agent.workers().run(lane, work, [found, done](OrErrno<files::Reached> result) {
-      *found = std::move(result);
-      done();
-    });
-  };
-  if (!*found) co_await call.await(start);
-  if (!*found) co_return call.fail(found->error() == out_of_processes ? ENOMEM : found->error());
-  reached = std::move(**found);
+  OrErrno<files::Reached> found = files::walk_at_once(*shared, route);
+  const auto work = [shared, route] { return files::walk(*shared, route); };
+  if (!found) co_await on_thread(call, ties::folder_of(route.path), work, found);
+  if (!found) co_return call.fail(found.error() == out_of_processes ? ENOMEM : found.error());
+  reached = std::move(*found);
 }
 
 Task walk_paths(Syscall& call, const PathCall& known) {
@@ -85,13 +94,29 @@ Task walk_paths(Syscall& call, const PathCall& known) {
   call.process.open_files.note_opening((how->flags & O_ACCMODE) != O_RDONLY);
 }
 
+// A program that is executed may be started again elsewhere, in the folder that has the present one's path.
+Task renew_directory(Syscall& call) {
+  const auto shared = call.process.services().shared_paths();
+  const std::string link = procfs::path(call.tracee.tid(), "cwd");
+  const auto verdict = files::glance(AT_FDCWD, link.c_str()).and_then([&](const struct statx& folder) {
+    return shared->mounts().verdict_on(folder, call.tracee.tid());
+  });
+  if (verdict && !verdict->keeps_pages) co_return;
+  const auto renew = [shared, link] { return files::renew_name(*shared, RealFd::open(link, O_PATH).get()); };
+  OrErrno<void> renewed;
+  co_await on_thread(call, link, renew, renewed);
+  if (renewed) co_return;
+  if (call.number() == SYS_getcwd) co_return call.fail(renewed.error());
+  call.self.add_notice(
+      {.text = fmt::format("a program's working directory, {}, cannot be found: {}",
+                           procfs::read_link(call.tracee.tid(), "cwd"), describe_errno(renewed.error()))});
+}
+
 bool is_lock(const Syscall& call) {
   return call.number() == SYS_flock || (call.number() == SYS_fcntl && is_record_lock(call));
 }
 
-bool takes_descriptors(long call) {
-  return call == SYS_recvmsg || call == SYS_recvmmsg || call == SYS_pidfd_getfd;
-}
+bool takes_descriptors(long call) { return call == SYS_recvmsg || call == SYS_recvmmsg; }
 
 std::shared_ptr<Proxy> proxy_in(const Syscall& call) {
   return call.process.services().proxies.behind(call.tracee.tid(), call.int_arg(0));
@@ -161,7 +186,10 @@ Task follow_lock(Syscall& call) {
 Task screen(Syscall& call, Task (*handler)(Syscall&)) {
   Services& services = call.process.services();
   if (const PathCall* known = find_path_call(call.number())) co_await walk_paths(call, *known);
-  if (call.is_answered()) co_return;
+  const bool executes =
+      (call.number() == SYS_execve || call.number() == SYS_execveat) && call.reached[0].type == S_IFREG;
+  if (executes || call.number() == SYS_getcwd) co_await renew_directory(call);
+  if (call.is_answered() || call.number() == SYS_getcwd) co_return;
   if (takes_descriptors(call.number())) {
     call.thread.may_be_opening = true;
     call.process.open_files.note_opening(/*is_for_writing=*/true);

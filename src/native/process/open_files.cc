@@ -1,5 +1,7 @@
 #include "native/process/open_files.h"
 
+#include <sys/mman.h>
+
 #include "native/process/process.h"
 #include "native/process/sharers.h"
 
@@ -42,12 +44,36 @@ OrErrno<void> refresh_file(files::SharedPaths& shared, pid_t tid, int fd) {
   return shared.refresh_open_file(copy.get());
 }
 
+// NFS drops a changed file's pages, the mapped ones too, when somebody next reads it. Programs and libraries
+// are left out, since nobody can change those in place and live. Gives whether there was any such file.
+OrErrno<bool> refresh_mappings(files::SharedPaths& shared, pid_t tid) {
+  std::map<std::string, int> protections;
+  for (const procfs::Mapping& mapping : procfs::brief_mappings(tid)) {
+    if (mapping.is_file()) protections[mapping.name] |= mapping.protection;
+  }
+  bool has_any = false;
+  for (const auto& [path, protection] : protections) {
+    if ((protection & PROT_EXEC) != 0 || mounts::is_removed(path)) continue;
+    const auto file = files::walk(shared, {.path = path, .aim = files::Route::Aim::open, .thread = tid});
+    if (!file) return tl::unexpected(file.error());
+    if (!file->is_cached || file->type != S_IFREG) continue;
+    has_any = true;
+    const files::SharedPaths::Wait wait(shared, path);
+    const RealFd opened = RealFd::open(procfs::path(tid, "root") + path, O_RDONLY | O_NONBLOCK | O_NOCTTY);
+    if (!opened && is_no_answer(errno)) return tl::unexpected(errno);
+    char byte = 0;
+    std::ignore = read(opened.get(), &byte, 1);
+  }
+  return has_any;
+}
+
 // Gives whether the process had any such file. A thread that has ended shows no descriptors.
 OrErrno<bool> sweep_files(Sweep sweep, files::SharedPaths& shared, const std::vector<pid_t>& tids) {
   for (const pid_t tid : tids) {
     const auto found = descriptors_for(sweep, shared, tid);
     if (!found) return tl::unexpected(found.error());
-    OrErrno<bool> outcome = !found->empty();
+    OrErrno<bool> outcome = sweep == Sweep::refresh ? refresh_mappings(shared, tid) : false;
+    if (outcome && !found->empty()) outcome = true;
     for (const int fd : *found) {
       const files::SharedPaths::Wait wait(shared, procfs::read_link(tid, fmt::format("fd/{}", fd)));
       const auto done = sweep == Sweep::flush ? flush_file(tid, fd) : refresh_file(shared, tid, fd);
@@ -79,6 +105,7 @@ void OpenFiles::note_start() {
   if (!has_seen) note_opening(true);
   process_.services().circles.join_by_pipes(process_);
   catch_up();
+  note_opening(/*is_for_writing=*/false);  // It may have arrived with files mapped.
 }
 
 void OpenFiles::note_fork(const OpenFiles& parents) {

@@ -257,7 +257,7 @@ void SignalGate::note_taken_from_core(const SignalInfo& info) const {
 
 // Ctrl-C follows no write of the job's, and so waits for no file server.
 void SignalGate::catch_up_for(const SignalInfo& info) const {
-  if (info.sender != 0 && info.sender != process_.self().pid().number) process_.open_files.catch_up();
+  if (!info.is_interrupt && info.sender != process_.self().pid().number) process_.open_files.catch_up();
 }
 
 void SignalGate::send(const SignalInfo& info, const procfs::ThreadStatus& status) {

@@ -287,6 +287,7 @@ void trap_paths(Rules& rules) {
     if (call.number != SYS_newfstatat && call.number != SYS_statx && call.number != SYS_utimensat)
       rules.trap({static_cast<int>(call.number)}, {has_no_pass});
   }
+  rules.trap({SYS_getcwd});
   rules.trap({SYS_utimensat}, {is_set(1), has_no_pass});
   rules.trap({SYS_newfstatat}, {{3, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, 0}});
   rules.trap({SYS_statx}, {{2, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, 0}});

@@ -44,6 +44,8 @@ constexpr auto all = std::to_array<PathCall>({
     {SYS_readlink, {names()}},
     {SYS_readlinkat, {at(names())}},
     {SYS_statfs, {looks}},
+    {SYS_chroot, {opens}},
+    {SYS_name_to_handle_at, {at(looks_at_link, 4)}},
     {SYS_inotify_add_watch, {PathArgument{.path = 1, .flags = 2, .reversing_flag = IN_DONT_FOLLOW}}},
 
     {SYS_mkdir, {names()}},

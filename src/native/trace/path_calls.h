@@ -1,4 +1,5 @@
-// Every system call that takes a path, and where it has it. On a farm the filter traps all of these.
+// The system calls that take a path, and where each has it. On a farm the filter traps all of these. Those
+// that administer the machine, such as mount and swapon, are left out.
 #pragma once
 
 #include <array>

@@ -29,8 +29,8 @@ def write():
         lock(held, fcntl.LOCK_EX)
     (turns / "locked").mkdir()
     reader = int(turn("ready").partition("-")[2])
-    for _ in range(FLOOD >> 12 if edge == "flood" else 0):
-        os.write(1, bytes(1 << 12))
+    for _ in range(FLOOD >> 16 if edge == "flood" else 0):
+        os.write(1, bytes(1 << 16))
     (folder / "made/file").write_text("new")
     (folder / "deep/out").rename(folder / "deep/kept")
     (folder / "deep/out").mkdir()
@@ -73,7 +73,7 @@ def read():
     assert len(stale()) == 5
     (turns / f"ready-{os.getpid()}").mkdir()
     if edge in ("pipe", "flood", "end"):
-        while os.read(0, 1 << 12).endswith(b"\0"):
+        while os.read(0, 1 << 16).endswith(b"\0"):
             pass
     elif edge == "handler":
         while not signals:

@@ -1,0 +1,1 @@
+../../cases/wrong/pages-of-a-changed-file-are-dropped-on-nfs.sh

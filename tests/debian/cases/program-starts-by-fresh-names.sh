@@ -1,0 +1,1 @@
+../../cases/wrong/program-starts-by-fresh-names-on-nfs.sh
