@@ -24,15 +24,30 @@ Drain::Drain(Roster& roster, Timers& timers, Barrier& barrier, Residents& reside
       residents_(residents),
       placer_(placer),
       next_step_(timers, [this] { step(); }) {
-  duties_ = {[this] { return move_processes(); }, [this] { return hand_over_coordination(); }};
-  roster.on_change([this](const ViewChange&) {
-    last_busy_ = timers_.now();
-    settled_ = false;
-    if (is_draining()) return next_step_.set(0s);
+  duties_ = {[this] { return move_processes(); }, [this] { return await_muster(); },
+             [this] { return hand_over_coordination(); }};
+  roster.on_change([this](const ViewChange&) { follow_view(); });
+}
+
+void Drain::follow_view() {
+  const View& view = roster_.view();
+  // The node may have been open again in a view that it skipped.
+  const bool has_skipped = view.number != std::exchange(last_view_, view.number) + 1;
+  const bool has_seat = std::ranges::count(view.coordinators, roster_.here()) != 0;
+  const bool has_handed_over = std::exchange(had_seat_, has_seat) && !has_seat;
+  settled_ = false;
+  if (!is_draining()) {
+    muster_.reset();
     next_step_.cancel();
     queue_.clear();
     refusals_.clear();
-  });
+    return;
+  }
+  if (!muster_ || has_skipped || has_handed_over) {
+    muster_.emplace(view.number);
+    last_busy_ = timers_.now();
+  }
+  next_step_.set(0s);
 }
 
 bool Drain::is_draining() const { return roster_.is_draining(roster_.here()); }
@@ -53,8 +68,6 @@ DrainProgress Drain::progress() {
 }
 
 DrainProgress Drain::take_duties() {
-  // Until then a node that has not heard may still place work here.
-  if (!barrier_.is_settled()) return {.waiting_for = "every node to learn of the drain"};
   DrainProgress all;
   for (const Duty& duty : duties_) {
     DrainProgress one = duty();
@@ -135,6 +148,13 @@ void Drain::moved(Pid pid, const MoveResult& result) {
     left_for_destination_ = 0;
   }
   start_moves();
+}
+
+// A node that has not heard of the drain may still send work here. Its answer to the muster follows that
+// work.
+DrainProgress Drain::await_muster() {
+  if (muster_->is_over(barrier_.musters())) return {};
+  return {.waiting_for = "every node to learn of the drain"};
 }
 
 // Membership replaces a draining coordinator by itself, if there is a node to replace it with.

@@ -9,6 +9,7 @@
 #include "balance/placer.h"
 #include "balance/residents.h"
 #include "link/barrier.h"
+#include "link/polled_muster.h"
 
 namespace vproc::balance {
 
@@ -39,6 +40,7 @@ class Drain {
     std::string reason;
   };
 
+  void follow_view();
   bool is_draining() const;
   void step();
   DrainProgress take_duties();
@@ -48,6 +50,7 @@ class Drain {
   void start_moves();
   NodeId destination_for(Pid pid) const;
   void moved(Pid pid, const MoveResult& result);
+  DrainProgress await_muster();
   DrainProgress hand_over_coordination() const;
 
   Roster& roster_;
@@ -58,6 +61,9 @@ class Drain {
   std::vector<Duty> duties_;
   Timer next_step_;
 
+  ViewNumber last_view_ = 0;
+  bool had_seat_ = false;               // In that view.
+  std::optional<PolledMuster> muster_;  // The one that must end before the drain does.
   std::vector<Pid> queue_;
   std::set<Pid> moving_;
   std::map<Pid, Refusal> refusals_;

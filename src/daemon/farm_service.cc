@@ -38,6 +38,7 @@ FarmService::FarmService(Sessions& sessions, Uid owner, SetSetting set_setting)
       events_(node_.roster(), node_.timers(), node_.post(), node_.kernel()),
       survey_(node_.roster(), node_.timers(), node_.post(), node_.kernel(), [this] { return measure(); }),
       recordings_(node_.roster(), node_.timers(), node_.post()) {
+  node_.roster().on_change([this](const ViewChange&) { follow_settings(); });
   sessions.on<DrainNode>(
       [this](Session& session, auto request, auto call) { drain(session.caller(), request, call); });
   sessions.on<AdjustBalance>(
@@ -65,6 +66,16 @@ FarmService::FarmService(Sessions& sessions, Uid owner, SetSetting set_setting)
   sessions.limit_each_user<TakeCensus>(most_censuses_per_user);
 }
 
+void FarmService::follow_settings() {
+  const View& view = node_.roster().view();
+  // Other nodes may have other settings from a view that this one skipped.
+  const bool has_skipped = view.number != std::exchange(last_view_, view.number) + 1;
+  if (std::exchange(settings_, view.settings) != view.settings || has_skipped)
+    settings_muster_ = PolledMuster(view.number);
+}
+
+bool FarmService::are_settings_everywhere() { return settings_muster_.is_over(node_.barrier().musters()); }
+
 void FarmService::drain(const Caller& caller, DrainNode request, const ClientCall<DrainNode>& call) {
   if (!caller.may_control(owner_)) return call.fail(Error::not_permitted, administrators_only);
   node_.balance().order_drain(
@@ -83,7 +94,7 @@ void FarmService::adjust(const Caller& caller, AdjustBalance request, const Clie
   if (wanted != present && !may_set) return call.fail(Error::not_permitted, administrators_only);
   const bool sets = may_set && (request.enabled || request.moves_per_minute);
   const bool is_set = !sets || set(balance::Settings::key, wanted.as_stored());
-  call.reply({present, is_set && wanted == present && node_.barrier().is_settled()});
+  call.reply({present, is_set && wanted == present && are_settings_everywhere()});
 }
 
 // A value that is already in force is set again, which voids whatever a failed call has left on its way.
@@ -108,7 +119,7 @@ void FarmService::count(const Caller& caller, const AdjustCount& request,
                                    room_for_counts));
     const std::string value = request.total ? std::to_string(*request.total) : "";
     const bool is_set = !may_set || set(std::string(room::count_prefix) + request.label, value);
-    if (!is_so || !is_set || !node_.barrier().is_settled()) return call.reply({});
+    if (!is_so || !is_set || !are_settings_everywhere()) return call.reply({});
   }
   node_.room().survey([call, totals](const Result<room::Occupancy>& held) {
     call.reply({totals, held ? held->counts : Counts{}, held.has_value()});
@@ -121,7 +132,7 @@ void FarmService::revoke(const Caller& caller, RevokeTickets request, const Clie
   const bool is_on_record = latest_revocation(view, request.user).asked_in >= request.up_to;
   if (!is_on_record && request.up_to <= view.number)
     set(revocation_key(request.user), Revocation{request.up_to, request.stamp}.text());
-  call.reply({view.number, is_on_record && node_.barrier().is_settled()});
+  call.reply({view.number, is_on_record && are_settings_everywhere()});
 }
 
 void FarmService::watch(const Restrictions& restrictions, const ClientCall<WatchEvents>& call) {

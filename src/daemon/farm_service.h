@@ -4,6 +4,7 @@
 
 #include "client/farm_requests.h"
 #include "daemon/sessions.h"
+#include "link/polled_muster.h"
 #include "observe/events.h"
 #include "observe/recordings.h"
 #include "observe/survey.h"
@@ -31,6 +32,8 @@ class FarmService {
              const ClientCall<client::AdjustCount>& call);
   void revoke(const Caller& caller, client::RevokeTickets request,
               const ClientCall<client::RevokeTickets>& call);
+  void follow_settings();
+  bool are_settings_everywhere();
   bool set(std::string key, std::string value) const;
   void watch(const Restrictions& restrictions, const ClientCall<client::WatchEvents>& call);
   observe::Measures measure() const;
@@ -39,6 +42,9 @@ class FarmService {
   Node& node_;
   Uid owner_;
   SetSetting set_setting_;
+  ViewNumber last_view_ = 0;
+  std::map<std::string, std::string> settings_;  // In that view.
+  PolledMuster settings_muster_{0};              // For the view that brought them.
   std::function<std::uint64_t()> credentials_checksum_ = [] { return 0; };
   observe::Events events_;
   observe::Survey survey_;

@@ -78,6 +78,21 @@ TEST(Churn, ANewMatcherGrantsCoresAtOnceAndLicencesAfterOneMoreVerdict) {
   });
 }
 
+TEST(Churn, ADrainEndsWhileWorkersKeepFailing) {
+  for_each_seed(Seeds::fixed(3), [](std::uint64_t seed, bool trace) {
+    Churn churn(seed, trace);
+    Cluster& cluster = churn.cluster;
+    const NodeId leaver = churn.workers.front();
+    churn.farm.start({Uid{1}, "need sleep 999 & sleep 999", leaver});
+    churn.lose_workers(1);
+    cluster.on(leaver, [&](Node&) { cluster.membership(leaver).set_draining(true); });
+    churn.lose_workers(4);
+    EXPECT_FALSE(cluster.node(leaver)->barrier().is_settled());
+    EXPECT_EQ(cluster.node(leaver)->kernel().resident_count(), 0U);
+    EXPECT_TRUE(cluster.node(leaver)->balance().drain().has_settled());
+  });
+}
+
 TEST(Churn, AViewThatLeavesTheSeatRepeatsNothing) {
   Churn churn(1, false);
   churn.farm.start(
