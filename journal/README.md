@@ -29,6 +29,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [An etcd member cannot know that its disk is old](old-disks.md)
 - [When to tell a client that its job has ended](job-status.md)
 - [A stored format that can grow, and an upgrade with no option](stored-format.md), and [the tests that changed](retired/ledger.md)
+- [The ledger works in terms, and waits for no settled view](ledger-terms.md)
 - [A grace that stops for a silent node](grace.md)
 - [The client: a short path, and a node that may vanish](client.md)
 

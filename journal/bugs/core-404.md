@@ -8,6 +8,6 @@ After Ctrl-Z on a workstation, the client's node died. When the workstation late
 
 **Fix.** Once a client on another machine than its node's has been reported since that node died, it has only `client_timeout` from its last report. The case is `stopped-job-is-hung-up-when-its-workstation-falls-silent-after-its-node`.
 
-**Still open.** If the workstation falls silent before the first such report, the job is kept for a day. So is that of a client whose own machine falls silent with its node.
-The coordinators cannot tell those from a client that has no standby, or one whose standby cannot connect, and to hang that up would lose its work. The job's record would have to say that a standby was heard.
-`stopped-job-is-hung-up-when-its-workstation-falls-silent-with-its-node` shows it, and is expected to fail.
+**If the machine fell silent first: mended.** The coordinators could not tell that from a client with no standby, or one whose standby cannot connect, and to hang that up would lose its work.
+A standby is now reported as soon as it connects. When its client says that it stops, the first coordinator notes on the job's record that the standby was heard from another machine than the client's.
+The case is `stopped-job-is-hung-up-when-its-workstation-falls-silent-with-its-node`. A client on a machine with several nodes has no standby, and its stopped job is still kept for a day if that whole machine falls silent.

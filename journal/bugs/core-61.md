@@ -13,8 +13,7 @@ Since the copy may be that much behind, the notice says "probably". The case is 
 **While etcd stalls.** An orphan that the store had not heard of was still not named. Its node now tells the job's origin too, which gives the notice if that node dies and none of the coordinators that were told is left.
 The case is `orphan-lost-with-all-coordinators-while-etcd-stalls-is-told-of`. It costs one more message each time that a node's list changes, for each origin in it.
 
-**Still open.** The origin may die too. `orphan-lost-with-its-origin-and-all-coordinators-while-etcd-stalls-is-told-of` shows it.
-To close that, a parent's exit and an orphan's move would have to wait for etcd, through whose loss processes are promised to run on.
+**If the origin dies too: mended, by saying so.** Nobody is then left who knows of the orphan. To prevent that, a parent's exit and an orphan's move would have to wait for etcd, through whose loss processes are promised to run on.
+So the new coordinators give a notice to every unfinished job whose origin failed with all the former ones: node failure may have killed some of its processes (`LostWitnesses`). A job that lost nothing gets it too.
+The case is `orphan-lost-with-its-origin-and-all-coordinators-while-etcd-stalls-is-told-of`.
 A node that dies within moments of an orphan's exit may also be blamed for it, which has not been staged.
-
-A user sees: if a new orphan's node crashes together with every coordinator and the node on which the job was started, before etcd has heard of that orphan, `vp run` does not say that node failure killed one of the job's processes.

@@ -9,7 +9,6 @@
 **Fix.** Each node now also reports to the job's origin, which adds the counts up as a coordinator does. After a loss and at the job's end it writes them 3 s later than the first coordinator would, if nobody has.
 The case is `finished-job-keeps-its-counts-though-all-coordinators-die`. It costs a fourth copy of each report, unless the origin is a coordinator.
 
-**Still open.** That attempt fails if the origin dies too, as `finished-job-keeps-its-counts-though-its-origin-dies-with-all-coordinators` shows. And for those 3 s a listing has the old counts.
-Any number of copies in memory can die together. Only etcd cannot, so a parent's `wait` would have to wait for a write there, and processes are promised to run on while etcd is out.
-
-A user sees: if all the coordinators die together with the node on which a job was started, its `done` and `failed` can fall back to what they were up to 10 s before, with no notice.
+**If the origin dies too: said aloud, and not mended.** Any number of copies in memory can die together. Only etcd cannot, so a parent's `wait` would have to wait for a write there, and processes are promised to run on while etcd is out.
+The counts can still fall back by 10 s, but the job now has a notice that they may be short (`LostWitnesses`). Its status, and those that its script got, were never wrong.
+The case is `finished-job-keeps-its-counts-though-its-origin-dies-with-all-coordinators`. If the origin lives, a listing has the old counts for the 3 s until it writes them.

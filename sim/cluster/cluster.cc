@@ -100,6 +100,8 @@ void Cluster::isolate(NodeId id) {
   }
 }
 
+std::size_t Cluster::keys_read() const { return store_->keys_read(); }
+
 void Cluster::stall_store(Duration span) {
   trace("FAULT the store stalls for {} ms", span / 1ms);
   store_->stall(span);

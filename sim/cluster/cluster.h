@@ -91,6 +91,7 @@ class Cluster {
   // These last at least as long as the present incarnation. Call them only in its turn.
   Membership& membership(NodeId id) const;
   Store& store(NodeId id) const;
+  std::size_t keys_read() const;  // From the store, by all nodes.
 
   // Faults; see also network(). From inside a node's turn they take effect when it ends, and a crash then
   // loses a random part of what the turn sent.

@@ -71,6 +71,7 @@ Store::Page MemoryStore::read(const Store::Range& range) {
     }
     page.entries.insert(page.entries.end(), *entry);
   }
+  keys_read_ += page.entries.size();
   return page;
 }
 

@@ -15,6 +15,7 @@ class MemoryStore {
       : agenda_(agenda), random_(random), network_(network) {}
 
   void stall(Duration span) { stalled_until_ = std::max(stalled_until_, agenda_.now() + span); }
+  std::size_t keys_read() const { return keys_read_; }
   bool is_stalled() const { return agenda_.now() < stalled_until_; }
 
   // One daemon's connection. Answers are handed to `deliver`, to be run in the daemon's own time.
@@ -36,6 +37,7 @@ class MemoryStore {
   Store::Entries entries_;
   std::uint64_t moment_ = 0;                      // Counts commits.
   std::map<std::uint64_t, Store::Entries> past_;  // The moments that bookmarks name.
+  std::size_t keys_read_ = 0;
   Duration stalled_until_{};
 };
 

@@ -317,7 +317,7 @@ const Command run_command("run", "Run a script or program as a job", [](CLI::App
       });
   // With this, a job outlives the node of its first process. The gain was not measured (journal/progress.md,
   // "Running a job again"). No reason for the default is recorded, but the whole script runs again, and a
-  // detached job keeps up to 128 KiB in etcd for it (journal/access.md). Use it for a script that skips the
+  // detached job keeps up to 1 MiB in etcd for it (journal/access.md). Use it for a script that skips the
   // frames that exist.
   app.add_option("--retry", options->request.retries,
                  "If node failure kills its first process, end the rest and run it again, up to N times")

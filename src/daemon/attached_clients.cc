@@ -131,6 +131,10 @@ void AttachedClients::tell_end(const JobRecord& job, const JobCall& call) {
   call.reply(*job.status);
 }
 
+void AttachedClients::warn_all(const Notices& warning) const {
+  for (const auto& [session, attachment] : attachments_) attachment->call.send(warning);
+}
+
 bool AttachedClients::is_needed() const {
   return !std::ranges::all_of(vacancies_, &Vacancy::is_excused) ||
          std::ranges::any_of(attachments_, [](const auto& entry) {
@@ -187,7 +191,7 @@ void AttachedClients::stand_by(const Session& session, const client::StandBy& re
     witnesses_.at(&session)->report.set(period);
   };
   witnesses_[&session] = std::unique_ptr<Witness>(new Witness{request, Timer(node_.timers(), report)});
-  witnesses_[&session]->report.set(period);
+  witnesses_[&session]->report.set(0s);
   call.on_abandoned([this, &session, job = request.job] {
     witnesses_.erase(&session);
     for (Vacancy& vacancy : vacancies_) {

@@ -35,6 +35,7 @@ class AttachedClients {
   // Whether a client, or a hang-up, depends on this node. A client that is stopped or out of reach finds
   // another when it can.
   bool is_needed() const;
+  void warn_all(const Notices& warning) const;
 
   static Attacher attacher(const Session& session, client::ClientToken client);
   // For a job that was opened, or attached, in this turn, with this session's client.

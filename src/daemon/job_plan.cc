@@ -1,5 +1,7 @@
 #include "daemon/job_plan.h"
 
+#include <zstd.h>
+
 #include "stored/earlier_layouts.h"
 #include "stored/format.h"
 
@@ -53,11 +55,29 @@ constexpr auto fields<JobPlan> = std::tuple{
 }  // namespace vproc::stored
 
 namespace vproc {
+namespace {
 
-std::string encode_stored_plan(const JobPlan& plan) { return stored::write(plan); }
+// A studio's environment may have megabytes, mostly of paths that are much alike.
+std::string compressed(std::string bytes) {
+  constexpr int fastest = 1;
+  std::string packed(bytes.size(), '\0');
+  const std::size_t size = ZSTD_compress(packed.data(), packed.size(), bytes.data(), bytes.size(), fastest);
+  return ZSTD_isError(size) != 0 ? std::move(bytes) : packed.substr(0, size);
+}
+
+std::string expanded(std::string_view bytes) {
+  const std::uint64_t size = ZSTD_getFrameContentSize(bytes.data(), bytes.size());
+  if (size > 2 * client::longest_request) return std::string(bytes);  // They are not compressed.
+  std::string whole(size, '\0');
+  return ZSTD_decompress(whole.data(), size, bytes.data(), bytes.size()) == size ? whole : std::string(bytes);
+}
+
+}  // namespace
+
+std::string encode_stored_plan(const JobPlan& plan) { return compressed(stored::write(plan)); }
 
 std::optional<JobPlan> decode_stored_plan(std::string_view bytes) {
-  std::optional<JobPlan> plan = stored::read<JobPlan>(stored::upgrade_plan(bytes));
+  std::optional<JobPlan> plan = stored::read<JobPlan>(stored::upgrade_plan(expanded(bytes)));
   if (plan && plan->request.launch.arguments.empty()) return std::nullopt;
   return plan;
 }

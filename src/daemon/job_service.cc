@@ -129,6 +129,12 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
   serve(sessions, &JobService::list);
   add_listener(node_.kernel().hooks().leader_exited,
                [this](const LeaderExit& exit) { streams_.leader_exited(exit); });
+  ledger.on_store_full([this] {
+    Notices warning;
+    warning.add({.text = Ledger::store_is_full, .forbids_success = false});
+    for (const auto& [starter, start] : starting_) start.call.send(warning);
+    clients_.warn_all(warning);
+  });
   node_.kernel().hooks().first_group_stops = std::bind_front(&Streams::first_group_stops, &streams_);
 }
 
@@ -151,6 +157,7 @@ std::optional<std::string> JobService::reason_to_start_elsewhere() {
 void JobService::may_start(Session& session, MayStart request, const ClientCall<MayStart>& call) {
   if (node_.roster().is_draining(node_.roster().here()))
     return call.fail(Error::unavailable, *reason_to_start_elsewhere());
+  if (ledger_.is_store_full()) return call.fail(Error::refused, Ledger::store_is_full);
   if (session.is_remote() && request.host != host_.name && is_sane_output(request.output) &&
       !request.output.empty()) {
     if (const auto objection =
@@ -173,6 +180,7 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   if (clients_.is_attached(session)) return call.fail(Error::invalid, std::string(one_job));
   if (const auto ban = session.restrictions.ban ? session.restrictions.ban() : std::nullopt)
     return call.fail(Error::refused, *ban);
+  if (ledger_.is_store_full()) return call.fail(Error::refused, Ledger::store_is_full);
   const Excess excess = ledger_.excess_of(session.caller().uid);
   if (excess == Excess::written) return call.fail(Error::unavailable, AttachedClients::too_fast);
   if (excess == Excess::kept) {
@@ -192,7 +200,7 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   if (request.detached) {
     const Attached attached{job->id, request.grace, job->output};
     job->client.session = static_cast<std::uint64_t>(request.client);
-    starting_.try_emplace(starter);
+    starting_.try_emplace(starter, Starting{call});
     open(*job, std::nullopt,
          [=, this, place = request.place] { begin_detached(attached, starter, place, call); });
     return;
@@ -362,7 +370,8 @@ void JobService::begin(JobId job) {
 void JobService::begin_detached(const Attached& job, Starter starter, PlacePolicy place,
                                 const ClientCall<StartJob>& call) {
   const auto settled = [this, job, starter, call](bool is_here, const std::string& reason) {
-    if (const auto start = starting_.extract(starter); start && start.mapped()) start.mapped()->reply(true);
+    if (const auto start = starting_.extract(starter); start && start.mapped().question)
+      start.mapped().question->reply(true);
     if (is_here && !takes_work()) return call.fail(Error::refused, turn_back(job.job, reason));
     if (is_here) node_.kernel().let_go(job.job);
     if (!reason.empty()) {
@@ -381,7 +390,7 @@ void JobService::settle_start(Session& session, SettleStart request, const Clien
   if (request.node != node_.roster().here()) return call.reply(false);
   const Starter starter{session.caller().uid, request.client};
   if (const auto start = starting_.find(starter); start != starting_.end()) {
-    if (const auto earlier = std::exchange(start->second, call)) earlier->fail(Error::unavailable);
+    if (const auto earlier = std::exchange(start->second.question, call)) earlier->fail(Error::unavailable);
     return;
   }
   given_up_.push_back(starter);
@@ -459,7 +468,7 @@ void JobService::interrupt(Session& session, InterruptJob request, const ClientC
   const RequestId id{request_named(caller.uid, request.id.caller, request.job.number).caller,
                      request.id.sequence};
   if (request.signal != 0 && !clients_.has_job_without_retries(session, request.job))
-    reruns_.forbid(id, request.job, {.signal = request.signal, .uid = caller.uid}, [](bool) {});
+    reruns_.note_signal(id, request.job, {.signal = request.signal, .uid = caller.uid}, [](bool) {});
   interrupts_.interrupt({id, request.job, caller.uid, request.signal, request.grace},
                         [call](Result<> result) {
                           if (result) {
@@ -541,17 +550,20 @@ void JobService::explain(JobPage page, bool is_one_job, const ClientCall<ListJob
       for (JobRow& row : reply->rows) add_stall(row, stalls);
       gathered();
     });
-    const auto only = is_one_job ? std::optional(reply->rows.front().record.id) : std::nullopt;
-    collector_.ask(only, [reply, gathered](const progress::Collector::Summaries* summaries) {
-      for (JobRow& row : reply->rows) add_progress(row, summaries);
-      gathered();
-    });
+    std::vector<JobId> listed;
+    for (const JobRow& row : reply->rows) listed.push_back(row.record.id);
+    collector_.ask(std::move(listed), /*with_failures=*/is_one_job,
+                   [reply, gathered](const progress::Collector::Summaries* summaries) {
+                     for (JobRow& row : reply->rows) add_progress(row, summaries);
+                     gathered();
+                   });
   });
   for (std::size_t i = 0; i < jobs.size(); ++i) {
     JobRow& row = reply->rows[i] = {std::move(jobs[i])};
     row.record.scratch = {};  // The folder may be yet to be made, and another user could take its name.
-    diagnose(node_.roster(), node_.kernel(), row.record, [explained, &row](std::string reason) {
-      row.waiting_for = std::move(reason);
+    diagnose(node_.roster(), node_.kernel(), row.record, [this, explained, &row](std::string reason) {
+      const bool needs_store = !row.record.ended && ledger_.is_store_full();
+      row.waiting_for = needs_store ? "the cluster's store (etcd), which is out of space" : std::move(reason);
       explained();
     });
   }

@@ -36,6 +36,10 @@ class JobService {
 
  private:
   using Starter = std::pair<Uid, client::ClientToken>;
+  struct Starting {
+    ClientCall<client::StartJob> call;
+    std::optional<ClientCall<client::SettleStart>> question;  // That awaits its end.
+  };
 
   std::optional<std::string> reason_to_start_elsewhere();
   void may_start(Session& session, client::MayStart request, const ClientCall<client::MayStart>& call);
@@ -82,8 +86,7 @@ class JobService {
   std::function<void(const Job&)> start_agent_ = [](const Job&) {};
   std::size_t starts_expected_ = 0;  // Of clients that were told that they may.
   Instant starts_expected_until_{};
-  // Detached starts that are under way, each with any question that awaits its end.
-  std::map<Starter, std::optional<ClientCall<client::SettleStart>>> starting_;
+  std::map<Starter, Starting> starting_;  // Detached starts that are under way.
   std::deque<Starter> given_up_;  // Their requests may still be on the way, on connections that were lost.
   Ledger& ledger_;
   Streams& streams_;

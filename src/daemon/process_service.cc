@@ -69,7 +69,7 @@ bool may_stand_for_job(const Session& session, Scope target) {
 }
 
 // It may wait for KillTargets, by when its session may be gone.
-void send(Kernel& kernel, Reruns& reruns, RequestId id, const SignalInfo& info, bool ends_job,
+void send(Kernel& kernel, Reruns& reruns, RequestId id, const SignalInfo& info, bool affects_rerun,
           const SendSignal& request, const ClientCall<SendSignal>& call) {
   struct Outcome {
     Result<> delivery;
@@ -77,7 +77,7 @@ void send(Kernel& kernel, Reruns& reruns, RequestId id, const SignalInfo& info, 
   };
   const auto outcome = std::make_shared<Outcome>();
 
-  const auto one_less = after_all(ends_job ? 2 : 1, [call, outcome] {
+  const auto one_less = after_all(affects_rerun ? 2 : 1, [call, outcome] {
     const Result<>& delivery = outcome->delivery;
     if (delivery || (outcome->has_met_rerun && delivery.error() == Error::no_such_process))
       return call.reply();
@@ -88,8 +88,8 @@ void send(Kernel& kernel, Reruns& reruns, RequestId id, const SignalInfo& info, 
                 outcome->delivery = result;
                 one_less();
               });
-  if (!ends_job) return;
-  reruns.forbid(id, job_led_by(request.target.id), info, [outcome, one_less](bool has_met_rerun) {
+  if (!affects_rerun) return;
+  reruns.note_signal(id, job_led_by(request.target.id), info, [outcome, one_less](bool has_met_rerun) {
     outcome->has_met_rerun = has_met_rerun;
     one_less();
   });
@@ -118,20 +118,23 @@ void kill(Kernel& kernel, Reruns& reruns, KillTargets& targets, const Session& s
                         .uid = sender_of(session, request.target),
                         .is_suspension = request.signal == SIGSTOP && session.own_job &&
                                          request.target == Scope::of(*session.own_job)};
-  const bool ends_job = may_stand_for_job(session, request.target) && Reruns::is_forbidden_by(request.signal);
+  // The stop of Ctrl-Z lasts only as long as its client.
+  const bool is_job_control = session.own_job && (request.signal == SIGSTOP || request.signal == SIGCONT);
+  const bool affects_rerun =
+      may_stand_for_job(session, request.target) && Reruns::is_affected_by(request.signal) && !is_job_control;
   const Pid target = request.target.id;
   const auto lapse = session.restrictions.lapse ? session.restrictions.lapse() : std::nullopt;
   if (lapse && session.own_job && request.target.kind == Scope::Kind::group) {
     return if_within(kernel, request.target, *session.own_job, *lapse, call,
-                     [=, &kernel, &reruns] { send(kernel, reruns, id, info, ends_job, request, call); });
+                     [=, &kernel, &reruns] { send(kernel, reruns, id, info, affects_rerun, request, call); });
   }
   if (id.sequence != Marks::named_call || request.signal == 0 || target.is_bare() ||
       target.birth == never_born)
-    return send(kernel, reruns, id, info, ends_job, request, call);
+    return send(kernel, reruns, id, info, affects_rerun, request, call);
   targets.bind(session.caller().uid, id.caller, target, [=, &kernel, &reruns](bool is_meant) {
     if (!is_meant)
       return call.fail(Error::no_such_process, "this request ID was for an earlier owner of that number");
-    send(kernel, reruns, id, info, ends_job, request, call);
+    send(kernel, reruns, id, info, affects_rerun, request, call);
   });
 }
 

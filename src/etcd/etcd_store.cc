@@ -20,6 +20,7 @@ constexpr std::size_t attempts_per_call = 4;
 constexpr Duration time_to_connect = 50ms;  // A machine that is up does that at once, however busy etcd is.
 constexpr Duration idle_limit = 3s;
 constexpr Duration search_pause = 1s;
+constexpr std::string_view no_space = "database space exceeded";  // Its code is also that of an overload.
 
 // A member that is cut off, paused or without a leader does not refuse: it hangs for seconds. So a call that
 // has had no answer for a moment also goes to the next member, and the first answer counts. Earlier attempts
@@ -42,7 +43,7 @@ class EtcdStore final : public KeyedStore {
 
   void read_page(Range range, std::function<void(Result<Page>)> done) override {
     start(range_request(options_.prefix, range),
-          [this, from = range.from, done](const std::optional<std::string>& body, bool) {
+          [this, from = range.from, done](const Result<std::string>& body, bool) {
             auto page = body ? parse_range(options_.prefix, *body) : std::nullopt;
             if (!page) return done(fail(Error::unavailable));
             if (from && page->next) page->next->moment = from->moment;  // An answer names the present one.
@@ -52,7 +53,8 @@ class EtcdStore final : public KeyedStore {
 
   void commit(Transaction transaction, std::function<void(Result<bool>)> done) override {
     start(transaction_request(options_.prefix, transaction),
-          [this, done](const std::optional<std::string>& body, bool repeated) {
+          [this, done](const Result<std::string>& body, bool repeated) {
+            if (body == fail(full)) return done(fail(full));
             const auto commit = body ? parse_transaction(*body) : std::nullopt;
             // What refused one attempt may have been another's success.
             if (!commit || (!commit->made && repeated)) return done(fail(Error::outcome_unknown));
@@ -83,7 +85,7 @@ class EtcdStore final : public KeyedStore {
     std::size_t member;
     std::uint64_t term;
   };
-  using Done = std::function<void(const std::optional<std::string>& body, bool repeated)>;
+  using Done = std::function<void(const Result<std::string>& body, bool repeated)>;
   struct Call {
     explicit Call(asio::io_context& io) : timer(io) {}
     Request request;
@@ -110,7 +112,7 @@ class EtcdStore final : public KeyedStore {
     auto& connection = call->attempts.emplace_back();
     const auto give_up = [=, this] {
       if (call->attempts[turn]) note_trouble(member, "no answer");
-      if (is_last) return finish(call, std::nullopt);
+      if (is_last) return finish(call, fail(Error::unavailable));
       attempt(call);
     };
     wait(call, time_to_connect, [=, this] {
@@ -131,6 +133,7 @@ class EtcdStore final : public KeyedStore {
         return finish(call, std::move(*outcome));
       }
       note_trouble(member, outcome.error());
+      if (outcome.error().ends_with(no_space)) return finish(call, fail(full));
       // Go straight on to a member not yet tried. Those that were get time to elect a leader.
       if (call->attempts.size() == turn + 1 && !is_last && turn + 1 < members_.size()) attempt(call);
     });
@@ -147,7 +150,7 @@ class EtcdStore final : public KeyedStore {
         }));
   }
 
-  void finish(CallIterator call, std::optional<std::string> body) {
+  void finish(CallIterator call, Result<std::string> body) {
     const std::function<void()> answer = [done = std::move(call->done), body = std::move(body),
                                           repeated = call->attempts.size() > 1] { done(body, repeated); };
     calls_.erase(call);

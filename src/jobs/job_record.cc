@@ -20,6 +20,8 @@ void JobRecord::merge(const JobRecord& other) {
   if (other.successor) successor = std::min(*other.successor, successor.value_or(*other.successor));
   if (plan.empty()) plan = other.plan;
   if (other.progress) progress.ensure().merge(*other.progress);
+  stops = std::max(stops, other.stops);
+  standby_heard_for = std::max(standby_heard_for, other.standby_heard_for);
   client = std::max(client, other.client);
   if (other.kill_after) kill_after = std::min(*other.kill_after, kill_after.value_or(*other.kill_after));
   notices.merge(other.notices);

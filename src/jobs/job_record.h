@@ -71,11 +71,16 @@ struct JobRecord {
   std::optional<JobId> successor;  // The job that runs it again.
   // Unless it is empty, `output` is that host's own, and the same path elsewhere leads to another file.
   std::string output_host;
+  std::uint32_t stops = 0;  // How often a user has stopped or continued it, while it might be run again.
+  // The `sequence` and `session` of the latest stopped client whose standby is known to reach the farm.
+  std::pair<std::uint32_t, std::uint64_t> standby_heard_for;
 
-  static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 128 << 10;
+  static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 1 << 20;
   bool is_owed_rerun() const {
     return background && retries > 0 && status == Status::node_failure() && !kill_after && !successor;
   }
+  bool is_stopped() const { return stops % 2 == 1; }
+  bool is_due_to_rerun() const { return is_owed_rerun() && !is_stopped(); }
   // False while only news of the job has arrived, ahead of the record of its start.
   bool is_opened() const { return client.sequence != 0; }
   // What `vp run` and `vp wait` exit with, once there is a status.

@@ -2,121 +2,220 @@
 
 #include "base/callbacks.h"
 #include "jobs/ledger/allowances.h"
+#include "jobs/ledger/archive.h"
 #include "jobs/ledger/leader_search.h"
+#include "jobs/ledger/lost_clients.h"
 #include "jobs/ledger/lost_jobs.h"
+#include "jobs/ledger/lost_witnesses.h"
 #include "jobs/ledger/notice_board.h"
 #include "jobs/ledger/orphan_watch.h"
 #include "jobs/ledger/query_sender.h"
 #include "jobs/ledger/record_server.h"
+#include "jobs/ledger/reservations.h"
 
 namespace vproc {
 
 using namespace ledger;
 
 struct Ledger::Parts {
+  // A coordinator's parts for one term.
+  struct Term {
+    explicit Term(Parts& parts) : record_server(parts.context, parts.record_table) {}
+
+    RecordServer record_server;
+    // It has then loaded the records, and submitted the notices that they call for; then heard from every
+    // member.
+    enum class Stage : std::uint8_t { loading, loaded, rebuilt } stage = Stage::loading;
+    std::optional<LostClients> lost_clients;  // These two are on the first coordinator, once it has loaded.
+    std::optional<LostJobs> lost_jobs;
+    Lifetime lifetime;
+  };
+  using Listener = std::function<void(const JobRecord&)>;
+
   explicit Parts(Context given);
 
   template <class M>
   void route_to_record_server() {
     context.on<M>([this](NodeId from, const M& message) {
-      if (record_server) record_server->on(from, message);
+      if (term) term->record_server.on(from, message);
     });
   }
-  void on_view_change();
-  void recover(const Barrier::Done& done);
+  template <class M>
+  void route_to_lost_clients() {
+    context.on<M>([this](NodeId, const M& message) {
+      if (term && term->lost_clients) term->lost_clients->on(message);
+    });
+  }
+  void on_submit(NodeId from, const Submit& submit);
+  void on_stored(JobId job, RecordTable::Gain gain);
+  void on_news(JobId job, bool may_be_old);
+  void on_view_change(const ViewChange& change);
+  void begin_term();
+  void on_loaded();
+  void on_rebuilt();
+  void await_load(std::function<void()> done);
+  void offer_rerun(JobId job) const;
   void on_leader_exit(const LeaderExit& exit);
   Token ask_about_job(Question question, std::optional<Duration> patience, Answer done);
 
   Context context;
+  ViewNumber last_view = 0;
   Submitter submitter{context};
-  Flush flush{context, submitter};
+  Flush flush{context};
   NoticeBoard notice_board{context, submitter};
   QuerySender query_sender{context};
-  RecordTable record_table{context, [this](JobId job) { record_server->note_expiry(job); }};
+  RecordTable record_table{context, [this](JobId job) {
+                             archive->note_expiry(job);
+                             term->record_server.respond(job);
+                           }};
+  Reservations reservations{context, std::bind_front(&Parts::await_load, this)};
   OrphanWatch orphan_watch{context, submitter, record_table};
+  LostWitnesses lost_witnesses{context, record_table, submitter};
   Allowances allowances{context, record_table};
   Absences absences{context, record_table, [this](JobId job) {
-                      if (lost_jobs) lost_jobs->review_window(job);
+                      if (term && term->lost_clients) term->lost_clients->review_window(job);
                     }};
   LeaderSearch leader_search{context, record_table, submitter,
-                             [this] { return record_server && record_server->is_loaded(); }};
-  std::optional<RecordServer> record_server;
-  std::optional<LostJobs> lost_jobs;
-  LostJobs::Listeners listeners;
+                             [this] { return archive && archive->is_loaded(); }};
+  std::optional<Archive> archive;  // A coordinator has both of these.
+  std::optional<Term> term;
+  std::vector<std::function<void()>> awaiting_load;
+  Listener abandoned = [](const JobRecord&) {}, kill_owed = abandoned, rerun_owed = abandoned;
 };
 
 Ledger::Parts::Parts(Context given) : context(std::move(given)) {
-  context.on<Submit>([this](NodeId from, const Submit& submit) {
-    if (record_server) record_server->on(from, submit);
-    allowances.note_submission(submit.record.id);
-    if (lost_jobs) lost_jobs->watch_if_unopened(submit.record.id);
-    if (lost_jobs && submit.record.status == Status::node_failure())
-      lost_jobs->consider_rerun(submit.record.id);
+  context.on<Submit>(std::bind_front(&Parts::on_submit, this));
+  context.post.on<Stored>([this](Incarnation from, const Stored& stored) {
+    if (archive && from != context.roster.self()) archive->on(stored);
   });
-  route_to_record_server<Stored>();
+  context.on<Loaded>([this](NodeId from, Loaded) {
+    if (archive) archive->on_loaded(context.roster.incarnation_of(from));
+  });
   route_to_record_server<Question>();
   route_to_record_server<Withdraw>();
+  route_to_lost_clients<ClientSought>();
+  route_to_lost_clients<ClientSeen>();
   context.on<SeekClient>([this](NodeId from, const SeekClient& sought) {
     const auto& has_client = context.options.has_client;
-    context.post.send(from, ClientSought{sought.view, sought.job, sought.client,
+    context.post.send(from, ClientSought{sought.term, sought.job, sought.client,
                                          has_client && has_client(sought.client.session)});
   });
-  context.on<ClientSought>([this](NodeId, const ClientSought& answer) {
-    if (lost_jobs) lost_jobs->on(answer);
-  });
-  context.on<ClientSeen>([this](NodeId, const ClientSeen& news) {
-    if (lost_jobs) lost_jobs->on(news);
-  });
-  context.roster.on_change([this](const ViewChange&) { on_view_change(); });
-  context.barrier.add_prerequisite([this](const Barrier::Done& done) { recover(done); });
-  context.barrier.on_settled([this] {
-    record_table.on_settled();
-    leader_search.on_settled();
-    orphan_watch.on_settled();
-    if (record_server) record_server->respond();
-    if (lost_jobs) lost_jobs->on_settled();
-    allowances.on_settled();
-  });
+  context.roster.on_change(std::bind_front(&Parts::on_view_change, this));
+  // Invariant: once a muster is over, no job can end before its loss is told of, and no listed ID is free.
+  context.barrier.add_prerequisite(
+      [this](const Barrier::Done& done) { await_load([this, done] { submitter.await_notices(done); }); });
+  context.barrier.add_participant(
+      [this](const Barrier::Done& done) { await_load([this, done] { context.kernel.await_claims(done); }); });
+  context.barrier.on_settled([this] { leader_search.on_settled(); });
   add_listener(context.kernel.hooks().leader_exited,
                [this](const LeaderExit& exit) { on_leader_exit(exit); });
 }
 
-void Ledger::Parts::on_view_change() {
-  submitter.resubmit();
-  // What the store may lack goes to all of this view's coordinators: its sender may have died, after
-  // reaching only us, and someone may have been told of it.
-  for (const auto& [job, entry] : record_table.entries()) {
-    if (!entry.is_stored()) submitter.submit(entry.record());
-  }
-  query_sender.ask_again();
-  orphan_watch.on_view_change();
-  allowances.on_view_change();
-  absences.on_view_change();
-  leader_search.on_view_change();
-
-  const std::vector<NodeId>& coordinators = context.coordinators();
-  const auto place = std::ranges::find(coordinators, context.roster.here());
-  record_server.reset();
-  if (place == coordinators.end()) {
-    lost_jobs.reset();
-    return record_table.clear();
-  }
-  record_server.emplace(context, record_table, place - coordinators.begin());
-  if (place != coordinators.begin()) return lost_jobs.reset();
-  if (!lost_jobs) lost_jobs.emplace(context, record_table, submitter, flush, absences, listeners);
-  lost_jobs->on_view_change();
+void Ledger::Parts::on_submit(NodeId from, const Submit& submit) {
+  if (!term) return;
+  const JobId job = submit.record.id;
+  record_table.merge(submit.record);
+  if (record_table.unstored().contains(job)) archive->note_change(job);
+  term->record_server.on(from, submit);
+  allowances.note_submission(job);
+  on_news(job, submit.made_in < std::max(context.roster.last_loss(), context.term()) ||
+                   submit.record.status == Status::node_failure());
 }
 
-void Ledger::Parts::recover(const Barrier::Done& done) {
-  submitter.await_filing([this, done] {
-    if (record_server) {
-      record_server->recover([this, done, view = context.view()] {
-        if (view == context.view()) orphan_watch.recover(done);
-      });
-    } else {
-      done();
+void Ledger::Parts::on_stored(JobId job, RecordTable::Gain gain) {
+  term->record_server.respond(job);
+  allowances.note_change();
+  if (gain == RecordTable::Gain::news) on_news(job, true);
+}
+
+// News can also come of a job whose start is not on record. Nobody else would end the record that it makes.
+void Ledger::Parts::on_news(JobId job, bool may_be_old) {
+  if (!term->lost_jobs) return;
+  const JobRecord* unfinished = record_table.find_unfinished(job);
+  if (unfinished != nullptr && (may_be_old || !unfinished->is_opened())) term->lost_jobs->examine_soon(job);
+  term->lost_clients->on_news(job);
+  offer_rerun(job);
+}
+
+// Until the rebuild, a successor that the last first coordinator gave the job may still be on its way.
+void Ledger::Parts::offer_rerun(JobId job) const {
+  const JobRecord& record = record_table.entries().at(job).record();
+  if (record.is_due_to_rerun() && context.is_first() && term->stage == Term::Stage::rebuilt)
+    rerun_owed(record);
+}
+
+void Ledger::Parts::on_view_change(const ViewChange& change) {
+  const ViewNumber previous = std::exchange(last_view, context.view());
+  const bool is_new_term = context.term() > previous, is_loss = context.roster.last_loss() > previous;
+  if (is_new_term) submitter.resubmit();
+  // What the store may lack goes to all of this view's coordinators: its sender may have died, after
+  // reaching only us, and someone may have been told of it.
+  if (is_new_term || is_loss) {
+    for (const JobId job : record_table.unstored())
+      submitter.hand_on(record_table.entries().at(job).record());
+  }
+  if (is_new_term) query_sender.ask_again();
+  orphan_watch.on_view_change(change, is_new_term);
+  lost_witnesses.on_view_change(previous);
+  allowances.on_view_change(previous);
+  if (is_new_term || is_loss) absences.on_view_change();
+  leader_search.on_view_change();
+  flush.on_view_change();
+  if (is_new_term) return begin_term();
+  if (!term) return;
+  archive->on_view_change();
+  if (!is_loss) return;
+  term->record_server.on_loss(change);
+  if (term->stage != Term::Stage::loading) lost_witnesses.review();
+  if (term->lost_jobs) term->lost_jobs->examine_all();
+}
+
+void Ledger::Parts::begin_term() {
+  term.reset();
+  if (context.has_seat(context.roster.here())) {
+    term.emplace(*this);
+    if (!archive) {
+      archive.emplace(
+          context, record_table,
+          Archive::Listeners{.stored = std::bind_front(&Parts::on_stored, this),
+                             .loaded = [this] { orphan_watch.on_loaded([this] { on_loaded(); }); },
+                             .fullness = std::bind_front(&Allowances::note_fullness, &allowances)});
     }
-  });
+    archive->on_view_change();
+  } else {
+    archive.reset();
+    reservations.hand_over(record_table.clear());
+    for (const auto& done : std::exchange(awaiting_load, {})) done();
+  }
+  reservations.on_new_term();
+}
+
+void Ledger::Parts::await_load(std::function<void()> done) {
+  if (!term || term->stage != Term::Stage::loading) return done();
+  awaiting_load.push_back(std::move(done));
+}
+
+void Ledger::Parts::on_loaded() {
+  term->stage = Term::Stage::loaded;
+  lost_witnesses.review();
+  allowances.note_change();
+  if (context.is_first()) {
+    term->lost_clients.emplace(context, record_table, submitter, absences, std::cref(abandoned));
+    term->lost_jobs.emplace(context, record_table, submitter, flush, [this](const JobRecord& record) {
+      term->lost_clients->examine(record);
+      if (record.kill_after) kill_owed(record);
+    });
+    term->lost_jobs->examine_all();
+  }
+  context.barrier.musters().rebuild(context.term(), term->lifetime.guard([this] { on_rebuilt(); }));
+  for (const auto& done : std::exchange(awaiting_load, {})) done();
+}
+
+void Ledger::Parts::on_rebuilt() {
+  term->stage = Term::Stage::rebuilt;
+  term->record_server.on_rebuilt();
+  if (!context.is_first()) return;
+  for (const JobId job : record_table.current()) offer_rerun(job);
 }
 
 void Ledger::Parts::on_leader_exit(const LeaderExit& exit) {
@@ -206,50 +305,57 @@ Ledger::Token Ledger::await_rerun(JobId job, Answer done) {
   return parts_->ask_about_job({.kind = Question::Kind::rerun, .job = job}, std::nullopt, std::move(done));
 }
 
-bool Ledger::is_owed_rerun(JobId job) const {
+bool Ledger::is_due_to_rerun(JobId job) const {
   const RecordTable::Entry* entry = parts_->record_table.find(job);
-  return entry != nullptr && entry->record().is_owed_rerun();
+  return entry != nullptr && entry->record().is_due_to_rerun();
 }
 
 void Ledger::note_client(JobId job, Uid user, std::uint64_t session, Duration ago) {
   Context& context = parts_->context;
   if (context.coordinators().empty()) return;
-  context.post.send(context.coordinators().front(), ClientSeen{context.view(), job, user, session, ago});
+  context.post.send(context.coordinators().front(),
+                    ClientSeen{context.term(), job, user, session, ago, context.roster.machine()});
 }
 
 Excess Ledger::excess_of(Uid user) const { return parts_->allowances.excess_of(user); }
+
+bool Ledger::is_store_full() const { return parts_->allowances.is_store_full(); }
+
+void Ledger::on_store_full(std::function<void()> listener) {
+  add_listener(parts_->allowances.store_filled, std::move(listener));
+}
 
 const LedgerOptions& Ledger::options() const { return parts_->context.options; }
 
 void Ledger::cancel(Token token) { parts_->query_sender.cancel(token); }
 
 void Ledger::on_abandoned(std::function<void(const JobRecord&)> listener) {
-  parts_->listeners.abandoned = std::move(listener);
+  parts_->abandoned = std::move(listener);
 }
 
 void Ledger::on_kill_owed(std::function<void(const JobRecord&)> listener) {
-  parts_->listeners.kill_owed = std::move(listener);
+  parts_->kill_owed = std::move(listener);
 }
 
 void Ledger::on_rerun_owed(std::function<void(const JobRecord&)> listener) {
-  parts_->listeners.rerun_owed = std::move(listener);
+  parts_->rerun_owed = std::move(listener);
 }
 
 bool Ledger::is_flushed() const {
-  return parts_->submitter.size() == 0 &&
-         std::ranges::all_of(parts_->record_table.entries(),
-                             [](const auto& entry) { return entry.second.is_stored(); });
+  return parts_->submitter.size() == 0 && parts_->record_table.unstored().empty();
 }
 
 std::map<std::string, std::size_t> Ledger::census() const {
+  const std::optional<Parts::Term>& term = parts_->term;
   return {{"ledger.submissions", parts_->submitter.size()},
           {"ledger.notices", parts_->notice_board.size()},
           {"ledger.orphans", parts_->orphan_watch.size()},
           {"ledger.searches", parts_->leader_search.size()},
           {"ledger.questions", parts_->query_sender.size()},
-          {"ledger.records", parts_->record_table.entries().size()},
-          {"ledger.waiting", parts_->record_server ? parts_->record_server->size() : 0},
-          {"ledger.inquests", parts_->lost_jobs ? parts_->lost_jobs->size() : 0}};
+          {"ledger.records", parts_->record_table.entries().size() + parts_->reservations.size()},
+          {"ledger.waiting", term ? term->record_server.size() : 0},
+          {"ledger.inquests",
+           term && term->lost_jobs ? term->lost_jobs->size() + term->lost_clients->size() : 0}};
 }
 
 }  // namespace vproc

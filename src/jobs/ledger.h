@@ -99,20 +99,27 @@ class Ledger {
   // Called on one coordinator when a job's client was lost with its node and has not come back, and again
   // on another if that one dies before the job ends. The listener hangs the job up.
   void on_abandoned(std::function<void(const JobRecord&)> listener);
-  // Called on one coordinator after each change of view, for each unfinished job with a `kill_after`: the
-  // node that kept its grace may be gone.
+  // Called on one coordinator after each death or change of seats, for each unfinished job with a
+  // `kill_after`: the node that kept its grace may be gone.
   void on_kill_owed(std::function<void(const JobRecord&)> listener);
 
-  // Called on one coordinator, with the plan, when a job is owed a rerun, and again after each change of view
-  // while it is. The listener may give it a successor only in the view of that call, so it never has two.
+  // Called on one coordinator, with the plan, when a job is due to rerun, and again after each change of
+  // seats while it is. The listener may give it a successor only until View::seated_in changes, so it never
+  // has two.
   void on_rerun_owed(std::function<void(const JobRecord&)> listener);
-  bool is_owed_rerun(JobId job) const;  // For that listener: by all that this coordinator has heard.
+  bool is_due_to_rerun(JobId job) const;  // For that listener: by all that this coordinator has heard.
 
   // Says that a job's client, of that user and with that token, existed so long ago.
   void note_client(JobId job, Uid user, std::uint64_t session, Duration ago);
 
   // The caller should start no job for a user in any excess, and with `written` amend none at their wish.
   Excess excess_of(Uid user) const;
+  // While it is, no job can start or be seen to end.
+  bool is_store_full() const;
+  void on_store_full(std::function<void()> listener);
+  static constexpr const char* store_is_full =
+      "the cluster's store (etcd) is out of space, so no job can start or be seen to end until an operator "
+      "frees some";
   const LedgerOptions& options() const;
   // False while this node holds news that the store lacks. A daemon that is stopping waits a moment for it.
   bool is_flushed() const;

@@ -85,7 +85,8 @@ std::string name_hindrance(const std::map<Incarnation, Share>& shares) {
 struct Collector::Ask {
   static constexpr std::string_view name = "AskProgress";
   std::uint64_t token;
-  std::optional<JobId> job;
+  std::vector<JobId> jobs;
+  bool with_failures;
 };
 struct Collector::Reply {
   static constexpr std::string_view name = "Progress";
@@ -118,8 +119,8 @@ Collector::Collector(Roster& roster, Timers& timers, Post& post, Ledger& ledger)
   post.on<Report>([this](Incarnation from, const Report& report) { on(from, report); });
   post.on<Ask>([this](Incarnation from, const Ask& ask) {
     Reply reply{ask.token};
-    for (const auto& [job, entry] : jobs_) {
-      if (!ask.job || *ask.job == job) reply.summaries[job] = summarize(entry, ask.job.has_value());
+    for (const JobId job : ask.jobs) {
+      if (jobs_.contains(job)) reply.summaries[job] = summarize(jobs_.at(job), ask.with_failures);
     }
     post_.send(from, reply, Urgency::prompt, Bearing::none());
   });
@@ -167,6 +168,7 @@ Collector::Entry& Collector::enter(JobId job) {
 void Collector::on_view_change() {
   const bool had_seat =
       std::exchange(has_seat_, std::ranges::count(roster_.view().coordinators, roster_.here()) != 0);
+  if (had_seat == has_seat_ && roster_.last_loss() != roster_.view().number) return;
   for (auto& [job, entry] : jobs_) {
     const bool was_told_all = had_seat || leader_of(job).origin() == roster_.here();
     std::vector<Incarnation> dead;
@@ -240,13 +242,14 @@ void Collector::forget(JobId job) {
     post_.send(node, Forget{job}, Urgency::lazy, Bearing::none());
 }
 
-void Collector::ask(std::optional<JobId> job, std::function<void(const Summaries*)> done) {
+void Collector::ask(std::vector<JobId> jobs, bool with_failures, std::function<void(const Summaries*)> done) {
   const std::uint64_t token = ++last_token_;
   Asker& asker = askers_[token];
   asker.done = std::move(done);
   asker.patience.emplace(timers_, [this, token] { answer(token, nullptr); });
   asker.patience->set(ask_patience);
-  post_.send(roster_.heard_coordinator(), Ask{token, job}, Urgency::prompt, Bearing::none());
+  post_.send(roster_.heard_coordinator(), Ask{token, std::move(jobs), with_failures}, Urgency::prompt,
+             Bearing::none());
 }
 
 void Collector::answer(std::uint64_t token, const Summaries* summaries) {

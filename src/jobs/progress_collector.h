@@ -28,8 +28,8 @@ class Collector {
 
   Collector(Roster& roster, Timers& timers, Post& post, Ledger& ledger);
 
-  // Of one job with its failed needs, or of all without. Null if no coordinator answers in time.
-  void ask(std::optional<JobId> job, std::function<void(const Summaries*)> done);
+  // Null if no coordinator answers in time.
+  void ask(std::vector<JobId> jobs, bool with_failures, std::function<void(const Summaries*)> done);
 
   std::size_t size() const { return jobs_.size() + askers_.size(); }
 

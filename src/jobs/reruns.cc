@@ -19,16 +19,17 @@ Reruns::Reruns(Roster& roster, Timers& timers, Kernel& kernel, Ledger& ledger, S
       }) {
   ledger.on_rerun_owed([this](const JobRecord& job) { end_what_is_left(job); });
   roster.on_change([this](const ViewChange&) {
+    if (std::exchange(term_, roster_.view().seated_in) == roster_.view().seated_in) return;
     for (const auto& [job, owed] : std::exchange(owed_, {})) ledger_.cancel(owed.question);
-    settled_.clear();
   });
 }
 
-bool Reruns::is_forbidden_by(int signal) {
-  return signal == SIGKILL || signal == SIGTERM || signal == SIGINT || signal == SIGHUP || signal == SIGQUIT;
+bool Reruns::is_affected_by(int signal) {
+  return signal == SIGKILL || signal == SIGTERM || signal == SIGINT || signal == SIGHUP ||
+         signal == SIGQUIT || signal == SIGSTOP || signal == SIGCONT;
 }
 
-void Reruns::forbid(RequestId id, JobId job, const SignalInfo& info, std::function<void(bool)> done) {
+void Reruns::note_signal(RequestId id, JobId job, const SignalInfo& info, std::function<void(bool)> done) {
   if (job.birth == never_born) job.birth = 0;  // It has no process, but may be listed.
   impose({id, job, info, std::move(done)}, callers_patience);
 }
@@ -46,7 +47,15 @@ void Reruns::impose(const Ban& ban, Duration patience) {
     if (record->retries == 0 || (record->ended && !record->is_owed_rerun()))
       return ban.done(ban.has_met_rerun);
     ban.has_met_rerun |= record->is_owed_rerun();
-    record->retries = 0;
+    const int signal = ban.info.signal;
+    if (signal != SIGSTOP && signal != SIGCONT) {
+      record->retries = 0;
+    } else if (record->background && record->is_stopped() != (signal == SIGSTOP) && !ban.is_on_record) {
+      ++record->stops;
+    } else {
+      return ban.done(ban.has_met_rerun);
+    }
+    ban.is_on_record = true;
     ledger_.amend(*record, [this, ban] { impose(ban, own_patience); });
   });
 }
@@ -83,14 +92,13 @@ void Reruns::end_what_is_left(const JobRecord& job) {
 void Reruns::start_all() {
   for (auto entry = owed_.begin(); entry != owed_.end();) {
     const bool is_settled = entry->second.ended && start(*entry->second.ended);
-    if (is_settled) settled_.insert(entry->first);
     entry = is_settled ? owed_.erase(entry) : std::next(entry);
   }
 }
 
 // Both records change in one turn, and so reach each coordinator together.
 bool Reruns::start(const JobRecord& ended) {
-  if (!ledger_.is_owed_rerun(ended.id)) return true;
+  if (!ledger_.is_due_to_rerun(ended.id)) return true;
   const auto successor = start_(ended);
   if (!successor && successor.error().error != Error::refused) {
     timer_.set_within(pause);
@@ -107,7 +115,8 @@ bool Reruns::start(const JobRecord& ended) {
     news.retries = 0;
     news.notices.add({"the job cannot be run again: " + successor.error().reason});
   }
-  ledger_.amend(news);
+  settled_.insert(ended.id);
+  ledger_.amend(news, [this, job = ended.id] { settled_.erase(job); });
   return true;
 }
 

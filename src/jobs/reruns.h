@@ -23,12 +23,14 @@ class Reruns {
   // Takes Ledger::on_rerun_owed.
   Reruns(Roster& roster, Timers& timers, Kernel& kernel, Ledger& ledger, Start start);
 
-  // Whether a user who sends this signal to a whole job means it to end.
-  static bool is_forbidden_by(int signal);
-  // For a job that is being sent such a signal: it is not run again, and if it has been, its last attempt
-  // gets the signal too. `done` says whether a rerun was pending or running. It does not wait long for a
-  // ledger that cannot say whether the job has any retries, and the work then goes on without it.
-  void forbid(RequestId id, JobId job, const SignalInfo& info, std::function<void(bool has_met_rerun)> done);
+  // Whether a user who sends this signal to a whole job means it to end, to stop or to go on.
+  static bool is_affected_by(int signal);
+  // For a job that is being sent such a signal. After SIGSTOP it is not run again until SIGCONT, and after
+  // the others never. If it has been, its last attempt gets the signal too. `done` says whether a rerun was
+  // pending or running. It does not wait long for a ledger that cannot say whether the job has any retries,
+  // and the work then goes on without it.
+  void note_signal(RequestId id, JobId job, const SignalInfo& info,
+                   std::function<void(bool has_met_rerun)> done);
 
  private:
   struct Ban {
@@ -37,6 +39,7 @@ class Reruns {
     SignalInfo info;
     std::function<void(bool)> done;
     bool has_met_rerun = false;
+    bool is_on_record = false;
   };
   struct Owed {
     std::string plan;
@@ -54,8 +57,9 @@ class Reruns {
   Kernel& kernel_;
   Ledger& ledger_;
   Start start_;
-  std::map<JobId, Owed> owed_;  // In this view.
-  std::set<JobId> settled_;     // In this view. Our own word of them may not have reached the ledger yet.
+  ViewNumber term_ = 0;
+  std::map<JobId, Owed> owed_;  // In this term.
+  std::set<JobId> settled_;     // Our own word of them may not have reached the ledger yet.
   Timer timer_;
 };
 

@@ -48,6 +48,8 @@ struct View {
   std::vector<Member> members;  // The live incarnations, in order of node.
   std::vector<NodeId> coordinators;
   std::map<std::string, std::string> settings;  // Cluster-wide, such as the balancer's.
+  ViewNumber seated_in =
+      0;  // Since this view the coordinators have been the same incarnations, in this order.
   bool operator==(const View&) const = default;
 };
 

@@ -82,6 +82,8 @@ View Charter::view() const {
     if (key != last_removal) view.settings.emplace(key, setting.value);
   }
   std::ranges::stable_partition(view.coordinators, [this](NodeId node) { return node == nearest_to_store; });
+  view.seated_in = term;
+  for (const NodeId node : coordinators) view.seated_in = std::max(view.seated_in, nodes.at(node).changed);
   view.members.reserve(nodes.size());
   for (const auto& [node, enrolment] : nodes) {
     if (enrolment.alive) view.members.push_back(enrolment.member);

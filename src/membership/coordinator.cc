@@ -187,8 +187,10 @@ std::optional<Charter> Coordinator::next_charter() {
   wanted |= apply_wishes(next);
   const bool awaits_heir = lacks_heir(next);
   if (!awaits_heir) wanted |= apply_own_leave(next);
-  if (is_beside_stores_leader_) next.nearest_to_store = context_.here();
-  wanted |= next.nearest_to_store != context_.charter.nearest_to_store;
+  if (is_beside_stores_leader_ && std::exchange(next.nearest_to_store, context_.here()) != context_.here()) {
+    next.amend(context_.here());  // For View::seated_in.
+    wanted = true;
+  }
   // Every view makes every node pass a barrier, so joiners gather for longer the larger the cluster is.
   const auto size = static_cast<int>(watch_.members().size() + applicants_.size());
   if (wanted || context_.now() - view_seen_ >= context_.timing().heartbeat * size / max_node) {

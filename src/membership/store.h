@@ -26,6 +26,7 @@ class Store {
     std::vector<Entry> writes;  // At most max_writes, with distinct keys.
   };
   static constexpr std::size_t max_writes = 100;
+  static constexpr Error full = Error::limit_reached;  // From a commit. Reads go on.
   // Where a read goes on from.
   struct Bookmark {
     std::string after;         // A key.

@@ -85,7 +85,7 @@ class Neighbours(ClusterTest):
     def test_jobs_that_would_fill_the_store(self):
         def start():
             return self.cluster.vp("run", "--detach", "--retry", 1, "--output", "/dev/null", "-c", "sleep 1000",
-                                   user=ALICE, env={"BULK": "x" * 100_000})
+                                   user=ALICE, env={name: os.urandom(50_000).hex() for name in ("BULK", "MORE")})
         jobs = []
         while (done := start()).returncode == 0:
             jobs.append(int(done.stdout))

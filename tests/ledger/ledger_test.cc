@@ -15,6 +15,7 @@ class LedgerTest : public testing::Test {
     cluster.emplace(cluster_options, [this](Node& node) {
       auto office = std::make_shared<Office>(*cluster, node, options);
       office->ledger.on_abandoned([this](const JobRecord& record) { abandoned.push_back(record.id); });
+      office->ledger.on_rerun_owed([this](const JobRecord& record) { rerun.insert(record.id); });
       office->onlooker = [this, &node](int code, Step step) {
         if (fates) fates->note(node.roster().self(), code, step);
       };
@@ -70,6 +71,13 @@ class LedgerTest : public testing::Test {
   void move(NodeId from, JobId job, NodeId to) {
     ASSERT_TRUE(await<MoveResult>(from, [=, this](Office&, auto done) { move(from, job, to, done); }));
   }
+  // Without end, a node falls silent before the last one has had its verdict.
+  void keep_failing(std::vector<NodeId> victims) {
+    cluster->crash(victims.front());
+    cluster->after(6s, [this, node = victims.front()] { cluster->restart(node); });
+    std::ranges::rotate(victims, victims.begin() + 1);
+    cluster->after(2s, [=, this] { keep_failing(victims); });
+  }
   void restart_everything() {
     for (const NodeId node : cluster->nodes()) cluster->restart(node);
     ASSERT_TRUE(cluster->await_ready());
@@ -87,6 +95,7 @@ class LedgerTest : public testing::Test {
   WallTime clock_jump{};
   std::set<std::string_view> messages;  // The kinds that have been sent.
   std::vector<JobId> abandoned;
+  std::set<JobId> rerun;
   std::optional<Cluster> cluster;
   std::optional<Fates> fates;
   std::vector<NodeId> coordinators, others;
@@ -199,6 +208,92 @@ TEST_F(LedgerTest, JobsEndWhileOneNodeAfterAnotherFails) {
   });
 }
 
+TEST_F(LedgerTest, JobsStartEndAndAreListedAtOnceWhileFailuresNeverStop) {
+  for_each_seed(Seeds::fixed(10), [this](std::uint64_t seed, bool trace) {
+    form({.nodes = 11, .seed = seed, .trace = trace});
+    keep_failing({others.begin(), others.begin() + 5});
+    cluster->run_for(5s);
+    messages.clear();
+    for (std::size_t count = 1; count <= 30; ++count) {
+      const Duration began = cluster->now();
+      const JobId job = start(others[5], {.code = 3});
+      EXPECT_EQ(wait(others[6], job), Status::exited(3));
+      EXPECT_EQ(list(others[7]).size(), count);
+      EXPECT_EQ(get(others[7], {job.number + 1, 0}), fail(Error::no_such_process));
+      EXPECT_LT(cluster->now() - began, 1s);
+      cluster->run_for(cluster->random().between(0s, 2s));
+    }
+    EXPECT_FALSE(messages.contains("Settled"));
+  });
+}
+
+TEST_F(LedgerTest, ANewFirstCoordinatorListsJobsAndRerunsOneWhileFailuresNeverStop) {
+  for_each_seed(Seeds::fixed(10), [this](std::uint64_t seed, bool trace) {
+    form({.nodes = 11, .seed = seed, .trace = trace});
+    const JobId job = start(others[5], {.leader_lives = 1h}, std::nullopt);
+    at(others[5], [](Office& office) { office.retries = 1; });
+    const JobId retried = start(others[5], {.leader_lives = 1h}, std::nullopt);
+    for (const JobId each : {job, retried}) move(others[5], each, coordinators[0]);
+    keep_failing({others.begin(), others.begin() + 5});
+    cluster->run_for(5s);
+    messages.clear();
+    rerun.clear();
+    cluster->crash(coordinators[0]);
+    ASSERT_TRUE(cluster->run_until([&] { return !rerun.empty(); }, 14s));  // Its verdict, and two more.
+    EXPECT_EQ(list(others[6]).size(), 2U);
+    EXPECT_EQ(wait(others[6], job), Status::node_failure());
+    EXPECT_EQ(rerun, std::set{retried});
+    EXPECT_FALSE(messages.contains("Settled"));
+  });
+}
+
+TEST_F(LedgerTest, AViewWithTheSameSeatsAndNoDeathCostsNothingForEachJob) {
+  options.page_size = 1;
+  form();
+  for (int jobs = 0; jobs < 100; ++jobs) {
+    const JobId job = start(coordinators[jobs % 3], {.leader_lives = 1h});
+    at(others[1], [job](Office& office) { office.ledger.await_end(job, [](const auto&) {}); });
+  }
+  cluster->restart(others[2]);
+  cluster->run_for(5s);
+  std::map<std::string_view, int> counts;
+  cluster->observe([&](const Sent& sent) { ++counts[sent.name]; });
+  const std::size_t read = cluster->keys_read();
+  cluster->on(others[2], [this](Node&) {
+    cluster->membership(others[2]).set_setting("pace", "1", cluster->view().number);
+  });
+  cluster->run_for(1s);
+  ASSERT_TRUE(cluster->node(others[0])->roster().view().settings.contains("pace"));
+  for (const auto& [name, count] : counts) EXPECT_LT(count, 50) << name;
+  EXPECT_LT(cluster->keys_read() - read, 20U);
+  cluster.reset();
+}
+
+TEST_F(LedgerTest, OnlyANewCoordinatorLoadsTheRecords) {
+  form();
+  for (int jobs = 0; jobs < 100; ++jobs) start(others[0], {});
+  cluster->run_for(1s);
+  const std::size_t read = cluster->keys_read();
+  cluster->crash(coordinators[0]);
+  cluster->run_for(10s);
+  EXPECT_EQ(list(others[0]).size(), 100U);
+  EXPECT_LT(cluster->keys_read() - read, 200U);
+}
+
+TEST_F(LedgerTest, AJobIsToldOnlyIfItsOriginFailedWithEveryCoordinator) {
+  for (const bool all : {false, true}) {
+    form({.nodes = 7});
+    const JobId witnessed = start(others[0], {.leader_lives = 1h}, std::nullopt);
+    const JobId unwitnessed = start(others[1], {.leader_lives = 1h}, std::nullopt);
+    move(others[1], unwitnessed, others[0]);
+    cluster->crash(others[1]);
+    for (std::size_t seat = all ? 0 : 1; seat < 3; ++seat) cluster->restart(coordinators[seat]);
+    cluster->run_for(20s);
+    EXPECT_TRUE(get(others[0], witnessed).value().notices.all().empty());
+    EXPECT_EQ(get(others[0], unwitnessed).value().notices.all().size(), all ? 1U : 0U);
+  }
+}
+
 TEST_F(LedgerTest, NoJobThatKeepsMovingIsTakenToHaveEndedWhileOneNodeAfterAnotherFails) {
   for_each_seed(Seeds::fixed(20), [this](std::uint64_t seed, bool trace) {
     form({.nodes = 10, .seed = seed, .weather = {.straggle_percent = 20}, .trace = trace});
@@ -288,9 +383,10 @@ TEST_F(LedgerTest, AStatusThatIsSlowToReachTheCoordinatorsIsNotTakenForNodeFailu
   form();
   const JobId job = start(others[0], {.leader_lives = 10s, .code = 9});
   move(others[0], job, others[1]);
-  cluster->crash(others[2]);  // So that the first coordinator watches the job.
   cluster->run_for(9s);
   for (const NodeId node : coordinators) cluster->network().slow(others[1], node, 900ms);
+  cluster->run_for(1100ms);
+  cluster->restart(others[2]);  // So that the first coordinator looks for the leader.
   messages.clear();
   EXPECT_EQ(wait(others[0], job), Status::exited(9));
   EXPECT_TRUE(messages.contains("FlushStatuses")) << "the status came before any inquest";

@@ -70,7 +70,7 @@ class Office : public Host {
     onlooker(plan.code, Step::ran);
     const JobId job = (*leader)->job().id;
     const auto client = session ? std::optional(Attacher{*session}) : std::nullopt;
-    ledger.open({.id = job, .uid = user, .command = "nap", .plan = plan_to_keep}, client,
+    ledger.open({.id = job, .uid = user, .command = "nap", .retries = retries, .plan = plan_to_keep}, client,
                 [job, listed = std::move(listed)] { listed(job); });
     return job;
   }
@@ -87,7 +87,8 @@ class Office : public Host {
 
  public:
   Ledger ledger;
-  Uid user{7};  // These two are for the records of the jobs that it starts.
+  Uid user{7};  // These three are for the records of the jobs that it starts.
+  std::uint32_t retries = 0;
   std::string plan_to_keep;
   Onlooker onlooker = [](int, Step) {};
 };

@@ -65,7 +65,7 @@ void Absences::on_view_change() {
     return listed->record().ended || listed->record().client > entry.second.client;
   });
   for (const auto& [job, absence] : absences_) tell(job);
-  if (std::ranges::count(context_.coordinators(), context_.roster.here()) == 0) absences_.clear();
+  if (!context_.has_seat(context_.roster.here())) absences_.clear();
 }
 
 }  // namespace vproc::ledger

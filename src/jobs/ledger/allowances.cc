@@ -7,15 +7,18 @@ constexpr Duration review_period = 200ms;
 
 struct UsersInExcess {
   static constexpr std::string_view name = "UsersInExcess";
-  ViewNumber view;
-  std::map<Uid, Excess> users;
+  ViewNumber term;
+  Allowances::Shortages shortages;
 };
 
 }  // namespace
 
 Allowances::Allowances(Context& context, const RecordTable& record_table)
     : context_(context), record_table_(record_table), review_timer_(context.timers, [this] { review(); }) {
-  context.on<UsersInExcess>([this](NodeId, UsersInExcess news) { heard_ = std::move(news.users); });
+  context.on<UsersInExcess>([this](NodeId, UsersInExcess news) {
+    const bool was_full = std::exchange(heard_, std::move(news.shortages)).is_store_full;
+    if (heard_.is_store_full && !was_full) store_filled();
+  });
 }
 
 void Allowances::note_submission(JobId job) {
@@ -27,18 +30,21 @@ void Allowances::note_submission(JobId job) {
   review_timer_.set_within(review_period);
 }
 
-void Allowances::on_view_change() {
-  heard_.clear();
-  told_.clear();
+void Allowances::note_fullness(bool is_full) {
+  if (std::exchange(is_store_full_, is_full) != is_full) review_timer_.set_within(0s);
 }
 
-void Allowances::on_settled() {
-  if (!record_table_.entries().empty()) review_timer_.set_within(review_period);
+void Allowances::on_view_change(ViewNumber previous) {
+  if (context_.term() > previous) heard_ = told_ = {};
+  if (!context_.has_seat(context_.roster.here())) is_store_full_ = false;
+  if (told_ != Shortages()) tell(previous);
 }
+
+void Allowances::note_change() { review_timer_.set_within(review_period); }
 
 Excess Allowances::excess_of(Uid user) const {
-  const auto found = heard_.find(user);
-  return found == heard_.end() ? Excess::none : found->second;
+  const auto found = heard_.users.find(user);
+  return found == heard_.users.end() ? Excess::none : found->second;
 }
 
 void Allowances::review() {
@@ -49,23 +55,23 @@ void Allowances::review() {
   for (auto& [user, bytes] : written_) bytes -= std::min(bytes, drained);
   std::erase_if(written_, [](const auto& entry) { return entry.second == 0; });
   if (!written_.empty()) review_timer_.set_within(review_period);
-  if (context_.coordinators().empty() || context_.coordinators().front() != context_.roster.here()) return;
+  if (!context_.is_first()) return;
 
-  std::map<Uid, std::size_t> kept;
-  for (const auto& [job, entry] : record_table_.entries()) {
-    if (!entry.may_expire()) kept[entry.record().uid] += weight_of(entry.record());
-  }
   std::map<Uid, Excess> users;
-  for (const auto& [user, bytes] : kept) {
+  for (const auto& [user, bytes] : record_table_.current_weights()) {
     if (bytes > options.user_bytes_kept) users[user] = Excess::kept;
   }
   for (const auto& [user, bytes] : written_) {
     if (bytes > options.user_bytes_at_once) users[user] = Excess::written;
   }
-  if (users == told_) return;
-  told_ = users;
-  for (const Member& member : context_.roster.view().members)
-    context_.post.send(member.node, UsersInExcess{context_.view(), users});
+  const Shortages shortages{std::move(users), is_store_full_};
+  if (std::exchange(told_, shortages) != shortages) tell(0);
+}
+
+void Allowances::tell(ViewNumber joined_after) {
+  for (const Member& member : context_.roster.view().members) {
+    if (member.since > joined_after) context_.post.send(member.node, UsersInExcess{context_.term(), told_});
+  }
 }
 
 }  // namespace vproc::ledger

@@ -11,24 +11,35 @@ namespace vproc::ledger {
 
 class Allowances {
  public:
+  struct Shortages {
+    std::map<Uid, Excess> users;
+    bool is_store_full = false;
+    bool operator==(const Shortages&) const = default;
+  };
+
   Allowances(Context& context, const RecordTable& record_table);
 
   // At a coordinator, once news of the job has been merged into the table.
   void note_submission(JobId job);
-  void on_view_change();
-  void on_settled();  // A new coordinator has loaded the records by then.
+  void note_change();                // Of the table, in any other way.
+  void note_fullness(bool is_full);  // Of the store.
+  void on_view_change(ViewNumber previous);
 
   // On any node.
   Excess excess_of(Uid user) const;
+  bool is_store_full() const { return heard_.is_store_full; }
+  std::function<void()> store_filled = [] {};
 
  private:
   void review();
+  void tell(ViewNumber joined_after);
 
   Context& context_;
   const RecordTable& record_table_;
-  std::map<Uid, Excess> heard_;
+  Shortages heard_;
 
-  std::map<Uid, Excess> told_;
+  Shortages told_;
+  bool is_store_full_ = false;
   std::map<Uid, std::size_t> written_;  // Bytes. They drain away at the rate that a user may keep up.
   Instant last_review_{};
   Timer review_timer_;

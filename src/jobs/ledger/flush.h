@@ -1,28 +1,39 @@
-// Waits until the coordinators have every record that any node has submitted so far. It goes down and up the
-// barrier's tree, whose connections a view change has just warmed.
+// Waits until this coordinator has heard every record that any node has submitted so far, and that could ever
+// reach the store. It needs no settled view. models/ledger_inquest.pml checks it.
+//
+// Every member answers, behind its submissions, or dies. One that died may have reached only another
+// coordinator, which hands that on at the verdict. So the coordinators then answer again.
 #pragma once
 
-#include "jobs/ledger/submitter.h"
+#include <set>
+
+#include "jobs/ledger/protocol.h"
 
 namespace vproc::ledger {
 
 class Flush {
  public:
-  Flush(Context& context, Submitter& submitter);
+  explicit Flush(Context& context);
 
-  // Only the first coordinator starts one, and one at a time. A view change abandons it.
+  // Flushes may overlap. A new term abandons them.
   void start(std::function<void()> done);
+  void on_view_change();
 
  private:
-  struct Down;
-  struct Up;
-  void count_down();
+  struct Ask;
+  struct Answer;
+  struct Round {
+    ViewNumber term = 0;
+    std::set<Incarnation> awaited;
+    std::function<void()> done;
+  };
+
+  void begin_round(const std::vector<NodeId>& nodes, std::function<void()> done);
+  void end_rounds();
 
   Context& context_;
-  Submitter& submitter_;
-  std::function<void()> done_;
-  NodeId asker_{};
-  std::size_t awaited_ = 0;
+  std::map<std::uint64_t, Round> rounds_;
+  std::uint64_t last_round_ = 0;
 };
 
 }  // namespace vproc::ledger

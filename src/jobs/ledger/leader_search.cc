@@ -71,7 +71,7 @@ void LeaderSearch::on_view_change() {
   const auto is_dead = [this](Incarnation node) { return !context_.roster.is_alive(node); };
   if (std::erase_if(shut_out_, [&](const auto& entry) { return is_dead(entry.first); }) != 0)
     context_.kernel.review_arrivals();
-  if (context_.coordinators().empty() || context_.coordinators().front() != context_.roster.here()) {
+  if (!context_.is_first()) {
     end();
     return timer_.cancel();
   }
@@ -82,15 +82,21 @@ void LeaderSearch::on_view_change() {
   timer_.set_within(0ms);
 }
 
+// LostJobs does the rest.
+void LeaderSearch::on_settled() {
+  begun_in_ = context_.view();
+  end();
+}
+
 void LeaderSearch::begin() {
-  const bool is_first =
-      !context_.coordinators().empty() && context_.coordinators().front() == context_.roster.here();
-  if (!is_first || context_.barrier.is_settled() || context_.roster.last_loss() <= begun_in_) return;
+  if (!context_.is_first() || context_.barrier.is_settled() || context_.roster.last_loss() <= begun_in_)
+    return;
   if (!is_loaded_()) return timer_.set(load_period);
   begun_in_ = context_.view();
   ++search_;
-  for (const auto& [job, entry] : record_table_.entries()) {
-    if (entry.record().is_opened() && !entry.record().status) sought_.insert(job);
+  for (const JobId job : record_table_.current()) {
+    const RecordTable::Entry* entry = record_table_.find(job);
+    if (entry != nullptr && !entry->record().status) sought_.insert(job);
   }
   if (!sought_.empty()) ask_new_members();
 }

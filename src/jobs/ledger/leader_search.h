@@ -21,7 +21,7 @@ class LeaderSearch {
                std::function<bool()> is_loaded);
 
   void on_view_change();
-  void on_settled() { end(); }  // LostJobs does the rest.
+  void on_settled();
   std::size_t size() const { return shut_out_.size() + sought_.size(); }
 
  private:

@@ -1,71 +1,51 @@
-// On the first coordinator: finishes the records that a dead node was to finish, and notices lost clients
-// and lost graces.
+// On the first coordinator, for one term, once it has loaded the records: finishes those that a dead node was
+// to finish.
 #pragma once
 
 #include <set>
 
 #include "base/lifetime.h"
-#include "jobs/ledger/absences.h"
 #include "jobs/ledger/flush.h"
 #include "jobs/ledger/record_table.h"
+#include "jobs/ledger/submitter.h"
 
 namespace vproc::ledger {
 
 class LostJobs {
  public:
-  struct Listeners {
-    std::function<void(const JobRecord&)> abandoned = [](const JobRecord&) {}, kill_owed = abandoned,
-                                          rerun_owed = abandoned;
-  };
-
+  // `examined` is told of each unfinished job that a node's death may have hurt.
   LostJobs(Context& context, const RecordTable& record_table, Submitter& submitter, Flush& flush,
-           Absences& absences, const Listeners& listeners);
+           std::function<void(const JobRecord&)> examined);
 
-  void on_view_change();
-  // A death always brings a view, so the jobs unfinished at its settling are all that it can have hurt.
-  void on_settled();
-  void watch_if_unopened(JobId job);
-  void consider_rerun(JobId job) const;
-  void on(const ClientSought& answer);
-  void on(const ClientSeen& news);
-  void review_window(JobId job);
+  void examine_all();            // After a death.
+  void examine_soon(JobId job);  // For news that may be older than the last death.
 
   std::size_t size() const {
-    return watched_.size() + empty_.size() + inquest_.size() + leaderless_.size() + lost_clients_.size();
+    return unexamined_.size() + sought_.size() + watched_.size() + findings_.size();
   }
 
  private:
   enum class Finding : std::uint8_t { leaderless, empty };
-  struct LostClient {
-    ClientAttachment attachment;
-    Instant soonest_end;  // Of its window. Those who can see the client must have had the time to say so.
-    std::optional<Timer> window, search;
-  };
+  using Findings = std::map<JobId, Finding>;
 
-  const JobRecord* find_unfinished(JobId job) const;
-  void watch(const JobRecord& record);
+  void examine_some();
   void look_for_leader(JobId job);
-  Duration window_for(JobId job, const ClientAttachment& client) const;
-  Duration search_period() const;
-  void await_client(const JobRecord& record);
-  void seek_client(JobId job);
-  void give_up_client(JobId job);
-  void watch_unsettled();
+  void watch(const JobRecord& record);
+  void note(JobId job, Finding finding);
   void open_inquest();
-  void close_inquest();
+  void conclude(JobId job, Finding finding);
 
   Context& context_;
   const RecordTable& record_table_;
   Submitter& submitter_;
   Flush& flush_;
-  Absences& absences_;
-  const Listeners& listeners_;
-  std::set<JobId> watched_;           // Until no process is left,
-  std::set<JobId> empty_;             // then here,
-  std::map<JobId, Finding> inquest_;  // and here while the nodes flush.
-  std::set<JobId> leaderless_;  // Those that have no first process and no status. They go to the inquest too.
-  std::map<JobId, LostClient> lost_clients_;
-  Timer inquest_timer_, unsettled_timer_;
+  std::function<void(const JobRecord&)> examined_;
+  std::set<JobId> unexamined_;
+  JobId last_examined_;
+  std::set<JobId> sought_;   // Their first processes are being looked for.
+  std::set<JobId> watched_;  // Until no process is left.
+  Findings findings_;        // For the next inquest.
+  Timer step_timer_, inquest_timer_;
   Lifetime lifetime_;
 };
 

@@ -29,9 +29,7 @@ void NoticeBoard::submit(JobId job, const Notice& notice, std::function<void()> 
   auto& waiters = unstored_[key];
   waiters.push_back(std::move(stored));
   if (waiters.size() > 1) return;
-  JobRecord news{.id = job};
-  news.notices.add(notice);
-  submitter_.submit(std::move(news), [this, key] {
+  submitter_.submit_notice(job, notice, [this, key] {
     const auto entry = unstored_.extract(key);
     for (const auto& waiter : entry.mapped()) waiter();
   });

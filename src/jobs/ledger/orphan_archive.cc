@@ -22,37 +22,25 @@ std::string key_of(Incarnation node) {
 
 }  // namespace
 
-OrphanArchive::OrphanArchive(Context& context, const Lists& lists)
-    : context_(context), lists_(lists), timer_(context.timers, [this] {
-        if (stored_) return write();
-        if (has_read_ || !lists_.empty()) read();
-      }) {}
-
-void OrphanArchive::on_view_change() {
-  const bool is_first =
-      !context_.coordinators().empty() && context_.coordinators().front() == context_.roster.here();
-  if (std::exchange(is_busy_, false) || !is_first) stored_.reset();
-  loaded_ = nullptr;
-  timer_.cancel();
-  view_.reset();
-  if (is_first) view_.emplace();
-}
-
-void OrphanArchive::load(std::function<void(const Lists&)> done) {
-  if (!view_) return done({});
-  if (stored_) return done(*stored_);
-  loaded_ = std::move(done);
+OrphanArchive::OrphanArchive(Context& context, std::function<void(const Lists&)> loaded)
+    : context_(context),
+      loaded_(std::move(loaded)),
+      timer_(context.timers, [this] { stored_ ? write() : read(); }) {
   read();
 }
 
+void OrphanArchive::keep(const Lists& lists) {
+  lists_ = &lists;
+  note_change();
+}
+
 void OrphanArchive::note_change() {
-  if (view_ && context_.barrier.is_settled()) timer_.set_within(write_delay);
+  if (lists_ != nullptr) timer_.set_within(write_delay);
 }
 
 void OrphanArchive::read() {
   if (std::exchange(is_busy_, true)) return;
-  has_read_ = true;
-  context_.store.read(folder, view_->guard([this](const Result<Store::Entries>& entries) {
+  context_.store.read(folder, lifetime_.guard([this](const Result<Store::Entries>& entries) {
     is_busy_ = false;
     if (!entries) return timer_.set(write_delay);
     stored_.emplace();
@@ -74,18 +62,18 @@ void OrphanArchive::write() {
   std::size_t bytes = 0;
   const auto has_room = [&] { return transaction.writes.size() < Store::max_writes && bytes < enough_bytes; };
   std::erase_if(*stored_, [&](const auto& entry) {
-    if (lists_.contains(entry.first) || !has_room()) return false;
+    if (lists_->contains(entry.first) || !has_room()) return false;
     transaction.writes.push_back({key_of(entry.first), std::nullopt});
     return true;
   });
-  for (const auto& [node, jobs] : lists_) {
+  for (const auto& [node, jobs] : *lists_) {
     if (!has_room() || std::exchange((*stored_)[node], jobs) == jobs) continue;
     bytes += transaction.writes.emplace_back(Store::Entry{key_of(node), stored::write(List{node, jobs})})
                  .value->size();
   }
   if (transaction.writes.empty()) return;
   is_busy_ = true;
-  context_.store.commit(std::move(transaction), view_->guard([this](Result<bool> made) {
+  context_.store.commit(std::move(transaction), lifetime_.guard([this](Result<bool> made) {
     is_busy_ = false;
     if (!made || !*made) stored_.reset();
     note_change();

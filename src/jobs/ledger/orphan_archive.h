@@ -12,25 +12,24 @@ namespace vproc::ledger {
 class OrphanArchive {
  public:
   using Lists = std::map<Incarnation, std::set<JobId>>;
-  OrphanArchive(Context& context, const Lists& lists);
+  // It lasts for one term. `loaded` is given what earlier terms have left in the store.
+  OrphanArchive(Context& context, std::function<void(const Lists&)> loaded);
 
-  // Gives what the store has, unless the view changes first. It is kept there until a view has settled.
-  void load(std::function<void(const Lists&)> done);
+  // From now on the store is to have these lists, and no others.
+  void keep(const Lists& lists);
   void note_change();
-  void on_view_change();
 
  private:
   void read();
   void write();
 
   Context& context_;
-  const Lists& lists_;
+  const Lists* lists_ = nullptr;
   std::optional<Lists> stored_;  // Empty while it is not known.
   std::function<void(const Lists&)> loaded_;
   bool is_busy_ = false;
-  bool has_read_ = false;  // Until then, a farm without orphans does not call the store.
   Timer timer_;
-  std::optional<Lifetime> view_;  // Only on the first coordinator.
+  Lifetime lifetime_;
 };
 
 }  // namespace vproc::ledger

@@ -30,7 +30,7 @@ OrphanWatch::OrphanWatch(Context& context, Submitter& submitter, const RecordTab
   context.kernel.hooks().await_orphans_known = std::bind_front(&OrphanWatch::await_known, this);
   context.post.on<Orphans>([this](Incarnation from, Orphans&& news) {
     heard_.insert(from);
-    archive_.note_change();
+    if (term_ && term_->archive) term_->archive->note_change();
     elsewhere_.erase(from);
     if (news.jobs.empty()) return;
     elsewhere_[from] = std::move(news.jobs);
@@ -100,12 +100,11 @@ void OrphanWatch::tell_witnesses(const std::set<JobId>& jobs) {
 void OrphanWatch::testify() {
   const auto is_alive = [this](Incarnation node) { return context_.roster.is_alive(node); };
   for (auto& [node, testimony] : witnessed_) {
-    if (is_alive(node) || std::ranges::any_of(testimony.coordinators, is_alive)) continue;
-    for (const JobId job : std::exchange(testimony.jobs, {})) {
-      JobRecord news{.id = job};
-      news.notices.add(probably_killed_with(node.node));
-      submitter_.submit(std::move(news));
-    }
+    if (is_alive(node)) continue;
+    context_.barrier.musters().await(context_.view(), [this, dead = node] { witnessed_.erase(dead); });
+    if (std::ranges::any_of(testimony.coordinators, is_alive)) continue;
+    for (const JobId job : std::exchange(testimony.jobs, {}))
+      submitter_.submit_notice(job, probably_killed_with(node.node));
   }
 }
 
@@ -114,38 +113,7 @@ void OrphanWatch::release_waiters() {
   for (const auto& waiter : std::exchange(waiters_, {})) waiter();
 }
 
-void OrphanWatch::recover(std::function<void()> done) {
-  const auto has_ended = [](const auto& entry) { return entry.second.record().ended.has_value(); };
-  if (std::ranges::all_of(record_table_.entries(), has_ended)) return done();
-  archive_.load([this, done = std::move(done)](const OrphanArchive::Lists& stored) {
-    for (const auto& [node, jobs] : stored) {
-      if (context_.roster.is_alive(node) || heard_.contains(node)) continue;
-      for (const JobId job : jobs) {
-        const RecordTable::Entry* listed = record_table_.find(job);
-        if (listed == nullptr || listed->record().ended) continue;
-        Notices notices = listed->record().notices;
-        notices.add(killed_with(node.node));
-        if (notices == listed->record().notices) continue;  // Another coordinator knew.
-        RARE("only the store knew of orphans that are lost");
-        JobRecord news{.id = job};
-        news.notices.add(probably_killed_with(node.node));
-        submitter_.submit(std::move(news));
-      }
-    }
-    done();
-  });
-}
-
-void OrphanWatch::on_settled() {
-  archive_.note_change();
-  std::erase_if(witnessed_, [this](const auto& entry) { return !context_.roster.is_alive(entry.first); });
-  std::erase_if(heard_, [this](Incarnation node) { return !context_.roster.is_alive(node); });
-}
-
-void OrphanWatch::on_view_change() {
-  archive_.on_view_change();
-  testify();
-  if (!here_.empty()) timer_.set_within(0ms);
+void OrphanWatch::mourn() {
   const auto is_dead = [this](const auto& entry) { return !context_.roster.is_alive(entry.first); };
   for (const auto& entry : elsewhere_) {
     if (!is_dead(entry)) continue;
@@ -153,12 +121,58 @@ void OrphanWatch::on_view_change() {
       const RecordTable::Entry* listed = record_table_.find(job);
       if (listed == nullptr || listed->record().ended) continue;
       RARE("orphans are killed by node failure");
-      JobRecord news{.id = job};
-      news.notices.add(killed_with(entry.first.node));
-      submitter_.submit(std::move(news));
+      submitter_.submit_notice(job, killed_with(entry.first.node));
     }
   }
-  std::erase_if(elsewhere_, is_dead);
+  const bool is_loading = context_.has_seat(context_.roster.here()) && !term_;
+  if (is_loading || std::erase_if(elsewhere_, is_dead) == 0 || !term_ || !term_->archive) return;
+  submitter_.await_notices(term_->lifetime.guard([this] { term_->archive->note_change(); }));
+}
+
+void OrphanWatch::mourn_inherited() {
+  for (const auto& [node, jobs] : term_->inherited) {
+    if (context_.roster.is_alive(node) || heard_.contains(node)) continue;
+    for (const JobId job : jobs) {
+      const RecordTable::Entry* listed = record_table_.find(job);
+      if (listed == nullptr || listed->record().ended) continue;
+      Notices notices = listed->record().notices;
+      notices.add(killed_with(node.node));
+      if (notices == listed->record().notices) continue;  // Another coordinator knew.
+      RARE("only the store knew of orphans that are lost");
+      submitter_.submit_notice(job, probably_killed_with(node.node));
+    }
+  }
+  std::erase_if(term_->inherited,
+                [this](const auto& entry) { return !context_.roster.is_alive(entry.first); });
+}
+
+void OrphanWatch::on_loaded(std::function<void()> done) {
+  term_ = std::make_unique<Term>();
+  mourn();
+  if (!context_.is_first()) return done();
+  term_->archive.emplace(context_, [this, done = std::move(done)](const OrphanArchive::Lists& stored) {
+    term_->inherited = stored;
+    mourn_inherited();
+    const auto take_over = term_->lifetime.guard([this] {
+      term_->inherited.clear();
+      term_->archive->keep(elsewhere_);
+    });
+    context_.barrier.musters().await(context_.term(),
+                                     [this, take_over] { submitter_.await_notices(take_over); });
+    done();
+  });
+}
+
+void OrphanWatch::on_view_change(const ViewChange& change, bool is_new_term) {
+  if (is_new_term) term_.reset();
+  testify();
+  if (!here_.empty()) tell(here_);
+  mourn();
+  if (!term_) return;
+  mourn_inherited();
+  std::erase_if(heard_, [&](Incarnation node) {
+    return !context_.roster.is_alive(node) && !change.has_died(node.node);
+  });
 }
 
 }  // namespace vproc::ledger

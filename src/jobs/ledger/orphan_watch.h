@@ -1,10 +1,10 @@
 // Notices when node failure kills a process that has no parent to report it.
 //
 // A node tells the coordinators which jobs have orphans on it, and they keep that in memory. When the node
-// dies, they put a notice on each of those jobs, before the view settles and so before any of them can end.
-// Until a majority has that news, the orphan's last parent or last node still answers for it.
-// If all of them die with the node, their successor has the OrphanArchive. That may be behind, so each
-// job's origin is told too, as a witness.
+// dies, they put a notice on each of those jobs, before they answer a muster and so before any of them can
+// end. Until a majority has that news, the orphan's last parent or last node still answers for it. If all of
+// them die with the node, their successor has the OrphanArchive. That may be behind, so each job's origin is
+// told too, as a witness.
 #pragma once
 
 #include <set>
@@ -20,10 +20,10 @@ class OrphanWatch {
   // Takes KernelHooks::orphans_changed and await_orphans_known.
   OrphanWatch(Context& context, Submitter& submitter, const RecordTable& record_table);
 
-  void on_view_change();
-  // Call once the records are loaded.
-  void recover(std::function<void()> done);
-  void on_settled();
+  void on_view_change(const ViewChange& change, bool is_new_term);
+  // On a coordinator, in each term, once it has loaded the records. Calls `done` once it has submitted its
+  // notices.
+  void on_loaded(std::function<void()> done);
   // Ahead of the status of a leader that leaves children: they may be here, and not know yet that they are
   // orphans.
   void expect_orphans(JobId job);
@@ -42,6 +42,8 @@ class OrphanWatch {
   void tell(const std::set<JobId>& jobs);
   void tell_witnesses(const std::set<JobId>& jobs);
   void testify();
+  void mourn();
+  void mourn_inherited();
   void await_known(std::function<void()> done);
   void release_waiters();
 
@@ -57,9 +59,15 @@ class OrphanWatch {
   Timer timer_;
   OrphanArchive::Lists elsewhere_;
   std::set<NodeId> witnesses_;
-  std::map<Incarnation, Testimony> witnessed_;  // A dead node's stays until a view has settled.
+  std::map<Incarnation, Testimony> witnessed_;  // A dead node's stays until the coordinators have answered.
   std::set<Incarnation> heard_;                 // Of these we know better than the store does.
-  OrphanArchive archive_{context_, elsewhere_};
+  // A coordinator's, from its load to the end of its term.
+  struct Term {
+    std::optional<OrphanArchive> archive;  // Only the first has one.
+    OrphanArchive::Lists inherited;  // From the store, until every member has spoken for itself or died.
+    Lifetime lifetime;
+  };
+  std::unique_ptr<Term> term_;
 };
 
 }  // namespace vproc::ledger

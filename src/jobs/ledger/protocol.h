@@ -1,7 +1,7 @@
 // What the ledger's parts share, and say to each other.
 //
-// Each message names its view and counts only in that view. After a view change, every node says again
-// whatever it still needs said, to the coordinators of the new one.
+// A *term* lasts while the coordinators and their order stay. Each message names its term and counts only in
+// that. In a new term, every node says again whatever it still needs said. Other views cost next to nothing.
 //
 // Invariant: news is acted on only when one coordinator knows that the store has it, and a majority has heard
 // it. A coordinator that has heard news which it does not know to be stored says so in its replies, and such
@@ -15,6 +15,10 @@
 
 namespace vproc::ledger {
 
+// Work on every job is done in steps, so that it holds up no client.
+inline constexpr std::size_t jobs_in_a_step = 200;
+inline constexpr Duration between_steps = 5ms;
+
 struct Context {
   Roster& roster;
   Timers& timers;
@@ -23,9 +27,13 @@ struct Context {
   Kernel& kernel;
   Store& store;
   LedgerOptions options;
+  std::uint64_t writes_begun = 0;  // By this incarnation.
 
+  ViewNumber term() const { return roster.view().seated_in; }
   ViewNumber view() const { return roster.view().number; }
   const std::vector<NodeId>& coordinators() const { return roster.view().coordinators; }
+  bool has_seat(NodeId node) const { return std::ranges::count(coordinators(), node) != 0; }
+  bool is_first() const { return !coordinators().empty() && coordinators().front() == roster.here(); }
   bool is_majority(const NodeSet& nodes) const { return nodes.count() > coordinators().size() / 2; }
   bool is_everyone(const NodeSet& nodes) const { return nodes.count() == coordinators().size(); }
 
@@ -36,46 +44,56 @@ struct Context {
   template <class M, class Handler>
   void on(Handler handler) {
     post.on<M>([this, handler = std::move(handler)](Incarnation from, M&& message) {
-      if (message.view == view()) handler(from.node, std::move(message));
+      if (message.term == term()) handler(from.node, std::move(message));
     });
   }
 };
 
 struct Submit {
   static constexpr std::string_view name = "SubmitJobRecord";
-  ViewNumber view;
+  ViewNumber term;
   std::uint64_t submission;
   JobRecord record;
+  ViewNumber made_in;  // 0 if the sender only hands it on.
 };
 // This coordinator has the record, and does not know that the store has.
 struct Heard {
   static constexpr std::string_view name = "JobRecordHeard";
-  ViewNumber view;
+  ViewNumber term;
   std::uint64_t submission;
 };
 // This coordinator knows that the store has the record.
 struct Held {
   static constexpr std::string_view name = "JobRecordHeld";
-  ViewNumber view;
+  ViewNumber term;
   std::uint64_t submission;
 };
 // And its reservation of the job's ID is in force.
 struct Filed {
   static constexpr std::string_view name = "JobRecordFiled";
-  ViewNumber view;
+  ViewNumber term;
   std::uint64_t submission;
 };
-// From the coordinator that wrote them to the others.
+
+// Names a write, and begins with the count of all writes up to that one. Empty before the first.
+using Stamp = std::optional<std::string>;
+// From the coordinator that wrote them to the others. It is true in any term.
 struct Stored {
   static constexpr std::string_view name = "JobRecordsStored";
-  ViewNumber view;
+  Stamp replaced, stamp;  // Both are empty if the records were found by a load.
   std::vector<JobRecord> records;
+  std::vector<JobId> deleted;
+};
+// From a coordinator to the others, once it can write.
+struct Loaded {
+  static constexpr std::string_view name = "JobRecordsLoaded";
+  ViewNumber term;
 };
 
 struct Question {
   static constexpr std::string_view name = "AskLedger";
   enum class Kind : std::uint8_t { client, status, end, rerun, list };
-  ViewNumber view;
+  ViewNumber term;
   Ledger::Token token;
   Kind kind;
   JobId job;  // Or where a list begins.
@@ -85,7 +103,7 @@ struct Question {
 };
 struct Reply {
   static constexpr std::string_view name = "LedgerReply";
-  ViewNumber view;
+  ViewNumber term;
   Ledger::Token token;
   // No record means that the job is not listed here. The question then stays open, as its record may be on
   // its way.
@@ -96,20 +114,21 @@ struct Reply {
 };
 struct Withdraw {
   static constexpr std::string_view name = "WithdrawQuestion";
-  ViewNumber view;
+  ViewNumber term;
   Ledger::Token token;
+  JobId job;
 };
 
 // From the first coordinator, to a node on the machine of a client whose own node has died.
 struct SeekClient {
   static constexpr std::string_view name = "SeekClient";
-  ViewNumber view;
+  ViewNumber term;
   JobId job;
   ClientAttachment client;
 };
 struct ClientSought {
   static constexpr std::string_view name = "ClientSought";
-  ViewNumber view;
+  ViewNumber term;
   JobId job;
   ClientAttachment client;
   bool exists = false;
@@ -118,11 +137,12 @@ struct ClientSought {
 // To the first coordinator, from a node to which the client has a second connection.
 struct ClientSeen {
   static constexpr std::string_view name = "ClientSeen";
-  ViewNumber view;
+  ViewNumber term;
   JobId job;
   Uid user;
   std::uint64_t session;
   Duration ago;
+  std::string machine;  // Of that node.
 };
 
 }  // namespace vproc::ledger

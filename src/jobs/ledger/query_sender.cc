@@ -44,7 +44,7 @@ void QuerySender::end_wait(Subject subject, const Result<JobPage>& answer) {
 
 Ledger::Token QuerySender::inquire(Question question, std::optional<Duration> patience, Done done) {
   const Ledger::Token token{++last_token_};
-  question.view = context_.view();
+  question.term = context_.term();
   question.token = token;
   Inquiry& inquiry = open_[token];
   inquiry.question = question;
@@ -59,7 +59,7 @@ Ledger::Token QuerySender::inquire(Question question, std::optional<Duration> pa
 
 void QuerySender::ask_again() {
   for (auto& [token, inquiry] : open_) {
-    inquiry.question.view = context_.view();
+    inquiry.question.term = context_.term();
     inquiry.answered = inquiry.denied = inquiry.heard_more = {};
     inquiry.records.clear();
     inquiry.next.reset();
@@ -74,7 +74,9 @@ void QuerySender::cancel(Ledger::Token token) {
       return;
     token = waits_.extract(wait).mapped().inquiry;
   }
-  if (open_.erase(token) != 0) context_.tell_coordinators(Withdraw{context_.view(), token}, Urgency::lazy);
+  if (const auto inquiry = open_.extract(token))
+    context_.tell_coordinators(Withdraw{context_.term(), token, inquiry.mapped().question.job},
+                               Urgency::lazy);
 }
 
 bool QuerySender::is_settled(const Inquiry& inquiry) const {

@@ -13,74 +13,88 @@ bool settles(const JobRecord& record, const Question& question) {
 
 }  // namespace
 
-RecordServer::RecordServer(Context& context, RecordTable& record_table, std::size_t rank)
-    : context_(context),
-      record_table_(record_table),
-      archive_(context, record_table, rank, [this] { respond(); }) {}
-
-void RecordServer::recover(std::function<void()> done) {
-  recovered_ = std::move(done);
-  respond();
-}
-
 void RecordServer::on(NodeId from, const Submit& submit) {
-  record_table_.merge(submit.record);
-  if (!record_table_.entries().at(submit.record.id).is_stored()) archive_.note_change(submit.record.id);
-  const Receipt receipt{from, submit.submission, submit.record.id};
-  if (acknowledge(receipt)) return;
-  receipts_.push_back(receipt);
-  context_.post.send(from, Heard{context_.view(), submit.submission});
-  if (submit.record.ended) answer_askers();
-}
-
-void RecordServer::on(NodeId from, const Stored& stored) {
-  if (from == context_.roster.here()) return;
-  archive_.on(stored);
-  respond();
+  const JobId job = submit.record.id;
+  const Receipt receipt{context_.roster.incarnation_of(from), submit.submission};
+  if (!record_table_.unstored().contains(job)) return acknowledge(receipt);
+  receipts_.emplace(job, receipt);
+  context_.post.send(from, Heard{context_.term(), submit.submission});
+  if (submit.record.ended) respond(job);
 }
 
 void RecordServer::on(NodeId from, const Question& question) {
+  const Key key{question.job.number, from, question.token};
   Asker asker{question};
-  if (!answer(from, asker)) askers_[{from, question.token}] = asker;
+  if (!answer(key, asker)) askers_[key] = asker;
 }
 
-void RecordServer::respond() {
-  std::erase_if(receipts_, [this](const Receipt& receipt) { return acknowledge(receipt); });
-  answer_askers();
-  if (recovered_ && archive_.is_loaded()) context_.kernel.await_claims(std::exchange(recovered_, nullptr));
+void RecordServer::on(NodeId from, const Withdraw& withdraw) {
+  const Key key{withdraw.job.number, from, withdraw.token};
+  askers_.erase(key);
+  deferred_.erase(key);
 }
 
-void RecordServer::answer_askers() {
-  for (auto each = askers_.begin(); each != askers_.end();) {
-    each = answer(each->first.first, each->second) ? askers_.erase(each) : std::next(each);
+void RecordServer::respond(JobId job) {
+  if (!record_table_.unstored().contains(job)) {
+    const auto [first, last] = receipts_.equal_range(job);
+    for (auto each = first; each != last; ++each) acknowledge(each->second);
+    receipts_.erase(first, last);
+  }
+  for (auto each = askers_.lower_bound({job.number});
+       each != askers_.end() && each->first.number == job.number;)
+    each = answer(each->first, each->second) ? askers_.erase(each) : std::next(each);
+  const RecordTable::Entry* entry = record_table_.find(job);
+  if (entry != nullptr && entry->stored.is_opened()) bequests_.erase(job);
+  answer_deferred();
+}
+
+void RecordServer::on_rebuilt() {
+  is_rebuilt_ = true;
+  note_bequests();
+  answer_deferred();
+}
+
+void RecordServer::on_loss(const ViewChange& change) {
+  std::erase_if(askers_, [&](const auto& entry) { return change.has_died(entry.first.node); });
+  note_bequests();
+}
+
+void RecordServer::note_bequests() {
+  for (const JobId job : record_table_.unstored()) {
+    const RecordTable::Entry* entry = record_table_.find(job);
+    if (entry != nullptr && !entry->stored.is_opened()) bequests_.insert(job);
   }
 }
 
-bool RecordServer::acknowledge(const Receipt& receipt) {
-  const auto found = record_table_.entries().find(receipt.job);
-  if (found != record_table_.entries().end() && !found->second.is_stored()) return false;
-  context_.post.send(receipt.node, Held{context_.view(), receipt.submission});
-  context_.kernel.await_claims(lifetime_.guard([this, receipt] {
-    context_.post.send(receipt.node, Filed{context_.view(), receipt.submission}, Urgency::lazy);
-  }));
-  return true;
+void RecordServer::answer_deferred() {
+  if (!knows_every_job()) return;
+  for (const Key key : std::exchange(deferred_, {})) {
+    const auto asker = askers_.find(key);
+    if (asker != askers_.end() && answer(key, asker->second)) askers_.erase(asker);
+  }
 }
 
-// What we hold is true at any time. That we hold nothing more is true only once the view has settled.
-bool RecordServer::answer(NodeId node, Asker& asker) {
+void RecordServer::acknowledge(const Receipt& receipt) {
+  context_.post.send(receipt.node, Held{context_.term(), receipt.submission});
+  context_.kernel.await_claims(lifetime_.guard([this, receipt] {
+    context_.post.send(receipt.node, Filed{context_.term(), receipt.submission}, Urgency::lazy);
+  }));
+}
+
+// What we hold is true at any time. That there is nothing more is true only while we know every job.
+bool RecordServer::answer(Key key, Asker& asker) {
   const Question& question = asker.question;
-  Reply reply{context_.view(), question.token, {}};
-  if (question.kind == Question::Kind::list) {
-    if (!context_.barrier.is_settled()) return false;
-    reply.page = record_table_.list(question.job);
-  } else if (const RecordTable::Entry* entry = record_table_.find(question.job)) {
-    return answer_from(*entry, node, asker);
-  } else {
-    if (context_.barrier.is_settled() && !std::exchange(asker.denied, true)) context_.post.send(node, reply);
+  const bool is_list = question.kind == Question::Kind::list;
+  const RecordTable::Entry* entry = is_list ? nullptr : record_table_.find(question.job);
+  if (entry != nullptr) return answer_from(*entry, key.node, asker);
+  if (!knows_every_job()) {
+    deferred_.insert(key);
     return false;
   }
-  context_.post.send(node, reply);
-  return true;
+  Reply reply{context_.term(), question.token, {}};
+  if (is_list) reply.page = record_table_.list(question.job);
+  if (is_list || !std::exchange(asker.denied, true)) context_.post.send(key.node, reply);
+  return is_list;
 }
 
 bool RecordServer::answer_from(const RecordTable::Entry& entry, NodeId node, Asker& asker) {
@@ -94,7 +108,7 @@ bool RecordServer::answer_from(const RecordTable::Entry& entry, NodeId node, Ask
   if (has_heard_more && asker.was_told_of_more) return false;
 
   asker.was_told_of_more = has_heard_more;
-  Reply reply{.view = context_.view(), .token = question.token, .has_heard_more = has_heard_more};
+  Reply reply{.term = context_.term(), .token = question.token, .has_heard_more = has_heard_more};
   if (has_answer) reply.page.records.emplace_back(stored).plan.clear();
   if (has_answer && question.wants_unstored_client) reply.page.records.back().client = entry.record().client;
   context_.post.send(node, reply);

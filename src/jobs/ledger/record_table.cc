@@ -5,42 +5,8 @@
 namespace vproc::ledger {
 namespace {
 
-struct Finished {
-  const RecordTable::Entry* entry;
-  JobId job;
-  bool is_later_than(const Finished& other) const {
-    return std::tie(entry->ended_at, job) > std::tie(other.entry->ended_at, other.job);
-  }
-};
-using ByUser = std::map<Uid, std::vector<Finished>>;
+constexpr Duration expiry_period = 1s;
 
-// Adds to `due` what is beyond each user's own limit. What is left is in order, with the oldest last.
-void limit_each(ByUser& by_user, const LedgerOptions& options, std::vector<JobId>& due) {
-  for (auto& [user, finished] : by_user) {
-    std::ranges::sort(finished, &Finished::is_later_than);
-    std::size_t count = 0, bytes = 0;
-    while (count < std::min(finished.size(), options.user_max_finished) && bytes <= options.user_bytes_kept)
-      bytes += weight_of(finished[count++].entry->stored);
-    for (; finished.size() > count; finished.pop_back()) due.push_back(finished.back().job);
-  }
-}
-
-// The oldest of the user who has most goes, so that nobody's flood of jobs takes another's status.
-void limit_all(ByUser& by_user, std::size_t most, std::vector<JobId>& due) {
-  std::size_t count = 0;
-  for (const auto& [user, finished] : by_user) count += finished.size();
-  const auto keeps_less = [](const auto& one, const auto& other) {
-    if (one.second.size() != other.second.size()) return one.second.size() < other.second.size();
-    return !one.second.empty() && one.second.back().is_later_than(other.second.back());
-  };
-  for (; count > most; --count) {
-    std::vector<Finished>& longest = std::ranges::max_element(by_user, keeps_less)->second;
-    due.push_back(longest.back().job);
-    longest.pop_back();
-  }
-}
-
-// Whether its status has gone to no client that was waiting for it.
 bool was_left(const JobRecord& record) {
   return record.is_opened() && (record.client.is_detached() || record.client.is_stopped());
 }
@@ -56,17 +22,33 @@ std::size_t weight_of(const JobRecord& record) {
 }
 
 RecordTable::RecordTable(Context& context, std::function<void(JobId)> expired)
-    : context_(context), expired_(std::move(expired)), expiry_(context.timers, [this] { expire(); }) {}
+    : context_(context), expired_(std::move(expired)), expiry_timer_(context.timers, [this] { expire(); }) {}
 
-RecordTable::Entry& RecordTable::enter(const JobRecord& record) {
-  const auto [found, fresh] = entries_.try_emplace(record.id, Entry{{.id = record.id}});
-  if (fresh) context_.kernel.reserve(record.id);
-  if (record.ended) expiry_.set_within(1s);
+RecordTable::Entry& RecordTable::begin_change(JobId job) {
+  const auto [found, fresh] = entries_.try_emplace(job, Entry{{.id = job}});
+  if (fresh) context_.kernel.reserve(job);
+  const JobRecord& record = found->second.record();
+  if (current_.erase(job) != 0) current_weights_[record.uid] -= weight_of(record);
+  unstored_.erase(job);
+  expiry_.remove(job);
   return found->second;
 }
 
+void RecordTable::end_change(const Entry& entry) {
+  const JobRecord& record = entry.record();
+  if (!entry.is_stored()) unstored_.insert(record.id);
+  if (entry.may_expire()) {
+    expiry_.add(record.id,
+                {record.uid, was_left(record), weight_of(record), *entry.known_at, *entry.ended_at});
+    expiry_timer_.set_within(expiry_period);
+  } else {
+    current_.insert(record.id);
+    current_weights_[record.uid] += weight_of(record);
+  }
+}
+
 void RecordTable::merge(const JobRecord& record) {
-  Entry& entry = enter(record);
+  Entry& entry = begin_change(record.id);
   JobRecord known = entry.record();
   // Each change has the whole record written again, so a job must not be able to change its notices for ever.
   Notices notices = known.notices;
@@ -74,12 +56,12 @@ void RecordTable::merge(const JobRecord& record) {
   known.merge(record);
   known.notices = std::move(notices);
   if (known != entry.stored) entry.ahead = std::make_unique<JobRecord>(std::move(known));
+  end_change(entry);
 }
 
-bool RecordTable::merge_stored(const JobRecord& record) {
-  Entry& entry = enter(record);
-  const JobRecord before = entry.stored;
-  const bool has_seen_end = entry.record().ended.has_value();
+RecordTable::Gain RecordTable::merge_stored(const JobRecord& record) {
+  Entry& entry = begin_change(record.id);
+  const JobRecord before = entry.stored, heard = entry.record();
   entry.stored.merge(record);
   if (entry.ahead) entry.ahead->merge(record);
   if (entry.record() == entry.stored) entry.ahead.reset();
@@ -87,19 +69,35 @@ bool RecordTable::merge_stored(const JobRecord& record) {
     entry.known_at = entry.ended_at = context_.timers.now();
     // Of an end that we did not witness, the wall clocks are all that we have.
     const LedgerOptions& options = context_.options;
-    const WallTime age = has_seen_end ? WallTime{} : options.wall_clock() - *record.ended;
+    const WallTime age = heard.ended ? WallTime{} : options.wall_clock() - *record.ended;
     *entry.ended_at -= std::clamp(age, WallTime{}, std::chrono::ceil<WallTime>(options.retention));
   }
-  return entry.stored != before;
+  end_change(entry);
+  if (entry.record() != heard) return Gain::news;
+  return entry.stored != before ? Gain::that_it_is_stored : Gain::nothing;
 }
 
-void RecordTable::clear() {
-  for (const auto& [job, entry] : std::exchange(entries_, {})) handed_over_.push_back(job);
-  expiry_.cancel();
+void RecordTable::drop(JobId job) {
+  entries_.erase(job);
+  expiry_.remove(job);
+  context_.kernel.unreserve(job);
 }
 
-void RecordTable::on_settled() {
-  for (const JobId job : std::exchange(handed_over_, {})) context_.kernel.unreserve(job);
+std::vector<JobId> RecordTable::clear() {
+  std::vector<JobId> jobs;
+  jobs.reserve(entries_.size());
+  for (const auto& [job, entry] : std::exchange(entries_, {})) jobs.push_back(job);
+  unstored_.clear();
+  current_.clear();
+  current_weights_.clear();
+  expiry_.clear();
+  expiry_timer_.cancel();
+  return jobs;
+}
+
+const JobRecord* RecordTable::find_unfinished(JobId job) const {
+  const auto found = entries_.find(job);
+  return found == entries_.end() || found->second.record().ended ? nullptr : &found->second.record();
 }
 
 const RecordTable::Entry* RecordTable::find(JobId job) const {
@@ -128,38 +126,14 @@ JobPage RecordTable::list(JobId from) const {
   return page;
 }
 
-// Every coordinator applies the same rule by itself, so expiry needs no message.
-// Invariant: a record goes only when the store has all of it. By then whoever waited for it has been
-// answered.
 void RecordTable::expire() {
-  const LedgerOptions& options = context_.options;
   const Instant now = context_.timers.now();
-  std::vector<JobId> due;
-  ByUser attached, detached;
-  for (const auto& [job, entry] : entries_) {
-    if (!entry.may_expire()) continue;
-    const Duration age = now - *entry.known_at;
-    if (age >= options.retention) {
-      due.push_back(job);
-      continue;
-    }
-    expiry_.set_within(options.retention - age + 1ms);
-    if (age < options.least_age) expiry_.set_within(options.least_age - age + 1s);
-    (was_left(entry.stored) ? detached : attached)[entry.stored.uid].push_back({&entry, job});
-  }
-  const auto is_young = [&](const Finished& each) { return now - *each.entry->known_at < options.least_age; };
-  const auto limit = [&](ByUser& by_user, std::size_t most) {
-    limit_each(by_user, options, due);
-    for (auto& [user, finished] : by_user) std::erase_if(finished, is_young);
-    limit_all(by_user, most, due);
-  };
-  limit(attached, options.max_finished);
-  limit(detached, options.max_finished_detached);
-  for (const JobId job : due) {
-    entries_.erase(job);
-    context_.kernel.unreserve(job);
+  for (const JobId job : expiry_.take_due(now)) {
+    drop(job);
     expired_(job);
   }
+  if (const std::optional<Instant> next = expiry_.next_due())
+    expiry_timer_.set(std::max(*next - now, expiry_period));
 }
 
 }  // namespace vproc::ledger

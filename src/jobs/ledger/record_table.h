@@ -1,6 +1,9 @@
 // A coordinator's copy of the job records. Each keeps its job's ID reserved until it expires.
 #pragma once
 
+#include <set>
+
+#include "jobs/ledger/expiry.h"
 #include "jobs/ledger/protocol.h"
 
 namespace vproc::ledger {
@@ -9,40 +12,49 @@ class RecordTable {
  public:
   struct Entry {
     JobRecord stored;  // What the store is known to hold. Nobody is told more, since the rest could be lost.
-    std::unique_ptr<JobRecord> ahead;  // All that we know, while that is more.
-    // Both are set once the end is stored. A record's age counts from `known_at`, by our own steady clock, so
-    // that no wrong or jumping wall clock makes a fresh record look old. `ended_at` only puts them in order.
-    std::optional<Instant> known_at, ended_at;
+    std::unique_ptr<JobRecord> ahead;           // All that we know, while that is more.
+    std::optional<Instant> known_at, ended_at;  // As in Expiry. Both are set once the end is stored.
 
     const JobRecord& record() const { return ahead ? *ahead : stored; }
     bool is_stored() const { return !ahead; }
+    // Invariant: a record goes only when the store has all of it. By then whoever waited for it has been
+    // answered.
     bool may_expire() const { return known_at && is_stored() && !stored.is_owed_rerun(); }
   };
 
-  // `expired` is told of each record that is dropped.
+  // `expired` is told of each record whose time has come.
   RecordTable(Context& context, std::function<void(JobId)> expired);
 
   void merge(const JobRecord& record);
-  bool merge_stored(const JobRecord& record);  // True if we did not know that the store had it.
-  // For a node that is a coordinator no longer.
-  // Its IDs stay reserved until the view has settled, and so the new coordinators have reserved them.
-  void clear();
-  void on_settled();
+  // What a stored record has added to our knowledge.
+  enum class Gain : std::uint8_t { nothing, that_it_is_stored, news };
+  Gain merge_stored(const JobRecord& record);
+  void drop(JobId job);  // One that may expire.
+  // For a node that is a coordinator no longer. Gives the IDs, which are still reserved.
+  std::vector<JobId> clear();
 
   const std::map<JobId, Entry>& entries() const { return entries_; }
+  const std::set<JobId>& unstored() const { return unstored_; }
+  // The records that may not expire, and each user's weight of them.
+  const std::set<JobId>& current() const { return current_; }
+  const std::map<Uid, std::size_t>& current_weights() const { return current_weights_; }
   // Only a job whose start is on record.
   const Entry* find(JobId job) const;
+  const JobRecord* find_unfinished(JobId job) const;  // Whether or not its start is on record.
   JobPage list(JobId from) const;
 
  private:
-  Entry& enter(const JobRecord& record);
+  Entry& begin_change(JobId job);
+  void end_change(const Entry& entry);
   void expire();
 
   Context& context_;
   std::function<void(JobId)> expired_;
   std::map<JobId, Entry> entries_;
-  std::vector<JobId> handed_over_;
-  Timer expiry_;
+  std::set<JobId> unstored_, current_;
+  std::map<Uid, std::size_t> current_weights_;
+  Expiry expiry_{context_.options};
+  Timer expiry_timer_;
 };
 
 // About the size of its encoding, without making that.

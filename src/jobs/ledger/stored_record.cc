@@ -52,13 +52,27 @@ constexpr auto fields<Progress> = std::tuple{
 };
 template <>
 constexpr auto fields<JobRecord> = std::tuple{
-    Field{1, &JobRecord::id},           Field{2, &JobRecord::uid},      Field{3, &JobRecord::command},
-    Field{4, &JobRecord::started},      Field{5, &JobRecord::grace},    Field{6, &JobRecord::background},
-    Field{7, &JobRecord::client},       Field{8, &JobRecord::status},   Field{9, &JobRecord::ended},
-    Field{10, &JobRecord::kill_after},  Field{11, &JobRecord::notices}, Field{12, &JobRecord::output},
-    Field{13, &JobRecord::scratch},     Field{14, &JobRecord::name},    Field{15, &JobRecord::progress},
-    Field{16, &JobRecord::retries},     Field{17, &JobRecord::plan},    Field{18, &JobRecord::successor},
+    Field{1, &JobRecord::id},
+    Field{2, &JobRecord::uid},
+    Field{3, &JobRecord::command},
+    Field{4, &JobRecord::started},
+    Field{5, &JobRecord::grace},
+    Field{6, &JobRecord::background},
+    Field{7, &JobRecord::client},
+    Field{8, &JobRecord::status},
+    Field{9, &JobRecord::ended},
+    Field{10, &JobRecord::kill_after},
+    Field{11, &JobRecord::notices},
+    Field{12, &JobRecord::output},
+    Field{13, &JobRecord::scratch},
+    Field{14, &JobRecord::name},
+    Field{15, &JobRecord::progress},
+    Field{16, &JobRecord::retries},
+    Field{17, &JobRecord::plan},
+    Field{18, &JobRecord::successor},
     Field{19, &JobRecord::output_host},
+    Field{21, &JobRecord::stops},
+    Field{22, &JobRecord::standby_heard_for},
 };
 
 }  // namespace vproc::stored

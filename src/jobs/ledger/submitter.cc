@@ -1,5 +1,8 @@
 #include "jobs/ledger/submitter.h"
 
+#include "base/callbacks.h"
+#include "base/wait_group.h"
+
 namespace vproc::ledger {
 
 Submitter::Submitter(Context& context) : context_(context) {
@@ -9,23 +12,35 @@ Submitter::Submitter(Context& context) : context_(context) {
 }
 
 void Submitter::submit(JobRecord record, std::function<void()> on_safe) {
-  context_.tell_coordinators(Submit{context_.view(), ++last_submission_, record});
-  if (record.is_opened()) context_.kernel.reserve(record.id);
-  pending_[last_submission_] = {std::move(record), std::move(on_safe)};
+  add({std::move(record), context_.view(), std::move(on_safe)});
+}
+
+void Submitter::submit_notice(JobId job, const Notice& notice, std::function<void()> on_safe) {
+  JobRecord news{.id = job};
+  news.notices.add(notice);
+  submit(std::move(news), std::move(on_safe));
+}
+
+void Submitter::add(Pending pending) {
+  context_.tell_coordinators(Submit{context_.term(), ++last_submission_, pending.record, pending.made_in});
+  if (pending.record.is_opened()) context_.kernel.reserve(pending.record.id);
+  pending_[last_submission_] = std::move(pending);
 }
 
 void Submitter::resubmit() {
-  on_filed_ = nullptr;
   for (auto& [submission, pending] : pending_) {
     pending.heard = pending.held = pending.filed = {};
-    context_.tell_coordinators(Submit{context_.view(), submission, pending.record});
+    context_.tell_coordinators(Submit{context_.term(), submission, pending.record, pending.made_in});
   }
 }
 
-void Submitter::await_filing(std::function<void()> done) {
-  awaited_ = last_submission_;
-  on_filed_ = std::move(done);
-  check_filing();
+void Submitter::await_notices(std::function<void()> done) {
+  const WaitGroup notices(std::move(done));
+  for (auto& [submission, pending] : pending_) {
+    if (!pending.is_safe && !pending.record.notices.all().empty())
+      add_listener(pending.on_safe, notices.add());
+  }
+  notices.close();
 }
 
 bool Submitter::has_status_of(JobId job) const {
@@ -40,9 +55,9 @@ void Submitter::on_heard(NodeId from, std::uint64_t submission, bool is_stored) 
   Pending& pending = found->second;
   pending.heard.set(number_of(from));
   if (is_stored) pending.held.set(number_of(from));
-  if (!pending.on_safe || pending.held.none() || !context_.is_majority(pending.heard)) return;
-  const std::function<void()> on_safe = std::exchange(pending.on_safe, nullptr);
-  on_safe();
+  if (pending.held.none() || !context_.is_majority(pending.heard)) return;
+  pending.is_safe = true;
+  if (const std::function<void()> on_safe = std::exchange(pending.on_safe, nullptr)) on_safe();
 }
 
 void Submitter::on_filed(NodeId from, std::uint64_t submission) {
@@ -51,12 +66,6 @@ void Submitter::on_filed(NodeId from, std::uint64_t submission) {
   if (!context_.is_everyone(found->second.filed.set(number_of(from)))) return;
   if (found->second.record.is_opened()) context_.kernel.unreserve(found->second.record.id);
   pending_.erase(found);
-  check_filing();
-}
-
-void Submitter::check_filing() {
-  if (on_filed_ && (pending_.empty() || pending_.begin()->first > awaited_))
-    std::exchange(on_filed_, nullptr)();
 }
 
 }  // namespace vproc::ledger

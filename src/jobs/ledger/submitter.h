@@ -11,28 +11,29 @@ class Submitter {
 
   // The job's ID stays reserved here until the coordinators have reserved it.
   void submit(JobRecord record, std::function<void()> on_safe = nullptr);
-  void resubmit();
-  // Calls `done` once all that was submitted before now is filed, unless the view changes first.
-  // One at a time: the barrier asks before a view settles, and flushes ask after.
-  void await_filing(std::function<void()> done);
+  void submit_notice(JobId job, const Notice& notice, std::function<void()> on_safe = nullptr);
+  void hand_on(JobRecord record) { add({std::move(record)}); }  // Another node's news.
+  void resubmit();                                              // In a new term.
+  // Calls `done`, perhaps at once, when every notice that has been submitted so far is safe.
+  void await_notices(std::function<void()> done);
   bool has_status_of(JobId job) const;  // That is not yet filed.
   std::size_t size() const { return pending_.size(); }
 
  private:
   struct Pending {
     JobRecord record;
+    ViewNumber made_in = 0;
     std::function<void()> on_safe;
     NodeSet heard, held, filed;
+    bool is_safe = false;
   };
   void on_heard(NodeId from, std::uint64_t submission, bool is_stored);
   void on_filed(NodeId from, std::uint64_t submission);
-  void check_filing();
+  void add(Pending pending);
 
   Context& context_;
   std::map<std::uint64_t, Pending> pending_;
   std::uint64_t last_submission_ = 0;
-  std::uint64_t awaited_ = 0;
-  std::function<void()> on_filed_;
 };
 
 }  // namespace vproc::ledger

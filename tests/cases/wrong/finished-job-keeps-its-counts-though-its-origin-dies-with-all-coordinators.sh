@@ -1,5 +1,5 @@
 # A job's ten needs succeed, on coordinators' nodes. It was started on one of those too. All are then killed, before the job ends. Its record says that
-# ten are done, as wait and `vp jobs` did before. Control: nothing fails.
+# ten are done, as wait and `vp jobs` did before, or else that its counts may be short. Control: nothing fails.
 vp cluster up --nodes 6 --cores 2 $(for n in {1..6}; do echo --tag $n=n$n; done) >/dev/null
 seats=$(vp nodes --json | jq '.[] | select(.role == "coordinator").node')
 origin=$(echo $seats | cut -d' ' -f1)
@@ -12,4 +12,5 @@ trigger vp cluster restart $seats >/dev/null
 touch go
 finish shot 30
 expect 0 rendered
-within 12 eval 'vp jobs --json | jq -e ".[0].done == 10" >/dev/null' || fail "vp jobs had said that 10 were done, and now: $(vp jobs --json | jq -c '.[0] | {state, done, failed, notices}')"
+is_true() { vp jobs --json | jq -e ".[0] | .done == 10 or ($(either true false) and (.notices | tostring | test(\"counts of needs may be short\")))" >/dev/null; }
+within 12 is_true || fail "vp jobs had said that 10 were done, and now: $(vp jobs --json | jq -c '.[0] | {state, done, failed, notices}')"

@@ -1,0 +1,112 @@
+#include "jobs/ledger/lost_clients.h"
+
+namespace vproc::ledger {
+namespace {
+
+constexpr Duration longest_search_period = 10s;
+constexpr Duration shortest_window = 5s;
+
+}  // namespace
+
+// A client from another machine than its node's is seen only by its standby, which goes on while the client
+// is stopped. If that falls silent, so has the machine.
+Duration LostClients::window_for(JobId job, const ClientAttachment& client) const {
+  const JobRecord* record = record_table_.find_unfinished(job);
+  const bool has_standby =
+      (client.machine.empty() && absences_.was_seen(job, client)) ||
+      (record != nullptr && record->standby_heard_for == std::pair(client.sequence, client.session));
+  return client.is_stopped() && !has_standby ? context_.options.stopped_window
+                                             : context_.options.silent_window;
+}
+
+Duration LostClients::search_period() const {
+  return std::min(longest_search_period, context_.options.silent_window / 2);
+}
+
+void LostClients::examine(const JobRecord& record) {
+  const bool depends_on_client = !record.background || record.client.has_stopped_job;
+  if (!depends_on_client || record.client.is_detached() || context_.roster.is_alive(record.client.node))
+    return;
+  LostClient& lost = lost_clients_[record.id];
+  if (lost.attachment == record.client) return;
+  lost.attachment = record.client;
+  lost.window.emplace(context_.timers, [this, job = record.id] { give_up_client(job); });
+  lost.soonest_end = context_.timers.now() + std::min(shortest_window, window_for(record.id, record.client));
+  lost.window->set(window_for(record.id, record.client));
+  absences_.note_loss(record.id, record.client);
+  review_window(record.id);
+  lost.search.emplace(context_.timers, [this, job = record.id] { seek_client(job); });
+  if (!record.client.machine.empty()) lost.search->set(search_period());
+}
+
+void LostClients::review_window(JobId job) {
+  const auto found = lost_clients_.find(job);
+  if (found == lost_clients_.end() || !found->second.window->is_set()) return;
+  LostClient& lost = found->second;
+  const Duration left = window_for(job, lost.attachment) - absences_.length(job);
+  lost.window->set(std::max({left, lost.soonest_end - context_.timers.now(), Duration::zero()}));
+}
+
+// A client that SIGSTOP has stopped cannot come back, and could not say so. Only its machine, or a second
+// connection of its own, can tell it from one that has exited.
+void LostClients::seek_client(JobId job) {
+  LostClient& lost = lost_clients_.at(job);
+  const JobRecord* latest = record_table_.find_unfinished(job);
+  if (latest == nullptr || latest->client != lost.attachment) return;
+  lost.search->set(search_period());
+  const auto& members = context_.roster.view().members;
+  const auto neighbour = std::ranges::find_if(members, [&](const Member& member) {
+    return member.machine == lost.attachment.machine && !context_.roster.is_suspect(member.node);
+  });
+  if (neighbour != members.end())
+    context_.post.send(neighbour->node, SeekClient{context_.term(), job, lost.attachment});
+}
+
+void LostClients::on(const ClientSought& answer) {
+  const auto lost = lost_clients_.find(answer.job);
+  if (lost == lost_clients_.end() || lost->second.attachment != answer.client ||
+      !lost->second.window->is_set())
+    return;
+  if (!answer.exists) return give_up_client(answer.job);
+  absences_.note_sighting(answer.job, answer.client, {});
+  review_window(answer.job);
+}
+
+// It matters only for a client that has stopped, so the others cost no write.
+void LostClients::on_news(JobId job) {
+  const JobRecord* record = record_table_.find_unfinished(job);
+  if (record == nullptr) {
+    lost_clients_.erase(job);
+    standbys_.erase(job);
+    return;
+  }
+  const ClientAttachment& client = record->client;
+  const auto standby = standbys_.find(job);
+  const std::pair heard(client.sequence, client.session);
+  if (client.is_stopped() && standby != standbys_.end() && standby->second == client.session &&
+      record->standby_heard_for < heard)
+    submitter_.submit({.id = job, .standby_heard_for = heard});
+}
+
+void LostClients::on(const ClientSeen& news) {
+  const JobRecord* record = record_table_.find_unfinished(news.job);
+  if (record == nullptr || !may_control(news.user, record->uid)) return;
+  if (record->client.session == news.session && record->client.machine != news.machine) {
+    standbys_[news.job] = news.session;
+    on_news(news.job);
+  }
+  const auto lost = lost_clients_.find(news.job);
+  if (lost == lost_clients_.end() || lost->second.attachment.session != news.session) return;
+  absences_.note_sighting(news.job, lost->second.attachment, news.ago);
+  review_window(news.job);
+}
+
+void LostClients::give_up_client(JobId job) {
+  LostClient& lost = lost_clients_.at(job);
+  lost.window->cancel();
+  lost.search->cancel();
+  const JobRecord* latest = record_table_.find_unfinished(job);
+  if (latest != nullptr && latest->client == lost.attachment) abandoned_(*latest);
+}
+
+}  // namespace vproc::ledger

@@ -1,0 +1,49 @@
+// On the first coordinator: waits for each client whose node has died, and gives it up if it does not come
+// back.
+#pragma once
+
+#include "jobs/ledger/absences.h"
+#include "jobs/ledger/submitter.h"
+
+namespace vproc::ledger {
+
+class LostClients {
+ public:
+  LostClients(Context& context, const RecordTable& record_table, Submitter& submitter, Absences& absences,
+              std::function<void(const JobRecord&)> abandoned)
+      : context_(context),
+        record_table_(record_table),
+        submitter_(submitter),
+        absences_(absences),
+        abandoned_(std::move(abandoned)) {}
+
+  void examine(const JobRecord& record);
+  void on_news(JobId job);
+  void on(const ClientSought& answer);
+  void on(const ClientSeen& news);
+  void review_window(JobId job);
+
+  std::size_t size() const { return lost_clients_.size() + standbys_.size(); }
+
+ private:
+  struct LostClient {
+    ClientAttachment attachment;
+    Instant soonest_end;  // Of its window. Those who can see the client must have had the time to say so.
+    std::optional<Timer> window, search;
+  };
+
+  Duration window_for(JobId job, const ClientAttachment& client) const;
+  Duration search_period() const;
+  void seek_client(JobId job);
+  void give_up_client(JobId job);
+
+  Context& context_;
+  const RecordTable& record_table_;
+  Submitter& submitter_;
+  Absences& absences_;
+  std::function<void(const JobRecord&)> abandoned_;
+  std::map<JobId, LostClient> lost_clients_;
+  std::map<JobId, std::uint64_t> standbys_;  // The session of each client whose standby has been heard.
+};
+
+}  // namespace vproc::ledger
