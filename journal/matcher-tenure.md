@@ -32,3 +32,13 @@ Five searches each take out one rule, and each finds an error. The old code got 
 
 The model leaves out queues and wishes. Reading found one hole there: if a move's destination died before it sent the grant, nobody asked again, which every view used to cause.
 The matcher now tells the source to. `tests/room/churn_test.cc` has that case, and the bounds on pauses while nodes keep failing.
+
+## What forgetting had hidden
+
+Each view used to undo every choice, so some had no other way to end. We found these by going through the matcher's tables after the change. Each has a test that failed first.
+
+- A claim on a count that was removed stayed for ever, and kept the claimant's other licences idle.
+- A node stayed kept for a wide need whose count had been lowered, or after the node had begun to drain.
+- A frame that was offered a silent node waited for the verdict, and a node with no data path may never get one. It is now offered other room once that node is a suspect.
+
+Counted things still wait if the matcher is new, or skips a view, while some node can neither answer nor be removed.

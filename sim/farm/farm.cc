@@ -57,7 +57,7 @@ void Farm::set(const std::string& key, const std::string& value) {
   });
   const auto is_set = [&] {
     const auto found = cluster_.view().settings.find(key);
-    return found != cluster_.view().settings.end() && found->second == value;
+    return found == cluster_.view().settings.end() ? value.empty() : found->second == value;
   };
   INVARIANT(cluster_.run_until(is_set, 1h) && cluster_.await_ready(1h), "a simulated setting is not made");
 }

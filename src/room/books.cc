@@ -131,6 +131,11 @@ void Books::return_counts(const Counts& counts) {
 
 std::uint64_t Books::total_of(const std::string& name) const { return count_of(totals_, name); }
 
+bool Books::has_in_all(const Counts& counts) const {
+  return std::ranges::all_of(counts,
+                             [this](const auto& wanted) { return wanted.second <= total_of(wanted.first); });
+}
+
 std::uint64_t Books::free_of(const std::string& name) const {
   if (!is_complete()) return 0;
   return total_of(name) - std::min(total_of(name), count_of(booked_, name));

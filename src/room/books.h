@@ -74,6 +74,7 @@ class Books {
   Booking* find(HoldId id);
   const Counts& totals() const { return totals_; }
   std::uint64_t total_of(const std::string& name) const;
+  bool has_in_all(const Counts& counts) const;  // Free or not.
   std::uint64_t free_of(const std::string& name) const;
   Duration mean_age() const;
   Occupancy occupancy() const;

@@ -20,12 +20,10 @@ std::uint32_t wanted_by(const Backlog& backlog, const std::string& name) {
 }  // namespace
 
 bool Claims::could_claim(const Backlog& backlog) const {
-  const Demand& demand = *backlog.demand;
-  const auto exists = [&](const auto& wanted) { return wanted.second <= books_.total_of(wanted.first); };
   const auto would_do = [&](const Member& node) {
     return !roster_.is_suspect(node.node) && backlog.may_run_on(node, roster_.view());
   };
-  return backlog.available != 0 && std::ranges::all_of(demand.need.counts, exists) &&
+  return backlog.available != 0 && books_.has_in_all(backlog.demand->need.counts) &&
          std::ranges::any_of(roster_.view().members, would_do);
 }
 
@@ -72,7 +70,8 @@ const Backlog* Claims::next_for(const std::string& name) {
 
 // A claim on several stays, or what has been saved up for it would be lost.
 bool Claims::review() {
-  bool has_changed = false;
+  const auto was_removed = [this](const auto& claim) { return !books_.totals().contains(claim.first); };
+  bool has_changed = std::erase_if(claims_, was_removed) != 0;
   for (const auto& total : books_.totals()) {
     const std::string& name = total.first;
     const Backlog* next = next_for(name);

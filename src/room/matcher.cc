@@ -52,6 +52,11 @@ void Matcher::on(const ViewChange& change) {
   turns_.follow_view();
   for (const NodeId node : books_.follow_view(*tenure_))
     post_.send(node, Call{*tenure_}, Urgency::prompt, Bearing::none());
+  for (NodeBook* node : std::vector(books_.kept())) {
+    const Backlog& wide = *node->kept_for;
+    if (!wide.may_run_on(node->member, roster_.view()) || !books_.has_in_all(wide.demand->need.counts))
+      stop_keeping(*node);
+  }
   if (size() != 0 || !askers_.empty()) look_everywhere();
 }
 
@@ -152,6 +157,19 @@ void Matcher::end_offer(Booking& booking) {
     turns_.end_offer(booking.demand, std::exchange(booking.offered_to, no_node));
 }
 
+// The work is then offered room elsewhere. The room on the suspect stays booked, since its Grant may yet
+// come.
+void Matcher::end_offers_on_suspects() {
+  for (const auto& [number, node] : books_.nodes()) {
+    if (!roster_.is_suspect(number)) continue;
+    for (const HoldId id : node.holds) {
+      Booking& booking = *books_.find(id);
+      end_offer(booking);
+      sweep(booking.demand.user, booking.demand.job);
+    }
+  }
+}
+
 void Matcher::sweep(Uid user, JobId job) {
   turns_.sweep(user, job, [this](Backlog& backlog) {
     while (!backlog.kept.empty()) stop_keeping(*books_.node(backlog.kept.back()));
@@ -180,6 +198,7 @@ void Matcher::tick() {
   }
   // No message says that a node is no longer a suspect, or that a need has run for long enough to be moved.
   const bool have_suspects_changed = std::exchange(suspects_, roster_.suspects()) != roster_.suspects();
+  if (have_suspects_changed) end_offers_on_suspects();
   if (have_suspects_changed || timers_.now() - last_full_round_ > frame / full_rounds_per_frame)
     look_everywhere();
   if (!wishes_.empty()) round_timer_.set_within(0s);

@@ -55,6 +55,7 @@ class Matcher {
   void on(NodeId from, const MoveWanted& wanted);
   void release(HoldId id, NodeBook& node);
   void end_offer(Booking& booking);
+  void end_offers_on_suspects();
   void sweep(Uid user, JobId job);
   void tick();
 

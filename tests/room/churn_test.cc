@@ -105,6 +105,18 @@ TEST(Churn, AViewThatLeavesTheSeatRepeatsNothing) {
   EXPECT_EQ(churn.messages[room::Holdings::name] + churn.messages[room::Waiting::name], 0);
 }
 
+TEST(Churn, AFrameThatWasGrantedASilentNodeStartsElsewhereBeforeTheVerdict) {
+  for_each_seed(Seeds::fixed(3), [](std::uint64_t seed, bool trace) {
+    Churn churn(seed, trace);
+    // The matcher chooses the lowest of nodes that are equally free.
+    ASSERT_NE(churn.cluster.view().coordinators.back(), NodeId{1});
+    churn.cluster.crash(NodeId{1});
+    const JobId job = churn.farm.start({Uid{1}, "need true", churn.workers.back()});
+    EXPECT_TRUE(churn.cluster.run_until([&] { return churn.farm.statuses().contains(job); }, 2500ms));
+    EXPECT_EQ(churn.messages[room::Reserve::name], 2);
+  });
+}
+
 TEST(Churn, AMoveGoesElsewhereIfItsDestinationDiesBeforeTheGrant) {
   for_each_seed(Seeds::fixed(3), [](std::uint64_t seed, bool trace) {
     Churn churn(seed, trace);

@@ -81,6 +81,33 @@ TEST_F(Turns, ANeedForAWholeLargeNodeIsNotStarvedByTwoUsers) {
   EXPECT_TRUE(ends_within(start(3, "need -c 128 true"), 60s));
 }
 
+TEST_F(Turns, NoLicenceIsSavedForWorkWhoseOtherCountWasRemoved) {
+  build(2, 4);
+  farm_->set_count("old", 1);
+  farm_->set_count("lic", 2);
+  start(1, "need -r old sleep 1000");
+  start(2, "need -r old -r lic=2 true");
+  const JobId later = start(2, "need -r lic true");
+  ASSERT_FALSE(ends_within(later, 5s));
+  farm_->set(std::string(room::count_prefix) + "old", "");
+  EXPECT_TRUE(ends_within(later, 1s));
+}
+
+TEST_F(Turns, NoNodeStaysKeptForWorkWhoseCountWasLowered) {
+  build(1, 4);
+  farm_->set_count("lic", 1);
+  start(1, "need sleep 9999");
+  start(1, narrow);
+  start(2, "need -c 4 -r lic true");
+  farm_->cluster().run_for(100s);
+  begun_.clear();
+  farm_->cluster().run_for(10s);
+  ASSERT_TRUE(begun_.empty());
+  farm_->set_count("lic", 0);
+  farm_->cluster().run_for(500ms);
+  EXPECT_EQ(begun_.size(), 3U);
+}
+
 TEST_F(Turns, ALicenceIsNotSavedForTheSameUsersWorkThatGetsNoCores) {
   build(2, 4);
   farm_->set_count("lic", 1);

@@ -1,4 +1,5 @@
 # Two machines of eight lose half their packets. The other six stay busy. Control: no packet is lost.
+# Time limit: 300 s
 busy_farm
 trigger lossy 7
 trigger lossy 8
