@@ -1,10 +1,11 @@
 """One user's scripts and clients meet that user's limits, and another user goes on as before."""
+
 import contextlib
+import os
+import raw_client
 import resource
 import select
 import struct
-
-import raw_client
 from harness import PATIENCE, ClusterTest, eventually, needs_root
 
 ALICE, BOB = 61001, 61002
