@@ -16,4 +16,7 @@ Such a move waits for the search, but for half a second at most. The result is k
 
 Two other ways were considered, and not built. Keeping every written file open at the source would give `ETXTBSY` to whoever executes a moved linker's output. Handing the very description to a copy on the same machine would leave it on a mount of the old agent's namespace, and its path in `/proc`, by which ties are found, would be wrong once that had gone.
 
-**Still open.** Unless the job is root's, the agent cannot see another user's watches. A watch that is newer than the last search is missed. A drain that gives the stream another home closes the file once too. `hot-folder-of-another-user-hears-of-a-picture-only-when-it-is-whole` shows the first.
+**Mended.** Unless the job was root's, the agent could not see another user's watches. The search is now made by a child of the spawner, as root, which tells the agent only the inodes' numbers:
+`hot-folder-of-another-user-hears-of-a-picture-only-when-it-is-whole`.
+
+**Stated limits.** A watch that is newer than the last search is missed, and so is another user's on a cluster that was started without root. A drain that gives the stream another home closes the file once too.

@@ -16,6 +16,6 @@
 
 So are `sendmmsg` and `recvmmsg`, which now translate credentials too: `credentials-of-a-batch-of-messages-carry-the-jobs-pids`. `smaps` and five more files are copied, and a listing of `fd` is made again if its process has left: `open-files-in-proc-outlast-their-processs-move`.
 
-**Still open.** Files that can be written, and those in `fd` and `fdinfo`, are still links, so that the kernel checks the caller's rights. They are lost when their process moves. `writable-file-in-proc-outlasts-its-processs-move` shows that.
-
-A user sees: A file such as `/proc/PID/oom_score_adj` gives "No such process" if that process has moved since the file was opened.
+**Refused aloud.** Files that can be written, and those in `fd` and `fdinfo`, are still links, so that the kernel checks the caller's rights. They would be lost when their process moved.
+So a move is now refused while a program on its node has one of them open: `writable-file-in-proc-outlasts-its-processs-move`. The search is made only in a job that has looked at another process there.
+Where one machine has several nodes, an opener on another of them is not seen, and gets `ESRCH`.

@@ -12,7 +12,7 @@ A process's usage now has its page faults, blocks and switches (`wait-counts-a-c
 
 At first a SIGTSTP for such a thread could be overtaken by the SIGCONT that followed it, and the process stayed stopped. A signal that would stop the process now goes through the core, and SIGCONT also cancels a stop that is pending for one thread: `sigcont-undoes-a-stop-that-a-thread-has-not-yet-obeyed`.
 
-**Still open.** Another job's later threads cannot be named. SIGCHLD gives no times, as `sigchld-gives-the-childs-times` shows, and `__WNOTHREAD` is ignored.
-`pidfd_open` fails once the caller's first thread has ended, and `splice` from a pidfd waits. `O_NOFOLLOW` fails on `/proc/self/maps`.
+**Mended:** SIGCHLD has the times from the child's exit report (`sigchld-gives-the-childs-times`).
 
-A user sees: SIGCHLD gives no times, and calls that name a later thread of another job's process fail.
+**Stated limits,** in [native.md](../../docs/native.md#what-is-different). Those times include the children that it waited for, and a signalfd does not give them. Calls that name another job's later thread fail, with an error.
+`__WNOTHREAD` is ignored, `pidfd_open` fails once the caller's first thread has ended, `splice` from a pidfd waits, and `O_NOFOLLOW` fails on `/proc/self/maps`.

@@ -12,6 +12,6 @@ Tests: `dropped-page-of-a-deleted-file-is-read-again-after-a-move`, `private-map
 
 It costs the moves of a program that has mapped any other deleted file privately, and closed it. A removed library's pages are sent twice. The image's format has changed.
 
-**Still open.** The memfd has a library's written pages as they were at the move: `written-page-of-a-removed-library-is-read-again-after-a-move`. Every library has such pages, its relocations, so a refusal would be the one above. Only root may open a mapped file that has no name. `MREMAP_DONTUNMAP` on an unwritten page might give the program itself a clean view; that was not built.
-
-A user sees: A page of a removed library that a program wrote before a move, and gives up with `MADV_DONTNEED` after it, keeps the written bytes.
+**Refused aloud.** The memfd has a library's written pages as they were at the move. Every library has such pages, its relocations, so to refuse the move would be the refusal above. Only root may open a mapped file that has no name.
+So the rare call is refused instead. Such a program's `MADV_DONTNEED` is trapped; on a page of that library it gives `EINVAL`, and the job fails and says why: `written-page-of-a-removed-library-is-read-again-after-a-move`.
+Each of its other such calls costs a trap and a reading of its mappings.

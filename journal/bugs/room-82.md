@@ -12,6 +12,5 @@ At first a script whose first argument was `/bin/sh` was taken for an interprete
 Bash executes nothing more after the kernel's refusal. So when bash is about to execute a text file with no `#!` that has a default need, it is made to execute `bash NAME` instead, which counts likewise.
 That is how bash treats such a file anyway. The case is `default-need-holds-a-script-with-no-first-line-under-bash`. A program that says `/bin/bash ./frame` of its own accord now waits for room too.
 
-**Still open.** The new list of arguments is put below bash's stack, which has no room for a very long one. The case is `default-need-holds-a-script-with-no-first-line-and-many-arguments`.
-
-A user sees: `vp run --need` does not cover a script with no `#!` line if bash gives it tens of thousands of arguments.
+**Mended.** The new list of arguments is put below bash's stack, and for tens of thousands there was no room: a stack grows only at a write by its own process. Bash is now made to call `time` with the
+list's lowest address, and then makes its `execve` again. If the stack cannot grow so far, the call gives `E2BIG`. The case is `default-need-holds-a-script-with-no-first-line-and-many-arguments`.

@@ -31,9 +31,9 @@ that comes to a node after its folder has gone. Test: `program-on-another-node-f
 Since [shell-240](shell-240.md), a shell that has run a program takes its folder's present path along to other nodes, so a script's own `mv` may go any distance.
 Test: `program-on-another-node-finds-a-folder-that-was-moved-into-a-large-archive`.
 
-**Still open.** That does not help a shell that has already left. Beyond that search, a move cannot be told from a removal: opening a folder by its handle takes a privilege that a job's agent lacks.
-To refuse the program instead would bring back shell-11 for every script that removes its folder and runs a program later or elsewhere. Also, a
-program gets its folder as a path, so a rename in the moment before it starts can mislead it.
-Test: `program-finds-a-folder-that-somebody-else-moved-into-a-large-archive`.
+**Refused aloud.** Beyond any search, a move cannot be told from a removal: opening a folder by its handle takes a privilege that a job's agent lacks. So a shell whose folder cannot be found now ends with
+an error at its next program too, and the search of 2,000 more folders has gone. Test: `program-finds-a-folder-that-somebody-else-moved-into-a-large-archive`.
 
-A user sees: if somebody else moves a job's folder deep into a large tree, programs that then start on a node that has not used it find it empty.
+That must not bring back shell-11, for a script that removes its folder and runs a program later or elsewhere. So after each command in which a child has ended, the shell asks the agent, which still holds the folder,
+where that is. It remembers a removal, and programs then start in a removed folder as before. It costs one more question to the agent for each real program.
+A subshell whose folder somebody else removes fails at its next program, where on Linux that would start.

@@ -8,6 +8,12 @@ Such a process now forks without the flag, and so is the real parent of all its 
 
 Tests: `sandboxed-program-can-fork`, and `sandboxed-shot-runs-and-leaves-no-zombies`, which does not accept a notice instead. It costs other programs nothing. bwrap and podman were not run.
 
-**Still open.** The namespace is not imitated: `getpid` gives the cluster PID and not 1, the first process adopts no orphans, and it gets an extra SIGCHLD for each descendant's end. `first-process-of-a-namespace-has-pid-1` shows it.
+That left the processes with their cluster PIDs, which the container's own `/proc` does not have, so `ps` and `pkill` failed there.
 
-A user sees: The first process of a PID namespace that a job has made does not have PID 1, and adopts no orphans.
+**Mended,** by translating less. Such a process cannot leave its node, and cannot name one outside. So its PIDs, waits and signals are now left to the kernel (`native/calls/pid_namespaces.cc`), each process is the real parent of its children,
+and `SA_NOCLDWAIT` has gone. The core still has a process for each, for `vp ps`, Ctrl-C and the job's end, and discards their zombies. Two calls still go to the core, since they would reach the fence:
+`kill(0)` from the agent's real group, and the first process's `setsid`.
+
+**Refused aloud:** a signal from inside that would stop a process. Only the core can stop one, and the real parent's wait would never hear of it.
+
+Tests: `first-process-of-a-namespace-has-pid-1`, `frame-in-a-container-finds-itself-in-proc` and `container-has-its-own-family-of-processes`. Every fork costs one more `readlink`.

@@ -42,18 +42,27 @@ OrErrno<void> Agent::start_keeper() {
   return {};
 }
 
-OrErrno<Agent::Helper> Agent::start_helper(Duration clock_lead) {
-  INVARIANT(is_fenced() || clock_lead == Duration::zero(), "only a spawner can shift clocks");
-  if (!is_fenced()) return fork_helper();
-  if (!os::send_parcel(spawner_.get(), {encode(StartHelper{clock_lead})})) return tl::unexpected(errno);
+OrErrno<Agent::Helper> Agent::ask_spawner(const std::string& request) {
+  if (!os::send_parcel(spawner_.get(), {request})) return tl::unexpected(errno);
   os::Parcel answer = os::receive_parcel(spawner_.get());
   const auto started = decode<HelperStarted>(answer.bytes);
   if (!started) return tl::unexpected(agent_lost);
   if (started->error != 0) return tl::unexpected(started->error);
   if (answer.descriptors.empty()) return tl::unexpected(EMFILE);
+  return Helper{started->pid, std::move(answer.descriptors.front())};
+}
+
+OrErrno<Agent::Helper> Agent::start_search_for_close_watches() {
+  return ask_spawner(encode(AgentsRequest(FindCloseWatches{})));
+}
+
+OrErrno<Agent::Helper> Agent::start_helper(Duration clock_lead) {
+  INVARIANT(is_fenced() || clock_lead == Duration::zero(), "only a spawner can shift clocks");
+  if (!is_fenced()) return fork_helper();
+  OrErrno<Helper> helper = ask_spawner(encode(AgentsRequest(StartHelper{clock_lead})));
+  if (!helper) return helper;
   // The helper's own first word says whether it got its clocks and its user.
-  Helper helper{started->pid, std::move(answer.descriptors.front())};
-  os::Parcel word = os::receive_parcel(helper.socket.get());
+  os::Parcel word = os::receive_parcel(helper->socket.get());
   has_had_helper_ = true;
   if (word.descriptors.size() == 4 && serve_proc_) {
     proc_root_ = std::move(word.descriptors[1]);

@@ -47,6 +47,7 @@ class Agent {
     os::Fd socket;  // SOCK_SEQPACKET. The helper's main function is given the other end.
   };
   OrErrno<Helper> start_helper(Duration clock_lead);
+  OrErrno<Helper> start_search_for_close_watches();  // Only if fenced: see FindCloseWatches.
 
   // Helpers, and so programs, are in a mount namespace where /proc is the job's own, if the spawner could
   // make one. The agent stays in the machine's. `serve` is given the FUSE device when the first helper has
@@ -59,6 +60,7 @@ class Agent {
   OrErrno<void> mount_proc();
 
  private:
+  OrErrno<Helper> ask_spawner(const std::string& request);
   OrErrno<Helper> fork_helper() const;
 
   boost::asio::io_context& loop_;

@@ -10,6 +10,7 @@ namespace vproc::agent {
 namespace {
 
 constexpr Duration sweep_period = 250ms;
+constexpr Duration line_period = 5ms;  // Nothing announces that an agent has become idle.
 constexpr int agents_idle_sweeps = 4;
 constexpr int spawners_idle_sweeps = 8;
 // Thousands of shells may write in one turn, so a long backlog alone proves nothing against an agent.
@@ -24,7 +25,18 @@ bool is_reserved(const os::Fd& fd) {
   return getrlimit(RLIMIT_NOFILE, &limit) == 0 && static_cast<rlim_t>(fd.get()) >= limit.rlim_cur / 4 * 3;
 }
 
+std::size_t most_agents(const UserLimits& limits, Purpose purpose) {
+  const std::size_t spare = limits.agents / 16 + 1;
+  if (purpose == Purpose::programs) return SIZE_MAX;
+  return limits.agents + (purpose == Purpose::files ? spare : 2 * spare);
+}
+
 bool is_idle(const std::shared_ptr<AgentLink>& link) { return link.use_count() == 1 && link->backlog() == 0; }
+
+AgentLink::Loss failure_to_start(int error) {
+  return {is_no_answer(error) ? error : agent_lost,
+          fmt::format("it could not be started: {}", describe_errno(error))};
+}
 
 std::string reason_for(Channel::Failure failure) {
   if (failure == Channel::Failure::nonsense) return "it sent a message that made no sense";
@@ -45,6 +57,7 @@ void AgentLink::lose(Loss loss) {
   auto self = shared_from_this();
   end(std::move(loss));
   agents.links_.erase(job_.id);
+  agents.unstarted_.erase(job_.id);
   agents.announce_loss(std::move(self));
 }
 
@@ -58,11 +71,14 @@ void AgentLink::end(Loss loss) {
 }
 
 Agents::Agents(boost::asio::io_context& loop, Deliver deliver, UserLimits limits, int lifeline)
-    : loop_(loop), deliver_(std::move(deliver)), limits_(limits), lifeline_(lifeline), sweep_timer_(loop) {
-  on<NotStarted>([](AgentLink& link, NotStarted report) {
-    const int error = is_no_answer(report.error) ? report.error : agent_lost;
-    link.lose({error, fmt::format("it could not be started: {}", describe_errno(report.error))});
-  });
+    : loop_(loop),
+      deliver_(std::move(deliver)),
+      limits_(limits),
+      lifeline_(lifeline),
+      permits_(limits.agents),
+      line_timer_(loop),
+      sweep_timer_(loop) {
+  on<NotStarted>([](AgentLink& link, NotStarted report) { link.lose(failure_to_start(report.error)); });
 }
 
 Agents::Agents(boost::asio::io_context& loop, Deliver deliver, InProcess in_process)
@@ -71,53 +87,113 @@ Agents::Agents(boost::asio::io_context& loop, Deliver deliver, InProcess in_proc
 }
 
 Agents::~Agents() {
+  links_.merge(unstarted_);
   for (const auto& [job, link] : std::exchange(links_, {})) link->end({agent_lost, "its node has stopped"});
 }
 
-OrErrno<std::shared_ptr<AgentLink>> Agents::of(const Job& job) {
+OrErrno<std::shared_ptr<AgentLink>> Agents::of(const Job& job, Purpose purpose) {
   if (const auto known = links_.find(job.id); known != links_.end()) {
     known->second->idle_sweeps_ = 0;
+    known->second->last_asked_ = ++requests_;
     return known->second;
   }
-  if (const auto room = make_room(job.uid); !room) return tl::unexpected(room.error());
+  const auto [entry, is_new] = unstarted_.try_emplace(job.id);
+  if (is_new) {
+    entry->second.reset(new AgentLink(*this, job));
+    entry->second->channel_ = Channel::unconnected(loop_, hooks_for(*entry->second));
+    if (greet_) greet_(*entry->second);
+  }
+  std::shared_ptr<AgentLink> link = entry->second;
+  if (!is_new && purpose == Purpose::files) return link;
+  const OrErrno<bool> started = lines_.contains({job.uid, purpose}) ? false : try_to_start(link, purpose);
+  if (!started) return tl::unexpected(started.error());
+  if (!*started) {
+    lines_[{job.uid, purpose}].push_back(job.id);
+    start_waiting_later();
+  }
+  return link;
+}
+
+// False if it must wait. After an error it is lost.
+OrErrno<bool> Agents::try_to_start(const std::shared_ptr<AgentLink>& link, Purpose purpose) {
+  if (thin_out(link->job().uid, limits_.agents - 1) >= most_agents(limits_, purpose)) return false;
   auto [ours, theirs] = os::socket_pair(SOCK_STREAM);
-  if (!ours) return tl::unexpected(errno);
-  if (is_reserved(theirs)) return tl::unexpected(ENFILE);
-  const std::shared_ptr<AgentLink> link(new AgentLink(*this, job));
-  if (in_process_) {
+  OrErrno<void> started;
+  if (!ours || is_reserved(theirs)) {
+    started = tl::unexpected(ours ? ENFILE : errno);
+    if (!links_.empty()) {
+      thin_out(std::nullopt, links_.size() - 1);
+      return false;
+    }
+  } else if (in_process_) {
     start_in_process(*link, std::move(theirs));
-  } else if (const auto started = start_process(*link, std::move(theirs)); !started) {
+  } else {
+    started = start_process(*link, std::move(theirs));
+  }
+  if (!started) {
+    link->lose(failure_to_start(started.error()));
     return tl::unexpected(started.error());
   }
-  link->channel_ = Channel::open(loop_, std::move(ours), hooks_for(*link));
-  links_.emplace(job.id, link);
-  if (greet_) greet_(*link);
+  link->channel_->connect(std::move(ours));
+  link->last_asked_ = ++requests_;
+  links_.insert(unstarted_.extract(link->job().id));
   if (!in_process_) sweep_later();
-  return link;
+  return true;
+}
+
+void Agents::start_waiting() {
+  will_start_waiting_ = false;
+  for (auto& [key, line] : lines_) {
+    for (; !line.empty(); line.pop_front()) {
+      const auto first = unstarted_.find(line.front());
+      if (first == unstarted_.end()) continue;
+      if (first->second.use_count() == 1) {
+        unstarted_.extract(first).mapped()->end({agent_lost, "it was not wanted"});
+      } else if (!try_to_start(std::shared_ptr(first->second), key.second).value_or(true)) {
+        break;
+      }
+    }
+  }
+  std::erase_if(lines_, [](const auto& entry) { return entry.second.empty(); });
+  if (!lines_.empty()) start_waiting_later();
+}
+
+void Agents::start_waiting_later() {
+  if (std::exchange(will_start_waiting_, true)) return;
+  line_timer_.expires_after(line_period);
+  const auto step = lifetime_.guard([this] { start_waiting(); });
+  line_timer_.async_wait(lifetime_.guard([this, step](const auto&) { deliver_(step); }));
+}
+
+// Works towards having only `wanted` agents, of one user's or in all, and gives how many there are at most.
+// Idle ones end at once. Then those that were asked for longest ago are made idle, if they can be.
+std::size_t Agents::thin_out(std::optional<Uid> user, std::size_t wanted) {
+  if (links_.size() <= wanted) return links_.size();
+  std::vector<Links::iterator> running;
+  for (auto entry = links_.begin(); entry != links_.end(); ++entry) {
+    if (!user || entry->second->job().uid == *user) running.push_back(entry);
+  }
+  std::ranges::sort(running, {}, [](Links::iterator entry) {
+    return std::pair(!is_idle(entry->second), entry->second->last_asked_);
+  });
+  std::size_t left = running.size(), leaving = 0;
+  for (const Links::iterator entry : running) {
+    if (left - leaving <= wanted) break;
+    bool may_end = false;
+    if (is_idle(entry->second)) {
+      links_.extract(entry).mapped()->end({agent_lost, "it was idle"});
+      --left;
+    } else if (!permits_.is_granted(entry->first)) {
+      let_go_(entry->first, may_end);
+    }
+    leaving += may_end ? 1 : 0;
+  }
+  return left;
 }
 
 std::shared_ptr<AgentLink> Agents::find(JobId job) const {
   const auto found = links_.find(job);
   return found == links_.end() || found->second->loss() ? nullptr : found->second;
-}
-
-bool Agents::has_room_for(const Job& job) const {
-  if (std::cmp_less(links_.size(), limits_.agents) || links_.contains(job.id)) return true;
-  const auto is_in_the_way = [&](const auto& entry) {
-    return entry.second->job().uid == job.uid && !is_idle(entry.second);
-  };
-  return std::cmp_less(std::ranges::count_if(links_, is_in_the_way), limits_.agents);
-}
-
-OrErrno<void> Agents::make_room(Uid user) {
-  const auto is_users = [user](const auto& entry) { return entry.second->job().uid == user; };
-  if (std::cmp_less(std::ranges::count_if(links_, is_users), limits_.agents)) return {};
-  const auto idle = std::ranges::find_if(
-      links_, [&](const auto& entry) { return is_users(entry) && is_idle(entry.second); });
-  if (idle == links_.end()) return tl::unexpected(too_many_agents);
-  idle->second->end({agent_lost, "it was idle"});
-  links_.erase(idle);
-  return {};
 }
 
 OrErrno<void> Agents::start_process(AgentLink& link, os::Fd agents_end) {

@@ -3,10 +3,12 @@
 #pragma once
 
 #include <boost/asio/steady_timer.hpp>
+#include <deque>
 #include <map>
 
 #include "agent/agent.h"
 #include "agent/channel.h"
+#include "agent/permits.h"
 #include "agent/spawner_link.h"
 #include "agent/user_limits.h"
 #include "base/lifetime.h"
@@ -14,6 +16,14 @@
 namespace vproc::agent {
 
 class Agents;
+
+// What a job wants an agent for. Each may have one when those before it must wait, so that a frame which
+// holds room never waits for jobs that are queued behind it.
+enum class Purpose : std::uint8_t {
+  files,
+  frames,    // What one that holds room may be waiting for, such as the reopening of its log.
+  programs,  // The job has its permit.
+};
 
 // One job's agent on this node. Once it is lost it stays so, and the job's next need starts another.
 class AgentLink : public std::enable_shared_from_this<AgentLink> {
@@ -58,6 +68,7 @@ class AgentLink : public std::enable_shared_from_this<AgentLink> {
   std::shared_ptr<void> in_process_;  // The agent itself, if it is in this process.
   Agent* agent_in_process_ = nullptr;
   std::optional<Loss> loss_;
+  std::uint64_t last_asked_ = 0;  // By Agents::requests_.
   int idle_sweeps_ = 0;
   int deaf_sweeps_ = 0;
   std::uint64_t written_by_last_sweep_ = 0;
@@ -78,11 +89,14 @@ class Agents {
   Agents(const Agents&) = delete;
   ~Agents();  // Kills them all, and calls no listener.
 
-  // Starts it if need be. Messages may be sent at once. It ends about a second after the last holder lets go.
-  OrErrno<std::shared_ptr<AgentLink>> of(const Job& job);
+  // Starts it if need be, as soon as its user and the node may have another. Messages may be sent at once. It
+  // ends about a second after the last holder lets go.
+  OrErrno<std::shared_ptr<AgentLink>> of(const Job& job, Purpose purpose = Purpose::files);
 
   std::shared_ptr<AgentLink> find(JobId job) const;  // Null if the job has none here now.
-  bool has_room_for(const Job& job) const;           // Whether its user's limit would let it have one now.
+  Permits& permits() { return permits_; }
+  // The listener is asked to let go of the agent of a job that has no programs here, and says if it may.
+  void on_shortage(std::function<void(JobId, bool& may_end)> listener) { let_go_ = std::move(listener); }
 
   // `handler(AgentLink&, Message)` runs in a turn of the node.
   template <class Message, class Handler>
@@ -103,7 +117,12 @@ class Agents {
 
  private:
   friend class AgentLink;
-  OrErrno<void> make_room(Uid user);
+  using Links = std::map<JobId, std::shared_ptr<AgentLink>>;
+
+  OrErrno<bool> try_to_start(const std::shared_ptr<AgentLink>& link, Purpose purpose);
+  void start_waiting();
+  void start_waiting_later();
+  std::size_t thin_out(std::optional<Uid> user, std::size_t wanted);
   OrErrno<void> start_process(AgentLink& link, os::Fd agents_end);
   void start_in_process(AgentLink& link, os::Fd agents_end);
   Channel::Hooks hooks_for(AgentLink& link);
@@ -121,8 +140,14 @@ class Agents {
   Handlers<AgentLink&> handlers_;
   std::vector<std::function<void(AgentLink&)>> listeners_;
   std::function<void(AgentLink&)> greet_;
+  std::function<void(JobId, bool& may_end)> let_go_ = [](JobId, bool&) {};
 
-  std::map<JobId, std::shared_ptr<AgentLink>> links_;
+  Permits permits_;
+  Links links_, unstarted_;
+  std::map<std::pair<Uid, Purpose>, std::deque<JobId>> lines_;  // They may name jobs that no longer wait.
+  std::uint64_t requests_ = 0;
+  boost::asio::steady_timer line_timer_;
+  bool will_start_waiting_ = false;
   std::unique_ptr<SpawnerLink> spawner_;
   Duration lease_deadline_{};
   boost::asio::steady_timer sweep_timer_;

@@ -23,14 +23,23 @@ void drop_front(std::string& buffer, std::size_t count) {
 }  // namespace
 
 std::shared_ptr<Channel> Channel::open(boost::asio::io_context& loop, os::Fd socket, Hooks hooks) {
-  std::shared_ptr<Channel> channel(new Channel(loop, std::move(hooks)));
+  auto channel = unconnected(loop, std::move(hooks));
+  channel->connect(std::move(socket));
+  return channel;
+}
+
+std::shared_ptr<Channel> Channel::unconnected(boost::asio::io_context& loop, Hooks hooks) {
+  return std::shared_ptr<Channel>(new Channel(loop, std::move(hooks)));
+}
+
+void Channel::connect(os::Fd socket) {
   os::refuse_descriptors(socket.get());
   setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &socket_room, sizeof socket_room);
   boost::system::error_code error;
-  channel->socket_.assign(socket.get(), error);
+  socket_.assign(socket.get(), error);
   if (!error) socket.release();
-  channel->await_input();  // After an error, the first read fails.
-  return channel;
+  await_input();  // After an error, the first read fails.
+  if (backlog() > 0 || !drained_.empty()) flush_soon();
 }
 
 template <class Step>
@@ -181,7 +190,7 @@ void Channel::write() {
 }
 
 void Channel::flush() {
-  if (is_closed_ || is_overfull()) return;
+  if (!socket_.is_open() || is_overfull()) return;
   write();
   if (backlog() > 0 && !will_flush_) {
     will_flush_ = true;

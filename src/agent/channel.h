@@ -89,6 +89,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
   };
 
   static std::shared_ptr<Channel> open(boost::asio::io_context& loop, os::Fd socket, Hooks hooks);
+  // The same in two steps. What is sent between them is kept.
+  static std::shared_ptr<Channel> unconnected(boost::asio::io_context& loop, Hooks hooks);
+  void connect(os::Fd socket);
 
   template <class Message, class Handler>
   void on(Handler handler) {

@@ -39,6 +39,10 @@ struct NotStarted {
 struct StartHelper {
   Duration clock_lead{};
 };
+// Or this, which is answered in the same way. That helper stays root, sends what os::find_close_watches gives
+// in parcels that are each an encoded vector, and ends.
+struct FindCloseWatches {};
+using AgentsRequest = std::variant<StartHelper, FindCloseWatches>;
 
 // A helper's own first word is an errno, or 0. The first one of an agent also mounts the job's /proc, if it
 // can, and sends three descriptors with that word: the FUSE device, the mount's root, and the mount

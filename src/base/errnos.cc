@@ -7,7 +7,7 @@ namespace vproc {
 std::string_view describe_errno(int error) {
   switch (error) {
     case out_of_processes: return "This machine, or this user on it, is out of processes or threads";
-    case too_many_agents: return "This user has too many jobs using files or programs on this node";
+    case too_many_agents: return "This user has too many jobs running programs on this node";
     case agent_lost: return "This job's agent on this node was killed or has failed";
     case wrong_user: return "Not permitted: a daemon that is not root acts only as its own user";
     case node_unreachable: return "A node with processes of this job does not answer";

@@ -18,7 +18,7 @@ void run_agent(Job job, os::Fd daemon, os::Fd spawner) {
   agent::Agent self(loop, std::move(job), std::move(daemon),
                     {.spawner = std::move(spawner), .on_end = [] { _exit(0); }});
   files::FileServer files(self);
-  const NativeAgent programs(self, files);
+  NativeAgent programs(self, files);
   procview::JobProc proc(self, programs.directory());
   files::StallWatch stalls(self, files, [&programs] { return programs.real_threads(); });
   os::keep_saving_coverage(loop);

@@ -9,7 +9,7 @@
 
 namespace vproc {
 
-AgentReports::AgentReports(Node& node, agent::Agents& agents, const RealFiles& files, Stalls& stalls)
+AgentReports::AgentReports(Node& node, agent::Agents& agents, RealFiles& files, Stalls& stalls)
     : node_(node), files_(files), stalls_(stalls) {
   agents.on<files::ProgramStalled>([this](const agent::AgentLink& link, const files::ProgramStalled& stall) {
     stalled_programs_[link.job().id] = stall.path.substr(0, PATH_MAX);
@@ -21,6 +21,14 @@ AgentReports::AgentReports(Node& node, agent::Agents& agents, const RealFiles& f
     node.kernel().add_notice(link.job().id,
                              {.text = std::move(refusal.objection), .nodes = {node.roster().here()}});
   });
+  files.shelf_hooks().processes_of = std::bind_front(&Kernel::residents_of, &node.kernel());
+  files.shelf_hooks().lost = [&node](JobId job, const std::string& path) {
+    const std::string text = fmt::format(
+        "{} was closed while it was idle, for want of agents or descriptors, and cannot be opened again: "
+        "do not move or remove the files of queued work",
+        path);
+    node.kernel().add_notice(job, {.text = text, .nodes = {node.roster().here()}});
+  };
   agents.on_lost([&node](const agent::AgentLink& link) {
     const JobId job = link.job().id;
     spdlog::warn("lost the agent of job {}: {}", job.number, link.loss()->why);

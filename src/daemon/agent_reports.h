@@ -9,7 +9,7 @@ namespace vproc {
 
 class AgentReports {
  public:
-  AgentReports(Node& node, agent::Agents& agents, const RealFiles& files, Stalls& stalls);
+  AgentReports(Node& node, agent::Agents& agents, RealFiles& files, Stalls& stalls);
 
   // Call it often. It costs nothing while no call has stalled.
   void look_for_stalls(Instant now);

@@ -39,6 +39,8 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
       scratch_(node_.roster(), node_.timers(), node_.barrier(), node_.kernel(), ledger_, files_,
                config.places.scratch, seed),
       directory_(node_.roster(), node_.timers(), node_.post(), [&membership] { return membership.table(); }),
+      likeness_(node_.roster(), node_.timers(), node_.post(), node_.kernel(), node_.room(),
+                std::bind_front(&RealFiles::find_footing, &files_)),
       programs_(node_, streams_, agents_, files_, std::bind_front(&ShellHost::start, &shell_),
                 config.heeds_ties ? std::optional(config.places) : std::nullopt,
                 config.capacity.copies_ahead),
@@ -49,7 +51,8 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
              {.locality = locality_.get(),
               .roster = &node_.roster(),
               .processor_time = os::processor_time_of_thread,
-              .can_use_files = [this](const Job& job) { return agents_.has_room_for(job); }}),
+              .can_run_programs = [this](const Job& job) { return agents_.permits().would_grant(job); },
+              .likeness = &likeness_}),
       clients_(node_, ledger_, streams_, directory_, shell_, scratch_,
                {boost::asio::ip::host_name(), config.places}),
       farm_(clients_.sessions(), Uid{::geteuid()}, std::bind_front(&Membership::set_setting, &membership)),
@@ -59,6 +62,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
   if (config.heeds_ties)
     agents_.on_started(
         [first = files::ShareMounts{config.mounts}](agent::AgentLink& link) { link.send(first); });
+  programs_.hooks().likeness = &likeness_;
   sessions().limit_users(config.user_limits);
   clients_.jobs().provide(config.needs, config.folder_of_need, config.farm);
   clients_.jobs().start_agents_early([this](const Job& job) { std::ignore = agents_.of(job); });

@@ -11,6 +11,7 @@
 #include "daemon/user_limits.h"
 #include "files/real_files.h"
 #include "jobs/ledger.h"
+#include "likeness/likeness.h"
 #include "membership/membership.h"
 #include "membership/node_directory.h"
 #include "native/native_host.h"
@@ -51,6 +52,7 @@ class Services {
   Ledger ledger_;
   ScratchFolders scratch_;
   NodeDirectory directory_;
+  likeness::Likeness likeness_;
   NativeHost programs_;
   std::unique_ptr<Cgroups> cgroups_;  // Null unless the operator has given us a subtree.
   CoreShares core_shares_;

@@ -1,12 +1,22 @@
 #include "files/agent_calls.h"
 
-#include <algorithm>
+#include <set>
 
 namespace vproc::files {
 
-AgentCalls::AgentCalls(agent::Agents& agents) : most_files_(agents.limits().files) {
+AgentCalls::AgentCalls(agent::Agents& agents) {
   agents.on<Answer>(lifetime_.guard(std::bind_front(&AgentCalls::take_answer, this)));
   agents.on_lost(lifetime_.guard(std::bind_front(&AgentCalls::fail_calls_to, this)));
+}
+
+CallId AgentCalls::expect(const Link& link, std::string_view path, FileCallback<std::string> done) {
+  const CallId id = next_id_++;
+  if (link->loss()) {
+    done(tl::unexpected(link->loss()->error));
+  } else {
+    pending_[id] = {link, std::string(path), std::chrono::steady_clock::now(), std::move(done)};
+  }
+  return id;
 }
 
 void AgentCalls::abandon(CallId id) {
@@ -43,23 +53,14 @@ void AgentCalls::fail_calls_to(const agent::AgentLink& link) {
   }
 }
 
-std::shared_ptr<void> AgentCalls::count_file(Uid user, bool may_refuse) {
-  std::weak_ptr<const bool>& count = open_files_[user];
-  if (may_refuse && std::cmp_greater_equal(count.use_count(), most_files_)) return nullptr;
-  auto held = count.lock();
-  if (held == nullptr) held = std::make_shared<const bool>();
-  count = held;
-  return std::const_pointer_cast<bool>(held);
-}
-
 std::vector<FileWait> AgentCalls::waits_longer_than(Duration time) const {
   const auto begun_by = std::chrono::steady_clock::now() - time;
   std::vector<FileWait> waits;
+  std::set<JobId> known;
   for (const auto& [id, call] : pending_) {
     if (call.since > begun_by) break;
     const JobId job = call.link->job().id;
-    const bool is_known = std::ranges::find(waits, job, &FileWait::job) != waits.end();
-    if (!call.path.empty() && !is_known) waits.push_back({job, call.path});
+    if (!call.path.empty() && known.insert(job).second) waits.push_back({job, call.path});
   }
   return waits;
 }

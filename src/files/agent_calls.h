@@ -23,23 +23,21 @@ class AgentCalls {
   // Fills in the request's ID, and returns it. `path` is what the call may be kept waiting for, if anything.
   template <class Request>
   CallId ask(const Link& link, Request request, std::string_view path, FileCallback<std::string> done) {
-    request.id = next_id_++;
-    if (link->loss()) {
-      done(tl::unexpected(link->loss()->error));
-      return request.id;
-    }
-    link->send(request);
-    pending_[request.id] = {link, std::string(path), std::chrono::steady_clock::now(), std::move(done)};
+    request.id = expect(link, path, std::move(done));
+    send(request);
     return request.id;
+  }
+  // The same in two steps. The second does nothing if the call has failed or been abandoned since the first.
+  CallId expect(const Link& link, std::string_view path, FileCallback<std::string> done);
+  template <class Request>
+  void send(const Request& request) {
+    if (const auto call = pending_.find(request.id); call != pending_.end()) call->second.link->send(request);
   }
   CallId next_id() const { return next_id_; }
 
   // Its callback is not called. `abandon` also tells the agent.
   void forget(CallId id) { pending_.erase(id); }
   void abandon(CallId id);
-
-  // Counts a file against its user's limit, for as long as the result lives. Null if the user has no room.
-  std::shared_ptr<void> count_file(Uid user, bool may_refuse);
 
   std::vector<FileWait> waits_longer_than(Duration time) const;
 
@@ -54,12 +52,10 @@ class AgentCalls {
   void take_answer(agent::AgentLink& link, Answer answer);
   void fail_calls_to(const agent::AgentLink& link);
 
-  std::size_t most_files_;
   std::map<CallId, Pending> pending_;  // The oldest first.
   // An agent sends one answer at a time, which bounds the pieces that we keep for it.
   std::map<std::weak_ptr<agent::AgentLink>, CallId, std::owner_less<>> unfinished_;
   CallId next_id_ = 1;
-  std::map<Uid, std::weak_ptr<const bool>> open_files_;  // Each file holds its user's pointer.
   Lifetime lifetime_;
 };
 

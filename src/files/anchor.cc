@@ -13,7 +13,6 @@
 
 #include <algorithm>
 #include <array>
-#include <deque>
 #include <filesystem>
 #include <fstream>
 #include <sstream>
@@ -156,37 +155,6 @@ os::Fd search(const fs::path& path, const Identity& wanted, Identity (*identify)
   return {};
 }
 
-// Looks through all folders below `top` but `known`, the nearest first, for as long as `looks` lasts.
-os::Fd search_below(const fs::path& top, const fs::path& known, const Identity& wanted, int& looks) {
-  const os::Fd start(open(top.c_str(), folder_flags));
-  if (!start) return {};
-  if (identity_of(start.get()).volume != wanted.volume) looks = 0;
-  for (std::deque<fs::path> next{"."}; !next.empty() && looks-- > 0; next.pop_front()) {
-    const os::Fd folder = open_below(start.get(), next.front());
-    const std::string name = fmt::format("/proc/self/fd/{}", folder.get());
-    const std::unique_ptr<DIR, int (*)(DIR*)> listing(opendir(name.c_str()), closedir);
-    for (int entries = 1; const dirent* entry = listing ? readdir(listing.get()) : nullptr; ++entries) {
-      if (entries % 256 == 0 && looks-- <= 0) break;
-      const std::string_view inner = entry->d_name;
-      if (entry->d_type != DT_DIR || inner == "." || inner == "..") continue;
-      os::Fd found = entry->d_ino == wanted.inode ? open_below(folder.get(), inner) : os::Fd();
-      if (found && is_certain(identity_of(found.get()), wanted)) return found;
-      if (std::ssize(next) <= looks && (next.front() != "." || inner != known.native()))
-        next.push_back(next.front() / inner);
-    }
-  }
-  return {};
-}
-
-os::Fd search_widely(const fs::path& path, const Identity& wanted) {
-  int looks = most_neighbours;
-  for (fs::path level = path; level.has_relative_path() && looks > 0; level = level.parent_path()) {
-    const fs::path known = level == path ? "" : level.filename();
-    if (os::Fd found = search_below(level.parent_path(), known, wanted, looks)) return found;
-  }
-  return {};
-}
-
 OrErrno<os::Fd> find(const WorkingFolder& folder, bool may_search) {
   const Identity& wanted = folder.identity;
   os::Fd namesake;
@@ -204,7 +172,6 @@ OrErrno<os::Fd> find(const WorkingFolder& folder, bool may_search) {
     return own;
   if (may_search && wanted.birth != 0) {
     if (os::Fd found = search(folder.path, wanted)) return found;
-    if (os::Fd found = search_widely(folder.path, wanted)) return found;
   }
   // Each machine has a folder of its own at a path such as /opt, and its inode says nothing.
   if (namesake && identity_of_folder(namesake.get()).volume != wanted.volume) return namesake;
@@ -214,6 +181,7 @@ OrErrno<os::Fd> find(const WorkingFolder& folder, bool may_search) {
 }  // namespace
 
 std::uint64_t volume_of(int fd) { return identity_of(fd).volume; }
+std::uint64_t birth_of(int fd) { return identity_of(fd).birth; }
 
 OrErrno<WorkingFolder> identify_folder(int start, const char* path) {
   const os::Fd found(openat(start, path, folder_flags));

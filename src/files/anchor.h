@@ -12,8 +12,9 @@ namespace vproc::files {
 // The folder that `path` leads to from `start`, with no logical path. A removed one has `removed_mark`.
 OrErrno<WorkingFolder> identify_folder(int start, const char* path);
 
-// The `volume` of an open file, as in WorkingFolder::Identity.
+// The `volume` and the `birth` of an open file, as in WorkingFolder::Identity.
 std::uint64_t volume_of(int fd);
+std::uint64_t birth_of(int fd);
 
 // Several threads may use one.
 class Anchor {

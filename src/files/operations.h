@@ -9,7 +9,9 @@
 
 #include "base/wire.h"
 #include "files/anchor.h"
+#include "files/bookmark.h"
 #include "files/descriptor.h"
+#include "files/find_footing.h"
 #include "files/walk.h"
 
 namespace vproc::files {
@@ -51,7 +53,7 @@ struct Tend {        // See local_things.cc.
   static Tend of(local::Request request);
   OrErrno<local::Reply> perform() const;
 };
-using PathOperation = std::variant<Stat, Access, List, Resolve, Load, HomeOf, Tend, Identify>;
+using PathOperation = std::variant<Stat, Access, List, Resolve, Load, HomeOf, Tend, Identify, FindFooting>;
 
 struct Read {
   std::uint64_t limit = 0;
@@ -91,7 +93,8 @@ struct AwaitWriter {
 struct Locate {
   OrErrno<FilePlace> perform(Descriptor& file) const;
 };
-using FileOperation = std::variant<Read, Write, Seek, Lock, Apply, Probe, AwaitWriter, Locate, CountInput>;
+using FileOperation = std::variant<Read, Write, Seek, Lock, Apply, Probe, AwaitWriter, Locate, CountInput,
+                                   MakeBookmark, GoToBookmark>;
 
 // Its result is no plain data, so it is in neither variant.
 struct Open {

@@ -63,7 +63,7 @@ class DirectFile final : public RealFile {
 // One that a job's agent holds. If the agent is lost, every call fails.
 class AgentFile final : public RealFile {
  public:
-  // `counted` is from AgentCalls::count_file.
+  // `counted` is kept until the agent has closed it.
   AgentFile(std::weak_ptr<AgentCalls> calls, AgentCalls::Link link, AdoptedFile file, std::string path,
             std::shared_ptr<void> counted);
   AgentFile(const AgentFile&) = delete;
@@ -73,10 +73,9 @@ class AgentFile final : public RealFile {
   std::uint32_t type() const override { return file_.type; }
   int kernel_descriptor() const override { return link_->loss() ? -1 : file_.fd; }
   void once_closed(std::function<void()> done) override { once_closed_ = std::move(done); }
-
- private:
   void ask(FileOperation operation, FileCallback<std::string> done) override;
 
+ private:
   std::weak_ptr<AgentCalls> calls_;
   AgentCalls::Link link_;
   AdoptedFile file_;

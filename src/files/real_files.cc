@@ -30,7 +30,8 @@ RealFiles::RealFiles(boost::asio::io_context& loop, agent::Deliver deliver, agen
     : loop_(loop),
       deliver_(std::move(deliver)),
       agents_(&agents),
-      calls_(std::make_shared<AgentCalls>(agents)) {}
+      calls_(std::make_shared<AgentCalls>(agents)),
+      shelf_(std::make_shared<Shelf>(loop, deliver_, agents, calls_)) {}
 
 RealFiles::RealFiles(boost::asio::io_context& loop, agent::Deliver deliver)
     : loop_(loop), deliver_(std::move(deliver)) {
@@ -45,40 +46,48 @@ std::shared_ptr<File> RealFiles::adopt(int fd) {
 
 std::shared_ptr<File> RealFiles::adopt(agent::AgentLink& link, AdoptedFile file) {
   if (agents_ == nullptr) return adopt(file.fd);
-  return std::make_shared<AgentFile>(calls_, link.shared_from_this(), file, "a file that it inherited",
-                                     calls_->count_file(link.job().uid, /*may_refuse=*/false));
+  return shelf_->adopt(link.shared_from_this(), file);
 }
 
 void RealFiles::open(const Job& job, std::string path, int flags, std::uint32_t mode,
                      FileCallback<std::shared_ptr<File>> done) {
-  const Open open{path, flags, mode};
+  const Open open{std::move(path), flags, mode};
   if (agents_ == nullptr) {
     auto opened = perform_from(take_anchor(), [&] { return open.perform(); });
     if (!opened) return done(tl::unexpected(opened.error()));
     return done(std::make_shared<DirectFile>(loop_, deliver_, std::move(*opened)));
   }
   const WorkingFolder* folder = std::exchange(folder_, nullptr);
-  const auto counted = calls_->count_file(job.uid, /*may_refuse=*/true);
-  if (counted == nullptr) return done(tl::unexpected(EMFILE));
   const auto link = agents_->of(job);
   if (!link) return done(tl::unexpected(link.error()));
-  const auto on_opened = [calls = std::weak_ptr(calls_), link = *link, path, counted,
-                          done = std::move(done)](OrErrno<AdoptedFile> file) {
-    if (!file) return done(tl::unexpected(file.error()));
-    done(std::make_shared<AgentFile>(calls, link, *file, path, counted));
-  };
-  calls_->ask(*link, OpenRequest{.open = open, .start = start_of(folder, *link)}, path,
-              decoding<AdoptedFile>(on_opened));
+  shelf_->open(*link, {.open = open, .start = start_of(folder, *link)}, std::move(done));
 }
 
 void RealFiles::ask(const Job& job, PathOperation operation, FileCallback<std::string> done) {
   if (agents_ == nullptr) return done(perform_from(take_anchor(), [&] { return perform(operation); }));
   const WorkingFolder* folder = std::exchange(folder_, nullptr);
+  const std::string path(path_of(operation));
+  const bool locates_folder = folder != nullptr && path.empty();  // A new agent would not be holding it.
+  if (locates_folder && agents_->find(job.id) == nullptr) return done(tl::unexpected(ENOENT));
   const auto link = agents_->of(job);
   if (!link) return done(tl::unexpected(link.error()));
-  const std::string path(path_of(operation));
   calls_->ask(*link, PathRequest{.operation = std::move(operation), .start = start_of(folder, *link)}, path,
               std::move(done));
+}
+
+// Room may be held meanwhile. A folder that cannot be reached is a finding, and no failure.
+void RealFiles::find_footing(const Job& job, const likeness::Question& question,
+                             FileCallback<likeness::Footing> done) {
+  const auto agent = agents_->of(job, agent::Purpose::frames);
+  const auto on_found = [this, done = std::move(done)](OrErrno<likeness::Footing> footing) {
+    if (!footing) return done(is_no_answer(footing.error()) ? footing : likeness::Footing{});
+    if (footing->folder) footing->folder->is_own = is_local(footing->folder->path);
+    for (likeness::Stamp& program : footing->programs) program.is_own = is_local(program.path);
+    done(std::move(footing));
+  };
+  within(question.folder, [&] {
+    ask(job, FindFooting{question.folder.path, question}, decoding<likeness::Footing>(on_found));
+  });
 }
 
 void RealFiles::within(const WorkingFolder& folder, const std::function<void()>& make_call) {

@@ -4,7 +4,7 @@
 #include <boost/asio/io_context.hpp>
 #include <memory>
 
-#include "files/agent_calls.h"
+#include "files/shelf.h"
 
 namespace vproc {
 
@@ -48,6 +48,8 @@ class RealFiles final : public FileSystem {
     ask(job, files::Tend::of(std::move(request)), files::decoding(std::move(done)));
   }
 
+  void find_footing(const Job& job, const likeness::Question& question, FileCallback<likeness::Footing> done);
+
   bool is_local(std::string_view path) const override { return is_in_local_place(path); }
   std::function<bool(std::string_view)> is_in_local_place = [](std::string_view) { return false; };
 
@@ -56,6 +58,7 @@ class RealFiles final : public FileSystem {
   std::shared_ptr<void> abandonable(const std::function<void()>& make_call) override;
   // For each job that has had a call under way for so long, the oldest.
   std::vector<files::FileWait> waits_longer_than(Duration time) const;
+  files::Shelf::Hooks& shelf_hooks() { return shelf_->hooks; }  // Only if calls are made by agents.
 
  private:
   void ask(const Job& job, files::PathOperation operation, FileCallback<std::string> done);
@@ -64,8 +67,9 @@ class RealFiles final : public FileSystem {
 
   boost::asio::io_context& loop_;
   agent::Deliver deliver_;
-  agent::Agents* agents_ = nullptr;  // Both are null if calls are made at once.
+  agent::Agents* agents_ = nullptr;  // All three are null if calls are made at once.
   std::shared_ptr<files::AgentCalls> calls_;
+  std::shared_ptr<files::Shelf> shelf_;
   const WorkingFolder* folder_ =
       nullptr;  // From `within`, until the call takes it: its callback may make others.
   std::uint64_t next_grip_ = 1;

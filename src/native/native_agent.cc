@@ -18,7 +18,7 @@ std::vector<pid_t> NativeAgent::real_threads() const {
   return threads;
 }
 
-const procview::Directory& NativeAgent::directory() const { return services_->directory; }
+procview::Directory& NativeAgent::directory() { return services_->directory; }
 
 void NativeAgent::run_zygote(os::Fd agent) { native::Zygote::run(agent.get()); }
 

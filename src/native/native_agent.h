@@ -23,7 +23,7 @@ class NativeAgent {
 
   std::vector<pid_t> real_threads() const;  // Of all its programs.
 
-  const procview::Directory& directory() const;
+  procview::Directory& directory();
 
   // The main function of the agent's helpers, which fork its programs.
   static void run_zygote(os::Fd agent);

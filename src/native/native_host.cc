@@ -2,6 +2,7 @@
 
 #include "native/host/routing.h"
 #include "native/host/stand_in.h"
+#include "native/trace/job_clock.h"
 #include "native/trace/write_tracker.h"
 
 namespace vproc {
@@ -13,6 +14,7 @@ NativeHost::NativeHost(Node& node, Streams& streams, agent::Agents& agents, Real
   services_->may_copy_ahead = may_copy_ahead;
   stand_in::route_messages(*services_);
   node.kernel().hooks().wall_clock = [] { return std::chrono::system_clock::now().time_since_epoch(); };
+  node.kernel().hooks().job_clock = native::our_clock;
   node.kernel().add_host(HostKind::native, *this);
 }
 

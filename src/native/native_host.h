@@ -14,6 +14,9 @@
 #include "ties/places.h"
 
 namespace vproc {
+namespace likeness {
+class Likeness;
+}
 namespace stand_in {
 struct Services;
 }
@@ -26,6 +29,7 @@ struct ProgramHooks {
   std::function<void(const Vproc& process)> leaving;
   // Asked once about a program that SIGKILL has ended, if we did not send it.
   std::function<bool(const Vproc& process)> was_killed_for_memory;
+  likeness::Likeness* likeness = nullptr;  // Without it, all machines are taken to be alike.
 };
 
 // One for each incarnation. It adds itself to the node's kernel.

@@ -18,6 +18,10 @@ class Directory {
   std::optional<Program> with_thread(std::int32_t real) const;
   std::vector<Program> with_pids(std::vector<std::uint32_t> pids) const;
 
+  Duration jobs_boot_time{};  // JobClock::zero. It is set before any other thread runs.
+  bool has_been_asked_of_others =
+      false;  // Some program here has looked at another process. For the agent's loop.
+
  private:
   mutable std::mutex mutex_;
   std::map<std::int32_t, Program> programs_;      // By real PID.

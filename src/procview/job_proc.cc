@@ -33,7 +33,7 @@ void serve(int device, int doorbell, Mail& mail, const Directory& directory, std
 
 }  // namespace
 
-JobProc::JobProc(agent::Agent& agent, const Directory& directory)
+JobProc::JobProc(agent::Agent& agent, Directory& directory)
     : agent_(agent),
       directory_(directory),
       device_(agent.loop()),
@@ -86,7 +86,10 @@ bool JobProc::try_to_start_server() {
 void JobProc::pass_on_asks() {
   std::array<char, 4096> rings{};
   if (recv(doorbell_.native_handle(), rings.data(), rings.size(), MSG_DONTWAIT) == 0) return;
-  for (const Ask& ask : mail_.asks.take_all()) agent_.channel().send(ask);
+  for (const Ask& ask : mail_.asks.take_all()) {
+    directory_.has_been_asked_of_others = true;
+    agent_.channel().send(ask);
+  }
   doorbell_.async_wait(readable, [this](const boost::system::error_code&) { pass_on_asks(); });
 }
 

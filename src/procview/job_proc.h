@@ -13,7 +13,7 @@ namespace vproc::procview {
 // It must last as long as its process, since nothing ends its thread.
 class JobProc {
  public:
-  JobProc(agent::Agent& agent, const Directory& directory);
+  JobProc(agent::Agent& agent, Directory& directory);
 
  private:
   void await_first_request(os::Fd device);
@@ -23,7 +23,7 @@ class JobProc {
   void portray_programs(const Portray& question);
 
   agent::Agent& agent_;
-  const Directory& directory_;
+  Directory& directory_;
   Mail mail_;
   boost::asio::posix::stream_descriptor device_, doorbell_;
   boost::asio::steady_timer retry_timer_;

@@ -129,7 +129,7 @@ bool is_killed(std::int32_t thread) {
 }
 
 // A program that has come from another machine has a time namespace, whose clocks began at another moment.
-std::chrono::seconds boot_time_for(std::int32_t thread) {
+Duration boot_time_for(std::int32_t thread) {
   const auto offset_of = [](const std::string& folder) -> Duration {
     std::int64_t seconds = 0, nanoseconds = 0;
     after(read_real(folder + "/timens_offsets"), "boottime") >> seconds >> nanoseconds;
@@ -141,7 +141,7 @@ std::chrono::seconds boot_time_for(std::int32_t thread) {
     return std::chrono::system_clock::now().time_since_epoch() - (up.tv_sec * 1s + up.tv_nsec * 1ns) +
            offset_of("self");
   }();
-  return std::chrono::floor<std::chrono::seconds>(machines - offset_of(std::to_string(thread)));
+  return machines - offset_of(std::to_string(thread));
 }
 
 }  // namespace vproc::procview

@@ -66,7 +66,7 @@ std::optional<bool> is_reading_link(std::int32_t thread);
 
 bool is_killed(std::int32_t thread);
 
-// When the machine started, on the wall clock, as /proc/stat would tell that thread.
-std::chrono::seconds boot_time_for(std::int32_t thread);
+// When the machine started, on the wall clock, as that thread's own clocks have it.
+Duration boot_time_for(std::int32_t thread);
 
 }  // namespace vproc::procview

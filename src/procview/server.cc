@@ -114,7 +114,7 @@ bool Server::take_request() {
   Request request{take<fuse_in_header>(body)};
   const fuse_in_header header = request.header;
   const auto thread = static_cast<std::int32_t>(header.pid);
-  request.caller = {thread, Uid{header.uid}, directory_.with_thread(thread)};
+  request.caller = {thread, Uid{header.uid}, directory_.with_thread(thread), directory_.jobs_boot_time};
   const auto inode = inodes_.find(header.nodeid);
   if (inode != inodes_.end()) request.path = inode->second.path;
   const fuse_attr attributes = inode == inodes_.end() ? fuse_attr{} : inode->second.attributes;

@@ -35,8 +35,14 @@ std::string_view state_of(const Subject& subject) {
   }
 }
 
+// Each move shifts the caller's time of boot a little, so the job's own is used where the two agree. A start
+// that is later than now, as by another machine's clock, would make `ps` show an age of centuries.
 std::int64_t start_of(const Subject& subject) {
-  return std::max<std::int64_t>((subject.entry.row.born - boot_time_for(subject.caller.thread)) / tick, 0);
+  constexpr Duration tolerance = 100ms;
+  const Duration exact = boot_time_for(subject.caller.thread), jobs = subject.caller.jobs_boot_time;
+  const Duration boot = std::chrono::abs(exact - jobs) < tolerance ? jobs : exact;
+  const Duration uptime = std::chrono::system_clock::now().time_since_epoch() - exact;
+  return std::max<std::int64_t>(std::min(subject.entry.row.born - boot, uptime - tick) / tick, 0);
 }
 
 // What the real kernel says, or would if it knew the process.

@@ -10,6 +10,7 @@ struct Caller {
   std::int32_t thread = 0;  // The real one.
   Uid user{};
   std::optional<Program> program;  // Empty for the agent, which calls on behalf of managed shells.
+  Duration jobs_boot_time{};       // JobClock::zero.
 
   bool is(std::uint32_t pid) const { return program && program->pid == pid; }
 };

@@ -33,7 +33,7 @@ Mover::Mover(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Liaison
   post.on<NoRoom>([this](Incarnation, NoRoom answer) {
     const auto move = moves_.find(answer.hold);
     if (move == moves_.end() || move->second.to != Incarnation{}) return;
-    if (!answer.is_final) return ask(answer.hold);
+    if (!answer.is_final || is_worth_waiting(answer.hold)) return ask(answer.hold);
     const NodeId to = move->second.reach.node;
     Need wanted = holds_.find(answer.hold)->demand.need;
     wanted.tags.insert(move->second.reach.tags.begin(), move->second.reach.tags.end());
@@ -84,8 +84,26 @@ void Mover::move(HoldId id, NodeId to, bool force, Done done, Pid named) {
             .done = std::move(done),
             .named = named};
   if (to == no_node && (hold->demand.reach.machine || is_tied(*hold))) move.reach.machine = roster_.machine();
+  if (to == no_node) move.reach.avoided = hold->demand.reach.avoided;
   begin(id, std::move(move));
   ask(id);
+}
+
+void Mover::move_to_machine(HoldId id, const std::string& machine, Pid waiter, Done done) {
+  const Hold* hold = holds_.find(id);
+  if (hold == nullptr || !hold->awaited.empty()) return done(std::nullopt);
+  Move move{.reach = {.tags = inner_tags(*hold)}, .done = std::move(done), .named = waiter, .waits = true};
+  move.reach.machine = machine;
+  begin(id, std::move(move));
+  ask(id);
+}
+
+bool Mover::is_worth_waiting(HoldId id) const {
+  const Move& move = moves_.at(id);
+  if (!move.waits || kernel_.find(move.named) == nullptr || is_tied(*holds_.find(id))) return false;
+  return std::ranges::any_of(roster_.view().members, [&](const Member& node) {
+    return node.is_open() && move.reach.includes(node) && holds_.find(id)->demand.need.suits(node.capacity);
+  });
 }
 
 void Mover::send_back(HoldId id, NodeId to) {

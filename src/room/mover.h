@@ -19,6 +19,8 @@ class Mover {
   // To that node, or with no_node to any that has room soon. If a user has named one tenant, a failure means
   // that this one has not left, or is back.
   void move(HoldId id, NodeId to, bool force, Done done, Pid named = {});
+  // Waits for room there for as long as `waiter` lives, if some node of the machine could ever have it.
+  void move_to_machine(HoldId id, const std::string& machine, Pid waiter, Done done);
   // Room has been booked, because this node asked or because the matcher wants this node emptied.
   void on(Incarnation from, const Grant& grant);
   void send_back(HoldId id, NodeId to);
@@ -39,6 +41,7 @@ class Mover {
     std::vector<Pid> untried;
     std::size_t tenants_at_start = 0, moved = 0;
     Pid named;
+    bool waits = false;  // For room.
     bool has_named_left = false;
   };
   // A move that has failed after its named tenant had left, which is now being sent back.
@@ -49,6 +52,7 @@ class Mover {
   };
 
   void begin(HoldId id, Move move);
+  bool is_worth_waiting(HoldId id) const;
   void ask(HoldId id);
   void step(HoldId id);
   void finish(HoldId id, const MoveResult& result);

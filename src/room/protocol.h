@@ -23,11 +23,12 @@ namespace vproc::room {
 struct Reach {
   std::optional<std::string> machine;
   NodeId node = no_node;
-  std::set<std::string> tags;  // Of inner needs.
+  std::set<std::string> tags;     // Of inner needs.
+  std::set<std::string> avoided;  // Machines that cannot run it as its job's others do.
 
   bool includes(const Member& member) const {
     return (!machine || *machine == member.machine) && (node == no_node || node == member.node) &&
-           std::ranges::includes(member.capacity.tags, tags);
+           std::ranges::includes(member.capacity.tags, tags) && !avoided.contains(member.machine);
   }
   auto operator<=>(const Reach&) const = default;
 };
@@ -109,6 +110,13 @@ struct TurnedAway {
   NodeId node;
   Uid user;
   Tenure tenure = 0;
+};
+
+// To the waiting node: a need of that job could not run on the sender's machine.
+struct Unfit {
+  static constexpr std::string_view name = "MachineIsUnfit";
+  JobId job;
+  Uid user;
 };
 
 struct Grant {

@@ -13,6 +13,7 @@ namespace {
 constexpr std::size_t most_rows = 32;
 constexpr Duration turn_length = 500ms;
 constexpr Duration rest = 250ms;
+constexpr int seconds_of_avoidance = 60;
 constexpr Duration ties_period = 2s, time_per_tie = 1ms;
 
 Demand before_all_of(JobId job) { return {.job = job, .niceness = INT8_MIN}; }
@@ -38,7 +39,8 @@ Queue::Queue(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Liaison
       report_timer_(timers, [this] { report(); }),
       rest_timer_(timers, [this] { end_rests(); }),
       turn_timer_(timers, [this] { next_turn(); }),
-      ties_timer_(timers, [this] { review_ties(); }) {
+      ties_timer_(timers, [this] { review_ties(); }),
+      avoidance_timer_(timers, [this] { age_avoidances(); }) {
   add_listener(liaison.called, [this] {
     for (const auto& [demand, line] : lines_) note_change(demand);
   });
@@ -93,22 +95,35 @@ void Queue::remove(Place& place) {
   --size_;
 }
 
-// One that has been stopped or killed is in line until its next slice.
-Place* Queue::first_in_line(const Demand& demand) const {
-  const auto line = lines_.find(demand);
-  if (line == lines_.end() || line->second.is_resting) return nullptr;
-  for (const auto& [seniority, place] : line->second.places) {
-    if (!place->process_->must_yield()) return place;
+// A grant's demand is as it was reported, and so may avoid more machines than its line's. One that has been
+// stopped or killed is in line until its next slice.
+Place* Queue::first_in_line(const Demand& granted, const Member& node) const {
+  Demand like = granted;
+  like.reach.avoided.clear();
+  like.is_attempt = false;
+  Place* first = nullptr;
+  for (auto line = lines_.lower_bound(like); line != lines_.end(); ++line) {
+    like.reach.avoided = line->first.reach.avoided;
+    like.is_attempt = line->first.is_attempt;
+    if (line->first != like) break;
+    if (line->second.is_resting || like.is_attempt != granted.is_attempt || !like.reach.includes(node))
+      continue;
+    const auto& places = line->second.places;
+    const auto awake =
+        std::ranges::find_if(places, [](const auto& entry) { return !entry.second->process_->must_yield(); });
+    if (awake != places.end() && (first == nullptr || awake->first < first->seniority_))
+      first = awake->second;
   }
-  return nullptr;
+  return first;
 }
 
 void Queue::on(Incarnation from, const Grant& grant) {
   note_change(grant.demand).answered.push_back(grant.hold);
-  Place* place = first_in_line(grant.demand);
+  Place* place = first_in_line(grant.demand, *roster_.find(from.node));
   if (place == nullptr) return post_.send(from, Settle{grant.hold});
 
   Vproc& process = *place->process_;
+  const Demand demand = place->line_->first;
   place->narrow(Place::Range::farm);
   Kernel::set_tenancy(process, Tenancy{.hold = grant.hold, .is_on_its_way = true});
   if (from == roster_.self()) {
@@ -116,10 +131,10 @@ void Queue::on(Incarnation from, const Grant& grant) {
     holds_.settle(grant.hold, from);
     return process.wake();
   }
-  const auto moved = [this, from, grant, pid = process.pid(),
+  const auto moved = [this, from, hold = grant.hold, demand, pid = process.pid(),
                       range = place->range_](const MoveResult& result) {
-    post_.send(from, Settle{grant.hold});
-    if (!result) take_back(pid, grant.demand, from.node, result.error(), *range);
+    post_.send(from, Settle{hold});
+    if (!result) take_back(pid, demand, from.node, result.error(), *range);
   };
   kernel_.migrate(process.pid(), from, MovePurpose::to_room, false, moved);
 }
@@ -169,6 +184,34 @@ void Queue::widen(const Demand& demand, Seniority seniority) {
   place.process_->wake();
 }
 
+void Queue::on(NodeId from, const Unfit& warning) {
+  Avoidance& avoidance = avoidances_.try_emplace(warning.job, Avoidance{warning.user}).first->second;
+  avoidance.machines[roster_.find(from)->machine] = seconds_of_avoidance;
+  note_change({warning.job, warning.user});
+  avoidance_timer_.set_within(1s);
+}
+
+Demand Queue::as_reported(const Demand& demand) const {
+  const auto avoidance = avoidances_.find(demand.job);
+  if (avoidance == avoidances_.end()) return demand;
+  Demand narrower = demand;
+  for (const auto& [machine, seconds] : avoidance->second.machines) narrower.reach.avoided.insert(machine);
+  const auto would_do = [&](const Member& node) { return node.is_open() && narrower.suits(node); };
+  return std::ranges::any_of(roster_.view().members, would_do) ? narrower : demand;
+}
+
+void Queue::age_avoidances() {
+  for (auto& [job, avoidance] : avoidances_) {
+    for (auto& [machine, seconds] : avoidance.machines) --seconds;
+    if (std::erase_if(avoidance.machines, [](const auto& entry) { return entry.second == 0; }) != 0)
+      note_change({job, avoidance.user});
+  }
+  std::erase_if(avoidances_, [this](const auto& entry) {
+    return entry.second.machines.empty() || !kernel_.has_processes(entry.first);
+  });
+  if (!avoidances_.empty()) avoidance_timer_.set(1s);
+}
+
 void Queue::end_rests() {
   for (auto& [demand, line] : lines_) {
     if (std::exchange(line.is_resting, false)) note_change(demand);
@@ -209,7 +252,7 @@ void Queue::report() {
     Waiting waiting{job, news.user, {}, std::move(news.answered)};
     for (const auto* line : lines)
       waiting.rows.push_back(
-          {line->first, static_cast<std::uint32_t>(line->second.places.size()), first_of(line)});
+          {as_reported(line->first), static_cast<std::uint32_t>(line->second.places.size()), first_of(line)});
     liaison_.tell(std::move(waiting));
     on_change(job);
   }

@@ -57,6 +57,9 @@ class Queue {
   // Gives the room to the first process in line that can take it, and moves that process there.
   void on(Incarnation from, const Grant& grant);
 
+  // For a while, the job's needs pass over the sender's machine, if any other suits them.
+  void on(NodeId from, const Unfit& warning);
+
   std::size_t size() const { return size_; }
   bool has_any_of(JobId job) const;
   std::size_t size_of(JobId job) const;
@@ -72,12 +75,19 @@ class Queue {
     std::vector<HoldId> answered;
   };
 
+  struct Avoidance {
+    Uid user{};
+    std::map<std::string, int> machines;  // With the seconds that are left for each.
+  };
+
   void remove(Place& place);
-  Place* first_in_line(const Demand& demand) const;
+  Place* first_in_line(const Demand& granted, const Member& node) const;
   void take_back(Pid process, const Demand& demand, NodeId to, const MoveError& why, Place::Range range);
   void review_ties();
   void widen(const Demand& demand, Seniority seniority);
   News& note_change(const Demand& demand);
+  Demand as_reported(const Demand& demand) const;
+  void age_avoidances();
   void end_rests();
   void next_turn();
   void report();
@@ -91,8 +101,9 @@ class Queue {
   std::size_t size_ = 0;
   std::map<JobId, News> news_;
   std::map<JobId, Uid> crowded_;  // They have more demands than the matcher is told of at once.
+  std::map<JobId, Avoidance> avoidances_;
   std::size_t turn_ = 0;
-  Timer report_timer_, rest_timer_, turn_timer_, ties_timer_;
+  Timer report_timer_, rest_timer_, turn_timer_, ties_timer_, avoidance_timer_;
 };
 
 }  // namespace vproc::room

@@ -10,7 +10,7 @@ namespace {
 
 using State = Room::Answer::State;
 
-constexpr Duration borrow_pause = 20ms;
+constexpr Duration short_sleep = 20ms;
 constexpr Duration survey_patience = 1s;
 
 }  // namespace
@@ -24,13 +24,14 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
       holds_(roster, timers, post, liaison_),
       queue_(roster, timers, post, kernel, liaison_, holds_),
       mover_(roster, timers, post, kernel, liaison_, holds_),
+      ancestors_(roster, timers, post, kernel),
       matcher_(std::make_unique<Matcher>(roster, timers, post)),
-      borrow_timer_(timers,
-                    [this] {
-                      for (const Pid pid : std::exchange(borrowers_, {})) {
-                        if (Vproc* process = kernel_.find(pid)) process->wake();
-                      }
-                    }),
+      wake_timer_(timers,
+                  [this] {
+                    for (const Pid pid : std::exchange(sleepers_, {})) {
+                      if (Vproc* process = kernel_.find(pid)) process->wake();
+                    }
+                  }),
       survey_timer_(timers, [this] { answer_surveys(fail(Error::unavailable)); }) {
   kernel.hooks().room = this;
   queue_.on_change = [this](JobId job) {
@@ -43,6 +44,7 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
     if (grant.is_move) return mover_.on(from, grant);
     queue_.on(from, grant);
   });
+  post.on<Unfit>([this](Incarnation from, const Unfit& warning) { queue_.on(from.node, warning); });
   post.on<Settle>([this](Incarnation from, const Settle& settle) {
     if (settle.is_vacated) holds_.set_elders_at(settle.hold, from, false);
     holds_.settle(settle.hold, from);
@@ -74,6 +76,7 @@ Room::Answer Room::ask(Place& place, Vproc& process, const Request& request) {
   Demand demand{process.job().id, process.job().uid, static_cast<std::int8_t>(request.niceness),
                 request.need};
   demand.is_attempt = request.is_attempt;
+  demand.reach.avoided = request.avoided;
   if (place.range() != Place::Range::farm) demand.reach.machine = roster_.machine();
   if (place.range() == Place::Range::node) demand.reach.node = roster_.here();
   if (std::string reason = obstacle(demand, request.is_first); !reason.empty()) {
@@ -139,8 +142,7 @@ Room::Answer Room::share(Vproc& process, Tenancy tenancy, const Need& need) {
     return {State::granted};
   // While the need is on two nodes, neither sees all its loans, and it may end on either.
   if (!hold->awaited.empty()) {
-    borrowers_.push_back(process.pid());
-    borrow_timer_.set_within(borrow_pause);
+    wake_soon(process);
     return {};
   }
   Counts left = counts_left_for(tenancy, *hold);
@@ -170,7 +172,25 @@ Counts Room::counts_left_for(const Tenancy& tenancy, const Hold& hold) const {
   return left;
 }
 
+void Room::wake_soon(const Vproc& process) {
+  sleepers_.insert(process.pid());
+  wake_timer_.set_within(short_sleep);
+}
+
+void Room::give_back(Vproc& process) {
+  warn_of_this_machine(process);
+  const HoldId hold = Kernel::tenancy_of(process)->hold;
+  Kernel::set_tenancy(process, std::nullopt);
+  holds_.leave(hold, process.pid());
+}
+
+void Room::warn_of_this_machine(const Vproc& tenant) {
+  const NodeId parents = kernel_.node_of_parent(kernel_.eldest_ancestor_here(tenant));
+  post_.send(roster_.is_up(parents) ? parents : roster_.here(), Unfit{tenant.job().id, tenant.job().uid});
+}
+
 NodeId Room::follow_parent(Vproc& process, NodeId followed) {
+  if (Kernel::tenancy_of(process) == nullptr) ancestors_.gather_for(process);
   const NodeId home = kernel_.node_of_parent(process);
   if (home == followed || Kernel::tenancy_of(process) != nullptr) return followed;
   if (home != roster_.here() && roster_.is_draining(home)) {
@@ -247,6 +267,10 @@ void Room::end_if_attempt(const Hold& hold) {
 void Room::move(Vproc& tenant, NodeId to, bool force, Mover::Done done) {
   const Pid named = to == no_node ? Pid{} : tenant.pid();
   mover_.move(Kernel::tenancy_of(tenant)->hold, to, force, std::move(done), named);
+}
+
+void Room::move_to_machine(Vproc& tenant, const std::string& machine, Mover::Done done) {
+  mover_.move_to_machine(Kernel::tenancy_of(tenant)->hold, machine, tenant.pid(), std::move(done));
 }
 
 void Room::move_away(Vproc& tenant, std::function<void(MoveResult)> done) {

@@ -2,6 +2,7 @@
 // thread. docs/room.md describes it for users, and protocol.h has its messages.
 #pragma once
 
+#include "room/ancestors.h"
 #include "room/mover.h"
 #include "room/queue.h"
 
@@ -41,6 +42,7 @@ class Room final : private RoomKeeper {
     bool is_first = false;  // The process has not waited before, on any node.
     std::function<std::string()> command;
     StandardPipes pipes;
+    std::set<std::string> avoided;  // Machines.
   };
   struct Answer {
     enum class State : std::uint8_t { waiting, granted, failed } state = State::waiting;
@@ -48,6 +50,11 @@ class Room final : private RoomKeeper {
   };
   // To be asked on each run of the process, until it is granted. The process is woken when that may be so.
   Answer ask(Place& place, Vproc& process, const Request& request);
+  // For a process that has been granted room here and cannot begin. It must then ask again.
+  void give_back(Vproc& process);
+  // Has the needs that are queued beside a tenant's parent pass over this machine for a while.
+  void warn_of_this_machine(const Vproc& tenant);
+  void wake_soon(const Vproc& process);
   // Moves the process to its parent's node, unless the parent is still on `followed`. Gives that node.
   // If that node is draining it gives `followed` instead, and wakes the process when the drain is over.
   NodeId follow_parent(Vproc& process, NodeId followed);
@@ -72,6 +79,7 @@ class Room final : private RoomKeeper {
   void on_left(Vproc& tenant, std::optional<Status> status) override;
   void on_child_lost(Vproc& tenant) override;
   void move(Vproc& tenant, NodeId to, bool force, Mover::Done done) override;
+  void move_to_machine(Vproc& tenant, const std::string& machine, Mover::Done done) override;
 
   void wake_followers();
   void end_group(const Hold& hold, Pgid group);
@@ -94,13 +102,14 @@ class Room final : private RoomKeeper {
   Holds holds_;
   Queue queue_;
   Mover mover_;
+  Ancestors ancestors_;
   std::unique_ptr<Matcher> matcher_;
   std::uint16_t last_suitable_ = 1;  // The search for a node that could meet a need begins here.
-  std::vector<Pid> borrowers_;       // Inner needs that wait for their need's move to end.
+  std::set<Pid> sleepers_;           // See `wake_soon`.
   std::map<Pid, NodeId> kept_from_;  // Waiting processes, and their parents' draining nodes.
   std::vector<std::function<void(Result<Occupancy>)>> surveys_;
   std::uint64_t survey_round_ = 0;
-  Timer borrow_timer_, survey_timer_;
+  Timer wake_timer_, survey_timer_;
 };
 
 }  // namespace vproc::room

@@ -16,6 +16,9 @@ namespace vproc {
 namespace shell {
 struct Services;
 }
+namespace likeness {
+class Likeness;
+}
 namespace ties {
 class Locality;
 }
@@ -33,8 +36,9 @@ struct ShellOptions {
   int (*kill_outside)(int target, int signal) = nullptr;
   std::uint32_t outside_parent = init_pid.number;
   Duration (*processor_time)() = nullptr;  // Of the thread that runs the shells. Without it they use none.
-  std::function<bool(const Job&)>
-      can_use_files;  // On this node, by its user's limits. Without it, any job can.
+  // On this node and at once, by its user's limits. Without it, any job can.
+  std::function<bool(const Job&)> can_run_programs;
+  likeness::Likeness* likeness = nullptr;  // Without it, all machines are taken to be alike.
   // For tests: before every step, each process is replaced by a copy restored from its image.
   // That shows any state that a move would lose. It is off because it only adds work; neither that cost nor a
   // gain was measured. Turn it on, in `vsh` by VSH_RESTORE_EVERY_STEP=1, to test a change to the shell's

@@ -15,6 +15,13 @@ struct SleepState {
   Descriptors descriptors;  // Held only so that their other ends see no end of file.
 };
 
+// What a machine must have, as the job's model has it, for a need's command to begin there.
+enum class Dependence : std::uint8_t { none, folder, folder_and_program };
+
+struct UnlikeMachine {
+  std::string name, why;
+};
+
 // What a `need` has asked for, and how far it has got.
 struct Wish {
   room::Need need;
@@ -22,6 +29,8 @@ struct Wish {
   bool is_attempt = false;    // That process is its parent, and may retry it.
   NodeId followed = no_node;  // Where its parent was when it last looked.
   bool has_asked = false;
+  Dependence dependence = Dependence::none;
+  std::vector<UnlikeMachine> passed_over;
 
   // The rest is for `--retry`.
   std::optional<std::uint32_t> retries;

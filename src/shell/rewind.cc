@@ -94,6 +94,7 @@ bool Rewind::take_answer(const Streams& streams, const Descriptors& descriptors,
 // False if it cannot be done. It starts no call if there is nothing to do.
 bool Rewind::begin_putting_back(const Streams& streams, const Stream& stream, const StreamMark& mark,
                                 const IoResult& now) {
+  if (now.data.empty() && !mark.use.empty()) return false;  // A client has left, and its count with it.
   const Streams::UseBetween use = streams.use_between(mark.use, now.data, mark.attempt);
   const bool is_file = streams.type_of(stream) == S_IFREG;
   const bool is_input = mark.fd != STDOUT_FILENO || !stream->is_writable();

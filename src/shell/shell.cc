@@ -6,10 +6,12 @@
 #include <bit>
 
 #include "base/invariant.h"
+#include "likeness/likeness.h"
 #include "shell/image.h"
 #include "shell/run/control.h"
 #include "shell/run/interpreter.h"
 #include "shell/run/jobs.h"
+#include "shell/run/like_machines.h"
 #include "shell/run/local_things.h"
 #include "shell/state/scales.h"
 
@@ -34,6 +36,9 @@ void Shell::bind(Vproc& self) {
 
 // No error of one script's may end the daemon.
 void Shell::run() {
+  if (const auto* likeness = services_.options.likeness;
+      likeness != nullptr && likeness->is_leaving(self_->pid()))
+    return;
   try {
     run_slice();
   } catch (const ShellError& error) {
@@ -223,14 +228,17 @@ bool Shell::finish() {
   return true;
 }
 
-// It would end at its next use of a file, so it is better left where it is.
+// It would wait at its next program, so it is better left where it is. A job that has not begun can wait
+// anywhere.
 Pproc::Freeze Shell::prepare() {
-  const auto& can_use_files = services_.options.can_use_files;
-  if (!can_use_files || can_use_files(self_->job())) return {};
-  return {Freeze::State::refused, "its user has too many jobs using files or programs on the other node"};
+  const auto& can_run_programs = services_.options.can_run_programs;
+  if (!state_.started || !can_run_programs || can_run_programs(self_->job())) return {};
+  return {Freeze::State::refused, "its user has too many jobs running programs on the other node"};
 }
 
 Pproc::Freeze Shell::freeze(NodeId /*to*/) {
+  if (auto objection = objection_to_leaving(services_, *self_))
+    return {Freeze::State::refused, std::move(*objection)};
   if (!has_output_in_flight()) end_stopping();
   if (has_small_surroundings(state_, awaits_room())) {
     note_surroundings(state_, *self_, services_, awaits_room());

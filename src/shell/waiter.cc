@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "likeness/likeness.h"
 #include "shell/builtins/builtin.h"
 #include "shell/run/control.h"
 #include "shell/run/jobs.h"
@@ -61,6 +62,12 @@ bool is_on_path(Process& process, std::string_view name) {
   return found || found.error() != ENOENT;
 }
 
+// Whatever else a function or a builtin depends on is compared when it comes to use it.
+Dependence dependence_of(const State& state, std::string_view command, bool is_own) {
+  if (is_own) return state.functions->find(command) != nullptr ? Dependence::folder : Dependence::none;
+  return is_managed_program(command) ? Dependence::none : Dependence::folder_and_program;
+}
+
 bool asks_to_end(int signal) {
   return signal == SIGINT || signal == SIGTERM || signal == SIGHUP || signal == SIGQUIT;
 }
@@ -93,8 +100,10 @@ std::unique_ptr<Pproc> start_need(Process& process, std::span<const Text> operan
   if (is_program && !is_own) share_with_other_waiters(state, process.services);
   if (is_program && is_own) process.self.set_disposition(SIGCHLD, Disposition::default_action);
   set_code(state, process.services, is_own ? R"("$@")" : R"(exec -- "$@")");
-  return make_waiter(process.services,
-                     {std::move(state), {.need = std::move(options->need), .retries = options->retries}});
+  Wish wish{.need = std::move(options->need),
+            .dependence = dependence_of(state, command.front(), is_own),
+            .retries = options->retries};
+  return make_waiter(process.services, {std::move(state), std::move(wish)});
 }
 
 std::unique_ptr<Pproc> make_waiter(Services& services, NeedState state) {
@@ -132,15 +141,43 @@ void Waiter::on_woken_while_stopped() {
   follow_parent();
 }
 
+// False while that is being found out, or if the room has been given back.
+bool Waiter::may_begin_here() {
+  const Tenancy* tenancy = Kernel::tenancy_of(*self_);
+  likeness::Likeness* likeness = services_.options.likeness;
+  if (tenancy == nullptr || !tenancy->is_on_its_way || likeness == nullptr ||
+      wish_.dependence == Dependence::none || services_.room.holds().find(tenancy->hold) == nullptr)
+    return true;
+  const Text* path = state_.variables.value(names::path);
+  const std::string_view program =
+      wish_.dependence == Dependence::folder ? "" : state_.arguments.list().front().view();
+  const std::optional<likeness::Verdict> verdict = likeness->comparer().poll(
+      *self_,
+      likeness::Question::about(state_.settings->folder, program, path != nullptr ? path->view() : ""));
+  if (!verdict) return false;
+  // No other machine would serve a user that this daemon does not, so the command is left to say that.
+  if (verdict->kind == likeness::Verdict::Kind::alike || verdict->error == wrong_user) return true;
+  if (verdict->kind == likeness::Verdict::Kind::differs)
+    wish_.passed_over.push_back({services_.options.roster->machine(), verdict->why});
+  services_.room.give_back(*self_);
+  services_.room.wake_soon(*self_);
+  wish_.followed = no_node;
+  return false;
+}
+
 void Waiter::run() {
-  if (!settle_in()) return;
+  if (!may_begin_here() || !settle_in()) return;
+  std::set<std::string> avoided;
+  for (const UnlikeMachine& machine : wish_.passed_over) avoided.insert(machine.name);
   const bool is_first = !std::exchange(wish_.has_asked, true);
   const StandardPipes pipes{Streams::pipe_number(state_.descriptors.get(0)),
                             Streams::pipe_number(state_.descriptors.get(1))};
-  const room::Room::Answer answer =
-      services_.room.ask(place_, *self_,
-                         {wish_.need, std::clamp(state_.settings->niceness, -20, 19), wish_.seniority,
-                          wish_.is_attempt, is_first, [this] { return command_words(); }, pipes});
+  const room::Room::Answer answer = services_.room.ask(
+      place_, *self_,
+      {wish_.need, std::clamp(state_.settings->niceness, -20, 19), wish_.seniority, wish_.is_attempt,
+       is_first, [this] { return command_words(); }, pipes, std::move(avoided)});
+  if (answer.state == room::Room::Answer::State::failed && !wish_.passed_over.empty())
+    return fail(wish_.passed_over.back().why + ", and no other can meet the need", 1);
   if (answer.state == room::Room::Answer::State::failed) return fail(answer.reason, 1);
   if (answer.state == room::Room::Answer::State::granted)
     self_->exec(std::make_unique<Shell>(services_, std::move(state_)));
@@ -322,12 +359,16 @@ void Retrier::start_attempt() {
   child.at = state_.at;
   child.variables.put({attempt_name.text, Text::of(wish_.attempts + 1), attempt_name.hash, true, true});
   // A licence that has been counted down since the first attempt is waited for.
-  Wish wish{
-      .need = wish_.need, .seniority = wish_.seniority, .is_attempt = true, .has_asked = wish_.attempts != 0};
+  Wish wish{.need = wish_.need,
+            .seniority = wish_.seniority,
+            .is_attempt = true,
+            .has_asked = wish_.attempts != 0,
+            .dependence = wish_.dependence};
   const Result<Vproc*> forked = self_->fork(make_waiter(services_, {std::move(child), std::move(wish)}), {});
   if (!forked && forked.error() == Error::interrupted && !wish_.is_signalling) self_->wake();
   if (!forked && (forked.error() == Error::interrupted || forked.error() == Error::unavailable)) return;
-  if (!forked) return fail(fmt::format("cannot fork: {}", describe(forked.error())), 1);
+  if (!forked)
+    return services_.room.wake_soon(*self_);  // Its job or its user has all the processes that it may.
   Vproc& attempt = **forked;
   Kernel::make_die_with_parent(attempt);
   wish_.attempt = attempt.pid().number;

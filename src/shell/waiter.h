@@ -22,6 +22,7 @@ class Waiter : public Shell {
   void on_found_tied() override;
   bool finish() override;
   Freeze freeze(NodeId to) override;
+  Freeze prepare() override { return {}; }  // Its programs will have their permit, with its room.
   void save(Writer& image, NodeId to) override;
 
  protected:
@@ -35,6 +36,8 @@ class Waiter : public Shell {
   Wish wish_;
 
  private:
+  bool may_begin_here();
+
   room::Place place_;
   bool is_weighed_ = false;
 };

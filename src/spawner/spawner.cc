@@ -15,6 +15,7 @@
 #include "agent/channel.h"
 #include "agent/orders.h"
 #include "base/errnos.h"
+#include "os/close_watches.h"
 #include "os/coverage.h"
 #include "os/lifeline.h"
 #include "spawner/become.h"
@@ -55,6 +56,21 @@ void report_failure(const os::Fd& channel, int error) {
 bool has_lease() {
   itimerspec left{};
   return timerfd_gettime(lease_fd, &left) == 0 && (left.it_value.tv_sec != 0 || left.it_value.tv_nsec != 0);
+}
+
+// Only root can see other users' watches. Their inodes' numbers are all that the agent learns.
+[[noreturn]] void send_close_watches(const os::Fd& socket) {
+  constexpr std::size_t inodes_in_a_parcel = 1024;
+  os::close_all_but({socket.get()});
+  std::set<std::uint64_t> watched = os::find_close_watches();
+  while (!watched.empty()) {
+    std::vector<std::uint64_t> some;
+    while (!watched.empty() && some.size() < inodes_in_a_parcel)
+      some.push_back(watched.extract(watched.begin()).value());
+    pollfd room{socket.get(), POLLOUT, 0};
+    if (poll(&room, 1, -1) != 1 || !os::send_parcel(socket.get(), {encode(some)})) _exit(1);
+  }
+  _exit(0);
 }
 
 class Spawner {
@@ -145,13 +161,15 @@ class Spawner {
     std::array<char, 16> bytes{};
     const ssize_t size = recv(ward.requests.get(), bytes.data(), bytes.size(), MSG_DONTWAIT);
     const auto request =
-        decode<StartHelper>({bytes.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0))});
+        decode<AgentsRequest>({bytes.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0))});
     if (!request) return dismiss(agent);
     auto [agents_end, helpers_end] = os::socket_pair(SOCK_SEQPACKET);
-    os::Fd for_mounts = ward.mounts.prepare();
+    const auto* helper = std::get_if<StartHelper>(&*request);
+    os::Fd for_mounts = helper != nullptr ? ward.mounts.prepare() : os::Fd();
     if (for_mounts) ward.mounts_copied = machines_mounts();
     const pid_t pid = agents_end ? fork() : -1;
-    if (pid == 0) become_helper(agent, *request, std::move(helpers_end), std::move(for_mounts));
+    if (pid == 0 && helper == nullptr) send_close_watches(helpers_end);
+    if (pid == 0) become_helper(agent, *helper, std::move(helpers_end), std::move(for_mounts));
     if (pid < 0 && for_mounts) ward.mounts = {};
     os::Parcel answer{encode(HelperStarted{pid < 0 ? fork_error() : 0, pid})};
     if (pid > 0) setpgid(pid, agent);

@@ -135,6 +135,10 @@ class File {
   virtual void check_writer(FileCallback<void> done) { done({}); }
   // Its number in the process that starts its job's real programs, or -1.
   virtual int kernel_descriptor() const { return -1; }
+  // A real program may be given that number. If false, it has none yet: call again in a moment.
+  virtual bool prepare_for_program() { return true; }
+  // Its description has got or lost a lock, which the kernel may not list.
+  virtual void note_lock(bool /*is_locked*/) {}
 };
 
 // Gives the read end and the write end of a new kernel pipe, neither of which blocks; or two nulls.

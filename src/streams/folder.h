@@ -20,7 +20,8 @@ struct WorkingFolder {
   struct Grip {
     struct Shared {
       std::shared_ptr<void> kept;
-      bool is_held_open = false;  // The job's agent here has been able to open the folder.
+      bool is_held_open = false;    // The job's agent here has been able to open the folder.
+      bool is_like_models = false;  // This machine has been found to have it: see likeness/comparer.h.
     };
     Grip() : shared(std::make_shared<Shared>()) {}
     void write(Writer& /*out*/) const {}
@@ -32,6 +33,7 @@ struct WorkingFolder {
   std::string logical_path;  // By which it was entered, and which other machines may know it by.
   Identity identity;
   Grip grip;
+  bool is_removed = false;  // A node that held it open has seen that. No other can tell it from a moved one.
 };
 
 // What /proc adds to the path of a folder that has been removed.

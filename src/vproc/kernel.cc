@@ -35,6 +35,7 @@ bool Kernel::is_ready() const { return core_->tracker.can_allocate(); }
 
 Result<Vproc*> Kernel::start_job(Job job, std::unique_ptr<Pproc> leader) {
   if (job.home.empty() && core_->hooks.ties != nullptr) job.home = core_->roster.machine();
+  job.clock = core_->hooks.job_clock();
   return core_->forks.start_job(std::move(job), std::move(leader));
 }
 
@@ -242,7 +243,14 @@ void Kernel::note_job_control(Vproc& resident) {
   static_cast<Resident&>(resident).pv.uses_job_control = true;
 }
 
+const Vproc& Kernel::eldest_ancestor_here(const Vproc& resident) const {
+  const Vproc* eldest = &resident;
+  while (const Vproc* parent = find(eldest->ppid())) eldest = parent;
+  return *eldest;
+}
+
 std::size_t Kernel::resident_count() const { return core_->residents.size(); }
+std::size_t Kernel::residents_of(Uid user) const { return core_->users.of(user).processes; }
 
 void Kernel::shrink_to_fit() {
   core_->residents.shrink_to_fit();

@@ -96,6 +96,7 @@ struct KernelHooks {
   std::function<Instant()> clock;
   // For what only real programs see: when a process was born, and its alarm.
   std::function<Duration()> wall_clock = [] { return Duration(); };
+  std::function<JobClock()> job_clock = [] { return JobClock(); };
   // One piece of work for this job has kept the node from all else for that long, which is more than `stall`.
   static constexpr Duration stall = 100ms;
   std::function<void(const Job&, Duration)> stalled;
@@ -196,8 +197,11 @@ class Kernel {
   // Whether its job has had Ctrl-C, or the like.
   static bool is_interrupted(const Vproc& resident);
   NodeId node_of_parent(const Vproc& resident) const;  // A hint. no_node for an orphan.
+  const Vproc& eldest_ancestor_here(
+      const Vproc& resident) const;  // Itself, if its parent is not on this node.
   static bool has_living_children(const Vproc& resident);
   std::size_t resident_count() const;
+  std::size_t residents_of(Uid user) const;
   bool has_processes(JobId job) const;          // On this node.
   bool has_lost_copy(JobId job) const;          // See Departures.
   bool has_or_expects_leader(JobId job) const;  // It is here, or this node has agreed to its move.

@@ -85,9 +85,10 @@ struct SignalInfo {
   Pid anchor;
   enum class Audience : std::uint8_t { process, group, wider } audience = Audience::process;
   std::optional<SenderRights> rights;
-  bool spares_sender = false;  // As kill(-1) does.
-  bool is_suspension = false;  // The SIGSTOP with which Ctrl-Z stops a whole job.
-  bool is_interrupt = false;   // It was sent by Ctrl-C.
+  bool spares_sender = false;                      // As kill(-1) does.
+  bool is_suspension = false;                      // The SIGSTOP with which Ctrl-Z stops a whole job.
+  bool is_interrupt = false;                       // It was sent by Ctrl-C.
+  std::uint32_t user_ticks = 0, system_ticks = 0;  // Of a child that has ended, in hundredths of a second.
 };
 
 // Resources used by a process and the children it has waited for.

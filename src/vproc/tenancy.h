@@ -59,6 +59,9 @@ class RoomKeeper {
   // Somebody asks for a tenant to be moved. With no result, the request is to be made again.
   virtual void move(Vproc& tenant, NodeId to, bool force,
                     std::function<void(std::optional<MoveResult>)> done) = 0;
+  // The same, for a tenant that must reach something on `machine`. It waits for room there.
+  virtual void move_to_machine(Vproc& tenant, const std::string& machine,
+                               std::function<void(std::optional<MoveResult>)> done) = 0;
 
  protected:
   ~RoomKeeper() = default;

@@ -20,13 +20,19 @@ enum class PlacePolicy : std::uint8_t { automatic, random, here };
 // By a program's name: the options of the `need` that it runs under, if it is under none.
 using ProgramNeeds = std::map<std::string, std::vector<std::string>>;
 
-// What every process of a job shares, fixed when the job starts.
+// A monotonic clock.
+struct JobClock {
+  std::uint64_t name = 0;  // The same on all nodes that have this very clock. 0 if there is none.
+  Duration zero{};         // When it began, on the wall clock.
+};
+
 // A regular file that a job's standard output leads to.
 struct OutputFile {
   std::string path;  // On the client's machine. Empty if there is no such file.
   std::uint64_t volume = 0, inode = 0;
 };
 
+// What every process of a job shares, fixed when the job starts.
 struct Job {
   JobId id;
   Uid uid{};
@@ -44,6 +50,7 @@ struct Job {
   // Patterns for the local names that its command means on its client's machine, where no node runs it.
   std::vector<std::string> names_at_client;
   std::string clients_host;  // Empty unless it was submitted from another machine than `home`.
+  JobClock clock;            // Of the node that began it.
 
   // Jobs that were submitted on one machine share their locks and their logs' keepers.
   const std::string& submitted_on() const { return clients_host.empty() ? home : clients_host; }

@@ -105,13 +105,73 @@ TEST_F(Files, AUsersFilesAreLimitedAndTakeNoDescriptorOfTheDaemons) {
   EXPECT_TRUE(run_until([&] { return open("f", O_RDONLY).has_value(); }));
 }
 
-TEST_F(Files, AUsersAgentsAreLimitedButAnIdleOneMakesWay) {
+TEST_F(Files, AJobWaitsForAnAgentWhileItsUserHasTooMany) {
+  ASSERT_EQ(mkfifo((folder + "/p").c_str(), 0600), 0);
   std::vector<Opened> held;
-  for (std::uint32_t job = 10; job < 14; ++job) held.push_back(*open("f", O_RDWR | O_CREAT, my_job(job)));
-  EXPECT_EQ(open("f", O_RDONLY).error(), too_many_agents);
-  EXPECT_NE(open("missing", O_RDONLY, stranger).error(), too_many_agents);
+  for (std::uint32_t job = 10; job < 15; ++job) held.push_back(*open("p", O_RDWR, my_job(job)));
+  std::optional<OrErrno<Opened>> late;
+  files.open(me, folder + "/p", O_RDWR, 0, [&](OrErrno<Opened> file) { late = std::move(file); });
+  EXPECT_FALSE(is_no_answer(open("missing", O_RDONLY, stranger).error()));
+  EXPECT_EQ(agents.find(me.id), nullptr);
+  EXPECT_FALSE(late);
   held.pop_back();
-  EXPECT_TRUE(run_until([&] { return open("f", O_RDONLY).has_value(); }));
+  ASSERT_TRUE(run_until([&] { return late.has_value(); }));
+  EXPECT_TRUE(*late);
+}
+
+TEST_F(Files, IdleFilesMakeWayForOtherJobsAndGoOnWhereTheyWere) {
+  std::ofstream(folder + "/f") << "one\ntwo\n";
+  std::vector<Opened> held;
+  for (std::uint32_t job = 10; job < 40; ++job) {
+    held.push_back(*open("f", O_RDONLY, my_job(job)));
+    EXPECT_EQ(read(held.back(), Until::newline), "one\n");
+  }
+  EXPECT_EQ(agents.find(my_job(10).id), nullptr);
+  for (const Opened& file : held) EXPECT_EQ(read(file), "two\n");
+}
+
+TEST_F(Files, AShelvedFileIsNotMistakenForAnotherOfItsName) {
+  std::string lost;
+  files.shelf_hooks().lost = [&](JobId, const std::string& path) { lost = path; };
+  const Opened first = *open("f", O_RDWR | O_CREAT);
+  std::vector<Opened> held;
+  for (std::uint32_t job = 10; job < 20; ++job) held.push_back(*open("g", O_RDWR | O_CREAT, my_job(job)));
+  ASSERT_EQ(first->kernel_descriptor(), -1);
+  std::filesystem::rename(folder + "/g", folder + "/f");
+  EXPECT_EQ(read(first).error(), EIO);
+  EXPECT_EQ(lost, folder + "/f");
+}
+
+TEST_F(Files, LockedRemovedAndLentFilesAreNotShelved) {
+  const Opened locked = *open("locked", O_RDWR | O_CREAT, my_job(7));
+  ASSERT_TRUE(await<void>([&](auto done) { locked->lock(LOCK_EX, done); }));
+  const Opened removed = *open("removed", O_RDWR | O_CREAT, my_job(8));
+  std::filesystem::remove(folder + "/removed");
+  const auto permit = agents.permits().take(my_job(9));
+  const Opened lent = *open("lent", O_RDWR | O_CREAT, my_job(9));
+  ASSERT_TRUE(lent->prepare_for_program());
+  std::vector<Opened> held;
+  for (std::uint32_t job = 10; job < 20; ++job) held.push_back(*open("g", O_RDWR | O_CREAT, my_job(job)));
+  for (const Opened& file : {locked, removed, lent}) EXPECT_GE(file->kernel_descriptor(), 0);
+  EXPECT_FALSE(held.front()->prepare_for_program());
+  ASSERT_TRUE(run_until([&] { return held.front()->prepare_for_program(); }));
+  EXPECT_GE(held.front()->kernel_descriptor(), 0);
+}
+
+TEST_F(Files, EachProcessMayHaveAFewFilesBeyondItsUsersDescriptors) {
+  files.shelf_hooks().processes_of = [](Uid) { return 100; };
+  std::vector<OrErrno<Opened>> held;
+  for (int n = 0; n <= 500; ++n) {
+    files.open(me, fmt::format("{}/{}", folder, n), O_WRONLY | O_CREAT, 0600,
+               [&](OrErrno<Opened> file) { held.push_back(std::move(file)); });
+  }
+  ASSERT_TRUE(run_until([&] { return held.size() == 501; }));
+  EXPECT_EQ(std::erase(held, tl::unexpected(EMFILE)), 1);
+  EXPECT_LE(std::ranges::count_if(held, [](const auto& file) { return (*file)->kernel_descriptor() >= 0; }),
+            100);
+  for (const OrErrno<Opened>& file : held)
+    EXPECT_EQ(await<std::size_t>([&](auto done) { (*file)->write("log", done); }), 3);
+  for (int n = 0; n < 500; ++n) EXPECT_EQ(std::filesystem::file_size(fmt::format("{}/{}", folder, n)), 3);
 }
 
 TEST_F(Files, AgentsCannotUseUpTheDaemonsDescriptors) {
@@ -120,11 +180,12 @@ TEST_F(Files, AgentsCannotUseUpTheDaemonsDescriptors) {
   getrlimit(RLIMIT_NOFILE, &before);
   const rlimit few{64, before.rlim_max};
   setrlimit(RLIMIT_NOFILE, &few);
-  std::vector<OrErrno<std::shared_ptr<agent::AgentLink>>> held{agents.of(me)};
-  for (std::uint32_t user = 61001; held.back(); ++user)
-    held.push_back(agents.of({.id = {user, 1}, .uid = Uid{user}}));
-  EXPECT_EQ(held.back().error(), ENFILE);
+  std::vector<std::shared_ptr<agent::AgentLink>> held{*agents.of(me)};
+  for (std::uint32_t user = 61001; agents.find(held.back()->job().id) != nullptr; ++user)
+    held.push_back(*agents.of({.id = {user, 1}, .uid = Uid{user}}));
   EXPECT_GE(files::Descriptor(dup(STDERR_FILENO)).fd(), 0);
+  held.erase(held.begin(), held.end() - 1);
+  EXPECT_TRUE(run_until([&] { return agents.find(held.back()->job().id) != nullptr; }));
   setrlimit(RLIMIT_NOFILE, &before);
 }
 

@@ -369,6 +369,22 @@ struct Executed {
   std::string command;
 };
 
+// The process has executed that file, and does not begin until it is sent Compared: see likeness/comparer.h.
+struct Compare {
+  Key process = 0;
+  std::string directory, path;
+};
+struct Compared {
+  Key process = 0;
+  bool is_alike = true;
+  bool is_model = false;  // This machine is the job's, so the agent need not ask again.
+};
+
+// One of the mounts that the job has made on this node, or nothing if none is left.
+struct Mounted {
+  std::string path;
+};
+
 struct SetHandling {
   Key process = 0;
   SignalHandling handling;

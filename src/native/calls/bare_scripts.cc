@@ -22,24 +22,32 @@ bool is_bare_script(const std::string& path) {
   return !head.empty() && !head.starts_with("#!") && head.find('\0') == head.npos;
 }
 
-// Executes `bash SCRIPT ARGUMENT...` instead, unless the stack has no room for those words.
-void give_to_bash(Syscall& call, const std::string& bash) {
-  constexpr std::size_t most_words = 1 << 16;
+// Executes `bash SCRIPT ARGUMENT...` instead. The new list goes below the stack, which grows only at a write
+// by the process itself.
+Task give_to_bash(Syscall& call, std::string bash) {
+  constexpr std::size_t most_words = (6 << 20) / sizeof(Address);  // Linux never takes more.
   std::array<char, 88> name{};
-  if (bash.size() >= name.size()) return;
+  if (bash.size() >= name.size())
+    co_return call.refuse(ENAMETOOLONG, "cannot put a script with no #! line under its need: give it one");
   bash.copy(name.data(), name.size());
   const Address path = call.stash(name);
   std::vector<Address> words{path, call.arg(0)};
   for (Address at = call.arg(1); words.back() != 0;) {
     at += sizeof(Address);
     const std::optional<Address> word = call.tracee.load<Address>(at);
-    if (!word || words.size() == most_words) return;
+    if (!word || words.size() == most_words) co_return;  // The kernel refuses it too.
     words.push_back(*word);
   }
   const std::string_view list(reinterpret_cast<const char*>(words.data()), words.size() * sizeof(Address));
-  if (!call.tracee.write(path - list.size(), list)) return;
-  call.rewritten.set_arg(0, path);
-  call.rewritten.set_arg(1, path - list.size());
+  const Address start = path - list.size();
+  if (call.tracee.write(start, list)) {
+    call.rewritten.set_arg(0, path);
+    call.rewritten.set_arg(1, start);
+    co_return;
+  }
+  call.rewrite(RemoteCall::to(SYS_time, start));
+  co_await call.run();
+  call.answer(call.result() >= 0 && call.tracee.write(start, list) ? restart_always : -E2BIG);
 }
 
 }  // namespace
@@ -65,7 +73,7 @@ Task hand_on_bare_script(Syscall& call) {
         });
   };
   co_await call.await(look);
-  if (*is_bare) give_to_bash(call, bash);
+  if (*is_bare) co_await give_to_bash(call, bash);
 }
 
 }  // namespace vproc::native::calls

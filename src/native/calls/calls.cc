@@ -69,6 +69,7 @@ Task status_or_look(Syscall& call) {
 
 Task dispatch(Syscall& call) {
   if (is_resumed_in_kernel(call)) return resume_in_kernel(call);
+  if (is_namespaces_own(call)) return leave_to_namespace(call);
   if (std::ranges::count(making_calls, call.number()) != 0) return make(call);
   if (call.number() == SYS_recvmsg || call.number() == SYS_recvmmsg) return receive_message(call);
   if (call.number() == SYS_sendmsg || call.number() == SYS_sendmmsg) return send_message(call);
@@ -94,6 +95,9 @@ Task dispatch(Syscall& call) {
     case SYS_times: return times(call);
     case SYS_prctl: return prctl(call);
     case SYS_ptrace: return ptrace(call);
+    case SYS_mount:
+    case SYS_move_mount:
+    case SYS_umount2: return change_mounts(call);
 
     case SYS_getpid:
     case SYS_getppid:
@@ -128,7 +132,7 @@ Task dispatch(Syscall& call) {
 
     case SYS_futex: return futex(call);
     case SYS_eventfd2: return note_semaphore(call);
-    case SYS_madvise: return note_advice(call);
+    case SYS_madvise: return call.int_arg(2) == MADV_DONTNEED ? drop_pages(call) : note_advice(call);
     case SYS_mmap: return (call.int_arg(3) & MAP_TYPE) == map_droppable ? note_advice(call) : map(call);
     case SYS_shmat: return share_memory(call);
     case SYS_execve:

@@ -31,6 +31,13 @@ Task times(Syscall& call);
 Task prctl(Syscall& call);
 Task ptrace(Syscall& call);
 
+// pid_namespaces.cc
+bool is_namespaces_own(const Syscall& call);
+Task leave_to_namespace(Syscall& call);
+
+// mounting.cc
+Task change_mounts(Syscall& call);
+
 // pid_files.cc
 Task pidfd_open(Syscall& call);
 Task pidfd_getfd(Syscall& call);
@@ -78,6 +85,7 @@ Task hand_on_bare_script(Syscall& call);  // bare_scripts.cc. It may rewrite an 
 // pins.cc
 Task pin(Syscall& call, PinScope scope, std::string_view why);
 Task protection_key(Syscall& call);
+Task drop_pages(Syscall& call);
 void note_semaphore_undo(const Syscall& call);
 Task with_known_device(Syscall& call, Task handler);  // For one of status_calls, after its usual handler.
 

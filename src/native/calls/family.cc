@@ -46,6 +46,7 @@ long adopt_child(Syscall& call, const clone_args& asked, const Thread::Birth& bi
   // A vfork's child is about to execute a program, which resets its signal.
   const std::uint8_t signal = (flags & CLONE_VFORK) != 0 ? SIGCHLD : (flags & CSIGNAL) | asked.exit_signal;
   process.accounts.is_known_as_clone = signal != SIGCHLD && !is_sibling;
+  if (call.process.traits.is_in_pid_namespace) call.process.set_child_handling(call.process.traits.children);
   const Result<Vproc*> forked =
       call.self.fork(std::move(child), {.as_sibling = is_sibling, .exit_signal = signal}, deferred);
   if (!forked) {
@@ -58,14 +59,20 @@ long adopt_child(Syscall& call, const clone_args& asked, const Thread::Birth& bi
                                                                                         : -EAGAIN;
   }
   whole = (*forked)->pid();
-  process.add_thread(whole.number, tid).birth = birth;
-  return whole.number;
+  const std::vector<pid_t> inner_ids = procfs::inner_ids(tid);
+  process.traits.is_in_pid_namespace = !inner_ids.empty();
+  process.add_thread(inner_ids.empty() ? whole.number : inner_ids.back(), tid).birth = birth;
+  if (!call.process.traits.is_in_pid_namespace) return whole.number;
+  const std::size_t depth = procfs::inner_ids(call.tracee.tid()).size();
+  return depth != 0 && depth <= inner_ids.size() ? inner_ids[depth - 1] : -EAGAIN;  // Either has been killed.
 }
 
 // The real ID where it can be, so that /proc/self/task/ID works until the process moves.
 long adopt_thread(Syscall& call, const Thread::Birth& birth) {
   const pid_t tid = call.tracee.last_stop().child;
-  std::uint32_t id = tid;
+  const auto inner_ids =
+      call.process.traits.is_in_pid_namespace ? procfs::inner_ids(tid) : std::vector<pid_t>();
+  std::uint32_t id = inner_ids.empty() ? tid : inner_ids.back();
   while (id <= init_pid.number || call.process.find_thread(id) != nullptr) id = (id + 1) % lowest_pid;
   call.process.add_thread(id, tid).birth = birth;
   return id;
@@ -150,18 +157,17 @@ OrErrno<clone_args> clone_arguments(const Syscall& call) {
 // slip out of the agent's sight.
 void rewrite_clone(Syscall& call, clone_args asked) {
   const std::uint64_t flags = asked.flags;
-  const bool is_process = (asked.flags & CLONE_THREAD) == 0;
-  const bool is_own_child = is_process && call.process.lineage.is_real_parent;
-  if (is_process && !is_own_child) asked.flags |= CLONE_PARENT;
-  if (is_own_child && call.number() != SYS_clone3)
-    asked.flags = (asked.flags & ~std::uint64_t{CSIGNAL}) | SIGCHLD;
-  asked.flags &= ~std::uint64_t{CLONE_UNTRACED | CLONE_PIDFD};
+  asked.flags &= ~std::uint64_t{CLONE_UNTRACED};
+  if (!call.process.traits.is_in_pid_namespace) {
+    if ((asked.flags & CLONE_THREAD) == 0) asked.flags |= CLONE_PARENT;
+    asked.flags &= ~std::uint64_t{CLONE_PIDFD};
+    asked.exit_signal = 0;
+  }
   if (call.number() != SYS_clone3) {
     if (call.number() != SYS_clone) call.rewritten.set_arg(1, 0);
     call.rewritten.set_call(SYS_clone);
     call.rewritten.set_arg(0, asked.flags);
-  } else if (asked.flags != flags || is_own_child) {
-    asked.exit_signal = is_own_child ? SIGCHLD : 0;
+  } else if (asked.flags != flags) {
     call.rewritten.set_arg(0, call.stash(asked));
     call.rewritten.set_arg(1, sizeof asked);
   }
@@ -174,24 +180,6 @@ Task give_pid_file(Syscall& call, Pid child, Address where) {
   if (fd >= 0 && call.tracee.store(where, static_cast<int>(fd))) co_return;
   co_await call.ask([&] { call.self.kill(Scope::of(child), SIGKILL); });
   call.answer(fd < 0 ? fd : -EFAULT);
-}
-
-// Linux refuses CLONE_PARENT to such a process.
-bool is_init_of_namespace(const Process& process) { return procfs::innermost_id(process.real_pid()) == 1; }
-
-// It will be the real parent of all its descendants, and makes no real wait. So the kernel is to reap them.
-Task become_real_parent(Syscall& call) {
-  using Action = std::array<std::uint64_t, 4>;  // The kernel's struct sigaction, with its flags second.
-  const Address at = call.stash(Action{});
-  auto get = RemoteCall::to(SYS_rt_sigaction, SIGCHLD, 0, at, sizeof(SignalMask));
-  co_await call.inject(get);
-  std::optional<Action> action = call.tracee.load<Action>(at);
-  if (get.result != 0 || !action) co_return;
-  action->at(1) |= SA_NOCLDWAIT;
-  auto set = RemoteCall::to(SYS_rt_sigaction, SIGCHLD, call.stash(*action), 0, sizeof(SignalMask));
-  co_await call.inject(set);
-  call.process.lineage.is_real_parent = call.process.traits.is_in_pid_namespace = true;
-  call.restart();
 }
 
 // No fork passes a signal that the thread could take, or the child would escape its group's signal.
@@ -225,7 +213,6 @@ Task clone(Syscall& call) {
   const Untrapped untrapped = call.process.traits.untrapped;
   if (untrapped == Untrapped::direct && !is_thread && (flags & CLONE_FILES) != 0)
     co_return co_await trap_all_transfers(call);
-  const bool was_real_parent = call.process.lineage.is_real_parent;
   rewrite_clone(call, *asked);
   const Counted cloning(call.process.clones_under_way);
   forget_own_id(call);
@@ -237,8 +224,6 @@ Task clone(Syscall& call) {
     const Tracer::Birth expected(call.process.services().tracer());
     const Counted forking(call.process.signals().forks_under_way);
     co_await call.run();
-    if (!is_thread && call.result() == -EINVAL && !was_real_parent && is_init_of_namespace(call.process))
-      co_return co_await become_real_parent(call);
     if (!call.has_cloned()) co_return;
     check_routines(call.process, shares_state);
     const Thread::Birth birth{call.arg(0), call.arg(1),
@@ -249,7 +234,8 @@ Task clone(Syscall& call) {
     call.tracee.store(asked->parent_tid, static_cast<pid_t>(id));
   co_await call.run();  // After vfork, until the child has executed a program.
   call.answer(id);
-  if (id > 0 && (flags & CLONE_PIDFD) != 0) co_await give_pid_file(call, child, asked->pidfd);
+  if (id > 0 && (flags & CLONE_PIDFD) != 0 && !call.process.traits.is_in_pid_namespace)
+    co_await give_pid_file(call, child, asked->pidfd);
 }
 
 Task wait4(Syscall& call) {

@@ -16,10 +16,8 @@ namespace {
 
 // The real thread behind a thread of the caller's or a real program on this node, or else 0.
 pid_t real_id(const Syscall& call, int id) {
-  const bool is_inside = call.process.traits.is_in_pid_namespace;  // Where our real IDs mean other threads.
-  if (const Thread* thread = call.process.find_thread(id))
-    return is_inside ? procfs::innermost_id(thread->tracee.tid()) : thread->tracee.tid();
-  if (is_inside) return 0;
+  if (call.process.traits.is_in_pid_namespace) return id;
+  if (const Thread* thread = call.process.find_thread(id)) return thread->tracee.tid();
   for (const auto& [self, process] : call.process.services().processes) {
     if (std::cmp_equal(self->pid().number, id) && process->is_running()) return process->real_pid();
   }
@@ -137,6 +135,7 @@ Task run_on_cpu_clock(Syscall& call, const Process& process, const Thread& threa
 }  // namespace
 
 pid_t known_pid(const Syscall& call, pid_t real) {
+  if (call.process.traits.is_in_pid_namespace) return real;
   for (const auto& [self, process] : call.process.services().processes) {
     if (process->is_running() && process->real_pid() == real && self->job().id == call.self.job().id)
       return static_cast<pid_t>(self->pid().number);
@@ -253,7 +252,10 @@ Task group_or_session_of(Syscall& call) {
 Task setpgid(Syscall& call) {
   if (call.int_arg(0) < 0 || call.int_arg(1) < 0) co_return call.fail(call.int_arg(1) < 0 ? EINVAL : ESRCH);
   Vproc::CallResult reply;
-  co_await call.ask([&] { call.self.setpgid(call.int_arg(0), call.int_arg(1)); }, &reply);
+  const bool is_first_of_namespace = call.process.traits.is_in_pid_namespace;  // And names itself.
+  const int pid = is_first_of_namespace ? 0 : call.int_arg(0),
+            group = is_first_of_namespace ? 0 : call.int_arg(1);
+  co_await call.ask([&] { call.self.setpgid(pid, group); }, &reply);
   if (reply.error == Error::refused) call.fail(EACCES);
 }
 
@@ -261,7 +263,7 @@ Task setsid(Syscall& call) {
   co_await prepare_for_session(call);
   if (call.result() == restart_always) co_return;
   co_await call.ask([&] { call.self.setsid(); });
-  if (call.result() == 0) call.answer(call.self.pid().number);
+  if (call.result() == 0) call.answer(call.process.threads().front()->id);
 }
 
 Task set_user(Syscall& call) {
@@ -278,7 +280,7 @@ Task set_capabilities(Syscall& call) {
 
 Task with_pid(Syscall& call, int index) {
   const int pid = call.int_arg(index);
-  if (pid <= 0) co_return;  // Names no other process.
+  if (pid <= 0 || call.process.traits.is_in_pid_namespace) co_return;  // There is nothing to translate.
   const CallShape* shape = CallShape::of(call.number());
   if (shape != nullptr && call.process.find_thread(pid) == nullptr &&
       call.process.services().agent.is_fenced() && has_jobs_rights(call))
@@ -326,6 +328,7 @@ Task with_capability_header(Syscall& call) {
 
 // A PID does not fit in a clock's ID, so only what fits of it can be compared.
 Task with_cpu_clock(Syscall& call) {
+  if (call.process.traits.is_in_pid_namespace) co_return;
   const auto clock = static_cast<std::uint32_t>(call.int_arg(0));
   const std::uint32_t kind = clock % (1U << clock_kind_bits);
   const auto clock_of = [&](std::uint32_t id) { return ~id << clock_kind_bits | kind; };

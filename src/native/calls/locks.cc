@@ -216,6 +216,7 @@ Task exec(Syscall& call) {
   if (call.process.services().places) co_await seek_program(call);
   if (call.is_answered()) co_return;
   co_await hand_on_bare_script(call);
+  if (call.is_answered()) co_return;
   note_execve(call);
   const RobustList held(call.tracee, call.thread.id);
   call.thread.may_be_executing = true;

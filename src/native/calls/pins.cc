@@ -1,9 +1,10 @@
-// Calls that keep a process on its node (trace/pins.h), and those that show a moved one its device numbers.
+// Calls that keep a process on its node (trace/pins.h), and those whose results a move would change.
 #include <sys/sem.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
 #include "native/calls/calls.h"
+#include "native/move/nameless_files.h"
 #include "native/process/process.h"
 
 namespace vproc::native::calls {
@@ -21,6 +22,18 @@ Task protection_key(Syscall& call) {
   if (call.result() < 0) co_return;
   std::uint32_t& keys = call.process.traits.protection_keys;
   keys = call.number() == SYS_pkey_alloc ? keys | 1U << call.result() : keys & ~(1U << freed);
+}
+
+// The library's own bytes are to be had nowhere, and a program seldom looks at this call's result.
+Task drop_pages(Syscall& call) {
+  for (const procfs::Mapping& mapping : procfs::brief_mappings(call.tracee.tid())) {
+    const bool overlaps = mapping.start < call.arg(0) + call.arg(1) && call.arg(0) < mapping.end;
+    if (!overlaps || mapping.shared || !is_copy_of_library(mapping.name)) continue;
+    call.self.add_notice(
+        {"a program gave up pages of a library that had been removed before the program was moved, "
+         "and cannot have them back: run it again"});
+    co_return call.fail(EINVAL);
+  }
 }
 
 // The end of the original would undo its operations. One that waits is noted too, since it is not seen to

@@ -168,7 +168,6 @@ Task sigaction(Syscall& call) {
   note(call.process.traits.unmasked_handlers, SA_NODEFER);
   note(call.process.traits.handlers_on_own_stack, SA_ONSTACK);
   if (signal != SIGCHLD) co_return;
-  call.process.lineage.is_real_parent = false;  // Its next fork sets SA_NOCLDWAIT again.
   call.process.set_child_handling({.ignored = ignores,
                                    .no_stop_signals = (action->flags & SA_NOCLDSTOP) != 0,
                                    .no_zombies = (action->flags & SA_NOCLDWAIT) != 0});

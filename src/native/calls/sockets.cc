@@ -74,6 +74,7 @@ pid_t known_peer(const Syscall& call, pid_t real) {
 
 // Puts the PID that the program knows in place of the real one there.
 Task show_peer(Syscall& call, Address at) {
+  if (call.process.traits.is_in_pid_namespace) co_return;
   const pid_t real = call.tracee.load<pid_t>(at).value_or(0);
   pid_t known = known_peer(call, real);
   if (known == 0) {

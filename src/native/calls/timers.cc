@@ -117,16 +117,19 @@ void hide_slowness(const Syscall& call, int timer, Address report) {
 // The kernel must be given the real ID of a thread that is to be signalled. It would not say later whose
 // clock "the caller's" was, so it is told that too.
 Task create_timer(Syscall& call) {
+  const auto real_id = [&](const Thread& thread) {
+    return call.process.traits.is_in_pid_namespace ? static_cast<pid_t>(thread.id) : thread.tracee.tid();
+  };
   auto event = call.arg(1) != 0 ? call.tracee.load<sigevent>(call.arg(1)) : std::nullopt;
   if (event && (event->sigev_notify & SIGEV_THREAD_ID) != 0) {
     const Thread* thread = call.process.find_thread(event->_sigev_un._tid);
     if (thread == nullptr) co_return call.fail(EINVAL);
-    event->_sigev_un._tid = thread->tracee.tid();
+    event->_sigev_un._tid = real_id(*thread);
     call.rewritten.set_arg(1, call.stash(*event));
   }
   const int clock = call.int_arg(0);
   if (clock == CLOCK_THREAD_CPUTIME_ID || clock == clock_of_thread(0)) {
-    call.rewritten.set_arg(0, clock_of_thread(call.tracee.tid()));
+    call.rewritten.set_arg(0, clock_of_thread(real_id(call.thread)));
   } else {
     co_await with_cpu_clock(call);
   }

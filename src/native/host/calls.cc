@@ -91,7 +91,7 @@ bridge::Fork::Answer StandIn::act(const bridge::Fork& fork) {
 
 NodeId StandIn::place(Pid parent, NodeId seat) const {
   const auto& choose = services_->node.kernel().hooks().place;
-  if (!choose || Kernel::tenancy_of(*self_) != nullptr) return self_->node();
+  if (!choose || Kernel::tenancy_of(*self_) != nullptr || objection_to_leaving()) return self_->node();
   return choose(*self_, {.parent = parent, .is_program = true, .seat = seat});
 }
 

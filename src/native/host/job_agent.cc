@@ -1,8 +1,10 @@
 #include "native/host/job_agent.h"
 
 #include "base/invariant.h"
+#include "likeness/likeness.h"
 #include "native/host/stand_in.h"
 
+#include <climits>
 #include <csignal>
 
 namespace vproc::stand_in {
@@ -16,7 +18,7 @@ constexpr int searches_in_a_turn = 8;
 }  // namespace
 
 OrErrno<std::shared_ptr<JobAgent>> JobAgent::of(const std::shared_ptr<Services>& services, const Job& job) {
-  auto link = services->agents.of(job);
+  auto link = services->agents.of(job, agent::Purpose::programs);
   if (!link) return tl::unexpected(link.error());
   if (auto known = behind(*services, **link)) return known;
   // The last agent may have been lost so lately that we have not been told.
@@ -31,7 +33,9 @@ std::shared_ptr<JobAgent> JobAgent::behind(const Services& services, const agent
 }
 
 JobAgent::JobAgent(std::shared_ptr<Services> services, std::shared_ptr<agent::AgentLink> link)
-    : services_(std::move(services)), link_(std::move(link)) {
+    : services_(std::move(services)),
+      link_(std::move(link)),
+      permit_(services_->agents.permits().take(link_->job())) {
   services_->jobs[job()] = this;
 }
 
@@ -187,6 +191,11 @@ void JobAgent::on(const bridge::SeekKeeper& question) {
 }
 
 void JobAgent::on(const bridge::NoteLock& message) { services_->streams.note_lock(stream(message.file)); }
+
+void JobAgent::on(const bridge::Mounted& message) {
+  if (likeness::Likeness* likeness = services_->hooks.likeness)
+    likeness->own_mounts().note(job(), message.path.substr(0, PATH_MAX), link_);
+}
 
 // It has only the rights of the job's user. The two highest bits keep clear of other callers' IDs.
 void JobAgent::on(const bridge::TerminalSignal& message) {

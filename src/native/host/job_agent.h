@@ -64,6 +64,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   void on(const bridge::Probe& probe);
   void on(const bridge::SeekKeeper& question);
   void on(const bridge::NoteLock& message);
+  void on(const bridge::Mounted& message);
   void on(const bridge::TerminalSignal& message);
   void on(const bridge::GiveBack& message);
   bridge::OfferPipe::Answer on(const bridge::OfferPipe& offer);
@@ -96,6 +97,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
 
   std::shared_ptr<Services> services_;
   std::shared_ptr<agent::AgentLink> link_;
+  std::shared_ptr<void> permit_;
   std::map<bridge::Key, StandIn*> processes_;
   absl::flat_hash_map<bridge::StreamKey, Granted> granted_;
   absl::flat_hash_map<const Description*, bridge::StreamKey> keys_;

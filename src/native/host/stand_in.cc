@@ -1,6 +1,9 @@
 #include "native/host/stand_in.h"
 
+#include <climits>
+
 #include "base/invariant.h"
+#include "likeness/likeness.h"
 #include "native/host/routing.h"
 
 namespace vproc::stand_in {
@@ -78,6 +81,7 @@ void StandIn::charge_image() { charge_ = Charge(&self_->memory(), size_of(image_
 void StandIn::join(std::shared_ptr<JobAgent> agent, bridge::Key key) {
   INVARIANT(agent_ == nullptr, "program {} is started twice", self_->pid().number);
   agent_ = std::move(agent);
+  permit_.reset();
   state_.process = key;
   ios_.emplace(services_->streams, *agent_, *self_);
   agent_->add(key, *this);
@@ -85,8 +89,28 @@ void StandIn::join(std::shared_ptr<JobAgent> agent, bridge::Key key) {
   route_signals(*services_);
 }
 
+// The node's cores bound the number of jobs that hold room here, and those that are queued may wait for them.
+bool StandIn::has_permit() {
+  agent::Permits& permits = services_->agents.permits();
+  if (!permit_) {
+    permit_ = Kernel::tenancy_of(*self_) != nullptr ? permits.take(self_->job())
+                                                    : permits.ask(self_->job(), [this] { timer_.set(0s); });
+  }
+  return permits.is_granted(self_->job().id);
+}
+
+std::optional<std::string> StandIn::waits_for() const {
+  if (!permit_ || services_->agents.permits().is_granted(self_->job().id)) return std::nullopt;
+  return "waiting until its user has fewer jobs running programs on this node";
+}
+
 void StandIn::start() {
   if (state_.order == Order::run && !charge_.has_account()) charge_image();
+  if (!has_permit()) {
+    if (state_.order == Order::run) return;
+    image_.reset();
+    return fail_to_start(too_many_agents);
+  }
   auto agent = JobAgent::of(services_, self_->job());
   if (agent && (*agent)->link().backlog() > longest_backlog) return timer_.set(start_delay);
   if (!services_->streams.prepare_for_program(self_->job().id, image_->streams))
@@ -366,9 +390,15 @@ Pproc::Freeze StandIn::freeze_state() const {
   return {is_outline_ ? Freeze::State::outlined : Freeze::State::frozen};
 }
 
+std::optional<std::string> StandIn::objection_to_leaving() const {
+  likeness::Likeness* likeness = services_->hooks.likeness;
+  return likeness != nullptr ? likeness->own_mounts().objection_to_leaving(self_->job().id) : std::nullopt;
+}
+
 Pproc::Freeze StandIn::freeze(NodeId to) {
   INVARIANT(state_.order != Order::finish, "program {} is frozen after its end", self_->pid().number);
   if (is_ready_ && !ios_->holds_up()) end_stopping();
+  if (auto objection = objection_to_leaving()) return {Freeze::State::refused, std::move(*objection)};
   if (is_unstarted()) return {};
   if (is_gone_) return {Freeze::State::refused, "it has ended"};
   if (state_.order != Order::freeze) {
@@ -486,6 +516,22 @@ void StandIn::on(bridge::AddNotice notice) {
 // What a program made just before it was killed is still its parent's.
 void StandIn::on(bridge::Note note) {
   if (may_act() || (state_.order == Order::finish && !is_gone_)) self_->note(std::move(note.news));
+}
+
+void StandIn::on(const bridge::Compare& question) {
+  likeness::Likeness* likeness = services_->hooks.likeness;
+  if (likeness == nullptr || likeness->comparer().is_model_for(self_->job()))
+    return agent_->link().send(bridge::Compared{.process = question.process, .is_model = true});
+  if (!comparison_.expired()) return agent_->reject("questions without awaiting the answers");
+  const auto asker = std::make_shared<std::weak_ptr<agent::AgentLink>>(agent_->link().weak_from_this());
+  comparison_ = asker;
+  const std::string directory = question.directory.substr(0, PATH_MAX);
+  likeness->comparer().compare(
+      *self_, likeness::Question::about({directory, directory}, question.path, {}),
+      [asker, key = question.process](const likeness::Verdict& verdict) {
+        if (const auto link = asker->lock())
+          link->send(bridge::Compared{key, verdict.kind == likeness::Verdict::Kind::alike});
+      });
 }
 
 // An honest agent has given the status already.

@@ -18,6 +18,7 @@ class StandIn final : public Pproc {
   std::string command() const override { return command_; }
   void bind(Vproc& self) override;
   void run() override;
+  std::optional<std::string> waits_for() const override;
   bool is_busy() const override { return is_busy_; }
   void stop() override;
   void once_stopped(std::function<void()> then) override;
@@ -63,6 +64,7 @@ class StandIn final : public Pproc {
   void on(const bridge::AddUsage& more);
   void on(bridge::AddNotice notice);
   void on(bridge::Note note);
+  void on(const bridge::Compare& question);
   void on(const bridge::Halted& halted);
   void on(const bridge::Finished& finished);
   void on(bridge::MoveReply reply);
@@ -99,6 +101,8 @@ class StandIn final : public Pproc {
   bool awaits_placement();
   NodeId place(Pid parent, NodeId seat) const;
   void charge_image();
+  std::optional<std::string> objection_to_leaving() const;
+  bool has_permit();
   void start();
   void send_start(Image image);
   void run_again();
@@ -131,6 +135,8 @@ class StandIn final : public Pproc {
   std::string command_;
   std::optional<Image> image_;  // Until it is started, and while it is frozen.
   Charge charge_;               // For the image, until it is started.
+  std::optional<std::shared_ptr<void>>
+      permit_;  // Or its place in line. Its JobAgent keeps one once it has started.
   std::shared_ptr<JobAgent> agent_;
   std::optional<RelayedIos> ios_;
   std::int32_t real_pid_ = 0;
@@ -159,6 +165,7 @@ class StandIn final : public Pproc {
   Debt debt_of_call_ = 0;
   bool awaits_result_ = false;
   bool is_being_placed_ = false;
+  std::weak_ptr<void> comparison_;  // Lives until the agent has been answered.
   // A move that bridge::VisitHome began. Its refusal is kept until the agent next asks.
   struct Visit {
     bool is_under_way = false;

@@ -10,6 +10,7 @@
 #include "native/move/restore.h"
 #include "native/move/setting.h"
 #include "native/move/thread_image.h"
+#include "native/process/sharers.h"
 
 namespace vproc::native {
 namespace {
@@ -150,6 +151,7 @@ void Departure::cancel() {
 Task Departure::capture(bool has_just_executed) {
   try {
     if (const std::string why = process_.traits.why_pinned(); !why.empty()) throw Refusal(why);
+    if (is_open_in_proc(process_)) throw PassingRefusal("another program has one of its files in /proc open");
     if (has_just_executed) check_memory_policy(leader_.tid());
     blueprint_.setting = capture_setting(process_, has_just_executed);
     blueprint_.program = files_.behind("exe");

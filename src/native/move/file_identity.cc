@@ -6,6 +6,7 @@
 #include <xxhash.h>
 
 #include <cstring>
+#include <filesystem>
 
 #include "native/move/platform.h"
 
@@ -37,7 +38,8 @@ bool FileIdentity::is_like(const FileIdentity& other) const {
   const bool is_on_same_disk =
       boot == other.boot && device == other.device && mounted_folder == other.mounted_folder;
   if (is_served || other.is_served || is_on_same_disk || owner != other.owner) return false;
-  return S_ISDIR(mode) ? S_ISDIR(other.mode) : mode == other.mode && has_version_of(other);
+  if (S_ISDIR(mode)) return S_ISDIR(other.mode) && (!is_empty_folder || other.is_empty_folder);
+  return mode == other.mode && has_version_of(other);
 }
 
 bool FileIdentity::has_version_of(const FileIdentity& other) const {
@@ -76,7 +78,12 @@ FileIdentity Identifier::of(const struct statx& found) const {
           .born = (found.stx_mask & STATX_BTIME) != 0 ? time_of(found.stx_btime) : 0ns};
 }
 
-FileIdentity Identifier::behind(std::string_view link) const { return of(look(link)); }
+FileIdentity Identifier::behind(std::string_view link) const {
+  FileIdentity found = of(look(link));
+  if (std::error_code unread; S_ISDIR(found.mode) && !found.is_served)
+    found.is_empty_folder = std::filesystem::is_empty(procfs::path(pid_, link), unread);
+  return found;
+}
 
 bool Identifier::keeps_offset(int folder) const {
   const Mount* mount = mount_of(look(fmt::format("fd/{}", folder)));

@@ -20,7 +20,8 @@ struct FileIdentity {
   bool is_served = false, is_mount_root = false;
   std::uint32_t mode = 0, owner = 0;
   std::uint64_t size = 0;
-  Duration modified{}, born{};  // The latter is zero if the file system does not tell.
+  Duration modified{}, born{};   // The latter is zero if the file system does not tell.
+  bool is_empty_folder = false;  // Of a machine's own, as where a mount is missing.
 
   // The very same file or folder.
   bool is(const FileIdentity& other) const;

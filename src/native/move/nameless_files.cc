@@ -175,6 +175,10 @@ bool is_nameless(pid_t pid, int fd, std::string_view name, const ties::Places& p
   return places.is_local(name) || (found.stx_dev_major != 0 && !was_made_unnamed(name));
 }
 
+bool is_copy_of_library(std::string_view name) {
+  return name.starts_with(memfd) && name.substr(memfd.size()).starts_with('/');
+}
+
 NamelessCapture::NamelessCapture(const Process& process, DescriptorImage& descriptors, Mappings& mappings)
     : process_(process), descriptors_(descriptors) {
   const auto is_view = [](const Mapping& one) {

@@ -43,6 +43,10 @@ struct NamelessFile {
 // Whether the destination could make the like of the deleted file behind the descriptor.
 bool is_nameless(pid_t pid, int fd, std::string_view name, const ties::Places& places);
 
+// By a name as /proc shows it. The pages that the program had written before its move are part of such a
+// copy.
+bool is_copy_of_library(std::string_view name);
+
 // Finds the contents and the mappings of a frozen process's nameless files.
 class NamelessCapture {
  public:

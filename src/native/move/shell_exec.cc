@@ -60,6 +60,26 @@ std::string to_pass_on(Scheduling scheduling) {
   return scheduling == Scheduling() ? "" : encode(scheduling);
 }
 
+// With no `arguments`, the shell has the process's own. Throws Refusal.
+void hand_over_to_shell(Process& process, std::vector<std::string> arguments) {
+  Setting setting = capture_setting(process, true, /*needs_program=*/!runs_vsh(process));
+  Descriptors descriptors = adopt_descriptors(process);
+  RemoteVproc& self = process.self();
+  Usage used = process.accounts.before_moves;
+  used.add(time_used_by(process.real_pid()));
+  self.add_usage(used);
+  process.accounts.alarm = calls::alarm_left(process);
+  self.become_shell({.arguments = std::move(arguments.empty() ? setting.arguments : arguments),
+                     .environment = std::move(setting.environment),
+                     .directory = std::move(setting.directory),
+                     .umask = setting.umask,
+                     .limits = std::move(setting.limits),
+                     .niceness = std::max(setting.niceness - process.services().added_niceness(), 0),
+                     .scheduling = to_pass_on(setting.scheduling),
+                     .descriptors = std::move(descriptors)},
+                    setting.ignored, signals_pending_in(process));
+}
+
 }  // namespace
 
 bool runs_vsh(const Process& process) {
@@ -96,13 +116,38 @@ std::vector<std::string> under_job_need(Process& process) {
   return command;
 }
 
-bool become_shell(Process& process) {
-  std::vector<std::string> under_need = under_job_need(process);
-  Setting setting;
-  Descriptors descriptors;
+Execution execution_of(Process& process) {
+  const std::string given = executed_path(process), path = without_descriptor(process, given);
+  Execution execution{path.find('/') == std::string::npos ? "./" + path : path};
+  // A binary may be given its own path as an argument, but then its name comes first.
+  const std::vector<std::string> command = procfs::strings_in(process.real_pid(), "cmdline");
+  if (command.empty() || last_component(command.front()) == last_component(given)) return execution;
+  const auto reach = command.begin() + std::min<std::ptrdiff_t>(3, std::ssize(command));
+  if (const auto script = std::find(command.begin() + 1, reach, given); script != reach)
+    execution.words_added = static_cast<std::uint32_t>(script - command.begin());
+  return execution;
+}
+
+void execute_elsewhere(Process& process, const Execution& execution) {
+  std::vector<std::string> command = procfs::strings_in(process.real_pid(), "cmdline");
+  command.erase(command.begin(),
+                command.begin() + std::min<std::ptrdiff_t>(execution.words_added + 1, std::ssize(command)));
+  command.insert(command.begin(), {"vsh", "-c", R"(exec "$@")", "vsh", execution.path});
   try {
-    setting = capture_setting(process, true, /*needs_program=*/!runs_vsh(process));
-    descriptors = adopt_descriptors(process);
+    hand_over_to_shell(process, std::move(command));
+  } catch (const Refusal& refusal) {
+    process.self().add_notice(
+        {fmt::format("{} was not run, since its machine differs from its job's others and {}", execution.path,
+                     refusal.what())});
+    process.self().exit(Status::exited(126));
+  }
+}
+
+bool become_shell(Process& process) {
+  const std::vector<std::string> under_need = under_job_need(process);
+  try {
+    hand_over_to_shell(process, under_need);
+    return true;
   } catch (const Refusal& refusal) {
     if (!under_need.empty())
       process.complain(fmt::format("ran without waiting for room, since {}", refusal.what()));
@@ -112,22 +157,6 @@ bool become_shell(Process& process) {
     }
     return false;
   }
-  if (!under_need.empty()) setting.arguments = std::move(under_need);
-  RemoteVproc& self = process.self();
-  Usage used = process.accounts.before_moves;
-  used.add(time_used_by(process.real_pid()));
-  self.add_usage(used);
-  process.accounts.alarm = calls::alarm_left(process);
-  self.become_shell({.arguments = std::move(setting.arguments),
-                     .environment = std::move(setting.environment),
-                     .directory = std::move(setting.directory),
-                     .umask = setting.umask,
-                     .limits = std::move(setting.limits),
-                     .niceness = std::max(setting.niceness - process.services().added_niceness(), 0),
-                     .scheduling = to_pass_on(setting.scheduling),
-                     .descriptors = std::move(descriptors)},
-                    setting.ignored, signals_pending_in(process));
-  return true;
 }
 
 }  // namespace vproc::native

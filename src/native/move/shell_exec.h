@@ -8,6 +8,7 @@
 namespace vproc::native {
 
 class Process;
+struct Execution;
 
 // Whether its program is vsh, even if an upgrade has replaced that file since.
 bool runs_vsh(const Process& process);
@@ -21,5 +22,9 @@ std::vector<std::string> under_job_need(Process& process);
 // For a process that is parked at the end of its execve. False if a managed shell could not be what it is,
 // such as another user: it is then left as it was, but `need` itself fails.
 bool become_shell(Process& process);
+
+Execution execution_of(Process& process);
+// Has a managed shell take its place and execute that file again. If none can, the process and its job fail.
+void execute_elsewhere(Process& process, const Execution& execution);
 
 }  // namespace vproc::native

@@ -163,6 +163,12 @@ Task Startup::bring_up() {
     }
     spawned_.emplace(process_.services().agent.loop());
     co_await spawned_->start(process_.services().zygote, std::move(request));
+    if (process_.services().zygote.lacks_jobs_clock()) {
+      process_.self().add_notice({.text =
+                                      "the job's programs do not share one monotonic clock, since a daemon "
+                                      "cannot make a time namespace",
+                                  .forbids_success = false});
+    }
     Thread& leader = process_.add_thread(process_.self().pid().number, spawned_->pid());
     co_await leader.tracee.next_stop();
     while (leader.tracee.last_stop().kind != Stop::Kind::executed) {
@@ -228,6 +234,7 @@ SpawnRequest Startup::prepare_request() {
   const Setting& setting = blueprint_->setting;
   SpawnRequest request{.setting = setting};
   request.traps.has_listener = services.agent.is_fenced() && Listeners::are_supported();
+  request.clock_lead = services.zygote.jobs_lead();
   request.traps.making = services.places.has_value();
   if (blueprint_->stage == Blueprint::Stage::unstarted) {
     request.setting.niceness = std::min(setting.niceness + services.added_niceness(), PRIO_MAX - 1);
@@ -248,6 +255,8 @@ SpawnRequest Startup::prepare_request() {
     request.is_hurried = true;
     request.clock_lead = clock_lead_for(*snapshot);
     request.traps.cpu_clocks = true;
+    request.traps.dropped_pages =
+        std::ranges::any_of(blueprint_->descriptors.nameless, is_copy_of_library, &NamelessFile::name);
     process_.traits.devices.on_arriving();
     request.traps.devices = process_.traits.devices.differ();
   }

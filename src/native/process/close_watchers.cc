@@ -1,14 +1,11 @@
 #include "native/process/close_watchers.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
-#include <sys/inotify.h>
 #include <sys/stat.h>
-
-#include <filesystem>
 
 #include "native/process/surroundings.h"
 #include "native/trace/procfs.h"
+#include "os/close_watches.h"
 
 namespace vproc::native {
 namespace {
@@ -20,28 +17,11 @@ constexpr Duration longest_wait = 500ms;
 constexpr agent::Workers::Lane lane = ~agent::Workers::Lane{0};
 constexpr agent::PromptCalls::Lock lock_of_folders = ~agent::PromptCalls::Lock{1};
 
-// "inotify wd:1 ino:9e7e sdev:800013 mask:8 ignored_mask:0". fanotify's lines and its bit are alike.
-void add_watches(std::string_view info, std::set<std::uint64_t>& watched) {
-  for (const std::string_view line : procfs::split(info, '\n')) {
-    if ((procfs::field(line, " mask:", 16) & IN_CLOSE_WRITE) != 0)
-      watched.insert(procfs::field(line, " ino:", 16));
-  }
-}
-
-// Our own processes watch nothing, and a daemon has thousands of descriptors.
-std::set<std::uint64_t> find_watched() {
-  std::set<std::uint64_t> watched;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end; entry.increment(error)) {
-    const auto pid = static_cast<pid_t>(procfs::field(entry->path().filename().native(), ""));
-    if (pid == 0 || procfs::read(pid, "comm").starts_with("vpd")) continue;
-    for (const int fd : procfs::numbers_in(pid, "fd")) {
-      const std::string name = procfs::read_link(pid, fmt::format("fd/{}", fd));
-      if (name == "anon_inode:inotify" || name == "anon_inode:[fanotify]")
-        add_watches(procfs::read(pid, fmt::format("fdinfo/{}", fd)), watched);
-    }
-  }
-  return watched;
+std::set<std::uint64_t> receive_inodes(const os::Fd& socket) {
+  std::set<std::uint64_t> inodes;
+  while (const auto some = decode<std::vector<std::uint64_t>>(os::receive_parcel(socket.get()).bytes))
+    inodes.insert(some->begin(), some->end());
+  return inodes;
 }
 
 bool writes_a_file(pid_t pid) {
@@ -62,7 +42,12 @@ bool CloseWatchers::are_known_for(pid_t pid) {
 
 void CloseWatchers::search() {
   searching_since_ = timers_.now();
-  const auto work = []() -> OrErrno<Inodes> { return find_watched(); };
+  const auto roots = std::make_shared<os::Fd>();
+  if (agent_.is_fenced())
+    *roots = agent_.start_search_for_close_watches().value_or(agent::Agent::Helper{}).socket;
+  const auto work = [roots]() -> OrErrno<Inodes> {
+    return *roots ? receive_inodes(*roots) : os::find_close_watches();
+  };
   agent_.workers().run(lane, work, lifetime_.guard([this](OrErrno<Inodes> found) {
     if (found) watched_ = std::move(*found);
     const Instant now = std::chrono::steady_clock::now();

@@ -1,8 +1,6 @@
 // The files and folders of which some process on this machine wants to hear when a writer closes them,
 // through inotify or fanotify. The end of a moved program's original would look to it like the end of the
 // writing.
-//
-// Linux tells that only among a process's descriptors. So all are searched, as far as our user may.
 #pragma once
 
 #include <set>

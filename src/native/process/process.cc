@@ -106,6 +106,8 @@ void Process::run() {
   pace();
   advance();
   hurry(false);
+  if (accounts.uncompared && !placing_ && !stopped_ && !departure_ && !is_killed_ && can_ask())
+    return compare_program();
   if (accounts.owes_report_of_exec && !stopped_ && !departure_ && can_ask()) {
     accounts.owes_report_of_exec = false;
     is_reporting_exec_ = true;
@@ -115,6 +117,28 @@ void Process::run() {
     traits.is_to_be_managed = false;
     if (!become_shell(*this)) self_->wake();
   }
+}
+
+// A managed shell can go to a machine that has the right program, and execute it anew there. For a confined
+// process, the path may not mean what it does to the agent.
+void Process::compare_program() {
+  if (comparison_ == Comparison::asked) return;
+  if (comparison_ == Comparison::unasked && !services_->is_on_jobs_model) {
+    comparison_ = Comparison::asked;
+    return services_->daemon.tell(
+        bridge::Compare{self_->key(), procfs::read_link(real_pid(), "cwd"), accounts.uncompared->path});
+  }
+  if (std::exchange(comparison_, Comparison::unasked) == Comparison::differs && is_unconfined(*this)) {
+    comparison_ = Comparison::asked;
+    return execute_elsewhere(*this, *accounts.uncompared);
+  }
+  accounts.uncompared.reset();
+  self_->wake();
+}
+
+void Process::on_compared(bool is_alike) {
+  comparison_ = is_alike ? Comparison::alike : Comparison::differs;
+  self_->wake();
 }
 
 void Process::pace() {
@@ -181,7 +205,8 @@ void Process::check_program() {
   const auto is_one_of = [&](const auto& names) {
     return std::ranges::any_of(names, [&](const char* name) { return program.ends_with(name); });
   };
-  traits.lists_processes = services_->agent.proc_root() < 0 && is_one_of(process_listers);
+  traits.lists_processes =
+      services_->agent.proc_root() < 0 && !traits.is_in_pid_namespace && is_one_of(process_listers);
   if (traits.lists_processes)
     complain(
         "sees only this machine's processes, under PIDs that mean nothing in a job: use `vp ps` and `vp "
@@ -438,7 +463,10 @@ bool Process::has_own_terminal() const {
   return traits.had_own_terminal && services_->own_terminals.of_session(self_->sid().number) != nullptr;
 }
 
-std::uint32_t Process::own_pid() const { return traits.lists_processes ? real_pid() : self_->pid().number; }
+std::uint32_t Process::own_pid() const {
+  if (traits.is_in_pid_namespace) return threads_.front()->id;
+  return traits.lists_processes ? real_pid() : self_->pid().number;
+}
 
 Thread* Process::find_thread(std::int64_t id) const {
   const auto found = std::ranges::find_if(threads_, [id](const auto& thread) { return thread->id == id; });
@@ -568,6 +596,9 @@ void Process::on_executed() {
   calls::settle_interrupts(*this, before);
   if (before.is_forked) seats.look_at_input();
   const NodeId seat = accounts.has_set_timer || has_own_terminal() ? self_->node() : seats.own();
+  const bool may_differ = services_->places && !traits.is_in_pid_namespace &&
+                          (!services_->is_on_jobs_model || seat != self_->node());
+  if (may_differ && !traits.is_to_be_managed) accounts.uncompared = execution_of(*this);
   const bool is_tied = services_->places && note_program(before, seat != self_->node());
   if (is_tied || seat == self_->node() || stopped_ || freezing_ || !can_ask()) return;
   if (waits_for_room) return;  // It waits beside its parent.
@@ -593,6 +624,7 @@ bool Process::note_program(const Lineage& before, bool may_leave) {
 
 void Process::set_child_handling(const ChildHandling& handling) {
   traits.children = handling;
+  if (traits.is_in_pid_namespace) return self_->set_child_flags(true, true);  // It waits in the kernel.
   self_->set_child_flags(handling.no_stop_signals, handling.no_zombies || handling.ignored);
 }
 

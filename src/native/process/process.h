@@ -72,7 +72,7 @@ struct Traits {
   bool may_have_semaphore = false;  // An eventfd of that kind. Before Linux 6.5, /proc does not tell.
   bool has_changed_user = false;
   bool has_own_filter = false;
-  bool is_in_pid_namespace = false;     // Of the job's making, whose first process has forked.
+  bool is_in_pid_namespace = false;     // Of the job's making: see calls/pid_namespaces.cc.
   std::array<Shortcut, 2> shortcuts{};  // By the call's number.
   bool has_advised = false;             // Some mapping may have advice that a move must keep.
   bool has_bare_filter = false;         // Beneath its real one, since its memory was copied ahead.
@@ -114,6 +114,12 @@ struct FastTimer {
   Duration uncounted{};  // While it is slowed: the time whose expiries the program has not been told of.
 };
 
+// A file that a process has executed, and has run none of.
+struct Execution {
+  std::string path;
+  std::uint32_t words_added = 0;  // By the kernel, ahead of a script's path: its interpreter, and an option.
+};
+
 // What the real kernel does not know of a process. A child inherits none of it.
 struct Accounts {
   Usage before_moves, children;
@@ -123,6 +129,7 @@ struct Accounts {
   // and the new program does not begin until the parent knows.
   bool is_known_as_clone = false;
   bool owes_report_of_exec = false;
+  std::optional<Execution> uncompared;  // With that of the job's model, on whichever machine it is to begin.
   bool has_seen_child_stop = false;
   bool is_handing_over = false;  // It has given the terminal to a group that it may be about to continue.
   bool has_set_timer = false;    // Of a kind that outlives an exec, and that a placement would lose.
@@ -152,7 +159,6 @@ struct Lineage {
   Pid lender;
   Instant borrowed_at;
   bool lender_has_threads = false;
-  bool is_real_parent = false;  // It is the first of a PID namespace, and the kernel reaps its real children.
   std::optional<bool> holds_kernel_pipe;  // Known since its last fork.
   bool shares_state = false;              // After a clone that shares memory or tables with another process.
 };
@@ -224,7 +230,7 @@ class Process final : public Pproc {
   // While held, a thread parks as soon as it can, and starts no trapped call.
   bool is_held() const {
     return stopped_ || freezing_ || placing_ || traits.is_to_be_managed || throttle_.is_paused() ||
-           accounts.owes_report_of_exec || is_reporting_exec_ || solitary_calls != 0;
+           accounts.owes_report_of_exec || is_reporting_exec_ || accounts.uncompared || solitary_calls != 0;
   }
 
   // Or may do: what it does can then reach other processes unseen. A pipe that it makes later counts only
@@ -234,6 +240,7 @@ class Process final : public Pproc {
   bool has_shortcut(Direction direction) const;
   std::unique_ptr<Process> make_child(std::uint64_t clone_flags);
   void on_executed();
+  void on_compared(bool is_alike);
   // Tells the job's user what the program could not do. `predicate` follows the program's name.
   void complain(std::string_view predicate);
   void tell_of_database(const std::string& path);  // That it was kept out of.
@@ -262,6 +269,7 @@ class Process final : public Pproc {
   bool note_program(const Lineage& before, bool may_leave);
   bool take_over_from_startup();
   void check_program();
+  void compare_program();
   void give_up_databases();
   void hold_threads();
   void pace();
@@ -296,6 +304,7 @@ class Process final : public Pproc {
   std::vector<Io> orphaned_calls_;  // In flight when their threads ended.
   std::optional<Stop> end_;
   std::set<std::string, std::less<>> complaints_;  // Each is made once.
+  enum class Comparison : std::uint8_t { unasked, asked, alike, differs } comparison_ = Comparison::unasked;
   bool is_killed_ = false;
   bool is_sent_kill_ = false;
   bool stopped_ = false;

@@ -29,6 +29,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
       zygote(agent),
       files_(files),
       alarm_(agent.loop()) {
+  directory.jobs_boot_time = agent.job().clock.zero;
   files.on_lock = lifetime_.guard([this](int fd, int how) { unlisted_locks.note_served(fd, how); });
   files.may_hold = [this](const local::TestLock& test) {
     if (!test.only_of_records) return may_have_flock(test.path) || may_have_flock(test.path);
@@ -56,6 +57,11 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
   channel.on_urgent<bridge::Hold>(to_process<bridge::Hold>());
   channel.on<bridge::TerminalSignalled>(
       [this](const bridge::TerminalSignalled&) { own_terminals.on_signalled(); });
+  channel.on<bridge::Compared>([this](const bridge::Compared& answer) {
+    is_on_jobs_model = answer.is_model;
+    const auto process = processes.find(find(answer.process));
+    if (process != processes.end()) process->second->on_compared(answer.is_alike);
+  });
   channel.on<bridge::FindPipeUsers>(std::bind_front(&Services::find_users, this));
   channel.on<bridge::WantChunk>([this](const bridge::WantChunk& want) {
     RemoteVproc* process = find(want.process);

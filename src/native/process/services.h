@@ -79,6 +79,8 @@ struct Services {
   Zygote zygote;
   std::optional<ties::Places> places;  // Empty if there is only one machine.
   bool may_copy_ahead = false;
+  bool is_on_jobs_model = false;       // The daemon has said so: see bridge::Compared.
+  std::set<std::uint64_t> own_mounts;  // The IDs of those that the job has made.
   std::map<const Vproc*, Process*> processes;
   procview::Directory directory;
   Adjustments adjustments{*this};

@@ -79,4 +79,16 @@ bool is_mapped_elsewhere(const Process& process, std::uint64_t inode, std::strin
   });
 }
 
+bool is_open_in_proc(const Process& process) {
+  if (!process.services().directory.has_been_asked_of_others) return false;
+  const std::string folder = fmt::format("/proc/{}/", process.real_pid());
+  bool is_open = false;
+  return any_other(process, [&](const Process& other) {
+    look_at_descriptors(other, [&](pid_t holder, int fd) {
+      is_open |= procfs::read_link(holder, fmt::format("fd/{}", fd)).starts_with(folder);
+    });
+    return is_open;
+  });
+}
+
 }  // namespace vproc::native

@@ -22,4 +22,8 @@ bool look_at_descriptors(const Process& process, const std::function<void(pid_t 
 bool is_open_elsewhere(const Process& process, std::uint64_t inode, std::string_view name);
 bool is_mapped_elsewhere(const Process& process, std::uint64_t inode, std::string_view name);
 
+// Whether another program has one of its files in the machine's /proc open, which would end with the
+// original.
+bool is_open_in_proc(const Process& process);
+
 }  // namespace vproc::native

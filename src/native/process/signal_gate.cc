@@ -70,6 +70,8 @@ siginfo_t pack_signal(const SignalInfo& info, int code) {
   packed.si_uid = static_cast<uid_t>(info.uid);
   if (info.child) {
     std::tie(code, packed.si_status) = describe_child(*info.child);
+    packed.si_utime = info.user_ticks;
+    packed.si_stime = info.system_ticks;
   } else if (info.value) {
     code = SI_QUEUE;
     packed.si_value = std::bit_cast<sigval>(*info.value);
@@ -245,7 +247,7 @@ bool SignalGate::may_cut_handler_short(const procfs::ThreadStatus& status) const
 
 // What /proc said still holds only if no thread can run the program's code without our leave.
 bool SignalGate::is_surely_fatal(int signal, const procfs::ThreadStatus& status) const {
-  return default_action(signal) == DefaultAction::terminate &&
+  return default_action(signal) == DefaultAction::terminate && !process_.traits.is_in_pid_namespace &&
          ((status.blocked | status.ignored | status.caught | core_signals) & bit_of(signal)) == 0 &&
          std::ranges::all_of(process_.threads(), &Thread::is_caught) &&
          std::ranges::none_of(process_.threads(), &Thread::may_change_mask);
@@ -261,6 +263,7 @@ void SignalGate::catch_up_for(const SignalInfo& info) const {
 }
 
 void SignalGate::send(const SignalInfo& info, const procfs::ThreadStatus& status) {
+  if (info.child && process_.traits.is_in_pid_namespace) return;  // It has the kernel's own.
   note_taken_from_core(info);
   const SignalMask bit = bit_of(info.signal);
   if (info.signal == SIGCONT || (stop_signals & bit) != 0) are_stops_undone_ = info.signal == SIGCONT;
@@ -334,6 +337,8 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
   if ((core_signals & bit_of(signal)) != 0 || status.state != 't') return Fate::left_to_kernel;
   if ((stop_signals & bit_of(signal)) != 0) {
     if (!is_undone) process_.stop_by(signal);
+  } else if (process_.traits.is_in_pid_namespace) {
+    return Fate::left_to_kernel;  // Its real parent is to see this very signal.
   } else {
     process_.kill_by(signal);  // So the core knows of its death even if its exit waits for a file server.
   }
@@ -383,8 +388,8 @@ void SignalGate::unpack(siginfo_t& info) const {
     info.si_code = static_cast<std::int16_t>(std::exchange(info.si_errno, 0));
   } else if (info.si_code == SI_TIMER) {
     calls::count_expiries(process_, info);
-  } else if (info.si_code == SI_USER ||
-             info.si_code == SI_TKILL) {  // A real PID means nothing to the program.
+  } else if ((info.si_code == SI_USER || info.si_code == SI_TKILL) && !process_.traits.is_in_pid_namespace) {
+    // A real PID means nothing to the program.
     info.si_pid = info.si_pid == process_.real_pid() ? static_cast<pid_t>(process_.self().pid().number) : 0;
   }
 }

@@ -210,7 +210,7 @@ void Thread::on_signal(int signal) {
 // Such a signal did not interrupt the write. To go on with the write would only raise it again.
 bool Thread::is_raised_by_write(int signal) const {
   if (signal != SIGPIPE && signal != SIGXFSZ) return false;
-  return std::cmp_equal(tracee.signal_info().si_pid, process_.self().pid().number);
+  return std::cmp_equal(tracee.signal_info().si_pid, process_.threads().front()->id);
 }
 
 // The program is not to notice that it was stopped.

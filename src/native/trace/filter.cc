@@ -94,6 +94,7 @@ void trap_processes(Rules& rules) {
               SYS_alarm,         SYS_timer_create,    SYS_timer_settime,
               SYS_timer_gettime, SYS_timer_delete,    SYS_getitimer,
               SYS_ptrace,        SYS_timer_getoverrun});
+  rules.trap({SYS_mount, SYS_move_mount, SYS_umount2});
   rules.trap({SYS_set_tid_address, SYS_getrusage, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo, SYS_setpriority,
               SYS_setitimer},
              {has_no_pass});
@@ -334,6 +335,7 @@ std::vector<sock_filter> compile(const Traps& traps) {
   if (level >= TrapLevel::streams) trap_streams(rules, traps);
   trap_distant(rules, traps.distant);
   if (traps.output_status) trap_rights(rules);
+  if (traps.dropped_pages) rules.trap({SYS_madvise}, {int_is(2, MADV_DONTNEED), has_no_pass});
   if (level >= TrapLevel::terminal) trap_terminal(rules);
   if (traps.making) trap_making(rules);
   if (traps.making) trap_paths(rules);

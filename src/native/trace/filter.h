@@ -68,8 +68,9 @@ struct DistantKinds {
 
 struct Traps {
   TrapLevel level = TrapLevel::processes;
-  bool cpu_clocks = false;  // For a program that has moved, whose real ones have begun again.
-  bool devices = false;     // For one that has moved, and knows its file servers by other device numbers.
+  bool cpu_clocks = false;     // For a program that has moved, whose real ones have begun again.
+  bool devices = false;        // For one that has moved, and knows its file servers by other device numbers.
+  bool dropped_pages = false;  // For one that has moved with a removed library.
   bool has_listener = false;
   bool making = false;  // Those of making_calls and looking_calls, and opens.
   DistantKinds distant;

@@ -153,11 +153,16 @@ ThreadStatus status(pid_t tid) {
 
 // "Uid:	0	0	0	0". One that has ended is given the kernel's overflow user, and so not
 // root.
-pid_t innermost_id(pid_t tid) {
+std::vector<pid_t> inner_ids(pid_t tid) {
+  static const std::string ours = read_link(self, "ns/pid");
+  if (read_link(tid, "ns/pid") == ours) return {};
   const std::string text = read(tid, "status");
   const std::string_view rest = after(text, "\nNSpid:");
-  const std::string_view line = rest.substr(0, rest.find('\n'));
-  return static_cast<pid_t>(number(line.substr(line.rfind('\t') + 1), 10));
+  std::vector<pid_t> ids;
+  for (const std::string_view id : split(rest.substr(0, rest.find('\n')), '\t'))
+    ids.push_back(static_cast<pid_t>(number(id, 10)));
+  if (!ids.empty()) ids.erase(ids.begin());
+  return ids;
 }
 
 UserIds user_ids(pid_t tid) {

@@ -36,7 +36,7 @@ struct ThreadStatus {
 };
 ThreadStatus status(pid_t tid);
 UserIds user_ids(pid_t tid);
-pid_t innermost_id(pid_t tid);  // In its own PID namespace.
+std::vector<pid_t> inner_ids(pid_t tid);  // In each PID namespace below ours, the outermost first.
 
 // From /proc, as prlimit on another user's process needs a capability that root may lack.
 std::vector<ResourceLimit> limits(pid_t tid);

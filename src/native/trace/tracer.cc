@@ -106,7 +106,7 @@ void Tracer::dispatch() {
   int status = 0;
   rusage used{};
   while (has_child_news_) {
-    const pid_t tid = wait4(0, &status, __WALL | WNOHANG, &used);
+    const pid_t tid = wait4(has_other_groups_ ? -1 : 0, &status, __WALL | WNOHANG, &used);
     has_child_news_ = tid > 0;
     if (tid > 0) collect(tid, decode_stop(status, used));
   }

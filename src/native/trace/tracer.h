@@ -41,6 +41,8 @@ class Tracer {
   };
   // Kills the process that a `cloned` stop has named, while its Birth is still held.
   void dismiss(pid_t child) const;
+  // Until this, only the processes of our own real group are waited for.
+  void expect_other_groups() { has_other_groups_ = true; }
 
  private:
   friend class Tracee;
@@ -58,6 +60,7 @@ class Tracer {
 
   std::function<void()> on_ready_;
   boost::asio::posix::stream_descriptor children_changed_;
+  bool has_other_groups_ = false;
   bool has_child_news_ = false;
   Listeners listeners_;
   PageMap page_map_;

@@ -12,6 +12,7 @@
 
 #include "base/wire.h"
 #include "native/trace/child.h"
+#include "native/trace/job_clock.h"
 
 namespace vproc::native {
 namespace {
@@ -98,12 +99,19 @@ class Berth {
 
 }  // namespace
 
-// A time namespace takes a zygote of its own, which ends once it has made the child.
+Zygote::Zygote(agent::Agent& agent) : agent_(agent), jobs_lead_(lead_of(agent.job().clock)) {}
+
+// Any other clock than the job's takes a zygote of its own, which ends once it has made the child.
 OrErrno<void> Zygote::make_child(std::string_view plan, const os::Fd& channel, Duration clock_lead) {
-  const bool is_usual = clock_lead == Duration::zero();
+  const bool is_usual = clock_lead == jobs_lead_;
   if (is_usual && socket_ && send_order(socket_.get(), plan, channel)) return {};
   if (is_usual) socket_ = os::Fd();  // It may have been sent a part of the plan.
   auto helper = agent_.start_helper(clock_lead);
+  if (!helper && is_usual && clock_lead != 0s && !is_no_answer(helper.error())) {
+    jobs_lead_ = 0s;
+    lacks_jobs_clock_ = true;
+    helper = agent_.start_helper(0s);
+  }
   if (!helper) return tl::unexpected(helper.error());
   if (!send_order(helper->socket.get(), plan, channel)) return tl::unexpected(errno);
   if (is_usual) socket_ = std::move(helper->socket);

@@ -14,7 +14,11 @@ namespace vproc::native {
 
 class Zygote {
  public:
-  explicit Zygote(agent::Agent& agent) : agent_(agent) {}
+  explicit Zygote(agent::Agent& agent);
+
+  Duration jobs_lead() const { return jobs_lead_; }  // Of the job's clock over ours.
+  // The spawner could not make a time namespace, so programs have the machine's clock after all.
+  bool lacks_jobs_clock() const { return lacks_jobs_clock_; }
 
   // Has a Child made, for an encoded Plan and the socket `channel`. If that fails, a Greeting there says why.
   // The program's monotonic clocks are `clock_lead` ahead of ours.
@@ -29,6 +33,8 @@ class Zygote {
  private:
   agent::Agent& agent_;
   os::Fd socket_;
+  Duration jobs_lead_;
+  bool lacks_jobs_clock_ = false;
 };
 
 }  // namespace vproc::native

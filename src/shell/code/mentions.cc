@@ -43,12 +43,14 @@ std::span<const ast::Word> skip_need_options(std::span<const ast::Word> words) {
 
 }  // namespace
 
-void Mentions::note_command(std::span<const ast::Word> words) {
+void Mentions::note_command(std::span<const ast::Word> words, bool is_under_need) {
   const std::size_t first = skip_command_builtin(words);
   if (first > 0) commands.emplace_back("command");
   if (first >= words.size()) return;
   const std::optional<std::string> name = constant_value(words[first]);
-  if (!name || name == "eval" || name == "." || name == "alias") {
+  const bool is_computed = !name || name == "eval" || name == "." || name == "alias";
+  if (!is_under_need) outside_needs.push_back(is_computed ? "" : *name);
+  if (is_computed) {
     anything = true;
     return;
   }
@@ -56,7 +58,7 @@ void Mentions::note_command(std::span<const ast::Word> words) {
   if (name == "need") {
     const std::span<const ast::Word> command = skip_need_options(words.subspan(first + 1));
     anything = anything || (!command.empty() && constant_value(command.front()) == "need");
-    if (!anything) note_command(command);
+    if (!anything) note_command(command, /*is_under_need=*/true);
     return;
   }
   if (name == "shift" || name == "getopts") arguments = true;
@@ -79,6 +81,7 @@ void Mentions::note_command(std::span<const ast::Word> words) {
 void Mentions::add(const Mentions& other) {
   extend(variables, other.variables);
   extend(commands, other.commands);
+  extend(outside_needs, other.outside_needs);
   extend(trap_actions, other.trap_actions);
   arguments = arguments || other.arguments;
   numbers = numbers || other.numbers;
@@ -87,7 +90,7 @@ void Mentions::add(const Mentions& other) {
 
 std::size_t Mentions::footprint() const {
   std::size_t bytes = variables.size() * sizeof(std::uint32_t);
-  for (const auto* texts : {&commands, &trap_actions}) {
+  for (const auto* texts : {&commands, &outside_needs, &trap_actions}) {
     for (const std::string& text : *texts) bytes += sizeof(std::string) + text.size();
   }
   return bytes;
@@ -96,6 +99,7 @@ std::size_t Mentions::footprint() const {
 void Mentions::remove_duplicates() {
   make_set(variables);
   make_set(commands);
+  make_set(outside_needs);
   make_set(trap_actions);
 }
 

@@ -31,6 +31,8 @@ Flow jump_if(bool condition, Process& process, const Instruction& instruction) {
 Flow check(Process& process, const Instruction& instruction) {
   State& state = process.state;
   process.scratch().substitution_status = 0;
+  // The agent holds the folder open for only a second more. A question in flight must have its answer.
+  if (!process.has_signal() || process.scratch().io) process.follow_folder();
   if (process.has_signal()) {
     start_trap(process);
     return Flow::again;

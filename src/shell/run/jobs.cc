@@ -9,6 +9,7 @@
 #include "shell/run/control.h"
 #include "shell/run/expand.h"
 #include "shell/run/interpreter.h"
+#include "shell/run/like_machines.h"
 #include "shell/run/local_things.h"
 #include "shell/run/traps.h"
 #include "shell/shell.h"
@@ -94,7 +95,30 @@ const Needs& needs_of(Process& process, const ForkSite& site) {
   return state.functions->needs_of(state.at.code, site, also_called, process.services.library);
 }
 
+// Such as `need a && need b`. One that cannot be seen to be so is brought back when it queues a need.
+bool only_waits_for_needs(Process& process, const ForkSite& site) {
+  constexpr std::size_t most_commands = 64;
+  if (site.mentions.outside_needs.size() > most_commands) return false;
+  std::vector<std::string_view> commands(site.mentions.outside_needs.begin(),
+                                         site.mentions.outside_needs.end());
+  bool has_need = false;
+  for (std::size_t next = 0; next < commands.size(); ++next) {
+    const std::string_view name = commands[next];
+    if (const Function* function = process.state.functions->find(name)) {
+      const std::vector<std::string>& called = function->site().mentions.outside_needs;
+      if (commands.size() + called.size() > most_commands) return false;
+      commands.insert(commands.end(), called.begin(), called.end());
+    } else if (name == "need") {
+      has_need = true;
+    } else if (name == "exec" || find_builtin(name) == nullptr) {
+      return false;
+    }
+  }
+  return has_need;
+}
+
 bool may_start_elsewhere(Process& process, const State& child) {
+  if (objection_to_leaving(process.services, process.self)) return false;
   // The parent may have grown by half since it was weighed, and by whatever this slice has burnt.
   const std::size_t most = process.services.options.max_placed_bytes;
   if (std::size_t{process.state.most_kib} * 1024 < most / 4) return true;
@@ -110,6 +134,7 @@ void fork_stages(Process& process, const ForkSite& site, bool tested, ShellJob& 
   const bool background = site.kind == Kind::background;
   const bool grouped = process.has(Option::monitor) && site.kind != Kind::substitution;
   const Needs& needs = needs_of(process, site);
+  const bool waits_for_room = site.waits_for_room || (background && only_waits_for_needs(process, site));
   process.effort.add(cost_of_stage * (site.stages.size() - 1));
   Stream input = background && !grouped ? streams.null(O_RDONLY) : nullptr;
   for (const std::uint32_t entry : site.stages) {
@@ -128,7 +153,7 @@ void fork_stages(Process& process, const ForkSite& site, bool tested, ShellJob& 
       child.descriptors.set(1, std::move(pipe.write_end));
       input = std::move(pipe.read_end);
     }
-    const bool may_leave = background && !site.waits_for_room && may_start_elsewhere(process, child);
+    const bool may_leave = background && !waits_for_room && may_start_elsewhere(process, child);
     child.awaits_placement = may_leave && begins_by_appending(process, child.at);
     const bool place = may_leave && !child.awaits_placement;
     Vproc& member = fork_member(process, std::make_unique<Shell>(process.services, std::move(child)), job,

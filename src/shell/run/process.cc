@@ -6,6 +6,7 @@
 #include <climits>
 #include <cstring>
 
+#include "shell/run/like_machines.h"
 #include "shell/run/local_things.h"
 #include "ties/locality.h"
 
@@ -130,6 +131,10 @@ void Process::remember(std::optional<IoResult> result) {
                                result->status, std::move(result->names)});
 }
 
+void Process::check_folder() {
+  if (asked_ == scratch().answers.size() && !scratch().io) require_like_machine(*this);
+}
+
 // A script must not take a folder that is out of our reach for an empty one.
 void Process::fail_for_folder() const {
   throw ShellError{
@@ -146,6 +151,7 @@ void Process::follow_folder() {
   if (!found) throw Suspended{};
   state.may_have_moved_folder = false;
   const std::string& path = found->data;
+  if (found->error == 0 && path.ends_with(removed_mark)) unshare(state.settings).folder.is_removed = true;
   if (found->error != 0 || path == state.settings->folder.path || !path.starts_with('/') ||
       path.ends_with(removed_mark))
     return;

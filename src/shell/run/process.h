@@ -73,12 +73,15 @@ class Process {
   template <class Make>
   const Answer& ask_about(std::string_view path, Make make) {
     if (path.empty() || path.starts_with('/')) return ask(make);
+    check_folder();
     const Answer& answer = ask([&] { return make().within(state.settings->folder); });
     if (answer.error == ESTALE) fail_for_folder();
     return answer;
   }
   // Brings the folder's path up to date, for other nodes to find it by. May throw Suspended.
   void follow_folder();
+  void check_folder();  // Before a call that starts from it: see like_machines.h.
+  [[noreturn]] void fail_for_folder() const;
   std::string absolute(std::string_view path) const;
   // The same, for a call that is about to start. Throws Suspended while the shell goes to the path's machine.
   std::string reach(std::string_view path);
@@ -102,7 +105,6 @@ class Process {
 
  private:
   void remember(std::optional<IoResult> result);
-  [[noreturn]] void fail_for_folder() const;
   const Answer* open_anew(std::string_view path, int flags);  // Null if it cannot be.
   const Answer& open_once(std::string_view path, int flags);
 

@@ -7,6 +7,7 @@
 #include "base/first_line.h"
 #include "shell/run/control.h"
 #include "shell/run/jobs.h"
+#include "shell/run/like_machines.h"
 #include "shell/run/local_things.h"
 #include "shell/run/start.h"
 #include "shell/run/traps.h"
@@ -69,8 +70,8 @@ std::unique_ptr<Pproc> new_shell(Process& process, Program program) {
   return std::make_unique<Shell>(process.services, std::move(state));
 }
 
-// Where our directory is now. A program starts even if that has been removed, or cannot be found: it is then
-// in a removed folder, where no relative name can mean another's file.
+// Where our directory is now. A program starts even if that is known to have been removed: it is then in a
+// removed folder, where no relative name can mean another's file.
 std::string directory_for_program(Process& process) {
   const WorkingFolder& folder = process.state.settings->folder;
   const Answer& found = process.ask([&] { return Io::resolve(process.absolute(".")).within(folder); });
@@ -79,6 +80,10 @@ std::string directory_for_program(Process& process) {
     return found.data;
   }
   const bool is_gone = found.error == ESTALE || found.error == ENOENT;
+  if (is_gone && !folder.is_removed && !folder.path.ends_with(removed_mark)) {
+    require_like_machine(process);
+    process.fail_for_folder();
+  }
   return is_gone ? folder.path + std::string(removed_mark) : folder.path;
 }
 
@@ -140,6 +145,7 @@ std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_v
 
   const OrErrno<std::string> path = search(process, name, search_path, X_OK);
   if (!path) go_to_folders(process, search_path);
+  if (!path) require_like_machine(process, name, search_path);
   if (!path) cannot_run(name, path.error());
   go_to_earlier_program(process, name, search_path, *path);
   const Answer header = load_header(process, *path);
@@ -160,6 +166,7 @@ std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_v
   const std::optional<std::vector<std::string>> options =
       header.error == 0 ? options_for_vsh(process, first_line) : std::nullopt;
   if (options) {
+    require_like_machine(process, name, search_path);
     if (first_line.find('\0') != std::string_view::npos) cannot_run(name, ENOEXEC);
     program.arguments.front() = *path;
     program.arguments.insert(program.arguments.begin(), options->begin(), options->end());
@@ -167,6 +174,7 @@ std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_v
   }
   if (process.services.launcher == nullptr) cannot_run(name, ENOSYS);
   program.directory = directory_for_program(process);
+  require_like_machine(process, name, search_path);
   if (const int error = objection_to(process, *path, O_RDONLY, /*runs=*/true)) cannot_run(name, error);
   OrErrno<std::unique_ptr<Pproc>> launched = process.services.launcher->launch(std::move(program));
   if (!launched) cannot_run(name, launched.error());

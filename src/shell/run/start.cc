@@ -187,6 +187,8 @@ State initial_state(Program program, Services& services) {
 Flow start_shell(Process& process) {
   State& state = process.state;
   const bool heeds_ties = process.services.options.locality != nullptr;
+  // The folder that a path leads to here is about to be taken for ours.
+  if (!state.settings->briefing.knows_folder) process.check_folder();
   WorkingFolder folder = find_folder(process);
   if (heeds_ties) note_directory(process, folder.path);
   std::string directory = logical_directory(process);

@@ -74,6 +74,7 @@ struct State {
   bool awaits_placement = false;
   // A child has ended, which may have renamed our folder.
   bool may_have_moved_folder = false;
+  std::uint8_t machines_passed = 0;  // That it has left because they differed.
 };
 
 // Gives `shared` an object of its own, if it has to.

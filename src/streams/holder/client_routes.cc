@@ -18,6 +18,9 @@ Answer answer_without_client(State state, const Operation& operation) {
   if (std::holds_alternative<Read>(operation) || std::holds_alternative<Await>(operation) ||
       std::holds_alternative<CountInput>(operation))
     return {.credit = credit};
+  // Nobody can have read from a client that is not there.
+  if (const auto* seek = std::get_if<Seek>(&operation); seek != nullptr && seek->whence == whence_of_use)
+    return {};
   const auto* write = std::get_if<Write>(&operation);
   const bool is_output = write != nullptr || std::holds_alternative<Deliver>(operation);
   if (!is_output || state != State::detached) return {.error = EIO, .credit = credit};

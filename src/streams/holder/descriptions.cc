@@ -165,7 +165,9 @@ std::optional<LateLoan> Descriptions::lend_late(JobId job, const Description& fi
 
 bool Descriptions::has_exact_offset(const Description& stream) const {
   const auto home = as_plain(stream) == nullptr ? homes_.find(reference_of(stream).end.stream) : nullptr;
-  return home == nullptr || !home->open || (ReadAhead::is_exact(*home) && !home->open->is_fetching);
+  if (home == nullptr || !home->open) return true;
+  if (home->open->file != nullptr && !home->open->file->prepare_for_program()) return false;
+  return ReadAhead::is_exact(*home) && !home->open->is_fetching;
 }
 
 void Descriptions::save(Writer& image, const Stream& stream) {

@@ -512,6 +512,7 @@ void Homes::answer_from_file(Home& home, Direction side, Incarnation to, Token t
 
 void Homes::note_lock(Home& file, bool is_locked) {
   if (std::exchange(file.open->is_locked, is_locked) == is_locked) return;
+  if (file.open->file != nullptr) file.open->file->note_lock(is_locked);
   for (const Incarnation node : file.holders.in) post_.send(node, Locked{{file.id}, is_locked});
 }
 

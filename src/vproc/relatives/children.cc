@@ -326,7 +326,12 @@ void Children::record(Resident& parent, Entry& entry, Status news) {
       "child {} is said to have ended ({}), but is here", entry.child.pid.number, news.reason());
   const bool is_clones_end = news.is_final() && entry.child.is_clone();
   const std::uint8_t number = is_clones_end ? entry.child.exit_signal : SIGCHLD;
-  const SignalInfo signal{number, entry.child.pid.number, parent.user_ids_of(entry.child).real, news};
+  SignalInfo signal{number, entry.child.pid.number, parent.user_ids_of(entry.child).real, news};
+  if (const auto used = parent.children->usage.find(signal.sender); used != parent.children->usage.end()) {
+    constexpr std::uint64_t us_per_tick = 10'000;
+    signal.user_ticks = static_cast<std::uint32_t>(used->second.user_us / us_per_tick);
+    signal.system_ticks = static_cast<std::uint32_t>(used->second.system_us / us_per_tick);
+  }
   const bool ignores = is_clones_end ? !is_signal(number) : (parent.pv.ignored & bit_of(SIGCHLD)) != 0;
   parent.children->set_news(entry, news);
   if (news.is_final()) {

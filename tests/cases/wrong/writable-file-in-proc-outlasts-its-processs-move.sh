@@ -1,4 +1,4 @@
-# A writable file of a living child's in /proc can still be read if the child has moved since it was opened.
+# A writable file of a living child's in /proc can still be read after a move of the child. Or else the move is refused, and says why.
 # Control: the child stays.
 cat >look.py <<'END'
 import os, subprocess, sys, time
@@ -15,7 +15,7 @@ cluster 2
 export VP_NODE=1
 start look vp run --place here python3 look.py oom_score_adj
 await grep -q . look.err
-trigger vp migrate "$(cat look.err)" 2
+trigger vp migrate "$(cat look.err)" 2 2>move.err || grep -q "files in /proc open" move.err || fail "the move failed: $(cat move.err)"
 touch go
 finish look 20
 expect 0 read

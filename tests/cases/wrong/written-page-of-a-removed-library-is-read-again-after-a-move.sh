@@ -1,4 +1,5 @@
-# A page of a removed library that a program has written, and gives up after a move, shows the library's bytes. Control: it stays.
+# A page of a removed library that a program has written, and gives up after a move, shows the library's bytes. Or else the job fails,
+# and says why. Control: it stays.
 gcc -shared -fPIC -o libscene.so -x c - <<'END'
 static char text[4096] __attribute__((aligned(4096))) = "text";
 char* scene(void) { return text; }
@@ -23,4 +24,5 @@ await grep -q . job.err
 trigger vp migrate "$(head -n 1 job.err)" 2 || true
 touch go
 finish job 30
-expect 0 text
+expect_or_failure text
+[ "$status" = 0 ] || grep -q '^vp: .*library' job.err || fail "$seen"

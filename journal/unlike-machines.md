@@ -1,0 +1,39 @@
+# Machines that differ from their job's
+
+## The problem
+
+At 2262ee74 only a real program's move compared anything, and only its binary. A machine with an old `#!` wrapper rendered with it, with status 0. One without the project's mount failed every need that it took,
+and so took nearly all of them; or it showed the folder as empty. A script's own FUSE mount was an empty folder to its frames.
+
+## Options
+
+| | Why not, or why |
+|---|---|
+| Carry a fingerprint with each process | A subshell is placed before it knows what it will run, in one message that cannot be refused. Every move of a sleeping shell would need an agent at both ends, and would wait for a stalled server |
+| Compare the folders of the `PATH` once for each job | Any one package that differs would shut a machine out, though no frame used it |
+| Take the version that most machines have | In the middle of an upgrade that is the old one, and it can change during a job |
+| **Ask one machine, at first use** | Built (`src/likeness`). A shell that uses no file pays nothing |
+
+The model is the machine where the job was submitted, and not that of its first process. A detached job's first process is sent to any machine, which may be the very one that is out of date.
+The job must not depend on its model, so one that is silent for 2 s is replaced by the machine of the nearest ancestor.
+
+A wrapper that is installed by a script has another time on every machine, so small files are compared by their bytes. Large ones come from packages, which keep their times.
+
+## Every execution
+
+At first only a need's own command was to be compared. But the usual frame is a script on the file server that calls a renderer on the machine's disk. So a real program is held at the end of each `execve`, away from the model,
+until the daemon has a verdict. If the file differs, the process becomes a managed shell, as it does for `vp run --need`, and that shell leaves and executes the file anew. So the rule for leaving is written once.
+The program loses an `argv[0]` that was not its path.
+
+It costs one round trip to the daemon for each execution, and one to the model for each program, node and 5 s.
+
+## A job's mounts
+
+Only root's jobs can mount in the usual namespace. Comparing lists of mounts would take an automounter's or a login's for the job's, so the three calls are trapped. To copy a mount to another machine is not possible in general, so the job stays.
+
+## The clock
+
+Each program began on its own machine's monotonic clock, so a deadline from a script meant nothing to its frames. A job now carries the wall time at which its first node's clock began, and an agent whose clock differs
+gives its zygote a time namespace. So it costs nothing for each program. It is as exact as NTP.
+
+A process's start in `/proc` was counted from a boot time that had been rounded down to the second. So it could lie in the future, and `ps` showed an age of 130 years. It is now counted from the job's clock, and is never later than now.

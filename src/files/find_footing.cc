@@ -1,0 +1,85 @@
+#include "files/find_footing.h"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "base/first_line.h"
+#include "files/operations.h"
+#include "mounts/mount.h"
+
+namespace vproc::files {
+namespace {
+
+namespace fs = std::filesystem;
+using likeness::Stamp;
+using Mounts = std::vector<mounts::Mount>;
+
+constexpr std::size_t largest_digested = 1 << 20;
+constexpr std::size_t longest_first_line = 256, most_interpreters = 5;  // As in Linux.
+
+Mounts our_mounts() {
+  std::ifstream file("/proc/self/mountinfo");
+  return mounts::parse_mountinfo(std::string(std::istreambuf_iterator<char>(file), {}));
+}
+
+std::optional<Stamp> stamp_of(const fs::path& path, mode_t type, const Mounts& all) {
+  struct statx found {};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_BASIC_STATS | STATX_MNT_ID, &found) != 0 ||
+      (found.stx_mode & S_IFMT) != type || !Access{path, X_OK}.perform())
+    return std::nullopt;
+  const auto mount = std::ranges::find(all, found.stx_mnt_id, &mounts::Mount::id);
+  return Stamp{.path = path.lexically_normal(),
+               .is_served = mount != all.end() && mount->is_served(),
+               .inode = found.stx_ino,
+               .size = found.stx_size,
+               .modified_ns = found.stx_mtime.tv_sec * 1'000'000'000 + found.stx_mtime.tv_nsec};
+}
+
+fs::path search(const fs::path& folder, const std::string& name, const std::string& search_path) {
+  if (name.find('/') != name.npos) return folder / name;
+  for (const auto entry : absl::StrSplit(search_path, ':')) {
+    fs::path candidate = folder / std::string(entry) / name;
+    if (stamp_of(candidate, S_IFREG, {})) return candidate;
+  }
+  return {};
+}
+
+}  // namespace
+
+OrErrno<likeness::Footing> FindFooting::perform() const {
+  const OrErrno<std::string> present = Resolve{path}.perform();
+  if (!present) return tl::unexpected(present.error());
+  const fs::path folder = *present;
+  const Mounts all = our_mounts();
+  likeness::Footing footing{stamp_of(folder, S_IFDIR, all)};
+  if (!footing.folder) return footing;
+  const WorkingFolder::Identity& wanted = question.folder.identity;
+  const WorkingFolder::Identity found = Identify{path}.perform().value_or(WorkingFolder{}).identity;
+  footing.is_very_folder = wanted.volume != 0 && found.volume == wanted.volume && found.inode == wanted.inode;
+  if (std::error_code unread; !footing.folder->is_served)
+    footing.folder->size = fs::is_empty(folder, unread) ? 0 : 1;
+
+  fs::path next = question.command.empty() ? "" : search(folder, question.command, question.search_path);
+  while (!next.empty() && !is_kernels_file(next.native()) && footing.programs.size() <= most_interpreters) {
+    std::optional<Stamp> program = stamp_of(next, S_IFREG, all);
+    if (!program) break;
+    const bool is_digested = !program->is_served && program->size <= largest_digested;
+    const OrErrno<std::string> bytes =
+        Load{next, is_digested ? largest_digested : longest_first_line}.perform();
+    if (!bytes && is_no_answer(bytes.error())) return tl::unexpected(bytes.error());
+    if (bytes && is_digested) program->digest = XXH3_64bits(bytes->data(), bytes->size());
+    footing.programs.push_back(std::move(*program));
+    if (!bytes || !bytes->starts_with("#!")) break;
+    const std::vector<std::string> words = interpreter_and_options(*bytes);
+    next = words.empty() ? "" : search(folder, words.front(), question.search_path);
+  }
+  return footing;
+}
+
+}  // namespace vproc::files

@@ -1,0 +1,1 @@
+vproc_library(likeness USES vproc_room vproc_streams)

@@ -1,0 +1,50 @@
+#include "likeness/footing.h"
+
+#include <fmt/core.h>
+
+#include <climits>
+
+namespace vproc::likeness {
+namespace {
+
+// A machine that has not mounted a folder has an empty one of its own there. Either may be the server.
+bool is_same_folder(const Stamp& here, const Stamp& model) {
+  if (here.is_own || here.is_served) return true;
+  return model.is_served ? here.inode == model.inode : here.size != 0 || model.size == 0;
+}
+
+// A file server's attributes may be cached, and so tell nothing.
+bool is_same_program(const Stamp& here, const Stamp& model) {
+  if (here.is_served && model.is_served) return true;
+  if (here.size != model.size) return false;
+  if (here.digest != 0 && model.digest != 0) return here.digest == model.digest;
+  return here.modified_ns == model.modified_ns;
+}
+
+}  // namespace
+
+Question Question::about(WorkingFolder folder, std::string_view command, std::string_view search_path) {
+  constexpr std::size_t longest_search_path = 32 << 10;
+  return {std::move(folder), std::string(command.substr(0, PATH_MAX)),
+          std::string(search_path.substr(0, command.empty() ? 0 : longest_search_path))};
+}
+
+bool is_beyond_doubt(const Question& question, const Footing& here) {
+  if (!here.folder || !question.command.empty()) return false;
+  return here.is_very_folder || here.folder->is_own || here.folder->is_served;
+}
+
+std::optional<std::string> difference(const Footing& here, const Footing& model) {
+  if (!model.folder) return std::nullopt;
+  if (!here.folder || (!here.is_very_folder && !is_same_folder(*here.folder, *model.folder)))
+    return fmt::format("lacks the folder {}", model.folder->path);
+  for (std::size_t i = 0; i < model.programs.size(); ++i) {
+    const Stamp& wanted = model.programs[i];
+    if (i == here.programs.size()) return fmt::format("lacks {}", wanted.path);
+    if (here.programs[i].is_own) break;
+    if (!is_same_program(here.programs[i], wanted)) return fmt::format("has another {}", wanted.path);
+  }
+  return std::nullopt;
+}
+
+}  // namespace vproc::likeness

@@ -1,0 +1,80 @@
+#include "likeness/likeness.h"
+
+namespace vproc::likeness {
+namespace {
+
+constexpr Duration review_period = 100ms;
+
+}  // namespace
+
+Likeness::Likeness(const Roster& roster, Timers& timers, Post& post, Kernel& kernel, room::Room& room,
+                   Comparer::Look look)
+    : roster_(roster),
+      kernel_(kernel),
+      room_(room),
+      comparer_(roster, timers, post, kernel, std::move(look)),
+      own_mounts_(timers, kernel),
+      review_timer_(timers, [this] { review(); }) {}
+
+void Likeness::send_away(Vproc& process, NodeId model, bool may_roam) {
+  const Pid pid = process.pid();
+  trips_[pid] = {model};
+  const bool is_tenant = Kernel::tenancy_of(process) != nullptr;
+  if (is_tenant) room_.warn_of_this_machine(process);
+  const auto& place = kernel_.hooks().place;
+  const NodeId other = may_roam && !is_tenant && place
+                           ? place(process, {.parent = process.ppid(), .is_program = true})
+                           : roster_.here();
+  if (roster_.is_on_this_machine(other)) return go_to_model(pid);
+  kernel_.migrate(process.job().uid, pid, other, [this, pid](const MoveResult& result) {
+    if (result) return on_answer(pid, result);
+    go_to_model(pid);
+  });
+}
+
+void Likeness::go_to_model(Pid process) {
+  Vproc* traveller = kernel_.find(process);
+  const auto trip = trips_.find(process);
+  const Member* model = trip != trips_.end() ? roster_.find(trip->second.model) : nullptr;
+  if (traveller == nullptr || model == nullptr) return on_answer(process, MoveResult());  // It will ask anew.
+  const auto answered = std::bind_front(&Likeness::on_answer, this, process);
+  if (Kernel::tenancy_of(*traveller) != nullptr)
+    return kernel_.hooks().room->move_to_machine(*traveller, model->machine, answered);
+  kernel_.migrate(traveller->job().uid, process, model->node, answered);
+}
+
+void Likeness::on_answer(Pid process, const std::optional<MoveResult>& result) {
+  const auto trip = trips_.find(process);
+  if (trip == trips_.end()) return;
+  review_timer_.set_within(review_period);
+  if (result && *result) {
+    trips_.erase(trip);
+  } else if (result && result->error().error == Error::refused) {
+    trip->second.refusal = result->error().reason;
+  } else {
+    trip->second.is_due = true;
+  }
+  if (Vproc* traveller = kernel_.find(process)) traveller->wake();
+}
+
+bool Likeness::is_leaving(Pid process) const {
+  const auto trip = trips_.find(process);
+  return trip != trips_.end() && !trip->second.refusal;
+}
+
+std::optional<std::string> Likeness::take_refusal(Pid process) {
+  const auto trip = trips_.extract(process);
+  return trip ? trip.mapped().refusal : std::nullopt;
+}
+
+void Likeness::review() {
+  std::erase_if(trips_, [this](const auto& entry) { return kernel_.find(entry.first) == nullptr; });
+  std::vector<Pid> due;
+  for (auto& [process, trip] : trips_) {
+    if (std::exchange(trip.is_due, false)) due.push_back(process);
+  }
+  for (const Pid process : due) go_to_model(process);
+  if (!trips_.empty()) review_timer_.set(review_period);
+}
+
+}  // namespace vproc::likeness

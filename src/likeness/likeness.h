@@ -1,0 +1,47 @@
+// Keeps a job's processes off the machines that differ in what they depend on. It touches no file, socket,
+// clock or thread. docs/unlike-machines.md describes it for users.
+#pragma once
+
+#include "likeness/comparer.h"
+#include "likeness/own_mounts.h"
+#include "room/room.h"
+
+namespace vproc::likeness {
+
+class Likeness {
+ public:
+  Likeness(const Roster& roster, Timers& timers, Post& post, Kernel& kernel, room::Room& room,
+           Comparer::Look look);
+
+  Comparer& comparer() { return comparer_; }
+  OwnMounts& own_mounts() { return own_mounts_; }
+
+  // Moves a managed process off this machine: to any other if it `may_roam`, and failing that to the model. A
+  // tenant's whole need goes to the model, once there is room. The process is woken if it turns out to be
+  // stuck.
+  void send_away(Vproc& process, NodeId model, bool may_roam);
+  bool is_leaving(Pid process) const;
+  // Gives, once, the reason why it could not leave.
+  std::optional<std::string> take_refusal(Pid process);
+
+ private:
+  struct Trip {
+    NodeId model = no_node;
+    bool is_due = false;  // To be tried again.
+    std::optional<std::string> refusal;
+  };
+
+  void go_to_model(Pid process);
+  void on_answer(Pid process, const std::optional<MoveResult>& result);
+  void review();
+
+  const Roster& roster_;
+  Kernel& kernel_;
+  room::Room& room_;
+  Comparer comparer_;
+  OwnMounts own_mounts_;
+  std::map<Pid, Trip> trips_;
+  Timer review_timer_;
+};
+
+}  // namespace vproc::likeness

@@ -1,0 +1,1 @@
+vproc_test(likeness USES vproc_likeness)
