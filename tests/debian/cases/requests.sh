@@ -1,6 +1,7 @@
 # What exactness costs the file server: the requests of a frame whose machine has run the same frame before.
 # Each limit is 1.5 times, or 50 more than, what one refresh of each inode takes without vproc.
-declare -A limits=([/v4 imports]=354 [/v4 textures]=56 [/v3 imports]=654 [/v3 textures]=759)
+# NFS 3 needs lookupcache=none, which asks for every name. It has no limit here.
+declare -A limits=([/v4 imports]=354 [/v4 textures]=56)
 
 requests() {
 	FOLDER=/ on 2 awk -v mount="$1" '/^device/ { ours = $5 == mount; table = 0 } ours && table { sum += $2 } /per-op/ { table = 1 }

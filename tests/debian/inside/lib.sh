@@ -2,7 +2,7 @@
 export PATH=/share/inside:/usr/sbin:/usr/bin LANG=C.UTF-8
 machines='1 2 3 4'
 # Every machine has /v4 and /v3 with default options, and /v3-uncached with lookupcache=none. The server has them under /export.
-mounts=${mounts:-/v4 /v3}
+mounts=${mounts:-/v4 /v3-uncached}
 failed=0
 
 fault() { echo "FAULT: $*"; failed=1; }
@@ -94,7 +94,7 @@ stall() {
 unstall() {
 	local n
 	nft flush ruleset
-	for n in $machines; do FOLDER=/ on "$n" stat -f /v4 /v3 >/dev/null; done
+	for n in $machines; do FOLDER=/ on "$n" stat -f /v4 /v3-uncached >/dev/null; done
 }
 
 # with_cgroup N: gives that machine's daemon a cgroup as docs/progress.md says, until the case ends.
