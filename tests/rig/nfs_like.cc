@@ -360,6 +360,7 @@ void remove_name(const Call& call, const char* name) {
     return error != ENOTEMPTY;
   });
   update(call.node);
+  if (const auto id = call.node.names[name].node; id && nodes.contains(*id)) update(nodes.at(*id));
   fuse_reply_err(call.request, error);
 }
 
