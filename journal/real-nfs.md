@@ -20,7 +20,7 @@ that a frame stuck on NFS kept a crashed node from restarting, and that no progr
 
 ## The guest
 
-[tests/debian](../tests/debian/README.md) is that guest. It is emulated, since build machines often have no `/dev/kvm`.
+`tests/debian` is that guest. It is emulated, since build machines often have no `/dev/kvm`.
 
 | Option | Cost of each run, on three busy cores | Chosen |
 |---|---|---|
