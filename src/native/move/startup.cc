@@ -155,8 +155,9 @@ Task Startup::walk_paths() {
 
 Task Startup::bring_up() {
   try {
-    co_await walk_paths();
+    // Before any wait, since the core forgets which signals are ignored as soon as the process is run.
     SpawnRequest request = prepare_request();
+    co_await walk_paths();
     if (blueprint_->stage == Blueprint::Stage::outlined) {
       require_memory(blueprint_->memory);
       furnishing_.emplace(request);
