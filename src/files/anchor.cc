@@ -113,7 +113,8 @@ Identity identity_of_folder(int fd) {
 // It serves on this machine, while the folder is held open.
 Identity number_of(int fd) {
   const auto found = glance(fd);
-  return found ? Identity{makedev(found->stx_dev_major, found->stx_dev_minor), found->stx_ino} : Identity{};
+  if (!found) return {};
+  return {makedev(found->stx_dev_major, found->stx_dev_minor), found->stx_ino, digest_of_handle(fd)};
 }
 
 // For a folder that has one of the wanted one's own names. Machines may see a file server's handles
@@ -203,15 +204,15 @@ OrErrno<void> renew_name(SharedPaths& shared, int folder) {
   const auto named = walk(shared, {.path = path, .aim = Route::Aim::name});
   if (!named) return tl::unexpected(named.error());
   const SharedPaths::Wait wait(shared, path);
-  struct statx now {};
-  if (statx(folder, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_NLINK, &now) != 0 || now.stx_nlink == 0) {
-    if (fs::read_symlink(link, ignored).native().ends_with(removed_mark)) return {};
-    return tl::unexpected(ESTALE);
-  }
+  const os::Fd namesake(open(path.c_str(), folder_flags));
+  if (!namesake && errno == EACCES) return {};  // Below a folder that we may not enter, no path can mislead.
   const Identity own = number_of(folder);
-  // Below a folder that we may not enter, no path can mislead anybody.
-  if (named->type == 0 && access(path.c_str(), F_OK) != 0 && errno == EACCES) return {};
-  if (is_certain({named->device, named->inode}, own) || search(path, own, number_of)) return {};
+  if (is_certain(number_of(namesake.get()), own)) return {};
+  struct statx now {};
+  const bool is_gone =
+      statx(folder, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_NLINK, &now) != 0 || now.stx_nlink == 0;
+  if (is_gone && fs::read_symlink(link, ignored).native().ends_with(removed_mark)) return {};
+  if (!is_gone && search(path, own, number_of)) return {};
   return tl::unexpected(ESTALE);
 }
 
