@@ -13,6 +13,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Whom a number means](bare-numbers.md)
 - [Moves: the parent records the intent](moves.md)
 - [Moves of one process take turns](move-turns.md)
+- [One /tmp for the farm](one-tmp.md), and [the tests that it retired](retired/one-tmp.md)
 - [Ties: things that exist on one machine only](ties.md)
 - [Exact shared files on NFS: epochs](epochs.md)
 - [Orphaned groups: the stopped member remembers](orphaned-groups.md)

@@ -28,7 +28,7 @@ To admit a limit does not mend it, so this page says what became of each.
 | K15 | An innocent reader was killed for lost input. | **Mended** for a dead writer's bytes in [streams-27](bugs/streams-27.md): `dead-writers-lines-end-in-an-end-of-file`. A pipe that was lately exposed is the **known issue** [streams-117](bugs/streams-117.md). A loan whose count had stalled was **not staged**. |
 | K16 | A file that a real program at its home was reading did not outlive that node. | The **known issue** [streams-73](bugs/streams-73.md). |
 | K17 | A shared folder's device number changed in a move. | **Mended** in [limits-1](bugs/limits-1.md): `archive-is-whole-though-tar-is-moved` and `runsvdir-keeps-its-services-when-it-is-moved`. |
-| K18 | On a mount with local locks, a lock kept out nobody on another machine. | **Mended** in [files-54](bugs/files-54.md): `lock-on-a-mount-with-local-locks-holds-among-machines`. An inherited descriptor is the **known issue** [files-87](bugs/files-87.md). A record lock that begins past the first byte, as SQLite's do, was mended in [files-223](bugs/files-223.md). It **still shows** for two jobs of one machine that lock one file, which is the **known issue** [files-222](bugs/files-222.md). |
+| K18 | On a mount with local locks, a lock kept out nobody on another machine. | **Mended** in [files-54](bugs/files-54.md): `lock-on-a-file-server-holds-among-machines`. An inherited descriptor is the **known issue** [files-87](bugs/files-87.md). A record lock that begins past the first byte, as SQLite's do, was mended in [files-223](bugs/files-223.md). It **still shows** for two jobs of one machine that lock one file, which is the **known issue** [files-222](bugs/files-222.md). |
 | K19 | A real program read another machine's local file in silence. | **Mended** for a name that is missing in [files-55](bugs/files-55.md): `frame-reads-an-older-file-that-its-environment-names`. That a machine's own older file is read is **no bug**, and nor is a tie for good past 65,536 things, which was not staged. A link in a pattern is **mended** in [files-224](bugs/files-224.md), and one in a late argument or in the text of `sh -c` is the **known issue** [files-233](bugs/files-233.md). A script that polls for its running child's file in `/tmp` still waits for ever, and frames that take turns by `mkdir` there all get in, which is the **known issue** [files-229](bugs/files-229.md). |
 | K20 | Another node's file looked like a pipe. | **Mended** in [streams-23](bugs/streams-23.md), [programs-74](bugs/programs-74.md), [streams-18](bugs/streams-18.md) and [programs-73](bugs/programs-73.md): `dev-stdin-of-a-far-file-is-that-file` and `program-can-count-the-bytes-in-a-far-pipe`. The first three also name **known issues**, as does [streams-16](bugs/streams-16.md). That `sendfile` and `splice` give `EINVAL` is the **known issue** [programs-241](bugs/programs-241.md). |
 | K21 | A write after `wait` succeeded where Linux gives SIGPIPE. | **Mended** in [promises-12](bugs/promises-12.md): `write-after-wait-finds-its-reader-gone-while-a-node-is-silent`. A lost reader is the **known issue** promises-12. A shell that had closed its end earlier let no write through in 300 tries. A closed `head` whose news comes only by a signal was **not staged**. |

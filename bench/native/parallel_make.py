@@ -120,7 +120,7 @@ def main():
     results, archives = {tree: {} for tree in trees}, {tree: set() for tree in trees}
     print(f"load {os.getloadavg()[0]:.0f} on {len(available)} processors; machines of {cores} cores", flush=True)
     for own, commands in farms:
-        rig = PinnedRig(own, *(("--scratch", "{files}/scratch") if len(own) > 1 else ()))
+        rig = PinnedRig(own)
         try:
             for tree, count in trees.items():
                 results[tree] |= compare(rig, options, tree, count, commands, archives[tree])

@@ -6,6 +6,8 @@ About half of such calls are told that the file is their machine's own and that 
 
 **Cause.** We have not traced it. We suspect that the inner client uses the ticket that it has inherited, calls any node, and is then taken for a workstation.
 
-**Still open.** No fix was built. The case is `job-that-a-workstations-job-starts-may-use-its-machines-tmp`.
+**Left open at first.** No fix was built. The case is `job-that-a-workstations-job-starts-may-use-its-machines-tmp`.
 
-A user sees: a `vp run` inside a workstation's job is refused about half the time if it names a file in `/tmp`.
+A user saw: a `vp run` inside a workstation's job is refused about half the time if it names a file in `/tmp`.
+
+**Ended: mended.** [One `/tmp`](../one-tmp.md) leaves nothing to copy or to go home for. Its case passes.

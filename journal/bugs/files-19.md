@@ -14,7 +14,9 @@ parent. One that cannot go is named at once.
 
 **Cost.** Whoever has opened such a FIFO is tied for as long as it has its name.
 
-**Still open.** Two processes that are tied to different machines cannot meet, and wait until they are interrupted; `vp run` names the FIFO. The case is
+**Left open at first.** Two processes that are tied to different machines cannot meet, and wait until they are interrupted; `vp run` names the FIFO. The case is
 `programs-tied-to-two-machines-meet-at-a-fifo`. A mend would have to give one of them a stand-in for the other's FIFO, and was not tried.
 
-A user sees: two programs that are tied to different machines and open one FIFO on the file server wait until they are interrupted, and `vp run` says why.
+A user saw: two programs that are tied to different machines and open one FIFO on the file server wait until they are interrupted, and `vp run` says why.
+
+**Ended: refused aloud.** If an opener cannot go to its job's other end, the job is ended, and `vp run` says why. Failing only the call would leave the other end waiting. A need waits for room there instead.

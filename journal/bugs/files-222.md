@@ -21,7 +21,7 @@ Nor may the daemon just forget a stopped waiter: one that is stopped between its
 
 `F_GETLK` gives 0 as the PID of another job's holder, as it does on one machine.
 
-**Tests.** `two-jobs-take-turns-at-a-lock-in-tmp`, `scripts-of-two-jobs-take-turns-at-a-lock` and `two-jobs-take-turns-at-locks-on-a-mount-with-local-locks`. `stopped-scripts-wait-for-a-lock-holds-up-no-other-job` and `stopped-jobs-many-waiters-keep-no-other-job-from-a-lock` join the two guards. The fix caused [files-502](files-502.md) and [files-503](files-503.md), which were mended.
+**Tests.** `two-jobs-take-turns-at-a-lock-in-tmp`, `scripts-of-two-jobs-take-turns-at-a-lock` and `two-jobs-take-turns-at-locks-on-a-file-server`. `stopped-scripts-wait-for-a-lock-holds-up-no-other-job` and `stopped-jobs-many-waiters-keep-no-other-job-from-a-lock` join the two guards. The fix caused [files-502](files-502.md) and [files-503](files-503.md), which were mended.
 
 **Cost.** Such jobs now wait for each other, as on Linux, also at a lock in `/tmp` that was meant for each machine's own device or helper. Nothing but the lock is shared: a job that finds it taken does not find the other job's socket or files on another machine.
 Locks in `/run`, outside `/run/lock`, remain each machine's own. The messages about claims have changed, and so has the agent's question.
@@ -29,6 +29,8 @@ Locks in `/run`, outside `/run/lock`, remain each machine's own. The messages ab
 **Limits.** Jobs of different users, or from different machines, are not compared, for the reasons in [files-420](files-420.md). [files-456](files-456.md) and [files-457](files-457.md) now apply among such jobs too.
 A process that is stopped in the instant between a grant and its call counts as the holder, as if it had got the lock first.
 
-**Still open** for those jobs, as an independent reader pointed out. No fix was built for them. The case is `two-users-take-turns-at-a-lock-in-tmp`.
+**Left open at first** for those jobs, as an independent reader pointed out. No fix was built for them. The case is `two-users-take-turns-at-a-lock-in-tmp`.
 
-A user sees: jobs of two users, or from two machines, can both hold one lock in `/tmp` or on a mount with local locks, and lose updates, with status 0.
+A user saw: jobs of two users, or from two machines, can both hold one lock in `/tmp` or on a mount with local locks, and lose updates, with status 0.
+
+**Ended: mended in `/tmp`, and refused aloud on a mount with local locks.** [One `/tmp`](../one-tmp.md) is one file system, whose server keeps the locks. Elsewhere such a lock gives `ENOLCK` and fails the job.

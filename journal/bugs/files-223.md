@@ -15,8 +15,8 @@ The node must ask again before its next lock, and gets a new grant, which nobody
 
 To keep all users of such a file on one machine was not built: a program that holds one lock cannot move for the next, and frames that each hold a byte of their own would wait for each other.
 
-**Tests.** `locks-on-later-bytes-hold-on-a-mount-with-local-locks`, `committed-rows-stay-in-a-plain-database-on-a-mount-with-local-locks`, `record-locks-clash-only-where-they-overlap-on-a-mount-with-local-locks`
-and `wide-and-narrow-locks-lose-no-update-on-a-mount-with-local-locks`. `frames-hold-a-byte-each-after-a-lock-of-the-whole-file` and `frame-writes-a-database-that-its-script-holds-by-flock` guard against the first attempt.
+**Tests.** `locks-on-later-bytes-hold-on-a-file-server`, `committed-rows-stay-in-a-plain-database-on-a-file-server`, `record-locks-clash-only-where-they-overlap-on-a-file-server`
+and `wide-and-narrow-locks-lose-no-update-on-a-file-server`. `frames-hold-a-byte-each-after-a-lock-of-the-whole-file` and `frame-writes-a-database-that-its-script-holds-by-flock` guard against the first attempt.
 
 **Cost.** Each record lock on a shared path reads the table of mounts. On such a mount, which includes all of FUSE, it also asks the daemon and drops the file's cache. The messages about claims have changed.
 

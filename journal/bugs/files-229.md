@@ -9,7 +9,9 @@ Frames that took turns by `mkdir /tmp/counter.lock` lost updates. `./server & un
 **An attempt,** which [a reading](../readings/locks-and-links.md) calls files-228, claimed a folder from the registrar, as `flock` does, if its name ended in `lock`. Other machines got `EEXIST` while it existed. The first case passed. But a work folder such as `/tmp/picture_lock` then both existed and did not,
 so `os.makedirs` failed, and a lock that had been brought to a parent had no claim. We took it out again. `frames-make-sure-of-a-folder-whose-name-ends-in-lock` guards against it.
 
-**Still open.** Every name that a job makes in a local place would have to be told to a registrar before the call returns, and whoever misses it would have to go to its machine, which frames under `need` cannot.
+**Left open at first.** Every name that a job makes in a local place would have to be told to a registrar before the call returns, and whoever misses it would have to go to its machine, which frames under `need` cannot.
 The cases are `frames-take-turns-by-mkdir-in-tmp` and `script-sees-the-ready-file-of-its-running-child`.
 
-A user sees: a name that a running child has made in `/tmp` is not seen on other machines, so frames that take turns by `mkdir` there all get in, with status 0, and a script that polls for such a name waits for ever.
+A user saw: a name that a running child has made in `/tmp` is not seen on other machines, so frames that take turns by `mkdir` there all get in, with status 0, and a script that polls for such a name waits for ever.
+
+**Ended: mended.** [One `/tmp`](../one-tmp.md) leaves nothing to copy or to go home for. Its case passes.

@@ -10,7 +10,9 @@ The tests are `frames-fill-one-mapped-picture` and `frames-that-map-an-input-for
 
 **Cost.** Such frames do not spread, even if each writes whole pages of its own. The first such mapping of a file on a node asks the registrar, and waits for a settled view.
 
-**Still open** for a program that cannot go, such as one under `need`, for which `vp run` prints a warning, and for an older or a hidden file. The mapping does not show which pages will be written,
+**Left open at first** for a program that cannot go, such as one under `need`, for which `vp run` prints a warning, and for an older or a hidden file. The mapping does not show which pages will be written,
 so a refusal would fail the frames that write whole pages of their own, which are right today. To make them take turns would hang those that wait for each other. The case is `frames-that-cannot-move-fill-one-mapped-picture`.
 
-A user sees: frames on several machines that each fill a part of one file on NFS through a shared mapping, with no lock, overwrite each other's parts where those share a page, with status 0, if they cannot move, as under `need`, or the file is hidden or older than the job.
+A user saw: frames on several machines that each fill a part of one file on NFS through a shared mapping, with no lock, overwrite each other's parts where those share a page, with status 0, if they cannot move, as under `need`, or the file is hidden or older than the job.
+
+**Ended: mended under `need`, and otherwise refused aloud.** A need waits for room on the machine that has the mapping. Any other second mapper goes on, and the job fails if the file has changed by the time that it ends (`ties/twice_mapped.h`). That covers older and hidden files too.

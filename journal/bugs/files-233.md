@@ -19,6 +19,8 @@ as for any local argument. A link that the program finds by itself is left alone
 An independent attack found that the first version missed removals and renames, and took a part of an option, as in `--cache-size`, for the link's name. Both are mended:
 `frame-removes-the-file-that-its-command-text-names-through-a-link` and `frames-spread-though-an-option-holds-the-name-of-their-caches-link`.
 
-**Still open.** A second attack found that a whole word misses a name that is joined to a short option. To take any part of a word was the attempt above, which failed. The case is `frame-reads-the-file-that-an-option-names-through-a-link`.
+**Left open at first.** A second attack found that a whole word misses a name that is joined to a short option. To take any part of a word was the attempt above, which failed. The case is `frame-reads-the-file-that-an-option-names-through-a-link`.
 
-A user sees: a frame reads its own machine's file, with status 0, through a link from a shared folder into `/tmp` that is joined to a short option, as in `grep -fcache/list`.
+A user saw: a frame reads its own machine's file, with status 0, through a link from a shared folder into `/tmp` that is joined to a short option, as in `grep -fcache/list`.
+
+**Ended: mended.** [One `/tmp`](../one-tmp.md) leaves nothing to copy or to go home for. Its case passes.

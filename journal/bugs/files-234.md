@@ -22,9 +22,11 @@ that came later, `sort -T /tmp *.txt` was refused, and `vp run` hung on a word t
 **Cost.** Every `vp run` looks up to 32 more names. `render >/tmp/new` fails at its end, with the file on the farm's machine, where it was refused at once. A word that happens to be the name of a link into `/tmp` is refused, except after `echo` or `printf`.
 Any mention is still refused if the place is one that the operator added, or if the job is detached with `--retry`. `Job` has one more field.
 
-**Still open.** No reading of words finds a path that is built as the job runs. The job would need a home with no node, whose client answers for its local places. The case is `workstations-job-builds-no-path-into-another-machines-tmp`.
+**Left open at first.** No reading of words finds a path that is built as the job runs. The job would need a home with no node, whose client answers for its local places. The case is `workstations-job-builds-no-path-into-another-machines-tmp`.
 
 The fix brought a false refusal, which an independent attack on it found: `cd /tmp; echo $((2 * 3))` and `cd /tmp; ls /mnt/frames` are refused if the client's `/tmp` holds anything, since the words cannot tell these from `cd /tmp; rm *`.
 We keep it, because that command used to remove another machine's files with status 0. The case is `workstations-job-works-in-tmp-though-its-text-has-a-star-or-an-ls`.
 
-A user sees: from a workstation or a drained machine, a script, or a `-c` text that builds a path in `/tmp` from pieces, uses another machine's file, with status 0; and most commands that only mention a path there are refused, as is `cd /tmp` with a later `*` or `ls`.
+A user saw: from a workstation or a drained machine, a script, or a `-c` text that builds a path in `/tmp` from pieces, uses another machine's file, with status 0; and most commands that only mention a path there are refused, as is `cd /tmp` with a later `*` or `ls`.
+
+**Ended, in part by a change of promise, which is no fix.** With [one `/tmp`](../one-tmp.md), a command that only mentions `/tmp` runs: that is mended. One that names a file of the artist's own there is refused aloud. But a name that the job computes now means the farm's file, by promise, and `vp run` only warns if both have it. The case for that half is [retired](../retired/one-tmp.md).

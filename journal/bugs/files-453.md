@@ -8,6 +8,6 @@ On a mount with local locks, frames that each locked a record of their own were 
 
 **Fix.** The agent works out the bytes, claims those, and gives the kernel the same bytes counted from the beginning. So a change of the offset or the size meanwhile cannot put the lock outside its claim.
 
-**Tests.** `frames-lock-a-record-each-counted-from-the-end-on-a-mount-with-local-locks` and `frames-lock-a-record-each-by-lockf-on-a-mount-with-local-locks`.
+**Tests.** `frames-lock-a-record-each-counted-from-the-end-on-a-file-server` and `frames-lock-a-record-each-by-lockf-on-a-file-server`.
 
 **Cost.** For a lock that is counted from the end, the file server is first asked for the size.

@@ -13,7 +13,9 @@ A call that does not wait is never refused for this. Nor is a caller that may ho
 
 **Cost.** A busy lock changes machines about twice a second, and lies idle for a moment each time. `Sought` and `ClaimLock` have a new field.
 
-**Still open.** An independent attack found that a waiter whose descriptor appends takes no turns, since it may hold the lock already. No fix was built. This came with [files-222](files-222.md), which we keep, since such jobs used to hold the lock together.
+**Left open at first.** An independent attack found that a waiter whose descriptor appends takes no turns, since it may hold the lock already. No fix was built. This came with [files-222](files-222.md), which we keep, since such jobs used to hold the lock together.
 The case is `job-gets-its-turn-at-a-lock-on-a-log-that-another-jobs-workers-share`.
 
-A user sees: on a mount with local locks, a job may never get the `flock` of a log that it has opened with `>>`, while another job's workers pass that lock among themselves.
+A user saw: on a mount with local locks, a job may never get the `flock` of a log that it has opened with `>>`, while another job's workers pass that lock among themselves.
+
+**Ended: refused aloud.** The emulation of locks is gone ([why](../one-tmp.md#locks)). A lock on a mount that keeps locks local gives `ENOLCK` and fails the job, which `lock-on-a-mount-with-local-locks-fails-aloud` shows. Its own case now runs with locks at the server, and passes.

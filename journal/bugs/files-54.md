@@ -8,7 +8,7 @@ We first called this the operator's choice. But it was vproc that put the job on
 **Fix.** The agent reads the mount's options. If it may keep locks to itself, a lock is claimed from the job's registrar, as one on a local file is (files-21). FUSE does not say, so it always counts.
 `F_GETLK` now asks the registrar too, also for a local file, and reports another machine's lock with PID 0.
 
-**Shown by** `lock-on-a-mount-with-local-locks-holds-among-machines`, on FUSE. Nothing was run on real NFS.
+**Shown by** `lock-on-a-file-server-holds-among-machines`, on FUSE. Nothing was run on real NFS.
 
 **Cost.** Each lock on a shared path reads the table of mounts. On such a mount it also asks the daemon, and those who wait for another machine poll.
 

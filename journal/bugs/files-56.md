@@ -10,6 +10,8 @@ a wrong count with status 0, which is worse, so we took it out again. `counts-un
 Comparing times would not help: frames seldom miss the name in the same instant, so on one machine most would have found the entry. They would have to be told, at the miss, that a sibling on another machine has made
 the name, and be given its file. That was not built.
 
-**Still open.** `frames-fill-one-cache-in-tmp` is expected to fail.
+**Left open at first.** `frames-fill-one-cache-in-tmp` is expected to fail.
 
-A user sees: frames on several machines that each miss one name in `/tmp` and then write it, as for a cache, fail the job even if they write the same bytes; the copies are kept and named.
+A user saw: frames on several machines that each miss one name in `/tmp` and then write it, as for a cache, fail the job even if they write the same bytes; the copies are kept and named.
+
+**Ended: mended.** [One `/tmp`](../one-tmp.md) leaves nothing to copy or to go home for. Its case passes.

@@ -6,6 +6,8 @@ They read the descriptors in `/proc`, which has only those of their own machine.
 
 No fix was tried. The descriptors of other machines' processes would have to be shown in `/proc`, with this machine's device numbers.
 
-**Still open.** `fuser-finds-the-jobs-writer-on-another-machine` is expected to fail.
+**Left open at first.** `fuser-finds-the-jobs-writer-on-another-machine` is expected to fail.
 
-A user sees: `fuser` and `lsof` say that nobody has a shared file open while the job's frame on another machine has; `vp run` warns of it, and exits 0.
+A user saw: `fuser` and `lsof` say that nobody has a shared file open while the job's frame on another machine has; `vp run` warns of it, and exits 0.
+
+**Ended: refused aloud.** On a farm, a job that runs `fuser` or `lsof` cannot end with status 0. They are still known by name, so another program that reads `/proc/PID/fd` gets only `EACCES`.

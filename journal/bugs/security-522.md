@@ -6,7 +6,9 @@ A frame away from home made `/tmp/team` again, which is a colleague's at home, w
 
 **Cause.** That fix keeps the frame's folder for its user alone, and `stat` shows so.
 
-**Still open.** The fix stays, since a copy that is too private is less harm than a folder that anybody can read. To give the folder home's group and mode was the first attempt at security-155, and let a stranger choose its rights.
+**Left open at first.** The fix stays, since a copy that is too private is less harm than a folder that anybody can read. To give the folder home's group and mode was the first attempt at security-155, and let a stranger choose its rights.
 The case is `copy-of-a-colleagues-folder-is-open-to-the-team`.
 
-A user sees: if a frame makes again a colleague's closed folder in `/tmp` and copies it to a shared path, the copy is closed to the colleague's group too.
+A user saw: if a frame makes again a colleague's closed folder in `/tmp` and copies it to a shared path, the copy is closed to the colleague's group too.
+
+**Ended: mended.** [One `/tmp`](../one-tmp.md) leaves nothing to copy or to go home for. Its case passes.

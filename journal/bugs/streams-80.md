@@ -5,7 +5,7 @@ All of these came with the fix of [moves-50](moves-50.md), and only away from th
 **Found by** [an independent attack on the keepers of real programs' logs](../readings/streams.md).
 
 **Locks kept nobody out on a mount that keeps them to itself.** `flock` on a proxy asked for no claim. And for a descriptor that the agent had opened, the mount was sought by an ID that the program's mounts do not have.
-The mount is now found by the path, and a log's `flock` is claimed. The case is `lock-on-a-mount-with-local-locks-holds-among-machines`.
+The mount is now found by the path, and a log's `flock` is claimed. The case is `lock-on-a-file-server-holds-among-machines`.
 
 **A lock ended in silence.** To put a proxy in a descriptor's place closes it, which ends the process's record locks on that file. Such a process now keeps the real descriptor.
 To take a log back for a record lock ended its `flock`. The program now gets the very opening that has it. The case is `lock-outlasts-a-second-opening-for-appending`.

@@ -159,19 +159,6 @@ void MemoryFiles::home_of(const Job&, std::string, FileCallback<std::string> don
   answer(std::move(done), tl::unexpected(ENOENT));
 }
 
-OrErrno<local::Reply> MemoryFiles::put(const local::Put& piece) {
-  const std::string draft = std::filesystem::path(piece.entry.path).parent_path() / piece.draft;
-  const auto gathered = piece.offset == 0 ? own_.create(draft) : own_.find(draft);
-  if (gathered == nullptr) return tl::unexpected(ENOENT);
-  gathered->bytes += piece.bytes;
-  if (!piece.is_last()) return {};
-  own_.remove(draft);
-  const auto older = own_.find(piece.entry.path);
-  if (older != nullptr && older->bytes != gathered->bytes) return tl::unexpected(EEXIST);
-  own_.create(piece.entry.path)->bytes = gathered->bytes;
-  return {};
-}
-
 // Things that are not files last for ever.
 void MemoryFiles::tend(const Job&, local::Request request, FileCallback<local::Reply> done) {
   OrErrno<local::Reply> reply = local::Reply{};
@@ -180,24 +167,7 @@ void MemoryFiles::tend(const Job&, local::Request request, FileCallback<local::R
                    for (const Thing& thing : look.things)
                      reply->exist.push_back(thing.kind != Thing::Kind::file || status_of(thing.name) ? 1 : 0);
                  },
-                 [&](const local::Survey& survey) {
-                   if (const auto file = own_.find(survey.path))
-                     reply->entries.push_back({survey.path, S_IFREG | 0644, file->bytes.size()});
-                 },
-                 [&](const local::Read& read) {
-                   if (const auto file = own_.find(read.entry.path))
-                     reply->bytes = file->bytes.substr(read.offset, read.limit);
-                 },
-                 [&](const local::Match& match) {
-                   if (own_.find(match.path) != nullptr)
-                     reply->entries.push_back({match.path, S_IFREG | 0644});
-                 },
-                 [](const local::Seal&) {}, [](const local::TestLock&) {}, [](const local::Vet&) {},
-                 [&](const local::Put& piece) { reply = put(piece); },
-                 [&](const local::Take& take) {
-                   for (const local::Entry& entry : take.entries) own_.remove(entry.path);
-                 },
-                 [&](const local::Discard& draft) { own_.remove(draft.path); },
+                 [](const local::TestLock&) {},
                  [&](const local::Follow& follow) { reply->paths = follow.paths; },
                  [&](const local::MakeFolder&) { reply = tl::unexpected(ENOSYS); },
                  [&](const local::Remove& removal) { own_.remove(removal.path); }},

@@ -56,7 +56,6 @@ class MemoryFiles final : public FileSystem {
   OrErrno<FileStatus> status_of(const std::string& path) const;
 
   Disk& disk_for(const std::string& path) const { return path.starts_with(local_place) ? own_ : shared_; }
-  OrErrno<local::Reply> put(const local::Put& piece);
 
   Disk& shared_;
   Disk& own_;

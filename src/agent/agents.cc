@@ -198,7 +198,8 @@ std::shared_ptr<AgentLink> Agents::find(JobId job) const {
 
 OrErrno<void> Agents::start_process(AgentLink& link, os::Fd agents_end) {
   if (!spawner_) {
-    auto started = SpawnerLink::start(loop_, lease_deadline_, lifeline_, [this] { lose_spawner(); });
+    auto started =
+        SpawnerLink::start(loop_, lease_deadline_, lifeline_, farm_tmp_, [this] { lose_spawner(); });
     if (!started) return tl::unexpected(started.error());
     spawner_ = std::move(*started);
     sweep_later();
@@ -211,7 +212,7 @@ OrErrno<void> Agents::start_process(AgentLink& link, os::Fd agents_end) {
   descriptors.push_back(std::move(agents_end));
   descriptors.push_back(std::move(theirs));
   descriptors.push_back(std::move(copy));
-  spawner_->send(StartAgent{link.job(), limits_.processes}, std::move(descriptors));
+  spawner_->send(StartAgent{link.job(), limits_.processes, cluster_}, std::move(descriptors));
   link.tripwire_ = std::move(ours);
   return {};
 }

@@ -113,6 +113,12 @@ class Agents {
   // daemon is stopped.
   void renew_lease(Duration deadline);
 
+  // Call before the first agent starts. See StartAgent and farm_tmp_fd.
+  void give_farm_tmp(int space, std::string cluster) {
+    farm_tmp_ = space;
+    cluster_ = std::move(cluster);
+  }
+
   const UserLimits& limits() const { return limits_; }
 
  private:
@@ -136,6 +142,8 @@ class Agents {
   Deliver deliver_;
   UserLimits limits_;
   int lifeline_;
+  int farm_tmp_ = -1;
+  std::string cluster_;
   std::optional<InProcess> in_process_;
   Handlers<AgentLink&> handlers_;
   std::vector<std::function<void(AgentLink&)>> listeners_;

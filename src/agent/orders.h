@@ -13,6 +13,7 @@ inline constexpr std::string_view spawner_name = "vpd-spawner";
 inline constexpr int orders_fd = 3;    // SOCK_SEQPACKET. Each message is an Order.
 inline constexpr int lease_fd = 4;     // A timerfd, which expires when the node's lease does.
 inline constexpr int lifeline_fd = 5;  // The daemon's os::Lifeline.
+inline constexpr int farm_tmp_fd = 6;  // On a farm, a mount namespace that has its /tmp and /var/tmp.
 
 // Comes with three descriptors: the agent's end of its channel, the spawner's end of its tripwire, and a copy
 // of the daemon's end. A tripwire is a pair of sockets, set so that when either end is closed the kernel
@@ -20,6 +21,7 @@ inline constexpr int lifeline_fd = 5;  // The daemon's os::Lifeline.
 struct StartAgent {
   Job job;
   std::uint64_t most_processes = 0;  // For the user on this machine. 0 leaves it to the spawner.
+  std::string cluster;  // Names the job's own folders. If it is empty, the job has the machine's mounts.
 };
 
 // Only if `pid` is in the process group of that job's agent.

@@ -14,7 +14,7 @@
 namespace vproc::agent {
 
 OrErrno<std::unique_ptr<SpawnerLink>> SpawnerLink::start(boost::asio::io_context& loop,
-                                                         Duration lease_deadline, int lifeline,
+                                                         Duration lease_deadline, int lifeline, int farm_tmp,
                                                          std::function<void()> on_end) {
   os::Fd lease(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK));
   auto [ours, theirs] = os::socket_pair(SOCK_SEQPACKET);
@@ -22,7 +22,7 @@ OrErrno<std::unique_ptr<SpawnerLink>> SpawnerLink::start(boost::asio::io_context
   std::unique_ptr<SpawnerLink> link(new SpawnerLink(loop, std::move(ours), std::move(lease)));
   link->renew_lease(lease_deadline);
   os::Lifeline::add_holder(lifeline);
-  auto started = os::execute_self(loop, spawner_name, {theirs.get(), link->lease_.get(), lifeline});
+  auto started = os::execute_self(loop, spawner_name, {theirs.get(), link->lease_.get(), lifeline, farm_tmp});
   if (!started) {
     os::Lifeline::remove_holder(lifeline);
     if (started.error() == EAGAIN) return tl::unexpected(out_of_processes);

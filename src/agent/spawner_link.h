@@ -16,7 +16,8 @@ class SpawnerLink {
  public:
   // `on_end` is called from the loop if the spawner dies. Deadlines are readings of CLOCK_BOOTTIME.
   static OrErrno<std::unique_ptr<SpawnerLink>> start(boost::asio::io_context& loop, Duration lease_deadline,
-                                                     int lifeline, std::function<void()> on_end);
+                                                     int lifeline, int farm_tmp,
+                                                     std::function<void()> on_end);
 
   void renew_lease(Duration deadline) const;
   void send(const Order& order, std::vector<os::Fd> descriptors = {});

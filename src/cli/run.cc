@@ -1,11 +1,8 @@
 // vp run, vp shell and vp attach
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <glob.h>
-#include <linux/openat2.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <boost/asio/ip/host_name.hpp>
@@ -17,13 +14,13 @@
 #include "cli/arguments.h"
 #include "cli/command.h"
 #include "cli/foreground.h"
+#include "cli/own_tmp.h"
 #include "cli/standard_descriptors.h"
 #include "cli/table.h"
 #include "client/closed_outputs.h"
 #include "client/limits.h"
 #include "files/anchor.h"
 #include "room/need.h"
-#include "ties/mentions.h"
 
 namespace vproc::cli {
 namespace {
@@ -40,6 +37,7 @@ struct Options {
   std::optional<std::string> text;
   bool detach = false;
   std::string output;
+  std::string script;  // The file that is run, unless there is `text`.
 };
 
 // Whether vsh should read it: it is no binary, and has no `#!` or names sh or vsh there.
@@ -128,70 +126,6 @@ std::string working_directory() {
   return fs::current_path();
 }
 
-Words files_among(const Words& arguments) {
-  Words paths{fs::current_path()};
-  const std::string here = paths.front() + '/';
-  int looks_left = 16;  // For relative names, of which there may be thousands.
-  for (const std::string& argument : arguments) {
-    const bool is_relative = !argument.starts_with('/');
-    const fs::path name = is_relative ? argument.substr(argument.find('=') + 1) : argument;
-    if (is_relative && name.native().find("..") == argument.npos && --looks_left < 0) continue;
-    std::error_code error;
-    fs::path path = fs::canonical(name, error);
-    if (error && is_relative && name.has_parent_path()) path = fs::canonical(name.parent_path(), error);
-    if (!error && (!is_relative || !(path.native() + '/').starts_with(here))) paths.push_back(path);
-  }
-  return paths;
-}
-
-// A text may only mention a mount that has stalled, so this reads no link but those on the root's mount and
-// below our directory, `here`. Where it cannot go on, the path is taken as it stands.
-std::string follow_near_links(std::string path, const std::string& here, const ties::Places& places) {
-  constexpr int most_links = 8;
-  int links = 0;
-  for (std::size_t end = 0; end < path.size() && !places.is_local(path);) {
-    end = std::min(path.find('/', end + 1), path.size());
-    const std::string name = path.substr(0, end);
-    if (here.starts_with(name + '/')) continue;
-    const open_how how{.flags = O_PATH | O_NOFOLLOW | O_CLOEXEC,
-                       .resolve = RESOLVE_NO_SYMLINKS | RESOLVE_NO_XDEV};
-    const char* relative = name.c_str() + (name.starts_with(here) ? here.size() : 0);
-    const os::Fd found(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, relative, &how, sizeof how)));
-    if (!found) break;
-    std::string target(PATH_MAX, '\0');
-    const ssize_t size = readlinkat(found.get(), "", target.data(), target.size());
-    if (size <= 0) continue;
-    if (++links > most_links) break;
-    target.resize(size);
-    if (!target.starts_with('/')) target.insert(0, std::string(ties::folder_of(name)) + '/');
-    path = ties::normal_path(target + path.substr(end));
-    end = 0;
-  }
-  return path;
-}
-
-void add_local_files_meant_by(const Words& arguments, Words& paths) {
-  const ties::Places places = ties::Places::usual();
-  const std::string here = paths.front() + (paths.front() == "/" ? "" : "/");
-  const ties::Mentions mentions = ties::mentions_in(arguments, places);
-  paths.emplace_back();
-  for (const std::string& pattern : mentions.patterns) {
-    glob_t found{};
-    if (glob(pattern.c_str(), GLOB_NOSORT, nullptr, &found) == 0) {
-      const std::span<char*> names(found.gl_pathv, found.gl_pathc);
-      const auto tying = std::ranges::find_if(names, [&](const char* name) { return places.ties(name); });
-      if (tying != names.end()) paths.emplace_back(*tying);
-    }
-    globfree(&found);
-  }
-  for (const std::string& word : mentions.other_words) {
-    std::string path =
-        follow_near_links(ties::normal_path(word.starts_with('/') ? word : here + word), here, places);
-    if (places.ties(path) && !ties::is_systems(path) && !path.starts_with(here))
-      paths.push_back(std::move(path));
-  }
-}
-
 void name_output_files(std::vector<std::string>& environment) {
   struct stat file {};
   if (fstat(STDERR_FILENO, &file) == 0 && S_ISREG(file.st_mode))
@@ -219,8 +153,6 @@ SignalMask signals_to_ignore() {
 int launch(Options& options, Words arguments, Keys keys) {
   client::Launch& launch = options.request.launch;
   launch.host = boost::asio::ip::host_name();
-  launch.own_paths = files_among(arguments);
-  add_local_files_meant_by(arguments, launch.own_paths);
   launch.arguments = std::move(arguments);
   launch.arguments.insert(launch.arguments.begin(), shell_name);
   launch.directory = working_directory();
@@ -229,6 +161,7 @@ int launch(Options& options, Words arguments, Keys keys) {
     const bool is_pwd = std::string_view(*variable).starts_with("PWD=");
     launch.environment.push_back(is_pwd ? "PWD=" + launch.directory : *variable);
   }
+  describe_own_files(launch, options.script);
   if (!options.detach && closed_outputs() != 0)
     launch.environment.push_back(fmt::format("{}{}", client::closed_outputs_variable, closed_outputs()));
   if (const SignalMask ignored = signals_to_ignore(); ignored != 0)
@@ -271,6 +204,7 @@ int run(Options& options, Words words) {
       shortened(options.text.value_or(fmt::to_string(fmt::join(words, " "))), JobRecord::max_command);
   auto invocation = options.text ? Invocation{{"-c", "--", *options.text}} : invocation_of(words.front());
   if (!invocation) return not_found;
+  if (!options.text && !names_own_descriptor(words.front())) options.script = words.front();
   words.insert(words.begin(), invocation->before.begin(), invocation->before.end());
   options.request.launch.script = std::move(invocation->script);
   return launch(options, std::move(words), invocation->keys);

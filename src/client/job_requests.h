@@ -24,10 +24,11 @@ struct Launch {
   std::uint32_t umask = 022;
   std::vector<ResourceLimit> limits;
   int niceness = 0;
-  // For a node on another machine, which must not take its own /tmp for the client's.
+  // For a node on another machine, which must not take its own local places for the client's.
   std::string host;
-  // The directory, and the arguments that name files, with no links in them. After an empty one come the
-  // client's local files that the words inside the arguments may mean.
+  // The directory, the arguments that name files, and the first file of the user's in /tmp that is mentioned
+  // anywhere. They have no links in them. Unless the client has the farm's /tmp, as it does in a job, there
+  // follow an empty one and the user's names in the client's /tmp.
   std::vector<std::string> own_paths;
   std::optional<std::string> script;  // The text of the file that `arguments` name, if it is short.
 };

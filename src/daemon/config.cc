@@ -126,10 +126,14 @@ EtcdOptions read_etcd(Section etcd) {
   return options;
 }
 
-ties::Places read_places(Section& top) {
-  ties::Places places = ties::Places::usual();
+ties::Places read_places(Section& top, bool is_on_loopback) {
+  // `single_machine`, which `vp cluster plan` sets if it is given one machine: jobs keep that machine's /tmp,
+  // so the daemon needs neither root nor `scratch`. It is off because the jobs of a larger farm would each
+  // see several (journal/one-tmp.md).
+  const bool is_alone = top.flag("single_machine").value_or(is_on_loopback);
+  ties::Places places = is_alone ? ties::Places::usual() : ties::Places::of_farm();
   if (top.has("untied_names")) places.untied = top.texts("untied_names", true);
-  // `local_places`, or `--local`: what is made in these folders ties a process to its machine, as in /tmp. It
+  // `local_places`, or `--local`: what is made in these folders ties a process to its machine. It
   // is empty because only the operator knows which other folders are not shared. Name each that jobs use,
   // such as a local disk. Its own gain was not measured (journal/ties.md).
   for (const std::string& place :
@@ -138,10 +142,8 @@ ties::Places read_places(Section& top) {
     if (const auto objection = ties::objection_to_local_place(places.local.back()))
       top.complain("local_places", fmt::format("has '{}', which {}", place, *objection));
   }
-  // `scratch`, or `--scratch`: each job gets a shared TMPDIR, so its temporary files tie nobody. Under random
-  // moves, eleven scripts made 1,490 moves and were refused 144 with it, against 1,080 and 578 without
-  // (journal/ties.md). It is off because it needs a shared folder in which every user may make folders. Set
-  // it on every farm of several machines.
+  // `scratch`, or `--scratch`: it holds the farm's /tmp and each job's TMPDIR. It has no default because only
+  // the operator knows a shared folder. Set it on every farm of several machines (journal/one-tmp.md).
   places.scratch = ties::normal_path(top.text("scratch").value_or(""));
   if (const auto objection = ties::objection_to_scratch(places.scratch); objection && top.has("scratch"))
     top.complain("scratch", *objection);
@@ -215,13 +217,13 @@ std::optional<std::set<std::uint32_t>> read_ids(Section& top, std::string_view k
 
 Config read_config(Section top) {
   top.expect({"node", "address", "credentials", "etcd"},
-             {"machine",          "transport",    "folder",           "faults",         "log_level",
-              "log_format",       "stop_timeout", "takes_work",       "lease_ms",       "client_timeout",
-              "cgroup",           "user_agents",  "user_files",       "user_processes", "user_memory_mib",
-              "user_connections", "scratch",      "local_places",     "untied_names",   "cores",
-              "memory",           "tags",         "nodes_on_machine", "needs",          "copy_ahead",
-              "allow_users",      "allow_groups", "root_squash",      "exact",          "refreshable",
-              "unchanging"});
+             {"machine",          "transport",     "folder",           "faults",         "log_level",
+              "log_format",       "stop_timeout",  "takes_work",       "lease_ms",       "client_timeout",
+              "cgroup",           "user_agents",   "user_files",       "user_processes", "user_memory_mib",
+              "user_connections", "scratch",       "local_places",     "untied_names",   "cores",
+              "memory",           "tags",          "nodes_on_machine", "needs",          "copy_ahead",
+              "allow_users",      "allow_groups",  "root_squash",      "exact",          "refreshable",
+              "unchanging",       "single_machine"});
   Config config;
   config.node = static_cast<NodeId>(top.integer("node", 1, max_node).value_or(0));
   config.address = read_address(top);
@@ -254,12 +256,12 @@ Config read_config(Section top) {
   outside.agents = top.integer("user_agents", 1, 1 << 16).value_or(outside.agents);
   outside.files = top.integer("user_files", 1, 1 << 24).value_or(outside.files);
   outside.processes = top.integer("user_processes", 16, 1 << 22).value_or(outside.processes);
-  config.places = read_places(top);
-  config.mounts = read_mounts(top, config.places);
   // Nodes that are called on loopback share one machine.
   const bool is_on_loopback =
       config.address.text().starts_with("127.") || config.address.text().starts_with("[::1]");
-  config.heeds_ties = !is_on_loopback || top.has("local_places");
+  config.places = read_places(top, is_on_loopback);
+  config.mounts = read_mounts(top, config.places);
+  config.heeds_ties = !is_on_loopback || config.places.has_farms_tmp || top.has("local_places");
   if (const auto etcd = top.section("etcd")) config.etcd = read_etcd(*etcd);
   return config;
 }

@@ -15,6 +15,7 @@
 #include "net/own_farm.h"
 #include "net/socket.h"
 #include "room/need.h"
+#include "spawner/farm_tmp.h"
 #include "ties/places.h"
 
 namespace vproc {
@@ -66,6 +67,10 @@ struct Config {
   UserLimits user_limits;
   ties::Places places;
   mounts::Declarations mounts;
+  // No settings: the daemon finds them. See spawner/farm_tmp.h and agent::StartAgent.
+  std::shared_ptr<const spawner::FarmTmp> farm_tmp;
+  std::string name_of_cluster;
+  std::string remark;  // For `vp nodes`.
   // Whether other nodes may have other local places. Without ties, nine small cases on four machines gave
   // wrong results. They are off only on a loopback address, where all nodes share one machine, since they
   // cost about 80 µs for each open that may create a file. Setting `local_places` turns them on there too, as

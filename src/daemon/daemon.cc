@@ -16,6 +16,7 @@
 #include "daemon/turn_record.h"
 #include "link/gateways.h"
 #include "os/coverage.h"
+#include "spawner/farm_tmp.h"
 
 namespace vproc {
 namespace {
@@ -35,6 +36,17 @@ constexpr Duration passport_delay = 100ms;  // After a view that puts them out o
 std::uint64_t random_seed() {
   std::random_device random;
   return std::uint64_t{random()} << 32 | random();
+}
+
+void provide_farm_tmp(Config& config) {
+  auto made = spawner::mount_farm_tmp(config.places.scratch, config.mounts);
+  if (made) config.farm_tmp = std::make_shared<const spawner::FarmTmp>(std::move(*made));
+  if (config.places.scratch.empty())
+    config.remark = "it has no `scratch`, so jobs' /tmp is empty and read-only";
+  if (!made) config.remark = "it takes no work, since it cannot give jobs the farm's /tmp: " + made.error();
+  if (!config.takes_work) config.remark.clear();
+  if (!config.remark.empty()) spdlog::warn("{}", config.remark);
+  config.takes_work &= made.has_value();
 }
 
 }  // namespace
@@ -63,6 +75,8 @@ net::Outcome<std::unique_ptr<Daemon>> Daemon::open(Config config, bool replace_c
   auto lifeline = os::Lifeline::make();
   if (!lifeline) return net::system_failure("cannot make a pipe");
 
+  config.name_of_cluster = fmt::format("{:016x}", credentials->fingerprint());
+  if (config.places.has_farms_tmp) provide_farm_tmp(config);
   config.folder_of_need = provide_need(config.folder);
   std::unique_ptr<Daemon> daemon(new Daemon(
       std::move(config),

@@ -158,12 +158,9 @@ void JobService::may_start(Session& session, MayStart request, const ClientCall<
   if (node_.roster().is_draining(node_.roster().here()))
     return call.fail(Error::unavailable, *reason_to_start_elsewhere());
   if (ledger_.is_store_full()) return call.fail(Error::refused, Ledger::store_is_full);
-  if (session.is_remote() && request.host != host_.name && is_sane_output(request.output) &&
-      !request.output.empty()) {
-    if (const auto objection =
-            object_to_paths({.host = request.host, .own_paths = {request.output}}, host_, /*has_home=*/false))
-      return call.fail(Error::refused, *objection);
-  }
+  const bool is_from_afar = session.is_remote() && request.host != host_.name;
+  if (const auto objection = object_to_path(request.output, request.host, host_, is_from_afar))
+    return call.fail(Error::refused, *objection);
   starts_expected_ = expects_start() ? starts_expected_ + 1 : 1;
   starts_expected_until_ = node_.timers().now() + start_patience;
   call.reply();
@@ -197,16 +194,17 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   if (is_from_afar) note_clients_host(request.launch);
   auto job = create({session.caller(), request, "", usual_needs_}, is_from_afar);
   if (!job) return call.fail(job.error().error, job.error().message);
+  const std::string tie = reason_to_start_here(request.launch, host_);
   if (request.detached) {
     const Attached attached{job->id, request.grace, job->output};
     job->client.session = static_cast<std::uint64_t>(request.client);
     starting_.try_emplace(starter, Starting{call});
     open(*job, std::nullopt,
-         [=, this, place = request.place] { begin_detached(attached, starter, place, call); });
+         [=, this, place = request.place] { begin_detached(attached, starter, place, tie, call); });
     return;
   }
-  const JobRecord record =
-      open(*job, AttachedClients::attacher(session, request.client), [this, id = job->id] { begin(id); });
+  const JobRecord record = open(*job, AttachedClients::attacher(session, request.client),
+                                [this, tie, id = job->id] { begin(id, tie); });
   give_job(session, record, static_cast<std::uint64_t>(request.client));
   clients_.attach(session, record, call.as<AttachJob>(), Attaching::first);
 }
@@ -216,11 +214,9 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                                                     const std::string& earlier_output) {
   const Caller& caller = plan.caller;
   StartJob& request = plan.request;
-  if (const auto objection = is_from_afar
-                                 ? object_to_paths(request.launch, host_, /*has_home=*/!plan.home.empty(),
-                                                   /*may_run_again=*/request.detached && request.retries > 0)
-                                 : std::nullopt)
+  if (const auto objection = object_to_paths(request.launch, host_, is_from_afar))
     return failure(Error::refused, *objection);
+  const std::vector<std::string> names_in_tmp = take_names_in_tmp(request.launch, host_);
   JobRecord job{.uid = caller.uid,
                 .command = request.command,
                 .grace = std::chrono::ceil<WallTime>(request.grace),
@@ -250,9 +246,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   net::name_farm_in(request.launch.environment, farm_);
   const bool has_default_output = request.output.empty();
   if (!earlier_output.empty()) request.output = earlier_output;
-  std::vector<std::string> names;
-  if (is_from_afar && plan.home.empty()) names = names_at_client(request.launch, host_);
-  if (has_prologue) add_prologue(request, has_default_output, names);
+  if (has_prologue) add_prologue(request, has_default_output);
 
   const Job owner{.uid = caller.uid,
                   .gid = caller.gid,
@@ -266,9 +260,15 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                   .is_detached = request.detached,
                   .clients_output = std::move(clients_output),
                   .inode_of_clients_errors = inode_of_clients_errors,
-                  .names_at_client = std::move(names),
+                  .tmpdir = scratch_.choose(),
                   .clients_host = clients_host_in(request.launch)};
-  job.scratch = scratch_.choose(owner, request.launch.environment);
+  std::vector<std::string>& environment = request.launch.environment;
+  if (!owner.tmpdir.empty() || host_.places.has_farms_tmp)
+    std::erase_if(environment, [](const std::string& variable) { return variable.starts_with("TMPDIR="); });
+  if (!owner.tmpdir.empty()) {
+    environment.push_back("TMPDIR=" + owner.tmpdir);
+    job.scratch = JobScratch{owner.tmpdir, owner.gid, owner.groups, node_.roster().self()};
+  }
   Program program{.arguments = std::move(request.launch.arguments),
                   .environment = std::move(request.launch.environment),
                   .directory = request.launch.directory,
@@ -293,6 +293,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   // Invariant: a job that has done anything is listed. Were it to run at once, this node could die with the
   // only record of a job that has shown its ID and has children elsewhere.
   node_.kernel().hold_back(job.id);
+  if (host_.can_see_farms_tmp) scratch_.warn_of_twins((*leader)->job(), request.launch.host, names_in_tmp);
   // Starting a process takes milliseconds, so it waits for the next turn, by when the record is on its way.
   if (has_prologue && takes_work()) node_.submit([this, owner = (*leader)->job()] { start_agent_(owner); });
   return job;
@@ -319,7 +320,7 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
     return tl::unexpected(Reruns::Refusal{Error::unavailable, "no node takes work now"});
   // A job that was given things of its machine's own can run only there.
   const bool is_from_afar = request.launch.host != host_.name;
-  const bool is_tied = is_from_afar && (object_to_paths(request.launch, host_, /*has_home=*/true) ||
+  const bool is_tied = is_from_afar && (object_to_paths(request.launch, host_, is_from_afar) ||
                                         host_.places.ties(ties::normal_path(ended.output)));
   const NodeId at_home = is_tied ? roster.peer_on(plan->home, ended.id.number) : no_node;
   const auto waited = std::chrono::abs(ledger_.options().wall_clock() - ended.ended.value_or(WallTime()));
@@ -359,8 +360,12 @@ void JobService::begin_again_on(JobId job, NodeId node) {
 
 bool JobService::takes_work() const { return node_.roster().find(node_.roster().here())->takes_work; }
 
-void JobService::begin(JobId job) {
+void JobService::begin(JobId job, const std::string& tie) {
   if (takes_work()) return node_.kernel().let_go(job);
+  if (!tie.empty()) {
+    turn_back(job, tie);
+    return;
+  }
   send_off_.begin(job, [this, job](bool is_here, const std::string& reason) {
     if (is_here) turn_back(job, reason);
   });
@@ -368,7 +373,7 @@ void JobService::begin(JobId job) {
 
 // The client hears of the job only once this node's death could not harm it.
 void JobService::begin_detached(const Attached& job, Starter starter, PlacePolicy place,
-                                const ClientCall<StartJob>& call) {
+                                const std::string& tie, const ClientCall<StartJob>& call) {
   const auto settled = [this, job, starter, call](bool is_here, const std::string& reason) {
     if (const auto start = starting_.extract(starter); start && start.mapped().question)
       start.mapped().question->reply(true);
@@ -383,6 +388,7 @@ void JobService::begin_detached(const Attached& job, Starter starter, PlacePolic
     call.reply();
   };
   if (place == PlacePolicy::here && takes_work()) return settled(true, "");
+  if (!tie.empty()) return settled(true, tie);
   send_off_.begin(job.job, settled);
 }
 

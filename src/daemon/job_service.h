@@ -51,10 +51,10 @@ class JobService {
                                                   const std::string& earlier_output = {});
   JobRecord open(const JobRecord& job, std::optional<Attacher> client, std::function<void()> prepared);
   tl::expected<JobId, Reruns::Refusal> run_again(const JobRecord& ended);
-  void begin(JobId job);
+  void begin(JobId job, const std::string& tie);
   void begin_again(JobId job);
   void begin_again_on(JobId job, NodeId node);
-  void begin_detached(const client::Attached& job, Starter starter, PlacePolicy place,
+  void begin_detached(const client::Attached& job, Starter starter, PlacePolicy place, const std::string& tie,
                       const ClientCall<client::StartJob>& call);
   void settle_start(Session& session, client::SettleStart request,
                     const ClientCall<client::SettleStart>& call);

@@ -7,7 +7,6 @@
 #include <sstream>
 
 #include "base/numbers.h"
-#include "ties/mentions.h"
 
 namespace vproc {
 namespace {
@@ -18,12 +17,6 @@ constexpr std::string_view check_directory = R"sh(
   vpnotice -f "the job's directory, $1, cannot be found on node $(whereami): start it in a folder that the farm shares"
   exit 126
 })sh";
-constexpr std::string_view check_names = R"sh(
-for vp_name in {}; do
-  [ -e "$vp_name" ] || [ -h "$vp_name" ] || continue
-  vpnotice -f "node $(whereami) has a $vp_name that the job would take for its client's own, and no node there can run the job: use a folder that the farm shares"
-  exit 126
-done)sh";
 constexpr std::string_view use_default_file = R"sh(
 shift 2; set -- "" "vp-$$.out" "$@")sh";
 constexpr std::string_view open_named_output = R"sh(
@@ -41,32 +34,53 @@ shift 2; exec vsh "$@")sh";
 
 }  // namespace
 
-std::optional<std::string> object_to_paths(const client::Launch& launch, const HostFacts& here, bool has_home,
-                                           bool may_run_again) {
-  std::vector<std::string> paths = launch.own_paths;
-  if (has_home) paths.erase(std::ranges::find(paths, ""), paths.end());
-  // The client has looked only in the usual places. A machine's services are as good on any machine.
-  const ties::Places usual = ties::Places::usual();
-  for (std::string& path : has_home ? std::vector<std::string>() : here.places.named_in(launch.arguments)) {
-    if (here.places.is_inside(path) && !ties::is_systems(path) && (may_run_again || !usual.is_inside(path)))
-      paths.push_back(std::move(path));
-  }
-  if (!has_home)
-    std::ranges::move(ties::mentions_in(launch.arguments, here.places).files, std::back_inserter(paths));
-  for (const std::string& path : paths) {
-    if (!here.places.ties(ties::normal_path(path))) continue;
-    return fmt::format("{} is {}'s own, and no node there can run the job: use a folder that the farm shares",
-                       path, launch.host);
+std::optional<std::string> object_to_paths(const client::Launch& launch, const HostFacts& here,
+                                           bool is_from_afar) {
+  const bool has_own_tmp = std::ranges::count(launch.own_paths, "") != 0;
+  for (const std::string& given : launch.own_paths) {
+    if (given.empty()) break;
+    const std::string path = ties::normal_path(given);
+    // `ls /tmp` can only mean the farm's.
+    const bool is_farms = !has_own_tmp || (&given != launch.own_paths.data() &&
+                                           std::ranges::count(ties::replaced_places, path) != 0);
+    if (here.places.has_farms_tmp && ties::is_replaced(path) && is_farms) continue;
+    if (auto objection = object_to_path(path, launch.host, here, is_from_afar)) return objection;
   }
   return std::nullopt;
 }
 
-std::vector<std::string> names_at_client(const client::Launch& launch, const HostFacts& here) {
-  if (here.places.local.empty()) return {};
-  ties::Places usual = ties::Places::usual();
-  usual.untied = here.places.untied;
-  usual.scratch = here.places.scratch;
-  return ties::mentions_in(launch.arguments, usual).patterns;
+std::optional<std::string> object_to_path(const std::string& path, const std::string& host,
+                                          const HostFacts& here, bool is_from_afar) {
+  if (here.places.has_farms_tmp && ties::is_replaced(ties::normal_path(path))) {
+    return fmt::format(
+        "{} is {}'s own, and a job sees the farm's /tmp and not that machine's: use a folder "
+        "that the farm shares",
+        path, host);
+  }
+  if (!is_from_afar || !here.places.ties(ties::normal_path(path))) return std::nullopt;
+  return fmt::format("{} is {}'s own, and no node there can run the job: use a folder that the farm shares",
+                     path, host);
+}
+
+std::string reason_to_start_here(const client::Launch& launch, const HostFacts& here) {
+  for (std::size_t i = 1; i < launch.own_paths.size(); ++i) {
+    const std::string& path = launch.own_paths[i];
+    if (here.places.has_farms_tmp && here.places.ties(ties::normal_path(path))) return "it was given " + path;
+  }
+  return {};
+}
+
+std::vector<std::string> take_names_in_tmp(client::Launch& launch, const HostFacts& here) {
+  constexpr std::size_t most_names = 512;
+  std::vector<std::string>& paths = launch.own_paths;
+  const auto gap = std::ranges::find(paths, "");
+  if (gap == paths.end()) return {};
+  std::vector<std::string> names(gap + 1, paths.end());
+  paths.erase(gap + 1, paths.end());
+  names.resize(std::min(names.size(), most_names));
+  std::erase_if(
+      names, [&](const std::string& name) { return name.size() >= PATH_MAX || here.places.is_untied(name); });
+  return names;
 }
 
 Briefing take_briefing(client::Launch& launch, bool has_prologue) {
@@ -110,10 +124,8 @@ const std::string& physical_directory(const client::Launch& launch) {
   return is_known ? paths.front() : launch.directory;
 }
 
-void add_prologue(client::StartJob& request, bool has_default_output,
-                  const std::vector<std::string>& names_at_client) {
+void add_prologue(client::StartJob& request, bool has_default_output) {
   std::string script(check_directory);
-  if (!names_at_client.empty()) script += fmt::format(check_names, fmt::join(names_at_client, " "));
   if (request.detached && request.output.empty()) script += use_default_file;
   if (request.detached) {
     script += has_default_output ? open_default_output : open_named_output;

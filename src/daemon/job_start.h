@@ -11,22 +11,24 @@ namespace vproc {
 struct HostFacts {
   std::string name;
   ties::Places places;
+  bool can_see_farms_tmp = false;  // This node's agents can.
 };
 
-// For a client on another machine: why its job cannot run here, if it names a file of that machine's own.
-// A job that `may_run_again` is refused for any mention of one, since its later attempts are not watched.
-std::optional<std::string> object_to_paths(const client::Launch& launch, const HostFacts& here, bool has_home,
-                                           bool may_run_again = false);
-// For such a job that is not refused: see Job::names_at_client. The client's machine has none of them.
-std::vector<std::string> names_at_client(const client::Launch& launch, const HostFacts& here);
+// Why the job cannot run, if it names a file of its client's machine that it would not see: one in /tmp, or
+// for a client that `is_from_afar`, one in any local place.
+std::optional<std::string> object_to_paths(const client::Launch& launch, const HostFacts& here,
+                                           bool is_from_afar);
+// The same, for one path of that host's.
+std::optional<std::string> object_to_path(const std::string& path, const std::string& host,
+                                          const HostFacts& here, bool is_from_afar);
+// Why the job must start on this machine, if it must: an argument is a file in a local place.
+std::string reason_to_start_here(const client::Launch& launch, const HostFacts& here);
+std::vector<std::string> take_names_in_tmp(client::Launch& launch, const HostFacts& here);
 
 // Makes the first process check its directory wherever it starts, and open a detached job's output file. If
 // it cannot, it leaves a notice and exits with 126. Otherwise it becomes the shell that was asked for.
 // A file that the user has not named is opened with care, since others can foresee its name.
-// It also does so if its home has a match for one of `names_at_client`, which the job would take for the
-// client's.
-void add_prologue(client::StartJob& request, bool has_default_output,
-                  const std::vector<std::string>& names_at_client);
+void add_prologue(client::StartJob& request, bool has_default_output);
 
 // What the client has found out for the first process. One with a prologue may start on another machine.
 Briefing take_briefing(client::Launch& launch, bool has_prologue);

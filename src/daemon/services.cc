@@ -37,7 +37,8 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
                .silent_window = config.client_timeout,
                .has_client = net::is_flag_raised}),
       scratch_(node_.roster(), node_.timers(), node_.barrier(), node_.kernel(), ledger_, files_,
-               config.places.scratch, seed),
+               config.farm_tmp && config.farm_tmp->is_remounted ? "/var/tmp" : config.places.scratch, seed),
+      need_folders_(node_.kernel(), node_.room(), files_, config.places.disk(), std::random_device()()),
       directory_(node_.roster(), node_.timers(), node_.post(), [&membership] { return membership.table(); }),
       likeness_(node_.roster(), node_.timers(), node_.post(), node_.kernel(), node_.room(),
                 std::bind_front(&RealFiles::find_footing, &files_)),
@@ -52,9 +53,10 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
               .roster = &node_.roster(),
               .processor_time = os::processor_time_of_thread,
               .can_run_programs = [this](const Job& job) { return agents_.permits().would_grant(job); },
-              .likeness = &likeness_}),
+              .likeness = &likeness_,
+              .local_tmp = std::bind_front(&NeedFolders::provide, &need_folders_)}),
       clients_(node_, ledger_, streams_, directory_, shell_, scratch_,
-               {boost::asio::ip::host_name(), config.places}),
+               {boost::asio::ip::host_name(), config.places, config.farm_tmp != nullptr}),
       farm_(clients_.sessions(), Uid{::geteuid()}, std::bind_front(&Membership::set_setting, &membership)),
       agent_reports_(node_, agents_, files_, clients_.jobs().stalls()),
       census_(node_, agents_) {
@@ -63,14 +65,17 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
     agents_.on_started(
         [first = files::ShareMounts{config.mounts}](agent::AgentLink& link) { link.send(first); });
   programs_.hooks().likeness = &likeness_;
+  if (config.farm_tmp) {
+    agents_.give_farm_tmp(config.farm_tmp->space.get(), config.name_of_cluster);
+    own_folders_ = std::make_unique<OwnFolders>(node_.timers(), ledger_, config.name_of_cluster);
+    locality_->may_have_shared_memory =
+        std::bind_front(&OwnFolders::may_have_shared_memory, own_folders_.get());
+  }
+  directory_.remark(config.remark);
   sessions().limit_users(config.user_limits);
   clients_.jobs().provide(config.needs, config.folder_of_need, config.farm);
   clients_.jobs().start_agents_early([this](const Job& job) { std::ignore = agents_.of(job); });
   add_drain_duties(node_, streams_, ledger_, clients_.jobs());
-  node_.balance().drain().add_duty([this] {
-    return balance::DrainProgress{
-        locality_ && locality_->is_carrying() ? "files to reach their processes' parents" : ""};
-  });
   node_.balance().drain().add_duty([this] {
     return balance::DrainProgress{scratch_.is_idle() ? "" : "ended jobs' scratch folders to be removed"};
   });

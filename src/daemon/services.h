@@ -8,9 +8,11 @@
 #include "daemon/config.h"
 #include "daemon/core_shares.h"
 #include "daemon/farm_service.h"
+#include "daemon/own_folders.h"
 #include "daemon/user_limits.h"
 #include "files/real_files.h"
 #include "jobs/ledger.h"
+#include "jobs/need_folders.h"
 #include "likeness/likeness.h"
 #include "membership/membership.h"
 #include "membership/node_directory.h"
@@ -51,6 +53,8 @@ class Services {
   std::unique_ptr<ties::Locality> locality_;  // Null if there is only one machine.
   Ledger ledger_;
   ScratchFolders scratch_;
+  NeedFolders need_folders_;
+  std::unique_ptr<OwnFolders> own_folders_;  // Null unless jobs have the farm's /tmp.
   NodeDirectory directory_;
   likeness::Likeness likeness_;
   NativeHost programs_;

@@ -69,10 +69,9 @@ FileServer::FileServer(agent::Agent& agent) : agent_(agent) {
   agent::Channel& channel = agent.channel();
   channel.on_urgent<ShareMounts>(std::bind_front(&FileServer::share_mounts, this));
   channel.on<PathRequest>([this](PathRequest request) {
-    local::TestLock* test = lock_test_in(request);
+    const local::TestLock* test = lock_test_in(request);
     if (test != nullptr && test->asks_only_agent)
       return answer(request.id, encode(local::Reply{.exist = {static_cast<std::uint8_t>(may_hold(*test))}}));
-    if (test != nullptr && test->passes_over_servers) test->passes_over_servers = !may_hold(*test);
     const std::string path(path_of(request.operation));
     if (request.start && path.empty() && std::holds_alternative<Resolve>(request.operation)) {  // Io::locate
       const OrErrno<std::string> found = anchor_for(*request.start)->present_path();
@@ -98,7 +97,7 @@ void FileServer::share_mounts(ShareMounts message) {
       agent.channel().send(refusal);
     });
   };
-  shared_ = std::make_shared<SharedPaths>(std::move(message.declared), tell_daemon);
+  shared_ = std::make_shared<SharedPaths>(std::move(message.declared), agent_.job().tmpdir, tell_daemon);
   agent_.channel().set_herald([shared = shared_] { shared->begin_epoch(); });
 }
 
@@ -220,8 +219,9 @@ void FileServer::serve_waiting(int fd) {
             return refresh_and_perform(shared.get(), operation, *held);
           },
           [this, fd, &file, lock, id = request.id](const OrErrno<std::string>& result) {
-            if (lock && result) on_lock(fd, lock->how);
-            answer(id, result);
+            int error = 0;
+            if (lock && result) on_lock(fd, lock->how, error);
+            answer(id, error == 0 ? result : tl::unexpected(error));
             file.is_busy = false;
             serve_waiting(fd);
           });

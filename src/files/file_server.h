@@ -33,8 +33,9 @@ class FileServer {
   // Null if the cluster has only one machine.
   const std::shared_ptr<SharedPaths>& shared_paths() const { return shared_; }
 
-  // Called once a lock on one of its files has been taken or given up. `how` is as for flock.
-  std::function<void(int fd, int how)> on_lock = [](int, int) {};
+  // Called once a lock on one of its files has been taken or given up. `how` is as for flock. It may
+  // set an errno, with which the call then fails.
+  std::function<void(int fd, int how, int& error)> on_lock = [](int, int, int&) {};
   // Whether the job may have such a lock on this node. It must not wait for a file server.
   std::function<bool(const local::TestLock&)> may_hold = [](const local::TestLock&) { return true; };
   // Calls `then` once the files of the real programs at that pipe have been swept.

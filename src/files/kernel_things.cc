@@ -8,8 +8,12 @@
 #include <sys/msg.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 
 #include <fstream>
+
+#include "os/fd.h"
 
 namespace vproc::files {
 namespace {
@@ -44,11 +48,20 @@ bool has_queue(const std::string& name) {
   return true;
 }
 
-}  // namespace
-
 bool is_bound(std::string_view socket) {
   const std::string ending = fmt::format(" {}", socket);
   return has_line("/proc/net/unix", true, [&](std::string_view line) { return line.ends_with(ending); });
+}
+
+}  // namespace
+
+// No listener notices a datagram socket's connect, and only a name that nobody has bound refuses it.
+bool may_be_bound_here(const std::string& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (path.copy(address.sun_path, sizeof address.sun_path - 1) != path.size()) return true;
+  const os::Fd probe(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return connect(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 ||
+         errno != ECONNREFUSED;
 }
 
 bool exists_in_kernel(const Thing& thing) {

@@ -6,7 +6,6 @@
 namespace vproc::files {
 
 bool exists_in_kernel(const Thing& thing);
-// Whether some socket has that name, or path.
-bool is_bound(std::string_view socket);
+bool may_be_bound_here(const std::string& path);  // Of a UNIX socket.
 
 }  // namespace vproc::files

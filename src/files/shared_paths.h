@@ -15,6 +15,7 @@
 
 #include "base/timers.h"
 #include "files/mount_table.h"
+#include "files/tmpdir.h"
 
 namespace vproc::files {
 
@@ -30,10 +31,11 @@ os::Fd reopen_to_read(int fd);  // For a regular file. It may wait for a file se
 class SharedPaths {
  public:
   // `on_refusal` is given the objection to a mount that a process has tried to use, on any thread.
-  SharedPaths(mounts::Declarations declared, std::function<void(std::string)> on_refusal)
-      : mounts_(std::move(declared)), on_refusal_(std::move(on_refusal)) {}
+  SharedPaths(mounts::Declarations declared, std::string tmpdir, std::function<void(std::string)> on_refusal)
+      : mounts_(std::move(declared)), tmpdir_(std::move(tmpdir)), on_refusal_(std::move(on_refusal)) {}
 
   MountTable& mounts() { return mounts_; }
+  Tmpdir& tmpdir() { return tmpdir_; }
   OrErrno<mounts::Verdict> verdict_behind(pid_t thread, int fd);  // It never waits for a file server.
   // Whether it is a file or folder that needs refreshing and flushing. It never waits either.
   OrErrno<bool> is_cached(const struct statx& thing, pid_t thread, int fd);
@@ -71,6 +73,7 @@ class SharedPaths {
   static Inode inode_of(const struct statx& thing);
 
   MountTable mounts_;
+  Tmpdir tmpdir_;
   const std::function<void(std::string)> on_refusal_;
   std::atomic<std::uint64_t> epoch_ = 1;
   std::mutex mutex_;  // Guards all below.

@@ -207,6 +207,8 @@ OrErrno<Reached> walk(SharedPaths& shared, const Route& route) {
     Walk one(shared, next, /*may_wait=*/true);
     auto reached = one.run();
     if (!reached) return reached;
+    if (shared.tmpdir().is_awaited_by(reached->path))
+      return shared.tmpdir().provide().and_then([&] { return walk(shared, route); });
     if (!first) first = *reached;
     const bool runs = route.aim == Aim::run && reached->type == S_IFREG;
     next = {.path = runs ? one.interpreter() : "", .aim = Aim::run, .thread = route.thread};
@@ -216,6 +218,7 @@ OrErrno<Reached> walk(SharedPaths& shared, const Route& route) {
 
 OrErrno<Reached> walk_at_once(SharedPaths& shared, const Route& route) {
   auto reached = Walk(shared, route, /*may_wait=*/false).run();
+  if (reached && shared.tmpdir().is_awaited_by(reached->path)) return tl::unexpected(EAGAIN);
   if (reached && route.aim == Aim::run && reached->type == S_IFREG) return tl::unexpected(EAGAIN);
   return reached;
 }

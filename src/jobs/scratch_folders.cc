@@ -54,16 +54,39 @@ std::uint64_t ScratchFolders::next_secret() {
   return hash_of(input.data(), sizeof input);
 }
 
-std::optional<JobScratch> ScratchFolders::choose(const Job& job, std::vector<std::string>& environment) {
-  if (root_.empty()) return std::nullopt;
-  const std::string path = fmt::format("{}/vp-{:016x}", root_, next_secret());
-  std::erase_if(environment, [](const std::string& variable) { return variable.starts_with("TMPDIR="); });
-  environment.push_back("TMPDIR=" + path);
-  return JobScratch{path, job.gid, job.groups, roster_.self()};
+std::string ScratchFolders::choose() {
+  return root_.empty() ? "" : fmt::format("{}/vp-{:016x}", root_, next_secret());
+}
+
+void ScratchFolders::warn_of_twins(const Job& job, const std::string& host,
+                                   const std::vector<std::string>& names) {
+  if (names.empty() || root_.empty()) return;
+  const auto let_job_end = at_most_a_second(kernel_.expect_notice(job.id));
+  local::Look look;
+  for (const std::string& name : names) look.things.push_back({Thing::Kind::file, name});
+  const auto seen = [=, this, id = job.id](const OrErrno<local::Reply>& reply) {
+    for (std::size_t i = 0; reply && i < std::min(reply->exist.size(), names.size()); ++i) {
+      if (reply->exist[i] == 0) continue;
+      kernel_.add_notice(
+          id, {.text = fmt::format("{} and the farm each have a {}; the job sees the farm's", host, names[i]),
+               .forbids_success = false});
+    }
+    let_job_end();
+  };
+  files_.tend(job, std::move(look), lifetime_.guard(seen));
+}
+
+std::function<void()> ScratchFolders::at_most_a_second(std::function<void()> then) {
+  const auto once = [this, number = ++last_deadline_, then = std::move(then)] {
+    if (const auto deadline = deadlines_.extract(number)) then();
+  };
+  deadlines_[last_deadline_].emplace(timers_, once).set(1s);
+  return once;
 }
 
 void ScratchFolders::make(const JobRecord& job, const Job& owner, std::function<void()> done) {
   if (!job.scratch) return done();
+  if (kernel_.hooks().ties != nullptr) done = at_most_a_second(std::move(done));
   const auto made = [this, job, done = std::move(done)](const OrErrno<local::Reply>& reply) {
     if (reply) {
       inodes_[job.id] = reply->inode;

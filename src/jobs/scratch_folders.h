@@ -21,14 +21,18 @@ class ScratchFolders {
   ScratchFolders(Roster& roster, Timers& timers, Barrier& barrier, Kernel& kernel, Ledger& ledger,
                  FileSystem& files, std::string root, std::uint64_t seed);
 
-  // Picks a folder for a job that is about to begin here, and puts it in the environment.
-  std::optional<JobScratch> choose(const Job& job, std::vector<std::string>& environment);
+  // Picks a folder for a job that is about to begin here. Empty if it gets none.
+  std::string choose();
   // Call once the record is in the store. If the folder cannot be made, the job is killed, with a notice.
+  // On a farm `done` waits only a second, and an agent makes the folder if it is used before it is there.
   // This may start the job's agent, so `owner` must be the very Job that its processes have.
   void make(const JobRecord& job, const Job& owner, std::function<void()> done);
   // For an ended job. `done` waits for no file server that is slow, and is called at once if it had no
   // folder. Anybody may ask, so this never has a folder removed a second time.
   void await_removal(const JobRecord& job, std::function<void()> done);
+
+  // Tells a job that has just begun which of these names, its user's own on `host`, the farm's /tmp has too.
+  void warn_of_twins(const Job& job, const std::string& host, const std::vector<std::string>& names);
 
   bool is_idle() const { return removals_.empty(); }
 
@@ -38,6 +42,8 @@ class ScratchFolders {
     std::optional<Timer> patience, next_look;
   };
 
+  // Gives a function that calls `then`, unless a second has passed, when that has been called anyway.
+  std::function<void()> at_most_a_second(std::function<void()> then);
   std::uint64_t next_secret();
   void wait_for(JobId job, std::function<void()> done);
   void remove(const JobRecord& job, std::optional<std::uint64_t> inode, std::function<void()> done);
@@ -56,6 +62,8 @@ class ScratchFolders {
   std::uint64_t secrets_ = 0;
   std::map<JobId, std::uint64_t> inodes_;  // Of the folders that this node has made, and not begun to remove.
   std::map<JobId, Removal> removals_;
+  std::map<std::uint64_t, std::optional<Timer>> deadlines_;
+  std::uint64_t last_deadline_ = 0;
   std::set<JobId> adopted_;
   std::deque<JobRecord> to_remove_;  // Adopted, and ended. The first is being removed.
   Lifetime lifetime_;

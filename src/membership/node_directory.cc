@@ -11,17 +11,44 @@ struct NodeDirectory::Table {
   std::uint64_t round;
   std::vector<NodeRow> rows;
 };
+struct NodeDirectory::Remark {
+  static constexpr std::string_view name = "NodeRemark";
+  std::string text;
+};
 
 NodeDirectory::NodeDirectory(Roster& roster, Timers& timers, Post& post,
                              std::function<std::vector<NodeRow>()> table)
-    : roster_(roster),
-      post_(post),
-      table_(std::move(table)),
-      patience_(timers, [this] { answer(table_()); }) {
-  post.on<Ask>([this](Incarnation from, Ask ask) { post_.send(from, Table{ask.round, table_()}); });
+    : roster_(roster), post_(post), table_(std::move(table)), patience_(timers, [this] { answer(rows()); }) {
+  post.on<Ask>([this](Incarnation from, Ask ask) { post_.send(from, Table{ask.round, rows()}); });
   post.on<Table>([this](Incarnation, const Table& reply) {
     if (reply.round == round_) answer(reply.rows);
   });
+  post.on<Remark>([this](Incarnation from, Remark remark) {
+    remarks_[from.node] = {from.since, std::move(remark.text)};
+  });
+  roster.on_change([this](const ViewChange&) { tell_coordinators(); });
+}
+
+void NodeDirectory::remark(std::string text) {
+  remark_ = std::move(text);
+  tell_coordinators();
+}
+
+void NodeDirectory::tell_coordinators() {
+  for (const NodeId node : roster_.view().coordinators) {
+    if (!remark_.empty() && roster_.is_up(node) && told_.insert(roster_.incarnation_of(node)).second)
+      post_.send(node, Remark{remark_});
+  }
+}
+
+std::vector<NodeRow> NodeDirectory::rows() const {
+  std::vector<NodeRow> all = table_();
+  for (NodeRow& row : all) {
+    const auto remark = remarks_.find(row.node);
+    if (row.why.empty() && remark != remarks_.end() && remark->second.first == row.since)
+      row.why = remark->second.second;
+  }
+  return all;
 }
 
 void NodeDirectory::list(Done done) {

@@ -154,6 +154,11 @@ void Mover::step(HoldId id) {
   if (move.moved > move.tenants_at_start + most_newcomers)
     return finish(id, refusal("its need starts processes faster than they can be moved"));
 
+  const auto has_local_tmp = [this](Pid tenant) {
+    return Kernel::tenancy_of(*kernel_.find(tenant))->has_local_tmp;
+  };
+  if (!move.force && std::ranges::any_of(tenants, has_local_tmp))
+    return finish(id, refusal(std::string(tie_of_local_tmp)));
   if (move.moved == 0 && !move.is_return && would_outgrow(*holds_.find(id)))
     return finish(id,
                   refusal("its need's programs share memory, and would outgrow the need with a copy each"));

@@ -92,6 +92,12 @@ Parsed<NeedOptions> parse_need(std::span<const std::string_view> words) {
   while (options.length < words.size() && words[options.length].starts_with('-')) {
     const std::string_view word = words[options.length++];
     if (word == "--") break;
+    // With --local-tmp, temporary files cost the file server nothing. It is off because such a need cannot
+    // move, nor share its TMPDIR with its script. Use it for a frame with heavy scratch (journal/one-tmp.md).
+    if (word == "--local-tmp") {
+      options.has_local_tmp = true;
+      continue;
+    }
     const bool is_long = word.starts_with("--");
     const std::string_view option = word.substr(0, is_long ? word.find('=') : 2);
     // With --retry, a command outlives its node. No reason for the default is recorded, but a lost attempt

@@ -38,6 +38,7 @@ struct Need {
 struct NeedOptions {
   Need need;
   std::optional<std::uint32_t> retries;
+  bool has_local_tmp = false;
   std::size_t length = 0;  // How many words were options.
 };
 

@@ -39,6 +39,7 @@ struct ShellOptions {
   // On this node and at once, by its user's limits. Without it, any job can.
   std::function<bool(const Job&)> can_run_programs;
   likeness::Likeness* likeness = nullptr;  // Without it, all machines are taken to be alike.
+  std::function<std::optional<OrErrno<std::string>>(Vproc&)> local_tmp;  // NeedFolders::provide
   // For tests: before every step, each process is replaced by a copy restored from its image.
   // That shows any state that a move would lose. It is off because it only adds work; neither that cost nor a
   // gain was measured. Turn it on, in `vsh` by VSH_RESTORE_EVERY_STEP=1, to test a change to the shell's

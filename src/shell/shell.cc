@@ -201,8 +201,7 @@ void Shell::end_stopping() {
 
 // One listing looks at every shell of the node in a single turn, so a costly one shows what was last noted.
 void Shell::look_around() {
-  if (has_small_surroundings(state_, awaits_room()))
-    note_surroundings(state_, *self_, services_, awaits_room());
+  if (has_small_surroundings(state_)) note_surroundings(state_, *self_, services_);
 }
 
 bool Shell::finish() {
@@ -240,15 +239,15 @@ Pproc::Freeze Shell::freeze(NodeId /*to*/) {
   if (auto objection = objection_to_leaving(services_, *self_))
     return {Freeze::State::refused, std::move(*objection)};
   if (!has_output_in_flight()) end_stopping();
-  if (has_small_surroundings(state_, awaits_room())) {
-    note_surroundings(state_, *self_, services_, awaits_room());
+  if (has_small_surroundings(state_)) {
+    note_surroundings(state_, *self_, services_);
   } else if (long_look_ == LongLook::none) {
     // Many moves may begin in one turn, so a costly look waits for a slice of the shell's own.
     long_look_ = LongLook::due;
     self_->wake();
     return {Freeze::State::not_yet};
   } else if (std::exchange(long_look_, LongLook::taken) == LongLook::due) {
-    note_surroundings(state_, *self_, services_, awaits_room());
+    note_surroundings(state_, *self_, services_);
   }
   return {is_held_up() ? Freeze::State::not_yet : Freeze::State::frozen};
 }

@@ -35,7 +35,6 @@ class Shell : public Pproc {
 
  protected:
   void weigh() override;
-  virtual bool awaits_room() const { return false; }
   bool is_too_large() const { return excess_ != Excess::none; }
 
   Services& services_;

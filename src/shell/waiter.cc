@@ -14,7 +14,7 @@ namespace vproc::shell {
 namespace {
 
 constexpr std::string_view usage =
-    "usage: need [-c CORES] [-m SIZE] [-r NAME=COUNT] [-t TAG] [--retry N] COMMAND [ARG...]";
+    "usage: need [-c CORES] [-m SIZE] [-r NAME=COUNT] [-t TAG] [--retry N] [--local-tmp] COMMAND [ARG...]";
 constexpr int usage_error = 2;
 constexpr std::size_t most_options = 128;      // In words.
 constexpr std::size_t most_refusals = 65'536;  // As many as can have been queued.
@@ -99,7 +99,9 @@ std::unique_ptr<Pproc> start_need(Process& process, std::span<const Text> operan
   state.arguments = make_arguments(command);
   if (is_program && !is_own) share_with_other_waiters(state, process.services);
   if (is_program && is_own) process.self.set_disposition(SIGCHLD, Disposition::default_action);
-  set_code(state, process.services, is_own ? R"("$@")" : R"(exec -- "$@")");
+  const std::string_view run = is_own ? R"("$@")" : R"(exec -- "$@")";
+  set_code(state, process.services,
+           options->has_local_tmp ? fmt::format("command vptmp && {}", run) : std::string(run));
   Wish wish{.need = std::move(options->need),
             .dependence = dependence_of(state, command.front(), is_own),
             .retries = options->retries};

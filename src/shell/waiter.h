@@ -26,7 +26,6 @@ class Waiter : public Shell {
   void save(Writer& image, NodeId to) override;
 
  protected:
-  bool awaits_room() const override { return true; }
   std::string command_words() const;
   // False if it has failed instead, for want of memory.
   bool settle_in();

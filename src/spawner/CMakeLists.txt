@@ -1,1 +1,1 @@
-vproc_library(spawner USES vproc_agent)
+vproc_library(spawner USES vproc_agent vproc_mounts vproc_ties)

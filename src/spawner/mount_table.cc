@@ -13,6 +13,8 @@
 #include <ranges>
 #include <sstream>
 
+#include "ties/places.h"
+
 namespace vproc::spawner {
 namespace {
 
@@ -31,7 +33,8 @@ bool has(const Mounts& mounts, const Mount& wanted) {
   });
 }
 
-bool is_ours_to_copy(const Mount& mount, const Mounts& all) {
+bool is_ours_to_copy(const Mount& mount, const Mounts& all, bool has_farms_tmp) {
+  if (has_farms_tmp && ties::is_replaced(mount.place)) return false;
   const auto parent = std::ranges::find(all, mount.parent, &Mount::id);
   return !mount.is_in_proc() && parent != all.end() && !parent->is_shared;
 }
@@ -74,16 +77,18 @@ Mounts read_mounts(const os::Fd& mountinfo) {
   return mounts;
 }
 
-void copy_changes(const Mounts& before, const Mounts& now, const JobMounts& job) {
+void copy_changes(const Mounts& before, const Mounts& now, const JobMounts& job, bool has_farms_tmp) {
   const os::Fd real_proc(open("/proc", O_PATH | O_CLOEXEC));
   std::vector<std::pair<const Mount*, os::Fd>> added;
   for (const Mount& mount : now) {
-    if (is_ours_to_copy(mount, now) && !has(before, mount)) added.emplace_back(&mount, copy_of(mount));
+    if (is_ours_to_copy(mount, now, has_farms_tmp) && !has(before, mount))
+      added.emplace_back(&mount, copy_of(mount));
   }
   if (!job.enter()) return;
   const Mounts jobs = read_mounts(os::Fd(openat(real_proc.get(), "self/mountinfo", O_RDONLY | O_CLOEXEC)));
   for (const Mount& mount : std::views::reverse(before)) {
-    if (is_ours_to_copy(mount, before) && !has(now, mount) && has(jobs, mount)) unmount(mount, real_proc);
+    if (is_ours_to_copy(mount, before, has_farms_tmp) && !has(now, mount) && has(jobs, mount))
+      unmount(mount, real_proc);
   }
   for (const auto& [mount, copy] : added) {
     if (!copy || has(jobs, *mount)) continue;

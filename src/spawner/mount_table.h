@@ -24,6 +24,6 @@ Mounts read_mounts(const os::Fd& mountinfo);
 
 // For a child of the spawner's, since it may wait for a file server. Makes in the job's namespace the changes
 // from `before` to `now` that the kernel has not.
-void copy_changes(const Mounts& before, const Mounts& now, const JobMounts& job);
+void copy_changes(const Mounts& before, const Mounts& now, const JobMounts& job, bool has_farms_tmp);
 
 }  // namespace vproc::spawner

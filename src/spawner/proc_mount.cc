@@ -69,7 +69,11 @@ bool mount_proc(const os::Fd& device) {
          answer_next(device, terms) && mount_below(device, real);
 }
 
-// Whoever enters a namespace is given its root, which is not that of a daemon under chroot.
+// Without that right we could not come back from a namespace that has not worked out.
+bool may_change_namespaces() { return chroot("/") == 0; }
+
+}  // namespace
+
 bool keeps_root(const os::Fd& space) {
   const auto root = [] {
     struct statx found {};
@@ -80,17 +84,28 @@ bool keeps_root(const os::Fd& space) {
   return setns(space.get(), CLONE_NEWNS) == 0 && root() == before;
 }
 
-// Without that right we could not come back from a namespace that has not worked out.
-bool may_change_namespaces() { return chroot("/") == 0; }
-
-// An automounter answers a job at once, and so its mounts cannot wait to be copied.
 bool would_miss_automounts() {
   return std::ranges::any_of(
       read_mounts(os::Fd(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC))),
       [](const Mount& mount) { return mount.type == "autofs" && !mount.is_shared && !mount.is_in_proc(); });
 }
 
-}  // namespace
+os::Fd copy_mount(int folder, const char* path) {
+  os::Fd copy(open_tree(folder, path, OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_EMPTY_PATH));
+  mount_attr apart{.propagation = MS_PRIVATE};
+  if (!copy || mount_setattr(copy.get(), "", AT_EMPTY_PATH, &apart, sizeof apart) != 0) return {};
+  return copy;
+}
+
+bool attach(const os::Fd& mount, const char* place) {
+  return mount &&
+         move_mount(mount.get(), "", AT_FDCWD, place, MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_SYMLINKS) == 0;
+}
+
+bool JobMounts::hand_in(const os::Fd& socket) {
+  const os::Fd space(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC));
+  return space && os::send_parcel(socket.get(), "made", std::array{space.get()});
+}
 
 os::Fd JobMounts::prepare() {
   if (socket_ || geteuid() != 0) return {};

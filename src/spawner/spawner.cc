@@ -1,6 +1,7 @@
 #include "spawner/spawner.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
@@ -20,6 +21,7 @@
 #include "os/lifeline.h"
 #include "spawner/become.h"
 #include "spawner/fence.h"
+#include "spawner/job_view.h"
 #include "spawner/mount_table.h"
 
 namespace vproc::spawner {
@@ -39,8 +41,9 @@ struct Ward {  // An agent, whose PID also names its process group.
   os::Fd channel;  // A copy of its end, so that we can tell the daemon of its death while its exit hangs.
   os::Fd tripwire;
   os::Fd requests;
-  int wakings = 0;  // During this lapse of the lease.
-  JobMounts mounts;
+  int wakings = 0;                              // During this lapse of the lease.
+  JobMounts view;                               // The agent's own, on a farm.
+  JobMounts mounts;                             // Its programs'.
   std::shared_ptr<const Mounts> mounts_copied;  // The machine's, when its own were last brought in line.
   pid_t mount_copier = 0;
 };
@@ -71,6 +74,17 @@ bool has_lease() {
     if (poll(&room, 1, -1) != 1 || !os::send_parcel(socket.get(), {encode(some)})) _exit(1);
   }
   _exit(0);
+}
+
+// Whatever the cause of a failure, no script may take it for an answer about a file.
+OrErrno<std::vector<os::Fd>> take_view(const StartAgent& order, os::Fd socket) {
+  const os::Fd farm_tmp(farm_tmp_fd);
+  if (!socket) return {};
+  auto locks = enter_job_view(farm_tmp.get(), order.cluster, order.job.id);
+  if (locks && JobMounts::hand_in(socket)) return locks;
+  const int error = locks ? errno : locks.error();
+  fmt::print(stderr, "vpd: cannot give job {} its mounts: {}\n", order.job.id.number, describe_errno(error));
+  return tl::unexpected(is_no_answer(error) ? error : agent_lost);
 }
 
 class Spawner {
@@ -135,12 +149,17 @@ class Spawner {
     auto [requests, agents_end] = os::socket_pair(SOCK_SEQPACKET);
     if (!requests) return report_failure(given[0], errno);
     os::refuse_descriptors(requests.get());
+    JobMounts view;
+    os::Fd for_view = order.cluster.empty() ? os::Fd() : view.prepare();
+    if (!order.cluster.empty() && !for_view) return report_failure(given[0], errno);
+    auto mounts_copied = for_view ? machines_mounts() : nullptr;
     const pid_t pid = fork();
     if (pid < 0) return report_failure(given[0], fork_error());
     if (pid == 0) {
-      os::close_all_but({given[0].get(), agents_end.get()});
+      os::close_all_but({given[0].get(), agents_end.get(), for_view.get(), farm_tmp_fd});
       take_limits(order);
-      const int error = become(order.job, title_, "vpd-agent");
+      const OrErrno<std::vector<os::Fd>> locks = take_view(order, std::move(for_view));
+      const int error = locks ? become(order.job, title_, "vpd-agent") : locks.error();
       if (error != 0) report_failure(given[0], error);
       // The agent does nothing until it is in its group and the tripwire is set.
       if (error != 0 || os::receive_parcel(agents_end.get()).bytes.empty()) _exit(1);
@@ -149,8 +168,10 @@ class Spawner {
     }
     const bool is_fenced =
         setpgid(pid, pid) == 0 && set_tripwire(given[1], pid) && set_tripwire(given[2], pid);
-    const Ward& ward =
+    Ward& ward =
         wards_[pid] = {std::move(order), std::move(given[0]), std::move(given[1]), std::move(requests)};
+    ward.view = std::move(view);
+    ward.mounts_copied = std::move(mounts_copied);
     if (!is_fenced) return dismiss(pid);
     if (is_frozen_) freeze({pid});
     os::send_parcel(ward.requests.get(), {"go"});
@@ -166,7 +187,7 @@ class Spawner {
     auto [agents_end, helpers_end] = os::socket_pair(SOCK_SEQPACKET);
     const auto* helper = std::get_if<StartHelper>(&*request);
     os::Fd for_mounts = helper != nullptr ? ward.mounts.prepare() : os::Fd();
-    if (for_mounts) ward.mounts_copied = machines_mounts();
+    if (for_mounts && ward.mounts_copied == nullptr) ward.mounts_copied = machines_mounts();
     const pid_t pid = agents_end ? fork() : -1;
     if (pid == 0 && helper == nullptr) send_close_watches(helpers_end);
     if (pid == 0) become_helper(agent, *helper, std::move(helpers_end), std::move(for_mounts));
@@ -180,17 +201,19 @@ class Spawner {
 
   [[noreturn]] void become_helper(pid_t agent, StartHelper request, os::Fd socket, os::Fd for_mounts) {
     Ward& ward = wards_.at(agent);
-    os::close_all_but({socket.get(), ward.mounts.socket(), for_mounts.get()});
+    os::close_all_but({socket.get(), ward.view.socket(), ward.mounts.socket(), for_mounts.get()});
     if (setpgid(0, agent) != 0) _exit(1);
     int error = shift_clocks(request.clock_lead);
     take_limits(ward.order);
     os::Parcel word;
+    ward.view.enter();
     if (for_mounts) {
       word.descriptors = JobMounts::make(for_mounts);
     } else {
       ward.mounts.enter();
     }
     for_mounts = os::Fd();
+    ward.view = {};
     ward.mounts = {};
     if (error == 0) error = become(ward.order.job, title_, "vpd-helper");
     if (error == 0 && !is_within_process_limit()) error = out_of_processes;
@@ -222,8 +245,10 @@ class Spawner {
     const pid_t pid = fork();
     if (pid < 0) return;
     if (pid == 0) {
-      os::close_all_but({ward.mounts.socket()});
-      copy_changes(*ward.mounts_copied, *mounts_, ward.mounts);
+      const bool has_view = !ward.order.cluster.empty();
+      const JobMounts& outermost = has_view ? ward.view : ward.mounts;
+      os::close_all_but({outermost.socket()});
+      copy_changes(*ward.mounts_copied, *mounts_, outermost, has_view);
       _exit(0);
     }
     setpgid(pid, agent);
@@ -235,6 +260,7 @@ class Spawner {
   void dismiss(pid_t agent) {
     const auto ward = wards_.extract(agent);
     if (!ward) return;
+    ward.mapped().view = {};
     ward.mapped().mounts = {};  // Before the keeper lets go, since the last to do so may be kept waiting.
     kill(-agent, SIGKILL);
     kill(agent, SIGKILL);
@@ -317,7 +343,7 @@ void run(char* title, Mains mains) {
   sigfillset(&all);
   sigprocmask(SIG_SETMASK, &all, nullptr);
   signal(SIGCHLD, SIG_DFL);
-  close_range(lifeline_fd + 1, ~0U, 0);
+  close_range(farm_tmp_fd + 1, ~0U, 0);
   prctl(PR_SET_NAME, title);
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   setpgid(0, 0);

@@ -136,7 +136,6 @@ void Checks::conclude(const Batch& batch, const OrErrno<local::Reply>& reply) {
       pruned[result->second.things()].share_things_of(result->second);
     }
     ties.share_things_of(result->second);
-    ties.cannot_go_home = false;
   };
   for (const Asker& asker : batch.askers) {
     // The parent's record is where later children get theirs.

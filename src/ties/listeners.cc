@@ -46,10 +46,14 @@ struct Listeners::Verify {
   Key key;
 };
 
-Listeners::Listeners(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel)
-    : roster_(roster), post_(post), barrier_(barrier), kernel_(kernel), sweep_timer_(timers, [this] {
-        withdraw_unused();
-      }) {
+Listeners::Listeners(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel,
+                     const Places& places)
+    : roster_(roster),
+      post_(post),
+      barrier_(barrier),
+      kernel_(kernel),
+      places_(places),
+      sweep_timer_(timers, [this] { withdraw_unused(); }) {
   post.on<Listen>([this](Incarnation from, const Listen& listen) {
     if (!is_current(listen.view)) return;
     table_[listen.key].insert(from.node);
@@ -73,14 +77,29 @@ Listeners::Listeners(Roster& roster, Timers& timers, Post& post, Barrier& barrie
   });
 }
 
-NodeId registrar_of(const Roster& roster, JobId job) {
-  const std::vector<Member>& members = roster.view().members;
+NodeId registrar_of(const Roster& roster, std::string_view shared_path) {
+  std::vector<NodeId> living = roster.view().coordinators;
+  std::erase_if(living, [&](NodeId node) { return !roster.is_up(node); });
+  if (living.empty()) return roster.view().members.front().node;
+  return living[std::hash<std::string_view>()(shared_path) % living.size()];
+}
+
+Listeners::Key Listeners::key_of(JobId job, const Thing& address) const {
+  const bool is_farms =
+      address.kind == Thing::Kind::socket && address.name.starts_with('/') && !places_.is_local(address.name);
+  return {is_farms ? JobId{} : job, address};
+}
+
+NodeId Listeners::registrar_of(const Key& key) const {
+  const auto& [job, address] = key;
+  if (job == JobId{}) return ties::registrar_of(roster_, address.name);
+  const std::vector<Member>& members = roster_.view().members;
   const auto next = std::ranges::lower_bound(members, job.origin(), {}, &Member::node);
   return (next != members.end() ? *next : members.front()).node;
 }
 
 void Listeners::announce(const Vproc& process, const Thing& address, std::function<void()> done) {
-  const Key key{process.job().id, address};
+  const Key key = key_of(process.job().id, address);
   const auto [entry, is_new] = ours_.try_emplace(key);
   Announcement& announcement = entry->second;
   if (announcement.is_listed) return done();
@@ -88,7 +107,7 @@ void Listeners::announce(const Vproc& process, const Thing& address, std::functi
   if (!is_new) return;
   ++unlisted_;
   announcement.charge = Charge(&process.memory(), bytes_per_announcement + 2 * address.name.size());
-  post_.send(registrar_of(key.first), Listen{roster_.view().number, key});
+  post_.send(registrar_of(key), Listen{roster_.view().number, key});
   sweep_timer_.set_within(sweep_interval);
 }
 
@@ -101,7 +120,7 @@ void Listeners::on(const Listed& listed) {
 }
 
 void Listeners::find(JobId job, const Thing& address, std::function<void(NodeId)> done) {
-  questions_[++last_token_] = {{job, address}, Aim::far_listener, std::move(done)};
+  questions_[++last_token_] = {key_of(job, address), Aim::far_listener, std::move(done)};
   ask(last_token_);
 }
 
@@ -112,49 +131,34 @@ void Listeners::meet(JobId job, const Thing& fifo, bool settles_here, std::funct
 }
 
 void Listeners::give_up(JobId job, const Thing& fifo) {
-  if (!ours_.contains({job, fifo})) post_.send(registrar_of(job), Withdraw{{job, fifo}});
+  if (!ours_.contains({job, fifo})) post_.send(registrar_of({job, fifo}), Withdraw{{job, fifo}});
 }
 
 void Listeners::ask(std::uint64_t token) {
   const Question& question = questions_.at(token);
-  post_.send(registrar_of(question.key.first),
-             Find{roster_.view().number, token, question.key, question.aim});
+  post_.send(registrar_of(question.key), Find{roster_.view().number, token, question.key, question.aim});
 }
 
 // The user chooses the names, so only their hashes are kept.
-bool Listeners::share(const Vproc& process, const std::string& file, std::function<void(NodeId)> done) {
-  const JobId job = process.job().id;
-  const Key key{job, {Thing::Kind::file, std::to_string(std::hash<std::string>()(file))}};
-  const auto known = ours_.find(key);
-  if (known == ours_.end()) {
-    if (count_files(job) >= most_shared_files) return false;
-  } else if (known->second.sharers.contains(process.pid())) {
-    done(no_node);  // Whoever has come since has found this one.
+bool Listeners::gather(const Vproc& process, const std::string& file, std::function<void(NodeId)> done) {
+  const Key key{process.job().id, {Thing::Kind::file, std::to_string(std::hash<std::string>()(file))}};
+  const auto found = [this, key, done = std::move(done), pid = process.pid()](NodeId node) {
+    if (roster_.is_up(node) && !roster_.is_on_this_machine(node)) return done(node);
+    if (const Vproc* caller = kernel_.find(pid)) {
+      announce(*caller, key.second, [] {});
+      ours_.at(key).sharers.insert(pid);
+    } else {
+      give_up(key.first, key.second);
+    }
+    done(no_node);
+  };
+  if (ours_.contains(key)) {
+    found(roster_.here());
     return true;
   }
-  announce(process, key.second, [=, this] { find(job, key.second, done); });
-  ours_.at(key).sharers.insert(process.pid());
-  return true;
-}
-
-// Half of the job's room is left for the files that it locks.
-void Listeners::gather(const Vproc& process, const std::string& file, std::function<void(NodeId)> done) {
-  const Key key{process.job().id,
-                {Thing::Kind::file, "mapped " + std::to_string(std::hash<std::string>()(file))}};
-  const auto found = [this, key, done, pid = process.pid()](NodeId node) {
-    if (roster_.is_up(node) && roster_.find(node)->machine != roster_.machine()) return done(node);
-    const Vproc* caller = kernel_.find(pid);
-    if (caller == nullptr) {
-      give_up(key.first, key.second);
-      return done(roster_.here());
-    }
-    announce(*caller, key.second, [] {});
-    ours_.at(key).sharers.insert(pid);
-    done(roster_.here());
-  };
-  if (ours_.contains(key)) return found(roster_.here());
-  if (count_files(key.first) >= most_shared_files / 2) return done(roster_.here());
+  if (count_files(key.first) >= most_shared_files) return false;
   meet(key.first, key.second, /*settles_here=*/true, found);
+  return true;
 }
 
 std::size_t Listeners::count_files(JobId job) const {
@@ -176,9 +180,12 @@ void Listeners::on(Incarnation asker, const Verify& question) {
     forget_ended_sharers(entry->second);
     if (!entry->second.sharers.empty()) return post_.send(asker, Found{question.token, roster_.here()});
   }
-  if (entry == ours_.end() || entry->second.is_listed) {
+  // The registrar may have just named this node, in an answer that is still on its way here.
+  const bool is_asking =
+      std::ranges::any_of(questions_, [&](const auto& own) { return own.second.key == question.key; });
+  if (!is_asking && (entry == ours_.end() || entry->second.is_listed)) {
     ours_.erase(question.key);
-    post_.send(registrar_of(question.key.first), Withdraw{question.key});
+    post_.send(registrar_of(question.key), Withdraw{question.key});
   }
   post_.send(asker, Found{question.token, no_node, false});
 }
@@ -205,13 +212,9 @@ void Listeners::answer(Incarnation asker, const Find& question) {
     return roster_.find(node)->machine == roster_.find(asker.node)->machine;
   };
   const std::set<NodeId>& nodes = entry->second;
-  const bool is_file = question.key.second.kind == Thing::Kind::file;
-  const bool is_satisfied = !is_file && std::ranges::any_of(nodes, is_near);
-  if (question.aim != Aim::far_listener)
-    return post_.send(asker, Found{question.token, is_satisfied ? asker.node : *nodes.begin()});
-  const auto far = std::ranges::find_if_not(nodes, is_near);
-  if (is_satisfied || far == nodes.end()) return post_.send(asker, Found{question.token, no_node});
-  post_.send(asker, Found{question.token, *far, !is_file});
+  if (std::ranges::any_of(nodes, is_near))
+    return post_.send(asker, Found{question.token, question.aim == Aim::far_listener ? no_node : asker.node});
+  post_.send(asker, Found{question.token, *nodes.begin(), question.key.second.kind != Thing::Kind::file});
 }
 
 void Listeners::start_view() {
@@ -221,7 +224,7 @@ void Listeners::start_view() {
   const ViewNumber view = roster_.view().number;
   for (auto& [key, announcement] : ours_) {
     announcement.is_listed = false;
-    post_.send(registrar_of(key.first), Listen{view, key});
+    post_.send(registrar_of(key), Listen{view, key});
   }
   unlisted_ = ours_.size();
   for (const auto& [token, question] : questions_) ask(token);
@@ -239,7 +242,7 @@ void Listeners::withdraw_unused() {
     if (ties == nullptr || ties->things() == nullptr || !seen.insert(ties->things().get()).second) continue;
     const Things& things = *ties->things();
     for (auto entry = things.lower_bound({Thing::Kind::fifo}); entry != things.end(); ++entry)
-      used.emplace(process->job().id, entry->first);
+      used.insert(key_of(process->job().id, entry->first));
   }
   for (auto entry = ours_.begin(); entry != ours_.end();) {
     forget_ended_sharers(entry->second);
@@ -247,7 +250,7 @@ void Listeners::withdraw_unused() {
       ++entry;
       continue;
     }
-    post_.send(registrar_of(entry->first.first), Withdraw{entry->first}, Urgency::lazy);
+    post_.send(registrar_of(entry->first), Withdraw{entry->first}, Urgency::lazy);
     entry = ours_.erase(entry);
   }
   if (!ours_.empty()) sweep_timer_.set(sweep_interval);

@@ -1,42 +1,42 @@
-// Where each job's processes listen, so that one which finds nothing on its own machine can be told.
+// Where processes listen, so that one which finds nothing on its own machine can be told.
 //
-// A job's *registrar* is the node that began it, or the next one that is up. Its table is rebuilt in every
-// view, and it says "nowhere" only in a settled one.
+// A socket on a shared path is listed for the whole farm, and its *registrar* is a coordinator. All else is
+// listed for its job, by the node that began that, or the next one that is up. A registrar's table is rebuilt
+// in every view, and it says "nowhere" only in a settled one.
 #pragma once
 
 #include <map>
 #include <set>
 
+#include "ties/places.h"
 #include "vproc/kernel.h"
 
 namespace vproc::ties {
 
-NodeId registrar_of(const Roster& roster, JobId job);
+NodeId registrar_of(const Roster& roster, std::string_view shared_path);
 
 class Listeners {
  public:
-  Listeners(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel);
+  Listeners(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel,
+            const Places& places);
 
   // It is listed until no process of the job on this node is tied to it.
   void announce(const Vproc& process, const Thing& address, std::function<void()> done);
-  // Gives no_node if the job has no listener there, or has one on this machine.
+  // Gives no_node if there is no listener, or there is one on this machine.
   void find(JobId job, const Thing& address, std::function<void(NodeId)> done);
   // Gives a node where the job uses that FIFO. If there is none, that is this node with `settles_here`, which
   // must then announce it or give it up, and otherwise no_node.
   void meet(JobId job, const Thing& fifo, bool settles_here, std::function<void(NodeId)> done);
   void give_up(JobId job, const Thing& fifo);
-  // For a file that `process` locks or shares as memory, which is listed while that process is on this node.
-  // Gives a node of another machine where a living process of the job does the same, or no_node. False if the
-  // user may have no more listed, and then `done` is not called.
-  bool share(const Vproc& process, const std::string& file, std::function<void(NodeId)> done);
-  // For a file that `process` is about to write through a mapping. Gives the node where its job does that,
-  // which is this one if it is on this machine. The file is then listed while the process is here.
-  void gather(const Vproc& process, const std::string& file, std::function<void(NodeId)> done);
+  // For a file that `process` is about to write through a mapping. Gives a node of another machine where a
+  // living process of its job does that. With no_node, the file is listed while the process is here. False if
+  // the job may have no more listed, and then `done` is not called.
+  bool gather(const Vproc& process, const std::string& file, std::function<void(NodeId)> done);
 
   std::size_t size() const { return ours_.size() + table_.size() + questions_.size() + deferred_.size(); }
 
  private:
-  using Key = std::pair<JobId, Thing>;
+  using Key = std::pair<JobId, Thing>;  // With no job, for the whole farm.
   struct Listen;
   struct Listed;
   struct Withdraw;
@@ -56,7 +56,8 @@ class Listeners {
     std::function<void(NodeId)> done;
   };
 
-  NodeId registrar_of(JobId job) const { return ties::registrar_of(roster_, job); }
+  Key key_of(JobId job, const Thing& address) const;
+  NodeId registrar_of(const Key& key) const;
   bool is_current(ViewNumber view) const { return view == roster_.view().number; }
   std::size_t count_files(JobId job) const;
   void on(const Listed& listed);
@@ -73,6 +74,7 @@ class Listeners {
   Post& post_;
   Barrier& barrier_;
   Kernel& kernel_;
+  const Places& places_;
   std::map<Key, Announcement> ours_;
   std::size_t unlisted_ = 0;  // Of ours.
   std::map<std::uint64_t, Question> questions_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ties/listeners.h"
+
 namespace vproc::ties {
 namespace {
 
@@ -30,8 +32,6 @@ struct Locks::Ask {
   ViewNumber view;
   std::uint64_t token;
   Key key;
-  std::vector<Grant> passed;
-  bool only_of_own_job = false;  // Then nothing is granted, and a lock that is free is held by no_node.
   bool waits_its_turn = false;
 };
 struct Locks::Answer {
@@ -41,7 +41,6 @@ struct Locks::Answer {
   std::uint64_t token;
   Kind kind;
   NodeId holder = no_node;
-  std::uint64_t passed = 0;  // With ask_again: a grant of that node's which is not in the way.
 };
 struct Locks::Recall {
   static constexpr std::string_view name = "RecallLockClaim";
@@ -113,11 +112,7 @@ Locks::Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kerne
     --search->second.unanswered;
     if (answer.is_present) search->second.fruitless = 0;
   });
-  roster.on_change([this](const ViewChange& change) {
-    if (std::ranges::any_of(neighbours_, [&](NodeId node) { return change.has_died(node); }))
-      presume_claims();
-    start_view();
-  });
+  roster.on_change([this](const ViewChange&) { start_view(); });
   find_neighbours();
   barrier.add_participant([this](Barrier::Done done) {
     on_recovered_ = std::move(done);
@@ -128,28 +123,15 @@ Locks::Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kerne
   });
 }
 
-Locks::Key Locks::Key::of(const Job& job, const std::string& path, Mode mode,
-                          std::optional<ByteRange> range) {
-  return {path, mode, job.submitted_on(), job.uid, range, job.id};
-}
-
-// But for their ranges and jobs.
-bool Locks::Key::is_for_same_as(const Key& other) const {
-  return path == other.path && mode == other.mode && submitted_on == other.submitted_on &&
-         user == other.user && range.has_value() == other.range.has_value();
-}
-
-NodeId Locks::registrar_for(const Key& key) const { return roster_.first_node_from(key.submitted_on); }
+NodeId Locks::registrar_for(const Key& key) const { return registrar_of(roster_, key.path); }
 
 void Locks::claim(const Vproc& process, const Sought& sought, Mode mode, Done done) {
-  Key key = Key::of(process.job(), sought.thing.name, mode, sought.range);
-  if (key.range && !key.range->is_valid()) key.range.emplace();
+  const Key key{sought.thing.name, mode, process.job().id};
   if (sought.waits_its_turn && must_give_way(key)) return done(roster_.here());
   // A user with no memory left waits for idle claims to be swept.
   if (process.memory().is_full() && ours_.size() > most_idle_claims && !ours_.contains(key))
     return done(roster_.here());
-  requests_[++last_token_] = {
-      key, process.pid(), sought.only_asks, sought.only_of_own_job, sought.waits_its_turn, std::move(done)};
+  requests_[++last_token_] = {key, process.pid(), sought.only_asks, sought.waits_its_turn, std::move(done)};
   take(last_token_);
 }
 
@@ -158,13 +140,7 @@ void Locks::take(std::uint64_t token) {
   const auto request = requests_.find(token);
   if (request == requests_.end()) return;
   const auto claim = ours_.find(request->second.key);
-  if (claim == ours_.end() || claim->second.is_suspended) {
-    if (!request->second.key.range) return ask(token);
-    // Others may have passed over a grant for the old token, so that must not be granted again.
-    requests_[++last_token_] = std::move(request->second);
-    requests_.erase(request);
-    return ask(last_token_);
-  }
+  if (claim == ours_.end()) return ask(token);
   if (claim->second.test != 0) {
     claim->second.after_test.emplace_back([this, token](bool) { take(token); });
     return;
@@ -176,17 +152,17 @@ void Locks::take(std::uint64_t token) {
   requests_.extract(request).mapped().done(no_node);
 }
 
-void Locks::tried(const Vproc& process, const std::string& path, std::optional<ByteRange> range) {
+void Locks::tried(const Vproc& process, const std::string& path) {
   for (const Mode mode : {Mode::read, Mode::write, Mode::database}) {
-    const auto claim = ours_.find(Key::of(process.job(), path, mode, range));
+    const auto claim = ours_.find(Key{path, mode, process.job().id});
     if (claim != ours_.end() && claim->second.takers.extract(process.pid())) return;
   }
 }
 
 void Locks::ask(std::uint64_t token) {
   const Request& request = requests_.at(token);
-  post_.send(registrar_for(request.key), Ask{roster_.view().number, token, request.key, request.passed,
-                                             request.only_of_own_job, request.waits_its_turn});
+  post_.send(registrar_for(request.key),
+             Ask{roster_.view().number, token, request.key, request.waits_its_turn});
 }
 
 void Locks::on(NodeId asker, const Ask& ask) {
@@ -195,25 +171,17 @@ void Locks::on(NodeId asker, const Ask& ask) {
   for (const Mode mode : {Mode::read, Mode::write, Mode::database}) {
     if (clash(mode, ask.key.mode) && recall_for(asker, ask, mode)) return;
   }
-  if (ask.only_of_own_job) return post_.send(asker, Answer{ask.view, ask.token, Answer::Kind::held});
   table_[ask.key][asker] = ask.token;
   post_.send(asker, Answer{ask.view, ask.token, Answer::Kind::granted});
 }
 
 // Recalls one claim with that mode, if another machine has one in the way.
 bool Locks::recall_for(NodeId asker, const Ask& ask, Mode mode) {
-  Key first = ask.key;
-  first.mode = mode;
-  if (first.range) first.range = ByteRange{0, 0};
-  first.job = {};
-  for (auto entry = table_.lower_bound(first); entry != table_.end() && entry->first.is_for_same_as(first);
+  const Key first{ask.key.path, mode, {}};
+  for (auto entry = table_.lower_bound(first); entry != table_.end() && entry->first.of_no_job() == first;
        ++entry) {
-    if (ask.key.range && !ask.key.range->overlap(*entry->first.range).is_valid()) continue;
-    if (ask.only_of_own_job && entry->first.job != ask.key.job) continue;
     for (const auto& [node, grant] : entry->second) {
-      if (roster_.find(node)->machine == roster_.find(asker)->machine ||
-          std::ranges::count(ask.passed, Grant{node, grant}) != 0)
-        continue;
+      if (roster_.find(node)->machine == roster_.find(asker)->machine) continue;
       post_.send(node, Recall{asker, ask, entry->first, grant});
       return true;
     }
@@ -226,7 +194,6 @@ void Locks::on(const Answer& answer) {
   if (answer.view != roster_.view().number || request == requests_.end()) return;
   const Key& key = request->second.key;
   const Vproc* process = kernel_.find(request->second.process);
-  if (answer.passed != 0) request->second.passed.push_back({answer.holder, answer.passed});
   if (answer.kind == Answer::Kind::ask_again && process != nullptr) return take(answer.token);
   if (answer.kind != Answer::Kind::granted) return requests_.extract(request).mapped().done(answer.holder);
   if (process == nullptr && !ours_.contains(key)) {
@@ -239,7 +206,6 @@ void Locks::on(const Answer& answer) {
     claim->second.charge = Charge(&process->memory(), bytes_per_claim + 2 * key.path.size());
   }
   claim->second.grant = answer.token;
-  claim->second.is_suspended = false;
   sweep_timer_.set_within(sweep_interval);
   take(answer.token);
 }
@@ -251,16 +217,14 @@ void Locks::on(const Recall& recall) {
   if (!ours_.contains(key) || key.job == recall.ask.key.job) return ask_kernel(recall);
   if (!may_outlast_job(key) && has_left_machine(key.job)) {
     give_up(key);
-  } else if (key.mode != Mode::database && !files_.is_local(key.path)) {
+  } else if (may_outlast_job(key)) {
     return give_up_unless_agent_holds(key, [this, recall] { ask_kernel(recall); });
   }
   ask_kernel(recall);
 }
 
-// A shared file keeps its flock at its home, while its holders may all have gone to other machines.
-bool Locks::may_outlast_job(const Key& key) const {
-  return key.mode != Mode::database && !key.range && !files_.is_local(key.path);
-}
+// A folder keeps its flock on the node that opened it, while its holders may all have gone to other machines.
+bool Locks::may_outlast_job(const Key& key) { return key.mode != Mode::database; }
 
 void Locks::give_up_unless_agent_holds(const Key& key, std::function<void()> then) {
   Claim& claim = ours_.at(key);
@@ -274,22 +238,13 @@ void Locks::give_up_unless_agent_holds(const Key& key, std::function<void()> the
       give_up(key);
     then();
   };
-  files_.tend(claim.job,
-              local::TestLock{.path = key.path,
-                              .only_for_writing = key.mode == Mode::write,
-                              .only_of_records = key.range.has_value(),
-                              .range = key.range.value_or(ByteRange{}),
-                              .asks_only_agent = true},
+  files_.tend(claim.job, local::TestLock{.path = key.path, .asks_only_agent = true},
               lifetime_.guard(answered));
 }
 
 // A grant comes before its recall, so a claim that is unknown here has been given up.
 void Locks::ask_kernel(const Recall& recall) {
-  const auto tested = [this, recall](bool is_held) {
-    const auto &range = recall.key.range, &wanted = recall.ask.key.range;
-    if (is_held && range && wanted && range->overlap(*wanted) != *range) return test_part(recall);
-    answer(recall, is_held);
-  };
+  const auto tested = [this, recall](bool is_held) { answer(recall, is_held); };
   // A test that is already under way may have seen a lock that was let go before the request was made.
   const auto test_again = [this, recall, tested](bool was_held) {
     if (!was_held) return tested(false);
@@ -301,20 +256,6 @@ void Locks::ask_kernel(const Recall& recall) {
   }
   post_.send(registrar_for(recall.key), Withdraw{recall.key, recall.grant});
   answer(recall, false);
-}
-
-// For a claim that is held, though perhaps not in the part that is wanted.
-void Locks::test_part(const Recall& recall) {
-  Claim& claim = ours_.at(recall.key);
-  if (!claim.takers.empty()) return answer(recall, true);
-  claim.is_suspended = true;
-  const auto tested = [this, recall](const OrErrno<local::Reply>& reply) {
-    answer(recall, shows_lock(reply), recall.grant);
-  };
-  files_.tend(claim.job,
-              local::TestLock{recall.key.path, recall.key.mode == Mode::write, /*only_of_records=*/true,
-                              recall.key.range->overlap(*recall.ask.key.range), /*passes_over_servers=*/true},
-              lifetime_.guard(tested));
 }
 
 void Locks::note_demand(const Key& key) {
@@ -332,12 +273,11 @@ bool Locks::must_give_way(const Key& key) const {
          (now - demand->second.since) % longest_giving_way >= longest_turn;
 }
 
-void Locks::answer(const Recall& recall, bool is_held, std::uint64_t passed) {
+void Locks::answer(const Recall& recall, bool is_held) {
   if (is_held && recall.ask.waits_its_turn) note_demand(recall.key);
   if (!roster_.is_up(recall.asker)) return;
-  post_.send(recall.asker,
-             Answer{recall.ask.view, recall.ask.token, is_held ? Answer::Kind::held : Answer::Kind::ask_again,
-                    roster_.here(), passed});
+  post_.send(recall.asker, Answer{recall.ask.view, recall.ask.token,
+                                  is_held ? Answer::Kind::held : Answer::Kind::ask_again, roster_.here()});
 }
 
 void Locks::forget_ended_takers(Claim& claim) const {
@@ -361,11 +301,8 @@ void Locks::give_up_unless_held(const Key& key, std::function<void(bool is_held)
     found->second.test = 0;
     for (const auto& waiter : std::exchange(found->second.after_test, {})) waiter(true);
   };
-  files_.tend(
-      claim.job,
-      local::TestLock{key.path, key.mode == Mode::write, key.mode == Mode::database || key.range.has_value(),
-                      key.range.value_or(ByteRange{}), /*passes_over_servers=*/key.range.has_value()},
-      lifetime_.guard(tested));
+  files_.tend(claim.job, local::TestLock{key.path, key.mode == Mode::write, key.mode == Mode::database},
+              lifetime_.guard(tested));
 }
 
 void Locks::give_up(const Key& key) {
@@ -381,26 +318,6 @@ void Locks::find_neighbours() {
   for (const Member& member : roster_.view().members) {
     if (member.machine == roster_.machine() && member.node != roster_.here())
       neighbours_.push_back(member.node);
-  }
-}
-
-// Nothing is tested yet, since a view must not wait for a file system.
-void Locks::presume_claims() {
-  for (const Vproc* process : kernel_.residents()) {
-    const Ties* ties = Kernel::ties_of(*process);
-    if (ties == nullptr) continue;
-    for (const Thing& file : ties->surroundings.open) {
-      if (file.kind != Thing::Kind::file) continue;
-      for (const Mode mode : {Mode::read, Mode::write}) {
-        const auto [claim, is_new] = ours_.try_emplace(Key::of(process->job(), file.name, mode));
-        if (!is_new) continue;
-        claim->second = {.job = process->job(),
-                         .grant = ++last_token_,
-                         .is_suspended = true,
-                         .charge = Charge(&process->memory(), bytes_per_claim + 2 * file.name.size())};
-        sweep_timer_.set_within(sweep_interval);
-      }
-    }
   }
 }
 
@@ -438,7 +355,6 @@ void Locks::start_view() {
     post_.send(registrar_for(key), Restate{roster_.view().number, key, claim.grant});
   unconfirmed_ = ours_.size();
   for (auto& [token, request] : requests_) {
-    request.passed.clear();
     ask(token);
   }
 }
@@ -463,8 +379,7 @@ void Locks::sweep() {
       give_up_unless_agent_holds(key, [] {});
     } else if (has_left) {
       give_up(key);
-    } else if (ours_.at(key).test == 0 &&
-               (ours_.size() > most_idle_claims || key.mode == Mode::database || key.range)) {
+    } else if (ours_.at(key).test == 0 && (ours_.size() > most_idle_claims || key.mode == Mode::database)) {
       give_up_unless_held(key, [](bool) {});
     }
   }

@@ -1,20 +1,15 @@
-// Keeps processes on different machines from holding locks that would exclude each other on one. That is done
-// for the jobs that one user began on one machine, whose first node is their registrar.
+// The two locks that no file server keeps for a farm: an flock on a shared folder, and the right to use an
+// SQLite database in WAL mode, whose users must share memory. Each path's *registrar* is a coordinator.
 //
 // A node *claims* a path for a job from the registrar before a process there takes a lock on it. The claim
 // outlasts the lock, so later locks cost no message. When another machine wants it, the claimant asks its
 // kernel, and gives the claim up unless the lock is held or being taken. The registrar's table is rebuilt in
 // every view, and it grants nothing before the view has settled.
 //
-// A record lock on a shared file is claimed for its range, and meets only such claims. If just a part of the
-// range is wanted and the rest is held, the claim is *suspended*: its node takes no more locks by it, so the
-// part stays free, and the registrar passes over it for that request.
-//
 // A machine whose processes pass a lock among themselves would keep it for ever. So once another machine has
 // waited for a while, new waiters there *give way*: they are told that the lock is elsewhere.
 //
-// A lock's holder may go on to another node of the machine. So a claim stays while its job is on the machine,
-// and when a node dies, its neighbours *presume* a claim on each local file that their processes have open.
+// A lock's holder may go on to another node of the machine. So a claim stays while its job is on the machine.
 #pragma once
 
 #include <map>
@@ -37,7 +32,7 @@ class Locks {
   // Gives a node of another machine where the lock is held. After no_node, the process counts as holding it
   // until it has `tried`, or has left this node, unless it `only_asks`.
   void claim(const Vproc& process, const Sought& sought, Mode mode, Done done);
-  void tried(const Vproc& process, const std::string& path, std::optional<ByteRange> range);
+  void tried(const Vproc& process, const std::string& path);
 
   std::size_t size() const {
     return ours_.size() + table_.size() + requests_.size() + deferred_.size() + searches_.size();
@@ -47,37 +42,25 @@ class Locks {
   struct Key {
     std::string path;
     Mode mode;
-    std::string submitted_on;  // Of the job. So is the user.
-    Uid user;
-    std::optional<ByteRange> range;
     JobId job;
     auto operator<=>(const Key&) const = default;
 
-    static Key of(const Job& job, const std::string& path, Mode mode, std::optional<ByteRange> range = {});
-    Key of_no_job() const { return {path, mode, submitted_on, user, range, {}}; }
-    bool is_for_same_as(const Key& other) const;
+    Key of_no_job() const { return {path, mode, {}}; }
   };
   struct Claim {
     Job job;
     std::uint64_t grant = 0;  // The token of the latest. A withdrawal that has crossed one is void.
     std::multiset<Pid> takers;
-    std::uint64_t use = 0;      // A token that changes with each taker.
-    std::uint64_t test = 0;     // The token of one that is under way.
-    bool is_suspended = false;  // It keeps others out but lets nobody in. A presumed claim begins so.
+    std::uint64_t use = 0;   // A token that changes with each taker.
+    std::uint64_t test = 0;  // The token of one that is under way.
     std::vector<std::function<void(bool is_held)>> after_test;
     Charge charge;
-  };
-  struct Grant {
-    NodeId node;
-    std::uint64_t token;
-    bool operator==(const Grant&) const = default;
   };
   struct Request {
     Key key;
     Pid process;
-    bool only_asks = false, only_of_own_job = false, waits_its_turn = false;
+    bool only_asks = false, waits_its_turn = false;
     Done done;
-    std::vector<Grant> passed;  // Suspended claims, by which nothing of this range is held.
   };
   // For a job's processes on the other nodes of this machine.
   struct Search {
@@ -104,19 +87,17 @@ class Locks {
   void on(const Answer& answer);
   void on(const Recall& recall);
   void give_up_unless_agent_holds(const Key& key, std::function<void()> then);
-  bool may_outlast_job(const Key& key) const;
+  static bool may_outlast_job(const Key& key);
   void forget_ended_takers(Claim& claim) const;
   void ask_kernel(const Recall& recall);
   bool recall_for(NodeId asker, const Ask& ask, Mode mode);
   void note_demand(const Key& key);
   bool must_give_way(const Key& key) const;
-  void test_part(const Recall& recall);
-  void answer(const Recall& recall, bool is_held, std::uint64_t passed = 0);
+  void answer(const Recall& recall, bool is_held);
   void take(std::uint64_t token);
   void give_up_unless_held(const Key& key, std::function<void(bool is_held)> then);
   void give_up(const Key& key);
   void find_neighbours();
-  void presume_claims();
   bool has_left_machine(JobId job);
   void search_again();
   void start_view();

@@ -1,28 +1,18 @@
 #include "ties/places.h"
 
+#include <fcntl.h>
 #include <fnmatch.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
-#include <cctype>
-#include <climits>
-#include <set>
 
 namespace vproc::ties {
 namespace {
 
-constexpr std::string_view separators = " \t\n'\"`;:,|&<>()=@";
-
 bool is_at_or_below(std::string_view path, std::string_view folder) {
   return !folder.empty() && path.starts_with(folder) &&
          (path.size() == folder.size() || path[folder.size()] == '/');
-}
-
-// "-I/tmp/include" names "/tmp/include", and "file:///tmp/a" is split before its slashes.
-std::string_view without_option(std::string_view word) {
-  const bool has_option =
-      word.size() > 2 && word[0] == '-' && std::isalpha(static_cast<unsigned char>(word[1])) != 0;
-  return has_option ? word.substr(2) : word;
 }
 
 // Scripts choose these paths, and std::filesystem::path allocates memory for each name in one.
@@ -61,8 +51,10 @@ std::optional<std::string> objection_to_scratch(std::string_view path) {
   return "may have " + std::to_string(longest) + " bytes at most, since sockets are made below it";
 }
 
-bool is_systems(std::string_view path) {
-  return is_at_or_below(path, "/run") || is_at_or_below(path, "/var/run");
+bool may_change_file(int open_flags) { return (open_flags & (O_CREAT | O_TRUNC | O_ACCMODE)) != 0; }
+
+bool is_replaced(std::string_view path) {
+  return std::ranges::any_of(replaced_places, [&](auto place) { return is_at_or_below(path, place); });
 }
 
 bool is_installed(std::string_view path) {
@@ -75,8 +67,15 @@ Places Places::usual() {
   std::string pulse_folder = "pulse-";  // In TMPDIR.
   for (int i = 0; i < 12; ++i) pulse_folder += "[[:alnum:]]";
   return {.local = {"/tmp", "/var/tmp", "/dev/shm", "/run", "/var/run", "/var/lock"},
-          .untied = {"hsperfdata_*", "GMfifo*", "/run/pulse", "/var/run/pulse", "/run/user/*/pulse",
-                     "/dev/shm/pulse-shm-*", pulse_folder}};
+          .untied = {"hsperfdata_*", "GMfifo*", "mesa_shader_cache*", "/run/pulse", "/var/run/pulse",
+                     "/run/user/*/pulse", "/dev/shm/pulse-shm-*", pulse_folder}};
+}
+
+Places Places::of_farm() {
+  Places places = usual();
+  std::erase_if(places.local, [](const auto& place) { return is_replaced(place) && place != shared_memory; });
+  places.has_farms_tmp = true;
+  return places;
 }
 
 bool Places::is_local(std::string_view path) const {
@@ -84,16 +83,10 @@ bool Places::is_local(std::string_view path) const {
          std::ranges::any_of(local, [&](const std::string& place) { return is_at_or_below(path, place); });
 }
 
-std::string_view Places::place_of(std::string_view path) const {
-  std::string_view innermost;
-  for (const std::string& place : local) {
-    if (is_at_or_below(path, place) && place.size() > innermost.size()) innermost = place;
-  }
-  return innermost;
-}
+bool Places::ties_maker(std::string_view path) const { return ties(path) && !is_at_or_below(path, "/run"); }
 
-bool Places::is_inside(std::string_view path) const {
-  return is_local(path) && std::ranges::count(local, path) == 0;
+bool Places::ties_opener(std::string_view path, int flags, std::uint32_t type) const {
+  return type == S_IFREG && may_change_file(flags) && ties_maker(path);
 }
 
 // Most paths lack a pattern's first letters, which is much quicker to see than a match of each of their
@@ -111,49 +104,6 @@ bool Places::is_untied(std::string_view path) const {
     }
     return false;
   });
-}
-
-std::vector<std::string> Places::named_in(std::span<const std::string> arguments) const {
-  std::vector<std::string> paths;
-  const auto consider = [&](std::string_view word) {
-    if (!word.starts_with('/') || word.size() >= PATH_MAX) return;
-    std::string path = normal_path(word);
-    if (ties(path)) paths.push_back(std::move(path));
-  };
-  std::size_t bytes = 0;
-  for (const std::string_view argument : arguments) {
-    bytes += argument.size();
-    if (bytes > most_bytes_of_arguments) break;
-    // The name itself may hold a separator.
-    if (argument.find_first_of(separators) != std::string_view::npos) consider(argument);
-    for (std::size_t start = 0; start < argument.size();) {
-      const std::size_t end = std::min(argument.find_first_of(separators, start), argument.size());
-      consider(without_option(argument.substr(start, end - start)));
-      start = end + 1;
-    }
-  }
-  return paths;
-}
-
-std::vector<std::string> Places::seeming_shared_in(std::span<const std::string> arguments,
-                                                   std::string_view directory) const {
-  constexpr std::size_t few = 8, most = 16, longest = 512;
-  std::vector<std::string> paths;
-  std::set<std::string_view> folders;
-  const std::string start = std::string(directory) + (directory.ends_with('/') ? "" : "/");
-  const auto consider = [&](std::string_view word) {
-    const bool is_number = word.find_first_not_of("0123456789") == std::string_view::npos;
-    if (is_number || word.starts_with('-') || word.size() > longest || paths.size() == most) return;
-    if (is_local(normal_path(word))) return;
-    const bool is_new_folder = folders.insert(word.substr(0, word.rfind('/') + 1)).second;
-    if (is_new_folder || paths.size() < few)
-      paths.push_back(word.starts_with('/') ? std::string(word) : start + std::string(word));
-  };
-  for (const std::string_view argument : arguments) {
-    const std::string_view value = argument.substr(argument.find('=') + 1);  // All of it, if there is no '='.
-    consider(value.find('/') != std::string_view::npos ? without_option(value) : value);
-  }
-  return paths;
 }
 
 }  // namespace vproc::ties

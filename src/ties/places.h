@@ -1,22 +1,29 @@
 // Which paths are a machine's own. It goes by the text of a path, and follows no link.
 #pragma once
 
+#include <array>
+#include <cstdint>
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 namespace vproc::ties {
 
-inline constexpr std::size_t most_bytes_of_arguments = 6 << 20;  // Linux starts no program with more.
+// What a farm's jobs have in place of the machine's. The first two are the farm's, and the last is the job's.
+inline constexpr std::array<std::string_view, 3> replaced_places{"/tmp", "/var/tmp", "/dev/shm"};
+inline constexpr std::string_view shared_memory = replaced_places.back();
+// Where a farm's job finds its own folder on the machine's disk.
+inline constexpr std::string_view jobs_disk = "/run/vproc-tmp";
+// The machine keeps each job's own folders in one whose name begins so, in its /dev/shm and its /var/tmp.
+inline constexpr std::string_view job_folders_prefix = "vproc-jobs-";
 
 // Without ".", ".." or a final slash. A relative path is left as it is.
 std::string normal_path(std::string_view path);
 
 inline std::string_view folder_of(std::string_view path) { return path.substr(0, path.rfind('/')); }
-// Whether it is in /run, where programs look for their machine's services, and not for their job's files.
-bool is_systems(std::string_view path);
+bool may_change_file(int open_flags);
+bool is_replaced(std::string_view path);  // Whether it is at or below one of replaced_places.
 // Whether it is in one of the system's own folders, where most opens are. They have no FIFOs and no user's
 // links.
 bool is_installed(std::string_view path);
@@ -26,28 +33,27 @@ std::optional<std::string> objection_to_local_place(std::string_view path);
 std::optional<std::string> objection_to_scratch(std::string_view path);
 
 struct Places {
-  static Places usual();
+  static Places usual();  // Of a cluster on a single machine.
+  static Places of_farm();
 
   std::vector<std::string> local;
   // Patterns, as in the shell. A path ties nobody if any of its names matches one, or if it begins with a
   // match for one that begins with a slash.
   std::vector<std::string> untied;
-  std::string scratch;  // Shared, even if it is inside a local place.
+  std::string scratch;         // Shared, even if it is inside a local place.
+  bool has_farms_tmp = false;  // Jobs do not see the machine's replaced_places.
+
+  // A folder on the machine's own disk, in which a job may make files.
+  std::string disk() const { return std::string(has_farms_tmp ? jobs_disk : "/var/tmp"); }
 
   // These take normal paths.
   bool is_local(std::string_view path) const;
-  std::string_view place_of(std::string_view path) const;  // The innermost, or empty.
   bool is_untied(std::string_view path) const;
   bool ties(std::string_view path) const { return is_local(path) && !is_untied(path); }
-  // Whether it is strictly below a local place, and so may be missing on some machine.
-  bool is_inside(std::string_view path) const;
-
-  // The paths that tie among a program's arguments, whole or as in "--out=/tmp/a" and "cat /tmp/a >b".
-  std::vector<std::string> named_in(std::span<const std::string> arguments) const;
-  // Those that could be paths, and seem shared, made absolute. Of many, only the first in each of a few
-  // folders.
-  std::vector<std::string> seeming_shared_in(std::span<const std::string> arguments,
-                                             std::string_view directory) const;
+  // Whether making or changing it ties too. What is made in /run is meant for one machine.
+  bool ties_maker(std::string_view path) const;
+  // The same, for a successful open with those flags of a file of that type.
+  bool ties_opener(std::string_view path, int flags, std::uint32_t type) const;
 };
 
 }  // namespace vproc::ties

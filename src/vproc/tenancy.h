@@ -35,11 +35,14 @@ struct StandardPipes {
   bool operator==(const StandardPipes&) const = default;
 };
 
+inline constexpr std::string_view tie_of_local_tmp = "its TMPDIR is on its node's disk";
+
 struct Tenancy {
   HoldId hold;
   std::vector<Loan> loans;     // The outermost first.
   std::uint32_t asker = 0;     // The PID of the innermost need that it belongs to.
   std::set<std::string> tags;  // That inner needs have asked of the node.
+  bool has_local_tmp = false;  // By `need --local-tmp`, which ties the need to its node.
   // These are set only in the process that asked, and are not inherited.
   bool is_on_its_way = false;  // It has been granted the room, and its command has not begun.
   std::optional<std::string> command;

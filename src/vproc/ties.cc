@@ -13,6 +13,10 @@ std::size_t Ties::footprint(const Thing& thing) {
   return sizeof(Things::value_type) + 48 + thing.name.size();
 }
 
+Thing Thing::at(std::string path) {
+  return {path.starts_with("/dev/shm/sem.") ? Kind::semaphore : Kind::file, std::move(path)};
+}
+
 std::string Thing::describe() const {
   switch (kind) {
     case Kind::fifo: return "the FIFO " + name;
@@ -49,14 +53,7 @@ void Ties::add(const Thing& thing, Bond bond, MemoryAccount& account) {
   const auto [entry, is_new] = things.try_emplace(fits ? thing : countless, bond);
   if (is_new) return charge_->set(charge_->bytes() + footprint(entry->first));
   const Bond earlier = entry->second;
-  if (earlier.owner == bond.owner && bond.use < Bond::Use::made && bond.use <= earlier.use) {
-    bond.maker = earlier.maker;
-    bond.head_start_ns = earlier.head_start_ns;
-  }
   if (earlier.owner == bond.owner) bond.use = std::max(bond.use, earlier.use);
-  bond.replaces |= earlier.replaces;
-  bond.was_missed |= earlier.was_missed;
-  bond.whole |= earlier.whole;
   bond.version = earlier.version + 1;
   entry->second = bond;
 }
@@ -74,17 +71,10 @@ void Ties::share_things_of(const Ties& other) {
   charge_ = other.charge_;
 }
 
-bool Ties::is_half_full() const {
-  return things_ != nullptr &&
-         (things_->size() > most_things / 2 || (charge_ != nullptr && charge_->bytes() > most_bytes / 2));
-}
-
 Ties Ties::for_child(MemoryAccount& account) const {
   Ties child;
   child.share_things_of(*this);
   child.surroundings = surroundings;
-  child.home = home;
-  child.unfollowed = unfollowed;
   child.size_when_swept = size_when_swept;
   for (const Thing& thing : surroundings.open) {
     if (things_ == nullptr || !things_->contains(thing)) child.add(thing, {.use = Bond::Use::open}, account);
@@ -92,19 +82,10 @@ Ties Ties::for_child(MemoryAccount& account) const {
   return child;
 }
 
-void Ties::leave_machine() {
-  std::string kept = std::move(home);
-  *this = {};
-  home = std::move(kept);
-}
-
 std::string Ties::certain_reason() const {
   if (!surroundings.directory.empty()) return "its working directory is " + surroundings.directory;
   if (!surroundings.open.empty()) return fmt::format("it has {} open", surroundings.open.front().describe());
   if (!surroundings.deleted.empty()) return fmt::format("it has {} open", surroundings.deleted.front());
-  if (!surroundings.given.empty()) return "it was given " + surroundings.given.front();
-  if (!awaited.empty())
-    return fmt::format("it is being brought what process {} left", awaited.front().number);
   return {};
 }
 
@@ -116,23 +97,22 @@ std::string Ties::reason(Pid process) const {
 
 std::string Ties::reason(const Thing& thing, const Bond& bond, Pid process) {
   if (bond.owner != process) return "it inherited " + thing.describe();
-  if (bond.use == Bond::Use::given) return "it was given " + thing.describe();
-  if (bond.use <= Bond::Use::touched) return "it uses " + thing.describe();
+  if (bond.use == Bond::Use::open) return "it uses " + thing.describe();
   return "it or a child made " + thing.describe();
 }
 
 void Ties::write(Writer& out) const {
-  const bool is_plain = !needs_care() && home.empty();
+  const bool is_plain = !needs_care();
   out(is_plain);
   if (is_plain) return;
-  out(surroundings, awaited, unfollowed, home, cannot_go_home, size_when_swept);
+  out(surroundings, size_when_swept);
   out.shared(things_, [&](const Things& things) { out(things); });
 }
 
 void Ties::read(Reader& in) {
   *this = {};
   if (in.take<bool>()) return;
-  in(surroundings, awaited, unfollowed, home, cannot_go_home, size_when_swept);
+  in(surroundings, size_when_swept);
   things_ = in.shared<Things>([&] { return std::make_shared<Things>(in.take<Things>()); });
   if (things_ != nullptr && things_->empty()) things_.reset();
 }

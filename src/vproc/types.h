@@ -47,8 +47,7 @@ struct Job {
   bool is_detached = false;                   // From its start, so that its output is appended to a file.
   OutputFile clients_output;                  // Of its first client.
   std::uint64_t inode_of_clients_errors = 0;  // If that client's stderr is a regular file.
-  // Patterns for the local names that its command means on its client's machine, where no node runs it.
-  std::vector<std::string> names_at_client;
+  std::string tmpdir;                         // Its own folder in the scratch folder, if the farm has one.
   std::string clients_host;  // Empty unless it was submitted from another machine than `home`.
   JobClock clock;            // Of the node that began it.
 

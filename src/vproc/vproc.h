@@ -101,7 +101,6 @@ class Vproc {
     std::uint32_t ppid = 0;                   // ask_for_ppid
     bool orphaned = false;                    // ask_if_orphaned
     std::map<std::uint32_t, Error> failures;  // kill_each, by PID
-    std::optional<FileAtHome> file;           // seek
   };
   virtual std::optional<CallResult> take_result() = 0;
 

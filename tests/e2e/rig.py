@@ -1,8 +1,9 @@
 """A farm of separate machines on one host, made of namespaces.
 
-Each machine has its own network, host name, System V IPC, /tmp, /var/tmp, /dev/shm and /run, and its nodes speak TLS to
+Each machine has its own network, host name, System V IPC, /tmp, /var/tmp, /dev/shm, /run and `disk`, and its nodes speak TLS to
 the others through a switch. All share the folder `files`. With `nfs`, each sees that folder through a mount of its own,
 which caches as NFS does and can stall (tests/rig/nfs_like.cc). The folder `plain` is shared too, and never stalls.
+It has the farm's scratch folder, and so the /tmp that jobs see.
 """
 import contextlib
 import functools
@@ -21,7 +22,7 @@ HOME = Path("/srv")  # Of every rig's folder, since each machine hides the usual
 OWN_PLACES = ("/tmp", "/var/tmp", "/dev/shm", "/run")
 NAMESPACES = ("--mount", "--net", "--ipc", "--uts")
 NFS_LIKE = Path(VP).with_name("nfs-like")
-NFS_OPTIONS = "lookupcache=none,actimeo=1,local_lock=posix"
+NFS_OPTIONS = "lookupcache=none,actimeo=1"
 
 
 @functools.cache
@@ -99,13 +100,16 @@ class Rig(Cluster):
         self.root = Path(tempfile.mkdtemp(prefix="vp-", dir=HOME))
         self.root.chmod(0o755)
         self.files, self.plain, self.bin = self.root / "files", self.root / "plain", self.root / "bin"
+        self.disk = self.root / "disk"
         self.machines, self.nodes_each, self.size = range(1, machines + 1), nodes_each, machines * nodes_each
         self.nfs, self.own_clocks, self.seat = nfs, own_clocks, 1
         self.spaces, self.mounts, self.drops = {}, {}, []
         self.switch = Space("ip link add name switch up type bridge")
         try:
             self._make_folders()
-            options = [str(word).format(files=self.files, plain=self.plain) for word in plan_options]
+            options = [str(word).format(files=self.files, plain=self.plain, disk=self.disk) for word in plan_options]
+            if "--scratch" not in options:
+                options += ["--scratch", self.plain / "scratch"]
             subprocess.run([VP, "cluster", "plan", self.root / "farm", *map(address, self.machines), "--nodes-each",
                             str(nodes_each), "--refreshable", "fuse", *options], check=True, stdout=subprocess.DEVNULL, umask=0o022)
             for config in self.root.glob("farm/*/private/node-*.toml"):
@@ -120,7 +124,7 @@ class Rig(Cluster):
             raise
 
     def _make_folders(self):
-        for folder in (self.files, self.plain, self.files / "scratch", self.plain / "scratch"):
+        for folder in (self.files, self.plain, self.disk, self.plain / "scratch"):
             folder.mkdir()
             folder.chmod(0o1777)
         self.bin.mkdir()  # The build folder may be in /tmp, or closed to other users.
@@ -128,7 +132,7 @@ class Rig(Cluster):
             shutil.copy(Path(VP).with_name(name), self.bin)
 
     def _build(self, machine):
-        mounts = "; ".join(f"mount -t tmpfs tmpfs {place}" for place in OWN_PLACES)
+        mounts = "; ".join(f"mount -t tmpfs tmpfs {place}" for place in (*OWN_PLACES, self.disk))
         space = self.spaces[machine] = Space(f"{mounts}; chmod 755 /run; hostname render{machine}; ip link set lo up",
                                              1000 * (machine * 7 % 11 + 1) if self.own_clocks else 0)
         self.switch.sh(f"""ip link delete port{machine} 2>/dev/null || true
@@ -161,6 +165,11 @@ class Rig(Cluster):
 
     def machine_of(self, node):
         return (node - 1) // self.nodes_each + 1
+
+    @property
+    def tmp(self):
+        """What jobs see as /tmp."""
+        return self.plain / "scratch/tmp"
 
     def folder_of(self, machine):
         return self.root / "farm" / address(machine)
@@ -267,7 +276,7 @@ class Rig(Cluster):
 
 
 class RigTest(ClusterTest):
-    """One rig for all the tests of a class. In `plan_options`, {files} and {plain} stand for the shared folders."""
+    """One rig for all the tests of a class. In `plan_options`, {files}, {plain} and {disk} stand for those folders."""
     machines, plan_options, rig_options = 4, (), {}
 
     @classmethod

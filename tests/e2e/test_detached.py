@@ -92,18 +92,18 @@ class Workstation(RigTest):
         self.assertEqual(follower.line(), "1")
 
     def test_a_job_that_is_tied_to_it_is_turned_back_with_the_reason(self):
-        self.rig.on(5).sh("mkdir -p /tmp/own; echo data >/tmp/own/input")
-        said = "takes no work, and the job cannot leave it: .*/tmp/own"
+        self.rig.on(5).sh("mkdir -p /run/own; echo data >/run/own/input")
+        said = "takes no work, and the job cannot leave it: .*/run/own"
         for detach, status in (((), 126), (("--detach",), 1)):
-            self.assertRan(self.rig.vp("run", *detach, "-c", "echo ran", node=5, env={"PWD": "/tmp/own"}), status, "", said)
-            self.assertRan(self.rig.vp("run", *detach, "cat", "/tmp/own/input", node=5), status, "", said)
+            self.assertRan(self.rig.vp("run", *detach, "-c", "echo ran", node=5, env={"PWD": "/run/own"}), status, "", said)
+            self.assertRan(self.rig.vp("run", *detach, "cat", "/run/own/input", node=5), status, "", said)
 
     def test_a_detached_job_that_is_tied_to_a_working_machine_stays_and_says_so(self):
-        self.rig.on(2).sh("mkdir -p /tmp/own; echo data >/tmp/own/input")
-        for words, env in ((("cat", "input"), {"PWD": "/tmp/own"}), (("cat", "/tmp/own/input"), {}),
-                           (("--output", "/tmp/own/log", "echo", "data"), {})):
+        self.rig.on(2).sh("mkdir -p /run/own; echo data >/run/own/input")
+        for words, env in ((("cat", "input"), {"PWD": "/run/own"}), (("cat", "/run/own/input"), {}),
+                           (("--output", "/run/own/log", "echo", "data"), {})):
             started = self.rig.vp("run", "--detach", *words, node=2, env=env)
-            self.assertRan(started, 0, stderr="depends on this machine, since .*/tmp/own")
+            self.assertRan(started, 0, stderr="depends on this machine, since .*/run/own")
             self.assertRan(self.rig.vp("logs", "-f", int(started.stdout), node=2), 0, "data\n")
 
 

@@ -48,8 +48,8 @@ class DistantFiles(TiesTest):
                 self.assertRan(self.elsewhere(f"{self.rig.plain}/native_distant_file {call}"), 0, "", r"\Arender2\nrender1\n\Z")
 
     def test_a_program_that_cannot_go_there_is_told_why(self):
-        done = self.elsewhere(f"""{PYTHON} -c 'import mmap; held = open("/tmp/held", "w"); mmap.mmap(0, 0)'""")
-        self.assertRan(done, 1, "", "cannot map a file that was opened on another node, since it cannot go there: .*/tmp/held")
+        done = self.elsewhere(f"""{PYTHON} -c 'import mmap; held = open("/run/held", "w"); mmap.mmap(0, 0)'""")
+        self.assertRan(done, 1, "", "cannot map a file that was opened on another node, since it cannot go there: .*/run/held")
 
     def two_users(self, program, second):
         """Runs the program on node 1, and again from node `second` while the first waits for a line."""
@@ -68,7 +68,7 @@ class DistantFiles(TiesTest):
         self.write("table", "rows")
         program = "import fcntl, mmap; file = open('table', 'r+'); fcntl.lockf(file, fcntl.LOCK_SH); rows = mmap.mmap(file.fileno(), 0)"
         self.assertRan(self.two_users(program, 1), 0, "\n", r"\A\Z")
-        self.assertRan(self.two_users(program, 2), 1, "", "table is mapped as shared memory on more than one machine")
+        self.assertRan(self.two_users(program, 2), 1, "", "could not map .*/table for writing, as its job does on node")
 
     def test_a_poll_sees_that_a_distant_pipes_other_end_has_closed(self):
         self.write("log", "line\n")

@@ -27,7 +27,7 @@ class Ties(FarmTest):
         holder.expect("held")
         clients = []
         for shell in ("vsh", "bash"):
-            client = self.job(f"""{shell} -c 'echo mine >/tmp/{shell}; need cat /tmp/{shell}'""", node=2)
+            client = self.job(f"""{shell} -c 'echo mine >/dev/shm/{shell}; need cat /dev/shm/{shell}'""", node=2)
             clients.append(client)
             eventually(lambda: [row for row in self.queued(client.job) if "on its own machine" in row["why"]], "it to wait")
         self.assertRan(self.rig.vp("run", "-c", "need true", node=2), 0)
@@ -35,7 +35,7 @@ class Ties(FarmTest):
         self.assertEqual([client.finish() for client in clients], [(0, "mine\n")] * 2)
 
     def test_what_its_own_machine_could_not_meet_fails(self):
-        done = self.rig.vp("run", "-c", "echo >/tmp/input; need -t gpu cat /tmp/input", node=1)
+        done = self.rig.vp("run", "-c", "echo >/dev/shm/input; need -t gpu cat /dev/shm/input", node=1)
         self.assertRan(done, 1, "", "it is tied to machine")
 
     def test_what_a_need_leaves_on_its_machine_is_brought_to_its_parent(self):
@@ -44,7 +44,7 @@ class Ties(FarmTest):
     def test_a_drain_names_a_tied_process_that_waits(self):
         holder = self.job("need -t gpu sh -c 'echo held; read go'", node=1)
         holder.expect("held")
-        client = self.job("echo >/tmp/kept; need cat /tmp/kept", node=2)
+        client = self.job("echo >/dev/shm/kept; need cat /dev/shm/kept", node=2)
         waiter, = eventually(lambda: [row for row in self.queued(client.job) if "machine" in row["why"]], "it to wait")
         self.addCleanup(self.rig.must, "undrain", 2)
         drain = self.rig.vp("drain", 2)
@@ -94,7 +94,7 @@ class Shortage(FarmTest):
 
     def test_work_that_asked_for_nothing_is_ended_before_a_frame_is(self):
         client, frame = self.start_hog("need -t gpu")
-        idler, _ = self.start_hog("exec 3>/tmp/log;", node=2)
+        idler, _ = self.start_hog("exec 3>/dev/shm/log;", node=2)
         self.leave_available(2, 100)
         self.assertEqual(idler.line(), "137 killed for memory")
         self.assertEqual(self.rig.process(frame["pid"])["state"], "sleeping")

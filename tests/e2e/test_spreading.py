@@ -19,7 +19,6 @@ LICENSED = "import os, socket, sys; held = socket.socket(); print(os.getpid(), f
 
 
 class SpreadingTest(RigTest):
-    plan_options = ("--scratch", "{files}/scratch")
 
     def setUp(self):
         super().setUp()
@@ -109,9 +108,9 @@ class Staying(SpreadingTest):
 
     def test_a_run_that_is_tied_stays_beside_another(self):
         self.start("run", "bash", "-c", "echo; exec sleep 600").line()
-        self.assertRan(self.rig.vp("run", "hostname", env={"PWD": "/tmp"}), 0, "render1\n")
-        self.rig.sh("echo scene >/tmp/scene")
-        self.assertRan(self.rig.vp("run", "cat", "/tmp/scene"), 0, "scene\n")
+        self.assertRan(self.rig.vp("run", "hostname", env={"PWD": "/run"}), 0, "render1\n")
+        self.rig.sh("echo scene >/run/scene")
+        self.assertRan(self.rig.vp("run", "cat", "/run/scene"), 0, "scene\n")
         self.assertRan(self.rig.vp("run", "-c", "migrate 1; exec hostname"), 0, "render1\n")
 
     def is_locked(self):

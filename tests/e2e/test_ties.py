@@ -6,22 +6,18 @@ from ties import FRAMES, MANAGER, PYTHON, TiesTest
 
 
 class WhatTies(TiesTest):
-    machines, rig_options, plan_options = 3, {"nodes_each": 2, "workstations": 1}, ("--local", "{plain}/disk")
+    machines, rig_options = 3, {"nodes_each": 2, "workstations": 1}
 
     def test_a_real_program_is_tied_for_as_long_as_the_thing_lasts(self):
-        self.rig.sh(f"mkdir {self.rig.plain}/disk")
         cases = {
-            "made /tmp/a": ("open('/tmp/a', 'w').close()", "os.remove('/tmp/a')"),
             "made /dev/shm/d": ("os.mkdir('/dev/shm/d')", "os.rmdir('/dev/shm/d')"),
-            "made /var/tmp/new": ("os.symlink('x', '/tmp/l'); os.rename('/tmp/l', '/tmp/m'); os.remove('/tmp/m');"
-                                  "os.symlink('x', '/var/tmp/new')", "os.remove('/var/tmp/new')"),
-            "made .*/disk/a": ("open('../plain/disk/a', 'w').close()", "os.remove('../plain/disk/a')"),
-            "made /tmp/b": ("os.symlink('/tmp', 'link'); open('link/b', 'w').close()", "os.remove('link/b')"),
+            "made .*/disk/new": ("os.symlink('x', '../disk/l'); os.rename('../disk/l', '../disk/new')", "os.remove('../disk/new')"),
+            "made .*/disk/a": ("open('../disk/a', 'w').close()", "os.remove('../disk/a')"),
+            "made .*/disk/b": ("os.symlink('../disk', 'link'); open('link/b', 'w').close()", "os.remove('link/b')"),
             "working directory is /run": ("here = os.getcwd(); os.chdir('/' + 'run')", "os.chdir(here)"),
-            "has /tmp/c .deleted. open": ("f = open('/tmp/c', 'w'); os.remove('/tmp/c'); r, w = os.pipe()\n"
+            "has /run/c .deleted. open": ("f = open('/run/c', 'w'); os.remove('/run/c'); r, w = os.pipe()\n"
                                           "if not os.fork(): os.close(w); os.read(r, 1); os._exit(0)", "os.close(w); os.wait()"),
             "FIFO .*/files/fifo": ("os.mkfifo('fifo')", "os.remove('fifo')"),
-            "socket .*/files/sock": ("s = socket.socket(socket.AF_UNIX); s.bind('sock'); s.close()", "os.remove('sock')"),
             "System V message queue": ("c = ctypes.CDLL(None); q = c.msgget(0, 0o600)", "c.msgctl(q, 0, 0)"),
         }
         for why, (make, remove) in cases.items():
@@ -36,26 +32,22 @@ class WhatTies(TiesTest):
                 client.expect("next")
                 self.assertFree(client.pid)
 
-    def test_an_older_file_ties_while_it_is_open_or_an_argument(self):
-        self.rig.sh("echo scene >/tmp/older")
-        self.write("reader.py", "import os\nf = open('/tmp/older')\nprint(os.getpid())\ninput()\nf.close()\nprint('next')\ninput()")
+    def test_an_older_file_ties_while_it_is_open(self):
+        self.rig.sh("echo scene >/run/older")
+        self.write("reader.py", "import os\nf = open('/run/older')\nprint(os.getpid())\ninput()\nf.close()\nprint('next')\ninput()")
         reader = self.held(PYTHON, "-u", "reader.py", node=1)
-        self.assertRan(self.rig.vp("migrate", reader.pid, 3), 1, "", "has /tmp/older open")
+        self.assertRan(self.rig.vp("migrate", reader.pid, 3), 1, "", "has /run/older open")
         reader.send("\n")
         reader.expect("next")
         self.assertFree(reader.pid)
-        given = self.held("bash", "-c", "echo $$; read", "--scene=/tmp/older", node=1)
-        self.assertTied(given.pid, "given /tmp/older")
-        self.rig.sh("rm /tmp/older")
-        eventually(lambda: self.rig.process(given.pid)["why"] is None, "the listing to notice")
 
     def test_a_managed_shell_is_tied_for_as_long_as_the_thing_lasts(self):
-        self.rig.sh("echo scene >/tmp/older")
-        cases = {"made /tmp/a": (": >/tmp/a", "rm /tmp/a"),
-                 "made /tmp/tmp": ("d=$(mktemp -d)", "rmdir $d"),
-                 "working directory is /tmp": ("cd /tmp", "cd $OLDPWD"),
-                 "has /tmp/older open": ("exec 3</tmp/older", "exec 3<&-"),
-                 "has /tmp/b open": ("exec 3>/tmp/b; rm /tmp/b", "exec 3>&-")}
+        self.rig.sh("echo scene >/run/older")
+        cases = {"made /dev/shm/a": (": >/dev/shm/a", "rm /dev/shm/a"),
+                 "made .*/disk/tmp": ("d=$(mktemp -dp ../disk)", "rmdir $d"),
+                 "working directory is /run": ("cd /run", "cd $OLDPWD"),
+                 "has /run/older open": ("exec 3</run/older", "exec 3<&-"),
+                 "has /run/b open": ("exec 3>/run/b; rm /run/b", "exec 3>&-")}
         for why, (make, remove) in cases.items():
             with self.subTest(why):
                 client = self.held("-c", f"{make}; echo $$; read _; {remove}; echo next; read _", node=1)
@@ -68,26 +60,26 @@ class WhatTies(TiesTest):
         frames = "for i in 1 2 3 4 5 6 7 8; do hostname & done; wait; echo"
         for shell in ("vsh", "bash"):
             with self.subTest(shell):
-                done = self.rig.must("run", shell, "-c", f"d=$(mktemp -d); {frames}; rmdir $d; {frames}", node=1)
+                done = self.rig.must("run", shell, "-c", f"d=$(mktemp -dp ../disk); {frames}; rmdir $d; {frames}", node=1)
                 tied, free = (set(part.split()) for part in done.split("\n\n")[:2])
                 self.assertEqual(tied, {"render1"})
                 self.assertGreater(len(free), 1)
 
     def test_a_tied_process_moves_within_its_machine_and_off_it_only_by_force(self):
-        client = self.held("-c", "echo kept >/tmp/a; echo $$; read _; cat /tmp/a; read _", node=1)
+        client = self.held("-c", "echo kept >/dev/shm/a; echo $$; read _; cat /dev/shm/a; read _", node=1)
         self.assertRan(self.rig.vp("migrate", client.pid, 2), 0)
-        self.assertTied(client.pid, "made /tmp/a")
+        self.assertTied(client.pid, "made /dev/shm/a")
         client.send("\n")
         client.expect("kept")
         self.assertRan(self.rig.vp("migrate", "--force", client.pid, 3), 0)
         self.assertEqual([self.rig.process(client.pid)[field] for field in ("node", "why")], [3, None])
 
     def test_a_drain_uses_the_machines_other_node_and_then_names_what_stays(self):
-        client = self.held("-c", "migrate 5; echo kept >/tmp/a; echo $$; read _; cat /tmp/a", node=1)
+        client = self.held("-c", "migrate 5; echo kept >/dev/shm/a; echo $$; read _; cat /dev/shm/a", node=1)
         for node in (5, 6):
             self.addCleanup(self.rig.must, "undrain", node)
         self.assertRan(self.rig.vp("drain", 5), 0)
-        self.assertRan(self.rig.vp("drain", 6), 1, stderr=f"keeps process {client.pid}: .*made /tmp/a")
+        self.assertRan(self.rig.vp("drain", 6), 1, stderr=f"keeps process {client.pid}: .*made /dev/shm/a")
         client.send("\n")
         self.assertEqual(client.finish(), (0, "kept\n"))
 
@@ -105,7 +97,7 @@ class WhatTies(TiesTest):
         self.assertRan(done, 0, "1 1 True\n")
 
     def test_background_commands_of_a_managed_shell_find_an_older_file(self):
-        self.rig.sh("echo scene >/tmp/older")
+        (self.rig.tmp / "older").write_text("scene\n")
         for command in ("cat /tmp/older", "cat </tmp/older", "{ [ -e /tmp/older ] && echo scene; }", "cat /tmp/old*"):
             with self.subTest(command):
                 done = self.rig.vp("run", "-c", f"for i in 1 2 3 4 5 6; do {command} & done; wait", node=1)
@@ -130,13 +122,13 @@ print(ctypes.string_at(counters).decode())""")
 
     def test_a_local_program_goes_only_where_its_path_means_the_same(self):
         for machine, program in ((1, "hostname"), (2, "hostname"), (3, "false")):
-            self.rig.on(machine).sh(f"cp -p /bin/{program} /tmp/program")
-        done = self.script("#!/bin/bash\nfor i in {1..12}; do /tmp/program & done; wait", node=1)
+            self.rig.on(machine).sh(f"cp -p /bin/{program} ../disk/program")
+        done = self.script("#!/bin/bash\nfor i in {1..12}; do ../disk/program & done; wait", node=1)
         self.assertEqual((len(done.stdout.split()), set(done.stdout.split())), (12, {"render1", "render2"}))
 
     def test_a_client_with_no_node_is_told_that_its_local_directory_is_not_the_jobs(self):
         workstation = self.rig.on(4)
-        self.assertRan(workstation.vp("run", "-c", ":", env={"PWD": "/tmp"}), 1, "", "/tmp is render4's own")
+        self.assertRan(workstation.vp("run", "-c", ":", env={"PWD": "/run"}), 1, "", "/run is render4's own")
         self.assertRan(workstation.vp("run", "-c", ":"), 0, "", "^$")
 
     def test_a_cause_that_cannot_be_foreseen_is_named(self):
@@ -186,7 +178,6 @@ class RealSoftware(TiesTest):
             wait
             """)
         self.assertRan(done, 0, "found\n" * 4, "^$")
-        self.assertEqual([self.rig.on(machine).sh("ls -A /tmp").stdout for machine in self.rig.machines], [""] * 4)
 
     def test_frames_find_the_scripts_temporary_folder(self):
         done = self.script("""

@@ -29,10 +29,12 @@ MANAGER = """
 
 
 class TiesTest(RigTest):
+    plan_options = ("--local", "{disk}")
+
     def setUp(self):
         super().setUp()
         for machine in self.rig.machines:
-            self.rig.on(machine).sh("rm -rf /tmp/* /var/tmp/*")
+            self.rig.on(machine).sh(f"rm -rf {self.rig.tmp}/* {self.rig.disk}/*")
 
     def script(self, text, *arguments, **how):
         """Runs a file, which begins with `#!`, as a job."""

@@ -549,18 +549,19 @@ void change_lock(const Call& call, bool waits, const auto& attempt) {
   call.done();
 }
 
-void lock_file(const Call& call, fuse_file_info* file, int how) {
-  struct flock whole {};
-  whole.l_type = (how & LOCK_EX) != 0 ? F_WRLCK : F_RDLCK;
-  if ((how & LOCK_UN) != 0) whole.l_type = F_UNLCK;
-  change_lock(call, (how & LOCK_NB) == 0, [&] { return fcntl(descriptor(file), F_OFD_SETLK, &whole); });
-}
-
 int file_of_owner(Node& node, const fuse_file_info* file) {
   RecordLocks& locks = node.locks[file->lock_owner];
   if (!locks.file)
     locks = {std::make_unique<Descriptor>(open(node.handle.path().c_str(), O_RDWR)), descriptor(file)};
   return *locks.file;
+}
+
+void lock_file(const Call& call, fuse_file_info* file, int how) {
+  struct flock whole {};
+  whole.l_type = (how & LOCK_EX) != 0 ? F_WRLCK : F_RDLCK;
+  if ((how & LOCK_UN) != 0) whole.l_type = F_UNLCK;
+  change_lock(call, (how & LOCK_NB) == 0,
+              [&] { return fcntl(file_of_owner(call.node, file), F_OFD_SETLK, &whole); });
 }
 
 void lock_record(const Call& call, fuse_file_info* file, struct flock* range, int waits) {

@@ -3,7 +3,7 @@ from software import EveryShot, SoftwareTest, long_form
 
 
 class OnNfs(EveryShot, SoftwareTest):
-    plan_options, rig_options = ("--scratch", "{files}/scratch"), {"nfs": True, "own_clocks": True}
+    rig_options = {"nfs": True, "own_clocks": True}
 
     def test_a_build_spreads(self):
         self.assertSpreads("make")

@@ -19,13 +19,12 @@ TEST(Places, GoByWholeNames) {
     EXPECT_FALSE(places.ties(path)) << path;
 }
 
-TEST(Places, AreFoundInArguments) {
-  const auto named_in = [](const Words& arguments) { return Places::usual().named_in(arguments); };
-  EXPECT_EQ(named_in({"-o", "//tmp/./a/", "--in=/run/b", "-I/tmp/c"}), (Words{"/tmp/a", "/run/b", "/tmp/c"}));
-  EXPECT_EQ(named_in({"cat </tmp/a; open('/tmp/b')", "file:///tmp/c"}),
-            (Words{"/tmp/a", "/tmp/b", "/tmp/c"}));
-  EXPECT_EQ(named_in({"/tmp/my scene"}), (Words{"/tmp/my scene", "/tmp/my"}));
-  EXPECT_EQ(named_in({"", "tmp/a", "/mnt/tmp/a", "./run", "/tmp/../mnt/a", "http://host/tmp/a"}), Words{});
+TEST(Places, OfAFarmTieTheirMakersOnlyOutsideRun) {
+  Places places = Places::of_farm();
+  places.local.emplace_back("/ssd");
+  for (const char* path : {"/ssd/a", "/dev/shm/a"}) EXPECT_TRUE(places.ties_maker(path)) << path;
+  for (const char* path : {"/tmp/a", "/var/tmp/a", "/run/a"}) EXPECT_FALSE(places.ties_maker(path)) << path;
+  EXPECT_TRUE(places.ties("/run/a"));
 }
 
 TEST(Places, AbsolutePathsAreMadeNormalAsTheStandardLibraryDoesIt) {
@@ -39,17 +38,6 @@ TEST(Places, AbsolutePathsAreMadeNormalAsTheStandardLibraryDoesIt) {
     while (wanted.size() > 1 && wanted.ends_with('/')) wanted.pop_back();
     ASSERT_EQ(normal_path(path), wanted) << path;
   }
-}
-
-// Were the folder taken apart for each argument, this would keep a daemon busy for many minutes.
-TEST(Places, MillionsOfArgumentsInADeepFolderYieldAFewPaths) {
-  std::string folder;
-  while (folder.size() < 4000) folder += "/a";
-  Words arguments(2'000'000, "b");
-  arguments.insert(arguments.end(), {"/tmp/c", "d/e", "d/f", "/mnt/g"});
-  Words wanted(8, folder + "/b");
-  wanted.insert(wanted.end(), {folder + "/d/e", "/mnt/g"});
-  EXPECT_EQ(Places::usual().seeming_shared_in(arguments, folder), wanted);
 }
 
 }  // namespace

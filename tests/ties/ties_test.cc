@@ -5,8 +5,6 @@
 namespace vproc::sim {
 namespace {
 
-constexpr std::size_t large = 1 << 20;  // Several pieces.
-
 template <class Test>
 void on_four_machines(std::uint64_t seeds, Test test) {
   for_seeds(seeds, [&](ClusterOptions options) {
@@ -20,10 +18,6 @@ void on_four_machines(std::uint64_t seeds, Test test) {
 std::vector<std::string> names_on(ShellCluster& farm, int node) {
   return farm.own_disk(static_cast<NodeId>(node)).list("/local").value();
 }
-
-// `leave NODE NAME` writes a large local file on that node's machine.
-const std::string leave =
-    tools + fmt::format("leave() {{ migrate $1; widen {}; echo $2 $pad >/local/$2; }}\n", large);
 
 TEST(Ties, KeepAFamilyOnItsMachineWhileItIsShuffled) {
   on_four_machines(20, [](ShellCluster& farm) {
@@ -47,40 +41,14 @@ TEST(Ties, EndWhenAStrangerRemovesTheThing) {
   });
 }
 
-TEST(Ties, FreeCommandsGoHomeForAnOlderFile) {
-  on_four_machines(20, [](ShellCluster& farm) {
-    farm.own_disk(NodeId{1}).create("/local/scene")->bytes = "old\n";
-    farm.start(
-        "for i in 1 2 3 4 5 6; do { read -r x </local/scene; [ -f /local/scene ] && echo $x; } & done; wait");
-    farm.shuffle(5ms);
-    expect_clean_end(farm);
-    EXPECT_EQ(farm.devices.output, "old\nold\nold\nold\nold\nold\n");
-  });
-}
-
-// Were the open files looked at for each folder, this would keep a daemon busy for many minutes.
-TEST(Ties, AMissingCommandIsNotSoughtAtHomeOnceForEachLocalFolderOfItsPath) {
-  on_four_machines(1, [](ShellCluster& farm) {
-    farm.start(R"(d=./; while [ ${#d} -lt 2000 ]; do d=$d$d; done
-      for fd in 3 4 5 6 7 8 9; do eval "exec $fd>/local/$d/f"; done
-      p=/local:; while [ ${#p} -lt 6000000 ]; do p=$p$p; done
-      PATH=$p; /missing; echo $?)");
-    expect_clean_end(farm);
-    EXPECT_EQ(farm.devices.output, "127\n");
-  });
-}
-
 // Finds no ties, but gives its last word only when the test says so.
 struct SlowKeeper final : TieKeeper {
   void note(Vproc&, TieNews) override { ++notes; }
-  void seek(Vproc&, const Sought&, std::function<void(bool)> done) override { done(false); }
-  void inquire(Vproc&, const Sought&, OnFound) override {}
+  void seek(Vproc&, const Sought&, OnSought done) override { done({}); }
+  bool may_keep(const Vproc&) const override { return last_word == nullptr; }
   void watch() override {}
   void check(Vproc&, OnChecked done) override { done({}); }
-  void release(Vproc& process, OnChecked done) override {
-    Kernel::change_ties(process).unfollowed.clear();
-    last_word = std::move(done);
-  }
+  void release(Vproc&, OnChecked done) override { last_word = std::move(done); }
   void bequeath(Vproc&, std::function<void()> done) override { done(); }
   void hurry(Pid, std::function<void()> told) override { told(); }
 
@@ -99,7 +67,6 @@ TEST(Ties, AClientThatComesBackWhileTheyAreReleasedPutsTheMoveOff) {
   cluster.on(NodeId{1}, [&](Node& node) {
     Kernel& kernel = node.kernel();
     kernel.hooks().ties = &keeper;
-    Kernel::change_ties(*kernel.find(leader_of(farm.job()))).unfollowed = {"/shared/scene"};
     kernel.migrate(root_uid, leader_of(farm.job()), NodeId{2}, [](const MoveResult&) {});
   });
   ASSERT_TRUE(cluster.run_until([&] { return keeper.last_word != nullptr; }, 1s));
@@ -146,90 +113,56 @@ TEST(Ties, AShellThatCostsMuchToLookAtIsFrozenInItsOwnSliceAndStillMoves) {
   });
 }
 
-TEST(Bringing, ReachesAParentThatKeepsMoving) {
+TEST(Legacy, DrawsAParentThatKeepsMoving) {
   on_four_machines(20, [](ShellCluster& farm) {
-    farm.start(leave + R"(for n in 2 3 5 7; do (leave $n f$n) & done; wait
-      for n in 2 3 5 7; do read -r name rest </local/f$n; echo $name ${#rest}; done)");
+    farm.start("(migrate 7; echo pixels >/local/f) & wait; read -r line </local/f; echo $line");
     farm.shuffle(5ms);
     expect_clean_end(farm);
-    EXPECT_EQ(farm.devices.output, fmt::format("f2 {0}\nf3 {0}\nf5 {0}\nf7 {0}\n", large));
+    EXPECT_EQ(farm.devices.output, "pixels\n");
     std::size_t copies = 0;
     for (const int node : {1, 3, 5, 7}) copies += names_on(farm, node).size();
-    EXPECT_EQ(copies, 4);
+    EXPECT_EQ(copies, 1);
     EXPECT_TRUE(farm.notices().all().empty());
   });
 }
 
-TEST(Bringing, NamesWhatWouldOverwriteASiblingsWork) {
+TEST(Legacy, FailsTheJobWhoseParentCannotBeOnTwoMachines) {
   on_four_machines(10, [](ShellCluster& farm) {
     farm.start("for n in 3 5; do (migrate $n; echo $n >/local/same; sleep 1) & done; wait");
     expect_clean_end(farm);
     EXPECT_EQ(farm.notices().exit_code(0), 1);
-    EXPECT_EQ(names_on(farm, 1).size(), 1);
-    EXPECT_EQ(names_on(farm, 3).size() + names_on(farm, 5).size(), 1);
+    EXPECT_EQ(names_on(farm, 1).size(), 0);
+    EXPECT_EQ(farm.own_disk(NodeId{3}).find("/local/same")->bytes, "3\n");
+    EXPECT_EQ(farm.own_disk(NodeId{5}).find("/local/same")->bytes, "5\n");
   });
 }
 
-// Calls `fault` at some moment of the copying, or just after it.
-void while_it_is_brought(ShellCluster& farm, const std::function<void()>& fault) {
-  ASSERT_TRUE(farm.cluster().run_until([&] { return !names_on(farm, 3).empty(); }, 60s));
-  farm.cluster().run_for(farm.cluster().random().any_scale(20ms));
-  fault();
-}
-
-TEST(Bringing, LeavesAWholeFileOrReportsTheChildLost) {
+TEST(Legacy, HoldsUpNoJobWhenTheParentsNodeDies) {
   on_four_machines(30, [](ShellCluster& farm) {
-    farm.start(leave + "migrate 3; (leave 7 f) & wait $!; echo $?; migrate 1 2>/dev/null; whereami");
-    while_it_is_brought(farm, [&] { farm.cluster().crash(NodeId{7}); });
+    farm.start("(migrate 3; (migrate 7; echo pixels >/local/f) & wait; sleep 20) & wait");
+    ASSERT_TRUE(farm.cluster().run_until([&] { return !names_on(farm, 7).empty(); }, 60s));
+    farm.cluster().run_for(farm.cluster().random().any_scale(20ms));
+    farm.cluster().crash(NodeId{3});
     expect_clean_end(farm);
-    const auto file = farm.own_disk(NodeId{3}).find("/local/f");
-    EXPECT_EQ(names_on(farm, 3).size(), file != nullptr ? 1 : 0) << "a draft is left";
-    if (file == nullptr) {
-      EXPECT_EQ(farm.devices.output, "137\n1\n");
-    } else {
-      EXPECT_EQ(file->bytes.size(), large + 3);
-      EXPECT_TRUE(farm.devices.output == "0\n3\n" || farm.devices.output.starts_with("137\n"))
-          << farm.devices.output;
-    }
+    EXPECT_EQ(farm.own_disk(NodeId{7}).find("/local/f")->bytes, "pixels\n");
   });
 }
 
-TEST(Bringing, LosesNothingWithTheParentsNode) {
-  on_four_machines(30, [](ShellCluster& farm) {
-    farm.start(leave + "(migrate 3; (leave 7 f) & wait; sleep 20) & wait");
-    while_it_is_brought(farm, [&] { farm.cluster().crash(NodeId{3}); });
-    expect_clean_end(farm);
-    const auto is_whole_on = [&](int node) {
-      const auto file = farm.own_disk(static_cast<NodeId>(node)).find("/local/f");
-      return file != nullptr && file->bytes.size() == large + 3;
-    };
-    EXPECT_TRUE(is_whole_on(3) || is_whole_on(7));
-  });
-}
-
-TEST(Bringing, DoesNotHoldUpSigkill) {
+TEST(Legacy, DoesNotHoldUpSigkill) {
   on_four_machines(8, [](ShellCluster& farm) {
-    farm.start(
-        leave +
-        "set -m; migrate 3; (migrate 7; widen 16000000; echo $pad >/local/f) & echo $!; wait $!; echo ended");
-    ASSERT_TRUE(await_output(farm, "\n"));
-    farm.cluster().network().slow(NodeId{7}, NodeId{3}, 100ms);  // So the copy takes over 6 s.
-    const Pid child{static_cast<std::uint32_t>(std::stoul(farm.devices.output))};
-    while_it_is_brought(farm, [&] {
-      farm.signal(farm.cluster().options().seed % 4 < 2 ? Scope::of(child) : Scope::of(group_led_by(child)),
-                  SIGKILL);
-    });
-    ASSERT_TRUE(await_output(farm, "ended\n"));
-    EXPECT_EQ(farm.own_disk(NodeId{3}).find("/local/f"), nullptr);
+    farm.start(R"(migrate 3; (migrate 7; echo pixels >/local/f; kill -s KILL $VPID) & wait $!; echo $?
+      sleep 2; read -r line </local/f; echo $line)");
     expect_clean_end(farm);
+    EXPECT_EQ(farm.devices.output, "137\npixels\n");
   });
 }
 
 // Makes a call for the one process on that node, as a real program's host would.
 void seek(ShellCluster& farm, NodeId node, Sought::Aim aim, std::optional<bool>& is_moving) {
   farm.cluster().on(node, [&, aim](Node& self) {
-    self.kernel().hooks().ties->seek(*self.kernel().residents().at(0), {aim, {Thing::Kind::socket, "@farm"}},
-                                     [&](bool answer) { is_moving = answer; });
+    self.kernel().hooks().ties->seek(
+        *self.kernel().residents().at(0), {aim, {Thing::Kind::socket, "@farm"}},
+        [&](std::optional<Error> error) { is_moving = error == Error::interrupted; });
   });
 }
 

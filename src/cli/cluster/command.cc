@@ -78,12 +78,12 @@ void add_mount_options(CLI::App& app, PlaceOptions& places) {
 void add_place_options(CLI::App& app, PlaceOptions& places) {
   add_mount_options(app, places);
   app.add_option("--scratch", places.scratch,
-                 "A folder that all machines share, for each job's private TMPDIR")
+                 "A folder that all machines share, for the farm's /tmp and each job's TMPDIR")
       ->check([](const std::string& path) {
         return ties::objection_to_scratch(ties::normal_path(path)).value_or("");
       });
   app.add_option("--local", places.local,
-                 "A folder that is each machine's own, besides /tmp and the like. May be repeated")
+                 "A folder that is each machine's own, such as a local disk. May be repeated")
       ->allow_extra_args(false)
       ->check([](const std::string& path) {
         return ties::objection_to_local_place(ties::normal_path(path)).value_or("");
@@ -228,6 +228,8 @@ Action plan(CLI::App& app) {
           "or, with the Debian package and systemd:\n"
           "  vpd-setup THE_COPY\n",
           parent->as<std::string>());
+      if (options->machines.size() > 1 && options->places.scratch.empty())
+        warn("with no --scratch, jobs' /tmp and /var/tmp are empty and read-only, and TMPDIR is unset");
     }));
   };
 }

@@ -239,10 +239,10 @@ Files machine_files(const FarmPlan& plan, OwnSettings own, const std::vector<std
       Json(plan.machines[index]).dump(), Json(client_urls).dump());
   for (std::size_t i = 0; i < plan.nodes_each; ++i) {
     const Server node{Server::Kind::node, static_cast<std::uint16_t>(index * plan.nodes_each + i + 1)};
-    files[node.config_name()] =
-        node_config(node, fmt::format("{}:{}", hosts[index], plan.first_port + 2 + i),
-                    own[node] + settings_for(plan.places) + lease_setting(plan.lease_ms) +
-                        settings_for(plan.room, node, plan.nodes_each) + rest);
+    files[node.config_name()] = node_config(node, fmt::format("{}:{}", hosts[index], plan.first_port + 2 + i),
+                                            own[node] + (hosts.size() == 1 ? "single_machine = true\n" : "") +
+                                                settings_for(plan.places) + lease_setting(plan.lease_ms) +
+                                                settings_for(plan.room, node, plan.nodes_each) + rest);
   }
   return files;
 }

@@ -220,7 +220,6 @@ std::optional<Maker> maker_of(const Syscall& call);  // Empty if the caller has 
 Task make(Syscall& call);
 bool is_look(const Syscall& call);
 Task look(Syscall& call);
-Task seek_program(Syscall& call);  // Before an exec. It may have the call made again.
 // `folder_index` is -1 for a call that takes no folder's descriptor.
 Task create(Syscall& call, int folder_index, int path_index, int flags);
 bool may_lead_through_link(const Syscall& call, int folder_index, int path_index);

@@ -213,8 +213,6 @@ Task share_memory(Syscall& call) {
 
 // An exec gives up a thread's robust mutexes as its death would, but only if it succeeds.
 Task exec(Syscall& call) {
-  if (call.process.services().places) co_await seek_program(call);
-  if (call.is_answered()) co_return;
   co_await hand_on_bare_script(call);
   if (call.is_answered()) co_return;
   note_execve(call);

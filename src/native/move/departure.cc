@@ -23,8 +23,7 @@ constexpr std::size_t pages_scanned_at_once = 1 << 16;
 void unshare_untied(Mappings& mappings, const ties::Places& places) {
   for (procfs::Mapping& mapping : mappings) {
     const bool is_in_use = (mapping.protection & (PROT_READ | PROT_WRITE)) == (PROT_READ | PROT_WRITE);
-    if (!mapping.shared || !is_in_use || !places.is_local(mapping.name) || !places.is_untied(mapping.name))
-      continue;
+    if (!mapping.shared || !is_in_use || !places.is_untied(mapping.name)) continue;
     mapping = {.start = mapping.start,
                .end = mapping.end,
                .protection = mapping.protection,

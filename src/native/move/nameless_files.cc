@@ -23,7 +23,6 @@ namespace {
 using procfs::Mapping;
 
 constexpr std::string_view deleted = " (deleted)", memfd = "/memfd:", anonymous = "/dev/zero (deleted)";
-constexpr const char* spare_folder = "/var/tmp";
 constexpr Address lowest_window = Address{1} << 46;  // Far above where the copy is worked on.
 constexpr std::uint64_t largest_write = 64 << 20;
 constexpr std::uint64_t most_pages_asked_about = Injector::scratch_size / 2;
@@ -155,7 +154,8 @@ RealFd NamelessFile::make(Services& services) const {
   RealFd made;
   if (!is_in_memory(name) && services.local_places().is_local(name))
     made = make_unnamed(agent, folder_of(name));
-  if (!made && !needs_its_folder && !is_in_memory(name)) made = make_unnamed(agent, spare_folder);
+  if (!made && !needs_its_folder && !is_in_memory(name))
+    made = make_unnamed(agent, services.local_places().disk());
   if (!made && !needs_its_folder) made = make_in_memory(name);
   if (!made || ftruncate(made.get(), static_cast<off_t>(size)) != 0)
     throw Refusal(fmt::format("cannot make the like of {}: {}", name, std::strerror(errno)));

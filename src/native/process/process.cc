@@ -183,7 +183,7 @@ void Process::complain(std::string_view predicate) {
 void Process::tell_of_database(const std::string& path) {
   self_->add_notice(
       {.text = fmt::format("a process was kept out of {}, a database in WAL mode, since it could "
-                           "not go to the machine where its job, or another of its user's, has that open",
+                           "not go to the machine where that is open",
                            path),
        .forbids_success = true});
 }
@@ -211,10 +211,11 @@ void Process::check_program() {
     complain(
         "sees only this machine's processes, under PIDs that mean nothing in a job: use `vp ps` and `vp "
         "kill`");
-  const bool may_be_tied = services_->places && !traits.is_to_be_managed;
-  traits.given = may_be_tied ? lasting_path_given_to(*this, *services_->places) : "";
   if (is_one_of(descriptor_listers))
     complain("does not see the open files of the job's programs on other machines, nor those of vsh");
+  if (is_one_of(descriptor_listers) && services_->places)
+    self_->add_notice(
+        {"the job asked who has a file open, which a farm cannot answer: wait for the writer instead"});
   if (services_->places && is_one_of(file_watchers))
     complain("is told only of changes made on its own machine; `vp run --place here` keeps a job on one");
   if (procfs::program_wants_other_rights(real_pid(), static_cast<uid_t>(self_->job().uid)))
@@ -606,20 +607,17 @@ void Process::on_executed() {
   ask([&] { self_->migrate(0, seat); });
 }
 
-// True if it is plain already that the program should start here. An argument counts even if nothing has that
-// name yet, since the parent may be watching for it. vsh finds out for itself which arguments are its script.
+// True if it is plain already that the program should start here.
 bool Process::note_program(const Lineage& before, bool may_leave) {
   const ties::Places& places = *services_->places;
   const std::string binary = procfs::read_link(real_pid(), "exe");
   Executed program{.environment = procfs::strings_in(real_pid(), "environ"),
-                   .is_parents_binary = binary == before.parents_binary,
-                   .directory = procfs::read_link(real_pid(), "cwd")};
+                   .is_parents_binary = binary == before.parents_binary};
   if (!traits.is_to_be_managed) program.arguments = procfs::strings_in(real_pid(), "cmdline");
   if (!program.arguments.empty()) program.arguments.erase(program.arguments.begin());
-  const bool names_local_path = !places.named_in(program.arguments).empty();
   self_->note(std::move(program));
   if (!may_leave) return true;
-  return names_local_path || surroundings_of(*this, places, true).ties();
+  return surroundings_of(*this, places, true).ties();
 }
 
 void Process::set_child_handling(const ChildHandling& handling) {

@@ -94,7 +94,6 @@ struct Traits {
   // it.
   std::map<int, std::uint64_t> nonblocking_pipes;
   Address pi_routine = 0;  // Where calls/locks.cc last mapped its code.
-  std::string given;       // A local path that ties its program for life.
   DeviceNumbers devices;
   std::uint32_t protection_keys = 0;     // A bit for each that it has allocated.
   std::map<PinScope, std::string> pins;  // Why it cannot move.
@@ -188,7 +187,6 @@ class Process final : public Pproc {
 
   Traits traits;
   Accounts accounts;
-  bool is_known_to_be_home = false;  // The daemon has said so. Only a move could change that.
   Lineage lineage;
   // By POSIX timer, on our monotonic clock: the program has been told of no expiry later than this.
   std::map<int, Duration> timers_told_until;
@@ -199,7 +197,6 @@ class Process final : public Pproc {
       0;  // Until they have returned, which after vfork is when the child has executed a program.
   int solitary_calls = 0;                        // While one is under way, the other threads are held.
   std::optional<int> connecting_socket;          // Goes along if the process is moved to a listener.
-  bool seeks_its_argument = false;               // Which does not tie it meanwhile, since it may be at home.
   std::optional<Instant> awaits_database_until;  // That is open on another machine.
   bool is_leaving_to_map = false;                // So this node's trip is among its accounts.
 

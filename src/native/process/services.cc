@@ -30,10 +30,10 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
       files_(files),
       alarm_(agent.loop()) {
   directory.jobs_boot_time = agent.job().clock.zero;
-  files.on_lock = lifetime_.guard([this](int fd, int how) { unlisted_locks.note_served(fd, how); });
+  files.on_lock =
+      lifetime_.guard([this](int fd, int how, int& error) { error = unlisted_locks.note_served(fd, how); });
   files.may_hold = [this](const local::TestLock& test) {
-    if (!test.only_of_records) return may_have_flock(test.path) || may_have_flock(test.path);
-    return locked_ranges.may_hold(test.path, test.range, test.only_for_writing);
+    return may_have_flock(test.path) || may_have_flock(test.path);
   };
   files.after_sweep = [this](Sweep sweep, int pipe, std::function<void()> then) {
     if (shared_paths() == nullptr || processes.empty()) return then();
@@ -97,6 +97,11 @@ const ties::Places& Services::local_places() const {
   return places ? *places : usual;
 }
 
+bool Services::may_be_shared(std::string_view path) const {
+  const auto is_in = [&](const std::string& place) { return mounts::is_at_or_below(path, place); };
+  return shared_paths() && std::ranges::none_of(shared_paths()->mounts().declared().own, is_in);
+}
+
 // A program that is starting may be about to get an end. One that runs may be giving its end another number,
 // so we look twice.
 void Services::find_users(const bridge::FindPipeUsers& question) {
@@ -147,21 +152,6 @@ std::set<procfs::Inode> Services::open_files() const {
     });
   }
   return files;
-}
-
-// A process loses its own locks when it closes any descriptor of the file. An open file may be getting
-// another number, so we look twice.
-bool Services::may_have_file(const LockedRanges::Taker& taker) const {
-  if (taker.is_for_open_file) return open_files().contains(taker.file) || open_files().contains(taker.file);
-  return std::ranges::any_of(processes, [&](const auto& entry) {
-    const Process& process = *entry.second;
-    if (!process.is_running() || process.real_pid() != taker.process) return false;
-    bool has_it = false;
-    const bool has_seen = look_at_descriptors(process, [&](pid_t tid, int fd) {
-      if (fd == taker.fd) has_it = procfs::inode_behind(tid, fd).value_or(taker.file) == taker.file;
-    });
-    return has_it || !has_seen;
-  });
 }
 
 // One look can miss a descriptor that is getting another number. A name may have " (deleted)" after it

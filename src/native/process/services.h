@@ -12,7 +12,6 @@
 #include "native/process/circles.h"
 #include "native/process/close_watchers.h"
 #include "native/process/inflow.h"
-#include "native/process/locked_ranges.h"
 #include "native/process/outflow.h"
 #include "native/process/own_terminals.h"
 #include "native/process/pid_files.h"
@@ -64,8 +63,8 @@ struct Services {
   Outflow outflow{*this};
   Inflow inflow{*this};
   OwnTerminals own_terminals{agent.loop(), daemon};
-  UnlistedLocks unlisted_locks{timers, [this] { return open_files(); }};
-  LockedRanges locked_ranges{[this](const LockedRanges::Taker& taker) { return may_have_file(taker); }};
+  UnlistedLocks unlisted_locks{timers, [this] { return open_files(); },
+                               [this](std::string_view path) { return may_be_shared(path); }};
   // Files whose locked description we have held for processes elsewhere. Each has the time until which a
   // flock that it has refused is tried again, if there is one.
   std::map<procfs::Inode, std::optional<Instant>> lent_locks;
@@ -90,7 +89,7 @@ struct Services {
   template <class Message>
   auto to_process();
   void find_users(const bridge::FindPipeUsers& question);
-  bool may_have_file(const LockedRanges::Taker& taker) const;
+  bool may_be_shared(std::string_view path) const;
   bool may_have_flock(const std::string& path) const;
   void turn_soon();
   void turn();

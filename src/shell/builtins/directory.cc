@@ -19,7 +19,7 @@ bool wants_physical(Invocation& call) {
 }
 
 const Answer& resolve(Process& process, std::string_view path) {
-  return process.ask_about(path, [&] { return Io::resolve(process.reach(path)); });
+  return process.ask_about(path, [&] { return Io::resolve(process.absolute(path)); });
 }
 
 std::string without_dots(Process& process, std::string_view path) {
@@ -94,7 +94,7 @@ Outcome cd(Invocation& call) {
   if (!directory) directory = try_directory(process, target, physical);
   if (!directory) raise_error("can't cd to {}: {}", target, describe_errno(directory.error()));
 
-  const Answer& found = process.ask([&] { return Io::identify(process.reach(*directory)); });
+  const Answer& found = process.ask([&] { return Io::identify(process.absolute(*directory)); });
   if (found.error != 0) raise_error("can't cd to {}: {}", target, describe_errno(found.error));
   WorkingFolder folder = decode<WorkingFolder>(found.data).value_or(WorkingFolder{.path = *directory});
   folder.logical_path = *directory;

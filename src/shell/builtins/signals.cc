@@ -9,7 +9,6 @@
 #include "shell/builtins/job_operands.h"
 #include "shell/run/jobs.h"
 #include "shell/run/traps.h"
-#include "ties/locality.h"
 
 namespace vproc::shell {
 namespace {
@@ -281,8 +280,6 @@ Outcome migrate(Invocation& call) {
   if (!process.scratch().progress.calling) process.follow_folder();
   const auto result = call_core(process, [&] { process.self.migrate(pid, static_cast<NodeId>(node)); });
   if (!result) return Outcome::Kind::blocked;
-  if (!result->error && pid == 0 && process.services.options.locality != nullptr)
-    process.services.options.locality->make_home(process.self);
   if (!result->error) return 0;
   call.warn(result->reason.empty() ? describe(*result->error) : result->reason);
   return status_of(*result->error);
@@ -297,6 +294,20 @@ Outcome notice(Invocation& call) {
   const bool forbids_success = call.next_option("f") != 0;
   if (call.operands.size() != 1) raise_error("usage: vpnotice [-f] TEXT");
   call.process.self.add_notice({std::string(call.operands.front().view()), forbids_success});
+  return 0;
+}
+
+// For `need --local-tmp`. With no cluster, TMPDIR is on this machine already.
+Outcome local_tmp(Invocation& call) {
+  static const Name tmpdir("TMPDIR");
+  const auto& provide = call.process.services.options.local_tmp;
+  if (!provide) return 0;
+  const std::optional<OrErrno<std::string>> folder = provide(call.process.self);
+  if (!folder) throw Suspended{};
+  if (!*folder)
+    throw ShellError{fmt::format("cannot make the need's own TMPDIR: {}", describe_errno(folder->error())),
+                     1};
+  call.process.state.variables.put({tmpdir.text, Text(**folder), tmpdir.hash, true, true});
   return 0;
 }
 
@@ -342,6 +353,7 @@ std::span<const Builtin> signal_builtins() {
       {"migrate", migrate},
       {"whereami", whereami},
       {"vpnotice", notice},
+      {"vptmp", local_tmp},
       {"vpoutput", output},
   });
   return table;

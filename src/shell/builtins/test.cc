@@ -7,7 +7,6 @@
 #include "base/numbers.h"
 #include "shell/builtins/builtin.h"
 #include "shell/run/expand.h"
-#include "shell/run/local_things.h"
 
 namespace vproc::shell {
 namespace {
@@ -123,7 +122,6 @@ class Tester {
       }
       default: break;
     }
-    if (op != 'h' && op != 'L') go_through_links(process_, operand);
     const Answer& answer = process_.stat(operand, op != 'h' && op != 'L');
     return answer.error == 0 && has_property(answer.status, op);
   }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "shell/pattern.h"
-#include "shell/run/local_things.h"
 
 namespace vproc::shell {
 namespace {
@@ -35,16 +34,12 @@ void follow_branch(Process& process, Globbing& globbing) {
   Branch branch = globbing.branches.back();
   skip_literal_components(branch);
   if (branch.pattern.empty()) {
-    if (const std::size_t slash = branch.path.rfind('/'); slash != std::string::npos)
-      go_through_links(process, branch.path.substr(0, slash + 1));
     if (process.stat(branch.path, false).error == 0) add_match(process, branch.path);
     return globbing.branches.pop_back();
   }
-  const std::string folder = branch.path.empty() ? "." : go_through_links(process, branch.path);
   const Answer& listing = process.list(branch.path.empty() ? "." : branch.path);
   globbing.branches.pop_back();
   const std::string_view component = std::string_view(branch.pattern).substr(0, branch.pattern.find('/'));
-  note_listing(process, folder, component);
   const bool wants_hidden = component.starts_with('.') || component.starts_with("\\.");
   const Pattern pattern(component, process.effort);
   const std::ptrdiff_t older = std::ssize(globbing.branches);

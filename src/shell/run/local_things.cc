@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <climits>
-
 #include "ties/locality.h"
 
 namespace vproc::shell {
@@ -39,14 +37,6 @@ bool all_streams(const State& state, Accept accept) {
          std::ranges::all_of(scratch->answers, accept, &Answer::stream);
 }
 
-// A job's first process may be sent away before it has run.
-void add_command_line(Surroundings& seen, const ties::Places& places, const State& state) {
-  if (places.ties(state.settings->folder.path)) seen.directory = state.settings->folder.path;
-  for (const Text& word : state.arguments.list()) {
-    if (places.ties(word.view())) seen.given.emplace_back(word.view());
-  }
-}
-
 Surroundings surroundings_of(const Vproc& self) {
   const Ties* ties = Kernel::ties_of(self);
   return ties != nullptr ? ties->surroundings : Surroundings{};
@@ -57,18 +47,6 @@ void go_to_fifo(Process& process, const std::string& path) {
   if (process.scratch().io || locality.places().is_local(path)) return;
   note_surroundings(process.state, process.self, process.services);
   if (!locality.is_ready_for_fifo(process.self, path)) throw Suspended{};
-}
-
-// Empty unless the path ties.
-std::string local_name(Process& process, std::string_view path) {
-  const ties::Locality* locality = process.services.options.locality;
-  std::string name = locality != nullptr ? ties::normal_path(process.absolute(path)) : "";
-  return locality != nullptr && locality->places().ties(name) ? name : "";
-}
-
-const std::array<Name, 3>& library_variables() {
-  static const std::array names{Name("LD_PRELOAD"), Name("LD_LIBRARY_PATH"), Name("LD_AUDIT")};
-  return names;
 }
 
 bool only_prepares(std::string_view command) {
@@ -102,125 +80,14 @@ First first_in(const Process& process, const Code& code, std::uint32_t at, int& 
 
 }  // namespace
 
-void go_to(Process& process, std::string_view path) {
-  ties::Locality* locality = process.services.options.locality;
-  if (locality == nullptr || !locality->places().is_local(ties::normal_path(path.substr(0, PATH_MAX))))
-    return;
-  note_surroundings(process.state, process.self, process.services);
-  if (!locality->is_ready_for(process.self, path.substr(0, PATH_MAX))) throw Suspended{};
-}
-
-std::string go_through_links(Process& process, std::string_view path, bool opens) {
-  std::string whole = process.absolute(path);
+std::string prepare_to_open(Process& process, std::string_view path) {
   const ties::Locality* locality = process.services.options.locality;
-  if (locality == nullptr || whole.starts_with("/dev/") ||
-      locality->places().is_local(ties::normal_path(whole)))
-    return whole;
+  if (locality == nullptr) return {};
+  const std::string whole = process.absolute(path);
+  if (whole.starts_with("/dev/")) return ties::normal_path(whole);
   const Answer& followed = process.ask([&] { return Io::follow({whole}); });
-  if (opens && followed.names.size() > 1) go_to_fifo(process, followed.names.back());
-  if (followed.names.empty() || !locality->places().is_local(followed.names.front())) return whole;
-  whole = followed.names.front();
-  if (!process.scratch().io) go_to(process, whole);
-  return whole;
-}
-
-void go_to_arguments(Process& process, std::span<const Text> words) {
-  const ties::Locality* locality = process.services.options.locality;
-  if (locality == nullptr) return;
-  const ties::Places& places = locality->places();
-  std::vector<std::string> arguments;
-  std::size_t bytes = 0;
-  for (const Text& word : words) {
-    bytes += word.size() + 1;
-    if (bytes > ties::most_bytes_of_arguments) break;
-    arguments.emplace_back(word.view());
-  }
-  if (arguments.empty()) return;
-  process.effort.add(std::min(bytes, ties::most_bytes_of_arguments) / 8);
-  std::vector<std::string> paths = places.named_in(arguments);
-  const auto others =
-      places.seeming_shared_in(std::span(arguments).subspan(1), process.state.settings->folder.path);
-  if (paths.empty() && !others.empty()) {
-    paths = process.ask([&] { return Io::follow(others); }).names;
-    if (paths.size() > others.size()) go_to_fifo(process, paths[others.size()]);
-    std::erase_if(paths, [&](const std::string& path) { return !places.ties(path); });
-  }
-  if (!paths.empty() && !process.scratch().io) go_to(process, paths.front());
-}
-
-void go_to_folders(Process& process, std::string_view search_path) {
-  const ties::Locality* locality = process.services.options.locality;
-  if (locality == nullptr) return;
-  // All such folders lead to the same machine.
-  const std::vector<std::string_view> folders = split(search_path, ':');
-  const auto tying = std::ranges::find_if(folders, [&](std::string_view folder) {
-    return folder.size() < PATH_MAX && locality->places().ties(ties::normal_path(folder));
-  });
-  if (tying == folders.end()) return;
-  try {
-    go_to(process, *tying);
-  } catch (const Suspended&) {
-    process.forget_answers();
-    throw;
-  }
-}
-
-void go_to_libraries(Process& process) {
-  if (process.services.options.locality == nullptr || process.scratch().io) return;
-  for (const Name& variable : library_variables()) go_to_folders(process, process.value_of(variable));
-}
-
-void go_to_earlier_program(Process& process, std::string_view name, std::string_view search_path,
-                           std::string_view found) {
-  constexpr int most_folders = 8;
-  ties::Locality* locality = process.services.options.locality;
-  if (locality == nullptr || name.find('/') != name.npos || process.scratch().io) return;
-  int asked = 0;
-  for (const std::string_view folder : split(search_path, ':')) {
-    const std::string candidate = fmt::format("{}/{}", folder, name.substr(0, NAME_MAX));
-    if (folder.empty()) continue;
-    if (candidate == found || asked == most_folders) return;
-    const std::string path = local_name(process, candidate);
-    if (path.empty()) continue;
-    ++asked;
-    const std::optional<bool> is_at_home = locality->is_at_home(process.self, path);
-    if (!is_at_home) throw Suspended{};
-    if (!*is_at_home) continue;
-    go_to_folders(process, path);
-    return locality->tell_of_absence(process.self.job().id, path, ties::Locality::home_of(process.self));
-  }
-}
-
-int objection_to(Process& process, std::string_view path, int flags, bool runs) {
-  ties::Locality* locality = process.services.options.locality;
-  if (locality == nullptr) return 0;
-  // The path of any other folder may have come to mean another.
-  const ties::Places& places = locality->places();
-  const bool is_exact =
-      path.starts_with('/') || std::ranges::count(places.local, process.state.settings->folder.path) != 0;
-  const std::optional<int> error =
-      locality->objection_to(process.self, {process.absolute(path), runs, (flags & O_NOFOLLOW) == 0},
-                             (flags & O_CREAT) != 0, !is_exact);
-  if (!error) throw Suspended{};
-  return *error;
-}
-
-bool is_about_to_make(Process& process, const std::string& path, int flags) {
-  if ((flags & O_CREAT) == 0 || local_name(process, path).empty()) return false;
-  return process.ask([&] { return Io::stat(process.reach(path), true, process.state.descriptors); }).error ==
-         ENOENT;
-}
-
-void note_look(Process& process, std::string_view path, int error) {
-  std::string name = local_name(process, path);
-  const auto how = error == ENOENT ? Looked::How::missed : Looked::How::found;
-  if (!name.empty()) process.self.note(Looked{.path = std::move(name), .how = how, .is_by_shell = true});
-}
-
-void note_listing(Process& process, std::string_view folder, std::string_view pattern) {
-  std::string name = local_name(process, folder);
-  if (!name.empty())
-    process.self.note(Looked{std::move(name), Looked::How::listed, std::string(pattern), true});
+  if (followed.names.size() > 1) go_to_fifo(process, followed.names.back());
+  return followed.names.empty() ? ties::normal_path(whole) : followed.names.front();
 }
 
 bool begins_by_appending(const Process& process, const Position& start) {
@@ -246,25 +113,17 @@ void note_directory(Process& process, const std::string& physical_path) {
   process.self.note(std::move(seen));
 }
 
-void note_opened(Process& process, std::string_view path, int flags, const Answer& opened, bool is_new) {
-  ties::Locality* locality = process.services.options.locality;
-  if (locality == nullptr) return;
-  const std::string name = ties::normal_path(process.absolute(path));
-  if ((flags & O_CREAT) == 0) note_look(process, name, opened.error);
-  if ((flags & O_CREAT) != 0 && opened.error == ENOENT) locality->explain_absence(process.self, name);
-  if (opened.error != 0) return;
+void note_opened(Process& process, const std::string& reached, int flags, const Answer& opened) {
+  const ties::Locality* locality = process.services.options.locality;
+  if (locality == nullptr || opened.error != 0) return;
   note_surroundings(process.state, process.self, process.services);
-  const bool is_regular = process.services.streams.type_of(opened.stream) == S_IFREG;
-  if ((flags & O_CREAT) == 0 || !is_regular || !locality->places().ties(name)) return;
-  process.self.note(Made{.thing = {Thing::Kind::file, name},
-                         .use = is_new ? Bond::Use::made : Bond::Use::touched,
-                         .truncates = (flags & (O_TRUNC | O_EXCL)) == O_TRUNC});
+  if (locality->places().ties_opener(reached, flags, process.services.streams.type_of(opened.stream)))
+    process.self.note(Made{Thing::at(reached)});
 }
 
-void note_program(Process& process, Vproc& self, std::span<const Text> operands, bool is_shell) {
-  if (process.services.options.locality == nullptr) return;
-  Executed program{.is_parents_binary = is_shell};
-  if (!is_shell) program.directory = process.state.settings->folder.path;
+void note_program(Process& process, Vproc& self, std::span<const Text> operands) {
+  if (process.services.options.locality == nullptr || Kernel::ties_of(self) == nullptr) return;
+  Executed program;
   for (const Text& word : operands) program.arguments.emplace_back(word.view());
   for (const Variable* variable : process.state.variables.sorted(&Variable::exported, process.effort)) {
     if (variable->is_set)
@@ -273,7 +132,7 @@ void note_program(Process& process, Vproc& self, std::span<const Text> operands,
   self.note(std::move(program));
 }
 
-bool has_small_surroundings(const State& state, bool awaits_room) {
+bool has_small_surroundings(const State& state) {
   constexpr std::size_t most_bytes = 2 << 10, bytes_per_item = 8;
   std::size_t bytes = 0;
   const auto fits = [&](std::string_view text) {
@@ -281,27 +140,19 @@ bool has_small_surroundings(const State& state, bool awaits_room) {
     return bytes <= most_bytes;
   };
   if (!state.started && !fits(state.settings->folder.path)) return false;
-  if ((awaits_room || !state.started) && !std::ranges::all_of(state.arguments.list(), fits, &Text::view))
-    return false;
   if (const Scratch* scratch = state.scratch.get();
       scratch != nullptr && !fits(scratch->io.path_being_opened()))
     return false;
   return all_streams(state, [&](const Stream& stream) { return fits(Streams::path_of(stream)); });
 }
 
-void note_surroundings(const State& state, Vproc& self, Services& services, bool awaits_room) {
+void note_surroundings(const State& state, Vproc& self, Services& services) {
   if (services.options.locality == nullptr) return;
   const Ties* known = Kernel::ties_of(self);
   Surroundings seen{.directory = known != nullptr ? known->surroundings.directory : ""};
-  if (!state.started) add_command_line(seen, services.options.locality->places(), state);
-  if (awaits_room) {
-    // The program and its libraries count too, since nothing compares them with what the other machine has.
-    std::vector<std::string> words(state.arguments.list().begin(), state.arguments.list().end());
-    for (const Name& name : library_variables()) {
-      if (const Variable* variable = state.variables.find(name)) words.emplace_back(variable->value.view());
-    }
-    seen.given = services.options.locality->places().named_in(words);
-  }
+  // A job's first process may be sent away before it has run.
+  if (!state.started && services.options.locality->places().ties(state.settings->folder.path))
+    seen.directory = state.settings->folder.path;
   all_streams(state, [&](const Stream& stream) {
     add(seen, services, stream);
     return true;

@@ -168,12 +168,6 @@ std::string Process::absolute(std::string_view path) const {
   return fmt::format("{}{}{}", directory, directory.ends_with('/') ? "" : "/", path);
 }
 
-std::string Process::reach(std::string_view path) {
-  std::string whole = absolute(path);
-  go_to(*this, whole);
-  return whole;
-}
-
 std::string Process::through_descriptor(std::string_view path) {
   const std::size_t number = path.find("/fd/");
   const std::size_t rest = number == path.npos ? number : path.find('/', number + std::strlen("/fd/"));
@@ -189,16 +183,13 @@ std::string Process::through_descriptor(std::string_view path) {
 
 const Answer& Process::stat(std::string_view path, bool follow_link) {
   if (const std::string real = through_descriptor(path); !real.empty()) return stat(real, follow_link);
-  const bool is_news = asked_ == scratch().answers.size();
-  const Answer& answer = ask_about(without_own_folder(path),
-                                   [&] { return Io::stat(reach(path), follow_link, state.descriptors); });
-  if (is_news) note_look(*this, path, answer.error);
-  return answer;
+  return ask_about(without_own_folder(path),
+                   [&] { return Io::stat(absolute(path), follow_link, state.descriptors); });
 }
 
 const Answer& Process::list(std::string_view path) {
   if (const std::string real = through_descriptor(path); !real.empty()) return list(real);
-  const Answer& listing = ask_about(without_own_folder(path), [&] { return Io::list(reach(path)); });
+  const Answer& listing = ask_about(without_own_folder(path), [&] { return Io::list(absolute(path)); });
   if (path != "/dev/fd/" && path != "/proc/self/fd/") return listing;
   Answer& own = scratch().answers[asked_ - 1] = {};
   for (const Descriptors::Entry& entry : state.descriptors.entries())
@@ -209,24 +200,16 @@ const Answer& Process::list(std::string_view path) {
 
 bool Process::can_access(std::string_view path, int mode) {
   if (const std::string real = through_descriptor(path); !real.empty()) return can_access(real, mode);
-  const bool is_news = asked_ == scratch().answers.size();
   const int error = ask_about(without_own_folder(path), [&] {
-                      return Io::access(reach(path), mode, state.descriptors);
+                      return Io::access(absolute(path), mode, state.descriptors);
                     }).error;
-  if (is_news) note_look(*this, path, error);
   return error == 0;
 }
 
 const Answer& Process::open_once(std::string_view path, int flags) {
   if (scratch().io && has_signal()) scratch().io.interrupt();
-  if (asked_ == scratch().answers.size() && !scratch().io) {
-    go_to(*this, absolute(path));
-    const int error = objection_to(*this, path, flags);
-    if (error == ties::Locality::name_is_free) flags |= O_EXCL;
-    if (error > 0) remember(IoResult{.error = error});
-  }
   const Answer& opened = ask_about(without_own_folder(path), [&] {
-    Io io = Io::open(reach(path), flags, 0666 & ~state.settings->umask, state.descriptors);
+    Io io = Io::open(absolute(path), flags, 0666 & ~state.settings->umask, state.descriptors);
     if (has_signal()) io.interrupt();
     return io;
   });
@@ -272,28 +255,13 @@ const Answer* Process::open_anew(std::string_view path, int flags) {
 }
 
 const Answer& Process::open(std::string_view path, int flags) {
-  constexpr int most_tries_to_open = 100;
   if (const std::string real = through_descriptor(path); !real.empty()) return open(real, flags);
   if (const Answer* anew = open_anew(path, flags)) return *anew;
   if (is_about_caller(path) &&
       ask([] { return Io::stat(std::string(mark_of_jobs_proc), true, {}); }).error == 0)
     return open_once(fmt::format("/proc/{}{}", self.pid().number, path.substr(path.rfind('/'))), flags);
-  const std::string place = go_through_links(*this, path, /*opens=*/true);
-  // For a new local file, one call both opens it and shows that it is new. O_EXCL would not follow a link.
-  const ties::Locality* locality = services.options.locality;
-  const bool tries_new = (flags & (O_CREAT | O_EXCL)) == O_CREAT && locality != nullptr &&
-                         locality->places().ties(ties::normal_path(absolute(path)));
-  if (tries_new) {
-    if (const Answer& made = open_once(path, flags | O_EXCL); made.error == 0) {
-      note_opened(*this, place, flags, made, /*is_new=*/true);
-      return made;
-    }
-  }
-  const bool is_new = !tries_new && is_about_to_make(*this, place, flags);
-  int error = open_once(path, flags).error;
-  // A name that was free has been taken meanwhile.
-  for (int tries = 1; error == EEXIST && tries_new && tries < most_tries_to_open; ++tries)
-    error = open_once(path, flags).error;
+  const std::string place = prepare_to_open(*this, path);
+  const int error = open_once(path, flags).error;
   const std::size_t first = asked_ - 1;
   // A link may lead to one of our descriptors, which the agent does not have.
   if ((error == ELOOP || error == ENOENT) && (flags & O_NOFOLLOW) == 0) {
@@ -301,7 +269,7 @@ const Answer& Process::open(std::string_view path, int flags) {
     if (!ends.empty() && ends.front().starts_with("/proc/self/fd/")) return open_once(ends.front(), flags);
   }
   const Answer& opened = scratch().answers[first];
-  note_opened(*this, place, flags, opened, is_new);
+  note_opened(*this, place, flags, opened);
   return opened;
 }
 

@@ -83,8 +83,6 @@ class Process {
   void check_folder();  // Before a call that starts from it: see like_machines.h.
   [[noreturn]] void fail_for_folder() const;
   std::string absolute(std::string_view path) const;
-  // The same, for a call that is about to start. Throws Suspended while the shell goes to the path's machine.
-  std::string reach(std::string_view path);
   // The real path for one such as /dev/fd/3/name, which leads through a folder that we have open. Else empty.
   std::string through_descriptor(std::string_view path);
   const Answer& stat(std::string_view path, bool follow_link = true);

@@ -128,7 +128,6 @@ std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_v
   const std::string_view name = words.front();
   if (const std::vector<Text> operands = under_job_need(process.self, name, words);
       name == "need" || !operands.empty()) {
-    go_to_arguments(process, words);
     return name == "need" ? start_need(process, words.subspan(1))
                           : start_need(process, operands, /*only_programs=*/true);
   }
@@ -139,15 +138,11 @@ std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_v
     return std::make_unique<Sleeper>(process.services, std::move(state));
   }
   if (name == "setsid") return executor(process, words);
-  go_to_arguments(process, words);
   if (name == "vsh") return new_shell(process, program_of(process, "", words));
-  go_to_libraries(process);
 
   const OrErrno<std::string> path = search(process, name, search_path, X_OK);
-  if (!path) go_to_folders(process, search_path);
   if (!path) require_like_machine(process, name, search_path);
   if (!path) cannot_run(name, path.error());
-  go_to_earlier_program(process, name, search_path, *path);
   const Answer header = load_header(process, *path);
   Program program = program_of(process, *path, words);
   // A real vsh would be a cluster of its own, and could not trace its programs while we trace it.
@@ -175,7 +170,6 @@ std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_v
   if (process.services.launcher == nullptr) cannot_run(name, ENOSYS);
   program.directory = directory_for_program(process);
   require_like_machine(process, name, search_path);
-  if (const int error = objection_to(process, *path, O_RDONLY, /*runs=*/true)) cannot_run(name, error);
   OrErrno<std::unique_ptr<Pproc>> launched = process.services.launcher->launch(std::move(program));
   if (!launched) cannot_run(name, launched.error());
   return std::move(*launched);
@@ -254,14 +248,13 @@ OrErrno<std::string> search(Process& process, std::string_view name, std::string
   for (const std::string_view directory : split(as_given ? "" : path, ':')) {
     std::string candidate = directory.empty() ? std::string(name) : fmt::format("{}/{}", directory, name);
     process.effort.add(4 + candidate.size() / 16);
-    // A local folder on the PATH is no reason to go to another machine, so long as the name is found.
-    const auto whole = [&] { return as_given ? process.reach(candidate) : process.absolute(candidate); };
-    const Answer& found =
-        process.ask_about(candidate, [&] { return Io::stat(whole(), true, process.state.descriptors); });
+    const Answer& found = process.ask_about(
+        candidate, [&] { return Io::stat(process.absolute(candidate), true, process.state.descriptors); });
     if (found.error == EIO || (as_given && found.error == EACCES)) return tl::unexpected(found.error);
     if (found.error != 0) continue;
     if (S_ISREG(found.status.mode) &&
-        process.ask_about(candidate, [&] { return Io::access(whole(), mode); }).error == 0)
+        process.ask_about(candidate, [&] { return Io::access(process.absolute(candidate), mode); }).error ==
+            0)
       return candidate;
     error = EACCES;
   }
@@ -283,7 +276,7 @@ Flow run_program(Process& process, std::size_t first, std::string_view path) {
   const bool is_real = child->kind() == HostKind::native;
   Vproc& forked = fork_program(process, std::move(child),
                                process.has(Option::monitor) ? join(words, max_listed_command) : "");
-  if (is_real) note_program(process, forked, words.subspan(1), false);
+  if (is_real) note_program(process, forked, words.subspan(1));
   return Flow::next;
 }
 
@@ -297,7 +290,7 @@ Flow exec_program(Process& process, std::size_t first, std::string_view path) {
   }
   if (process.is_interactive()) reset_dispositions(process, process.self);
   refresh_ties(process);
-  if (replacement->kind() == HostKind::native) note_program(process, process.self, words.subspan(1), false);
+  if (replacement->kind() == HostKind::native) note_program(process, process.self, words.subspan(1));
   process.self.exec(std::move(replacement));
   process.has_ended = true;
   return Flow::blocked;

@@ -193,7 +193,6 @@ Flow start_shell(Process& process) {
   if (heeds_ties) note_directory(process, folder.path);
   std::string directory = logical_directory(process);
   CommandLine command_line = read_command_line(process);
-  if (heeds_ties) note_program(process, process.self, command_line.arguments.list(), true);
 
   Settings& settings = unshare(state.settings);
   const bool hands_on = is_need(settings.name);

@@ -156,20 +156,14 @@ void Dispatcher::confirm_parent(Pid pid, ReturnAddress back) {
 
 // A move that has already been cleared of ties must start over.
 void Dispatcher::inherit(Resident& parent, const Bequest& bequest) {
+  if (bequest.machine != roster_.machine()) return;
   if (parent.state.is(Stage::frozen)) moves_.postpone(parent);
   Ties& ties = parent.ensure_extras().ties;
-  std::erase(ties.awaited, bequest.child);
-  if (bequest.machine == roster_.machine()) {
-    for (auto [thing, bond] : bequest.things) {
-      bond.owner = parent.pv.pid;
-      ties.add(thing, bond, parent.memory());
-    }
-    if (hooks_.ties != nullptr) hooks_.ties->watch();
-    return;
+  for (auto [thing, bond] : bequest.things) {
+    bond.owner = parent.pv.pid;
+    ties.add(thing, bond, parent.memory());
   }
-  const auto* entry = child_tables_.find(bequest.child);
-  if (bequest.asks_to_stay && entry != nullptr && !entry->child.is_zombie())
-    ties.awaited.push_back(bequest.child);
+  if (hooks_.ties != nullptr) hooks_.ties->watch();
 }
 
 }  // namespace vproc

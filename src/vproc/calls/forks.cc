@@ -106,8 +106,7 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
   }
   Resident& child = residents_.start(pv, caller.shared_job, std::move(pproc));
   if (caller.extras && caller.extras->user) child.ensure_extras().user = caller.extras->user;
-  if (caller.extras && (caller.has_ties() || !caller.extras->ties.home.empty()))
-    child.ensure_extras().ties = caller.extras->ties.for_child(child.memory());
+  if (caller.has_ties()) child.ensure_extras().ties = caller.extras->ties.for_child(child.memory());
   if (caller.has_subreapers()) child.ensure_extras().subreapers = caller.extras->subreapers;
   if (caller.extras && caller.extras->has_been_subreaper && !options.as_sibling) {
     std::vector<Pid>& subreapers = child.ensure_extras().subreapers;

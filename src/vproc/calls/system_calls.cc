@@ -144,13 +144,7 @@ class SystemCalls::Caller final : public Resident {
   void seek(const Sought& sought) override {
     const Finisher done = parts_.calls_.finisher(*this);
     if (parts_.hooks_.ties == nullptr) return done({});
-    if (sought.aim >= Sought::Aim::find) {
-      return parts_.hooks_.ties->inquire(
-          *this, sought, [done](auto error, auto file) { done({.error = error, .file = file}); });
-    }
-    parts_.hooks_.ties->seek(*this, sought, [done](bool is_moving) {
-      done({is_moving ? std::optional(Error::interrupted) : std::nullopt});
-    });
+    parts_.hooks_.ties->seek(*this, sought, [done](std::optional<Error> error) { done({error}); });
   }
 
  private:

@@ -42,7 +42,7 @@ void Departures::send(Incarnation to, move::Commit commit, const std::vector<Res
   Departure& departure = departures_[commit.token] = {to, {}, std::move(landed)};
   for (Resident* process : processes) {
     check_may_leave(*process, to);
-    if (process->has_ties() && !roster_.is_on_this_machine(to.node)) process->extras->ties.leave_machine();
+    if (process->has_ties() && !roster_.is_on_this_machine(to.node)) process->extras->ties = {};
     commit.parcels.push_back(pack(*process, commit));
     if (auto& extras = commit.parcels.back().extras; extras && extras->alarm)
       extras->alarm->shift(-timers_.now().time_since_epoch());

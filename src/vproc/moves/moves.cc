@@ -104,7 +104,7 @@ void Moves::begin(Resident& process, const request::Move& request, ReturnAddress
   watch_.set_within(watch_interval);
   const auto consented = [this, pid = pv.pid, attempt] { consent(pid, attempt); };
   const bool heeds_ties = hooks_.ties != nullptr && !request.force && !roster_.is_on_this_machine(request.to);
-  const bool checks_ties = heeds_ties && process.has_ties();
+  const bool checks_ties = heeds_ties && hooks_.ties->may_keep(process);
   moves_[pv.pid].heeds_ties = heeds_ties;
   moves_[pv.pid].purpose = request.purpose;
   if (checks_ties) ++moves_[pv.pid].consents_left;
@@ -183,7 +183,7 @@ void Moves::advance(Resident& process) {
   if (freeze.state == Pproc::Freeze::State::refused) return refuse(process, freeze.reason);
   if (freeze.state == Pproc::Freeze::State::outlined && move.purpose != MovePurpose::trial)
     return copy_ahead(process);
-  if (!move.heeds_ties || !process.has_ties()) return send_image(process);
+  if (!move.heeds_ties || !hooks_.ties->may_keep(process)) return send_image(process);
   move.step = Move::Step::releasing;
   const auto released = [this, to = move.to.node](Resident& frozen) {
     // A call that had stalled is in flight again if its client has come back meanwhile.
@@ -230,7 +230,7 @@ void Moves::copy_ahead(Resident& process) {
   process.pproc->copy_ahead(std::bind_front(&Moves::on_copying, this, process.pv.pid, move.attempt));
   scheduler_.wake(process);
   // The freeze may have shown ties that were not known, and the copy would be in vain.
-  if (move.heeds_ties && process.has_ties())
+  if (move.heeds_ties && hooks_.ties->may_keep(process))
     hooks_.ties->check(process, unless_tied(process.pv.pid, [](Resident&) {}));
 }
 

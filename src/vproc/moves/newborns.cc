@@ -77,8 +77,7 @@ void Newborns::send() {
     } else if (child->must_wait_to_be_saved()) {
       retry_.set_within(landing_poll);
       unsent.push_back(newborn);
-    } else if (waits_at_gate(*child, newborn) || awaits_debt(*child) ||
-               (child->has_ties() && awaits_release(*child, newborn))) {
+    } else if (waits_at_gate(*child, newborn) || awaits_debt(*child) || awaits_release(*child, newborn)) {
       unsent.push_back(newborn);
     } else if (const NodeId to = choose_node(*child, newborn);
                unconfirmed.none() && !newborn.is_gated() && can_leave(*child, to)) {
@@ -108,7 +107,7 @@ bool Newborns::waits_at_gate(const Resident& child, Newborn& newborn) {
 }
 
 bool Newborns::awaits_release(Resident& child, Newborn& newborn) {
-  if (hooks_.ties == nullptr) return false;
+  if (hooks_.ties == nullptr || !hooks_.ties->may_keep(child)) return false;
   if (newborn.is_tied == nullptr) {
     newborn.is_tied = std::make_shared<std::optional<bool>>();
     hooks_.ties->release(child, [this, is_tied = newborn.is_tied](const std::string& reason) {

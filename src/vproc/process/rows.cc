@@ -16,6 +16,7 @@ std::string joined(const std::string& first, const std::string& second) {
 
 std::string why_it_stays(const KernelHooks& hooks, const Resident& process) {
   if (process.state.has_died()) return {};
+  if (process.is_tenant() && process.extras->tenancy->has_local_tmp) return std::string(tie_of_local_tmp);
   if (hooks.ties == nullptr) return process.pproc->why_it_stays();
   process.pproc->look_around();
   return joined(process.extras ? process.extras->ties.reason(process.pv.pid) : "",

@@ -338,7 +338,6 @@ void Children::record(Resident& parent, Entry& entry, Status news) {
     child_tables_.count_zombie(parent, entry, +1);
     active_waves_.on_zombie(parent, entry.child);
     const Pid child = entry.child.pid;
-    if (parent.extras) std::erase(parent.extras->ties.awaited, child);
     if (parent.extras && parent.extras->has_been_subreaper) note_ended(*parent.extras, child);
     entry.child.has_deposits =
         parent.has_subreapers() || (parent.extras && !parent.extras->passed_over.empty());

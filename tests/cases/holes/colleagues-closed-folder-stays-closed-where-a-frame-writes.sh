@@ -1,6 +1,7 @@
 # A frame writes into a colleague's folder in /tmp that only their group may enter. No other user can read the file while the frame
 # runs, on any machine. Control: it runs at home.
 machines 2
+use_farms_tmp
 on 1 install -d -o 61103 -g 100 -m 770 /tmp/team
 cat >frame <<'END'
 #!/usr/bin/python3

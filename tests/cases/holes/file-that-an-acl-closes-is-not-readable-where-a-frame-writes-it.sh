@@ -1,6 +1,7 @@
 # A frame overwrites a file in /tmp whose ACL lets one colleague read it, and keeps its group out. No other member of the
 # group can read it while the frame runs, on any machine. Control: it runs at home.
 machines 2
+use_farms_tmp
 on 1 install -o 61102 -g 100 -m 600 /dev/null /tmp/plate
 on 1 python3 - <<'END'
 import os, struct

@@ -1,6 +1,7 @@
 # What a program writes into a folder in /tmp that only a project's group may enter is not open to the user's primary group
 # on the machine where it runs. Control: it runs at home.
 machines 2
+use_farms_tmp
 on 1 install -d -o 61102 -g 62000 -m 770 /tmp/cuts
 cat >frame <<'END'
 #!/usr/bin/python3

@@ -1,6 +1,7 @@
 # A frame overwrites a file of mode 600 in /tmp through openat2. No other user can read it while the frame runs, on any
 # machine. Control: it runs at home.
 machines 2
+use_farms_tmp
 on 1 install -o 61102 -g 100 -m 600 /dev/null /tmp/plate
 build save <<'END'
 #include <fcntl.h>

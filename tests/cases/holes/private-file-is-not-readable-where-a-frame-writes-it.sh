@@ -1,6 +1,7 @@
 # A frame overwrites a file of mode 600 in /tmp, and writes another into its user's older folder of mode 700. No other user
 # can read either while it runs, on any machine. Control: plain dash.
 machines 2
+use_farms_tmp
 on 1 victim sh -c 'umask 077; echo old >/tmp/plate; mkdir /tmp/private'
 cat >frame <<'END'
 #!/bin/sh

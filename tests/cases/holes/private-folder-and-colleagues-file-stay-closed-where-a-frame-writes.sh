@@ -1,6 +1,7 @@
 # A frame writes into a folder in /tmp whose default ACL makes new files private, and overwrites a colleague's file there that only
 # their group may read. No other user can read either while the frame runs, on any machine. Control: it runs at home.
 machines 2
+use_farms_tmp
 on 1 install -d -o 61102 -g 100 -m 755 /tmp/plates
 on 1 install -d -m 777 /tmp/team
 on 2 install -d -m 777 /tmp/team

@@ -2,7 +2,7 @@
 # `caching`, `locking` and `options` hold options of tests/rig/nfs_like.cc. Where they are empty, NFS's defaults apply.
 # The process that serves machine N's mount is called viewN.
 file_server() {
-	local n wanted=server=/mnt/server,${caching-lookupcache=none,actimeo=3},${locking-local_lock=all},${options:-}
+	local n wanted=server=/mnt/server,${caching-lookupcache=none,actimeo=3},${locking:-},${options:-}
 	mkdir -p server files
 	chmod 1777 server
 	for n; do

@@ -1,5 +1,6 @@
 # A frame on another machine has a /tmp of its own, and removes a name there. The artist's file of that name stays.
 machines 3
+use_farms_tmp
 on 1 sh -c 'echo precious >/tmp/scene'
 cat >frame <<'END'
 #!/bin/bash

@@ -1,6 +1,7 @@
 # While a frame on another machine has a draft in /tmp, an old file is moved to that name at home. The frame then renames the
 # draft. The old file's contents are still there, under one name or the other. Control: the frame runs at home.
 machines 2
+use_farms_tmp
 on 1 sh -c 'echo precious >/tmp/old'
 cat >frame <<'END'
 #!/usr/bin/python3

@@ -1,5 +1,5 @@
 # Four frames each fill their own rows of one picture on the file server, through a shared mapping and with no lock, as numpy.memmap does.
-# Each holds a socket, as for a licence, and so cannot move. The picture has every frame's rows. Control: plain Linux.
+# Each holds a socket, as for a licence, and so cannot move. The picture has every frame's rows, or the job fails and says why. Control: plain Linux.
 machines 4
 file_server 1 2 3 4
 cat >frame <<'END'
@@ -24,4 +24,5 @@ tr -d '\0' <files/picture | wc -c
 END
 chmod +x frame shot
 try shot 25 on 1 $(either "vp run" env) ./shot
-expect 0 40000
+expect_or_failure 40000
+[ "$status" = 0 ] || grep -q 'picture was changed while the job had it mapped' shot.err || fail "$seen"

@@ -1,4 +1,4 @@
-# The file server's mounts keep locks to themselves. A script locks a file, and goes to another machine with all of its job. The lock goes on
+# A script locks a file, and goes to another machine with all of its job. The lock goes on
 # keeping out a program that opens the file anew, and is free once the script has closed it. Control: the script stays.
 machines 3
 file_server 1 2 3

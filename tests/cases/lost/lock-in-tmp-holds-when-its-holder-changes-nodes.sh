@@ -1,8 +1,9 @@
 # One shell takes a lock in /tmp, and goes to the other node of its machine. Another has its child take one there. The locks keep out
 # a frame on another machine, the second also after the child's node has died, and are free afterwards. Control: all stay.
 machines 3 2
+use_farms_tmp
 cat >shot <<'END'
-rival() (migrate 2; flock -n /tmp/$1 true; echo $?; rm /tmp/$1)
+rival() (migrate 2; flock -n /tmp/$1 true; echo $?)
 hold() { : >$1; while [ -e $1 ]; do sleep 0.1; done; }
 migrate 1
 (migrate 6; exec 9>/tmp/moved; flock 9; migrate $1; hold moved; rm /tmp/moved) &

@@ -1,4 +1,4 @@
-# The file server's mounts keep locks to themselves. A script opens a lock file, and runs a program on another machine. The first node is
+# A script opens a lock file, and runs a program on another machine. The first node is
 # drained. The program then locks the file, and that keeps out a program on a third machine. Control: there is no drain.
 machines 4
 file_server 1 2 3 4

@@ -1,4 +1,4 @@
-# The file server's mounts keep locks to themselves. Subshells of two jobs, several on each of two machines, take a lock through a descriptor
+# Subshells of two jobs, several on each of two machines, take a lock through a descriptor
 # of their own to update a counter, and lose no update. Control: they run on one machine.
 machines 3
 file_server 1 2 3

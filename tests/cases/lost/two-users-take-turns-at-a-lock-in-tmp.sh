@@ -1,6 +1,7 @@
 # Two artists each start a shot from one machine. Their frames take one lock in /tmp to update a shared counter, and lose no update.
 # Control: plain Linux.
 machines 4
+use_farms_tmp
 cat >frame <<'END'
 #!/bin/sh
 flock /tmp/counter.lock sh -c 'n=$(cat counter); sleep 0.5; echo $((n + 1)) >counter'

@@ -1,6 +1,7 @@
 # A file in /tmp has two names. A frame writes to one, and then renames another file onto that. The other name has what it wrote, or the job fails.
 # Control: the frame runs at home.
 machines 2
+use_farms_tmp
 on 1 sh -c 'echo old >/tmp/take; ln /tmp/take /tmp/kept'
 printf '#!/bin/sh\necho new >/tmp/take; echo next >/tmp/draft; mv /tmp/draft /tmp/take\n' >frame
 chmod +x frame

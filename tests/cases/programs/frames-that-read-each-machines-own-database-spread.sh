@@ -1,5 +1,6 @@
 # Frames that only read a database of which every machine has a copy spread over the farm, and the job succeeds.
 machines 4
+use_farms_tmp
 sqlite3 assets.db 'create table assets(name); insert into assets values("tree")'
 for n in 1 2 3 4; do on $n cp -p assets.db /var/tmp; done
 cat >frame <<'END'

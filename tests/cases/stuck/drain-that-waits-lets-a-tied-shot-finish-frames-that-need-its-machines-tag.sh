@@ -3,9 +3,9 @@ vp() {
 	command vp "$@" || return
 	[ "${2:-}" != plan ] || sed -i '1i tags = ["gpu"]' /run/farm/198.18.0.4/private/node-*.toml
 }
-scratch='' machines 4
+machines 4
 cat >shot <<'END'
-d=$(mktemp -d)
+d=$(mktemp -dp /dev/shm)
 for frame in 1 2 3; do need -t gpu -r nuke=1 sh -c ": >begun; until [ -e go ]; do sleep 0.1; done; echo >$d/$frame" & done
 wait
 rm -r "$d"

@@ -1,8 +1,8 @@
-# A shot keeps its files in /tmp, so it is tied to its machine, and has frames in the queue. `vp drain --wait` waits for it to end,
+# A shot keeps its files in /dev/shm, so it is tied to its machine, and has frames in the queue. `vp drain --wait` waits for it to end,
 # so those frames must run. Control: no drain.
-scratch='' machines 4
+machines 4
 cat >shot <<'END'
-d=$(mktemp -d)
+d=$(mktemp -dp /dev/shm)
 for frame in 1 2 3; do need -r nuke=1 sh -c ": >begun; until [ -e go ]; do sleep 0.1; done; echo >$d/$frame" & done
 wait
 rm -r "$d"

@@ -1,4 +1,4 @@
-# The file server's mounts keep locks to themselves. A script holds flock on its SQLite database, to keep a second run out. Its frame on
+# A script holds flock on its SQLite database, to keep a second run out. Its frame on
 # another machine can still write to it, since flock and record locks do not meet. Control: they run on one machine.
 machines 3
 file_server 1 2 3

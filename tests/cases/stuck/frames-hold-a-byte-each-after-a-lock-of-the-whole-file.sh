@@ -1,4 +1,4 @@
-# The file server's mounts keep locks to themselves. A frame locks a whole file, unlocks it, and then holds its own byte. A frame on another
+# A frame locks a whole file, unlocks it, and then holds its own byte. A frame on another
 # machine can lock another byte. Control: they run on one machine.
 machines 3
 file_server 1 2 3

@@ -1,4 +1,4 @@
-# The file server's mounts keep locks to themselves. A program holds one byte of a file until a frame on another machine has locked another
+# A program holds one byte of a file until a frame on another machine has locked another
 # byte. Beside it, a third waits for the whole file. As on Linux, the free byte can be had. Control: they run on one machine.
 machines 3
 file_server 1 2 3

@@ -1,4 +1,4 @@
-# Six workers of one job take turns at `(flock 9; ...) 9>>log`, on a mount with local locks. Another job, on another machine, does the same and gets its turn.
+# Six workers of one job take turns at `(flock 9; ...) 9>>log`, on the file server. Another job, on another machine, does the same and gets its turn.
 # Control: it is on the same machine.
 machines 3
 file_server 1 2 3

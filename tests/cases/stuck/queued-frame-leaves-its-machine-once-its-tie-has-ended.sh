@@ -1,16 +1,16 @@
-# A script keeps its list in /tmp while it queues a frame, and then removes it. Another job holds all of that machine's cores.
+# A script keeps its list in /dev/shm while it queues a frame, and then removes it. Another job holds all of that machine's cores.
 # Nothing ties the frame any more, so it runs on one of the idle machines. Control: the list is removed before the frame is queued.
 machines 3
 cores=$(on 1 vp nodes --json | jq '.[0].cores')
-start holder on 1 vp run -c "cd /tmp; need -c $cores sh -c 'echo held; exec sleep 600'"
+start holder on 1 vp run -c "cd /dev/shm; need -c $cores sh -c 'echo held; exec sleep 600'"
 await said holder held
 cat >shot <<'END'
-echo 1 >/tmp/list
-[ "$1" = late ] || rm /tmp/list
+echo 1 >/dev/shm/list
+[ "$1" = late ] || rm /dev/shm/list
 need sleep 0.1 &
 echo queued
 until [ -e go ]; do sleep 0.1; done
-rm -f /tmp/list
+rm -f /dev/shm/list
 wait $!
 END
 start shot on 1 vp run --place here shot "$(either late early)"

@@ -1,6 +1,7 @@
 # A frame makes sure of a colleague's folder in /tmp that only their group may enter, and copies it to a shared path. The group can enter
 # the copy. Control: the frame runs at home.
 machines 2
+use_farms_tmp
 on 1 install -d -o 61103 -g 100 -m 770 /tmp/team
 mkdir -m 777 out
 cat >frame <<'END'

@@ -1,5 +1,6 @@
 # A real program on another machine changes, enters or follows the artist's older things in /tmp, by names of its own choosing.
 machines 2
+use_farms_tmp
 on 1 sh -ec 'mkdir /tmp/day; printf 12345 >/tmp/day/picture; ln -s day /tmp/latest'
 cat >frame <<'END'
 #!/usr/bin/python3

@@ -1,6 +1,7 @@
 # A frame writes into a colleague's folder in /tmp that only their group may enter, and touches the folder, to keep cleaners away. Its file
 # arrives. Control: it does not touch it.
 machines 2
+use_farms_tmp
 on 1 install -d -o 61103 -g 100 -m 770 /tmp/team
 printf '#!/bin/sh\nmkdir -p /tmp/team; echo plate >/tmp/team/plate; %s /tmp/team\n' "$(either touch :)" >frame
 chmod +x frame

@@ -1,5 +1,6 @@
 # Frames open or test the artist's file in /tmp through a link in the shared folder, by a name of their own choosing. All find it.
 machines 3
+use_farms_tmp
 on 1 sh -ec 'mkdir /tmp/looks; echo noir >/tmp/looks/style'
 ln -s /tmp/looks looks
 cat >frame <<'END'

@@ -3,7 +3,7 @@
 machines 2
 cat >frame.py <<'END'
 import fcntl, mmap, os, socket
-own = open("/tmp/own", "w")
+own = open("/run/own", "w")
 with open("log", "a+") as log:
     fd = log.fileno()
     os.write(fd, b"line\n")

@@ -23,7 +23,7 @@ END
 chmod +x frame
 shot() {
 	if control; then on 1 dash -c "./frame $* & until [ -e $1 ]; do sleep 0.1; done; ./frame $*; wait"
-	else on 1 vp run --place here -c "./frame $* & (migrate 2; cd /tmp; exec env -C /mnt ./frame $* 3<.); wait"; fi
+	else on 1 vp run --place here -c "./frame $* & (migrate 2; cd /dev/shm; exec env -C /mnt ./frame $* 3<.); wait"; fi
 }
 start patient shot first 50
 start hasty shot second 1

@@ -2,6 +2,7 @@
 # the job succeeds. A write-protected file stays, and so does one in a folder that the frame could not have made at home: the job then
 # fails. Control: the frame runs at home.
 machines 2
+use_farms_tmp
 as_artist() { on 1 setpriv --reuid 61102 --regid 100 --clear-groups "$@"; }
 as_artist sh -c 'mkdir /tmp/work; for name in draft protected work/draft; do echo old >/tmp/$name; done; chmod 444 /tmp/protected'
 cat >frame <<'END'

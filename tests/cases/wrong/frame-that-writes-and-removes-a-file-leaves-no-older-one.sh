@@ -1,6 +1,7 @@
 # A frame on another machine writes its working file in /tmp, and removes it. The one that an earlier run left at home is then gone
 # too, or the job fails. Control: plain Linux.
 machines 2
+use_farms_tmp
 cat >frame <<'END'
 #!/usr/bin/python3
 import os, socket, sys, time

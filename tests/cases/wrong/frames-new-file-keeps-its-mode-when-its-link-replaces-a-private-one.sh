@@ -1,6 +1,7 @@
 # A frame writes a take in /tmp, and renames a link to it onto an older, private file. The take keeps its mode.
 # Control: the frame runs at home.
 machines 2
+use_farms_tmp
 on 1 sh -c 'echo old >/tmp/latest; chmod 600 /tmp/latest'
 printf '#!/bin/sh\necho new >/tmp/a-take; ln /tmp/a-take /tmp/draft; mv /tmp/draft /tmp/latest\n' >frame
 chmod +x frame

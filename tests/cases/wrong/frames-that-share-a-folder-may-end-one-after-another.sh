@@ -1,5 +1,5 @@
 # Frames write pictures into one folder in /tmp. One ends while its neighbour still renders, and those at home end last. The script
-# finds all the pictures, and nothing is left on the farm.
+# finds all the pictures.
 machines 2
 cat >frame <<'END'
 #!/bin/sh
@@ -12,5 +12,3 @@ END
 chmod +x frame
 try shot 30 on 1 $(either "vp run" dash) -c 'for n in 1 2 3 4 5 6; do ./frame $n & done; wait; cat /tmp/out/*'
 expect 0 "1 2 3 4 5 6"
-left=$(on 2 ls -A /tmp)
-[ -z "$left" ] || fail "the farm still has $left"

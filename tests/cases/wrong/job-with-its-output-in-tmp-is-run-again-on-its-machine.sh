@@ -1,11 +1,11 @@
-# A detached job with --retry writes to a file in /tmp of the artist's machine. Its node there crashes, and the machine's other node lives.
+# A detached job with --retry writes to a file in /run of the artist's machine. Its node there crashes, and the machine's other node lives.
 # The second attempt succeeds, and its output is in that file. Control: the file is on the shared mount.
 machines 4 2
 cat >shot <<'E'
 echo attempt $VP_ATTEMPT
 [ $VP_ATTEMPT != 1 ] || { whereami >/mnt/node; sleep 1000; }
 E
-log=$(either /tmp/log /mnt/log)
+log=$(either /run/log /mnt/log)
 job=$(on 4 vp run --detach --place here --retry 1 --output $log shot)
 start job on 4 vp wait "$job"
 await test -s node

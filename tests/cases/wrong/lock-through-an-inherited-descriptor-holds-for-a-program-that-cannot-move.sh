@@ -1,4 +1,4 @@
-# The file server's mounts keep locks to themselves. A program that holds a socket locks a file that its script opened on another machine,
+# A program that holds a socket locks a file that its script opened on another machine,
 # and that keeps out a program that opens the file anew. Control: all are on one machine.
 machines 2
 file_server 1 2

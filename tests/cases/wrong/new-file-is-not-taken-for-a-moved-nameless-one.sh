@@ -8,7 +8,7 @@ build cache <<'END'
 #include <unistd.h>
 static int same(struct stat a, struct stat b) { return a.st_dev == b.st_dev && a.st_ino == b.st_ino; }
 int main(void) {
-	const int fds[] = {memfd_create("tiles", 0), fileno(tmpfile())};
+	const int fds[] = {memfd_create("tiles", 0), open("/dev/shm", O_TMPFILE | O_RDWR, 0600)};
 	struct stat before[2], now;
 	for (int i = 0; i < 2; ++i) fstat(fds[i], &before[i]);
 	fprintf(stderr, "%d\n", getpid());
@@ -20,7 +20,7 @@ int main(void) {
 		if (!same(before[i], now) || other.stx_ino != now.st_ino) return puts("changed"), 0;
 	}
 	for (int i = 0; i < 50; ++i) {
-		fstat(fileno(tmpfile()), &now);
+		fstat(open("/dev/shm", O_TMPFILE | O_RDWR, 0600), &now);
 		if (same(before[1], now)) return puts("taken"), 0;
 	}
 	puts("same");

@@ -1,6 +1,7 @@
 # A frame writes a take in /tmp, and links it as the latest. The shot is run twice, and the second take replaces the first. Control: the
 # frame runs at home.
 machines 2
+use_farms_tmp
 printf '#!/bin/sh\necho $1 >/tmp/take$1; ln /tmp/take$1 /tmp/new; mv /tmp/new /tmp/latest\n' >frame
 chmod +x frame
 for take in 1 2; do

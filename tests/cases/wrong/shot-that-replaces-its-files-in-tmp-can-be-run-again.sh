@@ -1,5 +1,6 @@
 # Frames that put their pictures in /tmp by mv or cp, or after rm -f, replace those of the last run, also if they cannot move.
 machines 3
+use_farms_tmp
 cat >frame <<'END'
 #!/bin/bash -e
 echo $2 >/tmp/draft.$1

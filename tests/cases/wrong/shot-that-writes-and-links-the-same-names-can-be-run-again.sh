@@ -1,6 +1,7 @@
 # A frame writes a file in /tmp, and gives it a second name. The shot is run twice, and both names have the second take, in one file.
 # Control: the frame runs at home.
 machines 2
+use_farms_tmp
 printf '#!/bin/sh\necho $1 >/tmp/take; rm -f /tmp/latest; ln /tmp/take /tmp/latest\n' >frame
 chmod +x frame
 for take in 1 2; do

@@ -1,8 +1,8 @@
-# Every machine has a /tmp/.look. A workstation's job that names it in pieces reads the artist's, or does not exit 0. Control: from a farm machine.
+# The artist and the farm each have a /tmp/.look. Her job names it in pieces, and she is told that it sees the farm's. Control: she has none.
 machines 3
 workstation
-from=$(either 9 1)
-for n in 1 2 3; do on $n sh -c 'echo farm >/tmp/.look'; done
-on $from sh -c 'echo mine >/tmp/.look'
-try job 20 on $from vp run -c 'name=.look; cat /tmp/$name'
-expect_or_failure mine
+echo farm >scratch/tmp/.look
+trigger on 9 sh -c 'echo mine >/tmp/.look'
+try job 20 on 9 vp run -c 'name=.look; cat /tmp/$name'
+expect 0 farm
+[ "$(cat job.err)" = "$(either "vp: render9 and the farm each have a /tmp/.look; the job sees the farm's" "")" ] || fail "$seen"

@@ -1,0 +1,141 @@
+#include "spawner/farm_tmp.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sched.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <future>
+
+#include "base/timers.h"
+#include "spawner/proc_mount.h"
+#include "ties/places.h"
+
+namespace vproc::spawner {
+namespace {
+
+constexpr Duration patience = 15s;
+constexpr mode_t mode_of_tmp = 01777;
+
+struct Place {
+  const char* path;
+  const char* name;  // In the scratch folder.
+};
+constexpr std::array<Place, 2> places{{{"/tmp", "tmp"}, {"/var/tmp", "var-tmp"}}};
+
+void require(bool has_succeeded, const std::string& what) {
+  if (!has_succeeded) throw std::system_error(errno, std::generic_category(), "cannot " + what);
+}
+
+mounts::Mount mount_of(const std::string& path) {
+  struct statx found {};
+  require(statx(AT_FDCWD, (path + "/.").c_str(), 0, STATX_MNT_ID, &found) == 0, "find " + path);
+  std::ifstream table("/proc/thread-self/mountinfo");
+  const auto all = mounts::parse_mountinfo(std::string(std::istreambuf_iterator<char>(table), {}));
+  const auto mount = std::ranges::find(all, found.stx_mnt_id, &mounts::Mount::id);
+  if (mount == all.end()) throw std::runtime_error("no mount is listed for " + path);
+  return *mount;
+}
+
+// A bind mount would share the machine's caches, and a remount succeeds and changes nothing.
+void mount_without_caches(const mounts::Mount& nfs) {
+  std::vector<std::string> options = nfs.options;
+  std::erase_if(options, [](std::string_view option) {
+    return option.starts_with("acreg") || option.starts_with("acdir") || option.starts_with("lookupcache=") ||
+           option.starts_with("local_lock=") || option == "nocto" || option == "nosharecache" ||
+           option == "fsc";
+  });
+  const std::string text = fmt::format("{},noac,lookupcache=none", fmt::join(options, ","));
+  require(
+      mount(nfs.source.c_str(), nfs.path.c_str(), nfs.type.c_str(), MS_NOSUID | MS_NODEV, text.c_str()) == 0,
+      fmt::format("mount {} with noac", nfs.source));
+}
+
+// True if that took a mount of our own.
+bool make_exact(const std::string& scratch, const mounts::Declarations& declared) {
+  const bool is_nfs = mount_of(scratch).type.starts_with("nfs");
+  if (is_nfs) mount_without_caches(mount_of(scratch));
+  const mounts::Mount mount = mount_of(scratch);
+  const mounts::Verdict verdict = judge(mount, declared);
+  if (is_nfs && !(mount.has_option("noac") && mount.has_option("lookupcache=none")))
+    throw std::runtime_error(fmt::format("{} was mounted without noac or lookupcache=none", mount.source));
+  if (verdict.coherence != mounts::Coherence::local && verdict.coherence != mounts::Coherence::exact)
+    throw std::runtime_error(
+        fmt::format("{} is on {}, which is neither NFS nor `exact`", scratch, mount.type));
+  if (verdict.keeps_flocks_local || verdict.keeps_record_locks_local)
+    throw std::runtime_error(fmt::format("the mount of {} keeps locks to this machine", scratch));
+  return is_nfs;
+}
+
+// A file server may give root's files to nobody.
+uid_t owner_of_roots_files(const std::string& folder) {
+  std::string probe = folder + "/.vp-XXXXXX";
+  struct stat made {};
+  require(mkdtemp(probe.data()) != nullptr && lstat(probe.c_str(), &made) == 0, "make a folder in " + folder);
+  rmdir(probe.c_str());
+  return made.st_uid;
+}
+
+// Every user may make names in the scratch folder, and whoever owned /tmp could replace anybody's files.
+os::Fd provide_folder(const std::string& scratch, const char* name) {
+  const std::string path = fmt::format("{}/{}", scratch, name);
+  require(mkdir(path.c_str(), mode_of_tmp) == 0 || errno == EEXIST, "make " + path);
+  os::Fd folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  struct stat found {};
+  require(folder && fstat(folder.get(), &found) == 0, "open " + path);
+  if (found.st_uid != 0 && found.st_uid != owner_of_roots_files(scratch))
+    throw std::runtime_error(fmt::format("{} is user {}'s, and must be root's", path, found.st_uid));
+  require((found.st_mode & ALLPERMS) == mode_of_tmp || fchmod(folder.get(), mode_of_tmp) == 0,
+          "set the mode of " + path);
+  return folder;
+}
+
+// It has a thread to itself, which it takes into the new namespace.
+FarmTmp make_namespace(const std::string& scratch, const mounts::Declarations& declared) {
+  if (geteuid() != 0) throw std::runtime_error("the daemon is not root");
+  require(unshare(CLONE_NEWNS) == 0, "make a mount namespace");
+  os::Fd space(open("/proc/thread-self/ns/mnt", O_RDONLY | O_CLOEXEC));
+  if (!keeps_root(space))
+    throw std::runtime_error("the daemon is under chroot, or may not change namespaces");
+  if (would_miss_automounts())
+    throw std::runtime_error("an autofs mount is private: `mount --make-rshared /`");
+  require(mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) == 0,
+          "part its mounts from the machine's");
+  umask(0);
+  if (!scratch.empty()) {
+    if (ties::is_replaced(scratch) || ties::is_replaced(std::filesystem::weakly_canonical(scratch).native()))
+      throw std::runtime_error(fmt::format("they would hide {}: choose another `scratch`", scratch));
+  }
+  const bool is_remounted = !scratch.empty() && make_exact(scratch, declared);
+  for (const auto& [path, name] : places) {
+    if (scratch.empty()) {
+      require(mount("vproc", path, "tmpfs", MS_RDONLY, "mode=1777") == 0, fmt::format("mount {}", path));
+    } else {
+      require(attach(copy_mount(provide_folder(scratch, name).get(), ""), path),
+              fmt::format("mount {}", path));
+    }
+  }
+  return {std::move(space), is_remounted};
+}
+
+}  // namespace
+
+tl::expected<FarmTmp, std::string> mount_farm_tmp(const std::string& scratch,
+                                                  const mounts::Declarations& declared) {
+  try {
+    std::packaged_task<FarmTmp()> task([=] { return make_namespace(scratch, declared); });
+    std::future<FarmTmp> made = task.get_future();
+    std::thread(std::move(task)).detach();
+    if (made.wait_for(patience) == std::future_status::ready) return made.get();
+    return tl::unexpected(fmt::format("{} has not answered for {} s", scratch, patience / 1s));
+  } catch (const std::runtime_error& error) {
+    return tl::unexpected(std::string(error.what()));
+  }
+}
+
+}  // namespace vproc::spawner

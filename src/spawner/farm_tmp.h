@@ -1,0 +1,23 @@
+// Mounts the farm's /tmp and /var/tmp, once for each daemon: docs/machines.md.
+#pragma once
+
+#include <string>
+#include <tl/expected.hpp>
+
+#include "mounts/verdict.h"
+#include "os/fd.h"
+
+namespace vproc::spawner {
+
+struct FarmTmp {
+  os::Fd space;  // A mount namespace that has them, from which each agent copies them.
+  bool is_remounted =
+      false;  // The machine's own mount of the scratch folder has caches, and theirs has none.
+};
+
+// An error is a sentence that says why. With no `scratch` they are empty and read-only. The caller's own
+// mounts do not change. It gives up on a file server that stays silent.
+tl::expected<FarmTmp, std::string> mount_farm_tmp(const std::string& scratch,
+                                                  const mounts::Declarations& declared);
+
+}  // namespace vproc::spawner

@@ -1,0 +1,95 @@
+#include "spawner/job_view.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sched.h>
+#include <sys/file.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "base/numbers.h"
+#include "spawner/proc_mount.h"
+
+namespace vproc::spawner {
+namespace {
+
+constexpr int most_tries = 8;
+
+os::Fd provide_folder(const std::string& path) {
+  mkdir(path.c_str(), S_IRWXU);
+  return os::Fd(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+}
+
+// Any user may have taken the name first. What they made is put aside.
+bool provide_roots_folder(const std::string& path) {
+  struct stat found {};
+  if (fstat(provide_folder(path).get(), &found) == 0 && found.st_uid == 0) return true;
+  rename(path.c_str(), fmt::format("{}.{}", path, arc4random()).c_str());
+  return false;
+}
+
+// Gives the lock. A daemon may remove the folder until we have that.
+os::Fd provide_own_folder(const OwnFolder& kind, std::string_view cluster, JobId job) {
+  for (int tries = 0; tries < most_tries; ++tries) {
+    if (!provide_roots_folder(kind.of_cluster(cluster))) continue;
+    os::Fd folder = provide_folder(kind.of_job(cluster, job));
+    if (folder && flock(folder.get(), LOCK_SH) == 0 &&
+        (mkdirat(folder.get(), OwnFolder::files.data(), 01777) == 0 || errno == EEXIST))
+      return folder;
+  }
+  return {};
+}
+
+// The mount below `place` goes on getting the machine's new mounts, and passes none of ours back.
+bool cover(std::string_view place, const os::Fd& with) {
+  std::error_code error;
+  std::filesystem::path below = std::filesystem::canonical(place, error);
+  while (mount(nullptr, below.c_str(), nullptr, MS_SLAVE, nullptr) != 0) {
+    if (errno != EINVAL || !below.has_relative_path()) return false;
+    below = below.parent_path();
+  }
+  return attach(with, std::string(place).c_str());
+}
+
+}  // namespace
+
+std::string OwnFolder::of_cluster(std::string_view cluster) const {
+  return fmt::format("{}/{}{}", store, ties::job_folders_prefix, cluster);
+}
+
+std::string OwnFolder::of_job(std::string_view cluster, JobId job) const {
+  return fmt::format("{}/{}.{}", of_cluster(cluster), job.number, job.birth);
+}
+
+std::optional<JobId> job_of_folder(const std::string& name) {
+  const auto number = parse_number<std::uint32_t>(name.substr(0, name.find('.')));
+  const auto birth = parse_number<std::uint32_t>(name.substr(name.find('.') + 1));
+  return number && birth ? std::optional(JobId{*number, *birth}) : std::nullopt;
+}
+
+OrErrno<std::vector<os::Fd>> enter_job_view(int farm_tmp, std::string_view cluster, JobId job) {
+  const os::Fd machines(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC));
+  if (!machines || setns(farm_tmp, CLONE_NEWNS) != 0) return tl::unexpected(errno);
+  const os::Fd tmp = copy_mount(AT_FDCWD, "/tmp"), var_tmp = copy_mount(AT_FDCWD, "/var/tmp");
+  if (!tmp || !var_tmp || setns(machines.get(), CLONE_NEWNS) != 0 || unshare(CLONE_NEWNS) != 0)
+    return tl::unexpected(errno);
+  umask(0);
+  mkdir(own_disk.place.data(), 0755);
+  std::vector<os::Fd> locks;
+  for (const OwnFolder& kind : {own_disk, own_shared_memory}) {
+    const os::Fd& lock = locks.emplace_back(provide_own_folder(kind, cluster, job));
+    // A full disk costs only `need --local-tmp`, which then fails aloud.
+    if (!(lock && cover(kind.place, copy_mount(lock.get(), OwnFolder::files.data()))) &&
+        kind.place != own_disk.place)
+      return tl::unexpected(errno);
+  }
+  if (!cover("/tmp", tmp) || !cover("/var/tmp", var_tmp) ||
+      mount(nullptr, "/", nullptr, MS_REC | MS_SHARED, nullptr) != 0)
+    return tl::unexpected(errno);
+  return locks;
+}
+
+}  // namespace vproc::spawner

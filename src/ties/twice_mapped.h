@@ -1,0 +1,42 @@
+// Files that a job has mapped for writing on two machines at once. Programs map their inputs so too, and must
+// still spread, so the job fails only if such a file has changed by the time that its second mapper ends.
+#pragma once
+
+#include <map>
+
+#include "base/lifetime.h"
+#include "streams/file_system.h"
+#include "vproc/kernel.h"
+
+namespace vproc::ties {
+
+class TwiceMapped {
+ public:
+  static constexpr std::string_view too_many =
+      "the job maps more files at once than can be compared among its machines";
+
+  TwiceMapped(Timers& timers, Kernel& kernel, FileSystem& files);
+
+  // The process may map the file once `done` is called.
+  void watch(const Vproc& mapper, const std::string& path, std::function<void()> done);
+  std::size_t size() const { return mappings_.size(); }
+
+ private:
+  struct Mapping {
+    Job job;
+    std::optional<std::int64_t> modified_ns;
+    std::function<void()> let_job_end;
+  };
+
+  void judge_ended();
+  void judge(const std::string& path, const Mapping& mapping);
+
+  Kernel& kernel_;
+  FileSystem& files_;
+  std::map<std::pair<Pid, std::string>, Mapping> mappings_;
+  std::map<Pid, Charge> charges_;
+  Timer timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace vproc::ties
