@@ -89,4 +89,4 @@ A trap that waits for a builtin's blocked write is no bug, since dash's does too
 | Drains, stops and revoked tickets under random faults | [The check of every promise](promise-runs.md) now has these, and says which promises it judges only in part. |
 | A read of a kernel pipe that waits for a silent client, and a conduit's stalled page | They are staged above, as K7 and K45. |
 | A real NFS server, cgroup v2, a node that hangs on its own disk, a machine that is really out of memory, unlike processors or kernels, and clocks of unlike rates on real daemons | They were **not staged**. The file server in every run above is a FUSE program that imitates one. |
-| The rest: the long campaigns, real machines and the package on the final source, the other things that had met no random faults, and the other paths that had no test | They were **not staged** for this page. [The promises](../docs/promises.md#what-nothing-checks) list what nothing checks. |
+| The rest: the long campaigns, real machines and the package on the final source, the other things that had met no random faults, and the other paths that had no test | They were **not staged** for this page. [The promises](../docs/checks.md#what-nothing-checks) list what nothing checks. |

@@ -1,6 +1,6 @@
 .PHONY: faults faults-farm faults-soak faults-rig faults-work faults-silent-origin faults-scripts faults-programs
 
-# For example: make faults FAULTS='--seed 7 --transport tls'. See docs/promises.md.
+# For example: make faults FAULTS='--seed 7 --transport tls'. See docs/checks.md.
 faults: SIZE = default
 faults-farm: SIZE = farm
 faults-soak: SIZE = soak

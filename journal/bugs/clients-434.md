@@ -7,3 +7,5 @@ If none of its standard streams is the terminal, a job whose `vp run` was starte
 **Open.** Every such job was given a terminal at first, which caused [clients-433](clients-433.md). A fix must ask the client at each open whether its terminal is still there.
 
 **Test.** `job-under-nohup-reaches-its-terminal`, which is expected to fail.
+
+**Now a stated limit,** which is no fix. As under `ssh`, a job has a terminal only if a standard stream is one. The call fails. The case `job-under-nohup-is-told-that-it-has-no-terminal` asserts what is promised, in place of `job-under-nohup-reaches-its-terminal`.

@@ -13,3 +13,5 @@ They are there twice, with status 0, although a file that has had nothing else i
 The case is `retried-job-appends-its-output-once`.
 
 A user sees: with `vp run --retry 1 shot >>all`, the lines of a lost attempt stay in the file, so they can be there twice, with status 0.
+
+**Now a stated limit,** which is no fix. A rerun on Linux appends again too, and the retry is announced. The case `retried-job-announces-that-it-appends-again` asserts what is promised, in place of `retried-job-appends-its-output-once`.

@@ -20,3 +20,5 @@ Test: `shell-goes-on-past-a-million-unwaited-children`. The shell's image has on
 so the fork fails as it does on Linux when zombies hold every PID. To reuse them gave `wait` a wrong status, as above. The case is `shell-goes-on-past-a-million-children-whose-pids-it-has-read`.
 
 A user sees: a script that has read `$!` for a million children, and waited for none of them, ends with "Cannot fork" at its next `&`.
+
+**Now a stated limit,** which is no fix. Linux too refuses a fork when PIDs run out. It is loud. The case `shell-that-remembers-more-children-than-there-are-pids-says-so` asserts what is promised, in place of `shell-goes-on-past-a-million-children-whose-pids-it-has-read`.

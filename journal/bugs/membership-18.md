@@ -22,3 +22,5 @@ Making the node end itself does not help. If an incarnation gave up once it had 
 that from a stall of the whole cluster, which is promised to kill nobody. With the default layout the two members of etcd that are lost are on coordinators' machines, so only a stall of etcd's own processes or disks meets this.
 
 A user sees: while etcd has no majority, the processes of a node that crashes are not reported dead until etcd is back.
+
+**Now a stated limit,** which is no fix. A verdict needs etcd's majority. The report is only late. The case `death-is-reported-once-etcd-has-a-majority-again` asserts what is promised, in place of `death-is-reported-in-10-s-while-etcd-has-no-majority`.

@@ -23,3 +23,5 @@ If the node were granted a lease meanwhile, it could run after its death had bee
 The node had been silent for long enough to be declared dead, so with etcd well it would have lost its processes.
 
 A user sees: if etcd loses its majority at the moment of a verdict or a change of coordinators, that node, or the whole farm, stays frozen until etcd is back.
+
+**Now a stated limit,** which is no fix. Without etcd's majority, a verdict that may have been stored cannot be ruled out. The job is only late. The case `node-that-stalls-as-etcd-fails-has-its-fate-once-etcd-is-back` asserts what is promised, in place of `node-that-stalls-as-etcd-fails-thaws`.

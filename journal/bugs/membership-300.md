@@ -12,3 +12,5 @@ The contract says that a node "is routed round if any path works". A path had at
 The contract's condition for removal holds too, since full-size probes fail with most of several nodes that reach each other.
 
 A user sees: a node whose data can reach the others only through three relays or more is removed, and its processes are killed by node failure.
+
+**Now a stated limit,** which is no fix. Routing is promised through two relays. The loss is reported. The case `node-three-relays-away-keeps-its-work-or-is-reported-dead` asserts what is promised, in place of `node-three-relays-away-keeps-its-work`.

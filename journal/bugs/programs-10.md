@@ -21,3 +21,5 @@ A terminal that a session's leader made only after its `setsid`, or that it had 
 A leader that has never held a terminal, and whose ancestors made none, does not take one by opening it.
 
 A user sees: Under `script`, `expect` or `tmux` inside a job, `vsh` cannot open `/dev/tty`.
+
+**Now a stated limit,** which is no fix. It is loud, and a real `sh` works there. The case `managed-shell-fails-aloud-on-a-programs-own-terminal` asserts what is promised, in place of `managed-shell-reaches-a-programs-own-terminal`.

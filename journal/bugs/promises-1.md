@@ -16,3 +16,5 @@ What would work is that the writer's own node makes the append, in a turn that t
 `shared_logs_survive` in `tests/faults/work/verdicts.py` and two tests of `Recovery` excuse this failure, so only the case shows it.
 
 A user sees: if the node where a log was opened is lost just as a line is appended, that write gives an I/O error and the job fails, although the line is in the log.
+
+**Now a stated limit,** which is no fix. An append in doubt gives `EIO`, which is the honest answer. The case `append-in-doubt-is-made-at-most-once-and-fails-the-job` asserts what is promised, in place of `append-succeeds-though-its-logs-node-falls-silent`.

@@ -10,3 +10,5 @@ Test: `script-sees-its-folder-below-a-private-one`.
 to inherit, and to open the folder as root on the client's word would give any user a way past a private folder. The case is `script-works-in-its-folder-below-a-private-one`.
 
 A user sees: a job that is started below a folder that its user may not search fails with an error, where on Linux it would run.
+
+**Now a stated limit,** which is no fix. A node must reach the folder by its path. The job fails, and names it. The case `script-below-a-private-folder-sees-its-files-or-says-why-not` asserts what is promised, in place of `script-works-in-its-folder-below-a-private-one`.

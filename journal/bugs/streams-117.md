@@ -9,3 +9,5 @@ It cannot see into a pipe that is in the kernel without asking the agent, so the
 `reader-of-an-empty-pipe-outlives-a-node-where-programs-keep-ending`, at a round trip for each exit, but not the 50 ms after a pipe has been emptied.
 
 A user sees: if a node dies within a twentieth of a second of a write to one of its pipes, or of the end of a program that could write to it, a reader elsewhere is killed for lost input although nothing was lost.
+
+**Now a stated limit,** which is no fix. The kill is promised whenever bytes may have been lost. It is loud. The case `reader-of-a-pipe-whose-bytes-may-be-lost-is-killed-for-that` asserts what is promised, in place of `reader-of-an-empty-pipe-outlives-a-node-where-programs-keep-ending`.

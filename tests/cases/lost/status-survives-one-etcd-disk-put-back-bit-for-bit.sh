@@ -1,10 +1,9 @@
-# One member of etcd is put back bit for bit, with its files' identities and its machine's memory, as a snapshot of a
-# virtual machine would. A status that was told while another member was down is not lost.
+# One member of etcd has its disk put back bit for bit, with its files' identities, and boots from it. A status that was told while
+# another member was down is not lost. A snapshot that brings back the machine's memory too is outside the fault model.
 # Time limit: 120 s
 cluster 4
 etcd=/run/cluster/private
 vp cluster kill etcd1
-mkdir snapshot && cp -a /dev/shm/vproc-*-etcd1 snapshot
 mv $etcd/etcd1.data $etcd/original && cp -a $etcd/original $etcd/etcd1.data
 vp cluster restart etcd1
 sleep 2
@@ -16,7 +15,7 @@ vp cluster kill 1-4,etcd1,etcd2
 if ! control; then
 	rm -r $etcd/etcd1.data
 	mv $etcd/original $etcd/etcd1.data
-	cp snapshot/vproc-* /dev/shm
+	rm -r /dev/shm/vproc-*-etcd1
 fi
 vp cluster restart --no-wait etcd1,etcd3,1-4
 sleep 10

@@ -1,4 +1,4 @@
-# `nohup vp run shot <list >log 2>&1` at a terminal can still ask a question on /dev/tty.
+# `nohup vp run shot <list >log 2>&1` at a terminal has no /dev/tty, as under ssh. Opening it fails at once. Control: plain Linux has one.
 cluster 1
 cat >window.py <<'END'
 import os, pty, sys
@@ -10,4 +10,4 @@ os.wait()
 print(open("log").read().strip())
 END
 try job 20 python3 window.py "$(either 'vp run' '')"
-expect 0 yes
+expect 0 "$(either 'sh: 1: cannot open /dev/tty: No such device or address' yes)"

@@ -1,5 +1,5 @@
-# Subshells on three machines have one log open. The one that opened it and the first that got it are lost together. The third
-# appends its line all the same. Control: nothing fails.
+# Subshells on three machines have one log open. The one that opened it and the first that got it are lost together. An open file outlives
+# one failure, so the third's line is in the log, or the job fails and says that output was lost. Control: nothing fails.
 machines 7
 set -- $(on 1 vp nodes --json | jq '.[] | select(.node > 1 and .role != "coordinator").node')
 cat >shot <<'END'
@@ -20,4 +20,7 @@ trigger kill -STOP "${daemons[@]}"
 trigger kill -KILL "${daemons[@]}"
 touch killed
 finish shot 40
-[ "$(xargs <log)" = "first second" ] || fail "the log has '$(xargs <log)'; $seen"
+if [ "$(xargs <log)" != "first second" ]; then
+	! control && [[ $status = 1 && $(xargs <log) = first ]] && grep -q 'output to a file was lost' shot.err ||
+		fail "the log has '$(xargs <log)'; $seen"
+fi

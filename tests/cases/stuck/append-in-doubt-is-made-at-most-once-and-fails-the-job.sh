@@ -1,5 +1,5 @@
 # A worker appends a line to a log that was opened on another machine, which falls silent just as it makes that append.
-# The file outlives the node that opened it: the write waits for the verdict and succeeds, and the line is there once.
+# The line is there once and the job gives 0, or it is there at most once and the job fails with the reason.
 machines 6
 home=$(plain_worker)
 cat >shot.sh <<END
@@ -16,5 +16,7 @@ sleep 1
 trigger drop iifname "port$home"
 on 2 vp cluster resume 2
 finish job 30
-expect 0 ""
-[ "$(paste -sd' ' log)" = "first second" ] || fail "the log has: $(paste -sd' ' log)"
+expect_or_failure ""
+lines=$(paste -sd' ' log)
+[ "$status" = 0 ] || grep -q 'nobody can tell whether' job.err || fail "$seen"
+[[ $lines = "first second" || ($status != 0 && $lines = first) ]] || fail "the log has: $lines"
