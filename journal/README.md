@@ -102,6 +102,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [The matcher keeps its books through views](matcher-tenure.md)
 - [Machines that lose packets](lossy-links.md)
 - [Two scans that grew with the square of the queue](long-queues.md)
+- [The farm while nodes come and go](turnover.md)
 - [Cores as a weight, with no cgroup](cores-as-a-weight.md)
 
 ## Checking
