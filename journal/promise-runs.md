@@ -397,3 +397,30 @@ Seed 920101 was judged a second time, to print all of its breaches, on the cores
   The machines' wall clocks were also made to jump 2.8 s after the Ctrl-C, when the grace should already have ended. It was not staged.
 
 One more run, of seed 920104 on one machine, was begun on 01c3a493, by an author of the fixes. It is **void:** we ended it after 330 s, before it had given a verdict, so as to free the machine.
+
+## With one view of files
+
+These were run by someone who wrote none of the product's changes, on four cores of a busy machine. Breaches were matched to causes by their symptoms, unless a case is named.
+
+**What changed in the check.**
+- The list has 183 promises. 30 of the 34 new ones have no judge, and 11 of those are not built yet.
+- The mounts now have NFS's default caching, and locks at the server.
+- `handovers` looks for stale names after a fork, wait, pipe, signal or move (P150). `chains` has subshells that only wait for needs (P163, P164).
+- In `endless_failures`, four nodes fall silent in turn. A frame, a listing and a Ctrl-C may each take 21 s, which is five verdicts (P160).
+- The judges of `/tmp` (P114 to P117) no longer accept a failure that is named, and P121 no longer accepts "connection refused".
+
+**Trials of the new judges,** narrowed to their own clients, on an unfinished build that had epochs but not one `/tmp`:
+
+| Seed | Result |
+|---|---|
+| 1010001 | P116, P117 and P163 broke, as they should on that build. P77 broke too, partly since the check had not declared its mounts |
+| 1010002 | P163 broke, as it should |
+| 1010003 | Nothing broke, though a frame waited 26 s. The limit was then 30 s, and is now the contract's five verdicts |
+
+**Runs.** All had `--workers 400`, if they had the large shot.
+
+| Seed | Build | Options | Faults | Jobs | Result |
+|---|---|---|---|---|---|
+| 1010101 | d03b73f8 | | | | **Void:** a copy of the check lacked the Python client, and started nothing |
+| 1010101 | d03b73f8 | Machines, 10x1, `--seconds 45`, without `clash`, `bulky` and `chains` | 71 | 2,773 | **P18, P59, P77, P85, P86 and P96 broke for a new bug:** on a farm, a real program lost its ignored signals. 974e0e61 mended it, with the case `ignored-signals-stay-ignored-on-a-farm`. **P160** broke for a listing. So did **P41** (membership-3), **P106** (promises-1 twice, streams-110 three times) and **P110** (streams-117). P150 had a false alarm: a drain refused a move, and the job did not say so. It now does |
+| 1010102 | bf6b4176 | Machines, 10x1, only the clients of `/tmp`, `handovers`, `chains` and `ties`, under `endless_failures` | 16 | 42 | **P160** broke for a listing. This record is the selftest's `sample-of-views` |

@@ -4,10 +4,11 @@ import itertools
 import os
 import shutil
 import signal
+import threading
 import time
 
 from .clients import canaries
-from .farm import ARTIST, ETCD, ETCD_PORT
+from .farm import ARTIST, ETCD, ETCD_PORT, STRANGER
 from .nemesis import Nemesis
 from .record import now
 from .tap import Tap
@@ -15,6 +16,7 @@ from .world import Job
 
 SETTLING_SECONDS = 12  # By then the cluster has given its verdicts.
 PATIENCE_SECONDS = 30
+FIVE_VERDICTS_SECONDS = 21
 
 
 class Trials(Nemesis):
@@ -63,6 +65,9 @@ class Trials(Nemesis):
     def plot_former_coordinators(self, draw):
         return [(0, self.reseat_coordinators, {})]
 
+    def plot_endless_failures(self, draw):
+        return [(0, self.keep_failing, {})]
+
     def add_canaries(self, draw):
         """A signal can be timed only if the node of its job's client is known."""
         self.world.lingering.append(self.world.thread(canaries, self.world, draw, "stay", self.world.place(draw, 0, 1)))
@@ -85,10 +90,10 @@ class Trials(Nemesis):
         job = Job(self.world, draw, "bystander", *others, options=["--place", "here"], movable=None, place=(self.farm.machine_of[via], via))
         return job, lambda: len(job.said["ready"]) == len(others)
 
-    def serve(self, draw, number, job):
+    def serve(self, draw, number, job, seconds=PATIENCE_SECONDS):
         """While the fault lasts, the whole farm can be listed, and Ctrl-C ends the bystander."""
         job.press(signal.SIGINT)
-        end = now() + PATIENCE_SECONDS
+        end = now() + seconds
         while True:
             listing = self.world.ask(draw, "ps", "--json", place=(job.machine, None), seconds=max(1, end - now()))
             if listing.status == 0 or now() > end:
@@ -223,6 +228,32 @@ class Trials(Nemesis):
         for job in jobs:
             (job.folder / "more").unlink()
         self.finish_later(*jobs)
+
+    def keep_failing(self, draw):
+        """Four plain nodes fall silent in turn, each before the last one's verdict, until the others have been served."""
+        seats, served = self.seats(draw), threading.Event()
+        victims = draw.sample([node for node in self.farm.nodes if node not in seats], 4)
+        job, is_ready = self.bystander(draw, [node for node in self.farm.nodes if node not in victims])
+
+        def fail_again_and_again(node, delay):
+            while not served.wait(delay):
+                self.hold("pause", [node], 6, [node])
+                delay = 3
+
+        if job.until(is_ready, PATIENCE_SECONDS):
+            with self.fault("endless failures") as number:
+                threads = [self.world.thread(fail_again_and_again, node, 2.25 * k) for k, node in enumerate(victims)]
+                time.sleep(SETTLING_SECONDS)
+                frame = self.world.ask(draw, "run", "--place", "here", "-c", "need --retry 9 true", kind="frame", user=STRANGER,
+                                       place=(self.farm.machine_of[seats[0]], seats[0]), seconds=FIVE_VERDICTS_SECONDS)
+                frame.note("served", trial=number, wish="a frame", in_time=frame.status == 0)
+                self.serve(draw, number, job, FIVE_VERDICTS_SECONDS)
+                served.set()
+                for thread in threads:
+                    thread.join()
+        else:
+            job.press(signal.SIGINT)
+        self.finish_later(job)
 
     def keep_drained(self, draw):
         """Nodes are tried until one can be emptied. It is left so for a few seconds of other people's launches and moves."""

@@ -11,17 +11,17 @@ def was_starved(story, start, end):
     return any(fault.kind == "starvation" for fault in story.faults_in(start, end))
 
 
-@judge(12, 13, 18, 53)
+@judge(12, 13, 18, 53, 160)
 def healthy_nodes_are_served(story, findings):
     faults = {fault.victims.get("fault"): fault for fault in story.faults}
     for call in story.calls.values():
         for note in call.noted("served"):
             fault = faults[note["trial"]]
-            promises = 53 if fault.kind == "stalled files" else (12, 13) if note["wish"] == "Ctrl-C" else 18
+            promises = {"stalled files": 53, "endless failures": 160}.get(fault.kind, (12, 13) if note["wish"] == "Ctrl-C" else 18)
             if not note["in_time"] and was_starved(story, note["t"] - 10, note["t"]):
                 findings.excuse(promises, "a daemon or the check got no processor")
             else:
-                findings.expect(promises, note["in_time"], f"{call}: {note['wish']} waited 30 s for {fault}, in which it had no share. {call.complaints[-200:]}")
+                findings.expect(promises, note["in_time"], f"{call}: {note['wish']} waited too long for {fault}, in which it had no share. {call.complaints[-200:]}")
 
 
 @judge(40, 77)
