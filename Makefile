@@ -3,9 +3,11 @@ JOBS ?= $(shell nproc)
 CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error
 LIST_SOURCES = find src sim tests bench -name '*.cc' -o -name '*.[ch]'
 QUICK_TESTS = sim\.(exits|groups|moves|signals|plants_fit)|balance|daemon|documents|known_issues|layout|ledger|link|net|node|shell|ties
+GATE_TESTS = $(QUICK_TESTS)|sim\.(settling|costs|replay)|agent|client|likeness|membership|mounts|room|stored|streams|native_(agent|conduits|pipes)|$(GATE_E2E)
+GATE_E2E = e2e_(commands|detached|drain|interrupt|node_failure|rig|room|run|shell|streams|ties|upgrade)
 
 .NOTPARALLEL:
-.PHONY: all configure check test lint format clean
+.PHONY: all configure check gate test lint format clean
 
 all: configure
 	cmake --build $(BUILD) -j $(JOBS) --target vp vpd vsh
@@ -21,7 +23,13 @@ test: lint fuzzers
 	$(CTEST) --test-dir $(BUILD) -LE '^case$$'
 	$(CTEST) --test-dir $(BUILD) -L '^case$$'
 
-# The quick part of `make test`: see CONTRIBUTING.md.
+# The part of `make test` to run before each merge: see CONTRIBUTING.md.
+gate: lint
+	@tools/install-packages tools/packages/test.txt
+	cmake --build $(BUILD) -j $(JOBS)
+	$(CTEST) --test-dir $(BUILD) -R '^($(GATE_TESTS))$$'
+
+# The quickest part of the gate, which starts no cluster.
 check: configure
 	@tools/install-packages tools/packages/lint.txt
 	clang-format --dry-run --Werror $$($(LIST_SOURCES))
