@@ -94,11 +94,19 @@ bool may_confine(pid_t real_pid, Uid user, const fs::path& node_folder) {
   return is_in_need || cgroup == cgroup_of("/proc/self");
 }
 
+// A service manager removes a service's cgroup when it stops, and gives any other unit one of its own.
+fs::path named_or_own(const fs::path& named) {
+  const fs::path own = named.parent_path() / cgroup_of("/proc/self").filename();
+  const bool is_ours = value_in(own / "cgroup.procs", "") == std::to_string(::getpid());
+  return ::access(named.c_str(), F_OK) != 0 && is_ours ? own : named;
+}
+
 }  // namespace
 
 // In version 2, a cgroup that shares a controller out may hold no process itself, and a service manager
 // starts us in it.
-net::Outcome<fs::path> Cgroups::prepare(const fs::path& subtree, NodeId node) {
+net::Outcome<fs::path> Cgroups::prepare(const fs::path& named, NodeId node) {
+  const fs::path subtree = named_or_own(named);
   const fs::path folder = subtree / fmt::format("node-{}", number_of(node));
   if (is_version_1(subtree)) {
     if (!make(folder))

@@ -18,7 +18,7 @@ namespace vproc {
 class Cgroups {
  public:
   // Once, before the daemon starts any process. Gives the node's own folder in the subtree.
-  static net::Outcome<std::filesystem::path> prepare(const std::filesystem::path& subtree, NodeId node);
+  static net::Outcome<std::filesystem::path> prepare(const std::filesystem::path& named, NodeId node);
 
   // Adds itself to the host's ProgramHooks and to RoomHooks::released.
   Cgroups(std::filesystem::path folder, room::Room& room, NativeHost& programs);
