@@ -37,3 +37,17 @@ Reruns, reservations and notices of orphans are not modelled. The simulator chec
 
 - A coordinator that restarts in its seat may skip the very view that admitted it. `LostWitnesses` then took another restarted coordinator for a survivor.
 - With the narrower watch and a core whose listings still waited for a settled view, a lost job ended after 10.1 s under failures. The two changes have to go together.
+
+## Figures
+
+`many-jobs-do-not-make-a-view-stop-the-farm`, run once: six daemons and etcd on three cores of a busy machine, with 50,000 finished jobs and 20,000 queued.
+A bystander runs empty jobs one after another. Each figure is its slowest job around one event.
+
+| Event | Five times, in ms |
+|---|---|
+| None | 11, 11, 12, 19, 27 |
+| A worker is drained and undrained | 14, 14, 18, 21, 22 |
+| A worker restarts, which is a death and a join | 20, 26, 32, 33, 41 |
+| `vp count` | 12, 15, 15, 17, 20 |
+
+The first thousand queued jobs took 2.5 s to submit, and the last 3.0 s. The matcher's changes were in this build too, and no change here was measured by itself.

@@ -8,3 +8,4 @@
 | `LedgerTest.AStatusThatIsSlowToReachTheCoordinatorsIsNotTakenForNodeFailure` | A bystander now dies while the status is on its way, not 9 s before | A job whose first process lives is no longer watched, so the old timing held no inquest, which the test demands |
 | `finished-job-keeps-its-counts-though-its-origin-dies-with-all-coordinators` | Also accepts a notice that the counts may be short | No copy of them is left ([room-408](../bugs/room-408.md)) |
 | `test_jobs_that_would_fill_the_store`, `one-users-notices-do-not-fill-etcd` | The environment has as many random bytes as it had copies of one letter | Plans are now compressed, so the old ones took no room |
+| `crash-with-cgroup` | Keeps the package's `TimeoutStopSec` of 90 s, where it set 5 | The restart must not wait for that frame at all |

@@ -36,8 +36,8 @@ std::string marker_of(const JobRecord& job) {
 
 }  // namespace
 
-ScratchFolders::ScratchFolders(Roster& roster, Timers& timers, Barrier& barrier, Kernel& kernel,
-                               Ledger& ledger, FileSystem& files, std::string root, std::uint64_t seed)
+ScratchFolders::ScratchFolders(Roster& roster, Timers& timers, Kernel& kernel, Ledger& ledger,
+                               FileSystem& files, std::string root, std::uint64_t seed)
     : roster_(roster),
       timers_(timers),
       kernel_(kernel),
@@ -45,7 +45,7 @@ ScratchFolders::ScratchFolders(Roster& roster, Timers& timers, Barrier& barrier,
       files_(files),
       root_(std::move(root)),
       seed_(seed) {
-  if (!root_.empty()) barrier.on_settled([this] { adopt_from({}, {}); });
+  if (!root_.empty()) roster.on_change([this](const ViewChange&) { adopt(); });
 }
 
 // Earlier ones tell nothing of it, so nobody can take a folder's name first.
@@ -149,9 +149,16 @@ void ScratchFolders::conclude(JobId job) {
   for (const auto& waiter : ended.mapped().waiters) waiter();
 }
 
+void ScratchFolders::adopt() {
+  if (is_listing_ || std::max(roster_.last_loss(), roster_.view().seated_in) <= listed_in_) return;
+  listed_in_ = roster_.view().number;
+  adopt_from({}, {});
+}
+
 void ScratchFolders::adopt_from(JobId first, std::set<JobId> listed) {
   const std::vector<NodeId>& coordinators = roster_.view().coordinators;
-  if (coordinators.empty() || coordinators.front() != roster_.here()) return;
+  is_listing_ = !coordinators.empty() && coordinators.front() == roster_.here();
+  if (!is_listing_) return;
   ledger_.list(first, list_patience, [this, first, listed = std::move(listed)](Result<JobPage> page) mutable {
     if (!page) return adopt_from(first, std::move(listed));
     for (const JobRecord& job : page->records) {
@@ -165,6 +172,8 @@ void ScratchFolders::adopt_from(JobId first, std::set<JobId> listed) {
     }
     if (page->next) return adopt_from(*page->next, std::move(listed));
     adopted_ = std::move(listed);
+    is_listing_ = false;
+    adopt();
   });
 }
 

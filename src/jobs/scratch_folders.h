@@ -18,8 +18,8 @@ namespace vproc {
 class ScratchFolders {
  public:
   // With an empty `root`, jobs that begin here get none.
-  ScratchFolders(Roster& roster, Timers& timers, Barrier& barrier, Kernel& kernel, Ledger& ledger,
-                 FileSystem& files, std::string root, std::uint64_t seed);
+  ScratchFolders(Roster& roster, Timers& timers, Kernel& kernel, Ledger& ledger, FileSystem& files,
+                 std::string root, std::uint64_t seed);
 
   // Picks a folder for a job that is about to begin here. Empty if it gets none.
   std::string choose();
@@ -49,6 +49,7 @@ class ScratchFolders {
   void remove(const JobRecord& job, std::optional<std::uint64_t> inode, std::function<void()> done);
   void watch(const JobRecord& job, int looks_left);
   void conclude(JobId job);
+  void adopt();
   void adopt_from(JobId first, std::set<JobId> listed);
   void remove_next_adopted();
 
@@ -64,6 +65,8 @@ class ScratchFolders {
   std::map<JobId, Removal> removals_;
   std::map<std::uint64_t, std::optional<Timer>> deadlines_;
   std::uint64_t last_deadline_ = 0;
+  ViewNumber listed_in_ = 0;  // When we last began to look for the jobs of dead nodes.
+  bool is_listing_ = false;
   std::set<JobId> adopted_;
   std::deque<JobRecord> to_remove_;  // Adopted, and ended. The first is being removed.
   Lifetime lifetime_;
