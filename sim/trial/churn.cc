@@ -89,24 +89,28 @@ void Churn::use_random_jobs() {
     if (process.parent == nullptr && std::ranges::count(sound_, process.pid.origin()) != 0)
       jobs.push_back(process.job);
   }
-  demand_listing(Scope::cluster());
+  demand_in_five_verdicts("a listing of the cluster", Scope::cluster(), list(Scope::cluster()), false);
   for (const JobId job : jobs) {
-    demand_listing(Scope::of(job));
-    demand("a signal to a job", 5 * verdict,
-           kill(Scope::of(job), random_.one_of({0, SIGUSR1, SIGCONT, SIGKILL})));
+    demand_in_five_verdicts("the listing of a job", Scope::of(job), list(Scope::of(job)), false);
+    demand_in_five_verdicts("a signal to a job", Scope::of(job),
+                            kill(Scope::of(job), random_.one_of({0, SIGUSR1, SIGCONT, SIGKILL})), true);
   }
   await_answers();
 }
 
-// It may have to ask after any process, and the tracker of a PID is lost with the node where that was born.
-void Churn::demand_listing(Scope scope) {
-  const auto is_answered = demand("a listing", 20 * verdict, list(scope));
+// A listing, or a signal that finds nobody, may have to ask after any process. The tracker of a PID is lost
+// with the node where that process was born.
+void Churn::demand_in_five_verdicts(const char* what, Scope scope, const Call& call, bool is_signal) {
+  const auto is_answered = demand(what, 20 * verdict, call);
   cluster_.after(5 * verdict, lifetime_.guard([=, this] {
+    const std::vector<Process*>& all = world_.candidates(scope);
+    const auto lives = [this](const Process* process) { return world_.surely_lives(*process); };
     const auto has_frail_tracker = [this](const Process* process) {
       return std::ranges::count(frail_, process->pid.origin()) != 0;
     };
-    PROMISE(world_, *is_answered || std::ranges::any_of(world_.candidates(scope), has_frail_tracker),
-            "Progress: a listing took over five verdicts, though its trackers stayed");
+    const bool asks_after_pids = !is_signal || std::ranges::none_of(all, lives);
+    PROMISE(world_, *is_answered || (asks_after_pids && std::ranges::any_of(all, has_frail_tracker)),
+            "Progress: {} took over five verdicts, though its trackers stayed", what);
   }));
 }
 

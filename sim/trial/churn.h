@@ -26,7 +26,7 @@ class Churn {
   Call list(Scope scope);
   Call kill(Scope scope, int signal);
   std::shared_ptr<const bool> demand(const char* what, Duration limit, const Call& call);  // Is it answered?
-  void demand_listing(Scope scope);
+  void demand_in_five_verdicts(const char* what, Scope scope, const Call& call, bool is_signal);
   void await_answers();
 
   Testbed& testbed_;

@@ -85,8 +85,9 @@ bool InFlight::any_of(Kind kind, std::uint64_t up_to_order, Test test) const {
 bool InFlight::holds_up(const Awaited& what, std::uint64_t up_to_order) const {
   const Scope scope = what.scope;
   // Any process of the job may have a zombie of the scope in its table.
-  const Presence* presence = what.zombies ? presences_.find(scope) : nullptr;
-  const Scope carriers = presence != nullptr ? Scope::of(presence->job->id) : scope;
+  const Presence* presence = what.zombies || what.fates ? presences_.find(scope) : nullptr;
+  const Scope job = presence != nullptr ? Scope::of(presence->job->id) : scope;
+  const Scope carriers = what.zombies ? job : scope;
 
   const auto is_carrier = [&](const Item& item) { return is_or_may_fork_in(*item.withdrawn, carriers); };
   const auto is_member = [&](const Item& item) {
@@ -100,13 +101,14 @@ bool InFlight::holds_up(const Awaited& what, std::uint64_t up_to_order) const {
   if (what.zombies && any_of(Kind::exit, up_to_order, is_member)) return true;
   if (what.joins && any_of(Kind::join, up_to_order, has_joined)) return true;
   if (what.adoptions && any_of(Kind::adoption, up_to_order, is_member)) return true;
-  if (what.fates && any_of(Kind::fate, last_order_, [](const Item&) { return true; })) return true;
+  if (what.fates && any_of(Kind::fate, last_order_, [&](const Item& item) { return concerns(item, job); }))
+    return true;
   return what.stops && any_of(Kind::stop, last_order_, is_concerned);
 }
 
-bool InFlight::concerns(const Item& stop, Scope scope) const {
-  const Resident* process = residents_.find(*stop.pinned);
-  return process != nullptr && (process->is_in(scope) || std::ranges::count(stop.scopes, scope) != 0);
+bool InFlight::concerns(const Item& item, Scope scope) const {
+  const Resident* process = residents_.find(*item.pinned);
+  return process != nullptr && (process->is_in(scope) || std::ranges::count(item.scopes, scope) != 0);
 }
 
 std::size_t InFlight::size() const {

@@ -39,7 +39,7 @@ class InFlight {
     bool departures = false;
     bool zombies = false;  // Exits, and departures of any process that may carry a zombie of the scope.
     bool joins = false;
-    bool fates = false;  // Of any scope.
+    bool fates = false;  // Of any child in the scope's job.
     bool stops = false;
     bool adoptions = false;  // Only for a job or the cluster. The tracker has those of the narrower scopes.
   };
@@ -83,7 +83,7 @@ class InFlight {
   template <class Test>
   bool any_of(Kind kind, std::uint64_t up_to_order, Test test) const;
   bool holds_up(const Awaited& what, std::uint64_t up_to_order) const;
-  bool concerns(const Item& stop, Scope scope) const;
+  bool concerns(const Item& item, Scope scope) const;
   void wake_waiters();
 
   const Presences& presences_;

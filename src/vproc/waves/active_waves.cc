@@ -214,11 +214,9 @@ void ActiveWaves::list_members(Active& active, const Presence* presence) {
 void ActiveWaves::list(Scope scope, const Resident& process, ListFindings& found) const {
   if (process.is_in(scope)) {
     found.rows.push_back(rows_.of(process));
-    std::vector<Pid> succession = Parents::succession_of(process);
-    const bool is_in_doubt = parents_.is_in_doubt(process.ppid());
-    if (found.siblings.empty() || found.siblings.back().succession != succession)
-      found.siblings.push_back({std::move(succession)});
-    found.siblings.back().is_in_doubt |= is_in_doubt;
+    if (found.siblings.empty() || found.siblings.back().parent != process.ppid())
+      found.siblings.push_back({process.ppid()});
+    found.siblings.back().is_in_doubt |= parents_.is_in_doubt(process.ppid());
     found.siblings.back().pids.push_back(process.pid());
   }
   if (process.extras) {

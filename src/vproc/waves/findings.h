@@ -36,8 +36,8 @@ struct AnchorFindings {
 
 struct ListFindings {
   struct Siblings {
-    std::vector<Pid> succession;  // Their parent first: see Parents::succession_of.
-    bool is_in_doubt = false;     // That parent may have been lost with its node.
+    Pid parent;
+    bool is_in_doubt = false;  // That parent may have been lost with its node.
     std::vector<Pid> pids;
   };
   std::vector<ProcessRow> rows;

@@ -1,28 +1,19 @@
 #include "vproc/waves/listings.h"
 
-#include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
-
 #include <algorithm>
 
 #include "base/invariant.h"
+#include "base/wait_group.h"
 
 namespace vproc {
 namespace {
 
 constexpr auto by_number = [](const ProcessRow& row) { return row.pid.number; };
 
-// The row of a process that has not ended, among rows that are in order.
-ProcessRow* find_living(std::vector<ProcessRow>& rows, Pid pid) {
+// Among rows that are in order.
+bool is_listed_alive(const std::vector<ProcessRow>& rows, Pid pid) {
   const auto row = std::ranges::lower_bound(rows, pid.number, {}, by_number);
-  return row != rows.end() && row->pid == pid && row->state != RunState::zombie ? &*row : nullptr;
-}
-
-void give_to(Pid heir, std::vector<ProcessRow>& rows, const std::vector<Pid>& children) {
-  RARE("listing finds that a parent is gone");
-  for (const Pid child : children) {
-    if (ProcessRow* row = find_living(rows, child)) row->ppid = heir.number;
-  }
+  return row != rows.end() && row->pid == pid && row->state != RunState::zombie;
 }
 
 bool is_in(Scope scope, const ProcessRow& row) {
@@ -42,54 +33,53 @@ std::vector<ProcessRow> Listings::once_each(std::vector<ProcessRow> rows) {
 }
 
 void Listings::complete(Scope scope, bool has_seen_loss, const Found& found, std::function<void()> done) {
-  found()->rows = once_each(std::move(found()->rows));
-  const WaitGroup answers([found, done = std::move(done)] {
-    if (found() != nullptr) done();
+  ListFindings& so_far = *found();
+  so_far.rows = once_each(std::move(so_far.rows));
+  const auto fresh = std::make_shared<Fresh>();
+  const WaitGroup answers([found, fresh, done = std::move(done)] {
+    ListFindings* listing = found();
+    if (listing == nullptr) return;
+    if (fresh->empty()) return done();
+    std::erase_if(listing->rows, [&](const ProcessRow& row) { return fresh->contains(row.pid); });
+    for (auto& [pid, row] : *fresh) {
+      if (row) listing->rows.push_back(std::move(*row));
+    }
+    listing->rows = once_each(std::move(listing->rows));
+    done();
   });
-  if (has_seen_loss) seek_unlisted(scope, found, answers);
-  settle_doubts(has_seen_loss, found, answers);
+
+  // A process that was lost before it gave its row may have become a zombie after its parent gave its last.
+  for (const Pid pid : so_far.expected) {
+    if (has_seen_loss && !std::ranges::binary_search(so_far.rows, pid.number, {}, by_number))
+      ask_after(pid, scope, fresh, answers.add());
+  }
+
+  // A lost process is reported before its children hear of it. Only they can say who has them now.
+  absl::btree_map<Pid, std::vector<Pid>> families;
+  for (const auto& [parent, is_in_doubt, pids] : so_far.siblings) {
+    if ((is_in_doubt || has_seen_loss) && parent != init_pid && !is_listed_alive(so_far.rows, parent))
+      std::ranges::copy(pids, std::back_inserter(families[parent]));
+  }
+  for (const auto& [parent, children] : families) {
+    parents_.check_alive(parent, [=, this, children = children, checked = answers.add()](bool alive) {
+      if (!alive) {
+        RARE("listing finds that a parent is gone");
+        for (const Pid child : children) ask_after(child, scope, fresh, answers.add());
+      }
+      checked();
+    });
+  }
   answers.close();
 }
 
-// A process that was lost before it gave its row may have become a zombie after its parent gave its last.
-void Listings::seek_unlisted(Scope scope, const Found& found, const WaitGroup& answers) {
-  absl::btree_set<Pid> unlisted;
-  ListFindings& so_far = *found();
-  for (const Pid pid : std::exchange(so_far.expected, {})) {
-    if (!std::ranges::binary_search(so_far.rows, pid.number, {}, by_number)) unlisted.insert(pid);
-  }
-  for (const Pid pid : unlisted) {
-    const auto heard = [scope, found, answered = answers.add()](const request::Answer& answer, NodeId) {
-      const auto* row = std::get_if<ProcessRow>(&answer.detail);
-      if (ListFindings* listing = found(); listing != nullptr && row != nullptr && is_in(scope, *row)) {
-        RARE("listing finds a process that its wave missed");
-        const auto place = std::ranges::lower_bound(listing->rows, row->pid.number, {}, by_number);
-        listing->rows.insert(place, *row);
-      }
-      answered();
-    };
-    courier_.send(pid, request::Inspect{}, heard);
-  }
-}
-
-// A lost process is reported before its children hear of it. So a parent that is in doubt, and is not itself
-// listed, is asked after.
-void Listings::settle_doubts(bool has_seen_loss, const Found& found, const WaitGroup& answers) {
-  absl::btree_map<std::vector<Pid>, std::vector<Pid>> families;
-  ListFindings& so_far = *found();
-  for (const auto& [succession, is_in_doubt, pids] : std::exchange(so_far.siblings, {})) {
-    if (!(is_in_doubt || has_seen_loss) || succession.empty() || succession.front() == init_pid) continue;
-    if (find_living(so_far.rows, succession.front()) == nullptr)
-      std::ranges::copy(pids, std::back_inserter(families[succession]));
-  }
-  for (const auto& [succession, children] : families) {
-    parents_.find_living(succession, [found, answered = answers.add(), parent = succession.front(),
-                                      children = children](Pid living) {
-      if (ListFindings* listing = found(); listing != nullptr && living != parent)
-        give_to(living, listing->rows, children);
-      answered();
-    });
-  }
+void Listings::ask_after(Pid pid, Scope scope, const std::shared_ptr<Fresh>& fresh,
+                         std::function<void()> done) {
+  if (!fresh->try_emplace(pid).second) return done();
+  courier_.send(pid, request::Inspect{}, [=, done = std::move(done)](const request::Answer& answer, NodeId) {
+    const auto* row = std::get_if<ProcessRow>(&answer.detail);
+    if (row != nullptr && is_in(scope, *row)) fresh->at(pid) = *row;
+    done();
+  });
 }
 
 }  // namespace vproc

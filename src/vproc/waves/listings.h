@@ -1,10 +1,12 @@
 // Turns what a listing's wave has found into its answer: each process once, with its true parent.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <functional>
+#include <memory>
 #include <vector>
 
-#include "base/wait_group.h"
 #include "vproc/reports/parents.h"
 #include "vproc/routing/courier.h"
 #include "vproc/waves/findings.h"
@@ -23,8 +25,10 @@ class Listings {
   static std::vector<ProcessRow> once_each(std::vector<ProcessRow> rows);
 
  private:
-  void seek_unlisted(Scope scope, const Found& found, const WaitGroup& answers);
-  void settle_doubts(bool has_seen_loss, const Found& found, const WaitGroup& answers);
+  // What each process that was asked after has said of itself, if it is still a member.
+  using Fresh = absl::btree_map<Pid, std::optional<ProcessRow>>;
+
+  void ask_after(Pid pid, Scope scope, const std::shared_ptr<Fresh>& fresh, std::function<void()> done);
 
   Courier& courier_;
   Parents& parents_;
