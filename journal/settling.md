@@ -44,8 +44,22 @@ Without failures nothing is added. In `make sim-costs` placement takes 8 message
   So parents name their children, and after a death the lister asks for those that have no row.
 - **Idle nodes stayed in a node set for as long as a signal was active.** Under churn each of them could fall silent and cost the job's end two more verdicts. They now leave, and the tracker keeps their outcome.
 - **A wave that only looks was forgotten at each view,** which had hidden that nobody tells a node of its end if the node's teller dies. Six of 32,500 schedules left such a wave behind.
-- **"Five verdicts" does not hold for a listing whose processes' origins die too.** It may have to prove several absences in turn, each under a new tracker: 9 of 300 runs took over 22.5 s with nine of 14 nodes failing.
+- **A listing guessed an orphan's new parent from the subreapers that it had at the start.** Over 4 s that gave a wrong parent, once in 4,000 runs. The orphan is now asked itself.
+- **A wave waited for the fate of any job's child,** so an untouched job's listing could wait for a verdict.
+- **"Five verdicts" does not hold for a listing, or a signal that finds nobody, whose processes' origins die too.** It may have to prove several absences in turn, each under a new tracker: 9 of 300 runs took over 22.5 s with nine of 14 nodes failing.
   The promise is made only while the trackers stay, and the simulator demands twenty verdicts otherwise.
+
+## Streams
+
+Every home that had ever moved waited for a ruling in every view. So under churn a pipe that had followed its reader never ended, though it had nothing on a failed node, and no home could move.
+
+Now a home needs a ruling only if it has moved and a holder has died, or if it is an heir. The arbiter keeps a case across views until it has rebuilt it. Arbiters are coordinators:
+the old choice depended on the number of members, and a thousand arbiters would each have called a muster. `models/stream.pml` has the rules, and shows two that are easily missed. We had missed the second.
+
+- A claim that an arbiter has noted must not confirm a newcomer's hold, or the source lets go before any home counts the destination (`claim_confirms`).
+- A release, followed by a new holding on that node, can be overtaken by the ruling that names the new one, and then ends it (`releases_unnumbered`). By reading, the barrier had this race too. Releases now carry a number.
+
+The model has one deputy and one hand-over, and its arbiter lives. A change of arbiter, a second heir and an unconfirmed hand-over are covered only by the seeded tests, which run again with views kept from settling (`streams.unsettled`).
 
 ## The sweep
 

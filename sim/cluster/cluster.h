@@ -37,7 +37,9 @@ struct ClusterOptions {
   // Membership's clock runs this many times slower. For long runs with no fault, which are mostly heartbeats.
   int membership_slowdown = 1;
   int obituary_percent = 0;  // Of crashes, so many are announced by the watcher on the node's machine.
-  bool trace = false;        // Prints every message and fault.
+  Duration
+      settling_delay{};  // A view that follows a death settles only after this, as if more nodes were silent.
+  bool trace = false;    // Prints every message and fault.
 };
 
 struct Sent {

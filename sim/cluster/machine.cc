@@ -101,11 +101,25 @@ void Machine::admit(Incarnation self) {
   node_ = std::make_unique<Node>(self, options, std::move(driver));
   node_->barrier().on_settled([this] { membership_->note_settled(node_->roster().view().number); });
   add_listener(node_->kernel().hooks().ready, [this, self] { membership_->note_ready(self); });
+  if (const Duration delay = cluster_.options().settling_delay; delay != 0s) delay_settling(delay);
   if (cluster_.options().trace || !cluster_.observers_.empty()) {
     node_->post().observe([this](auto... message) { observe(message...); });
   }
   turn_store_ = std::make_unique<TurnStore>(*store_, *node_);
   if (cluster_.equip_) equipment_ = cluster_.equip_(*node_);
+}
+
+void Machine::delay_settling(Duration delay) {
+  const auto until = std::make_shared<Duration>();
+  node_->roster().on_change([=, this](const ViewChange& change) {
+    if (change.died.any()) *until = cluster_.now() + delay;
+  });
+  node_->barrier().add_participant([=, this, self = node_->roster().self()](const Barrier::Done& done) {
+    if (cluster_.now() >= *until) return done();
+    cluster_.after(*until - cluster_.now(), [=, this] {
+      if (!cluster_.is_dead(self)) cluster_.on(id_, [done](Node&) { done(); });
+    });
+  });
 }
 
 void Machine::observe(NodeId to, std::string_view name, std::string_view bytes) {

@@ -37,6 +37,7 @@ class Machine {
   void admit(Incarnation self);
   void expel();
   void announce_death();
+  void delay_settling(Duration delay);
   void observe(NodeId to, std::string_view name, std::string_view bytes);
 
   Instant clock() const;

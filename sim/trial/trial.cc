@@ -49,6 +49,7 @@ ClusterOptions draw_options(Random& random, Climate climate) {
   if (random.percent(35)) options.node.kernel.serials = random.between(3, 10);
   if (options.seed % 4 == 0) options.node.kernel.image_window = 4;  // Every image is sent ahead.
   if (random.percent(10)) options.node.kernel.signal_queue = random.between(1, 4);
+  if (climate == Climate::chaos && options.seed % 7 < 2) options.settling_delay = 6s;
   if (climate == Climate::churn) Churn::adapt(options);
   return options;
 }

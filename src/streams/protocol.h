@@ -220,7 +220,8 @@ struct Held {
 struct Release {
   static constexpr std::string_view name = "ReleaseStream";
   End end;
-  Token token = 0;  // Unless 0, it is answered with Held.
+  Token token = 0;       // Unless 0, it is answered with Held.
+  Token next_token = 0;  // The sender's. A claim with this token or a later one has overtaken the release.
 };
 // To each holder of a file, when it is locked or unlocked.
 struct Locked {
@@ -262,6 +263,11 @@ struct Claim {
   std::uint32_t moves = 0;
   std::vector<std::pair<Token, std::string>> writes;  // The starts of those to a file that are unanswered.
   bool is_assured = false;                            // For a pipe's read end: see Exposure.
+  enum class Kind : std::uint8_t {
+    of_holder,    // The dead home had counted this node.
+    of_newcomer,  // It had not, so this node must still say Hold to the next.
+    of_open_hold  // The address lives, but may be a former home's, and has yet to answer a Hold.
+  } kind = Kind::of_holder;
 };
 struct ClaimNoted {
   static constexpr std::string_view name = "StreamClaimNoted";

@@ -31,12 +31,14 @@ inline std::map<std::string, std::string> by_writer(const std::string& text) {
   return lines;
 }
 
-// Six nodes, whose network is bad under every other seed.
+// Six nodes, whose network is bad under every other seed. From seed 1,000,000 up, recovery has to do without
+// a settled view.
 inline ClusterOptions options_for(std::uint64_t seed, bool trace) {
   const int bad = seed % 2 == 0 ? 2 : 0;
   return {.nodes = 6,
           .seed = seed,
           .weather = {.loss_percent = bad, .repeat_percent = bad, .straggle_percent = bad, .straggle = 20ms},
+          .settling_delay = seed >= 1'000'000 ? 20s : 0s,
           .trace = trace};
 }
 

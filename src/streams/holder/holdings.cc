@@ -58,7 +58,10 @@ Holdings::Holdings(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
     send_release(message.end, message.address.home);
   });
   post.on<ClaimNoted>([this](Incarnation, ClaimNoted message) {
-    if (message.view == roster_.view().number) drop_hold(message.token);
+    const auto hold = holds_.find(message.token);
+    if (message.view != roster_.view().number || hold == holds_.end()) return;
+    if (!hold->second.is_new) return drop_hold(message.token);
+    if (hold->second.on_noted) std::exchange(hold->second.on_noted, nullptr)();
   });
   post.on<Locked>([this](Incarnation, Locked message) {
     if (Holding* holding = find(message.end)) holding->reference.note_lock(message.is_locked);
@@ -67,9 +70,9 @@ Holdings::Holdings(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
   roster.on_change([this](const ViewChange&) { on_view_change(); });
   // What a dead node passed to us must be counted as ours before it stops being counted as theirs.
   barrier.add_participant([this](Barrier::Done done) {
-    std::vector<Token> all;
-    for (const auto& [token, hold] : holds_) all.push_back(token);
-    confirm(all, std::move(done));
+    const auto noted = after_all(holds_.size() + 1, std::move(done));
+    for (auto& [token, hold] : holds_) hold.on_noted = noted;
+    noted();
   });
 }
 
@@ -100,7 +103,11 @@ Stream Holdings::share(const Reference& reference) {
   holding->reference.is_locked |= reference.is_locked;
   holding->reference.is_jobs_log |= reference.is_jobs_log;
   holding->reference.is_in_mid_write |= reference.is_in_mid_write;
-  if (known == nullptr) send_hold(holding->hold = next_token_++, *holding);
+  if (known == nullptr) {
+    holding->hold = next_token_++;
+    holds_[holding->hold].is_new = true;
+    send_hold(holding->hold, *holding);
+  }
   if (watched_ && holds_.contains(holding->hold)) watched_->push_back(holding->hold);
   return holding;
 }
@@ -167,13 +174,13 @@ void Holdings::close(const Reference& reference) {
     holds_[token] = {
         .end = reference.end, .home = home, .unlocks_for = reference.job, .ends_lock = ends_lock};
     if (ends_lock) holds_[token].on_answer.push_back(expect_damage(reference.job));
-    return post_.send(home, Release{reference.end, token});
+    return post_.send(home, Release{reference.end, token, next_token_});
   }
   if (reference.is_locked && home == roster_.self()) {
     const Token token = next_token_++;
     if (watched_) watched_->push_back(token);
     holds_[token] = {.end = reference.end, .home = home, .unlocks_for = reference.job};
-    return homes_.release(home, {reference.end, token});
+    return homes_.release(home, {reference.end, token, next_token_});
   }
   const bool is_reader = reference.type == S_IFIFO && reference.readable;
   if (!is_reader || !roster_.is_alive(home)) return send_release(reference.end, home);
@@ -182,8 +189,8 @@ void Holdings::close(const Reference& reference) {
   const Token token = next_token_++;
   if (watched_) watched_->push_back(token);
   holds_[token] = {.end = reference.end, .home = home, .unlocks_for = reference.job};
-  if (home == roster_.self()) return homes_.release(home, {reference.end, token});
-  post_.send(home, Release{reference.end, token});
+  if (home == roster_.self()) return homes_.release(home, {reference.end, token, next_token_});
+  post_.send(home, Release{reference.end, token, next_token_});
 }
 
 void Holdings::send_hold(Token token, const Holding& holding) {
@@ -201,6 +208,8 @@ void Holdings::send_hold(Token token, const Holding& holding) {
 void Holdings::send_claim(Token token, const Holding& holding) {
   const Reference& reference = holding.reference;
   Claim claim{token, roster_.view().number, reference.end, reference.address.moves};
+  if (const OpenHold& hold = holds_.at(token); hold.is_new)
+    claim.kind = roster_.is_alive(hold.home) ? Claim::Kind::of_open_hold : Claim::Kind::of_newcomer;
   // A node that has never had an answer has read nothing. If the home lost one on its way here, the assurance
   // of the pipe's heir lists that request as served.
   claim.is_assured = holding.is_assured() || (!holding.last_answer && !reference.is_in_mid_write);
@@ -223,8 +232,8 @@ void Holdings::claim(Holding& holding) {
 }
 
 void Holdings::send_release(const End& end, Incarnation home) {
-  if (home == roster_.self()) return homes_.release(home, {end});
-  post_.send(home, Release{end});
+  if (home == roster_.self()) return homes_.release(home, {end, 0, next_token_});
+  post_.send(home, Release{end, 0, next_token_});
 }
 
 KernelHooks::Confirm Holdings::watch(const std::function<void()>& action) {
@@ -247,8 +256,7 @@ KernelHooks::Confirm Holdings::unconfirmed(JobId job) {
   std::vector<Token> tokens;
   for (const auto& [token, hold] : holds_) {
     const Holding* holding = find(hold.end);
-    if (holding != nullptr && holding->hold == token && holding->reference.job == job)
-      tokens.push_back(token);
+    if (hold.is_new && holding != nullptr && holding->reference.job == job) tokens.push_back(token);
   }
   if (tokens.empty()) return nullptr;
   return [this, tokens = std::move(tokens)](std::function<void()> done) { confirm(tokens, std::move(done)); };
@@ -276,6 +284,7 @@ void Holdings::confirm(const std::vector<Token>& tokens, std::function<void()> d
 void Holdings::drop_hold(Token token) {
   const auto hold = holds_.extract(token);
   if (!hold) return;
+  if (hold.mapped().on_noted) hold.mapped().on_noted();
   for (const auto& answered : hold.mapped().on_answer) answered();
 }
 
@@ -464,7 +473,11 @@ void Holdings::on_lost(const Lost& lost) {
 void Holdings::on_view_change() {
   std::vector<Token> stale;  // The claims of earlier views are among these, since they name the dead home.
   for (const auto& [token, hold] : holds_) {
-    if (!roster_.is_alive(hold.home)) stale.push_back(token);
+    if (!roster_.is_alive(hold.home)) {
+      stale.push_back(token);
+    } else if (const Holding* holding = find(hold.end); hold.is_new && holding != nullptr) {
+      send_claim(token, *holding);
+    }
   }
   for (const Token token : stale) {
     const Holding* holding = find(holds_.at(token).end);

@@ -125,7 +125,9 @@ class Holdings {
     Incarnation home;
     std::vector<std::function<void()>> on_answer;
     std::optional<JobId> unlocks_for;  // It is the release of a locked file, or of a pipe's read end.
-    bool ends_lock = false;  // Unless it is answered, the lock may have gone before its holders did.
+    bool ends_lock = false;          // Unless it is answered, the lock may have gone before its holders did.
+    bool is_new = false;             // No home has counted this node yet.
+    std::function<void()> on_noted;  // As `on_answer`, or once an arbiter has it.
   };
 
   struct LateClose {  // One that an exit waits for.

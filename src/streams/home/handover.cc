@@ -29,6 +29,7 @@ struct Handover::Adopt {
   LastServed served;
   std::optional<Uid> payer;
   Account account;
+  absl::btree_set<Incarnation> former_homes;
 };
 struct Handover::Adopted {
   static constexpr std::string_view name = "StreamAdopted";
@@ -45,7 +46,6 @@ Handover::Handover(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
                    FileSystem& files, MemoryOf memory_of)
     : roster_(roster),
       post_(post),
-      barrier_(barrier),
       homes_(homes),
       files_(files),
       memory_of_(std::move(memory_of)),
@@ -78,8 +78,8 @@ bool Handover::can_move(const Home& home) const {
   };
   if (home.in_kernel && holds_up(home.in_kernel->job, homes_.debt_of_programs(home.in_kernel->job)))
     return false;
-  return barrier_.is_settled() && home.is_serving() && !home.awaits_ruling && !home.moved_from &&
-         home.unanswered_closes.empty() && !holds_up(home.debtor, home.debt);
+  return home.is_serving() && home.ghosts.empty() && !home.moved_from && home.unanswered_closes.empty() &&
+         !holds_up(home.debtor, home.debt);
 }
 
 // Real programs use a kernel pipe, or the kernel's own offset in a file, and are not counted as holders once
@@ -176,11 +176,12 @@ void Handover::send_offer(Home& home, const OrErrno<FilePlace>& place) {
   const Incarnation to = *home.moving_to;
   sent_[home.id] = to;
   if (!place) return conclude(to, {home.id, place.error()});
-  INVARIANT(barrier_.is_settled(), "a stream is offered in a view that has not settled");
+  INVARIANT(home.ghosts.empty(), "a stream is offered while it may have holders that it does not know of");
   INVARIANT(!home.open || home.open->reads_ahead == 0, "{} is offered before what was read ahead is put back",
             home.open->path);
   Adopt offer{home.id,    roster_.view().number, home.moves + 1,      home.holders,
               home.bytes, home.served,           home.charge.payer(), home.account};
+  offer.former_homes = home.former_homes;
   if (home.open) {
     home.open->record.place = *place;
     offer.contents = Adopt::File{home.open->job, *place, home.open->record.answers, home.open->is_for_lock};
@@ -199,7 +200,9 @@ void Handover::adopt(Incarnation from, Adopt offer) {
                                           .moves = offer.moves,
                                           .holders = std::move(offer.holders),
                                           .account = std::move(offer.account),
-                                          .moved_from = from});
+                                          .moved_from = from,
+                                          .former_homes = std::move(offer.former_homes)});
+  home->former_homes.insert(from);
   const auto accept = [this, home, from, is_log] {
     PROTOCOL_INVARIANT(homes_.find(home->id) == nullptr, "a stream is adopted by the node that is its home");
     const bool makes_deputy = is_log && home->holders.in.contains(from);

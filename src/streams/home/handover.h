@@ -45,7 +45,6 @@ class Handover {
 
   Roster& roster_;
   Post& post_;
-  Barrier& barrier_;
   Homes& homes_;
   FileSystem& files_;
   MemoryOf memory_of_;

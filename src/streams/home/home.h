@@ -1,6 +1,7 @@
 // The one authoritative record of a pipe or an open file.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <sys/stat.h>
 
@@ -99,7 +100,12 @@ struct Home {
   Debt debt = 0;
   bool awaits_debt = false;
 
-  bool awaits_ruling = false;
+  // Holders that have died, with the views of their verdicts. Each stands for the processes that it sent
+  // away.
+  absl::btree_map<Incarnation, ViewNumber> ghosts;
+  BySide<LastServed> claims;   // The latest by which an arbiter has named each holder.
+  ViewNumber ruled_up_to = 0;  // An arbiter has named every node that was a holder in this view.
+  absl::btree_set<Incarnation> former_homes;  // An heir's has `unknown_holder` for them all.
   bool is_heir =
       false;  // A dead home's deputy or assured reader, which is the home only if the ruling says so.
 

@@ -82,17 +82,31 @@ Homes::Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier, std::
     pipe->account.creditors.erase(from);
     recall_credit(*pipe);
   });
-  // The view cannot settle while a close waits for a dead node's credit.
-  roster.on_change([this](const ViewChange&) {
-    for (const auto& [id, home] : homes_) {
-      if (!home->open && !home->unanswered_closes.empty()) recall_credit(*home);
-    }
-  });
-  barrier.on_settled([this] {
-    for (const auto& [id, home] : Table(homes_)) drop_dead_holders(*home);
+  roster.on_change([this](const ViewChange&) { on_view_change(); });
+  // Departures to the dead have ended by now, and with them any doubt about this node's own holds.
+  barrier.add_participant([this](const Barrier::Done& done) {
     for (const StreamId& id : std::exchange(perhaps_broken_, {})) {
       if (const auto pipe = find(id)) wake_all(*pipe, Direction::out);
     }
+    done();
+  });
+}
+
+void Homes::on_view_change() {
+  bool needs_muster = false;
+  for (const auto& [id, home] : homes_) {
+    note_ghosts(*home);
+    needs_muster |= home->moves == 0 && !home->ghosts.empty();
+    // The view cannot settle while a close waits for a dead node's credit.
+    if (!home->open && !home->unanswered_closes.empty()) recall_credit(*home);
+  }
+  if (needs_muster && roster_.last_loss() == roster_.view().number) muster_for_ghosts();
+}
+
+void Homes::muster_for_ghosts() {
+  if (std::exchange(mustered_for_, roster_.view().number) == roster_.view().number) return;
+  barrier_.musters().await(roster_.view().number, [this] {
+    for (const auto& [id, home] : Table(homes_)) drop_dead_holders(*home);
   });
 }
 
@@ -332,7 +346,7 @@ bool Homes::is_read_only_here(const Home& home) const {
 bool Homes::may_be_broken(const Home& home) const {
   const auto has_reader = [&](Incarnation node) {
     if (node != roster_.self()) return roster_.is_alive(node);
-    return barrier_.is_settled() || !is_own_hold_in_doubt({home.id, Direction::in});
+    return !is_own_hold_in_doubt({home.id, Direction::in});
   };
   return !home.open && !home.is_closed(Direction::in) && std::ranges::none_of(home.holders.in, has_reader);
 }
@@ -593,7 +607,9 @@ void Homes::release(Incarnation from, const Release& message) {
     return;
   }
   if (home->moving_to) return home->deferred.push_back([=, this] { release(from, message); });
-  home->holders[end.side].erase(from);
+  const auto claim = home->claims[end.side].find(from);
+  if (claim == home->claims[end.side].end() || claim->second < message.next_token)
+    home->holders[end.side].erase(from);
   if (end.side == Direction::out) home->account.creditors.erase(from);
   if (message.token != 0) home->unanswered_closes.push_back({from, message.token});
   std::erase(home->watchers[end.side].queue, from);
@@ -638,14 +654,29 @@ void Homes::after_release(Home& home) {
   }
 }
 
-// Only in a settled view: until then a dead holder stands for the processes that it had sent away.
+void Homes::note_ghosts(Home& home) const {
+  const auto note = [&](Incarnation node) {
+    if (!roster_.is_alive(node)) home.ghosts.try_emplace(node, roster_.view().number);
+  };
+  for (const Direction side : both_sides) std::ranges::for_each(home.holders[side], note);
+  if (home.account.loan) note(home.account.loan->read.node);
+}
+
+// Every Hold comes straight to a home that has never moved, so a muster finds them all. Any other home needs
+// the arbiter's word.
 void Homes::drop_dead_holders(Home& home) {
-  if (!barrier_.is_settled() || home.moving_to || home.awaits_ruling || !homes_.contains(home.id)) return;
+  note_ghosts(home);
+  if (home.moving_to || home.is_heir || !homes_.contains(home.id)) return;
   std::size_t dropped = 0;
-  for (const Direction side : both_sides) {
-    dropped += absl::erase_if(home.holders[side], [&](Incarnation node) { return !roster_.is_alive(node); });
-  }
-  if (!end_loan_of_dead_borrower(home) || dropped == 0) return;
+  absl::erase_if(home.ghosts, [&](const auto& ghost) {
+    const auto& [node, verdict] = ghost;
+    if (home.moves == 0 ? !barrier_.musters().is_over(verdict) : verdict > home.ruled_up_to) return false;
+    for (const Direction side : both_sides) dropped += home.holders[side].erase(node);
+    return true;
+  });
+  if (home.moves == 0 && !home.ghosts.empty()) muster_for_ghosts();
+  const bool is_lent_to_ghost = home.account.loan && home.ghosts.contains(home.account.loan->read.node);
+  if ((!is_lent_to_ghost && !end_loan_of_dead_borrower(home)) || dropped == 0) return;
   RARE("streams: a dead node's holdings are dropped");
   absl::erase_if(home.account.creditors, [this](Incarnation node) { return !roster_.is_alive(node); });
   after_release(home);
@@ -672,6 +703,7 @@ void Homes::confirm_arrival(const std::shared_ptr<Home>& home) {
   exposure_.review(*home);
   deputies_.appoint(home);
   if (home->is_stray_at(roster_.self())) stray_pipe_(home->id);
+  for (const auto& handle : std::exchange(home->deferred, {})) handle();
 }
 
 void Homes::depart(Home& home, const Address& address) {

@@ -98,6 +98,9 @@ class Homes {
   static constexpr std::size_t bytes_per_pipe = 1024;  // Its records, at its home and at its holders.
 
   Home& add();
+  void on_view_change();
+  void muster_for_ghosts();
+  void note_ghosts(Home& home) const;
   bool is_log_again(const OpenFile& file) const;
   bool admit_write(Home& file, Incarnation from, const Request& request);
   void end_far_write(const RequestName& name);
@@ -174,8 +177,10 @@ class Homes {
     Charge charge;
   };
   absl::btree_map<RequestName, FarWrite> far_writes_;  // Other nodes' to our files, until they are answered.
-  absl::btree_set<StreamId> short_of_room_;   // Files whose writers have been told to wait for those.
-  absl::btree_set<StreamId> perhaps_broken_;  // Pipes whose writers wait for the view to settle.
+  absl::btree_set<StreamId> short_of_room_;  // Files whose writers have been told to wait for those.
+  absl::btree_set<StreamId>
+      perhaps_broken_;  // Pipes whose writers wait until departures to the dead have ended.
+  ViewNumber mustered_for_ = 0;
 
   absl::btree_set<StreamId> turns_taken_;  // Pipes whose watchers are being woken one at a time.
   Timer turn_timer_;

@@ -8,7 +8,10 @@ namespace vproc::streams {
 Recovery::Recovery(Roster& roster, Post& post, Barrier& barrier, Homes& homes, FileSystem& files,
                    Assurances assurances)
     : roster_(roster), post_(post), homes_(homes), files_(files), assurances_(std::move(assurances)) {
-  roster.on_change([this](const ViewChange&) { stand_as_candidate(); });
+  roster.on_change([this](const ViewChange&) {
+    become_heir();
+    make_homes_known();
+  });
   barrier.add_participant([this](Barrier::Done done) {
     on_all_noted_ = std::move(done);
     report_if_noted();
@@ -23,7 +26,7 @@ Recovery::Recovery(Roster& roster, Post& post, Barrier& barrier, Homes& homes, F
   });
 }
 
-void Recovery::stand_as_candidate() {
+void Recovery::become_heir() {
   for (auto& [id, copy] : homes_.deputies().take_copies_of_dead_homes()) {
     if (homes_.find(id) != nullptr) continue;
     if (copy.record.error == 0 && !copy.is_on_this_machine && files_.is_local(copy.record.place.path))
@@ -33,7 +36,7 @@ void Recovery::stand_as_candidate() {
     heir->open = std::make_unique<OpenFile>(OpenFile{
         .job = std::move(copy.job), .path = copy.record.place.path, .record = std::move(copy.record)});
     heir->holders.in.insert(unknown_holder);
-    heir->awaits_ruling = true;
+    heir->former_homes = {unknown_holder};
     homes_.arrive(heir);
   }
   for (Assurance& assurance : assurances_()) {
@@ -44,20 +47,34 @@ void Recovery::stand_as_candidate() {
     heir->served = heir->served_elsewhere = std::move(assurance.served);
     heir->account = std::move(assurance.account);
     heir->account.loan.reset();
-    heir->awaits_ruling = true;
+    heir->former_homes = {unknown_holder};
     homes_.arrive(heir);
   }
+}
+
+void Recovery::make_homes_known() {
   unnoted_ = 0;
+  const auto is_dead = [this](Incarnation node) { return !roster_.is_alive(node); };
   for (const auto& [id, home] : homes_.all()) {
-    if (home->moves == 0) continue;
-    home->awaits_ruling = true;
-    for (const Direction side : both_sides) {
-      if (!home->is_closed(side)) home->holders[side].insert(unknown_holder);
-    }
-    ++unnoted_;
-    post_.send(arbiter_of(roster_, id),
-               Candidate{roster_.view().number, id, home->moves, !home->is_heir, !home->open});
+    const bool has_dead_address = std::ranges::any_of(home->former_homes, is_dead);
+    if (has_dead_address || (home->moves != 0 && !home->ghosts.empty())) stand(*home, !home->ghosts.empty());
+    // A former home may have died before it told the holders of this one, or with a release on its way.
+    if (has_dead_address && !home->is_heir && !home->moved_from &&
+        roster_.last_loss() == roster_.view().number)
+      homes_.announce(*home, {roster_.self(), home->moves});
   }
+}
+
+void Recovery::stand(Home& home, bool wants_ruling) {
+  if (home.moved_from) {
+    home.deferred.push_back([this, id = home.id] {
+      if (const auto confirmed = homes_.find(id)) stand(*confirmed, true);
+    });
+  }
+  ++unnoted_;
+  post_.send(arbiter_of(roster_, home.id),
+             Candidate{roster_.view().number, home.id, home.moves, !home.is_heir, !home.open, wants_ruling,
+                       home.moved_from.has_value()});
 }
 
 void Recovery::report_if_noted() {
@@ -66,19 +83,21 @@ void Recovery::report_if_noted() {
 
 void Recovery::on_ruling(const Ruling& ruling) {
   const auto home = homes_.find(ruling.id);
-  if (home == nullptr || !home->awaits_ruling) return;
-  PROTOCOL_INVARIANT(!home->moving_to, "a ruling meets a home that is half moved");
-  if (home->is_heir && !ruling.is_chosen) return homes_.give_up(*home, lost_stream);
+  if (home == nullptr) return;
+  if (home->moving_to) return home->deferred.push_back([this, ruling] { on_ruling(ruling); });
+  if (ruling.moves != home->moves) return;  // It has left this node since, and come back.
+  if (!ruling.is_chosen) return homes_.give_up(*home, lost_stream);
   for (const auto& [node, claim] : ruling.claims) {
     if (!home->is_closed(claim.end.side)) home->holders[claim.end.side].insert(node);
   }
-  home->awaits_ruling = false;
+  home->ruled_up_to = std::max(home->ruled_up_to, ruling.covers);
   if (home->is_heir && home->open) inherit(home, ruling);
   if (homes_.find(ruling.id) != home) return;  // It was given up at once, and its holders have been told why.
   // To every holder: one that told a dead home of its release says so again.
   homes_.announce(*home, {roster_.self(), home->moves});
   if (home->is_heir) make_again(*home);
   homes_.drop_dead_holders(*home);
+  if (homes_.find(ruling.id) == home && !home->ghosts.empty()) stand(*home, true);
 }
 
 // Its readers go on believing the dead home's assurance until they hear of this one, so all count as assured.

@@ -15,7 +15,9 @@ class Recovery {
            Assurances assurances);
 
  private:
-  void stand_as_candidate();
+  void become_heir();
+  void make_homes_known();
+  void stand(Home& home, bool wants_ruling);
   void report_if_noted();
   void on_ruling(const Ruling& ruling);
   void make_again(Home& pipe);
