@@ -32,9 +32,10 @@ At first a node that had started meanwhile was given frames too, which then hung
 **The matcher.** No room at all was granted if the matcher was on one of those nodes. A coordinator that says that it has no data path, and must stay in the view, now loses its seat, once no verdict of that kind is due
 and if an open node can take it. The test is `Unsettled.CoresAreGrantedThoughTheMatcherHasNoDataPath`. It costs one more view and term.
 
-**Still open.** All else that needs a settled view still waits until the network is mended or those daemons are stopped: listings give 75, no need moves, and no counted thing is granted, since those nodes may hold it.
-`licence-is-granted-beside-a-busy-machine-without-tcp` shows it. No fix of that keeps the other promises: only those nodes know what they hold, no count may be exceeded, and they may not be removed.
-A job also waits if it had a process on the one node that was removed, since that node may have passed it to one of those that cannot be asked.
-A box that acknowledges TCP and drops it still looks like a busy node, which must not be removed; and a node that is three relays away is still removed ([membership-300](membership-300.md)).
+**Listings and licences.** Neither needs [a settled view](../settling.md) any more. A job that has nothing on those nodes is listed (`ctrl-c-returns-beside-a-busy-machine-without-tcp`),
+and a matcher that keeps its seat goes on granting counted things (`licence-is-granted-beside-a-busy-machine-without-tcp`). That part is mended.
 
-A user sees: if more busy nodes lose their data path at once than one or a tenth of the farm, listings give 75 and no `need` for a licence is granted, until the network is mended or those daemons are stopped.
+**A stated limit, and no fix.** No muster ends until the network is mended or those daemons are stopped. Meanwhile a listing of the whole cluster gives 75, and a new matcher grants no counted thing.
+A job also waits if it had a process on the one node that was removed, since that node may have passed it to one of those that cannot be asked.
+No fix of that keeps the other promises: only those nodes know what they hold, no count may be exceeded, and they may not be removed.
+A box that acknowledges TCP and drops it still looks like a busy node, which must not be removed; and a node that is three relays away is still removed ([membership-300](membership-300.md)).

@@ -1,7 +1,10 @@
 # programs-76: a process knows of only eight subreapers
 
-**Still open.** The documents gave this as a difference, but it is not what Linux does. Each process carries the list of its subreapers, which is bounded. No fix was built. `ninth-subreaper-adopts-an-orphan` shows it.
+The documents gave this as a difference, but it is not what Linux does. Each process carries the list of its subreapers, which is bounded.
 
 **Found by** the authors of version 0.2.0, who recorded it as a limit. An independent review of that version (f0d7619) listed it.
 
-A user sees: An orphan whose eight nearest subreapers have all ended goes to init, and not to the ninth.
+**Refused aloud.** `PR_SET_CHILD_SUBREAPER` fails in a process that has eight subreapers above it, and `vp run` says why. If a ninth begins above the eight, the job fails.
+To lift the bound would cost each fork a deposit with every subreaper, each naming all the nearer ones.
+
+**Tests.** `ninth-subreaper-is-refused-aloud`. `ninth-subreaper-adopts-an-orphan` passes too, but only since it ignores the refusals.

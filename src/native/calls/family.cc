@@ -297,9 +297,13 @@ Task prctl(Syscall& call) {
       call.self.set_parent_death_signal(call.int_arg(1));
       co_return call.answer(0);
     case PR_GET_PDEATHSIG: co_return call.answer_with(call.arg(1), call.process.accounts.parent_death_signal);
-    case PR_SET_CHILD_SUBREAPER:
+    case PR_SET_CHILD_SUBREAPER: {
+      Vproc::CallResult result;
       call.process.accounts.is_subreaper = call.arg(1) != 0;
-      co_return co_await call.ask([&] { call.self.set_subreaper(call.arg(1) != 0); });
+      co_await call.ask([&] { call.self.set_subreaper(call.arg(1) != 0); }, &result);
+      if (result.error) call.process.accounts.is_subreaper = false;
+      co_return;
+    }
     case PR_GET_CHILD_SUBREAPER:
       co_return call.answer_with(call.arg(1), call.process.accounts.is_subreaper ? 1 : 0);
     case PR_SET_DUMPABLE:  // Only root could still see the process's memory and descriptors.

@@ -109,6 +109,8 @@ void Dispatcher::serve(Resident& target, const request::Any& request, ReturnAddr
                    answer({});
                  },
                  [&](const request::NewSubreaper& news) {
+                   if (!Parents::has_room_for(target, news))
+                     job_notices_.add_for(target, Parents::too_many_subreapers(true));
                    parents_.add_subreaper(target, news, [this, back] { courier_.answer(back, {}); });
                  },
                  [&](const request::Move& move) { moves_.begin(target, move, back); },

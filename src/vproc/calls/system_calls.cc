@@ -70,6 +70,10 @@ class SystemCalls::Caller final : public Resident {
   void set_subreaper(bool is_subreaper) override {
     PvprocExtras& own = ensure_extras();
     const Finisher done = parts_.calls_.finisher(*this);
+    if (is_subreaper && !own.has_been_subreaper && own.subreapers.size() >= PvprocExtras::most_subreapers) {
+      add_notice(Parents::too_many_subreapers(false));
+      return done({Error::limit_reached});
+    }
     const bool was_one = std::exchange(own.is_subreaper, is_subreaper);
     if (!is_subreaper) own.deposits.clear();
     if (!is_subreaper || was_one || state.has_died() || !state.is_resident()) return done({});

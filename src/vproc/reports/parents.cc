@@ -150,6 +150,22 @@ void Parents::once_adopted(Pid child, std::function<void()> done) {
   waiting_[child].push_back(std::move(done));
 }
 
+Notice Parents::too_many_subreapers(bool forbids_success) {
+  return {fmt::format("no more than {} subreapers (PR_SET_CHILD_SUBREAPER) can be nested, so one may miss "
+                      "its orphans: nest fewer",
+                      PvprocExtras::most_subreapers),
+          forbids_success};
+}
+
+bool Parents::has_room_for(const Resident& descendant, const request::NewSubreaper& news) {
+  if (!descendant.extras) return true;
+  const std::vector<Pid>& known = descendant.extras->subreapers;
+  const auto is_new = [&](Pid each) { return std::ranges::count(known, each) == 0; };
+  const std::size_t for_its_children = descendant.extras->has_been_subreaper ? 1 : 0;
+  return known.size() + std::ranges::count_if(news.all, is_new) + for_its_children <=
+         PvprocExtras::most_subreapers;
+}
+
 void Parents::add_subreaper(Resident& descendant, const request::NewSubreaper& news,
                             std::function<void()> done) {
   PvprocExtras& extras = descendant.ensure_extras();

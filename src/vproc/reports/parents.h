@@ -42,6 +42,9 @@ class Parents {
   // For these two, `done` runs once all the descendants know, which may be at once.
   void add_subreaper(Resident& descendant, const request::NewSubreaper& news, std::function<void()> done);
   void tell_of_subreaper(const Resident& parent, Pid subreaper, std::function<void()> done);
+  // A process knows of only so many. One more below them is refused, and one more above them fails the job.
+  static Notice too_many_subreapers(bool forbids_success);
+  static bool has_room_for(const Resident& descendant, const request::NewSubreaper& news);
   // Leaves a deposit with each subreaper above the parent. `done` runs once they have it, which may be at
   // once.
   void deposit(const Resident& child, const request::Report& report, ViewNumber seen_in,
