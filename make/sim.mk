@@ -28,4 +28,4 @@ plants: vpsim
 	sim/plants/run --jobs $(JOBS) --build $(BUILD)
 
 models-long:
-	models/long-searches models/settle.pml
+	for model in models/*.pml; do models/long-searches $$model || exit; done

@@ -2,7 +2,7 @@
 //
 // One member starts on HOME, moves, and may fork a second. Node 0 is the group's origin, with node 1 as its
 // surrogate, and SENDER sends the signal. Nodes join and leave the node set, and any one may crash at any step.
-// The barrier is taken at its word: a view is settled once every node has it and has had its claim confirmed.
+// No view settles: answers are kept across views, and each node answers a muster as it installs one. settle.pml has more deaths.
 //
 // Claims, and the traffic of other jobs, do not carry the wave. But a member's trap may signal a stranger, whose job then
 // sends up to HOPS messages of its own before it signals a member in turn. A group's wave is a job's that crosses from the start.
@@ -28,6 +28,7 @@
 // refute: not_adopted -DMOVES=1 -DFORKS=1 -DCRASHES=1 -DNOT_ADOPTED
 // refute: unsettled_answer -DMOVES=1 -DFORKS=0 -DCRASHES=1 -DUNSETTLED_ANSWER
 // refute: dead_holder_ignored -DSENDER=0 -DHOME=2 -DMOVES=2 -DFORKS=0 -DCRASHES=1 -DDEAD_HOLDER_IGNORED
+// long check: leaving_and_crash -DMOVES=2 -DFORKS=0 -DCRASHES=1 -DLEAVES_EARLY
 
 #ifndef MOVES
 #define MOVES 2
@@ -41,12 +42,15 @@
 #ifndef HOPS
 #define HOPS 0
 #endif
+#ifndef LEAVES_EARLY
+#define LEAVES_EARLY (CRASHES == 0)  // An idle node need not wait for the wave's end, which makes many more states.
+#endif
 #define MORTAL(n) true
 #define DEPTH 8
 #define MEMBERS (1 + FORKS)
 
 mtype = { Wave, Subscribe, Retire, Adopt, AskNodes, NodeSet, Visit, Visited, Claim, Confirmed, Drop, Commit, Landed,
-          Effect, ToStranger, AmongStrangers };
+          Mustered, Effect, ToStranger, AmongStrangers };
 #include "post.pml"
 
 byte on[MEMBERS] = NONE;  // NONE before its birth, and between nodes.
@@ -62,13 +66,13 @@ byte departures[N * N];        // By source and destination: how many have not l
 byte owed[N * N];              // and how many the destination has yet to acknowledge.
 bool visited_by[N * N];        // By node and asker: a Visit that waits for departures.
 // Each node's Sweep, and the tracker's state.
-bool sweeping[N];
-byte pending[N], holders, askers;
+bool sweeping[N], asking[N], in_doubt[N];  // A sender in doubt asks again, and that question awaits the muster.
+byte pending[N], targets[N], tenure[N], holders, askers, doubters, mustered;
+bool ghost;
 
 #define TRACKER (SEES_UP(0) -> 0 : 1)
-#define IS_DONE(n) (CRASHED(n) || (view[n] == crashes && (!present[n] || confirmed[n])))
-#define SETTLED (view[me] == crashes && (crashes == 0 || settled))
-bool settled;
+#define DEAD (!SEES_UP(0) * BIT(0) | !SEES_UP(1) * BIT(1) | !SEES_UP(2) * BIT(2))
+#define MUSTERED ((mustered | DEAD) == 7)
 #define IN_FLIGHT (departures[me * N] + departures[me * N + 1] + departures[me * N + 2] > 0)
 #define HOSTS (on[0] == me || on[MEMBERS - 1] == me)
 
@@ -146,13 +150,21 @@ inline retire(teller) {
   is_active[me] = false; crosses[me] = false; retired[me] = true; told[me] = 0; subscribers[me] = 0
 }
 
-inline sweep() { sweeping[me] = true; pending[me] = 0; send(TRACKER, AskNodes, 0, 0) }
+inline sweep() { sweeping[me] = true; asking[me] = true; send(TRACKER, AskNodes, in_doubt[me], 0) }
 
 inline finish() {
-  sweeping[me] = false;
+  sweeping[me] = false; targets[me] = 0; tenure[me] = 0;
   succeeded = true;
   retire(NONE);
   post(TRACKER, Retire, 0, 0)
+}
+
+inline end_pass() {
+  if
+  :: pending[me] == 0 && in_doubt[me] -> sweep()
+  :: pending[me] == 0 && !in_doubt[me] -> finish()
+  :: else -> skip
+  fi
 }
 
 inline acknowledge_landings() {
@@ -167,15 +179,16 @@ inline acknowledge_landings() {
 inline claim() { present[me] = true; confirmed[me] = false; post(TRACKER, Claim, 0, 0) }
 
 inline on_view() {
-  for (i : 0 .. N - 1) { visited_by[me * N + i] = false }
+  for (i : 0 .. N - 1) { departures[me * N + i] = (SEES_UP(i) -> departures[me * N + i] : 0) }
   if
-  :: me == TRACKER -> askers = 0; holders = (me == 0 -> holders : 0)
+  :: me == TRACKER -> askers = 0; doubters = 0; ghost = me == 0 && (holders & DEAD) != 0; holders = (me == 0 -> holders & ~DEAD : 0)
   :: else -> skip
   fi;
   if
   :: present[me] && CRASHED(0) -> claim()
   :: else -> skip
   fi;
+  post(TRACKER, Mustered, 0, 0);
 #ifndef NOT_ADOPTED
   if
   :: is_active[me] -> send(TRACKER, Adopt, 0, 0)
@@ -183,7 +196,8 @@ inline on_view() {
   fi;
 #endif
   if
-  :: sweeping[me] -> sweep()
+  :: asking[me] -> sweep()
+  :: sweeping[me] && !asking[me] -> pending[me] = pending[me] & ~DEAD; in_doubt[me] = true; end_pass()
   :: else -> skip
   fi
 }
@@ -227,27 +241,22 @@ inline on_message() {
     :: !sweeping[me] -> sweep()
     :: else -> skip
     fi
-  :: kind == AskNodes && sent_in == view[me] -> askers = askers | BIT(from)
+  :: kind == AskNodes && sent_in == view[me] -> askers = askers | BIT(from); doubters = doubters | x * BIT(from)
+  :: kind == Mustered -> mustered = mustered | BIT(from)
   :: kind == NodeSet && sent_in == view[me] ->
     activate();
-    pending[me] = x;
+    targets[me] = (tenure[me] == from -> targets[me] : 0);
+    x = x & ~targets[me];
+    asking[me] = false; in_doubt[me] = y; tenure[me] = from; pending[me] = x; targets[me] = targets[me] | x;
     for (i : 0 .. N - 1) {
       if
       :: (x & BIT(i)) != 0 -> send(i, Visit, 0, 0)
       :: else -> skip
       fi
     }
-    if
-    :: x == 0 -> finish()
-    :: else -> skip
-    fi
-  :: kind == Visit && sent_in == view[me] -> visited_by[me * N + from] = true
-  :: kind == Visited && sent_in == view[me] ->
-    pending[me] = pending[me] & ~BIT(from);
-    if
-    :: pending[me] == 0 -> finish()
-    :: else -> skip
-    fi
+    end_pass()
+  :: kind == Visit -> visited_by[me * N + from] = true
+  :: kind == Visited -> pending[me] = pending[me] & ~BIT(from); end_pass()
   :: kind == Claim ->
     holders = holders | BIT(from);
 #ifdef CONFIRMATION_UNPREFACED
@@ -266,13 +275,18 @@ inline on_message() {
   fi
 }
 
+#ifdef DEAD_HOLDER_IGNORED
+#define HAS_GHOST false
+#else
+#define HAS_GHOST (ghost && !MUSTERED)
+#endif
 inline answer_asker(asker) {
   askers = askers & ~BIT(asker);
 #ifndef TRACKER_KEEPS_QUIET
   activate();
 #endif
-  x = holders & ~(CRASHED(0) * BIT(0) | CRASHED(1) * BIT(1) | CRASHED(2) * BIT(2));
-  send(asker, NodeSet, x, 0)
+  doubters = doubters & ~BIT(asker);
+  send(asker, NodeSet, holders, HAS_GHOST)
 }
 
 inline answer_visit(asker) { visited_by[me * N + asker] = false; send(asker, Visited, 0, 0) }
@@ -299,16 +313,10 @@ inline cause_effect(to) {
 #endif
 }
 
-// The origin need not wait for the barrier if the node that crashed was not in the set.
-#ifdef DEAD_HOLDER_IGNORED
-#define IS_WHOLE (me == 0 && view[me] == crashes)
-#else
-#define IS_WHOLE (me == 0 && view[me] == crashes && (holders & (CRASHED(1) * BIT(1) | CRASHED(2) * BIT(2))) == 0)
-#endif
 #ifdef UNSETTLED_ANSWER
 #define MAY_ANSWER(n) (me == TRACKER && (askers & BIT(n)) != 0)
 #else
-#define MAY_ANSWER(n) (me == TRACKER && (askers & BIT(n)) != 0 && (SETTLED || IS_WHOLE))
+#define MAY_ANSWER(n) (me == TRACKER && (askers & BIT(n)) != 0 && (me == 0 || MUSTERED) && !(HAS_GHOST && (doubters & BIT(n)) != 0))
 #endif
 #ifdef ANSWER_BEFORE_LANDING
 #define MAY_ECHO(n) visited_by[me * N + (n)]
@@ -320,7 +328,6 @@ inline cause_effect(to) {
 #else
 #define MAY_MOVE(m, n) (on[m] == me && moves < MOVES && (n) != me && SEES_UP(n) && confirmed[me])
 #endif
-#define MAY_GIVE_UP(n) (departures[me * N + (n)] > 0 && !SEES_UP(n) && SETTLED)
 #define MAY_ACT (FORKS > 0 && CRASHES == 0 && !effect_sent && on[0] == me && had[0])
 #define MAY_AFFECT(n) (HOPS == 0 && MAY_ACT && on[MEMBERS - 1] == (n) && (n) != me)
 #define FOR_EACH_PEER(n) \
@@ -328,7 +335,6 @@ inline cause_effect(to) {
   STEP(MAY_ECHO(n), answer_visit(n)) \
   STEP(MAY_MOVE(0, n), move(0, n)) \
   STEP(FORKS > 0 && MAY_MOVE(MEMBERS - 1, n), move(MEMBERS - 1, n)) \
-  STEP(MAY_GIVE_UP(n), departures[me * N + n] = 0) \
   STEP(MAY_AFFECT(n), cause_effect(n)) \
   STEP(HOPS > 0 && MAY_ACT, effect_sent = true; send(n, ToStranger, 0, 0)) \
   STEP(stranger == me && (n) != me && hops < HOPS, stranger = NONE; hops++; send_for_strangers(n)) \
@@ -346,15 +352,14 @@ end:
   STEP(me == SENDER && !begun, begun = true; sweep())
   STEP(sweeping[me] && !is_active[me] && !retired[me], activate())  // A flood: the tracker is slow to answer.
   STEP(on[0] == me && forks < FORKS, forks++; on[MEMBERS - 1] = me; had[MEMBERS - 1] = had[0])
-  STEP(present[me] && confirmed[me] && !HOSTS && !IN_FLIGHT && !is_active[me], leave())
-  STEP(me == TRACKER && crashes > 0 && !settled && IS_DONE(0) && IS_DONE(1) && IS_DONE(2), settled = true)
+  STEP(present[me] && confirmed[me] && !HOSTS && !IN_FLIGHT && (LEAVES_EARLY || !is_active[me]), leave())
   od
 }
 
 #define LIVES(m) (on[m] != NONE && !CRASHED(on[m]))
 #define LACKS(m) (LIVES(m) && !had[m])
 #define WAITS(n) (!CRASHED(n) && (visited_by[n * N] || visited_by[n * N + 1] || visited_by[n * N + 2]))
-#define AT_REST (QUIET && (crashes == 0 || settled) && askers == 0 && !WAITS(0) && !WAITS(1) && !WAITS(2))
+#define AT_REST (QUIET && askers == 0 && !WAITS(0) && !WAITS(1) && !WAITS(2))
 #define BUSY(n) (!CRASHED(n) && (is_active[n] || sweeping[n]))
 
 init {
