@@ -48,14 +48,18 @@ void SignalLanes::start(Lane& lane, RequestId id, const Kill& request, Done done
   lane.weight += weight;
   // This stays until it is written off, so the lane sends one wave in each such while.
   if (timers_.now() < users_.of(request.info.uid).waves_are_slowed_until) lane.weight += full_weight;
-  const std::size_t visits = is_unknown ? visits_of_unknown : members;
-  lane.visits += visits;
-  const auto measured = [&target](std::size_t found) { target.members = found; };
+  const auto visits = std::make_shared<std::size_t>(is_unknown ? visits_of_unknown : members);
+  lane.visits += *visits;
+  // A guess would slow the lane for as long as the wave waits for a silent node.
+  const auto measured = [&lane, &target, visits](std::size_t found) {
+    target.members = found;
+    lane.visits += found - std::exchange(*visits, found);
+  };
   send_(id, request, measured,
         [this, &lane, &target, scope = request.target, weight, visits, epoch = lane.epoch,
          done = std::move(done)](Result<> result) {
           if (epoch == lane.epoch) lane.weight -= weight;
-          lane.visits -= visits;
+          lane.visits -= *visits;
           if (--target.waves == 0 && !lane.waiting.contains(scope)) lane.busy.erase(scope);
           done(result);
           advance(lane);
