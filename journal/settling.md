@@ -38,6 +38,7 @@ Without failures nothing is added. In `make sim-costs` placement takes 8 message
 ## What went wrong
 
 - **Random schedules do not find these races.** 1,500 passed with no gate, and 28,000 with no sweep. Both are scenarios now (`sim/scenarios/settling.txt`), and so are others that the plants showed to be missing.
+  One rule has no plant: a wave's restart under a new tracker. The model needs it (`any_tenure`), but in the simulator other messages bring the wave to that tracker first.
 - **The first row gate held up every move in a listing's scope.** The new `--churn` workload failed 8 of its first 64 runs: a lister fell silent, and untouched jobs could not move for 4 s.
   Nodes now give rows with their first answer, so only a process that arrives during the listing needs the gate. We changed the model to match.
 - **The model has no zombies.** A child that is lost during a listing comes back as a zombie on its parent's node, which may have answered already. Collecting again after each death never ends for a wide job.
