@@ -48,6 +48,8 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Reads and writes that never wait at the home](stream-calls.md)
 - [Knowing when a pipe has no writer left](stream-holders.md)
 - [Files and pipes that outlive their homes](lost-homes.md)
+- [Files that are redirected to `vp run`](redirected-files.md)
+- [One keeper for each log](log-keepers.md)
 - [Output that does not wait, and input that is lent](write-behind.md)
 
 ## Real programs

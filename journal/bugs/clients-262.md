@@ -15,7 +15,7 @@ After a Ctrl-C, `vp run` keeps the bytes of a write that it has answered early u
 **Cost.** Each such write is a round trip to the client, and waits while that is stopped or cut off. If a job writes after a Ctrl-C to a log whose server has stalled, the prompt may need a second Ctrl-C.
 A client's stream and a call each have a new field in a process's image.
 
-**Still open.** The contract lets a write fail late, and two kinds still do.
+**Open at 2262ee74.** The contract lets a write fail late, and two kinds still do.
 
 - A shell compiles one command at a time, so it cannot know that the next will read `$?`, or that a parent will look at the status. To make every `echo` wait would end this, at a round trip for each line of `vp run shot >log`; that was not built.
   The case is `script-that-reads-the-status-of-echo-sees-the-clients-full-disk`.
@@ -24,4 +24,4 @@ A client's stream and a call each have a new field in a process's image.
 
 By reading, a job that began with a pipe or terminal and is taken over by `vp attach >file` also writes behind as before.
 
-A user sees: with the disk of `vp run`'s output full, a script that asks `$?` after `echo` finds 0. `vp run` says that output was lost, and does not give 0.
+**Mended.** A builtin's status is confirmed with the client before anything reads it. After a Ctrl-C, a write whose server has stalled for half the grace fails, where it used to be told that it had succeeded. [The design](../redirected-files.md) has the rest.

@@ -12,11 +12,11 @@ With `vp run shot >>log` on a file server, lines that a frame on another machine
 
 **Cost.** A job and a claim for a log each have a new field. Appends to such a file cross the network.
 
-**Still open.** No keeper can be beside a client whose machine has no node that takes work, or whose job began elsewhere by `VP_NODE`. Nor is one moved if another job has the log already.
+**Open at 2262ee74.** No keeper can be beside a client whose machine has no node that takes work, or whose job began elsewhere by `VP_NODE`. Nor is one moved if another job has the log already.
 To send the job's appends to the client's stdout would put them in the wrong place after `vp attach`, and lose them once the client had gone. The client would have to send its own to the keeper, which was not built.
 The case is `workstation-and-frames-append-to-one-log`.
 
 **A failed attempt.** Before each append to a file on a server, the client and the keeper asked the server for its size, by `statx` with `AT_STATX_FORCE_SYNC`. That case, whose writers take turns, passed.
 With two writers at once, of 300 lines each, the log had 589 lines of 600, since the other can append between the question and the write. It cost a further round trip for each append and only hid the loss, so it was not kept.
 
-A user sees: if `vp run shot >>log` is typed on a workstation, and the job also appends to that log by its name, lines can be lost on NFS, with status 0.
+**Mended.** The job opens a `>>log` on a file server itself, so the log's keeper makes every append. A process outside the job that appends meanwhile is as on NFS. [The design](../redirected-files.md) has the rest.

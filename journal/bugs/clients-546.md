@@ -15,6 +15,6 @@ We undid the second, since a handler that prints a line and then saves is common
 These guard against such harm: `hung-up-job-that-prints-a-line-still-saves-its-work`, `hung-up-job-whose-output-is-thrown-away-still-saves-its-work`, `hung-up-job-finds-the-end-of-an-empty-input`,
 `hung-up-job-finds-the-end-of-a-file-that-it-has-read-whole` and `attach-gives-input-to-a-hung-up-jobs-reader`.
 
-**Still open.** The true end of the input would have to be in the job's record before any reader is told of it, which was not built. The cases are `hung-up-job-keeps-the-part-that-it-cannot-hand-over`, `hung-up-job-finds-no-end-in-the-middle-of-its-input`, `hung-up-job-finds-no-end-in-the-middle-of-its-piped-input`.
+**Open at 2262ee74.** The true end of the input would have to be in the job's record before any reader is told of it, which was not built. The cases are `hung-up-job-keeps-the-part-that-it-cannot-hand-over`, `hung-up-job-finds-no-end-in-the-middle-of-its-input`, `hung-up-job-finds-no-end-in-the-middle-of-its-piped-input`.
 
-A user sees: if `vp run` is killed, a job that outlasts the SIGHUP finds the end of its input there, and may act on a part as if it were the whole; and its writes succeed and go nowhere, so `cat part && rm part` loses both.
+**Mended.** Output goes to `vp-J.out`. The client tells its node whether its input is at its end, and the hang-up records that. Any other read waits, and is not given `EIO`, which `while read` would take for the end. [The design](../redirected-files.md) has the rest.

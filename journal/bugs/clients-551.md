@@ -8,7 +8,7 @@ With `vp run shot >results`, records of over 4,096 bytes from frames on several 
 
 **Fix.** Since [clients-262](clients-262.md), a real program's write to that file is one request. The case is `long-lines-reach-the-jobs-redirected-output-whole`.
 
-**Still open.** A request to the client carries 64 KiB at most. A longer write would have to be set aside at the client, as it is at a file's home, which has not been tried.
+**Open at 2262ee74.** A request to the client carries 64 KiB at most. A longer write would have to be set aside at the client, as it is at a file's home, which has not been tried.
 The case is `very-long-lines-reach-the-jobs-redirected-output-whole`.
 
-A user sees: with `vp run shot >results`, single writes of over 64 KiB from several processes can be mixed in the file, with status 0.
+**Mended.** All but the first 64 KiB of a write is set aside at the client, which then makes it with one call. [The design](../redirected-files.md) has the rest.

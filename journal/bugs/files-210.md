@@ -10,7 +10,11 @@ through whichever descriptor, and so are its children's. The tests are `shared-o
 
 **Cost.** Each such write costs as much as a shell's `>>` away from the keeper. A program with a seccomp filter of its own fails its job there, as it does with `>>`.
 
-**Still open** where another process has the opening too. To give the program a proxy lost lines, since the opening's other descriptors wrote over them ([files-95](files-95.md)).
+**Open at 2262ee74** where another process has the opening too. To give the program a proxy lost lines, since the opening's other descriptors wrote over them ([files-95](files-95.md)).
 To trap its appends would do the same to those other holders, whose writes no filter traps, even where nobody else appends. The case is `opening-of-two-programs-that-begins-to-append-overwrites-no-line`.
 
-A user sees: if a program such as `make` gives `O_APPEND` to an output that its script opened for itself with `>` on NFS, while a frame on another machine already has that file open with `>>`, lines can be lost, with status 0.
+**Refused aloud.** That `fcntl` gives `EPERM`, and the job fails with a notice that says to use `>>`.
+
+**Still open** if the opening is the client's. With `vp run make >log`, the client makes the appends, and is no keeper. The case is `clients-output-that-begins-to-append-overwrites-no-line`.
+
+A user sees: with `vp run make >log` on NFS, lines that a frame on another machine appends to that log by its name can be lost, with status 0; `>>log` is safe.

@@ -10,7 +10,7 @@
 
 **Cost.** Such jobs have one more variable. One that is started with an emptied environment counts as its own machine's.
 
-**Still open.** An independent attack on this fix showed its other side: the nested job now shares no keeper with a job that is typed on the machine where it was started. It seldom did before. Only one keeper for the whole farm would join both pairs, which was not built.
+**Open at 2262ee74.** An independent attack on this fix showed its other side: the nested job now shares no keeper with a job that is typed on the machine where it was started. It seldom did before. Only one keeper for the whole farm would join both pairs, which was not built.
 The case is `job-that-a-workstations-job-starts-shares-a-log-with-its-machines-jobs`.
 
-A user sees: jobs that count as begun on different machines lose lines of one log on NFS, with status 0; so it is for one that a workstation's job starts on a farm's machine, and one that is typed there.
+**Mended.** A log has [one keeper in the whole farm](../log-keepers.md).

@@ -2,8 +2,10 @@
 
 **Found by** a review of the differences from Linux that the documents admitted.
 
-**Still open.** Such a descriptor is a proxy, whose bytes must go through the agent, so the trap refuses it. The failure is loud, and most programs then read and write.
-The agent would have to read the source itself, and keep its offset in step with a write that a stop or a move may set aside. That would also put every `cat` and `cp` that now falls back on a new path. No fix was built.
-`program-can-sendfile-to-the-jobs-output` shows it.
+**A partial fix.** For `sendfile` from a real file, the agent reads the source and writes to the stream. It moves the offset only afterwards, so a call that a stop or a move sets aside can begin again.
+The case is `program-can-sendfile-to-the-jobs-output`.
 
-A user sees: `sendfile` and `splice` give `EINVAL` on the job's own streams and on another node's pipes, so a program that does not fall back on `write` fails.
+**Still open.** Bytes that are taken from a pipe cannot be put back if the write is short, and a real target may block. So the trap refuses the other forms. The failure is loud, and most programs then read and write.
+`program-can-splice-to-the-jobs-output` shows it.
+
+A user sees: `splice` gives `EINVAL` on the job's own streams and on another node's pipes, and so does `sendfile` from them.

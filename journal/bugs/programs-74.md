@@ -8,7 +8,7 @@ An open for writing now opens the file anew, as one for reading does (streams-23
 
 Test: `program-opens-dev-stdout-of-a-far-file-anew`. It costs a trap for each open for writing, in a program that has a far file open for writing.
 
-**Still open.** A program that can neither find the file by its path nor move still gets the proxy. To fail the call would end frames that lose nothing today. `unmovable-program-opens-dev-stdout-of-a-deleted-far-file-anew` shows it.
+**Open at 2262ee74.** A program that can neither find the file by its path nor move still gets the proxy. To fail the call would end frames that lose nothing today. `unmovable-program-opens-dev-stdout-of-a-deleted-far-file-anew` shows it.
 The client's stdin has no home to go to, so any program gets its proxy where the path does not lead to the file: `dev-stdin-of-the-clients-local-file-is-opened-anew-on-another-machine`.
 
-A user sees: A real program that opens `/dev/stdin` or `/dev/stdout`, when that is a file which its machine does not see, gets the old offset and not a new one, and so can skip input, if the file is the client's or the program cannot move.
+**Mended.** The file's home opens it anew, be that a node or the client. A program with a seccomp filter of its own, or one that asks for more access than the old opening has, is **refused aloud** if it can neither find the file nor go to it.

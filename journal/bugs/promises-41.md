@@ -13,7 +13,7 @@ Seed 720102 had the same two statuses with no drain: the client was stopped whil
 A `sleep` now waits alive for the output that it answers for, as a shell does, so a drain moves it together with that output.
 The case is `job-has-one-status-after-a-drain-beside-its-stopped-client`, which races, and failed six times of ten before.
 
-**Still open.** A process that is already dead cannot be moved: one that a signal has killed, or a real program that has exited. `job-has-one-status-after-a-drain-passes-a-killed-frames-line` shows it.
+**Open at 2262ee74.** A process that is already dead cannot be moved: one that a signal has killed, or a real program that has exited. `job-has-one-status-after-a-drain-passes-a-killed-frames-line` shows it.
 Its output and its unreported exit would have to go to another node together, or else the client's node would have to keep the job from ending, and take the notice back once the client had answered. Neither has been tried.
 
-A user sees: if a node is drained while a job's `vp run` is stopped or cut off, and a process there has been killed or a real program has ended, `vp jobs` and `vp wait` can give status 1 and warn of missing output, although `vp run` got all of it and gave 0.
+**Mended.** Only the record decides now. When the job ends, the client's node withdraws the doubt if the client has had one connection and is answering, and tells it only once that is stored. `vp wait` waits up to 2 s for that word. If the client is still silent then, the job fails for all who ask. This covers the sightings with a crash and no drain, where the client also set aside a doubt that the record kept.

@@ -6,8 +6,8 @@ The appends keep their own job's rights. But they wait for that node, and a prog
 
 **Found by** [an independent attack on the fix of streams-83](../readings/logs-and-older-files.md).
 
-**Still open.** The key needs something that all machines agree on and that never changes. A file server may give no time of birth, and each machine numbers its mounts itself.
+**Open at 2262ee74.** The key needs something that all machines agree on and that never changes. A file server may give no time of birth, and each machine numbers its mounts itself.
 The file's owner or mode would do until somebody changed it: one log would then have two keepers, and lose lines without a word. None of these was built.
 The case is `another-users-file-with-the-same-inode-number-does-not-fail-a-job`.
 
-A user sees: if another job from the same machine appends to a file with the same inode number as a job's log, that log's appends wait for the other job's node, and a program with its own seccomp filter fails its job.
+**Mended.** A log is [known by its mount's path too](../log-keepers.md).

@@ -11,8 +11,8 @@ The job's own stdout looks like a pipe ([streams-16](streams-16.md)), so `vp run
 shows it to `cat`, `grep`, `rg` and `tar`, with no question to the client. The cases are `grep-does-not-read-the-jobs-own-output` and `programs-pass-over-the-jobs-own-output`; `rg` was not run.
 Cost: in a job whose output is a file, each `fstat` of descriptor 1 is trapped, and the job's record carries the file's path. The client adds an entry to the job's environment, which the node removes.
 
-**Still open.** Other programs are shown a pipe, since one that takes its output for a file may seek in it, and would write a damaged file when that fails. The case is `program-knows-the-jobs-redirected-output`.
+**Open at 2262ee74.** Other programs are shown a pipe, since one that takes its output for a file may seek in it, and would write a damaged file when that fails. The case is `program-knows-the-jobs-redirected-output`.
 Since [streams-582](streams-582.md) a change of that file's mode or owner is made by its path, and so is refused on a machine that does not see it. A change of its times is dropped.
 The job is not told which file its stderr is, so any change of that is dropped: `fchmod-closes-the-jobs-redirected-errors`.
 
-A user sees: with `vp run gather >all`, a program other than `cat`, `grep`, `rg` and `tar` cannot tell that `all` is its own output, and may read it. A `chmod` of that output fails on a machine that does not see the file, and one of a redirected stderr succeeds and changes nothing.
+**Mended.** Every program is shown the file, so the list of four names is gone. The client changes the mode, owner and times, of stderr too. [The design](../redirected-files.md) has the rest.

@@ -17,6 +17,6 @@ The cases are `detached-job-keeps-its-output-through-dev-stderr` and `detached-j
 
 A file that has been removed is opened anew through the descriptor that the job's agent has, if that is on the shell's node. The case is `shell-opens-dev-fd-of-a-removed-file-anew`.
 
-**Still open.** On another node that agent does not have it, and the shell duplicates the descriptor. Only the file's home could open it anew. The case is `shell-opens-dev-fd-of-a-removed-far-file-anew`.
+**Open at 2262ee74.** On another node that agent does not have it, and the shell duplicates the descriptor. Only the file's home could open it anew. The case is `shell-opens-dev-fd-of-a-removed-far-file-anew`.
 
-A user sees: in `vsh`, `/dev/fd/3` of a file that was opened on another node, and has been removed, goes on from where the script had got to, where Linux starts again at the top.
+**Mended.** The file's home opens it anew.

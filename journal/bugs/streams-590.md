@@ -21,6 +21,6 @@ On one machine, `find /usr/include -size +1k >list` took 3.8 s and not 0.14, in 
 Such a call now waits for 2 s at most, and then shows the pipe's own permissions, from which a relative `fchmod` would still go wrong. To make no lookup for `fstat` at all was tried, and failed both tests above.
 The case is `frame-prints-though-its-machines-mount-of-the-log-has-stalled`.
 
-**Still open.** Those are the two answers that a node has while the mount stalls: to wait, or to give the pipe's permissions. The client would have to be asked, which was not built. The case is `frame-sees-its-logs-mode-though-its-mount-is-slow`.
+**Open at 2262ee74.** Those are the two answers that a node has while the mount stalls: to wait, or to give the pipe's permissions. The client would have to be asked, which was not built. The case is `frame-sees-its-logs-mode-though-its-mount-is-slow`.
 
-A user sees: while a frame's own mount of the client's output file stalls, `fstat` of its stdout takes 2 s and gives the permissions 600, from which a relative `fchmod` would start.
+**Mended.** The mode comes from the client. Only the device number needs this machine's mount. That is looked up once, and after 2 s the client's number is shown until the lookup ends. [The design](../redirected-files.md) has the rest.

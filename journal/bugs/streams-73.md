@@ -4,7 +4,7 @@ A real program at a file's home is given the kernel's own descriptor, and its re
 
 **Found by** the authors of version 0.2.0, who recorded it as a limit. An independent review of that version (f0d7619) listed it.
 
-**Still open.** It was staged, and no fix was built. The recorded offset is up to 250 ms old. To go on from there would give lines out twice that a program had acted on, which is worse than the kill.
+**Open at 2262ee74.** It was staged, and no fix was built. The recorded offset is up to 250 ms old. To go on from there would give lines out twice that a program had acted on, which is worse than the kill.
 A fix must give the home's own programs a proxy once the file has a holder elsewhere, and a running program would have to exchange its descriptor. The case is `list-outlives-a-node-where-a-program-had-it-open`.
 
-A user sees: if a node fails on which a script opened a list and started a real program, the script's next read of that list on another node kills it, with status 137.
+**Mended.** No proxy is needed. While such a file has a deputy, the agent looks at its offset before each message to the daemon. A change puts an entry in the job's backlog, which is acknowledged when the deputies have the offset, and all that the programs do next waits for that. A first design added the entry at every exit, move and signal, but the core asks for those debts again until none is new, so it would never have ended. A file that is also open for writing, or a job's 33rd, still kills its reader aloud.

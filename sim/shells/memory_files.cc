@@ -91,6 +91,7 @@ class MemoryFiles::OpenFile final : public File {
 
   void locate(FileCallback<FilePlace> done) override {
     place_.size = size_seen() = inode_->bytes.size();
+    place_.log = {place_.inode};
     files_.answer(std::move(done), place_);
   }
   void watch(Direction, std::function<void()>) override {}

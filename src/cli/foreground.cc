@@ -10,6 +10,7 @@
 #include "base/callbacks.h"
 #include "base/invariant.h"
 #include "cli/report.h"
+#include "cli/standard_descriptors.h"
 #include "cli/table.h"
 #include "client/lost_start.h"
 #include "files/descriptor.h"
@@ -23,6 +24,7 @@ using client::Answer;
 const client::ClientOptions steadfast{.persistence = 30s, .outwait_stalls = true};
 constexpr Duration refusal_pause = 200ms;
 constexpr int prompt_refusals = 3, max_refusals = 50;
+constexpr Duration input_period = 250ms;
 constexpr Duration shell_linger = 300ms;
 constexpr Duration reader_patience = 2s;  // For the last output of a job that was interrupted.
 
@@ -53,7 +55,11 @@ Foreground::Foreground(client::Client& cluster, Keys keys)
       devices_(cluster.loop(), {.on_ready = [this] { streams_.on_ready(); },
                                 .shell_is_reading = [this] { return shell_is_reading(); },
                                 .wait = [this] { cluster_.wait(); }}),
-      streams_(devices_, [this](const std::string& bytes) { cluster_.notify(client::StreamFrame{bytes}); }),
+      streams_(devices_,
+               [this](const std::string& bytes) {
+                 share_end_of_input();
+                 cluster_.notify(client::StreamFrame{bytes});
+               }),
       relay_(cluster, {.foreground = [this](int signal) { return offer_to_foreground(signal); },
                        .found_nobody = [this](Pgid group) { return give_keys_back(group); },
                        .handover = [this] { return handover(); },
@@ -63,7 +69,6 @@ Foreground::Foreground(client::Client& cluster, Keys keys)
                                     (streams_.terminal_use().modes->local & ICANON) == 0;
                            },
                        .interrupted = [this] { on_interrupt(); },
-                       .delivered = [this] { vouched_before_signal_ = streams_.writes_vouched_for(); },
                        .suspending = [this](bool has_begun) { on_suspending(has_begun); },
                        .unheard = [this](bool has_begun) { on_suspending(has_begun); },
                        .stopping = [this] { devices_.restore_terminal(); },
@@ -72,10 +77,7 @@ Foreground::Foreground(client::Client& cluster, Keys keys)
       explainer_(cluster,
                  {.job = [this] { return job_; }, .own_reason = [this] { return reason_for_waiting(); }}) {
   cluster_.on_out_of_touch([this] { relay_.on_out_of_touch(); });
-  cluster_.on_reconnect([this] {
-    has_reconnected_ = true;
-    relay_.on_reconnect();
-  });
+  cluster_.on_reconnect([this] { relay_.on_reconnect(); });
 }
 
 int Foreground::run_to_end() {
@@ -114,6 +116,12 @@ int Foreground::start(client::StartJob request, Keys keys) {
     Foreground self(**cluster, keys);
     request.client = self.token_;
     request.layout = self.streams_.layout();
+    for (const int fd : {STDOUT_FILENO, STDERR_FILENO}) {
+      if (was_closed(fd)) request.layout.kinds[fd] = ClientLayout::Kind::closed;
+    }
+    request.logs = self.devices_.shared_logs();
+    // On a file server our own appends could overwrite the job's.
+    if (std::ranges::count(request.logs, STDERR_FILENO, &SharedLog::descriptor) != 0) self.warnings_.hold();
     request.has_terminal = self.devices_.lives_by_terminal();
     self.start_ = request;
     self.may_run_again_ = request.retries > 0;
@@ -141,6 +149,7 @@ int Foreground::attach(JobId job) {
     if (!cluster) return report(cluster.error());
     Foreground self(**cluster, Keys::foreground_group);
     self.job_ = job;
+    self.streams_.treat_outputs_as_pipes();
     self.output_file_ = std::exchange(output, std::nullopt);
     self.follow_output();
     if (isatty(STDIN_FILENO) != 0)
@@ -218,6 +227,18 @@ void Foreground::on_frame(std::string_view frame) {
   if (keys_ == Keys::line_editor) leave_if_shell_has_ended();
 }
 
+void Foreground::share_end_of_input() {
+  const bool has_ended = devices_.has_input_ended();
+  if (std::exchange(has_shared_end_of_input_, has_ended) != has_ended)
+    cluster_.notify(client::NoteInput{has_ended});
+}
+
+// A pipe may end while the job is not reading it.
+void Foreground::watch_input() {
+  share_end_of_input();
+  if (devices_.is_pipe(Channel::input)) after(input_period, [this] { watch_input(); });
+}
+
 void Foreground::share_terminal_use() {
   if (shared_use_ == streams_.terminal_use()) return;
   shared_use_ = streams_.terminal_use();
@@ -232,6 +253,9 @@ void Foreground::on_attached(const client::Attached& attached) {
     follow_output();
   }
   job_ = attached.job;
+  grace_ = attached.grace;
+  has_shared_end_of_input_ = false;
+  attached_once_ ? share_end_of_input() : watch_input();
   attached_once_ = true;
   if (start_ || is_on_record_) {
     note_on_record();
@@ -281,19 +305,15 @@ void Foreground::on_answer(const Answer<Status>& answer) {
   status_ = answer->shell_code();
   has_died_of_sigint_ = *answer == Status::killed(SIGINT);
   relay_.on_job_ended();
-  has_exited_ = answer->kind == Status::Kind::exited;
   if (was_interrupted_) drop_output_unless_read();
 }
 
-// A trap that was told that its write had succeeded may have removed the only other copy, so those bytes are
-// kept until the user gives them up. A job that only died of the signal has done nothing of the kind.
 void Foreground::drop_output_unless_read() {
   const auto progress = [this] {
     return devices_.output_taken() + (output_file_ ? output_file_->offset() : 0);
   };
   after(reader_patience, [this, progress, before = progress()] {
-    const bool is_owed = streams_.writes_vouched_for() > (has_exited_ ? 0 : vouched_before_signal_);
-    if (progress() != before || is_owed) return drop_output_unless_read();
+    if (progress() != before) return drop_output_unless_read();
     drop_output_ = true;
   });
 }
@@ -388,7 +408,7 @@ std::optional<Pgid> Foreground::offer_to_foreground(int signal) {
 void Foreground::on_interrupt() {
   drop_output_ = status_.has_value();  // The job has ended, and only a stalled reader keeps us.
   was_interrupted_ = true;
-  streams_.stop_awaiting_files();
+  streams_.stop_awaiting_files(grace_ / 2);
   explainer_.start();
 }
 
@@ -444,14 +464,11 @@ void Foreground::after(Duration delay, std::function<void()> action) {
 
 bool Foreground::is_done() const { return status_ && (drop_output_ || streams_.is_flushed()); }
 
-// Output that the node had passed on before a process was reported dead can be lost only with the connection.
-// So a client that has had one connection since the job's start has it all.
-void Foreground::settle_doubts() {
+// We tell of output that we could not write ourselves, with the cause.
+void Foreground::drop_own_notice() {
   const Notices given = std::exchange(notices_, {});
-  for (Notice notice : given.all()) {
-    const bool is_doubt = notice.text == output_in_doubt;
-    if (notice.text == output_refused && streams_.lost_output() != 0) continue;  // We tell of it ourselves.
-    if (!is_doubt || has_reconnected_ || !start_) notices_.add(std::move(notice));
+  for (const Notice& notice : given.all()) {
+    if (notice.text != output_refused || streams_.lost_output() == 0) notices_.add(notice);
   }
 }
 
@@ -459,10 +476,20 @@ int Foreground::finish() {
   const bool has_dropped = !streams_.is_flushed() || (output_file_ && !output_file_->is_finished());
   if (has_dropped)
     notices_.add({"some of the job's output was lost, as vp was ended before it had been read"});
+  if (!has_dropped)
+    devices_.shared_logs();  // What this machine appends next must come after the job's lines.
+  warnings_.release();
   int lost = streams_.lost_output();
   if (const auto flushed = has_dropped ? OrErrno<void>() : devices_.flush(); !flushed) lost = flushed.error();
   if (lost != 0) notices_.add({fmt::format("some of the job's output was lost: {}", std::strerror(lost))});
-  settle_doubts();
+  if (streams_.has_failed_stalled_write())
+    notices_.add(
+        {"a write failed after the job was interrupted, since the server of its output had stalled"});
+  if (!devices_.leave_input())
+    notices_.add(
+        {"lines of the job's input were skipped or repeated, since another process read the same open file "
+         "meanwhile: give each its own, or use a pipe"});
+  drop_own_notice();
   report(notices_);
   while (!warnings_.is_empty() && !drop_output_) cluster_.wait();
   warnings_.write_or_drop();

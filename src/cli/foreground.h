@@ -50,6 +50,8 @@ class Foreground {
   void take(const Notices& notices);
   void on_frame(std::string_view frame);
   void share_terminal_use();
+  void share_end_of_input();
+  void watch_input();
   std::optional<Pgid> group_for_keys() const;
   SignalRelay::Handover handover() const;
   bool give_keys_back(Pgid gone);
@@ -65,7 +67,7 @@ class Foreground {
   void leave_if_shell_has_ended();
   void after(Duration delay, std::function<void()> action);
   bool is_done() const;
-  void settle_doubts();
+  void drop_own_notice();
   int finish();
   void pass_on_ctrl_c();
 
@@ -84,12 +86,12 @@ class Foreground {
   std::optional<JobId> job_;
   client::CallId call_ = client::no_call;  // The one that carries the job.
   bool is_on_record_ = false;              // The job's record has named us as its client.
-  bool has_reconnected_ = false;
+  bool has_shared_end_of_input_ = false;
   bool attached_once_ = false, shell_has_terminal_ = false;
   int refusals_ = 0;
   std::optional<int> status_;
-  bool has_exited_ = false, has_died_of_sigint_ = false;  // Its first process.
-  std::size_t vouched_before_signal_ = 0;
+  bool has_died_of_sigint_ = false;  // Its first process.
+  Duration grace_ = client::StartJob().grace;
   TerminalUse shared_use_;      // What our node has been told.
   std::set<std::string> told_;  // The prompt notices, which are not repeated at the end.
   Notices notices_;

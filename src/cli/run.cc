@@ -15,9 +15,7 @@
 #include "cli/command.h"
 #include "cli/foreground.h"
 #include "cli/own_tmp.h"
-#include "cli/standard_descriptors.h"
 #include "cli/table.h"
-#include "client/closed_outputs.h"
 #include "client/limits.h"
 #include "files/anchor.h"
 #include "room/need.h"
@@ -126,17 +124,6 @@ std::string working_directory() {
   return fs::current_path();
 }
 
-void name_output_files(std::vector<std::string>& environment) {
-  struct stat file {};
-  if (fstat(STDERR_FILENO, &file) == 0 && S_ISREG(file.st_mode))
-    environment.push_back(fmt::format("{}{}", client::error_file_variable, file.st_ino));
-  if (fstat(STDOUT_FILENO, &file) != 0 || !S_ISREG(file.st_mode)) return;
-  std::error_code ignored;
-  environment.push_back(fmt::format("{}{} {} {}", client::output_file_variable,
-                                    files::volume_of(STDOUT_FILENO), file.st_ino,
-                                    fs::read_symlink("/proc/self/fd/1", ignored).native()));
-}
-
 // The keys and a closed pipe must have their effect, whatever vp has inherited: a shell starts `vp run &`
 // with SIGINT and SIGQUIT ignored, and `$(vp run)` with the stops ignored.
 SignalMask signals_to_ignore() {
@@ -162,11 +149,8 @@ int launch(Options& options, Words arguments, Keys keys) {
     launch.environment.push_back(is_pwd ? "PWD=" + launch.directory : *variable);
   }
   describe_own_files(launch, options.script);
-  if (!options.detach && closed_outputs() != 0)
-    launch.environment.push_back(fmt::format("{}{}", client::closed_outputs_variable, closed_outputs()));
   if (const SignalMask ignored = signals_to_ignore(); ignored != 0)
     launch.environment.push_back(fmt::format("{}{}", client::ignored_signals_variable, ignored));
-  if (!options.detach) name_output_files(launch.environment);
   if (const auto folder = files::identify_folder(AT_FDCWD, ".")) {
     const auto [volume, inode, birth] = folder->identity;
     launch.environment.push_back(fmt::format("{}{} {} {}", folder_identity_variable, volume, inode, birth));
@@ -302,7 +286,8 @@ const Command attach_command("attach", "Bring a job to the foreground here", [](
   app.footer(
       "From now on the job has these streams, and Ctrl-C and Ctrl-Z act as for 'vp run'. A client that\n"
       "had it is turned away. If the job was started with --detach, it outlives this client too, and its\n"
-      "output still goes to its file, from which what is new is shown.");
+      "output still goes to its file, from which what is new is shown. A stream that began as\n"
+      "/dev/null, or as >>LOG on a file server, stays what it was.");
   return [job] { return Foreground::attach(job_led_by(**job)); };
 });
 

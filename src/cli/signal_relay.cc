@@ -221,7 +221,6 @@ void SignalRelay::interrupt(int signal) {
                                        job_->grace};
     cluster_.start(request, [this](const client::Answer<client::Done>& answer) {
       if (stage_ == Stage::interrupting) stage_ = Stage::in_grace;
-      hooks_.delivered();
       complain_unless_ended(answer);
     });
   } else if (signal == SIGHUP) {

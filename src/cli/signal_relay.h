@@ -27,7 +27,6 @@ class SignalRelay {
     std::function<Handover()> handover;
     std::function<bool()> is_full_screen;       // The job reads keys and not lines.
     std::function<void()> interrupted;          // At each INT, TERM or HUP for the whole job.
-    std::function<void()> delivered;            // Every process has had the first of those.
     std::function<void(bool)> suspending;       // From a Ctrl-Z, until vp stops or need no longer.
     std::function<void(bool)> unheard;          // While a Ctrl-C for a group finds no node.
     std::function<void()> stopping, continued;  // Around vp's own stop.

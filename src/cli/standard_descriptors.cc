@@ -18,6 +18,6 @@ void fill_standard_descriptors() {
   }
 }
 
-unsigned closed_outputs() { return filled_outputs; }
+bool was_closed(int output) { return (filled_outputs & 1U << output) != 0; }
 
 }  // namespace vproc::cli

@@ -5,7 +5,7 @@ namespace vproc::cli {
 
 // A closed one would otherwise be taken by the connection to the node.
 void fill_standard_descriptors();
-// A bit for each of stdout and stderr that had to be filled.
-unsigned closed_outputs();
+// Whether stdout or stderr had to be filled. The job begins without it.
+bool was_closed(int output);
 
 }  // namespace vproc::cli

@@ -65,7 +65,12 @@ void WarningQueue::write_while_there_is_room(int patience_ms) {
   }
 }
 
+void WarningQueue::release() {
+  if (std::exchange(is_held_, false)) go_on();
+}
+
 void WarningQueue::go_on() {
+  if (is_held_) return;
   if (may_stall_) {
     write_apart(file_patience);
     if (is_empty()) return;

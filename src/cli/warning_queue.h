@@ -17,6 +17,8 @@ class WarningQueue {
   ~WarningQueue();  // Writes what is left, however long that takes.
 
   bool is_empty() const { return text_.empty() && !write_.valid(); }
+  void hold() { is_held_ = true; }  // Nothing is written until `release`.
+  void release();
   void write_or_drop();  // Gives a reader a second to make room.
 
  private:
@@ -26,6 +28,7 @@ class WarningQueue {
 
   boost::asio::io_context& loop_;
   std::string text_;
+  bool is_held_ = false;
   bool may_stall_ = false;   // It is a file on a server, which always polls as ready.
   std::future<void> write_;  // To such a file.
   std::shared_ptr<void> watch_;

@@ -60,12 +60,7 @@ struct MayStart {
   std::string host, output;
 };
 
-// The entry of a job's environment that gives the volume, inode and path of the file that is the client's
-// stdout.
-inline constexpr std::string_view output_file_variable = "VP_OUTPUT_IDENTITY=";
-// The entry before that one, with the inode of the file that is its stderr.
-inline constexpr std::string_view error_file_variable = "VP_ERROR_INODE=";
-// And the one before that, with the mask of the signals that the job is to ignore from its start.
+// The entry of a job's environment with the mask of the signals that it is to ignore from its start.
 inline constexpr std::string_view ignored_signals_variable = "VP_IGNORED_SIGNALS=";
 
 // A connection carries one job at a time. It is answered with the first process's status when no process is
@@ -79,6 +74,7 @@ struct StartJob {
   Launch launch;
   std::string command;  // For listings.
   ClientLayout layout;
+  std::vector<SharedLog> logs;
   PlacePolicy place = PlacePolicy::automatic;
   Duration grace = 2s;
   bool detached = false;
@@ -148,6 +144,13 @@ struct ClientStops {
   static constexpr std::string_view name = "stops";
   using Reply = Done;
   bool stopped = true;
+};
+
+// A notice, after each change. If the client vanishes, the job is told of no other end of its input.
+struct NoteInput {
+  static constexpr std::string_view name = "input";
+  using Reply = Done;
+  bool has_ended = false;
 };
 
 // A notice, after each change.

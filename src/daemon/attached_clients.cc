@@ -26,9 +26,9 @@ constexpr Duration unnoticed_silence =
     20s;  // A machine may have been gone this long before its connection shows it.
 
 constexpr std::string_view machine_was_silent =
-    "the job was hung up, and its later output lost, because its client's machine stopped answering";
+    "the job was hung up, because its client's machine stopped answering";
 constexpr std::string_view never_came_back =
-    "the job was hung up, and its later output lost, because its client's node failed and the client did not "
+    "the job was hung up, because its client's node failed and the client did not "
     "come back in time";
 
 std::uint64_t number_of(ClientToken client) { return static_cast<std::uint64_t>(client); }
@@ -44,10 +44,11 @@ struct AttachedClients::Client {
   Ledger& ledger;
   JobRecord job;  // As we submitted it, so its client is ours.
   JobCall call;
-  std::unique_ptr<Attachment> streams;
+  std::unique_ptr<Attachment> streams;  // Null until it is served.
   std::vector<Ledger::Token> questions;
   bool is_watching_first_process = false;
   std::unique_ptr<Timer> sent_away, silence;
+  bool has_input_ended = false;
   bool is_left_behind = false;  // A drain waits for it no longer.
 };
 
@@ -86,7 +87,8 @@ AttachedClients::AttachedClients(Sessions& sessions, Ledger& ledger, Streams& st
       [this](Session& session, client::StreamFrame frame, const auto&) {
         const auto& clients = retiring_.contains(&session) ? retiring_ : attachments_;
         const auto attachment = clients.find(&session);
-        if (attachment == clients.end() || attachment->second->streams->receive(frame.bytes)) return;
+        if (attachment == clients.end() || attachment->second->streams == nullptr) return;
+        if (attachment->second->streams->receive(frame.bytes)) return;
         session.dismiss({Error::invalid, "the node got a damaged stream frame"});
       },
       Sessions::notices_only);
@@ -97,6 +99,11 @@ AttachedClients::AttachedClients(Sessions& sessions, Ledger& ledger, Streams& st
   sessions.on<client::ClientExited>(
       [this](Session& session, auto, const auto& call) { note_exit(session, call); }, 1);
   sessions.on<client::DetachJob>([this](Session& session, auto, const auto& call) { detach(session, call); });
+  sessions.on<client::NoteInput>(
+      [this](Session& session, client::NoteInput note, const auto&) {
+        if (is_attached(session)) attachments_.at(&session)->has_input_ended = note.has_ended;
+      },
+      Sessions::notices_only);
   serve_terminals(sessions);
   streams_.hooks().locate_client = [this](JobId job, auto done) { locate_client(job, std::move(done)); };
   ledger_.on_abandoned([this](const JobRecord& job) { abandon(job, never_came_back); });
@@ -154,24 +161,43 @@ Attacher AttachedClients::attacher(const Session& session, ClientToken client) {
 
 // Invariant: an attachment that the ledger does not name is turned out. The job's processes ask the ledger
 // where their client is, so one that stayed would wait for ever while they wrote to a line that it has left.
-void AttachedClients::attach(const Session& session, const JobRecord& job, const JobCall& call,
-                             Attaching attaching) {
+void AttachedClients::admit(const Session& session, const JobRecord& job, const JobCall& call) {
   Client& taken = *(attachments_[&session] = std::unique_ptr<Client>(new Client{ledger_, job, call}));
   call.send(client::Attached{job.id, job.grace, job.output, job.output_host});
   call.on_abandoned([this, &session] { vacate(session); });
-  taken.streams = streams_.attach(
-      job.id, [call](std::string bytes) { call.send(client::StreamFrame{bytes}); }, attaching);
-  taken.silence = std::make_unique<Timer>(node_.timers(), [this, &taken] { report_silence(taken); });
-  taken.streams->on_silence = [&taken] { taken.silence->set_within(Stalls::period); };
-  taken.questions.push_back(ledger_.await_end(job.id, [this, &session, call](Result<JobRecord> ended) {
+  taken.questions.push_back(ledger_.await_end(job.id, [this, &session, &taken](Result<JobRecord> ended) {
     if (ended) {
-      scratch_.await_removal(*ended, [ended, call] { tell_end(*ended, call); });
+      conclude(std::move(*ended), taken);
     } else {
-      call.fail(ended.error());
+      taken.call.fail(ended.error());
     }
     attachments_.erase(&session);
   }));
   await_news(session, job);
+}
+
+void AttachedClients::serve(Client& attachment, Attaching attaching) {
+  attachment.streams = streams_.attach(
+      attachment.job.id,
+      [call = attachment.call](std::string bytes) { call.send(client::StreamFrame{bytes}); }, attaching);
+  attachment.silence =
+      std::make_unique<Timer>(node_.timers(), [this, &attachment] { report_silence(attachment); });
+  attachment.streams->on_silence = [&attachment] { attachment.silence->set_within(Stalls::period); };
+}
+
+void AttachedClients::attach(const Session& session, const JobRecord& job, const JobCall& call) {
+  admit(session, job, call);
+  serve(*attachments_.at(&session), Attaching::first);
+}
+
+// Invariant: the client is told nothing that the record lacks, so a job has one status for all who ask.
+void AttachedClients::conclude(JobRecord ended, const Client& attachment) {
+  const bool must_judge = ended.awaits_word_of_output() && attachment.job.client.sequence == 1;
+  if (must_judge) ended.merge({.id = ended.id, .client_had_all_output = !attachment.streams->is_silent()});
+  const auto tell = [this, ended, call = attachment.call] {
+    scratch_.await_removal(ended, [ended, call] { tell_end(ended, call); });
+  };
+  must_judge ? ledger_.amend(ended, tell) : tell();
 }
 
 void AttachedClients::report_silence(Client& attachment) {
@@ -235,9 +261,18 @@ void AttachedClients::take_over(const Session& session, const Attacher& client, 
   const auto last =
       std::ranges::find(attachments_, job.id, [](const auto& entry) { return entry.second->job.id; });
   if (last != attachments_.end()) turn_out(*last->first, ClientToken{client.session}, node_.roster().here());
-  attach(session, ledger_.attach(job, client), call, Attaching::again);
-  if (client.takes_over && !job.client.is_detached())
-    attachments_.at(&session)->streams->succeed(job.client.node);
+  if (client.takes_over && !job.client.is_detached()) {
+    // The old client is served until its node hears of this from the store, and no line may go to both.
+    const auto once_stored = [this, &session, call, predecessor = job.client.node] {
+      if (!call.is_open() || !is_attached(session)) return;
+      serve(*attachments_.at(&session), Attaching::again);
+      attachments_.at(&session)->streams->succeed(predecessor);
+    };
+    admit(session, ledger_.attach(job, client, once_stored), call);
+  } else {
+    admit(session, ledger_.attach(job, client), call);
+    serve(*attachments_.at(&session), Attaching::again);
+  }
   if (client.takes_over) continue_if_suspended(job);
   watch_first_process(*attachments_.at(&session));
   send_away_if_draining();
@@ -282,6 +317,7 @@ void AttachedClients::turn_out(const Session& session, ClientToken successor, No
   auto attachment = std::move(attachments_.extract(&session).mapped());
   if (number_of(successor) == attachment->job.client.session || successor == ClientToken{})
     return attachment->call.fail(Error::unavailable);
+  if (attachment->streams == nullptr) return attachment->call.fail_and_dismiss({Error::refused, taken_over});
   // It prints what it has been sent, so its answers are awaited, or its successor would print that too.
   Client& old = *(retiring_[&session] = std::move(attachment));
   old.cancel_questions();
@@ -315,7 +351,9 @@ void AttachedClients::vacate(const Session& session) {
   retiring_.erase(&session);
   const auto attachment = attachments_.extract(&session);
   if (!attachment) return;
-  add_vacancy(attachment.mapped()->job, session.was_given_up(), first_look + session.time_to_call);
+  JobRecord& job = attachment.mapped()->job;
+  if (attachment.mapped()->has_input_ended) job.input_ended_for = job.client.sequence;
+  add_vacancy(job, session.was_given_up(), first_look + session.time_to_call);
 }
 
 // The client's own node may be dead, or about to be declared so. If it is not, it will have acted before we
@@ -383,7 +421,12 @@ void AttachedClients::abandon(JobRecord job, std::string_view why) {
 void AttachedClients::locate_client(JobId job, std::function<void(ClientPlace)> done) {
   ledger_.await_client(job, {}, [done = std::move(done)](Result<JobRecord> record) {
     if (!record || record->ended) return done({ClientPlace::State::gone});
-    if (record->client.is_detached()) return done({ClientPlace::State::detached});
+    if (record->client.is_detached()) {
+      const bool has_input_ended = record->input_ended_for + 1 == record->client.sequence;
+      return done({.state = ClientPlace::State::detached,
+                   .spare_output = record->spare_output,
+                   .is_input_cut_off = !has_input_ended});
+    }
     done({ClientPlace::State::attached, record->client.node.node});
   });
 }

@@ -22,8 +22,8 @@ class AttachedClients {
   static constexpr const char* taken_over = "another client has attached to the job";
   using JobCall = ClientCall<client::AttachJob>;
 
-  // Also serves StreamFrame, ClientStops, StandBy, DetachJob, NoteTerminal and RecallTerminal, and takes
-  // StreamHooks::locate_client and Ledger::on_abandoned.
+  // Also serves StreamFrame, ClientStops, StandBy, DetachJob, NoteInput, NoteTerminal and RecallTerminal, and
+  // takes StreamHooks::locate_client and Ledger::on_abandoned.
   AttachedClients(Sessions& sessions, Ledger& ledger, Streams& streams, Interrupts& interrupts,
                   ScratchFolders& scratch, Stalls& stalls);
   ~AttachedClients();
@@ -38,8 +38,8 @@ class AttachedClients {
   void warn_all(const Notices& warning) const;
 
   static Attacher attacher(const Session& session, client::ClientToken client);
-  // For a job that was opened, or attached, in this turn, with this session's client.
-  void attach(const Session& session, const JobRecord& job, const JobCall& call, Attaching attaching);
+  // For a job that was opened in this turn, with this session's client.
+  void attach(const Session& session, const JobRecord& job, const JobCall& call);
   // A record from the ledger may lack an attachment that was made here since.
   Result<JobRecord> bring_up_to_date(Result<JobRecord> job) const;
   // Takes an unfinished job over from its last connection.
@@ -50,6 +50,9 @@ class AttachedClients {
   struct Vacancy;
   struct Witness;
 
+  void admit(const Session& session, const JobRecord& job, const JobCall& call);
+  void serve(Client& attachment, Attaching attaching);
+  void conclude(JobRecord ended, const Client& attachment);
   void await_news(const Session& session, const JobRecord& known);
   void note_stop(const Session& session, bool stopped, const ClientCall<client::ClientStops>& call);
   void record_stop(Client& attachment, bool stopped, std::function<void()> stored);

@@ -43,6 +43,7 @@ constexpr auto fields<StartJob> = std::tuple{
     Field{11, &StartJob::retries},
     Field{12, &StartJob::attempt},
     NotStored{13, &StartJob::has_terminal},
+    NotStored{20, &StartJob::logs},
 };
 template <>
 constexpr auto fields<JobPlan> = std::tuple{

@@ -7,7 +7,6 @@
 
 #include "base/callbacks.h"
 #include "base/invariant.h"
-#include "client/closed_outputs.h"
 #include "client/limits.h"
 #include "daemon/need_program.h"
 #include "jobs/diagnosis.h"
@@ -21,6 +20,7 @@ using namespace client;
 constexpr Duration patience_with_home = 60s;  // For a daemon to be back, so that a tied job can run again.
 constexpr Duration ledger_patience = 10s;
 constexpr Duration longest_hold = 1s;  // Less than a client waits for the answer to a ping.
+constexpr Duration patience_with_gateway = 2s;
 constexpr Duration start_patience = 2s;
 constexpr std::size_t most_given_up = 256;
 constexpr std::string_view host_variable = "VP_SUBMITTED_ON=";
@@ -32,6 +32,13 @@ bool is_sane(Duration grace) { return grace >= Duration::zero() && grace <= max_
 
 bool is_sane_output(const std::string& path) {
   return path.empty() || (path.starts_with('/') && path.size() < PATH_MAX);
+}
+
+bool are_sane(const std::vector<SharedLog>& logs) {
+  return logs.size() <= 2 && std::ranges::all_of(logs, [](const SharedLog& log) {
+           return (log.descriptor == STDOUT_FILENO || log.descriptor == STDERR_FILENO) &&
+                  is_sane_output(log.status.path);
+         });
 }
 
 void set_variable(std::vector<std::string>& environment, const std::string& name, std::uint32_t value) {
@@ -171,7 +178,7 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   if (request.place > PlacePolicy::here || request.launch.arguments.empty() ||
       !request.launch.directory.starts_with('/') || !is_sane(request.grace) ||
       !is_sane_output(request.output) || request.launch.directory.size() >= PATH_MAX ||
-      request.label.size() > JobRecord::max_name) {
+      request.label.size() > JobRecord::max_name || !are_sane(request.logs)) {
     return call.fail(Error::invalid);
   }
   if (clients_.is_attached(session)) return call.fail(Error::invalid, std::string(one_job));
@@ -206,7 +213,7 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   const JobRecord record = open(*job, AttachedClients::attacher(session, request.client),
                                 [this, tie, id = job->id] { begin(id, tie); });
   give_job(session, record, static_cast<std::uint64_t>(request.client));
-  clients_.attach(session, record, call.as<AttachJob>(), Attaching::first);
+  clients_.attach(session, record, call.as<AttachJob>());
 }
 
 // Starts the first process, held back, and gives the record that must be opened in this turn.
@@ -233,10 +240,9 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   Briefing briefing = take_briefing(request.launch, has_prologue);
   // A detached job's caller may change the file as soon as it has the job's ID.
   if (has_prologue && !request.detached) briefing.script.reset();
-  OutputFile clients_output = take_output_file(request.launch);
-  const std::uint64_t inode_of_clients_errors = take_number(request.launch, error_file_variable);
+  if (streams_.are_machines_apart()) briefing.logs = std::move(request.logs);
+  if (request.detached) request.layout.kinds[STDIN_FILENO] = ClientLayout::Kind::null;
   const SignalMask ignored = take_number(request.launch, ignored_signals_variable);
-  const std::uint64_t closed_outputs = take_number(request.launch, closed_outputs_variable);
   if (request.retries > 0 || request.attempt > 1)
     set_variable(request.launch.environment, "VP_ATTEMPT", request.attempt);
   room::Parsed<ProgramNeeds> needs = room::parse_program_needs(request.needs);
@@ -258,8 +264,6 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                   .home = plan.home,
                   .began_ns = Duration(std::chrono::system_clock::now().time_since_epoch()).count(),
                   .is_detached = request.detached,
-                  .clients_output = std::move(clients_output),
-                  .inode_of_clients_errors = inode_of_clients_errors,
                   .tmpdir = scratch_.choose(),
                   .clients_host = clients_host_in(request.launch)};
   std::vector<std::string>& environment = request.launch.environment;
@@ -276,9 +280,6 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                   .limits = limits_unlike_own(request.launch.limits),
                   .niceness = std::clamp(request.launch.niceness, 0, 19),
                   .descriptors = streams_.client_descriptors(request.layout)};
-  for (const int fd : {STDOUT_FILENO, STDERR_FILENO}) {
-    if ((closed_outputs & (1U << fd)) != 0) program.descriptors.close(fd);
-  }
   const Result<Vproc*> leader =
       node_.kernel().start_job(owner, shell_.start_briefed(std::move(program), briefing));
   if (!leader) return failure(leader.error());
@@ -287,7 +288,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   }
 
   job.id = (*leader)->job().id;
-  if (request.detached) job.output = output_of(job.id, request);
+  (request.detached ? job.output : job.spare_output) = output_of(job.id, request);
   if (request.detached && host_.places.ties(ties::normal_path(job.output)))
     job.output_host = request.launch.host.substr(0, HOST_NAME_MAX);
   // Invariant: a job that has done anything is listed. Were it to run at once, this node could die with the
@@ -515,12 +516,24 @@ void JobService::await_last_attempt(JobId job, const ClientCall<WaitJob>& call) 
   const auto go_on = [this, call](Result<JobRecord> ended) {
     if (!ended) return fail_to_find(call, ended.error());
     if (ended->successor) return await_last_attempt(*ended->successor, call);
-    scratch_.await_removal(*ended, [call, ended] { call.reply(*ended); });
+    tell_of_end(*ended, call, node_.timers().now() + patience_with_gateway);
   };
   cancel_with_call(ledger_.await_end(job, [=, this](Result<JobRecord> ended) {
     if (!ended || !ended->is_owed_rerun()) return go_on(std::move(ended));
     cancel_with_call(ledger_.await_rerun(ended->id, go_on));
   }));
+}
+
+void JobService::tell_of_end(const JobRecord& job, const ClientCall<WaitJob>& call, Instant until) {
+  if (!job.awaits_word_of_output() || !node_.roster().is_alive(job.client.node) ||
+      node_.timers().now() > until)
+    return scratch_.await_removal(job, [call, job] { call.reply(job); });
+  second_looks_.emplace_back([=, this] {
+    ledger_.get(job.id, ledger_patience, [=, this](const Result<JobRecord>& later) {
+      if (call.is_open()) tell_of_end(later.value_or(job), call, until);
+    });
+  });
+  second_look_timer_.set_within(20ms);
 }
 
 void JobService::list(Session& session, ListJobs request, const ClientCall<ListJobs>& call) {

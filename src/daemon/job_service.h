@@ -68,6 +68,7 @@ class JobService {
                  const ClientCall<client::InterruptJob>& call);
   void explain_job(Session& session, client::ExplainJob request, const ClientCall<client::ExplainJob>& call);
   void wait(Session& session, client::WaitJob request, const ClientCall<client::WaitJob>& call);
+  void tell_of_end(const JobRecord& job, const ClientCall<client::WaitJob>& call, Instant until);
   void await_last_attempt(JobId job, const ClientCall<client::WaitJob>& call);
   void list(Session& session, client::ListJobs request, const ClientCall<client::ListJobs>& call);
   void list_now(client::ListJobs request, const ClientCall<client::ListJobs>& call,
@@ -100,6 +101,10 @@ class JobService {
   Reruns reruns_;
   progress::Reporter reporter_;
   progress::Collector collector_;
+  std::vector<std::function<void()>> second_looks_;  // At records that await word of their output.
+  Timer second_look_timer_{node_.timers(), [this] {
+                             for (const auto& look : std::exchange(second_looks_, {})) look();
+                           }};
 };
 
 }  // namespace vproc

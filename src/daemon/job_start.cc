@@ -100,16 +100,6 @@ Briefing take_briefing(client::Launch& launch, bool has_prologue) {
   return briefing;
 }
 
-OutputFile take_output_file(client::Launch& launch) {
-  if (launch.environment.empty() || !launch.environment.back().starts_with(client::output_file_variable))
-    return {};
-  std::istringstream entry(launch.environment.back().substr(client::output_file_variable.size()));
-  launch.environment.pop_back();
-  OutputFile file;
-  std::getline(entry >> file.volume >> file.inode >> std::ws, file.path, '\0');
-  return file.path.starts_with('/') && file.path.size() < PATH_MAX ? file : OutputFile{};
-}
-
 std::uint64_t take_number(client::Launch& launch, std::string_view variable) {
   if (launch.environment.empty() || !launch.environment.back().starts_with(variable)) return 0;
   const auto number =

@@ -32,7 +32,6 @@ void add_prologue(client::StartJob& request, bool has_default_output);
 
 // What the client has found out for the first process. One with a prologue may start on another machine.
 Briefing take_briefing(client::Launch& launch, bool has_prologue);
-OutputFile take_output_file(client::Launch& launch);  // After take_briefing.
 // Takes the last entry of the environment if it begins with `variable`, and gives its number. Otherwise 0.
 std::uint64_t take_number(client::Launch& launch, std::string_view variable);
 

@@ -33,8 +33,8 @@ bool keeps_to_own_job(const Request& request, std::optional<JobId> own) {
   } else if constexpr (is_one_of<Request, Resolve>) {
     return own && request.scope.kind == Scope::Kind::group;
   } else {
-    return is_one_of<Request, Ping, StreamFrame, ClientStops, NoteTerminal, DetachJob, ClientExited,
-                     ListNodes>;
+    return is_one_of<Request, Ping, StreamFrame, ClientStops, NoteInput, NoteTerminal, DetachJob,
+                     ClientExited, ListNodes>;
   }
 }
 

@@ -53,6 +53,10 @@ ActingAs::~ActingAs() {
   INVARIANT(is_restored, "a thread of root's agent cannot take its rights back");
 }
 
+std::optional<Maker> ActingAs::unless_self(const std::optional<Maker>& maker) {
+  return maker && geteuid() != 0 && maker->uid == geteuid() ? std::nullopt : maker;
+}
+
 uid_t ActingAs::user() { return setfsuid(nobody); }
 gid_t ActingAs::group() { return setfsgid(nobody); }
 bool ActingAs::is_root() { return geteuid() == 0 && !is_lent; }

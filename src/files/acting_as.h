@@ -26,6 +26,8 @@ class ActingAs {
   static uid_t user();
   static gid_t group();
   static bool is_root();
+  // Only root can act as anybody, and another user need not to act as themselves.
+  static std::optional<Maker> unless_self(const std::optional<Maker>& maker);
 
  private:
   using Capabilities = std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3>;

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 #include <linux/magic.h>
 #include <linux/openat2.h>
+#include <mntent.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/syscall.h>
@@ -181,7 +182,20 @@ OrErrno<os::Fd> find(const WorkingFolder& folder, bool may_search) {
 
 }  // namespace
 
-std::uint64_t volume_of(int fd) { return identity_of(fd).volume; }
+LogName name_log(std::string_view path, std::uint64_t inode, const Identity& identity) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> mounts(setmntent("/proc/self/mounts", "re"), endmntent);
+  std::size_t longest = 0;
+  std::array<char, PATH_MAX> space{};
+  for (mntent mount{}; mounts && getmntent_r(mounts.get(), &mount, space.data(), space.size()) != nullptr;) {
+    const std::string_view top = mount.mnt_dir;
+    if (path.starts_with(top) && path.substr(top.size()).starts_with('/'))
+      longest = std::max(longest, top.size());
+  }
+  return {inode, digest(path.substr(0, longest)),
+          identity.volume != 0 ? digest(fmt::format("{} {}", identity.volume, identity.birth)) : 0};
+}
+
+WorkingFolder::Identity identity_of_file(int fd) { return identity_of(fd); }
 std::uint64_t birth_of(int fd) { return identity_of(fd).birth; }
 
 OrErrno<WorkingFolder> identify_folder(int start, const char* path) {

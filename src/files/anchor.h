@@ -5,16 +5,17 @@
 
 #include "base/errnos.h"
 #include "os/fd.h"
-#include "streams/folder.h"
+#include "streams/file_system.h"
 
 namespace vproc::files {
 
 // The folder that `path` leads to from `start`, with no logical path. A removed one has `removed_mark`.
 OrErrno<WorkingFolder> identify_folder(int start, const char* path);
 
-// The `volume` and the `birth` of an open file, as in WorkingFolder::Identity.
-std::uint64_t volume_of(int fd);
-std::uint64_t birth_of(int fd);
+WorkingFolder::Identity identity_of_file(int fd);
+std::uint64_t birth_of(int fd);  // That part of it.
+// `path` has no links in it.
+LogName name_log(std::string_view path, std::uint64_t inode, const WorkingFolder::Identity& identity);
 
 // Several threads may use one.
 class Anchor {

@@ -15,6 +15,8 @@
 #include <boost/asio/steady_timer.hpp>
 #include <climits>
 
+#include "files/anchor.h"
+
 namespace vproc::files {
 namespace {
 
@@ -120,19 +122,14 @@ OrErrno<std::size_t> Descriptor::write(std::string_view data) {
   return count;
 }
 
-void Descriptor::set_aside(std::uint64_t id, std::uint64_t offset, std::string_view data) {
-  const auto now = std::chrono::steady_clock::now();
-  std::string bytes = take_aside(id);
-  std::erase_if(aside_,
-                [now](const auto& entry) { return now - entry.second.added > std::chrono::minutes(1); });
-  if (bytes.size() < offset) return;
-  bytes.resize(offset);
-  aside_[id] = {std::move(bytes.append(data)), now};
+const WorkingFolder::Identity& Descriptor::identity() {
+  if (!identity_) identity_ = identity_of_file(fd_);
+  return *identity_;
 }
 
-std::string Descriptor::take_aside(std::uint64_t id) {
-  auto entry = aside_.extract(id);
-  return entry ? std::move(entry.mapped().bytes) : std::string();
+const LogName& Descriptor::log_name(std::string_view path, std::uint64_t inode) {
+  if (!log_name_) log_name_ = name_log(path, inode, identity());
+  return *log_name_;
 }
 
 OrErrno<bool> Descriptor::probe(Direction direction) const {

@@ -5,16 +5,17 @@
 #include <boost/asio/io_context.hpp>
 #include <chrono>
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 #include <string_view>
 
+#include "streams/asides.h"
 #include "streams/file_system.h"
 
 namespace vproc::files {
 
 inline tl::unexpected<int> last_error() { return tl::unexpected(errno); }
+inline Instant steady_now() { return Instant(std::chrono::steady_clock::now().time_since_epoch()); }
 
 class Descriptor {
  public:
@@ -37,9 +38,9 @@ class Descriptor {
   // EAGAIN where they would wait for another process. They do wait for a disk.
   OrErrno<std::string> read(std::size_t limit, Until until = Until::any);
   OrErrno<std::size_t> write(std::string_view data);
-  // For a RestOfWrite. One that has a gap, or that has been left for a minute, is dropped.
-  void set_aside(std::uint64_t id, std::uint64_t offset, std::string_view data);
-  std::string take_aside(std::uint64_t id);
+  Asides& asides() { return asides_; }
+  const WorkingFolder::Identity& identity();
+  const LogName& log_name(std::string_view path, std::uint64_t inode);
   OrErrno<bool> probe(Direction direction) const;  // As File::check.
 
   // Whether it is a regular file that other machines may read, and so see only what has been flushed.
@@ -54,11 +55,9 @@ class Descriptor {
   int fd_;
   std::uint32_t type_ = 0;
   bool nonblocking_is_ours_ = false;
-  struct Aside {
-    std::string bytes;
-    std::chrono::steady_clock::time_point added;
-  };
-  std::map<std::uint64_t, Aside> aside_;
+  Asides asides_;
+  std::optional<WorkingFolder::Identity> identity_;
+  std::optional<LogName> log_name_;
   std::optional<bool> may_be_remote_;
   bool has_nowait_ = true;  // Whether the kernel takes RWF_NOWAIT for it, as far as we know.
 };

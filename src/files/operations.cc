@@ -17,6 +17,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "base/callbacks.h"
 #include "files/acting_as.h"
 #include "files/present_path.h"
 #include "mounts/mount.h"
@@ -147,6 +148,42 @@ OrErrno<std::size_t> write_pieces(Descriptor& file, std::string_view data,
     if (count.value_or(0) < size) break;
   }
   return written;
+}
+
+OrErrno<std::string> alter(int fd, const FileCall& call) {
+  using namespace alteration;
+  const auto what = decode<Alteration>(call.data);
+  if (!what) return tl::unexpected(EINVAL);
+  // The others need only the open file.
+  const bool needs_rights =
+      !std::holds_alternative<Appending>(*what) && !std::holds_alternative<Blocks>(*what);
+  const ActingAs caller(ActingAs::unless_self(call.maker));
+  if (needs_rights && caller.error() != 0) return tl::unexpected(caller.error());
+  const Overloaded make{
+      [fd](const Mode& to) { return fchmod(fd, to.mode); },
+      [fd](const Owner& to) { return fchown(fd, to.uid, to.gid); },
+      [fd](const Times& to) {
+        const std::array<timespec, 2> times{
+            {{to.seconds[0], to.nanoseconds[0]}, {to.seconds[1], to.nanoseconds[1]}}};
+        return futimens(fd, times.data());
+      },
+      [fd](const Blocks& range) { return fallocate(fd, range.how, range.offset, range.size); },
+      [fd](const Appending& to) {
+        return fcntl(fd, F_SETFL, (fcntl(fd, F_GETFL) & ~O_APPEND) | (to.is_on ? O_APPEND : 0));
+      }};
+  if (std::visit(make, *what) != 0) return last_error();
+  return "";
+}
+
+// A relative seek is atomic, so no real program that reads the same opening meanwhile gets these bytes too.
+OrErrno<std::string> claim(int fd, std::uint64_t limit) {
+  struct stat file {};
+  const off_t offset = lseek(fd, 0, SEEK_CUR);
+  if (offset < 0 || fstat(fd, &file) != 0) return last_error();
+  const std::uint64_t size = std::min<std::uint64_t>(limit, std::max<off_t>(file.st_size - offset, 0));
+  const off_t end = lseek(fd, static_cast<off_t>(size), SEEK_CUR);
+  if (end < 0) return last_error();
+  return encode(Claimed{end - size, size});
 }
 
 // For "INODE PATH (deleted)", which no script can ask for, since its paths are made absolute. Our own files
@@ -305,7 +342,7 @@ OrErrno<std::string> Read::perform(Descriptor& file) const { return file.read(li
 
 OrErrno<std::size_t> Write::perform(Descriptor& file) const {
   if (!pieces.empty()) return write_pieces(file, data, pieces);
-  std::string whole = file.take_aside(rest.id);
+  std::string whole = file.asides().take(rest.id);
   if (whole.size() != rest.size) return tl::unexpected(rest_is_missing);
   std::string_view allowed = whole.empty() ? data : whole.insert(0, data);
   if (terms.size_limit && S_ISREG(file.type()) && !data.empty()) {
@@ -333,15 +370,15 @@ OrErrno<void> Lock::perform(Descriptor& file) const {
 OrErrno<std::string> Apply::perform(Descriptor& file) const {
   const int fd = file.fd();
   const auto offset = static_cast<off_t>(call.offset);
-  const ActingAs writer = act_as_writer(file, call.maker);
+  const ActingAs writer = act_as_writer(file, call.kind == FileCall::Kind::alter ? std::nullopt : call.maker);
   switch (call.kind) {
     case FileCall::Kind::describe: {
       struct stat found {};
       if (fstat(fd, &found) != 0) return last_error();
       std::error_code ignored;
-      return encode(
-          OpenFileStatus{status_from(found), fcntl(fd, F_GETFL),
-                         std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd), ignored)});
+      return encode(OpenFileStatus{
+          status_from(found), fcntl(fd, F_GETFL),
+          std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd), ignored), file.identity()});
     }
     case FileCall::Kind::read: {
       std::string bytes(call.size, '\0');
@@ -371,7 +408,12 @@ OrErrno<std::string> Apply::perform(Descriptor& file) const {
       if (ftruncate(fd, offset) != 0 || lseek(fd, offset, SEEK_SET) < 0) return last_error();
       return "";
     }
-    case FileCall::Kind::set_aside: file.set_aside(call.size, call.offset, call.data); return "";
+    case FileCall::Kind::set_aside:
+      file.asides().add(call.size, call.offset, call.data, steady_now());
+      return "";
+    case FileCall::Kind::alter: return alter(fd, call);
+    case FileCall::Kind::claim: return claim(fd, call.size);
+    case FileCall::Kind::open_anew: break;
     case FileCall::Kind::sync:
       if (fsync(fd) != 0) return last_error();
       return "";
@@ -420,8 +462,18 @@ OrErrno<FilePlace> Locate::perform(Descriptor& file) const {
   const std::string path =
       without_false_mark(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd), error), status);
   if (error || status.st_nlink == 0 || mounts::is_removed(path)) return tl::unexpected(ENOENT);
-  return FilePlace{path,         flags, status.st_ino, offset, static_cast<std::uint64_t>(status.st_size),
-                   status.st_uid};
+  return FilePlace{path,
+                   flags,
+                   status.st_ino,
+                   offset,
+                   static_cast<std::uint64_t>(status.st_size),
+                   status.st_uid,
+                   (flags & O_APPEND) != 0 ? file.log_name(path, status.st_ino) : LogName{}};
+}
+
+OrErrno<OpenFileStatus> describe(Descriptor& file) {
+  return Apply{}.perform(file).map(
+      [](const std::string& bytes) { return decode<OpenFileStatus>(bytes).value_or(OpenFileStatus{}); });
 }
 
 std::string_view path_of(const PathOperation& operation) {

@@ -132,6 +132,8 @@ bool names_cluster_pid(std::string_view path);  // Whether that process has a PI
 // From now on such paths lead into this folder, which is the job's own /proc.
 void use_jobs_proc(int root);
 
+OrErrno<OpenFileStatus> describe(Descriptor& file);
+
 // The path that an operation may keep its caller waiting for, or else empty.
 std::string_view path_of(const PathOperation& operation);
 

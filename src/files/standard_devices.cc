@@ -12,7 +12,9 @@
 #include <boost/asio/steady_timer.hpp>
 #include <csignal>
 
+#include "files/input_file.h"
 #include "files/operations.h"
+#include "files/redirected_file.h"
 #include "files/start_apart.h"
 
 namespace vproc {
@@ -23,7 +25,11 @@ namespace {
 
 constexpr Duration file_patience = 20ms;  // For which a call on a file server may keep us from signals.
 
-const dev_t full_device = makedev(MEM_MAJOR, 7);  // /dev/full
+constexpr std::size_t likely_line = 512;
+const std::string change =
+    "change";  // As a question: the call that the device's first waiting request makes.
+
+const dev_t null_device = makedev(MEM_MAJOR, 3), full_device = makedev(MEM_MAJOR, 7);
 
 // Not of a master, since to open that again would make another terminal.
 bool is_pseudo_terminal(int fd) {
@@ -45,16 +51,19 @@ struct StandardDevices::State {
           start(S_ISREG(descriptor.type()) ? lseek(fd, 0, SEEK_CUR) : -1) {
       struct stat status {};
       if (fstat(fd, &status) == 0) identity = {status.st_dev, status.st_ino};
-      is_storing_device =
-          S_ISBLK(status.st_mode) || (S_ISCHR(status.st_mode) && status.st_rdev == full_device);
+      const dev_t device = S_ISCHR(status.st_mode) ? status.st_rdev : 0;
+      is_null = device == null_device;
+      if (S_ISREG(status.st_mode) || S_ISBLK(status.st_mode) || device == full_device)
+        file = std::make_shared<RedirectedFile>(shared);
     }
     std::shared_ptr<Descriptor> shared;  // With a thread that may outlast us.
     Descriptor& descriptor;
     bool is_terminal;
     bool may_block;  // A terminal that we could not open again, and whose job control does not bind us.
     bool may_stall;
-    bool is_storing_device = false;  // Like a file, it may be full.
-    off_t start;                     // Its first offset, or -1 if it has none.
+    bool is_null = false;
+    std::shared_ptr<RedirectedFile> file;  // Also for a device that may be full, as a file may.
+    off_t start;                           // Its first offset, or -1 if it has none.
     off_t written = 0;
     std::pair<dev_t, ino_t> identity;
     std::array<std::shared_ptr<void>, 2> watches;  // By Direction.
@@ -141,38 +150,45 @@ struct StandardDevices::State {
 
   // Makes a call on a regular file, or on a terminal that may block. One that takes long gives EAGAIN and
   // goes on, and its result is for the next call with the same `question`.
-  OrErrno<std::string> ask(Device& file, const std::string& question, FileOperation operation) {
-    if (!file.may_stall && !file.may_block) return perform(operation, file.descriptor);
+  OrErrno<std::string> ask(Device& file, const std::string& question,
+                           std::function<OrErrno<std::string>()> call) {
+    if (!file.may_stall && !file.may_block) return call();
     const auto is_over = [&file](Duration patience) {
       return file.answer.wait_for(patience) == std::future_status::ready;
     };
-    if (!file.answer.valid() || (file.question != question && is_over(0s))) {
+    // The answer to a look may be dropped, since its caller may have gone.
+    if (!file.answer.valid() || (file.question != question && file.question != change && is_over(0s))) {
       file.question = question;
-      file.answer = start_apart(
-          [operation = std::move(operation), held = file.shared] { return perform(operation, *held); });
+      file.answer = start_apart(std::move(call));
       std::ignore = is_over(file_patience);
     }
     if (file.question == question && is_over(0s)) return file.answer.get();
+    try_again_soon(file);
+    return tl::unexpected(EAGAIN);
+  }
+
+  void try_again_soon(Device& file) {
     const auto timer = std::make_shared<boost::asio::steady_timer>(loop, file_patience);
     timer->async_wait([this, weak = std::weak_ptr(timer)](const auto&) {
       if (!weak.expired()) on_ready();
     });
     file.watches.front() = timer;
-    return tl::unexpected(EAGAIN);
   }
 
   OrErrno<std::string> look(const FileCall& call) {
-    const auto seen = ask(device(Channel::input), encode(call), Apply{call});
-    return seen.map([](const std::string& bytes) { return decode<std::string>(bytes).value_or(""); });
+    Device& file = device(Channel::input);
+    return ask(file, encode(call), [call, held = file.shared] { return Apply{call}.perform(*held); });
   }
 
-  // It leaves the offset, so that a read whose caller has gone takes nothing.
-  OrErrno<std::string> look_ahead(std::size_t limit) {
-    const off_t offset = lseek(device(Channel::input).descriptor.fd(), 0, SEEK_CUR);
-    if (offset < 0) return last_error();
-    return look({FileCall::Kind::read, static_cast<std::uint64_t>(offset), limit});
+  InputFile& input() {
+    const auto read_at = [this](std::uint64_t offset, std::size_t limit) {
+      return look({FileCall::Kind::read, offset, limit});
+    };
+    if (!input_file) input_file.emplace(device(Channel::input).descriptor.fd(), read_at);
+    return *input_file;
   }
 
+  std::optional<InputFile> input_file;
   boost::asio::io_context& loop;
   std::function<void()> on_ready;
   std::array<std::optional<Device>, 4> devices;  // By Channel, each opened when first used.
@@ -189,12 +205,8 @@ StandardDevices::~StandardDevices() { restore_terminal(); }
 
 OrErrno<std::string> StandardDevices::read(Channel channel, std::size_t limit, Until until) {
   auto& device = state_->device(channel);
-  if (channel == Channel::input && device.may_stall && is_input_a_file()) {
-    auto data = state_->look_ahead(limit);
-    if (!data) return data;
-    if (until == Until::newline) data->resize(std::min(data->size() - 1, data->find('\n')) + 1);
-    return seek(std::ssize(*data), SEEK_CUR).map([&](std::uint64_t) { return std::move(*data); });
-  }
+  if (channel == Channel::input && is_input_a_file())
+    return state_->input().read(until == Until::newline ? std::min(limit, likely_line) : limit, until);
   if (device.is_terminal) {
     const bool is_empty = !StandardDevices::probe(channel);
     if (is_empty && !state_->has_read_run_out()) return tl::unexpected(EAGAIN);
@@ -207,7 +219,23 @@ OrErrno<std::string> StandardDevices::read(Channel channel, std::size_t limit, U
 
 // Never of a pipe: another program might take what we had seen, and it would be read twice.
 std::string StandardDevices::peek(std::size_t limit) {
-  return is_input_a_file() ? state_->look_ahead(limit).value_or("") : "";
+  return is_input_a_file() ? state_->input().claim_lines(limit) : "";
+}
+
+void StandardDevices::end_peek() { state_->input().give_back(); }
+
+bool StandardDevices::has_input_ended() {
+  auto& device = state_->device(Channel::input);
+  if (device.is_null || device.is_terminal) return device.is_null;
+  if (!is_input_a_file()) return device.descriptor.probe(Direction::in) == true;
+  struct statx file {};
+  return statx(device.descriptor.fd(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &file) == 0 &&
+         seek(0, SEEK_CUR).value_or(0) >= file.stx_size;
+}
+
+bool StandardDevices::leave_input() {
+  end_peek();
+  return state_->input().is_exact();
 }
 
 OrErrno<bool> StandardDevices::probe(Channel channel) {
@@ -224,9 +252,13 @@ std::size_t StandardDevices::unread(Channel channel) {
 OrErrno<std::size_t> StandardDevices::write(Channel channel, std::string_view data) {
   auto& device = state_->device(channel);
   OrErrno<std::size_t> count;
-  if (S_ISREG(device.descriptor.type()) || device.may_block) {
+  if (device.file != nullptr || device.may_block) {
+    auto call = [bytes = std::string(data), file = device.file, held = device.shared]() mutable {
+      const auto written = file != nullptr ? file->write(std::move(bytes)) : held->write(bytes);
+      return written.map([](std::size_t size) { return encode(size); });
+    };
     // After EAGAIN our caller offers the same bytes again, perhaps with more behind them.
-    count = state_->ask(device, "write", Write{std::string(data)}).map([](const std::string& bytes) {
+    count = state_->ask(device, change, std::move(call)).map([](const std::string& bytes) {
       return decode<std::size_t>(bytes).value_or(0);
     });
     if (device.may_block && !device.answer.valid())
@@ -236,6 +268,18 @@ OrErrno<std::size_t> StandardDevices::write(Channel channel, std::string_view da
   }
   device.written += static_cast<off_t>(count.value_or(0));
   return count;
+}
+
+std::vector<SharedLog> StandardDevices::shared_logs() {
+  std::vector<SharedLog> logs;
+  for (const Channel channel : {Channel::output, Channel::error}) {
+    auto& device = state_->device(channel);
+    Descriptor& output = device.descriptor;
+    if (!device.may_stall || device.answer.valid() || (fcntl(output.fd(), F_GETFL) & O_APPEND) == 0) continue;
+    const auto status = Locate{}.perform(output).and_then([&](const FilePlace&) { return describe(output); });
+    if (status && status->path.starts_with('/')) logs.push_back({static_cast<int>(channel), *status});
+  }
+  return logs;
 }
 
 OrErrno<void> StandardDevices::flush() {
@@ -250,14 +294,7 @@ OrErrno<void> StandardDevices::flush() {
 void StandardDevices::rewind() {
   if (is_input_a_file()) std::ignore = seek(state_->device(Channel::input).start, SEEK_SET);
   const auto& output = state_->device(Channel::output);
-  const int fd = output.descriptor.fd();
-  const off_t end = output.start + output.written;
-  struct stat status {};
-  if (output.start < 0 || (fcntl(fd, F_GETFL) & O_APPEND) != 0 ||
-      lead_to_one_place(Channel::output, Channel::error))
-    return;
-  if (fstat(fd, &status) != 0 || status.st_size != end || lseek(fd, 0, SEEK_CUR) != end) return;
-  if (ftruncate(fd, output.start) == 0) lseek(fd, output.start, SEEK_SET);
+  if (output.file != nullptr && !lead_to_one_place(Channel::output, Channel::error)) output.file->rewind();
 }
 
 // A pipe has room again only once a whole page has been read, which may take a slow reader long.
@@ -275,19 +312,34 @@ std::int64_t StandardDevices::output_taken() const {
 bool StandardDevices::is_input_a_file() const { return state_->device(Channel::input).start >= 0; }
 
 OrErrno<std::uint64_t> StandardDevices::seek(std::int64_t offset, int whence) {
-  return Seek{offset, whence}.perform(state_->device(Channel::input).descriptor);
+  return state_->input().seek(offset, whence);
 }
 
 OrErrno<std::string> StandardDevices::look(const FileCall& call) { return state_->look(call); }
+
+std::optional<streams::Answer> StandardDevices::perform(const streams::ClientRequest& request) {
+  auto& device = state_->device(request.channel);
+  const auto bytes =
+      state_->ask(device, change, [request, file = device.file] { return encode(file->perform(request)); });
+  if (!bytes) return std::nullopt;
+  std::optional<streams::Answer> answer = decode<streams::Answer>(*bytes);
+  if (answer && answer->is_wait()) state_->try_again_soon(device);  // Nothing tells when a lock becomes free.
+  return answer;
+}
+
+ClientLayout::Kind StandardDevices::kind_of(Channel channel) const {
+  using enum ClientLayout::Kind;
+  const auto& device = state_->device(channel);
+  if (device.is_null) return null;
+  const ClientLayout::Kind kind = ClientDevices::kind_of(channel);
+  return kind == file && (fcntl(device.descriptor.fd(), F_GETFL) & O_ACCMODE) == O_RDWR ? two_way_file : kind;
+}
 
 bool StandardDevices::is_pipe(Channel channel) const {
   return S_ISFIFO(state_->device(channel).descriptor.type());
 }
 
-bool StandardDevices::is_file(Channel channel) const {
-  const auto& device = state_->device(channel);
-  return S_ISREG(device.descriptor.type()) || device.is_storing_device;
-}
+bool StandardDevices::is_file(Channel channel) const { return state_->device(channel).file != nullptr; }
 
 bool StandardDevices::lead_to_one_place(Channel first, Channel second) const {
   const auto& one = state_->device(first);
@@ -295,7 +347,7 @@ bool StandardDevices::lead_to_one_place(Channel first, Channel second) const {
   return one.identity == other.identity || (one.is_terminal && other.is_terminal);
 }
 
-Instant StandardDevices::now() const { return Instant(std::chrono::steady_clock::now().time_since_epoch()); }
+Instant StandardDevices::now() const { return steady_now(); }
 
 bool StandardDevices::is_terminal(Channel channel) const { return state_->device(channel).is_terminal; }
 

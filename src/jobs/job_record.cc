@@ -4,6 +4,11 @@
 
 namespace vproc {
 
+bool JobRecord::awaits_word_of_output() const {
+  return ended && !client_had_all_output && client.sequence == 1 && !client.is_detached() &&
+         std::ranges::count(notices.all(), output_in_doubt, &Notice::text) != 0;
+}
+
 void JobRecord::merge(const JobRecord& other) {
   if (!is_opened() && other.is_opened()) {
     uid = other.uid;
@@ -13,6 +18,7 @@ void JobRecord::merge(const JobRecord& other) {
     background = other.background;
     output = other.output;
     output_host = other.output_host;
+    spare_output = other.spare_output;
     name = other.name;
     retries = other.retries;
   }
@@ -25,6 +31,14 @@ void JobRecord::merge(const JobRecord& other) {
   client = std::max(client, other.client);
   if (other.kill_after) kill_after = std::min(*other.kill_after, kill_after.value_or(*other.kill_after));
   notices.merge(other.notices);
+  input_ended_for = std::max(input_ended_for, other.input_ended_for);
+  client_had_all_output = std::max(client_had_all_output, other.client_had_all_output);
+  if (client_had_all_output == true) {
+    const Notices all = std::exchange(notices, {});
+    for (const Notice& notice : all.all()) {
+      if (notice.text != output_in_doubt) notices.add(notice);
+    }
+  }
   if (!scratch) scratch = other.scratch;
   if (!status) status = other.status;
   // Two nodes may each see the end. All copies must come to agree on one time.

@@ -74,6 +74,12 @@ struct JobRecord {
   std::uint32_t stops = 0;  // How often a user has stopped or continued it, while it might be run again.
   // The `sequence` and `session` of the latest stopped client whose standby is known to reach the farm.
   std::pair<std::uint32_t, std::uint64_t> standby_heard_for;
+  // The file that takes what it writes while it has no client. Empty in the background.
+  std::string spare_output;
+  std::uint32_t input_ended_for = 0;  // The `sequence` of the last client that left with no input unread.
+  // For a job that has ended with the notice `output_in_doubt`: whether its client's node knew better by
+  // then.
+  std::optional<bool> client_had_all_output;
 
   static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 1 << 20;
   bool is_owed_rerun() const {
@@ -85,6 +91,9 @@ struct JobRecord {
   bool is_opened() const { return client.sequence != 0; }
   // What `vp run` and `vp wait` exit with, once there is a status.
   int exit_code() const { return notices.exit_code(status->shell_code()); }
+  // Output that has reached the client's node is lost only with the connection. So if the job has had just
+  // one, that node is about to say whether the doubt stands.
+  bool awaits_word_of_output() const;
   void merge(const JobRecord& other);
   bool operator==(const JobRecord&) const = default;
 };

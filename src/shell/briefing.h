@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "streams/folder.h"
+#include "streams/file_system.h"
 
 namespace vproc {
 
@@ -13,6 +13,7 @@ struct Briefing {
   std::optional<WorkingFolder> folder;  // The shell's directory.
   bool knows_folder = false;            // The folder's path has no links in it on this machine either.
   std::optional<std::string> script;    // The text of the file that its command line names.
+  std::vector<SharedLog> logs;
 };
 
 }  // namespace vproc

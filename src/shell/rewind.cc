@@ -19,6 +19,8 @@ bool holds_write_end(const Descriptors& descriptors, const Stream& pipe) {
 bool is_watched(const Streams& streams, const Descriptors& descriptors, const Descriptors::Entry& entry) {
   const Stream& stream = entry.stream;
   const std::uint32_t type = streams.type_of(stream);
+  if (entry.fd != STDIN_FILENO && stream->kind() == Description::Kind::client && stream->is_writable())
+    return false;  // The job's own output is a log too.
   if (entry.fd == STDIN_FILENO) return stream->is_readable() && (type == S_IFREG || type == S_IFIFO);
   if (type == S_IFREG && (entry.fd == STDOUT_FILENO || !stream->is_writable())) return true;
   if (!stream->is_readable() || entry.fd <= STDERR_FILENO) return false;

@@ -13,11 +13,14 @@ namespace vproc {
 struct ClientPlace {
   enum class State : std::uint8_t {
     attached,  // At `node`, or last seen there and expected back. If it is not there, we ask again soon.
-    detached,  // Output is discarded and input is at its end, until a client attaches.
+    detached,  // It has none, until one attaches.
     gone,      // Hung up: writes fail with EIO, and input is at its end.
   };
   State state = State::gone;
   NodeId node{};
+  // While it is detached:
+  std::string spare_output;       // The file that takes its output. If there is none, that is discarded.
+  bool is_input_cut_off = false;  // Reads wait for the next client, since they must not find an end.
 };
 
 class Vproc;
@@ -29,6 +32,10 @@ struct StreamHooks {
   // agent. It may answer at once, or never.
   using PipeUsers = std::function<void(bool has_reader, bool has_writer)>;
   std::function<void(JobId, int descriptor, PipeUsers)> find_pipe_users;
+  // Has the job's agent call Streams::note_unseen_read for each of these of its descriptors: at once, and
+  // then before it says anything after a change of the offset. False if the job has no real programs here.
+  std::function<bool(JobId, std::vector<int> descriptors)> watch_offsets =
+      [](JobId, const std::vector<int>&) { return true; };
   // Asked only when the client is not at the job's origin, or wherever it last was. `done` must be called
   // in the end, and may be called at once. Without this hook, such a client is gone.
   std::function<void(JobId job, std::function<void(ClientPlace)> done)> locate_client;

@@ -10,12 +10,23 @@
 
 #include "base/callbacks.h"
 #include "base/invariant.h"
+#include "streams/asides.h"
 #include "streams/byte_queue.h"
 #include "streams/protocol.h"
 
 namespace vproc {
 
 using namespace streams;
+
+std::optional<Answer> ClientDevices::perform(const ClientRequest& /*request*/) {
+  return Answer{.error = ESPIPE};
+}
+
+ClientLayout::Kind ClientDevices::kind_of(Channel channel) const {
+  using enum ClientLayout::Kind;
+  if (channel == Channel::input ? is_input_a_file() : is_file(channel)) return file;
+  return is_terminal(channel) ? terminal : pipe;
+}
 
 class ClientStreams::Home {
  public:
@@ -41,8 +52,9 @@ class ClientStreams::Home {
   }
 
   void on_ready() {
+    const bool may_have_lock = std::exchange(awaits_lock_, false);
     flush();
-    if (was_empty_ || has_made_room()) wake_all();
+    if (may_have_lock || was_empty_ || has_made_room()) wake_all();
     send_frame();
   }
 
@@ -60,9 +72,15 @@ class ClientStreams::Home {
     ByteQueue bytes;
     bool is_at_end = false;  // Until a read has seen it: a terminal reports it only once.
   };
+  // A call on a file, which takes its turn among the writes there, and counts as one byte of them.
+  struct QueuedCall {
+    ClientRequest request;
+    RequestName name;  // By which it is repeated.
+  };
   struct Output {
     Channel channel;
     ByteQueue bytes;
+    std::unique_ptr<QueuedCall> call;  // Instead of bytes.
   };
   // A file, pipe or terminal. The channels that lead to it keep their order, and hold up no others.
   struct Place {
@@ -70,9 +88,12 @@ class ClientStreams::Home {
     std::size_t queued = 0;
     bool was_full = false;  // A writer has been told to wait.
     bool is_file = false;
-    bool is_slow = false;       // Its last write could not be finished at once.
-    std::uint64_t passed = 0;   // All that has left the queue.
-    std::uint64_t vouched = 0;  // The end of the last write that waited, and was told that it had succeeded.
+    std::optional<Instant> slow_since;  // Its last call could not be finished at once.
+    std::uint64_t passed = 0;           // All that has left the queue.
+  };
+  struct FileRequest {
+    RequestName name;
+    std::size_t place = 0;
   };
   // Invariant: until the job is interrupted, nothing is answered while a regular file lacks output that came
   // before it. So the job finds its output there, and a write that the file refuses fails before its process
@@ -80,6 +101,7 @@ class ClientStreams::Home {
   struct Unsent {
     FrameFromClient item;
     std::optional<Channel> written;          // By the request that it answers.
+    std::optional<FileRequest> of_file;      // That request, if the answer is to be a file's verdict.
     std::array<std::uint64_t, 4> awaited{};  // Of each place's `passed`.
   };
   // A node's requests that follow our answer to this one were made after that time.
@@ -109,27 +131,34 @@ class ClientStreams::Home {
     if (const auto* delivery = std::get_if<Deliver>(&request.operation))
       return tell(from, Reply{request.token, deliver(from, *delivery)});
     if (const auto* keep = std::get_if<Keep>(&request.operation)) {
+      for (const auto& [write, count] : keep->written) kept_.try_emplace(write, Answer{.count = count});
       if (const Answer* answer = recall({from, keep->token}))
         kept_.try_emplace({from, keep->token}, Answer(*answer));
       const Answer* given_up = recall({from, request.token});
       return tell(from, Reply{request.token, {.loan = given_up != nullptr ? given_up->loan : ""}});
     }
 
-    const Answer* earlier = recall(request.repeats.value_or(RequestName{from, request.token}));
+    const RequestName name = request.repeats.value_or(RequestName{from, request.token});
+    const Answer* earlier = recall(name);
     const bool fresh = earlier == nullptr;
     Answer given = !fresh                     ? *earlier
                    : is_stale(asker, request) ? Answer{.error = ask_again}
-                                              : perform(request);
-    const bool has_read = std::holds_alternative<Read>(request.operation) && !given.data.empty();
+                                              : perform(name, request);
+    const bool has_read =
+        request.opening == 0 && ((std::holds_alternative<Read>(request.operation) && !given.data.empty()) ||
+                                 (is_claim(request) && is_for_queue(request)));
     if (fresh && has_read && !devices_.is_terminal(request.channel)) ++reads_.by_node[from];
     if (request.repeats) given.loan.clear();  // A loan is the node's that asked first.
     if (fresh && !request.repeats) lend(from, request, given);
     const bool is_write = std::holds_alternative<Write>(request.operation);
-    if (is_write) given.credit = credit();
+    if (is_write && !is_for_queue(request)) given.credit = credit();
     if (request.repeats) kept_.try_emplace(*request.repeats, fresh ? given : *earlier);
     if (!request.repeats) asker.answers[request.token] = given;
     const Answer& answer = given;
-    tell(from, Reply{request.token, answer}, is_write ? std::optional(request.channel) : std::nullopt);
+    const bool needs_verdict =
+        !answer.is_wait() && (is_for_queue(request) || (is_write && devices_.is_file(request.channel)));
+    tell(from, Reply{request.token, answer}, is_write ? std::optional(request.channel) : std::nullopt,
+         needs_verdict ? std::optional(FileRequest{name, index_of_place(request.channel)}) : std::nullopt);
     if (!fresh) RARE("streams: the client answers a repeated request");
     if (!answer.is_wait()) return;
     if (fresh) {
@@ -219,6 +248,7 @@ class ClientStreams::Home {
 
   void end_loan() {
     borrower_.reset();
+    devices_.end_peek();
     wake_all();
   }
 
@@ -228,6 +258,65 @@ class ClientStreams::Home {
     if (asker == askers_.end()) return nullptr;
     const auto answer = asker->second.answers.find(name.token);
     return answer == asker->second.answers.end() ? nullptr : &answer->second;
+  }
+
+  static bool is_claim(const ClientRequest& request) {
+    const auto* call = std::get_if<FileCall>(&request.operation);
+    return call != nullptr && call->kind == FileCall::Kind::claim;
+  }
+
+  // Plain writes are queued as bytes, so that many take one system call. What only reads the standard input
+  // is not queued, since a read whose caller has gone must take nothing.
+  bool is_for_queue(const ClientRequest& request) const {
+    if (is_claim(request) && request.channel == Channel::input && request.opening == 0)
+      return !borrower_ && devices_.is_input_a_file();
+    if (!serves_files_ || !devices_.is_file(request.channel)) return false;
+    const bool is_input = request.channel == Channel::input && request.opening == 0;
+    return std::visit(
+        Overloaded{
+            [&](const Write& op) { return request.opening != 0 || op.terms.size_limit || op.terms.maker; },
+            [&](const Read&) { return !is_input; }, [&](const Seek&) { return !is_input; },
+            [&](const FileCall& op) {
+              return op.kind != FileCall::Kind::set_aside && !(is_input && op.only_looks());
+            },
+            [](const Lock&) { return true; }, [](const auto&) { return false; }},
+        request.operation);
+  }
+
+  Answer perform(const RequestName& name, ClientRequest& request) {
+    if (const auto* call = std::get_if<FileCall>(&request.operation);
+        call != nullptr && call->kind == FileCall::Kind::set_aside) {
+      asides_.add(call->size, call->offset, call->data, devices_.now());
+      return {};
+    }
+    if (auto* write = std::get_if<Write>(&request.operation); write != nullptr && request.rest.size != 0) {
+      if (Answer ready = await_room(request.channel); ready.error != 0) return ready;
+      const std::string rest = asides_.take(request.rest.id);
+      if (rest.size() != request.rest.size) return {.error = rest_is_missing};
+      write->data += rest;
+    }
+    if (!is_for_queue(request)) {
+      if (request.opening == 0 || std::holds_alternative<Write>(request.operation)) return perform(request);
+      return {.error = std::holds_alternative<Await>(request.operation) ? 0 : EIO};
+    }
+    Place& place = place_of(request.channel);
+    place.output.push_back({request.channel, {}, std::make_unique<QueuedCall>(QueuedCall{request, name})});
+    ++place.queued;
+    place.is_file = true;
+    return {.error = EIO};  // Until the file has answered.
+  }
+
+  void conclude(const RequestName& name, const Answer& answer) {
+    if (const auto kept = kept_.find(name); kept != kept_.end()) kept->second = answer;
+    if (const auto asker = askers_.find(name.node);
+        asker != askers_.end() && name.token >= asker->second.oldest)
+      asker->second.answers[name.token] = answer;
+    for (Unsent& unsent : unsent_) {
+      if (!unsent.of_file || unsent.of_file->name != name) continue;
+      unsent.item.reply->answer = answer;
+      if (answer.is_wait()) waiting_.insert(unsent.item.to);
+    }
+    awaits_lock_ |= answer.is_wait();
   }
 
   Answer perform(ClientRequest& request) {
@@ -249,7 +338,9 @@ class ClientStreams::Home {
                    [&](const CountInput&) { return count_input(channel); },
                    [&](const Seek& op) { return seek(op, is_file); },
                    [&](const Lock&) { return Answer{.error = ENOLCK}; },
-                   [&](const FileCall& op) { return is_file ? look(op) : Answer{.error = ESPIPE}; },
+                   [&](const FileCall& op) {
+                     return is_file || !op.only_looks() ? look(op) : Answer{.error = ESPIPE};
+                   },
                    [&](const auto& op) {
                      return devices_.is_terminal(channel) ? control(op) : Answer{.error = ENOTTY};
                    }},
@@ -300,7 +391,7 @@ class ClientStreams::Home {
 
   Answer read(Channel channel, const Read& op) {
     if (!devices_.is_terminal(channel)) {
-      auto data = devices_.read(channel, std::min<std::size_t>(op.limit, chunk_size), op.until);
+      auto data = devices_.read(channel, std::min<std::size_t>(op.limit, longest_read_at_client), op.until);
       return data ? Answer{.data = std::move(*data)} : no_input(data.error());
     }
     if (Answer ready = await_typing(channel, op.until == Until::any ? op.limit : chunk_size);
@@ -318,7 +409,7 @@ class ClientStreams::Home {
   }
 
   Answer look(FileCall call) {
-    if (!call.only_looks()) return {.error = call.kind == FileCall::Kind::sync ? 0 : EBADF};
+    if (!call.only_looks()) return {.error = call.kind == FileCall::Kind::sync ? 0 : ESPIPE};
     call.size = std::min<std::uint64_t>(call.size, chunk_size);
     auto seen = devices_.look(call);
     return seen ? Answer{.data = std::move(*seen)} : no_input(seen.error());
@@ -354,10 +445,11 @@ class ClientStreams::Home {
     return {.error = await_room(channel).error, .count = error_of(channel) == EPIPE};
   }
 
+  // An empty one asks what became of the output that was written behind.
   Answer write(Channel channel, std::string_view data) {
-    if (Answer ready = await_room(channel); ready.error != 0) return ready;
+    if (!data.empty() && await_room(channel).error != 0) return {.error = EAGAIN};
     if (error_of(channel) != 0) return {.error = error_of(channel)};
-    enqueue(channel, data);
+    if (!data.empty()) enqueue(channel, data);
     if (devices_.is_pipe(channel)) flush(place_of(channel));  // Its reader may have gone already.
     if (error_of(channel) != 0) return {.error = error_of(channel)};
     return {.count = data.size()};
@@ -365,18 +457,20 @@ class ClientStreams::Home {
 
   void enqueue(Channel channel, std::string_view data) {
     Place& place = place_of(channel);
-    if (place.output.empty() || place.output.back().channel != channel) place.output.push_back({channel});
+    if (place.output.empty() || place.output.back().channel != channel || place.output.back().call != nullptr)
+      place.output.push_back({channel});
     place.output.back().bytes.push(data);
     place.queued += data.size();
     place.is_file = devices_.is_file(channel);
   }
 
-  Place& place_of(Channel channel) {
+  Place& place_of(Channel channel) { return places_[index_of_place(channel)]; }
+  std::size_t index_of_place(Channel channel) const {
     int first = 0;
     while (first < static_cast<int>(channel) &&
            !devices_.lead_to_one_place(static_cast<Channel>(first), channel))
       ++first;
-    return places_[first];
+    return first;
   }
 
   int& error_of(Channel channel) { return errors_[static_cast<int>(channel)]; }
@@ -389,23 +483,41 @@ class ClientStreams::Home {
     for (Place& place : places_) flush(place);
   }
 
-  // A pipe may have other writers, and keeps together only what it is given in one small write.
   void flush(Place& place) {
     while (!place.output.empty()) {
-      auto& [channel, bytes] = place.output.front();
-      int& error = error_of(channel);
-      const std::size_t size = devices_.is_pipe(channel) ? bytes.size_of_pieces(PIPE_BUF) : bytes.size();
-      const auto written =
-          error == 0 ? devices_.write(channel, bytes.view().substr(0, size)) : tl::unexpected(error);
-      place.is_slow = !written && written.error() == EAGAIN;
-      if (place.is_slow) return;
-      if (!written) error = written.error();
-      const std::size_t gone = written.value_or(bytes.size());
-      place.queued -= gone;
-      place.passed += gone;
-      bytes.drop(gone);
-      if (bytes.empty()) place.output.pop_front();
+      Output& next = place.output.front();
+      const std::optional<std::size_t> gone =
+          next.call != nullptr ? make(*next.call) : put(next.channel, next.bytes);
+      if (!gone) {
+        place.slow_since = place.slow_since.value_or(devices_.now());
+        return;
+      }
+      place.slow_since.reset();
+      place.queued -= *gone;
+      place.passed += *gone;
+      if (next.bytes.empty()) place.output.pop_front();
     }
+  }
+
+  // This and the next give how much has left the queue, or nothing if the device is not ready.
+  std::optional<std::size_t> make(const QueuedCall& call) {
+    const std::optional<Answer> answer = devices_.perform(call.request);
+    if (!answer) return std::nullopt;
+    conclude(call.name, *answer);
+    return 1;
+  }
+
+  // A pipe may have other writers, and keeps together only what it is given in one small write.
+  std::optional<std::size_t> put(Channel channel, ByteQueue& bytes) {
+    int& error = error_of(channel);
+    const std::size_t size = devices_.is_pipe(channel) ? bytes.size_of_pieces(PIPE_BUF) : bytes.size();
+    const auto written =
+        error == 0 ? devices_.write(channel, bytes.view().substr(0, size)) : tl::unexpected(error);
+    if (!written && written.error() == EAGAIN) return std::nullopt;
+    if (!written) error = written.error();
+    const std::size_t gone = written.value_or(bytes.size());
+    bytes.drop(gone);
+    return gone;
   }
 
   Answer control(const GetTerminal&) {
@@ -476,8 +588,9 @@ class ClientStreams::Home {
     for (const Incarnation node : std::exchange(waiting_, {})) tell(node, std::nullopt);
   }
 
-  void tell(Incarnation node, std::optional<Reply> reply, std::optional<Channel> written = std::nullopt) {
-    Unsent& next = unsent_.emplace_back(Unsent{{node, std::move(reply)}, written});
+  void tell(Incarnation node, std::optional<Reply> reply, std::optional<Channel> written = std::nullopt,
+            std::optional<FileRequest> of_file = std::nullopt) {
+    Unsent& next = unsent_.emplace_back(Unsent{{node, std::move(reply)}, written, of_file});
     std::ranges::transform(places_, next.awaited.begin(), [](const Place& place) {
       return place.is_file ? place.passed + place.queued : 0;
     });
@@ -485,33 +598,37 @@ class ClientStreams::Home {
   }
 
   bool may_send(const Unsent& next) const {
-    return std::ranges::equal(places_, next.awaited, [this](const Place& place, std::uint64_t awaited) {
-      return place.passed >= awaited || (place.is_slow && !awaits_files_);
+    return std::ranges::equal(places_, next.awaited, [&](const Place& place, std::uint64_t awaited) {
+      if (place.passed >= awaited) return true;
+      const bool is_own = next.of_file && &place == &places_[next.of_file->place];
+      return patience_ && place.slow_since && (!is_own || devices_.now() - *place.slow_since >= *patience_);
     });
+  }
+
+  // Its caller must not be told of success, since the file may yet refuse it.
+  void fail_if_stalled(Unsent& next) {
+    if (places_[next.of_file->place].passed >= next.awaited[next.of_file->place]) return;
+    next.item.reply->answer = {.error = EIO};
+    has_failed_stalled_write_ |= next.written.has_value();
+    conclude(next.of_file->name, next.item.reply->answer);
   }
 
   void fill_frame() {
     while (!unsent_.empty() && may_send(unsent_.front())) {
       Unsent next = std::move(unsent_.front());
       unsent_.pop_front();
+      if (next.of_file) fail_if_stalled(next);
       if (next.item.reply) add_failure_of_files(next.item.reply->answer, next.written);
-      if (next.written && next.item.reply->answer.count != 0) vouch_for(next);
       Writer out(frame_);
       out(next.item);
       if (frame_.size() >= chunk_size) send_(std::exchange(frame_, {}));
     }
   }
 
-  void vouch_for(const Unsent& write) {
-    Place& place = place_of(*write.written);
-    place.vouched = write.awaited[&place - places_.data()];
-    if (place.passed < place.vouched) ++writes_vouched_for_;
-  }
-
   void add_failure_of_files(Answer& answer, std::optional<Channel> written) {
-    for (const Channel channel : {Channel::output, Channel::error}) {
+    for (const Channel channel : {Channel::output, Channel::error, Channel::terminal}) {
       if (error_of(channel) == 0 || !devices_.is_file(channel)) continue;
-      if (written == channel && answer.count != 0)
+      if (written == channel && answer.error == 0)
         answer = {.error = error_of(channel), .credit = answer.credit};
       if (answer.credit) answer.credit = {.is_closed = true};
       answer.has_lost_output = true;
@@ -526,8 +643,11 @@ class ClientStreams::Home {
   ClientDevices& devices_;
   std::function<void(std::string)> send_;
   std::deque<Unsent> unsent_;
-  bool awaits_files_ = true;
-  std::size_t writes_vouched_for_ = 0;
+  std::optional<Duration> patience_;  // With files, once the job has been interrupted.
+  bool has_failed_stalled_write_ = false;
+  bool serves_files_ = true;
+  bool awaits_lock_ = false;
+  Asides asides_;
   std::string frame_;
   absl::btree_map<Incarnation, Asker> askers_;
   absl::btree_map<RequestName, Answer>
@@ -558,18 +678,12 @@ ClientStreams::ClientStreams(ClientDevices& devices, std::function<void(std::str
 ClientStreams::~ClientStreams() = default;
 
 ClientLayout ClientStreams::layout() const {
-  const ClientDevices& devices = home_->devices_;
   ClientLayout layout;
-  for (int fd = 0; fd < 3; ++fd) {
-    if (devices.is_terminal(static_cast<Channel>(fd))) layout.kinds[fd] = ClientLayout::Kind::terminal;
-  }
-  if (devices.is_input_a_file()) layout.kinds[0] = ClientLayout::Kind::file;
-  for (const Channel output : {Channel::output, Channel::error}) {
-    if (devices.is_file(output)) layout.kinds[static_cast<int>(output)] = ClientLayout::Kind::file;
-  }
+  for (int fd = 0; fd < 3; ++fd) layout.kinds[fd] = home_->devices_.kind_of(static_cast<Channel>(fd));
   return layout;
 }
 
+void ClientStreams::treat_outputs_as_pipes() { home_->serves_files_ = false; }
 bool ClientStreams::receive(std::string_view frame) { return home_->receive(frame); }
 void ClientStreams::on_ready() { home_->on_ready(); }
 bool ClientStreams::is_flushed() const {
@@ -593,15 +707,12 @@ bool ClientStreams::is_input_awaited() const { return home_->was_empty_; }
 ClientStreams::ShellSteps ClientStreams::take_shell_steps() { return std::exchange(home_->shell_steps_, {}); }
 void ClientStreams::discard_input() { home_->discard_input(); }
 
-void ClientStreams::stop_awaiting_files() {
-  home_->awaits_files_ = false;
+void ClientStreams::stop_awaiting_files(Duration patience) {
+  home_->patience_ = patience;
   home_->send_frame();
 }
 
-std::size_t ClientStreams::writes_vouched_for() const {
-  const auto is_behind = [](const Home::Place& place) { return place.passed < place.vouched; };
-  return std::ranges::any_of(home_->places_, is_behind) ? home_->writes_vouched_for_ : 0;
-}
+bool ClientStreams::has_failed_stalled_write() const { return home_->has_failed_stalled_write_; }
 
 int ClientStreams::lost_output() const {
   for (const Channel channel : {Channel::input, Channel::output, Channel::error, Channel::terminal}) {

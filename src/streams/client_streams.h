@@ -22,13 +22,19 @@ inline constexpr std::string_view output_refused =
 
 // What a node needs to know to start a job with a client's streams.
 struct ClientLayout {
-  // Only the standard input is ever shown as a regular file. An output that is one may refuse a write.
-  enum class Kind : std::uint8_t { pipe, terminal, file };
+  enum class Kind : std::uint8_t { pipe, terminal, file, two_way_file, null, closed };
   std::array<Kind, 3> kinds{};  // Of stdin, stdout and stderr.
 };
 
+inline constexpr std::size_t longest_read_at_client = 256 << 10;  // Of a regular file, in one request.
+
 // Descriptors 0, 1 and 2, and the controlling terminal.
 enum class Channel : std::uint8_t { input, output, error, terminal };
+
+namespace streams {
+struct Answer;
+struct ClientRequest;
+}  // namespace streams
 
 // No method may block, or call back into the ClientStreams.
 class ClientDevices {
@@ -43,6 +49,7 @@ class ClientDevices {
   virtual std::size_t unread(Channel /*channel*/) { return 0; }  // As FIONREAD gives it.
   // What reads of the standard input would give now, taking nothing. Empty if that cannot be seen.
   virtual std::string peek(std::size_t /*limit*/) { return {}; }
+  virtual void end_peek() {}  // Until this call, no other process gets those bytes.
   virtual OrErrno<std::size_t> write(Channel channel, std::string_view data) = 0;
 
   // For a standard input that is a regular file. `look` makes only those calls that change nothing.
@@ -51,7 +58,11 @@ class ClientDevices {
     return tl::unexpected(ESPIPE);
   }
   virtual OrErrno<std::string> look(const FileCall& /*call*/) { return tl::unexpected(ESPIPE); }
+  // Any call on a file but a plain write, or one of those above. It is empty while the call goes on, and is
+  // then asked again before anything else is written there.
+  virtual std::optional<streams::Answer> perform(const streams::ClientRequest& request);
 
+  virtual ClientLayout::Kind kind_of(Channel channel) const;
   virtual bool is_pipe(Channel /*channel*/) const { return false; }
   virtual bool is_file(Channel /*channel*/) const { return false; }  // Or a device that stores.
   virtual bool lead_to_one_place(Channel /*first*/, Channel /*second*/) const { return true; }
@@ -73,6 +84,9 @@ class ClientStreams {
   ~ClientStreams();
 
   ClientLayout layout() const;
+  // For a client that did not start the job. The job's offsets and openings are not those of this one's
+  // files, so it may only add to them.
+  void treat_outputs_as_pipes();
   // Takes a frame from the Attachment. False if it is damaged.
   bool receive(std::string_view frame);
   void on_ready();
@@ -104,10 +118,9 @@ class ClientStreams {
   // As Ctrl-C does: forgets what was typed and has not been read.
   void discard_input();
   // For a job that has been interrupted, whose traps must not spend their grace behind a stalled file server.
-  void stop_awaiting_files();
-  // A write that waits for its answer may then be told that it has succeeded before its file has the bytes.
-  // This counts such writes so far, or gives 0 if the files have them all by now.
-  std::size_t writes_vouched_for() const;
+  // A call that has waited for one for as long as `patience` then fails.
+  void stop_awaiting_files(Duration patience);
+  bool has_failed_stalled_write() const;
 
  private:
   class Home;

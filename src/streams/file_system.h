@@ -1,12 +1,14 @@
 // A node's files, as the deciding code sees them. src/files has the real thing.
 #pragma once
 
+#include <array>
 #include <cerrno>
 #include <cstdint>
 #include <functional>
 #include <memory>
 #include <string>
 #include <tl/expected.hpp>
+#include <variant>
 #include <vector>
 
 #include "base/errnos.h"
@@ -28,6 +30,19 @@ struct FileStatus {
   std::int64_t modified_ns = 0;
 };
 
+// What every machine calls a log, whatever its path. See Logs.
+struct LogName {
+  std::uint64_t inode = 0;
+  std::uint64_t mount = 0;  // A digest of the path at which its file system is mounted.
+  std::uint64_t birth = 0;  // A digest of the rest of its identity, or 0 if its file system gives none.
+  auto operator<=>(const LogName&) const = default;
+
+  // A file that is reached through two mounts has two names.
+  bool may_be(const LogName& other) const {
+    return inode == other.inode && (mount == other.mount || (birth != 0 && birth == other.birth));
+  }
+};
+
 // Enough to open the same file on another node, and carry on there.
 struct FilePlace {
   std::string path;
@@ -36,6 +51,7 @@ struct FilePlace {
   std::uint64_t offset = 0;
   std::uint64_t size = 0;
   std::uint32_t owner = 0;
+  LogName log;  // If it appends.
 };
 
 // The kernel's descriptor of an open file, for a real program that is running already.
@@ -60,7 +76,7 @@ struct RestOfWrite {
 };
 inline constexpr int rest_is_missing = ENOMSG;  // Nothing was written, and it must all be sent again.
 
-// A call on an open file that may be made twice. Only `take_back` uses or changes its offset.
+// A call on an open file. Only `take_back` and `claim` use or change its offset.
 struct FileCall {
   enum class Kind : std::uint8_t {
     describe,  // Gives an encoded OpenFileStatus.
@@ -72,6 +88,10 @@ struct FileCall {
     // the writes were not made one after another.
     take_back,
     set_aside,  // `data` is the part from `offset` on of the RestOfWrite whose ID is `size`.
+    alter,      // `data` is an encoded Alteration.
+    // Moves the offset past `size` bytes, or to the end. Gives an encoded Claimed, for the caller to read.
+    claim,
+    open_anew,  // With the flags in `size`. Gives a stream.
   };
   // With these answers, `take_back` has left the file as it was.
   static constexpr std::string_view has_more_in_it = "more";  // Its offset is beyond `size`.
@@ -82,11 +102,54 @@ struct FileCall {
   std::string data;
   std::optional<Maker> maker;  // For `write` and `truncate`, as in WriteTerms.
   bool only_looks() const { return kind <= Kind::read; }
+  bool takes_input() const { return kind == Kind::read || kind == Kind::claim; }
 };
+struct Claimed {
+  std::uint64_t offset = 0, size = 0;
+};
+
+namespace alteration {
+struct Mode {
+  std::uint32_t mode = 0;
+};
+struct Owner {
+  std::uint32_t uid = 0, gid = 0;
+};
+struct Times {  // Of access and of modification, as for futimens.
+  std::array<std::int64_t, 2> seconds{}, nanoseconds{};
+};
+struct Blocks {  // As for fallocate.
+  int how = 0;
+  std::int64_t offset = 0, size = 0;
+};
+struct Appending {
+  bool is_on = false;
+};
+}  // namespace alteration
+using Alteration = std::variant<alteration::Mode, alteration::Owner, alteration::Times, alteration::Blocks,
+                                alteration::Appending>;
+
 struct OpenFileStatus {
   FileStatus file;
   int flags = 0;     // As F_GETFL gives them.
   std::string path;  // On the machine that has it open.
+  WorkingFolder::Identity identity;
+
+  // Whether `found`, to which `path` leads on some machine, is this file. A file server and its clients know
+  // a file by different volumes, and then only its last change can tell.
+  bool is_same_file(const OpenFileStatus& found) const {
+    const bool has_same_birth =
+        identity.volume == found.identity.volume && identity.birth == found.identity.birth;
+    return file.inode != 0 && file.inode == found.file.inode &&
+           (has_same_birth || file.modified_ns == found.file.modified_ns);
+  }
+};
+
+// A client's stdout or stderr that appends to a file on a server. The job opens it too, so that the log's
+// keeper makes those appends with all the others.
+struct SharedLog {
+  int descriptor = 0;
+  OpenFileStatus status;
 };
 
 // In File and FileSystem, `done` is called once, on the node's thread, and perhaps before the call returns.

@@ -2,6 +2,7 @@
 
 #include "base/numbers.h"
 #include "streams/holder/call.h"
+#include "streams/holder/descriptions.h"
 #include "streams/streams.h"
 
 namespace vproc {
@@ -42,7 +43,10 @@ Io::Io(Task task, Stream stream) : call_(std::make_shared<Call>()) {
 }
 
 Io Io::read(Stream stream, std::size_t limit, Until until) {
-  return Io({Read{static_cast<std::uint32_t>(std::min(limit, chunk_size)), until}}, std::move(stream));
+  const bool is_clients_file =
+      stream != nullptr && stream->kind() == Description::Kind::client && as_plain(*stream)->fields.is_file;
+  limit = std::min(limit, is_clients_file ? longest_read_at_client : chunk_size);
+  return Io({Read{static_cast<std::uint32_t>(limit), until}}, std::move(stream));
 }
 Io Io::write(Stream stream, std::string data, WriteTerms terms, RestOfWrite rest) {
   Io io({Write{std::move(data), terms}}, std::move(stream));

@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "streams/client_streams.h"
 #include "streams/descriptors.h"
 #include "streams/file_system.h"
 #include "streams/terminal.h"
@@ -23,14 +24,15 @@ struct IoResult {
   // An errno. EBADF for a null stream or the wrong direction; EIO if the stream was lost with a
   // node. A read of such a stream has no result: its process is killed.
   int error = 0;
-  std::uint64_t count = 0;         // write: the bytes written, even after an error. seek: the offset.
-  bool needs_sigpipe = false;      // write: nobody can ever read it.
-  bool may_have_data = false;      // read, with EINTR: it was waiting for vproc, and not for a writer.
-  std::string data;                // read (empty at the end of the file), load, resolve, home_of
-  Stream stream;                   // open
-  FileStatus status;               // stat
-  std::vector<std::string> names;  // list
-  TerminalState terminal;          // get_terminal
+  std::uint64_t count = 0;             // write: the bytes written, even after an error. seek: the offset.
+  bool needs_sigpipe = false;          // write: nobody can ever read it.
+  bool may_have_data = false;          // read, with EINTR: it was waiting for vproc, and not for a writer.
+  std::string data;                    // read (empty at the end of the file), load, resolve, home_of
+  Stream stream;                       // open
+  FileStatus status;                   // stat
+  std::vector<std::string> names;      // list
+  TerminalState terminal;              // get_terminal
+  std::optional<Channel> unconfirmed;  // write: it was written behind, and that channel may yet refuse it.
 };
 
 namespace streams {
@@ -95,7 +97,7 @@ class Io {
   // Gives EAGAIN instead of waiting for data or room.
   Io without_waiting() &&;
   Io without_sigpipe() &&;  // Or SIGXFSZ.
-  // For a write whose result decides what the caller does next. It is not written behind to a client's file.
+  // For a write whose result decides what the caller does next. That result is never `unconfirmed`.
   Io tested() &&;
   // For a call on a path that begins with the folder's: see FileSystem::within.
   Io within(const WorkingFolder& folder) &&;

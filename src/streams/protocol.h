@@ -93,6 +93,8 @@ struct FirstGroupStops {  // See KernelHooks::first_group_stops.
 // request whose caller has gone, and only fetches the answer, which may have a loan to be ended.
 struct Keep {
   Token token = 0;
+  std::vector<std::pair<RequestName, std::uint64_t>>
+      written;  // From a gateway: by an earlier client, and how much.
 };
 
 // The `count` of an answer to an Intake is the block's offset in the loan, plus this many times the moves
@@ -296,6 +298,8 @@ struct ClientRequest {
   Operation operation;
   std::optional<RequestName> repeats;  // Its process asked this from another node, and moved unanswered.
   std::optional<Incarnation> dead_borrower;
+  std::uint32_t opening = 0;  // Unless 0, what FileCall::Kind::open_anew gave.
+  RestOfWrite rest;
 };
 
 struct ToClient {

@@ -11,7 +11,9 @@
 #include "streams/home/gateway.h"
 #include "streams/home/handover.h"
 #include "streams/home/logs.h"
+#include "streams/home/new_openings.h"
 #include "streams/home/recovery.h"
+#include "streams/home/spare_outputs.h"
 
 namespace vproc {
 
@@ -44,9 +46,15 @@ struct Streams::Parts {
               [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }),
         locked_logs(timers, files, homes, logs, holdings, descriptions,
                     [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }),
-        strays(timers, core, holdings, clients) {
+        strays(timers, core, holdings, clients),
+        spare_outputs(timers, post, files,
+                      [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }),
+        new_openings(timers, files, homes, descriptions) {
     homes.backlogs = &queues;
     homes.hooks = &hooks;
+    homes.deputies().watch_offsets = [this](JobId job, std::vector<int> descriptors) {
+      return hooks.watch_offsets(job, std::move(descriptors));
+    };
     homes.memory_of = std::bind_front(&Kernel::memory_of, &core);
     homes.is_own_hold_in_doubt = [this](const End& end) {
       const auto job = holdings.exporter_of(end);
@@ -71,6 +79,16 @@ struct Streams::Parts {
     holdings.end_of_backlog = std::bind_front(&Queues::end_of, &queues);
     holdings.on_damaged = std::bind_front(&Calls::tell_of_damage, &calls);
     clients.on_lost_output([&core](JobId job) { core.add_notice(job, {std::string(output_refused)}); });
+    clients.find_job = [&core](JobId job) -> std::optional<Job> {
+      for (const Vproc* resident : core.has_processes(job) ? core.residents() : std::vector<Vproc*>()) {
+        if (resident->job().id == job) return resident->job();
+      }
+      return std::nullopt;
+    };
+    clients.on_input_cut_off = [&core](JobId job) {
+      core.add_notice(
+          job, {"the job's client went away before the end of its input, so a read was kept waiting", false});
+    };
     clients.on_loan([this](JobId job, std::string_view bytes) { loans.accept(job, nullptr, bytes, false); });
     holdings.on_loan([this](JobId job, const Loans::Source& source, const Answer& answer) {
       loans.accept(job, source, answer.loan, answer.is_loan_exclusive);
@@ -142,6 +160,8 @@ struct Streams::Parts {
   Calls calls;
   LockedLogs locked_logs;
   Strays strays;
+  SpareOutputs spare_outputs;
+  NewOpenings new_openings;
   absl::btree_map<JobId, std::shared_ptr<Call>> hang_ups, stops;
 };
 
@@ -173,6 +193,7 @@ StreamHooks& Streams::hooks() { return parts_->hooks; }
 std::optional<IoResult> Streams::poll(Io& io, Vproc& self) {
   if (!io) return IoResult{.error = EINVAL};
   if (!parts_->calls.advance(io.call_, self)) return std::nullopt;
+  if (io.call_->result.stream != nullptr) parts_->new_openings.take(io.call_->result.stream);
   return std::move(std::exchange(io.call_, nullptr)->result);
 }
 
@@ -204,9 +225,11 @@ Stream Streams::adopt(const Job& job, std::shared_ptr<File> file, int flags) {
   return stream;
 }
 
-void Streams::seek_keeper(const Job& job, std::uint64_t inode, std::function<void(bool)> done) {
-  parts_->logs.seek_for_program(job, inode, std::move(done));
+void Streams::seek_keeper(const Job& job, const LogName& log, std::function<void(bool)> done) {
+  parts_->logs.seek_for_program(log, job.id, std::move(done));
 }
+
+bool Streams::are_machines_apart() const { return parts_->logs.are_machines_apart(); }
 
 Descriptors Streams::client_descriptors(const ClientLayout& layout) {
   Descriptors descriptors;
@@ -268,6 +291,15 @@ Debt Streams::write_behind(JobId job, Pid writer, const Stream& stream, std::str
   return debt;
 }
 
+// A count of no bytes stands for those reads, since the home answers it only when the deputies have the
+// offset.
+void Streams::note_unseen_read(JobId job, int descriptor) {
+  const std::shared_ptr<Home> file = parts_->homes.deputies().note_watched(job, descriptor);
+  if (file == nullptr) return;
+  const auto input = std::static_pointer_cast<Holding>(parts_->descriptions.input_at_home(*file));
+  parts_->queues.share_among_programs(job, parts_->queues.add_reading(job, {}, input, 0));
+}
+
 void Streams::write_stray(JobId job, Stream stream, std::string data, std::function<void()> done) {
   parts_->strays.write(job, std::move(stream), std::move(data), std::move(done));
 }
@@ -305,7 +337,7 @@ std::uint32_t Streams::credit_for_programs(JobId job, const Stream& stream) {
   if (stream == nullptr || !stream->is_writable()) return 0;
   // A file may refuse the bytes, and a program that was told otherwise may remove its own copy.
   if (stream->kind() == Description::Kind::client)
-    return as_plain(*stream)->fields.leads_to_file ? 0 : parts_->queues.watch_credit(job);
+    return as_plain(*stream)->fields.is_file ? 0 : parts_->queues.watch_credit(job);
   if (stream->kind() != Description::Kind::pipe) return 0;
   auto& holding = static_cast<Holding&>(*stream);
   holding.window = largest_window;
@@ -316,9 +348,10 @@ std::uint32_t Streams::type_of(const Stream& stream) const {
   return stream == nullptr ? 0 : Descriptions::type_of(*stream);
 }
 
-bool Streams::is_clients_output(const Stream& stream) {
-  const Plain* plain = as_plain(*stream);
-  return plain != nullptr && plain->fields.channel == Channel::output;
+Io Streams::confirm_output(Channel channel) {
+  Io io = Io::write(parts_->descriptions.client(channel, ClientLayout::Kind::pipe), "").tested();
+  io.call_->task.confirms = true;
+  return io;
 }
 
 std::string_view Streams::path_of(const Stream& stream) {
@@ -414,7 +447,7 @@ void Streams::save(Writer& image, const Io& io) const {
   const IoResult& result = call.result;
   image(call.stalled ? parts_->clients.bequeath(call) : call.task);
   image(result.error, result.count, result.data, result.status, result.names, result.terminal,
-        result.may_have_data);
+        result.may_have_data, call.rest);
   save(image, call.stream);
   save(image, result.stream);
 }
@@ -425,7 +458,7 @@ Io Streams::restore_io(Reader& image) {
   Call& call = *io.call_;
   IoResult& result = call.result;
   image(result.error, result.count, result.data, result.status, result.names, result.terminal,
-        result.may_have_data);
+        result.may_have_data, call.rest);
   call.stream = restore_stream(image);
   result.stream = restore_stream(image);
   if (io.in_flight() || call.task.stage > Task::Stage::done) image.reject();
@@ -484,7 +517,7 @@ std::map<std::string, std::size_t> Streams::census() const {
           {"last words", parts_->last_words.size() + parts_->gateway.last_words_kept()},
           {"files read ahead", parts_->homes.read_ahead().size()},
           {"client routes", parts_->clients.size()},
-          {"attached clients", parts_->gateway.size()}};
+          {"attached clients", parts_->gateway.size() + parts_->spare_outputs.size()}};
 }
 
 }  // namespace vproc

@@ -51,9 +51,13 @@ class Streams {
   Stream adopt(const Job& job, std::shared_ptr<File> file, int flags);
   // For a shared file that a real program here has opened for appending. If its keeper is this node, it stays
   // so while the job has real programs here.
-  void seek_keeper(const Job& job, std::uint64_t inode, std::function<void(bool is_here)> done);
+  void seek_keeper(const Job& job, const LogName& log, std::function<void(bool is_here)> done);
+  bool are_machines_apart()
+      const;  // Whether the cluster may have more than one. Only then do logs have keepers.
   // Descriptors 0, 1 and 2 for a job's first process. They lead to the client of whichever job uses them.
   Descriptors client_descriptors(const ClientLayout& layout);
+  // Ends as a write whose result was `unconfirmed` would have, had it waited.
+  Io confirm_output(Channel channel);
 
   // For real programs. The descriptor, in the job's agent, of a stream whose home is this node, or -1.
   int kernel_descriptor(JobId job, const Stream& stream) const;
@@ -82,6 +86,8 @@ class Streams {
   // `stream` is a pipe, or leads to the client and is no terminal. `is_shared` if other programs here may
   // come to know of it unseen.
   Debt write_behind(JobId job, Pid writer, const Stream& stream, std::string_view data, bool is_shared);
+  // Real programs may have read a file of StreamHooks::watch_offsets. That adds to debt_of_programs.
+  void note_unseen_read(JobId job, int descriptor);
   // Output of a program that is not known, and so cannot be told of an error. The job waits for it.
   void write_stray(JobId job, Stream stream, std::string data, std::function<void()> done);
   void note_becoming_shell(Vproc& program);  // Just before it does.
@@ -94,7 +100,6 @@ class Streams {
   std::shared_ptr<Intake> take_ahead(JobId job, const Stream& stream, Intake::Hooks hooks);
   // The S_IFMT bits: a pipe or a client's stream is S_IFIFO, a terminal S_IFCHR.
   std::uint32_t type_of(const Stream& stream) const;
-  static bool is_clients_output(const Stream& stream);  // Its stdout, and not its stderr.
   // The path by which a file or FIFO was opened, if that is known.
   static std::string_view path_of(const Stream& stream);
   static void note_jobs_log(

@@ -26,12 +26,6 @@ struct JobClock {
   Duration zero{};         // When it began, on the wall clock.
 };
 
-// A regular file that a job's standard output leads to.
-struct OutputFile {
-  std::string path;  // On the client's machine. Empty if there is no such file.
-  std::uint64_t volume = 0, inode = 0;
-};
-
 // What every process of a job shares, fixed when the job starts.
 struct Job {
   JobId id;
@@ -43,19 +37,14 @@ struct Job {
   ProgramNeeds needs;
   bool has_terminal = false;  // Its first client was at one.
   std::string home;  // The machine where its first attempt began. May be empty if there can be only one.
-  std::int64_t began_ns = 0;                  // Since 1970, by the clock of the node that began it.
-  bool is_detached = false;                   // From its start, so that its output is appended to a file.
-  OutputFile clients_output;                  // Of its first client.
-  std::uint64_t inode_of_clients_errors = 0;  // If that client's stderr is a regular file.
-  std::string tmpdir;                         // Its own folder in the scratch folder, if the farm has one.
-  std::string clients_host;  // Empty unless it was submitted from another machine than `home`.
-  JobClock clock;            // Of the node that began it.
+  std::int64_t began_ns = 0;  // Since 1970, by the clock of the node that began it.
+  bool is_detached = false;   // From its start, so that its output is appended to a file.
+  std::string tmpdir;         // Its own folder in the scratch folder, if the farm has one.
+  std::string clients_host;   // Empty unless it was submitted from another machine than `home`.
+  JobClock clock;             // Of the node that began it.
 
-  // Jobs that were submitted on one machine share their locks and their logs' keepers.
+  // Jobs that were submitted on one machine share their locks.
   const std::string& submitted_on() const { return clients_host.empty() ? home : clients_host; }
-  bool may_be_clients_file(std::uint64_t inode) const {
-    return inode != 0 && (inode == clients_output.inode || inode == inode_of_clients_errors);
-  }
 };
 
 constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }

@@ -207,7 +207,7 @@ TEST(Behind, ALoopOfManyLinesMakesFewRequests) {
 // Node 2 cannot reach the gateway for a long time, so only what its exit carries can get there.
 TEST(Behind, AChildsLastLineAndItsExitCostNoRoundTrip) {
   ShellCluster farm({.nodes = 3});
-  farm.start("migrate 3; { migrate 2; sleep 1; echo child; } & echo set; wait; echo parent");
+  farm.start("migrate 3; { migrate 2; sleep 1; echo child; exit 0; } & echo set; wait; echo parent");
   ASSERT_TRUE(await_output(farm, "set\n"));
   farm.cluster().run_for(500ms);
   farm.cluster().network().slow(NodeId{2}, NodeId{1}, 200ms);
@@ -250,7 +250,8 @@ TEST(Behind, EverythingElseWaitsForTheLinesThatCameBeforeIt) {
       {"placement", "migrate 2; sleep 1; echo a; for i in 1 2 3 4 5 6; do echo b & done"},
       {"close", "migrate 3; { migrate 2; sleep 1; echo a >&3; exec >&-; sleep 1; } | { read x; echo b; }"},
       {"living neighbour",
-       "migrate 3; { migrate 2; sleep 1; echo a; sleep 1; } & { migrate 2; sleep 1.05; echo a; } & wait $!; "
+       "migrate 3; { migrate 2; sleep 1; echo a; sleep 1; } & { migrate 2; sleep 1.05; echo a; :; } & wait "
+       "$!; "
        "echo b"},
       {"local pipe",
        "migrate 2; sleep 1; { echo a >&3; echo go; sleep 1; } | { read x; migrate 3; echo b; }"},
@@ -298,7 +299,7 @@ TEST(Behind, AnOrdinaryMoveWaitsForOutputThatNoGatewayHas) {
 TEST(Behind, NeitherAFileNorTheJobsStatusGetsAheadOfACarriedLine) {
   for (const std::string rest : {"; : >done", ""}) {
     ShellCluster farm({.nodes = 3});
-    farm.start("migrate 3; { migrate 2; sleep 1; echo part; } & echo set; wait" + rest);
+    farm.start("migrate 3; { migrate 2; sleep 1; echo part; exit 0; } & echo set; wait" + rest);
     ASSERT_TRUE(await_output(farm, "set\n"));
     farm.stop_client(5s);
     farm.cluster().run_for(4s);

@@ -77,7 +77,7 @@ TEST(Client, WritingAndEndingCostsTwoMessagesAndNoClose) {
         message.name.find("Client") != std::string::npos || message.name.find("Stream") != std::string::npos;
     if (ours && message.from.node != message.to) ++sent[std::string(message.name)];
   });
-  farm.start("migrate 2; echo up </dev/null");
+  farm.start("migrate 2; echo up </dev/null; exit 0");
   expect_clean_end(farm);
   EXPECT_EQ(sent, (std::map<std::string, int>{{"FromClient", 1}, {"ToClient", 1}}));
 }

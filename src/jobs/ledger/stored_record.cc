@@ -73,6 +73,9 @@ constexpr auto fields<JobRecord> = std::tuple{
     Field{19, &JobRecord::output_host},
     Field{21, &JobRecord::stops},
     Field{22, &JobRecord::standby_heard_for},
+    Field{30, &JobRecord::spare_output},
+    Field{31, &JobRecord::input_ended_for},
+    Field{32, &JobRecord::client_had_all_output},
 };
 
 }  // namespace vproc::stored

@@ -38,7 +38,6 @@ struct Grant {
   Description::Kind kind = Description::Kind::null;
   bool readable = false, writable = false, terminal = false;
   std::uint32_t type = 0;  // The S_IFMT bits.
-  bool is_clients_output = false;
 };
 
 struct GiveBack {
@@ -83,10 +82,18 @@ struct AdoptFile {
   int flags = 0;
 };
 
+struct WatchOffsets {  // As StreamHooks::watch_offsets.
+  std::vector<int> descriptors;
+};
+struct OffsetMoved {
+  int descriptor = -1;
+};
+
 // As Streams::seek_keeper.
 struct SeekKeeper {
   static constexpr std::size_t most_outstanding = 1 << 16;
-  std::uint64_t id = 0, inode = 0;
+  std::uint64_t id = 0;
+  LogName log;
 };
 struct KeeperFound {
   std::uint64_t id = 0;
@@ -194,6 +201,7 @@ struct IoOutcome {  // As in IoResult.
   bool needs_sigpipe = false;
   std::string data;
   TerminalState terminal;
+  std::optional<Grant> stream;
 };
 
 struct IoNews {

@@ -188,6 +188,7 @@ Task dispatch(Syscall& call) {
     case SYS_ftruncate:
     case SYS_fsync:
     case SYS_fdatasync: return truncate_or_sync(call);
+    case SYS_fadvise64: return advise(call);
     case SYS_utimensat: return change_file(call);
     case SYS_lseek: return lseek(call);
     case SYS_flock: return flock(call);

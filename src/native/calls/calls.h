@@ -191,6 +191,7 @@ std::string string_at(const Syscall& call, Address at);
 Task count_rest_of_file(Syscall& call, Stream file);  // FIONREAD
 std::optional<std::uint64_t> file_size_limit(const Syscall& call);
 void refuse_for_size(Syscall& call);
+Task advise(Syscall& call);  // posix_fadvise
 Task change_file(Syscall& call);
 Task map(Syscall& call);
 Task socket_name(Syscall& call);
@@ -214,6 +215,19 @@ Task take_log_back(Syscall& call,
                    Stream log);  // The call is made again, with a real descriptor in its place.
 Task use_log_here(Syscall& call, Stream log,
                   int index);  // It is made on another opening, and the proxy stays.
+
+// Sets `received` to the program's number for it, if that can be done. These two are for a call that has
+// returned.
+Task give_descriptor(Syscall& call, RealFd given, int& received);
+Task replace_descriptor(Syscall& call, int fd, RealFd given, bool& is_done);
+// Makes the call with `file` as its argument `index`.
+Task run_on_opening(Syscall& call, RealFd file, int index);
+
+// clients_files.cc. Each is for a call on the proxy of a client's `file`, and may leave it unanswered.
+std::optional<Maker> rights_at_client(const Syscall& call);
+Task alter_at_client(Syscall& call, Stream file, int first);  // `first` is the index of the new value.
+Task map_clients_file(Syscall& call, Stream file);
+Task lock_record_of_clients_file(Syscall& call, Stream file);
 
 // making.cc
 std::optional<Maker> maker_of(const Syscall& call);  // Empty if the caller has its job's rights.

@@ -12,22 +12,18 @@
 #include <boost/asio/steady_timer.hpp>
 #include <cstring>
 
-#include "files/acting_as.h"
-#include "files/anchor.h"
-#include "files/operations.h"
+#include "files/same_file.h"
 #include "native/calls/calls.h"
+#include "native/calls/on_worker.h"
 #include "native/process/process.h"
 #include "native/trace/name_calls.h"
 
 namespace vproc::native::calls {
 namespace {
 
-constexpr Duration travel_patience = 20ms;
+constexpr Duration travel_patience = 20ms, lookup_patience = 2s;
 constexpr std::int64_t nanoseconds = 1'000'000'000;
 constexpr std::uint64_t block_size = 512;
-
-// These compare their inputs with their output if that is a regular file, and never seek in it.
-constexpr std::array output_comparers{"/cat", "/grep", "/rg", "/tar"};
 
 long outcome_of(const IoResult& result) { return result.error == EINTR ? restart_always : -result.error; }
 
@@ -39,10 +35,7 @@ bool is_file(const std::shared_ptr<Proxy>& proxy) {
   return proxy != nullptr && RemoteStreams::type_of(proxy->stream()) == S_IFREG;
 }
 
-bool is_clients_file(const Syscall& call, const std::shared_ptr<Proxy>& proxy) {
-  return proxy != nullptr && RemoteStreams::is_clients_output(proxy->stream()) &&
-         !call.self.job().clients_output.path.empty();
-}
+bool is_clients(const Stream& stream) { return stream->kind() == Description::Kind::client; }
 
 std::shared_ptr<Proxy> proxy_at(const Syscall& call, int fd) {
   return call.process.services().proxies.behind(call.tracee.tid(), fd);
@@ -86,70 +79,45 @@ Task visit_far_folder(Syscall& call, int folder, Address path, bool follows_last
   if (!call.self.visit_home(proxy->stream()).refusal) co_await await_departure(call);
 }
 
+// The file's device number on this machine, if its path leads to it here. This may wait for a file server.
+std::optional<std::uint64_t> device_here(files::SharedPaths* shared, const OpenFileStatus& wanted) {
+  const std::optional<files::SameFile> found = files::find_same_file(shared, wanted);
+  return found ? std::optional(found->device) : std::nullopt;
+}
+
+void begin_lookup(Services& services, Proxy& proxy, const OpenFileStatus& file) {
+  proxy.lookup = std::make_shared<Proxy::Lookup>(Proxy::Lookup{services.timers.now()});
+  using Device = OrErrno<std::optional<std::uint64_t>>;
+  services.agent.workers().run(
+      std::hash<std::string>{}(file.path),
+      [file, shared = services.shared_paths()] { return Device(device_here(shared.get(), file)); },
+      [lookup = proxy.lookup](const Device& device) {
+        lookup->is_over = true;
+        lookup->device = device.value_or(std::nullopt);
+        for (const auto& wake : std::exchange(lookup->waiters, {})) wake();
+      });
+}
+
 // Gives the file the device number that it has on this machine, so that a program can tell it from others.
-// Its inode becomes 0 if its path does not lead to it here.
-Task identify(Syscall& call, OpenFileStatus& found) {
-  const auto here = std::make_shared<OrErrno<FileStatus>>();
+// Its inode becomes 0 if its path does not lead to it here. Nearly every program calls fstat before it
+// prints, and one that only prints must not wait for this machine's mount. So after a while the home's number
+// stands.
+Task identify(Syscall& call, std::shared_ptr<Proxy> proxy, OpenFileStatus& found) {
   Services& services = call.process.services();
-  const auto look = [&](const std::function<void()>& done) {
-    services.agent.workers().run(
-        std::hash<std::string>{}(found.path),
-        [path = found.path] {
-          return files::Stat{path, true}.perform();
-        },
-        [here, done](const OrErrno<FileStatus>& status) {
-          *here = status;
-          done();
-        });
-  };
-  co_await call.await(look);
-  FileStatus& file = found.file;
-  const bool may_be_a_twin = services.places && services.places->is_local(found.path);
-  const bool is_same =
-      *here && (*here)->inode == file.inode && (!may_be_a_twin || (*here)->modified_ns == file.modified_ns);
-  file.device = is_same ? (*here)->device : 0;
-  if (!is_same) file.inode = 0;
-}
-
-// Invalid unless the file's path leads to it here. This may wait for a file server.
-RealFd find_clients_file(const OutputFile& output, bool may_be_a_twin) {
-  RealFd file = RealFd::open(output.path, O_PATH);
-  struct stat status {};
-  const bool is_same = fstat(file.get(), &status) == 0 && S_ISREG(status.st_mode) &&
-                       status.st_ino == output.inode &&
-                       (!may_be_a_twin || files::volume_of(file.get()) == output.volume);
-  return is_same ? std::move(file) : RealFd();
-}
-
-// The client's stdout looks like a pipe, since it cannot be sought. If the file's path leads to it here, the
-// pipe has the file's permissions, and a program that would read its own output is shown the file instead.
-Task identify_clients_output(Syscall& call, bool is_by_path, std::optional<OpenFileStatus>& found) {
-  constexpr Duration patience_of_fstat = 2s;
-  const OutputFile output = call.self.job().clients_output;
-  const std::string program = procfs::read_link(call.tracee.tid(), "exe");
-  const bool compares =
-      call.arg(0) == STDOUT_FILENO &&
-      std::ranges::any_of(output_comparers, [&](const char* name) { return program.ends_with(name); });
-  Services& services = call.process.services();
-  const bool may_be_a_twin = services.places && services.places->is_local(output.path);
-  const auto find = [output, may_be_a_twin]() -> OrErrno<FileStatus> {
-    if (!find_clients_file(output, may_be_a_twin)) return tl::unexpected(ENOENT);
-    return files::Stat{output.path, true}.perform();
-  };
-  const auto here = std::make_shared<FileStatus>();
-  boost::asio::steady_timer patience(services.agent.loop(), patience_of_fstat);
-  const auto look = [&](const std::function<void()>& done) {
-    // Nearly every program calls fstat before it prints, and one that only prints needs no file server.
-    if (!is_by_path && !compares) patience.async_wait([done](boost::system::error_code) { done(); });
-    services.agent.workers().run(std::hash<std::string>{}(output.path), find,
-                                 [here, done](const OrErrno<FileStatus>& status) {
-                                   *here = status.value_or(FileStatus{});
-                                   done();
-                                 });
-  };
-  co_await call.await(look);
-  if (!S_ISREG(here->mode) || here->inode != output.inode) co_return;
-  found = {compares ? *here : FileStatus{.mode = S_IFIFO | (here->mode & ALLPERMS)}};
+  if (proxy->lookup == nullptr || (proxy->lookup->is_over && !proxy->lookup->device))
+    begin_lookup(services, *proxy, found);
+  const std::shared_ptr<Proxy::Lookup> lookup = proxy->lookup;
+  if (!lookup->is_over) {
+    boost::asio::steady_timer patience(services.agent.loop(),
+                                       lookup->begun + lookup_patience - services.timers.now());
+    const auto wait = [&](const std::function<void()>& done) {
+      lookup->waiters.push_back(done);
+      patience.async_wait([done](boost::system::error_code) { done(); });
+    };
+    co_await call.await(wait);
+  }
+  if (lookup->device) found.file.device = *lookup->device;
+  if (lookup->is_over && !lookup->device) found.file.inode = 0;
 }
 
 void show_as_stat(Syscall& call, Address at, const FileStatus& file) {
@@ -202,7 +170,13 @@ void answer_sized(Syscall& call, int index, const T& value) {
 
 // For a call that any opening of the file will serve. `index` is that of its descriptor.
 Task reopen_or_go_home(Syscall& call, Stream file, int index, int error, std::string_view what) {
-  co_await use_log_here(call, file, index);
+  if (!is_clients(file)) {
+    co_await use_log_here(call, file, index);
+  } else if (call.number() == SYS_mmap) {
+    co_await map_clients_file(call, file);
+  } else {
+    co_await alter_at_client(call, file, 1);
+  }
   if (!call.is_answered()) co_await go_home(call, file, error, what);
 }
 
@@ -233,50 +207,48 @@ Task run_on_own_path(Syscall& call, Stream file, OpenFileStatus found, int path_
     if (call.is_running() || call.was_interrupted()) co_return call.restart();  // It has dozed meanwhile.
     if (result.error != 0) co_return call.answer(outcome_of(result));
   }
-  co_await identify(call, found);
+  std::optional<std::uint64_t> device;
+  const auto look = [found, shared = call.process.services().shared_paths()] {
+    return device_here(shared.get(), found);
+  };
+  co_await on_worker(call, found.path, look, device);
   std::array<char, 88> path{};
-  if (found.file.inode == 0) co_return;
+  if (!device) co_return;
   if (found.path.size() >= path.size()) co_return co_await run_on_long_path(call, path_index, found.path);
   found.path.copy(path.data(), path.size());
   call.rewritten.set_arg(path_index, call.stash(path));
   co_await call.run();
 }
 
-// For chmod, chown and their kin. `first` is the index of the mode, or of the owner.
-Task set_rights_of_clients_file(Syscall& call, int first) {
-  static constexpr int is_elsewhere = EXDEV;
-  const OutputFile output = call.self.job().clients_output;
-  Services& services = call.process.services();
-  const bool may_be_a_twin = services.places && services.places->is_local(output.path);
-  const bool sets_mode =
-      call.number() == SYS_chmod || call.number() == SYS_fchmod || call.number() == SYS_fchmodat;
-  const auto change = [output, may_be_a_twin, sets_mode, maker = maker_of(call), value = call.int_arg(first),
-                       group = call.int_arg(first + 1)]() -> OrErrno<int> {
-    const RealFd file = find_clients_file(output, may_be_a_twin);
-    if (!file) return is_elsewhere;
-    const std::string link = fmt::format("/proc/self/fd/{}", file.get());
-    const files::ActingAs caller(maker);
-    if (caller.error() != 0) return caller.error();
-    return (sets_mode ? chmod(link.c_str(), value) : chown(link.c_str(), value, group)) == 0 ? 0 : errno;
-  };
-  const auto error = std::make_shared<int>();
-  const auto start = [&](const std::function<void()>& done) {
-    services.agent.workers().run(std::hash<std::string>{}(output.path), change,
-                                 [error, done](const OrErrno<int>& outcome) {
-                                   *error = outcome.value_or(ENOMEM);
-                                   done();
-                                 });
-  };
-  co_await call.await(start);
-  if (*error != is_elsewhere) co_return call.answer(-*error);
-  call.refuse(EPERM, fmt::format("cannot change the mode or the owner of the job's output, since {} does not "
-                                 "lead to that file on its machine",
-                                 output.path));
-}
+// Leaves the call unanswered if the home may not do it.
+Task open_at_home(Syscall& call, Stream file, int flags) {
+  if (call.process.traits.has_own_filter || (flags & (O_PATH | O_EXCL | O_DIRECTORY)) != 0) co_return;
+  // The program's filter traps only the calls that the old opening allows.
+  const int access = flags & O_ACCMODE;
+  if ((access != O_WRONLY && !file->is_readable()) || (access != O_RDONLY && !file->is_writable())) co_return;
+  const FileCall what{.kind = FileCall::Kind::open_anew,
+                      .size = static_cast<std::uint32_t>(flags),
+                      .maker = is_clients(file) ? rights_at_client(call) : maker_of(call)};
+  IoResult result;
+  co_await on_file(call, file, what, result);
+  if (call.is_running() || result.error == EINTR) co_return call.restart();
+  if (result.error == EACCES || result.error == ESPIPE) co_return;
+  if (result.error != 0) co_return call.fail(result.error);
 
-bool sets_rights(const Syscall& call) {
-  constexpr std::array calls{SYS_chmod, SYS_fchmod, SYS_fchmodat, SYS_chown, SYS_fchown, SYS_fchownat};
-  return std::ranges::count(calls, call.number()) != 0;
+  Services& services = call.process.services();
+  const Stream opening = result.stream;
+  if (opening == nullptr) co_return call.fail(EIO);
+  RealFd proxy = services.proxies.open(opening, opening->is_writable() ? Direction::out : Direction::in,
+                                       flags & O_NONBLOCK);
+  if (!proxy) co_return call.fail(ENFILE);
+  co_await call.run();  // It opens the old proxy, which gives the new one its number.
+  if (call.result() < 0) co_return;
+  bool is_done = false;
+  co_await replace_descriptor(call, static_cast<int>(call.result()), std::move(proxy), is_done);
+  if (is_done) co_return;
+  auto close_it = RemoteCall::to(SYS_close, call.result());
+  co_await call.inject(close_it);
+  call.fail(EMFILE);
 }
 
 // For one of altering_calls.
@@ -316,11 +288,11 @@ std::shared_ptr<Proxy> proxy_shown_by(const Syscall& call) {
 // If a link leads the call to a file's proxy, has it made again.
 Task status_of_other_name(Syscall& call, int path_index) {
   if (is_look(call)) co_await look(call);
-  if (!call.process.services().proxies.has_files() && call.self.job().clients_output.path.empty()) co_return;
+  if (!call.process.services().proxies.has_files()) co_return;
   if (!call.is_answered() && may_lead_through_link(call, path_index - 1, path_index)) co_await call.run();
   if (!call.is_answered() || call.result() != 0) co_return;
   const auto proxy = proxy_shown_by(call);
-  if (is_file(proxy) || is_clients_file(call, proxy)) restart_knowing(call, path_index, proxy);
+  if (is_file(proxy)) restart_knowing(call, path_index, proxy);
 }
 
 }  // namespace
@@ -385,24 +357,22 @@ Task status(Syscall& call) {
   const int path_index = has_folder ? 1 : 0;
   const auto proxy =
       is_by_path ? proxy_named_by(call, call.arg(path_index)) : proxy_at(call, call.int_arg(0));
-  if (is_by_path && !is_file(proxy) && !is_clients_file(call, proxy))
-    co_return co_await status_of_other_name(call, path_index);
+  if (is_by_path && !is_file(proxy)) co_return co_await status_of_other_name(call, path_index);
   if (proxy == nullptr) co_return;
   const std::uint32_t type = RemoteStreams::type_of(proxy->stream());
   std::optional<OpenFileStatus> found;
   if (type == S_IFSOCK) found = {{.mode = S_IFSOCK | ACCESSPERMS}};
   if (type == S_IFREG) co_await describe(call, proxy->stream(), found);
-  if (is_clients_file(call, proxy)) co_await identify_clients_output(call, is_by_path, found);
   if (!found) co_return;
-  if (type == S_IFREG) co_await identify(call, *found);
+  if (type == S_IFREG) co_await identify(call, proxy, *found);
   co_await call.run();
   if (call.result() != 0) co_return;
   if (call.number() == SYS_statx) co_return show_as_statx(call, call.arg(4), found->file);
   show_as_stat(call, call.arg(call.number() == SYS_newfstatat ? 2 : 1), found->file);
 }
 
-// As on Linux, the file is opened anew: by its own path if that will do, or else at its home. Where neither
-// is possible the program gets the proxy again.
+// As on Linux, the file is opened anew: by its own path if that will do, or else at its home. One kernel
+// should make all the writes to a client's file, so there the home comes first.
 Task open_far_file(Syscall& call, int path_index, int flags, bool& is_far_file) {
   co_await visit_far_folder(call, path_index == 0 ? AT_FDCWD : call.int_arg(0), call.arg(path_index),
                             (flags & O_NOFOLLOW) == 0);
@@ -410,6 +380,8 @@ Task open_far_file(Syscall& call, int path_index, int flags, bool& is_far_file) 
   const auto proxy = (flags & O_NOFOLLOW) == 0 ? file_named_by(call, call.arg(path_index)) : nullptr;
   is_far_file = proxy != nullptr;
   if (proxy == nullptr) co_return;
+  if (is_clients(proxy->stream())) co_await open_at_home(call, proxy->stream(), flags);
+  if (call.is_answered()) co_return;
   std::optional<OpenFileStatus> found;
   co_await describe(call, proxy->stream(), found);
   if (!found) co_return;
@@ -418,7 +390,14 @@ Task open_far_file(Syscall& call, int path_index, int flags, bool& is_far_file) 
   if (appends && (found->flags & O_APPEND) != 0) co_return;
   co_await run_on_own_path(call, proxy->stream(), *found, path_index, (flags & O_ACCMODE) != O_RDONLY);
   if (!call.is_answered()) {
-    if (!call.self.visit_home(proxy->stream()).refusal) co_await await_departure(call);
+    if ((flags & O_PATH) != 0) co_return;
+    if (!call.self.visit_home(proxy->stream()).refusal) co_return co_await await_departure(call);
+    call.may_set_aside = false;  // The call would begin again with its first question.
+    co_await open_at_home(call, proxy->stream(), flags);
+    if (!call.is_answered())
+      call.refuse(EACCES,
+                  fmt::format("cannot open {} anew, since that path does not lead to it on its machine",
+                              found->path));
   } else if (call.result() >= 0 && call.process.services().places) {
     co_await gather_log(call, static_cast<int>(call.result()), flags);
   }
@@ -446,10 +425,9 @@ Task alter_by_name(Syscall& call) {
   const bool is_by_descriptor = (flags & AT_EMPTY_PATH) != 0 && call.tracee.load<char>(path) == '\0';
   if (!is_by_descriptor && (flags & AT_SYMLINK_NOFOLLOW) != 0) co_return co_await look(call);
   std::shared_ptr<Proxy> proxy = is_by_descriptor ? proxy_at(call, folder) : proxy_named_by(call, path);
-  const bool may_be_clients = sets_rights(call) && !call.self.job().clients_output.path.empty();
-  if (may_be_clients && is_clients_file(call, proxy))
-    co_return co_await set_rights_of_clients_file(call, path_index + 1);
   if (is_file(proxy)) {
+    if (is_clients(proxy->stream())) co_await alter_at_client(call, proxy->stream(), path_index + 1);
+    if (call.is_answered()) co_return;
     std::optional<OpenFileStatus> found;
     co_await describe(call, proxy->stream(), found);
     if (found) co_await run_on_own_path(call, proxy->stream(), *found, path_index, /*writes=*/true);
@@ -458,13 +436,12 @@ Task alter_by_name(Syscall& call) {
     co_return;
   }
   co_await look(call);
-  if (!may_meet_far_file(call) && (!may_be_clients || call.process.traits.has_own_filter)) co_return;
+  if (!may_meet_far_file(call)) co_return;
   if (proxy != nullptr || !may_lead_through_link(call, path_index - 1, path_index)) co_return;
   if (!call.is_answered()) co_await call.run();
   if (call.result() == -ENOENT || is_restart(call.result())) co_return;
   co_await find_proxy_by_opening(call, folder, path, proxy);
-  if (is_file(proxy) || (may_be_clients && is_clients_file(call, proxy)))
-    restart_knowing(call, path_index, proxy);
+  if (is_file(proxy)) restart_knowing(call, path_index, proxy);
 }
 
 // A program that takes a file for one without O_APPEND may seek over a hole, and so lose it.
@@ -476,8 +453,10 @@ Task status_flags(Syscall& call) {
   co_await describe(call, proxy->stream(), found);
   if (!found) co_return;
   if (call.int_arg(1) == F_SETFL) {
-    if (((call.int_arg(2) ^ found->flags) & O_APPEND) != 0)
-      co_await go_home(call, proxy->stream(), EPERM, "change O_APPEND on a file");
+    if (((call.int_arg(2) ^ found->flags) & O_APPEND) == 0) co_return;
+    call.may_set_aside = false;  // The call would begin again with its first question.
+    if (is_clients(proxy->stream())) co_return co_await alter_at_client(call, proxy->stream(), 2);
+    co_await go_home(call, proxy->stream(), EPERM, "change O_APPEND on a file");
     co_return;
   }
   co_await call.run();
@@ -512,9 +491,13 @@ Task count_rest_of_file(Syscall& call, Stream file) {
   call.answer_with(call.arg(2), static_cast<int>(found->file.size - offset.count));
 }
 
+// Advice binds nobody, but a pipe would refuse it.
+Task advise(Syscall& call) {
+  if (proxy_for(call, S_IFREG) != nullptr) call.answer(0);
+  co_return;
+}
+
 Task change_file(Syscall& call) {
-  if (sets_rights(call) && is_clients_file(call, proxy_at(call, call.int_arg(0))))
-    co_return co_await set_rights_of_clients_file(call, 1);
   if (const auto proxy = proxy_for(call, S_IFREG))
     co_await reopen_or_go_home(call, proxy->stream(), 0, EOPNOTSUPP,
                                "change the attributes or the blocks of a file");

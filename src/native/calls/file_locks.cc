@@ -251,7 +251,10 @@ Task lock_record_here(Syscall& call) {
   const int command = call.int_arg(1);
   if (const auto proxy = file_proxy_in(call)) {
     // An open file's lock must last as long as an opening that the program has only inherited.
-    if ((command != F_OFD_SETLK && command != F_OFD_SETLKW) || call.process.traits.log_filters.writable_file)
+    if (proxy->stream()->kind() == Description::Kind::client)
+      co_await lock_record_of_clients_file(call, proxy->stream());
+    else if ((command != F_OFD_SETLK && command != F_OFD_SETLKW) ||
+             call.process.traits.log_filters.writable_file)
       co_await take_log_back(call, proxy->stream());
     if (!call.is_answered()) co_await go_home(call, proxy->stream(), ENOLCK, "take a record lock on a file");
     co_return;

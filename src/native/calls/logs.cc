@@ -10,7 +10,9 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include "files/anchor.h"
 #include "native/calls/calls.h"
+#include "native/calls/on_worker.h"
 #include "native/process/process.h"
 #include "native/trace/filter.h"
 
@@ -34,43 +36,6 @@ bool send_descriptor(const RealFd& socket, const RealFd& sent) {
   parcel.part() = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
   parcel.descriptor() = sent.get();
   return sendmsg(socket.get(), &parcel.message, MSG_DONTWAIT) == 0;
-}
-
-// Sets `received` to the program's number for it, if that can be done. For a call that has returned.
-Task give_descriptor(Syscall& call, RealFd given, int& received) {
-  using Pair = std::array<int, 2>;
-  const Address pair_at = call.stash(Pair{});
-  auto make = RemoteCall::to(SYS_socketpair, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0, pair_at);
-  co_await call.inject(make);
-  if (make.result != 0) co_return;
-  const Pair pair = call.tracee.load<Pair>(pair_at).value_or(Pair{-1, -1});
-  const bool is_sent = send_descriptor(RealFd::borrow(call.process.real_pid(), pair[0]), given);
-  auto close_sender = RemoteCall::to(SYS_close, pair[0]), close_receiver = RemoteCall::to(SYS_close, pair[1]);
-  co_await call.inject(close_sender);
-
-  Parcel parcel;
-  const Address at = call.stash(parcel);
-  parcel.message = {.msg_control = std::bit_cast<void*>(at + offsetof(Parcel, control)),
-                    .msg_controllen = parcel.control.size()};
-  call.tracee.store(at, parcel);
-  auto receive = RemoteCall::to(SYS_recvmsg, pair[1], at, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
-  if (is_sent) co_await call.inject(receive);
-  parcel = call.tracee.load<Parcel>(at).value_or(Parcel{});
-  co_await call.inject(close_receiver);
-  if (parcel.part().cmsg_type == SCM_RIGHTS) received = parcel.descriptor();
-}
-
-// Puts `given` in the place of the program's descriptor `fd`.
-Task replace_descriptor(Syscall& call, int fd, RealFd given, bool& is_done) {
-  const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", fd));
-  int copy = -1;
-  co_await give_descriptor(call, std::move(given), copy);
-  if (copy < 0) co_return;
-  auto put = RemoteCall::to(SYS_dup3, copy, fd, procfs::field(info, "flags:", 8) & O_CLOEXEC);
-  auto close_copy = RemoteCall::to(SYS_close, copy);
-  co_await call.inject(put);
-  co_await call.inject(close_copy);
-  is_done = put.result == fd;
 }
 
 // The program's other descriptors of `proxy` become copies of `fd`.
@@ -163,10 +128,10 @@ Task with_own_log(Syscall& call, std::function<void(const RealFd& own, int flags
 }
 
 // The answer may wait for a silent node's verdict, and a signal must not. A proxy is right at the keeper too.
-Task seek_keeper(Syscall& call, std::uint64_t inode, bool& is_here) {
+Task seek_keeper(Syscall& call, LogName log, bool& is_here) {
   Services& services = call.process.services();
   const auto answer = std::make_shared<std::optional<bool>>();
-  services.streams.seek_keeper(inode, [weak = std::weak_ptr(answer), &waiter = call.self](bool given) {
+  services.streams.seek_keeper(log, [weak = std::weak_ptr(answer), &waiter = call.self](bool given) {
     const auto still_wanted = weak.lock();
     if (still_wanted == nullptr) return;
     *still_wanted = given;
@@ -180,6 +145,13 @@ Task seek_keeper(Syscall& call, std::uint64_t inode, bool& is_here) {
     if ((pending & ~status.blocked & status.caught) != 0) co_return;
   }
   is_here = **answer;
+}
+
+Task find_name(Syscall& call, int fd, std::string path, std::uint64_t inode, LogName& name) {
+  const auto look = [path, inode, link = procfs::path(call.tracee.tid(), fmt::format("fd/{}", fd))] {
+    return files::name_log(path, inode, files::identity_of_file(RealFd::open(link, O_PATH).get()));
+  };
+  co_await on_worker(call, path, look, name);
 }
 
 // It may have been opened before an earlier keeper's last append.
@@ -277,6 +249,16 @@ Opening opening_behind(const Syscall& call, int fd) {
   return is_kept ? Opening::kept : Opening::own;
 }
 
+Task refuse_to_append(Syscall& call, std::string path) {
+  const auto undo = [](const RealFd& own, int flags) { fcntl(own.get(), F_SETFL, flags & ~O_APPEND); };
+  co_await with_own_log(call, undo);
+  call.self.add_notice(
+      {fmt::format("a program could not begin to append to {}, since it shares that opening with others, and "
+                   "another machine appends to the file: open it with >> instead",
+                   path)});
+  call.fail(EPERM);
+}
+
 Task gather(Syscall& call, int fd, int flags, bool is_new) {
   if (!is_for_appending(flags)) co_return;
   Services& services = call.process.services();
@@ -288,10 +270,12 @@ Task gather(Syscall& call, int fd, int flags, bool is_new) {
     co_return;
 
   bool is_here = false;
-  co_await seek_keeper(call, file->number, is_here);
+  LogName name;
+  co_await find_name(call, fd, path, file->number, name);
+  co_await seek_keeper(call, name, is_here);
   if (is_here) co_return co_await learn_size(call, fd, path);
   const Opening opening = is_new ? Opening::own : opening_behind(call, fd);
-  if (opening == Opening::shared) co_return;
+  if (opening == Opening::shared) co_return co_await refuse_to_append(call, path);
   bool is_done = false;
   if (opening == Opening::kept || has_record_lock(call, *file)) {
     co_await watch_appends(call, *file, is_done);
@@ -304,6 +288,42 @@ Task gather(Syscall& call, int fd, int flags, bool is_new) {
 }
 
 }  // namespace
+
+Task give_descriptor(Syscall& call, RealFd given, int& received) {
+  using Pair = std::array<int, 2>;
+  const Address pair_at = call.stash(Pair{});
+  auto make = RemoteCall::to(SYS_socketpair, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0, pair_at);
+  co_await call.inject(make);
+  if (make.result != 0) co_return;
+  const Pair pair = call.tracee.load<Pair>(pair_at).value_or(Pair{-1, -1});
+  const bool is_sent = send_descriptor(RealFd::borrow(call.process.real_pid(), pair[0]), given);
+  auto close_sender = RemoteCall::to(SYS_close, pair[0]), close_receiver = RemoteCall::to(SYS_close, pair[1]);
+  co_await call.inject(close_sender);
+
+  Parcel parcel;
+  const Address at = call.stash(parcel);
+  parcel.message = {.msg_control = std::bit_cast<void*>(at + offsetof(Parcel, control)),
+                    .msg_controllen = parcel.control.size()};
+  call.tracee.store(at, parcel);
+  auto receive = RemoteCall::to(SYS_recvmsg, pair[1], at, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  if (is_sent) co_await call.inject(receive);
+  parcel = call.tracee.load<Parcel>(at).value_or(Parcel{});
+  co_await call.inject(close_receiver);
+  if (parcel.part().cmsg_type == SCM_RIGHTS) received = parcel.descriptor();
+}
+
+// Puts `given` in the place of the program's descriptor `fd`.
+Task replace_descriptor(Syscall& call, int fd, RealFd given, bool& is_done) {
+  const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", fd));
+  int copy = -1;
+  co_await give_descriptor(call, std::move(given), copy);
+  if (copy < 0) co_return;
+  auto put = RemoteCall::to(SYS_dup3, copy, fd, procfs::field(info, "flags:", 8) & O_CLOEXEC);
+  auto close_copy = RemoteCall::to(SYS_close, copy);
+  co_await call.inject(put);
+  co_await call.inject(close_copy);
+  is_done = put.result == fd;
+}
 
 Task skip(Syscall& call) {
   call.rewrite(RemoteCall::to(SYS_getuid));
@@ -407,6 +427,10 @@ Task use_log_here(Syscall& call, Stream log, int index) {
     if (index == 0) co_await take_log_back(call, log);
     co_return;
   }
+  co_await run_on_opening(call, std::move(file), index);
+}
+
+Task run_on_opening(Syscall& call, RealFd file, int index) {
   co_await skip(call);
   int fd = -1;
   co_await give_descriptor(call, std::move(file), fd);

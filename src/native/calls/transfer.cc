@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include "native/calls/calls.h"
+#include "native/calls/on_worker.h"
 #include "native/process/process.h"
 #include "native/trace/filter.h"
 
@@ -95,9 +96,10 @@ bool has_offset(const Syscall& call) {
 }
 
 Io as_opened(const Syscall& call, const Stream& stream, Io io) {
-  const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", call.int_arg(0)));
-  const bool is_file = RemoteStreams::type_of(stream) == S_IFREG;
-  if (!is_file && (procfs::field(info, "flags:", 8) & O_NONBLOCK) != 0) io = std::move(io).without_waiting();
+  if (RemoteStreams::type_of(stream) != S_IFREG) {
+    const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", call.int_arg(0)));
+    if ((procfs::field(info, "flags:", 8) & O_NONBLOCK) != 0) io = std::move(io).without_waiting();
+  }
   // SIGPIPE is for the thread that wrote, so we raise it ourselves.
   return stream->is_terminal() ? std::move(io) : std::move(io).without_sigpipe();
 }
@@ -106,14 +108,6 @@ Io as_opened(const Syscall& call, const Stream& stream, Io io) {
 long failure(int error, const Stream& stream) {
   if (error != EINTR) return -error;
   return RemoteStreams::type_of(stream) == S_IFREG ? restart_always : restart_if_asked;
-}
-
-// The client's stdout and stderr look like pipes, even if they are not.
-bool leads_to_clients_file(const Syscall& call, const Stream& stream) {
-  if (stream->kind() != Description::Kind::client || stream->is_readable()) return false;
-  const Job& job = call.self.job();
-  const bool is_output = RemoteStreams::is_clients_output(stream);
-  return (is_output ? job.clients_output.inode : job.inode_of_clients_errors) != 0;
 }
 
 void write_behind(Syscall& call, const Stream& stream, const Buffers& buffers) {
@@ -138,21 +132,37 @@ Task turn_socket_round(Syscall& call) {
 }
 
 // A file gives a short count only at its end, and programs rely on that.
-Task read_much(Syscall& call, Stream file, Registers asked, bool is_at_offset) {
-  if (call.was_asked()) co_return trap_instead(call);
-  const Buffers buffers(call.tracee, asked);
-  if (!buffers.is_valid()) co_return call.fail(EINVAL);
+Task read_range(Syscall& call, Stream file, Buffers buffers, Claimed range) {
   std::uint64_t count = 0;
   IoResult result;
-  do {
-    const FileCall rest{FileCall::Kind::read, asked.arg(3) + count, buffers.size() - count};
-    Io io = is_at_offset ? Io::on_file(file, rest) : Io::read(file, rest.size);
-    co_await call.perform(std::move(io), false, result);
+  while (count < range.size) {
+    const FileCall rest{FileCall::Kind::read, range.offset + count, range.size - count};
+    co_await on_file(call, file, rest, result);
+    if (result.error == EINTR && !call.may_set_aside)
+      continue;  // Nobody else would read what we have claimed.
+    if (result.error == EINTR) {
+      call.thread.unanswered = {};  // It can be made again from its start.
+      co_return call.answer(restart_always);
+    }
     if (!buffers.scatter(result.data, count)) co_return call.fail(EFAULT);
     count += result.data.size();
-  } while (result.data.size() >= largest_request && count < buffers.size());
-  if (is_at_offset && result.error == EINTR) count = 0;  // It can be made again from its start.
-  call.answer(count > 0 ? static_cast<long>(count) : failure(result.error, file));
+    if (result.data.size() < largest_request) break;
+  }
+  call.answer(count > 0 ? static_cast<long>(count) : -result.error);
+}
+
+// One step takes the whole range from the shared offset, so that no other reader gets a part of it. If the
+// file claims to have no more, as those in /proc do, the call is left unanswered.
+Task read_much(Syscall& call, Stream file, Buffers buffers) {
+  if (call.was_asked()) co_return trap_instead(call);
+  IoResult result;
+  const FileCall claim{.kind = FileCall::Kind::claim, .size = buffers.size()};
+  co_await on_file(call, file, claim, result);
+  call.may_set_aside = false;  // The call would begin again with its claim.
+  if (result.error != 0 && result.error != ESPIPE) co_return call.answer(failure(result.error, file));
+  Claimed range = decode<Claimed>(result.data).value_or(Claimed{});
+  range.size = std::min(range.size, buffers.size());
+  if (range.size != 0) co_await read_range(call, file, buffers, range);
 }
 
 WriteTerms terms_of(const Syscall& call) { return {file_size_limit(call), maker_of(call)}; }
@@ -160,16 +170,18 @@ WriteTerms terms_of(const Syscall& call) { return {file_size_limit(call), maker_
 // The file's home makes it with one call, so that it is never torn. All but its first piece is sent ahead.
 Task write_much(Syscall& call, Stream file, Buffers buffers) {
   if (call.was_asked()) co_return trap_instead(call);
-  const auto piece_from = [&buffers](std::uint64_t from) {
-    std::string piece(std::min(buffers.size() - from, largest_piece_of_file), '\0');
+  const std::size_t piece_size =
+      file->kind() == Description::Kind::client ? largest_request : largest_piece_of_file;
+  call.may_set_aside = false;  // Only this handler knows how far the write has got.
+  const auto piece_from = [&](std::uint64_t from) {
+    std::string piece(std::min(buffers.size() - from, piece_size), '\0');
     return buffers.gather(from, piece) ? piece : "";
   };
   RestOfWrite rest{.id = std::uint64_t{call.self.pid().number} << 32 |
                          static_cast<std::uint32_t>(call.tracee.tid())};
   IoResult result;
-  while (largest_piece_of_file + rest.size < buffers.size()) {
-    FileCall ahead{FileCall::Kind::set_aside, rest.size, rest.id,
-                   piece_from(largest_piece_of_file + rest.size)};
+  while (piece_size + rest.size < buffers.size()) {
+    FileCall ahead{FileCall::Kind::set_aside, rest.size, rest.id, piece_from(piece_size + rest.size)};
     if (ahead.data.empty()) break;  // The count is short, as for a bad address on Linux.
     rest.size += ahead.data.size();
     co_await on_file(call, file, ahead, result);
@@ -192,7 +204,6 @@ Task append_at_keeper(Syscall& call, bool moves_offset) {
   Stream log;
   co_await open_at_keeper(call, log);
   if (log == nullptr) co_return co_await call.run();
-  call.may_set_aside = false;  // A move would leave this opening behind, and make the write again.
   co_await write_much(call, log, buffers);
   if (call.result() > 0) co_await catch_up_with_keeper(call, moves_offset);
 }
@@ -241,8 +252,11 @@ Task read(Syscall& call) {
   inflow.close(*proxy);
   if (!call.thread.io && inflow.note_read(stream, 0)) co_await count_needless_trap(call);
   if (call.is_answered()) co_return;
-  if (RemoteStreams::type_of(stream) == S_IFREG && buffers.size() > largest_request)
-    co_return co_await read_much(call, stream, call.entry, false);
+  const bool is_clients = stream->kind() == Description::Kind::client;
+  if (RemoteStreams::type_of(stream) == S_IFREG &&
+      buffers.size() > (is_clients ? longest_read_at_client : largest_request))
+    co_await read_much(call, stream, buffers);
+  if (call.is_answered()) co_return;
   proxy->show_ready(Direction::in, false);
   IoResult result;
   {
@@ -285,8 +299,7 @@ Task write(Syscall& call) {
   if (is_new && outflow.admit(stream, buffers.size())) co_return write_behind(call, stream, buffers);
 
   const bool is_file = RemoteStreams::type_of(stream) == S_IFREG;
-  if (is_file && is_new && buffers.size() > largest_piece_of_file &&
-      stream->kind() == Description::Kind::file)
+  if (is_file && is_new && buffers.size() > largest_piece_of_file)
     co_return co_await write_much(call, stream, buffers);
   const WriteTerms terms = is_file ? terms_of(call) : WriteTerms{};
   IoResult result;
@@ -315,8 +328,6 @@ Task write(Syscall& call) {
     proxy->show_ready(Direction::out, false);
   if (result.error == EFBIG && terms.size_limit && written == 0) co_return refuse_for_size(call);
   if (result.needs_sigpipe && !stream->is_terminal()) call.process.signals().send_to(call.thread, SIGPIPE);
-  if (written == 0 && result.error == EINTR && leads_to_clients_file(call, stream))
-    co_return call.answer(restart_always);
   call.answer(written > 0 ? static_cast<long>(written) : failure(result.error, stream));
 }
 
@@ -325,7 +336,11 @@ Task read_at(Syscall& call) {
 }
 
 Task read_file_at(Syscall& call, Stream file, Registers asked) {
-  return read_much(call, std::move(file), asked, /*is_at_offset=*/true);
+  if (call.was_asked()) co_return trap_instead(call);
+  const Buffers buffers(call.tracee, asked);
+  if (!buffers.is_valid()) co_return call.fail(EINVAL);
+  const Claimed range{asked.arg(3), buffers.size()};
+  co_await read_range(call, file, buffers, range);
 }
 
 Task write_at(Syscall& call) {
@@ -394,8 +409,49 @@ Task lseek(Syscall& call) {
   call.answer(result.error != 0 ? failure(result.error, proxy->stream()) : static_cast<long>(result.count));
 }
 
+namespace {
+
+// For sendfile from a real file to a proxy. The offset moves only at the end, so the call can begin again.
+Task send_real_file(Syscall& call, std::shared_ptr<Proxy> target) {
+  const Stream& stream = target->stream();
+  const auto source = std::make_shared<RealFd>(RealFd::borrow(call.process.real_pid(), call.int_arg(1)));
+  const std::optional<off_t> given = call.arg(2) != 0 ? call.tracee.load<off_t>(call.arg(2)) : std::nullopt;
+  if (call.arg(2) != 0 && !given) co_return call.fail(EFAULT);
+  const auto fetch = [source, given, size = std::min<std::size_t>(call.arg(3), largest_piece)] {
+    std::string bytes(size, '\0');
+    const ssize_t count =
+        pread(source->get(), bytes.data(), size, given ? *given : ::lseek(source->get(), 0, SEEK_CUR));
+    return std::optional(count < 0 ? OrErrno<std::string>(tl::unexpected(errno)) : bytes.substr(0, count));
+  };
+  const std::string path = procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", call.int_arg(1)));
+  std::optional<OrErrno<std::string>> data;
+  co_await on_worker(call, path, fetch, data);
+  if (!data || !*data) co_return call.fail(data ? data->error() : ENOMEM);
+
+  call.process.services().proxies.send_strays(*target);
+  const WriteTerms terms = RemoteStreams::type_of(stream) == S_IFREG ? terms_of(call) : WriteTerms{};
+  IoResult result;
+  co_await call.perform(as_opened(call, stream, Io::write(stream, std::move(**data), terms)),
+                        stream->is_terminal(), result);
+  if (result.needs_sigpipe && !stream->is_terminal()) call.process.signals().send_to(call.thread, SIGPIPE);
+  if (result.count == 0) co_return call.answer(failure(result.error, stream));
+  const auto count = static_cast<off_t>(result.count);
+  if (given) {
+    call.tracee.store(call.arg(2), *given + count);
+  } else {
+    ::lseek(source->get(), count, SEEK_CUR);
+  }
+  call.answer(count);
+}
+
+}  // namespace
+
 // Programs take EINVAL to mean that they should read and write instead.
 Task splice(Syscall& call, std::array<int, 2> descriptor_arguments) {
+  if (const auto target = call.number() == SYS_sendfile ? proxy_in(call) : nullptr) {
+    const auto source = procfs::inode_behind(call.tracee.tid(), call.int_arg(1));
+    if (source && source->type == S_IFREG) co_return co_await send_real_file(call, target);
+  }
   for (const int index : descriptor_arguments) {
     if (proxy_in(call, index) != nullptr) co_return call.fail(EINVAL);
   }

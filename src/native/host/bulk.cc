@@ -130,6 +130,14 @@ void JobAgent::on(const bridge::PipeUsers& users) {
   if (const auto look = looks_.extract(users.id)) look.mapped()(users.has_reader, users.has_writer);
 }
 
+void JobAgent::watch_offsets(const std::vector<int>& descriptors) {
+  link_->send(bridge::WatchOffsets{descriptors});
+}
+
+void JobAgent::on(const bridge::OffsetMoved& moved) {
+  services_->streams.note_unseen_read(job(), moved.descriptor);
+}
+
 // Any question will do, since the agent sends all that it holds ahead of an answer.
 std::uint64_t JobAgent::ask_for_answer() {
   link_->send(bridge::FindPipeUsers{services_->new_key(), -1});

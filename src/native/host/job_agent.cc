@@ -96,8 +96,7 @@ bridge::Grant JobAgent::grant(const Stream& stream) {
           stream->is_readable(),
           stream->is_writable(),
           stream->is_terminal(),
-          services_->streams.type_of(stream),
-          Streams::is_clients_output(stream)};
+          services_->streams.type_of(stream)};
 }
 
 Stream JobAgent::stream(bridge::StreamKey key) const {
@@ -181,7 +180,7 @@ bridge::AdoptFile::Answer JobAgent::on(const bridge::AdoptFile& question) {
 void JobAgent::on(const bridge::SeekKeeper& question) {
   if (keepers_sought_ >= bridge::SeekKeeper::most_outstanding) return reject("too many questions about logs");
   ++keepers_sought_;
-  services_->streams.seek_keeper(link_->job(), question.inode,
+  services_->streams.seek_keeper(link_->job(), question.log,
                                  [self = weak_from_this(), question](bool is_here) {
                                    const auto agent = self.lock();
                                    if (agent == nullptr) return;

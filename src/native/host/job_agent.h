@@ -57,6 +57,8 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   }
   void find_pipe_users(int descriptor, StreamHooks::PipeUsers found);
   void on(const bridge::PipeUsers& users);
+  void watch_offsets(const std::vector<int>& descriptors);
+  void on(const bridge::OffsetMoved& moved);
   // Asks for a sign of life. If none has come since that mark, the agent may hold what its programs wrote.
   std::uint64_t ask_for_answer();
   bool may_hold_output(std::uint64_t mark) const;

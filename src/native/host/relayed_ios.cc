@@ -39,8 +39,13 @@ IoStage stage_of(const Io& io) {
   return io.is_waiting() ? IoStage::waiting : IoStage::ready;
 }
 
-bridge::IoOutcome outcome_of(IoResult result) {
-  return {result.error, result.count, result.needs_sigpipe, std::move(result.data), result.terminal};
+bridge::IoOutcome outcome_of(IoResult result, JobAgent& agent) {
+  return {result.error,
+          result.count,
+          result.needs_sigpipe,
+          std::move(result.data),
+          result.terminal,
+          result.stream != nullptr ? std::optional(agent.grant(result.stream)) : std::nullopt};
 }
 
 bridge::IoNews interruption_of(bridge::IoKey key, std::uint64_t polls) {
@@ -115,7 +120,7 @@ std::vector<bridge::IoNews> RelayedIos::advance(bool core_is_busy) {
       if (had_core || entry.io.awaits_core()) core_is_busy = entry.io.awaits_core();
       if (had_core && !core_is_busy) self_.wake();  // For the calls that waited their turn.
       if (result) {
-        news.push_back({key, entry.polls, IoStage::done, outcome_of(std::move(*result))});
+        news.push_back({key, entry.polls, IoStage::done, outcome_of(std::move(*result), agent_)});
         continue;
       }
     }

@@ -104,8 +104,8 @@ void route_pages(Services& services) {
 void route_messages(Services& services) {
   namespace b = bridge;
   route_all<b::GiveBack, b::OfferPipe, b::OpenNull, b::OpenTerminal, b::ListHomes, b::FindFile, b::AdoptFile,
-            b::AdoptPipe, b::TerminalSignal, b::NoteLock, b::SeekKeeper, b::PollIo, b::DropIo, b::Facts,
-            b::Metered, b::Stays, b::Weighed, b::Executed, b::Compare, b::Mounted, b::SetHandling,
+            b::AdoptPipe, b::TerminalSignal, b::NoteLock, b::OffsetMoved, b::SeekKeeper, b::PollIo, b::DropIo,
+            b::Facts, b::Metered, b::Stays, b::Weighed, b::Executed, b::Compare, b::Mounted, b::SetHandling,
             b::SetChildFlags, b::SetParentDeathSignal, b::AddNotice, b::SetUser, b::Note, b::TookSignal,
             b::TakeSignal, b::Raise, b::Identify, b::Fork, b::Wait, b::VisitHome, b::WhichEnded, b::Probe,
             b::Call, b::BecomeShell, b::Exit, b::AddUsage, b::Halted, b::Finished, b::MoveReply,
@@ -122,6 +122,17 @@ void route_messages(Services& services) {
         if (agent == services.jobs.end()) return found(false, false);
         agent->second->find_pipe_users(descriptor, found);
       });
+  services.streams.hooks().watch_offsets =
+      [ask = services.lifetime.guard(
+           [&services](JobId job, const std::vector<int>& descriptors, bool* has_agent) {
+             const auto agent = services.jobs.find(job);
+             *has_agent = agent != services.jobs.end();
+             if (*has_agent) agent->second->watch_offsets(descriptors);
+           })](JobId job, const std::vector<int>& descriptors) mutable {
+        bool has_agent = false;
+        ask(job, descriptors, &has_agent);
+        return has_agent;
+      };
   services.agents.on_lost(services.lifetime.guard([&services](agent::AgentLink& link) {
     if (const auto agent = JobAgent::behind(services, link)) agent->on_lost();
   }));

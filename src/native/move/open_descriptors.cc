@@ -136,8 +136,6 @@ void open_descriptors(const Process& process, const Blueprint& blueprint, SpawnR
       request.traps.level =
           std::max(request.traps.level, stream->is_terminal() ? TrapLevel::terminal : TrapLevel::streams);
       add_kind(request.traps.distant, stream);
-      request.traps.output_status |=
-          RemoteStreams::is_clients_output(stream) && !process.self().job().clients_output.path.empty();
       const bool is_input =
           !stream->is_writable() || (stream->is_readable() && open.numbers == std::vector{0});
       return checked(services.proxies.open(stream, is_input ? Direction::in : Direction::out, flags));

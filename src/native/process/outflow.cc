@@ -27,7 +27,10 @@ Outflow::Outflow(Services& services)
       channel_(services.agent.channel()),
       flush_timer_(services.timers, [this] { channel_.flush(); }) {
   channel_.on_urgent<bridge::Allowance>([this](const bridge::Allowance& allowance) { on(allowance); });
-  channel_.set_prelude([this] { sweep(); });
+  channel_.set_prelude([this] {
+    services_.offset_watch.look();
+    sweep();
+  });
 }
 
 Outflow::~Outflow() { channel_.set_prelude(nullptr); }
@@ -61,6 +64,7 @@ bool Outflow::admit(const Stream& stream, std::uint64_t size) {
 
 void Outflow::write_behind(Process& writer, const Stream& stream, std::string_view data) {
   const bridge::StreamKey key = RemoteStreams::key_of(stream);
+  services_.offset_watch.look();
   sweep();
   channel_.send_later(bridge::WroteBehind{writer.self().key(), key, data, writer.holds_kernel_pipe()});
   flush_timer_.set_within(longest_delay);
@@ -157,6 +161,7 @@ std::size_t Outflow::sweep() {
     must_close_ |= size == 0;  // Its last holder has closed it.
     if (size <= 0 || read(sluice_.first.get(), page.data(), page.size()) != size) break;
     swept_.data = {page.data(), static_cast<std::size_t>(size)};
+    services_.offset_watch.look();
     channel_.send_later(swept_);
     count += size;
   }

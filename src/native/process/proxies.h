@@ -41,6 +41,14 @@ class Proxy {
   // Woken when it stops showing ready, which they may not have seen yet.
   std::multiset<Vproc*> pollers;
   int readers = 0;  // The trapped reads that are under way.
+  // What the path of a regular file leads to on this machine.
+  struct Lookup {
+    Instant begun;
+    bool is_over = false;
+    std::optional<std::uint64_t> device;  // If that is the file itself.
+    std::vector<std::function<void()>> waiters;
+  };
+  std::shared_ptr<Lookup> lookup;
   bool is_conduit() const { return static_cast<bool>(unwatched_); }
   // The event loop does not watch a conduit, since each of its bytes would wake the agent.
   void begin_conduit() { unwatched_ = RealFd(our_end_.release()); }

@@ -12,6 +12,7 @@
 #include "native/process/circles.h"
 #include "native/process/close_watchers.h"
 #include "native/process/inflow.h"
+#include "native/process/offset_watch.h"
 #include "native/process/outflow.h"
 #include "native/process/own_terminals.h"
 #include "native/process/pid_files.h"
@@ -60,6 +61,7 @@ struct Services {
   Proxies proxies;
   PidFiles pid_files{agent, daemon};
   Circles circles{*this};
+  OffsetWatch offset_watch{agent.channel()};
   Outflow outflow{*this};
   Inflow inflow{*this};
   OwnTerminals own_terminals{agent.loop(), daemon};

@@ -29,14 +29,18 @@ struct RemoteIos::Call {
   IoStage stage = IoStage::ready;
   bool is_interrupted = false;
   bridge::IoOutcome outcome;
+  Stream opened;
 };
 
-void RemoteIos::on(bridge::IoNews news) {
+void RemoteIos::on(bridge::IoNews news, RemoteStreams& streams) {
+  // It is accepted even if nobody wants it, and so is given back.
+  Stream opened = news.outcome && news.outcome->stream ? streams.accept(*news.outcome->stream, {}) : nullptr;
   const auto found = calls_.find(news.io);
   if (found == calls_.end()) return;
   Call& call = *found->second;
   if (news.polls != call.polls && !news.outcome) return;
   call.stage = news.stage;
+  call.opened = std::move(opened);
   if (news.outcome) call.outcome = std::move(*news.outcome);
 }
 
@@ -89,11 +93,13 @@ std::optional<IoResult> Io::poll(RemoteIos& process, SignalMask blocked) {
   RemoteIos::Call& call = *call_;
   if (call.stage == IoStage::done) {
     bridge::IoOutcome outcome = std::move(call.outcome);
+    Stream opened = std::move(call.opened);
     call_.reset();
     return IoResult{.error = outcome.error,
                     .count = outcome.count,
                     .needs_sigpipe = outcome.needs_sigpipe,
                     .data = std::move(outcome.data),
+                    .stream = std::move(opened),
                     .terminal = outcome.terminal};
   }
   if (call.stage == IoStage::ready || (call.stage == IoStage::waiting && call.is_interrupted)) {

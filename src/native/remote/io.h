@@ -11,12 +11,13 @@
 namespace vproc::native {
 
 class Io;
+class RemoteStreams;
 
 // The calls of one process that its daemon knows of.
 class RemoteIos {
  public:
   RemoteIos(Daemon& daemon, bridge::Key process) : daemon_(daemon), process_(process) {}
-  void on(bridge::IoNews news);
+  void on(bridge::IoNews news, RemoteStreams& streams);
 
  private:
   friend class Io;

@@ -67,7 +67,7 @@ void RemoteVproc::on(bridge::State state) {
   pending_ = state.next_signal ? bit_of(state.next_signal->info.signal) | state.next_signal->others : 0;
   next_signal_ = state.signals_taken == signals_taken_ ? state.next_signal : std::nullopt;
   if (state.result) result_ = std::move(state.result);
-  for (bridge::IoNews& news : state.ios) ios_.on(std::move(news));
+  for (bridge::IoNews& news : state.ios) ios_.on(std::move(news), services_.streams);
   wants_look_ |= state.wants_look;
   if (state.wants_weight) send_weight();
   fruitless_wait_.reset();

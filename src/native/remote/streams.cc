@@ -11,8 +11,7 @@ struct RemoteStreams::Granted final : Description {
       : Description(grant.kind, grant.readable, grant.writable, grant.terminal),
         streams(streams),
         key(grant.key),
-        type(grant.type),
-        is_clients_output(grant.is_clients_output) {}
+        type(grant.type) {}
   Granted(const Granted&) = delete;
   ~Granted() {
     streams.granted_.erase(key);
@@ -22,7 +21,6 @@ struct RemoteStreams::Granted final : Description {
   RemoteStreams& streams;
   const bridge::StreamKey key;
   const std::uint32_t type;
-  const bool is_clients_output;
   std::uint64_t grants = 0;
   bridge::Loan loan;
 };
@@ -48,10 +46,6 @@ bridge::StreamKey RemoteStreams::key_of(const Stream& stream) {
 
 std::uint32_t RemoteStreams::type_of(const Stream& stream) {
   return stream == nullptr ? 0 : static_cast<const Granted&>(*stream).type;
-}
-
-bool RemoteStreams::is_clients_output(const Stream& stream) {
-  return stream != nullptr && static_cast<const Granted&>(*stream).is_clients_output;
 }
 
 std::optional<IoResult> RemoteStreams::poll(Io& io, RemoteVproc& self) {
@@ -92,9 +86,9 @@ Stream RemoteStreams::adopt(RealFd file, std::uint32_t type, int flags) {
   return accept(daemon_.ask(bridge::AdoptFile{files_.adopt(file.release(), type), flags}));
 }
 
-void RemoteStreams::seek_keeper(std::uint64_t inode, std::function<void(bool)> done) {
+void RemoteStreams::seek_keeper(const LogName& log, std::function<void(bool)> done) {
   keepers_sought_[++last_question_] = std::move(done);
-  daemon_.tell(bridge::SeekKeeper{last_question_, inode});
+  daemon_.tell(bridge::SeekKeeper{last_question_, log});
 }
 
 void RemoteStreams::on(const bridge::KeeperFound& found) {

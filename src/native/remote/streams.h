@@ -21,7 +21,6 @@ class RemoteStreams {
   Stream accept(const bridge::Grant& grant, const bridge::Loan& loan);
   static bridge::StreamKey key_of(const Stream& stream);
   static std::uint32_t type_of(const Stream& stream);  // The S_IFMT bits.
-  static bool is_clients_output(const Stream& stream);
 
   // As Streams::poll.
   static std::optional<IoResult> poll(Io& io, RemoteVproc& self);
@@ -39,7 +38,7 @@ class RemoteStreams {
   // Tells the home of `file`, which is this node, that its description has a lock.
   void note_lock(const Stream& file) { daemon_.tell(bridge::NoteLock{key_of(file)}); }
   // As Streams::seek_keeper. `done` is called from the event loop.
-  void seek_keeper(std::uint64_t inode, std::function<void(bool is_here)> done);
+  void seek_keeper(const LogName& log, std::function<void(bool is_here)> done);
   void on(const bridge::KeeperFound& found);
   // `same_pipe` has those of `homes` that are ends of the same pipe.
   Stream adopt_pipe(RealFd end, Direction side, const std::vector<int>& same_pipe);

@@ -230,7 +230,7 @@ void trap_distant(Rules& rules, const DistantKinds& held) {
     rules.trap({SYS_openat}, {{2, SCMP_CMP_MASKED_EQ, O_ACCMODE, access}});
   }
   if (held.readable_file || held.writable_file) {
-    rules.trap({SYS_fsync, SYS_fdatasync});
+    rules.trap({SYS_fsync, SYS_fdatasync, SYS_fadvise64});
     for (const int command : {F_GETFL, F_SETFL}) rules.trap({SYS_fcntl}, {int_is(1, command)});
     for (const int call : file_changing_calls) rules.trap({call});
     rules.trap({SYS_utimensat}, {{1, SCMP_CMP_EQ, 0, 0}});  // futimens
@@ -241,10 +241,6 @@ void trap_distant(Rules& rules, const DistantKinds& held) {
     for (const int call : socket_calls) rules.trap({call}, {has_no_pass});
     rules.trap({SYS_getsockname, SYS_getpeername, SYS_getsockopt});
   }
-}
-
-void trap_rights(Rules& rules) {
-  rules.trap({SYS_chmod, SYS_fchmod, SYS_fchmodat, SYS_chown, SYS_fchown, SYS_fchownat}, {has_no_pass});
 }
 
 void trap_logs(Rules& rules, const DistantKinds& held) {
@@ -326,7 +322,7 @@ std::vector<sock_filter> compile(const Traps& traps) {
   trap_advice(rules);
   trap_pins(rules);
   trap_nonblocking(rules);
-  if (traps.devices || traps.output_status || traps.distant.writable_file) trap_status(rules);
+  if (traps.devices || traps.distant.writable_file) trap_status(rules);
   for (const int clock : {CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID}) {
     if (traps.cpu_clocks) rules.trap({SYS_clock_gettime}, {int_is(0, clock)});
   }
@@ -334,7 +330,6 @@ std::vector<sock_filter> compile(const Traps& traps) {
   for (const int call : timed_waits) rules.trap({call}, {is_set(timeout_argument)});
   if (level >= TrapLevel::streams) trap_streams(rules, traps);
   trap_distant(rules, traps.distant);
-  if (traps.output_status) trap_rights(rules);
   if (traps.dropped_pages) rules.trap({SYS_madvise}, {int_is(2, MADV_DONTNEED), has_no_pass});
   if (level >= TrapLevel::terminal) trap_terminal(rules);
   if (traps.making) trap_making(rules);

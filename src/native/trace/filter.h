@@ -74,8 +74,6 @@ struct Traps {
   bool has_listener = false;
   bool making = false;  // Those of making_calls and looking_calls, and opens.
   DistantKinds distant;
-  bool output_status =
-      false;  // fstat of stdout, chmod and chown: for a program that holds the client's, if that is a file.
   // Whether stdin and stdout are *direct*: real, and read and written with no trap. calls/direct.cc guards
   // them.
   std::array<bool, 2> direct{};

@@ -33,7 +33,8 @@ Outcome return_builtin(Invocation& call) {
 }
 
 Outcome exit_builtin(Invocation& call) {
-  exit_shell(call.process, status_operand(call) & 0xff);
+  const int status = status_operand(call);
+  exit_shell(call.process, is_unconfirmed(status) ? status : status & 0xff);
   return Outcome::Kind::jumped;
 }
 

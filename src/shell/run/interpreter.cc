@@ -174,6 +174,8 @@ Flow apply_effect(Process& process) {
   if (!result) return Flow::blocked;
   const Text builtin = effects.front().builtin;
   effects.erase(effects.begin());
+  if (result->unconfirmed && !builtin.empty() && process.state.status == 0)
+    process.state.status = unconfirmed_success(*result->unconfirmed);
   if (result->error == 0) return Flow::again;
   process.yield();
   if (builtin.empty()) return Flow::again;
@@ -184,10 +186,38 @@ Flow apply_effect(Process& process) {
   return Flow::again;
 }
 
+// Whether what the shell does next depends on $?.
+bool reads_status(const Process& process) {
+  const State& state = process.state;
+  if (state.at.code == nullptr) return state.frames.empty();
+  const Code& code = *state.at.code;
+  require_intact(state.at.next < code.instructions.size());
+  const Instruction& i = code.instructions[state.at.next];
+  const auto is_status = [](const Parameter& parameter) { return parameter.kind == Parameter::Kind::status; };
+  switch (i.op) {
+    case Op::push_parameter:
+    case Op::add_parameter:
+    case Op::add_trimmed: return is_status(code.parameters[i.a]);
+    case Op::add_formula: return std::ranges::any_of(code.formulas[i.a].holes, is_status);
+    case Op::check: return process.has(Option::errexit);
+    case Op::negate:
+    case Op::jump_if_success:
+    case Op::jump_if_failure: return true;
+    default: return false;
+  }
+}
+
+Flow confirm_status(Process& process) {
+  const Channel written = channel_to_confirm(std::exchange(process.state.status, 0));
+  process.scratch().effects.push_back({process.services.streams.confirm_output(written), Text("output")});
+  return Flow::again;
+}
+
 Flow step(Process& process) {
   const State& state = process.state;
   if (!process.scratch().effects.empty()) return apply_effect(process);
   if (state.foreground != nullptr) return await_foreground(process);
+  if (is_unconfirmed(state.status) && reads_status(process)) return confirm_status(process);
   if (state.at.code != nullptr) return run_instruction(process);
   return state.started ? resume_frame(process) : start_shell(process);
 }

@@ -217,7 +217,7 @@ const Answer& Process::open_once(std::string_view path, int flags) {
   return opened;
 }
 
-// As on Linux, /dev/fd/N of a regular file is opened anew, if the file's own path leads to it here.
+// As on Linux, /dev/fd/N of a regular file is opened anew: by the file's own path, or else at its home.
 const Answer* Process::open_anew(std::string_view path, int flags) {
   const Stream named = state.descriptors.get(descriptor_named_by(path).value_or(-1));
   if (services.streams.type_of(named) != S_IFREG) return nullptr;
@@ -225,8 +225,9 @@ const Answer* Process::open_anew(std::string_view path, int flags) {
     return decode<OpenFileStatus>(ask([&] { return Io::on_file(file, {}); }).data).value_or(OpenFileStatus{});
   };
   const OpenFileStatus old = describe(named);
-  // `echo >/dev/stderr` leaves the earlier output of a job with a client alone, and so it does for one
-  // without. The script may have put that under any descriptor.
+  if (old.path.empty()) return nullptr;
+  // `echo >/dev/stderr` leaves the earlier output of a detached job alone, since its user chose no file for
+  // that. The script may have put it under any descriptor.
   const bool may_be_jobs_log =
       self.job().is_detached && (old.flags & O_APPEND) != 0 && Streams::may_be_jobs_log(named);
   if (may_be_jobs_log && flags != O_RDONLY) return nullptr;
@@ -234,19 +235,19 @@ const Answer* Process::open_anew(std::string_view path, int flags) {
     if (asked_ == scratch().answers.size()) remember(IoResult{.error = EEXIST});
     return &scratch().answers[asked_++];
   }
+  const auto open_at_home = [&] {
+    const FileCall call{.kind = FileCall::Kind::open_anew, .size = static_cast<std::uint64_t>(flags)};
+    return &ask([&] { return Io::on_file(named, call); });
+  };
+  // One kernel should make all the writes to a client's file.
+  if (named->kind() == Description::Kind::client) {
+    if (const Answer* made = open_at_home(); made->error != EACCES && made->error != ESPIPE) return made;
+  }
   // Nothing is made or emptied until the path is known to lead to that file.
   const std::size_t index = asked_;
-  // A removed file is asked for as "INODE PATH", which only the agent that has it open can find.
-  const std::string name =
-      old.path.ends_with(removed_mark) ? fmt::format("{} {}", old.file.inode, old.path) : old.path;
   const Stream anew =
-      ask([&] { return Io::open(name, flags & ~(O_CREAT | O_TRUNC), 0, state.descriptors); }).stream;
-  const FileStatus found = anew != nullptr ? describe(anew).file : FileStatus{};
-  const ties::Locality* locality = services.options.locality;
-  const bool may_be_a_twin = locality != nullptr && locality->places().is_local(old.path);
-  if (found.inode == 0 || found.inode != old.file.inode ||
-      (may_be_a_twin && found.modified_ns != old.file.modified_ns))
-    return nullptr;
+      ask([&] { return Io::open(old.path, flags & ~(O_CREAT | O_TRUNC), 0, state.descriptors); }).stream;
+  if (anew == nullptr || !old.is_same_file(describe(anew))) return open_at_home();
   if ((flags & O_TRUNC) != 0) {
     const Answer& emptied = ask([&] { return Io::on_file(anew, {FileCall::Kind::truncate}); });
     if (emptied.error != 0) return &emptied;

@@ -1,6 +1,7 @@
 #include "shell/run/start.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include "shell/run/control.h"
 #include "shell/run/interpreter.h"
@@ -162,6 +163,29 @@ void become_interactive(Process& process) {
   read_first_if_present(state, file);
 }
 
+// Null unless the log's path leads to that very file here, and the job's user may append to it.
+Stream open_shared_log(Process& process, const OpenFileStatus& wanted) {
+  // Before it is opened too, since a FIFO would keep us waiting.
+  if (!S_ISREG(process.ask([&] { return Io::stat(wanted.path, false, {}); }).status.mode)) return nullptr;
+  const int flags = (wanted.flags & (O_ACCMODE | O_APPEND | O_SYNC)) | O_NOFOLLOW;
+  const Stream log = process.ask([&] { return Io::open(wanted.path, flags, 0, {}); }).stream;
+  const auto found = decode<OpenFileStatus>(process.ask([&] { return Io::on_file(log, {}); }).data);
+  return found && wanted.is_same_file(*found) ? log : nullptr;
+}
+
+// A log that cannot be opened here is left to the client.
+Descriptors with_shared_logs(Process& process) {
+  Descriptors descriptors = process.state.descriptors;
+  const std::vector<SharedLog>& logs = process.state.settings->briefing.logs;
+  Stream opened;
+  for (const SharedLog& log : logs) {
+    if (opened == nullptr || log.status.path != logs.front().status.path)
+      opened = open_shared_log(process, log.status);
+    if (opened != nullptr) descriptors.set(log.descriptor, opened);
+  }
+  return descriptors;
+}
+
 }  // namespace
 
 State initial_state(Program program, Services& services) {
@@ -193,6 +217,7 @@ Flow start_shell(Process& process) {
   if (heeds_ties) note_directory(process, folder.path);
   std::string directory = logical_directory(process);
   CommandLine command_line = read_command_line(process);
+  state.descriptors = with_shared_logs(process);
 
   Settings& settings = unshare(state.settings);
   const bool hands_on = is_need(settings.name);

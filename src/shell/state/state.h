@@ -41,6 +41,11 @@ struct Foreground {
   enum class Role : std::uint8_t { command, substitution, prompt } role = Role::command;
 };
 
+// The status of a builtin whose output was written behind. It becomes 0 or 1 before anything reads it.
+constexpr int unconfirmed_success(Channel written) { return -1 - static_cast<int>(written); }
+constexpr bool is_unconfirmed(int status) { return status < 0; }
+constexpr Channel channel_to_confirm(int status) { return static_cast<Channel>(-1 - status); }
+
 struct State {
   Position at;
   std::vector<Frame> frames;
@@ -56,7 +61,7 @@ struct State {
   Stream terminal;            // Only in an interactive shell that has taken charge of it.
   std::uint64_t used_us = 0;  // Of processor time, on all nodes.
   Options options;
-  int status = 0;
+  int status = 0;  // Or what unconfirmed_success gives.
   std::uint32_t last_background = 0;
   std::uint32_t most_kib =
       0;  // The most that it has been weighed at, on any node, since it last shrank by half.

@@ -3,6 +3,15 @@
 #include "streams/holder/descriptions.h"
 
 namespace vproc::streams {
+namespace {
+
+// In one request. Those to a client are short, since its gateway holds them while it is silent.
+std::size_t longest_write_to(const Description& stream) {
+  const bool is_at_node = stream.kind() == Description::Kind::file && S_ISREG(Descriptions::type_of(stream));
+  return is_at_node ? longest_file_write : chunk_size;
+}
+
+}  // namespace
 
 void Waiters::add(Call& call) {
   call.unlink();
@@ -21,21 +30,17 @@ bool Waiters::empty() const { return calls_.empty(); }
 
 std::string_view Call::unsent_rest() const {
   const auto* write = operation<Write>();
-  if (write == nullptr || stream->kind() != Description::Kind::file ||
-      !S_ISREG(Descriptions::type_of(*stream)))
-    return {};
-  const std::size_t start = result.count + longest_file_write + rest.size;
-  return std::string_view(write->data).substr(std::min(start, write->data.size()), longest_file_write);
+  if (write == nullptr || !S_ISREG(Descriptions::type_of(*stream))) return {};
+  const std::size_t piece = longest_write_to(*stream);
+  const std::size_t start = result.count + piece + rest.size;
+  return std::string_view(write->data).substr(std::min(start, write->data.size()), piece);
 }
 
 Operation Call::next_request() const {
   if (const std::string_view piece = unsent_rest(); !piece.empty())
-    return FileCall{FileCall::Kind::set_aside, rest.size, caller.number, std::string(piece)};
-  if (const auto* write = operation<Write>()) {
-    const bool is_on_file = S_ISREG(Descriptions::type_of(*stream));
-    return Write{write->data.substr(result.count, is_on_file ? longest_file_write : chunk_size),
-                 write->terms};
-  }
+    return FileCall{FileCall::Kind::set_aside, rest.size, rest.id, std::string(piece)};
+  if (const auto* write = operation<Write>())
+    return Write{write->data.substr(result.count, longest_write_to(*stream)), write->terms};
   return std::get<Operation>(task.what);
 }
 
@@ -53,17 +58,17 @@ void Call::accept(Answer answer, Waiters& waiters) {
     return end(result.count == 0 ? EAGAIN : 0);
   }
   const auto* write = operation<Write>();
-  const bool has_own_rest = write != nullptr && write->data.size() > longest_file_write;
+  const bool has_own_rest = write != nullptr && write->data.size() > longest_write_to(*stream);
   if (answer.error == rest_is_missing && has_own_rest && rest.size != 0) {
-    rest = {};
+    rest.size = 0;
     return move_to(Stage::ready);
   }
   if (answer.error != 0) return end(answer.error);
   if (const std::size_t sent = unsent_rest().size(); sent != 0) {
-    rest = {caller.number, rest.size + sent};
+    rest.size += sent;
     return move_to(Stage::ready);
   }
-  if (write != nullptr && (std::exchange(rest, {}).size == 0 || has_own_rest)) {
+  if (write != nullptr && (std::exchange(rest.size, 0) == 0 || has_own_rest)) {
     result.count += std::min<std::uint64_t>(answer.count, write->data.size() - result.count);
     if (result.count < write->data.size()) return move_to(Stage::ready);
     return end(0);

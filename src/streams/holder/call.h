@@ -46,6 +46,7 @@ struct Task {
   bool may_wait = true;
   bool raises_sigpipe = true;
   bool is_tested = false;  // See Io::tested.
+  bool confirms = false;   // See Streams::confirm_output.
   bool interrupted = false;
   std::optional<RequestName> repeats;  // A request that it left unanswered on another node.
 };
@@ -91,7 +92,7 @@ struct Call : WaiterHook {
   JobId job;
   Pid caller;
   IoResult result;
-  RestOfWrite rest;         // As far as it has been set aside at the home. A call that moves begins again.
+  RestOfWrite rest;         // As far as it has been set aside at the home.
   bool is_dry = false;      // It was last told to wait because its stream had nothing for it.
   bool has_warned = false;  // The readers of the pipes that its process has written to: see Exposure.
   std::function<void()> wake;

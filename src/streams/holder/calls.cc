@@ -40,9 +40,11 @@ std::optional<int> local_verdict(Call& call) {
                                [&](const Write& op) -> std::optional<int> {
                                  if (!stream->is_writable()) return EBADF;
                                  if (is_null) call.result.count = op.data.size();
+                                 if (call.task.confirms) return std::nullopt;
                                  return call.result.count >= op.data.size() ? std::optional(0) : std::nullopt;
                                },
-                               [&](const FileCall&) -> std::optional<int> {
+                               [&](const FileCall& op) -> std::optional<int> {
+                                 if (op.takes_input() && !stream->is_readable()) return EBADF;
                                  const bool is_file = stream->kind() == Description::Kind::file ||
                                                       S_ISREG(Descriptions::type_of(*stream));
                                  return is_file ? std::nullopt : std::optional(ESPIPE);
@@ -157,6 +159,9 @@ bool Calls::step(const std::shared_ptr<Call>& call, Vproc& self) {
 void Calls::ask_home(const std::shared_ptr<Call>& call, Vproc& self) {
   if (const auto verdict = local_verdict(*call)) return call->end(*verdict);
   if (deferral_.intercept(*call, self)) return;
+  // Several threads of one process may be in such writes.
+  if (call->rest.id == 0 && !call->unsent_rest().empty())
+    call->rest.id = std::uint64_t{self.pid().number} << 32 | 1U << 31 | ++long_writes_;
   const Plain* plain = as_plain(*call->stream);
   if (plain == nullptr) {
     deferral_.prepare_for_home(*call, self);
@@ -323,8 +328,7 @@ bool Calls::survives_loss(Call& call, Vproc& self) {
   const JobId job = self.job().id;
   const FileCall* on_file = call.operation<FileCall>();
   const bool writes = call.writes();
-  const bool reads =
-      call.operation<Read>() != nullptr || (on_file != nullptr && on_file->kind == FileCall::Kind::read);
+  const bool reads = call.operation<Read>() != nullptr || (on_file != nullptr && on_file->takes_input());
   if (error == damaged_file) {
     tell_of_damage(job);
     error = EIO;
@@ -357,6 +361,12 @@ void Calls::conclude(Call& call, Vproc& self) {
   if (const auto* on_file = call.operation<FileCall>();
       on_file != nullptr && on_file->kind == FileCall::Kind::describe)
     result.status = decode<OpenFileStatus>(result.data).value_or(OpenFileStatus{}).file;
+  if (const auto* on_file = call.operation<FileCall>();
+      on_file != nullptr && on_file->kind == FileCall::Kind::open_anew && result.error == 0) {
+    result.stream = descriptions_.new_opening(*call.stream, std::exchange(result.data, {}),
+                                              static_cast<int>(on_file->size));
+    if (result.stream == nullptr) result.error = EIO;
+  }
   if (call.task.opening) {
     if (result.error == 0) result.stream = call.stream;
     if (result.error == ENOTTY) result.error = ENXIO;

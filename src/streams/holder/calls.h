@@ -32,7 +32,7 @@ class Calls {
   void give_up_calls();
   static bool step_in_background(Call& call, Vproc& self);
   bool survives_loss(Call& call, Vproc& self);
-  static void conclude(Call& call, Vproc& self);
+  void conclude(Call& call, Vproc& self);
 
   FileSystem& files_;
   Descriptions& descriptions_;
@@ -40,6 +40,7 @@ class Calls {
   ClientRoutes& clients_;
   Deferral& deferral_;
   Notify notify_;
+  std::uint32_t long_writes_ = 0;
   Waiters fifo_openers_;  // The kernel gives no notice that a FIFO's other end has been opened.
   Timer fifo_timer_;
   std::array<std::vector<std::weak_ptr<Call>>, 2>

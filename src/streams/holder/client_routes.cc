@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/invariant.h"
+#include "streams/holder/descriptions.h"
+#include "streams/home/spare_outputs.h"
 
 namespace vproc::streams {
 namespace {
@@ -12,6 +14,22 @@ using State = ClientPlace::State;
 constexpr Duration first_pause = 20ms, longest_pause = 500ms;
 constexpr Duration absence_life = 250ms;  // A client may attach, so word that there is none goes stale.
 constexpr Duration route_life = 10s;
+
+bool is_about_output(const Operation& operation) {
+  const auto* call = std::get_if<FileCall>(&operation);
+  return std::holds_alternative<Write>(operation) || std::holds_alternative<Deliver>(operation) ||
+         std::holds_alternative<Keep>(operation) ||
+         (call != nullptr && !call->only_looks() && !call->takes_input());
+}
+
+// A terminal that has hung up is at its end, as on Linux.
+bool wants_input(const Call& call) {
+  const auto* await = call.operation<Await>();
+  const auto* on_file = call.operation<FileCall>();
+  return call.stream != nullptr && !call.stream->is_terminal() &&
+         (call.operation<Read>() != nullptr || (await != nullptr && await->direction == Direction::in) ||
+          (on_file != nullptr && on_file->takes_input()));
+}
 
 Answer answer_without_client(State state, const Operation& operation) {
   const auto credit = state == State::gone ? std::optional(Credit{}) : std::nullopt;
@@ -117,19 +135,36 @@ void ClientRoutes::send(Route& route, Token token) {
   Operation operation = call != nullptr  ? call->next_request()
                         : open.last != 0 ? Operation(keeper_->delivery(route.job, open.after, open.last))
                                          : Keep{open.keeps};
-  if (route.place->state != State::attached)
+  if (route.place->is_input_cut_off && call != nullptr && wants_input(*call))
+    return wait_for_next_client(route, token);
+  const bool is_for_spare = !route.place->spare_output.empty() && is_about_output(operation);
+  if (route.place->state != State::attached && !is_for_spare)
     return answer(route, token, answer_without_client(route.place->state, operation));
 
   Token oldest = route.requests.begin()->first;
   if (!route.to_keep.empty()) oldest = std::min(oldest, *route.to_keep.begin());
   if (call != nullptr) call->stalled.reset();
   const bool has_borrower_died = route.borrower && !roster_.is_alive(*route.borrower);
-  const std::string request =
-      encode(ClientRequest{token, token - oldest, open.channel, open.user, std::move(operation),
-                           call != nullptr ? call->task.repeats : std::nullopt,
-                           has_borrower_died ? route.borrower : std::nullopt});
+  const std::string request = encode(ClientRequest{
+      token, token - oldest, open.channel, open.user, std::move(operation),
+      call != nullptr ? call->task.repeats : std::nullopt, has_borrower_died ? route.borrower : std::nullopt,
+      call != nullptr && call->stream != nullptr ? as_plain(*call->stream)->fields.opening : 0,
+      call != nullptr ? call->rest : RestOfWrite{}});
+  if (is_for_spare) {
+    if (!route.owner) route.owner = find_job(route.job);
+    return post_.send(route.place->node,
+                      ToSpareOutput{route.job, route.owner, route.place->spare_output, request},
+                      Urgency::prompt, Bearing::of(route.job));
+  }
   const ViewNumber loss = has_borrower_died ? roster_.last_loss() : open.loss;
   post_.send(route.place->node, ToClient{route.job, request, loss}, Urgency::prompt, Bearing::of(route.job));
+}
+
+// Or for the end of the grace, if the job has been hung up. The caller's traps run meanwhile.
+void ClientRoutes::wait_for_next_client(Route& route, Token token) {
+  if (!std::exchange(route.has_told_of_input, true)) on_input_cut_off(route.job);
+  route.timer.set_within(2 * absence_life);
+  answer(route, token, {.error = EAGAIN});
 }
 
 void ClientRoutes::answer(Route& route, Token token, Answer answer) {
@@ -197,6 +232,7 @@ void ClientRoutes::on_timer(JobId job) {
   if (!route->place) return locate(*route);
   if (route->requests.empty() && route->waiters.empty()) return void(routes_.erase(job));
   route->timer.set(route_life);
+  if (route->place->is_input_cut_off) route->waiters.wake_all();
 }
 
 void ClientRoutes::locate(Route& route) {
@@ -208,7 +244,7 @@ void ClientRoutes::locate(Route& route) {
 
 void ClientRoutes::settle_at(Route& route, ClientPlace place) {
   if (place.state != State::attached) {
-    place.node = no_node;
+    place.node = place.spare_output.empty() ? no_node : stand_in_for_client(roster_, route.job);
     route.pause = {};
   }
   route.place = place;
@@ -230,6 +266,7 @@ void ClientRoutes::settle_at(Route& route, ClientPlace place) {
 // A route that leads to the job's origin holds nothing worth a timer.
 void ClientRoutes::tidy(Route& route) {
   if (!route.place || !route.requests.empty()) return;
+  if (route.place->state != State::attached) return;
   if (route.waiters.empty() && !route.borrower && route.place->node == route.job.origin())
     return void(routes_.erase(route.job));
   route.timer.set(route_life);

@@ -21,6 +21,8 @@ class ClientRoutes {
   void set_keeper(BacklogKeeper& keeper) { keeper_ = &keeper; }
   void on_loan(std::function<void(JobId, std::string_view bytes)> handler) { loan_ = std::move(handler); }
   void on_lost_output(std::function<void(JobId)> handler) { lost_output_ = std::move(handler); }
+  std::function<std::optional<Job>(JobId)> find_job;  // If it has a process here.
+  std::function<void(JobId)> on_input_cut_off;
 
   // Sends a stretch of the job's backlog, and again if need be.
   void deliver(JobId job, Debt after, Debt last);
@@ -50,6 +52,8 @@ class ClientRoutes {
     absl::btree_map<Token, OpenRequest> requests;
     absl::btree_set<Token> to_keep;  // The client must not forget their answers before it has the Keep.
     Waiters waiters;
+    std::optional<Job> owner;  // For its spare output.
+    bool has_told_of_input = false;
     std::optional<Incarnation> borrower;  // As the client last said.
   };
 
@@ -57,6 +61,7 @@ class ClientRoutes {
   std::shared_ptr<Route> route_for(JobId job);
   void open(Route& route, OpenRequest request);
   void send(Route& route, Token token);
+  void wait_for_next_client(Route& route, Token token);
   void answer(Route& route, Token token, Answer answer);
   void note_lost_output(JobId job);
   static void stall(Route& route, Token up_to);

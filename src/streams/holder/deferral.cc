@@ -54,15 +54,18 @@ void Deferral::forget_file_contents(JobId job) {
 bool Deferral::defer(Call& call, Vproc& self, const Plain& stream) {
   const JobId job = self.job().id;
   const Channel channel = *stream.fields.channel;
+  if (stream.fields.opening != 0) return false;
   const bool may_defer = is_shell(self) && !call.task.repeats;
-  if (const auto* write = call.operation<Write>()) {
+  if (const auto* write = call.operation<Write>(); write != nullptr && channel != Channel::input) {
     const std::string_view rest = std::string_view(write->data).substr(call.result.count);
     // Only the client knows whether job control lets this process write just now.
     const bool is_terminal_shared = stream.is_terminal() && kernel_.uses_job_control(self);
-    const bool needs_verdict = call.task.is_tested && stream.fields.leads_to_file;
+    const bool needs_verdict =
+        (call.task.is_tested && !stream.is_terminal()) || (stream.fields.is_file && write->terms.size_limit);
     if (!may_defer || is_terminal_shared || needs_verdict || !queues_.has_credit(job, rest.size()))
       return false;
     kernel_.add_debt(self, queues_.add_output(job, self.pid(), nullptr, channel, rest));
+    if (!stream.is_terminal()) call.result.unconfirmed = channel;
     call.result.count = write->data.size();
     call.end(0);
     return true;

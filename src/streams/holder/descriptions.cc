@@ -76,6 +76,10 @@ Stream Descriptions::write_end_of(JobId job, const Home& pipe) {
   return holdings_.share_here(pipe_reference(job, pipe.id, Direction::out), pipe.moves);
 }
 
+Stream Descriptions::input_at_home(const Home& file) {
+  return holdings_.share_here(file_reference(file.open->job.id, file.id, S_IFREG, O_RDONLY), file.moves);
+}
+
 Stream Descriptions::find_file(JobId job, int descriptor, int flags) {
   for (const auto& [id, home] : homes_.all()) {
     if (!home->open || !home->open->file || home->open->job.id != job) continue;
@@ -90,14 +94,31 @@ Stream Descriptions::null(int flags) {
 }
 
 Stream Descriptions::client(Channel channel, ClientLayout::Kind kind) {
-  const bool is_terminal = kind == ClientLayout::Kind::terminal;
-  const bool is_file = kind == ClientLayout::Kind::file;
+  using enum ClientLayout::Kind;
   const bool is_input = channel == Channel::input;
-  return plain({channel, is_terminal || is_input, is_terminal || !is_input, is_terminal, is_input && is_file,
-                !is_input && is_file});
+  if (kind == closed) return nullptr;
+  if (kind == null) return this->null(is_input ? O_RDONLY : O_WRONLY);
+  const bool is_two_way = kind == terminal || kind == two_way_file;
+  return plain({channel, is_two_way || is_input, is_two_way || !is_input, kind == terminal,
+                kind == file || kind == two_way_file});
+}
+
+Stream Descriptions::new_opening(const Description& file, std::string_view answer, int flags) {
+  if (as_plain(file) == nullptr) {
+    const auto reference = decode<Reference>(answer);
+    return reference ? holdings_.share(*reference) : nullptr;
+  }
+  const std::uint32_t opening = decode<std::uint32_t>(answer).value_or(0);
+  if (opening == 0) return nullptr;
+  return std::make_shared<Plain>(Plain::Fields{.channel = as_plain(file)->fields.channel,
+                                               .readable = allows_reading(flags),
+                                               .writable = allows_writing(flags),
+                                               .is_file = true,
+                                               .opening = opening});
 }
 
 Stream Descriptions::plain(const Plain::Fields& fields) {
+  if (fields.opening != 0) return std::make_shared<Plain>(fields);
   Stream& stream = plain_[fields];
   if (stream == nullptr) stream = std::make_shared<Plain>(fields);
   return stream;

@@ -11,7 +11,7 @@ struct Plain final : Description {
     std::optional<Channel> channel;
     bool readable = false, writable = false, terminal = false;
     bool is_file = false;
-    bool leads_to_file = false;  // An output that is shown as a pipe, though the client's is a regular file.
+    std::uint32_t opening = 0;  // As in ClientRequest.
     auto operator<=>(const Fields&) const = default;
   };
   explicit Plain(const Fields& of)
@@ -35,9 +35,12 @@ class Descriptions {
   void gather_log(const Stream& log, std::function<void()> done);  // That has just been adopted. See Logs.
   Stream adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side, int same_pipe);
   Stream write_end_of(JobId job, const Home& pipe);
+  Stream input_at_home(const Home& file);
   Stream find_file(JobId job, int descriptor, int flags);
   Stream null(int flags);
   Stream client(Channel channel, ClientLayout::Kind kind);
+  Stream new_opening(const Description& file, std::string_view answer,
+                     int flags);  // To FileCall::Kind::open_anew.
 
   static std::uint32_t type_of(const Description& stream);
   void put_in_kernel(JobId job, const Description& stream, const MakePipe& make);

@@ -71,7 +71,7 @@ void LockedLogs::open_twin(const Append& append, const OpenFileStatus& log) {
 void LockedLogs::go_without_twin(const Append& append, const OpenFileStatus& log, int error) {
   if (log.path.ends_with(mark_of_removal)) return append.done(std::nullopt);
   const Job job = append.home.lock()->open->job;
-  logs_.seek_for_program(job, log.file.inode, [=, this](bool is_here) {
+  logs_.seek_for_program(append.home.lock()->open->log_name, job.id, [=, this](bool is_here) {
     if (!is_here) notify_(job.id, risk_to_appends(log.path, error));
     append.done(std::nullopt);
   });

@@ -7,6 +7,7 @@
 namespace vproc::streams {
 namespace {
 
+constexpr std::size_t most_watched = 32;  // For one job, whose agent looks at each before every message.
 constexpr Duration lent_interval = 250ms;
 constexpr Duration measuring_patience = 500ms;  // A wait lasts from one to two of these.
 
@@ -78,7 +79,10 @@ void Deputies::appoint_former_home(const std::shared_ptr<Home>& home) {
 
 void Deputies::note_lent(const std::shared_ptr<Home>& home) {
   if (home->open && home->open->log) home->open->log->borrowers.insert(home->open->job.id);
-  if (!home->has_regular_file() || home->open->record.is_lent) return;
+  if (!home->has_regular_file()) return;
+  if (watched_.contains({home->open->job.id, home->id}))
+    ask_to_watch(home->open->job.id);  // The agent may be new.
+  if (home->open->record.is_lent) return;
   home->open->record.is_lent = true;
   send_record(*home, {}, {});
 }
@@ -194,15 +198,51 @@ void Deputies::send_record(Home& home, const Answers& news, const std::vector<Re
   const FileRecord& record = home.open->record;
   RecordCopies& copies = home.open->copies;
   ++copies.version;
+  set_watched(home, record.is_lent && record.error == 0 && (record.place.flags & O_ACCMODE) == O_RDONLY &&
+                        !copies.deputies.empty());
   for (RecordCopies::Deputy& deputy : copies.deputies) {
-    const FileRecord part{record.place, record.error, record.is_lent,
-                          deputy.has_all_answers ? news : record.answers, record.begun};
+    const FileRecord part{record.place,   record.error,
+                          record.is_lent, deputy.has_all_answers ? news : record.answers,
+                          record.begun,   record.is_watched};
     deputy.has_all_answers = true;
     post_.send(deputy.node,
                Update{home.id, home.moves, copies.version, home.open->job, part, oldest, home.account},
                Urgency::prompt, Bearing::of(home.open->job.id));
     if (record.is_lent) lent_timer_.set_within(lent_interval);
   }
+}
+
+void Deputies::set_watched(Home& home, bool is_wanted) {
+  const JobId job = home.open->job.id;
+  bool& is_watched = home.open->record.is_watched;
+  if (is_wanted && watched_.contains({job, home.id})) return;
+  is_watched = false;
+  if (watched_.erase({job, home.id}) != 0) ask_to_watch(job);
+  if (!is_wanted || watched_for(job).size() >= most_watched) return;
+  watched_.insert({job, home.id});
+  is_watched = !ask_to_watch(job);
+}
+
+std::vector<std::shared_ptr<Home>> Deputies::watched_for(JobId job) const {
+  std::vector<std::shared_ptr<Home>> files;
+  for (auto entry = watched_.lower_bound({job, {}}); entry != watched_.end() && entry->first == job; ++entry)
+    files.push_back(files_.at(entry->second));
+  return files;
+}
+
+bool Deputies::ask_to_watch(JobId job) {
+  std::vector<int> descriptors;
+  for (const auto& file : watched_for(job)) descriptors.push_back(file->open->file->kernel_descriptor());
+  return watch_offsets(job, std::move(descriptors));
+}
+
+std::shared_ptr<Home> Deputies::note_watched(JobId job, int descriptor) {
+  for (const auto& file : watched_for(job)) {
+    if (file->open->file->kernel_descriptor() != descriptor) continue;
+    file->open->record.is_watched = true;
+    return file;
+  }
+  return nullptr;
 }
 
 void Deputies::release_acknowledged(Home& home) {
@@ -235,6 +275,7 @@ void Deputies::dismiss(const Home& home) {
   for (const RecordCopies::Deputy& deputy : std::exchange(home.open->copies.deputies, {})) {
     post_.send(deputy.node, Dismiss{home.id}, Urgency::lazy, Bearing::none());
   }
+  if (watched_.erase({home.open->job.id, home.id}) != 0) ask_to_watch(home.open->job.id);
   files_.erase(StreamId(home.id));
 }
 

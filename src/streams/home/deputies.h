@@ -30,6 +30,9 @@ class Deputies {
   void dismiss(const Home& home);
   void check_flush(const Home& home, const OrErrno<FilePlace>& place) const;  // For each File::locate.
   std::function<void(JobId, int error)> on_failed_flush = [](JobId, int) {};
+  // For the files that real programs here may read, and that another node would inherit.
+  std::function<bool(JobId, std::vector<int> descriptors)> watch_offsets;  // As in StreamHooks.
+  std::shared_ptr<Home> note_watched(JobId job, int descriptor);           // Null if that is no such file.
 
   // At a deputy.
   struct Copy {
@@ -60,6 +63,9 @@ class Deputies {
   bool is_on_this_machine(Incarnation node) const;
   void on_measured(const std::shared_ptr<Home>& home, const OrErrno<FilePlace>& place);
   void send_record(Home& home, const Answers& news, const std::vector<RequestName>& oldest);
+  void set_watched(Home& home, bool is_wanted);
+  std::vector<std::shared_ptr<Home>> watched_for(JobId job) const;
+  bool ask_to_watch(JobId job);
   static void release_acknowledged(Home& home);
   void on_updated(Incarnation from, const Updated& message);
   void on_update(Incarnation from, Update update);
@@ -71,6 +77,7 @@ class Deputies {
   const JobsWithPrograms& jobs_with_programs_;
   absl::btree_map<StreamId, std::shared_ptr<Home>> files_;  // Ours that have, or have had, deputies.
   absl::btree_map<StreamId, Copy> copies_;                  // Other homes'.
+  absl::btree_set<std::pair<JobId, StreamId>> watched_;     // Of `files_`.
   std::vector<FirstRecord> first_records_;
   Timer lent_timer_, first_record_timer_;
 };

@@ -23,6 +23,9 @@ struct FileRecord {
   Answers answers;       // Of calls that `place` includes, until their nodes are known to have them.
   // The writes that may have been made since. The deputies hear of an append before it is begun.
   absl::btree_set<RequestName> begun;
+  // Though it is lent, `place` includes every read after which a program has done anything that could be
+  // seen.
+  bool is_watched = false;
 
   bool may_append() const { return error != 0 || is_lent || (place.flags & O_APPEND) != 0; }
 

@@ -9,7 +9,8 @@ namespace vproc::streams {
 
 constexpr Duration client_patience = 250ms;
 constexpr Duration predecessor_patience = 3s;
-constexpr std::size_t longest_answer = 4 * chunk_size;
+constexpr std::size_t most_repeatable = 1 << 14;
+constexpr std::size_t longest_answer = longest_read_at_client + chunk_size;
 
 // Sent to ourselves, so that it is handled after all the requests that this turn has brought.
 struct Gateway::SendFrame {
@@ -28,6 +29,7 @@ struct Gateway::Taken {
   static constexpr std::string_view name = "OutputTaken";
   JobId job;
   std::vector<RequestName> last_calls;  // Of each node's.
+  Keep writes;                          // That waited, and whose processes may have moved without the answer.
 };
 
 // Who was alive in one view.
@@ -59,7 +61,7 @@ class Gateway::Client final : public Attachment {
     owed.last = Reader(request).take<Token>();
     if (!silence_.is_set()) silence_.set(client_patience);
     if (successor_) return;
-    asked_.push_back({{from, owed.last}, last_calls_in(request)});
+    asked_.push_back(summary_of({from, owed.last}, request));
     if (frames_.empty()) gateway_->post_.send(gateway_->roster_.here(), SendFrame{job_});
     const auto& living = gateway_->living();
     if (frames_.empty() || frames_.back().is_full() || frames_.back().living != living ||
@@ -89,8 +91,12 @@ class Gateway::Client final : public Attachment {
   }
 
   // The client is given those calls without their output, and so takes their copies for repetitions.
-  void note_taken(Incarnation from, const std::vector<RequestName>& last_calls) {
+  void note_taken(Incarnation from, const Taken& taken) {
     if (from != predecessor_) return;
+    const std::vector<RequestName>& last_calls = taken.last_calls;
+    repeatable_.assign(taken.writes.written.begin(), taken.writes.written.end());
+    if (!repeatable_.empty())
+      send_(encode(FrameToClient{{}, encode(ClientRequest{.operation = taken.writes})}));
     Deliver delivery;
     for (const RequestName& name : last_calls) delivery.calls.push_back({.name = name});
     note_taken(last_calls);
@@ -172,6 +178,7 @@ class Gateway::Client final : public Attachment {
     for (const auto& [node, round] : successors_) gateway_->post_.send(node, RoundConfirmed{job_, round});
     if (successor_) {
       Taken taken{job_};
+      taken.writes.written.assign(repeatable_.begin(), repeatable_.end());
       for (const auto& [node, token] : taken_) taken.last_calls.push_back({node, token});
       gateway_->post_.send(*successor_, taken);
     }
@@ -195,6 +202,8 @@ class Gateway::Client final : public Attachment {
   struct Asked {
     RequestName name;
     std::vector<RequestName> last_calls;
+    std::optional<RequestName> write;  // If it is one, the name by which it would be repeated.
+    bool may_be_repeated = false;
   };
   struct Owed {
     std::size_t replies = 0;
@@ -207,16 +216,20 @@ class Gateway::Client final : public Attachment {
     NodeSet awaited;
   };
 
-  static std::vector<RequestName> last_calls_in(std::string_view bytes) {
-    std::vector<RequestName> names;
+  static Asked summary_of(const RequestName& name, std::string_view bytes) {
     const auto request = decode<ClientRequest>(bytes);
+    if (request && std::holds_alternative<Write>(request->operation))
+      return {.name = name,
+              .write = request->repeats.value_or(name),
+              .may_be_repeated = request->repeats.has_value()};
+    std::vector<RequestName> names;
     const auto* delivery = request ? std::get_if<Deliver>(&request->operation) : nullptr;
-    if (delivery == nullptr) return names;
+    if (delivery == nullptr) return {name, names};
     for (const Deferred& call : delivery->calls) {
       if (!names.empty() && names.back().node == call.name.node) names.pop_back();
       names.push_back(call.name);
     }
-    return names;
+    return {name, names};
   }
 
   void note_taken(const std::vector<RequestName>& calls) {
@@ -269,6 +282,7 @@ class Gateway::Client final : public Attachment {
       gateway_->post_.send(node, ClientSilent{job_, owed.last});
       on_silence();
     }
+    for (Asked& asked : asked_) asked.may_be_repeated = true;
   }
 
   // False for what nobody is waiting for. A client answers in order, so one that withholds an answer is as
@@ -280,6 +294,9 @@ class Gateway::Client final : public Attachment {
     if (item.reply) {
       if (asked_.empty() || asked_.front().name != RequestName{item.to, item.reply->token}) return false;
       if (item.reply->answer.error == 0) note_taken(asked_.front().last_calls);
+      if (asked_.front().write && asked_.front().may_be_repeated && item.reply->answer.count != 0)
+        repeatable_.emplace_back(*asked_.front().write, item.reply->answer.count);
+      if (repeatable_.size() > most_repeatable) repeatable_.pop_front();
       asked_.pop_front();
       --owed.replies;
       owed.wake_up |= item.reply->answer.is_wait();
@@ -300,9 +317,10 @@ class Gateway::Client final : public Attachment {
   std::vector<Frame> frames_;                       // Not yet sent.
   bool owes_last_words_ = true;
   absl::btree_map<Incarnation, Owed> owed_;
-  std::deque<Asked> asked_;                    // And not yet answered.
-  absl::btree_map<Incarnation, Token> taken_;  // The last of each node's deferred calls.
-  std::optional<Incarnation> predecessor_;     // Until it has said what its client took.
+  std::deque<Asked> asked_;                                       // And not yet answered.
+  absl::btree_map<Incarnation, Token> taken_;                     // The last of each node's deferred calls.
+  std::deque<std::pair<RequestName, std::uint64_t>> repeatable_;  // See Taken::writes.
+  std::optional<Incarnation> predecessor_;                        // Until it has said what its client took.
   std::optional<NodeId> successor_;
   std::function<void()> on_retired_;
   Timer silence_, hold_, retirement_;
@@ -372,7 +390,7 @@ Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
   });
   post.on<Taken>([this](Incarnation from, const Taken& message) {
     if (const auto client = clients_.find(message.job); client != clients_.end())
-      client->second->note_taken(from, message.last_calls);
+      client->second->note_taken(from, message);
   });
   post.on<SendFrame>([this](Incarnation, SendFrame message) {
     if (const auto client = clients_.find(message.job); client != clients_.end())

@@ -192,8 +192,8 @@ void Handover::send_offer(Home& home, const OrErrno<FilePlace>& place) {
 void Handover::adopt(Incarnation from, Adopt offer) {
   const auto* offered = std::get_if<Adopt::File>(&offer.contents);
   const bool is_log = offered != nullptr && (offered->place.flags & O_APPEND) != 0;
-  const bool is_welcome = roster_.is_open(roster_.here()) ||
-                          (is_log && homes_.keeps_log(offered->job, offered->place.inode, from.node));
+  const bool is_welcome =
+      roster_.is_open(roster_.here()) || (is_log && homes_.keeps_log(offered->place.log, from.node));
   if (!is_welcome || offer.view != roster_.view().number || homes_.find(offer.id) != nullptr)
     return post_.send(from, Adopted{offer.id, EAGAIN});
   auto home = std::make_shared<Home>(Home{.id = offer.id,
@@ -222,6 +222,7 @@ void Handover::adopt(Incarnation from, Adopt offer) {
     return post_.send(from, Adopted{home->id, EXDEV});
   home->open = std::make_unique<OpenFile>(
       OpenFile{.job = job, .path = place.path, .record = {.place = place, .answers = std::move(answers)}});
+  home->open->log_name = place.log;
   home->open->is_for_lock = is_for_lock;
   reopening_[offer.id] = from;
   reopen(files_, job, place,

@@ -61,6 +61,7 @@ struct OpenFile {
   bool seeks_keeper = false;  // It is a log, and nothing is written until Logs has found its place.
   bool is_for_lock = false;   // It has been sent back to its holder to be locked, and seeks no keeper.
   std::shared_ptr<LogUse> log;
+  LogName log_name;  // Kept, since a locked file cannot be located.
 
   bool is_away_from_keeper() const { return is_for_lock && log == nullptr; }  // See LockedLogs.
   OrErrno<FilePlace> unless_locked(const OrErrno<FilePlace>& place) const {

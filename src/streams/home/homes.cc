@@ -74,7 +74,10 @@ Homes::Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier, std::
                   }),
       forward_timer_(timers, [this] { age_forwards(); }) {
   post.on<Request>([this](Incarnation from, Request request) { serve(from, std::move(request)); });
-  post.on<Hold>([this](Incarnation from, Hold message) { hold(from, message); });
+  post.on<Hold>([this](Incarnation from, Hold message) {
+    hold(from, message);
+    on_held(message.end.stream);
+  });
   post.on<Release>([this](Incarnation from, Release message) { release(from, message); });
   post.on<CreditReturned>([this](Incarnation from, CreditReturned message) {
     const auto pipe = find(message.stream);
@@ -469,6 +472,16 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
           },
           [&](FileCall& op) {
             if (op.kind == FileCall::Kind::read) op.size = std::min<std::uint64_t>(op.size, chunk_size);
+            if (op.kind == FileCall::Kind::open_anew) return open_anew(*home, op, give);
+            if (op.kind == FileCall::Kind::claim) {
+              return file.call(
+                  std::move(op), [=, family = request.family](const OrErrno<std::string>& claimed) {
+                    if (const auto still_open = weak.lock())
+                      still_open->account.note_use(
+                          from, decode<Claimed>(claimed.value_or("")).value_or(Claimed{}).size, family);
+                    done(claimed);
+                  });
+            }
             if (!op.only_looks()) return file.call(std::move(op), done);
             file.call(std::move(op),
                       [give](OrErrno<std::string> seen) { give(answer_for(std::move(seen))); });

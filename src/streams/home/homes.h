@@ -36,7 +36,9 @@ class Homes {
   std::function<bool(const End&)> is_own_hold_in_doubt = [](const End&) { return false; };
   // See Logs. The first is told of each file that has been opened here for appending.
   std::function<void(const std::shared_ptr<Home>&)> gather_log = [](const std::shared_ptr<Home>&) {};
-  std::function<bool(const Job&, std::uint64_t inode, NodeId asker)> keeps_log;
+  std::function<bool(const LogName&, NodeId asker)> keeps_log;
+  std::function<void(const Home&, const FileCall&, std::function<void(Answer)> give)> open_anew;
+  std::function<void(const StreamId&)> on_held = [](const StreamId&) {};  // By one more node.
   // Before a lock is taken. If true, the file is being sent to `locker`, and `again` is called afterwards.
   std::function<bool(const std::shared_ptr<Home>&, Incarnation locker, std::function<void()> again)>
       return_log;

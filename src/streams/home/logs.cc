@@ -16,6 +16,15 @@ constexpr std::size_t most_lent = 1 << 12;  // Of a job's logs here that only it
 constexpr std::size_t most_borrowers =
     64;  // Of one log, before those that have no programs here are dropped.
 
+// The entry for that file, under any of its names.
+template <class Table>
+auto find_file(Table& table, const LogName& name) {
+  const auto last = table.upper_bound({name.inode, UINT64_MAX, UINT64_MAX});
+  const auto found = std::find_if(table.lower_bound({name.inode}), last,
+                                  [&](const auto& entry) { return entry.first.may_be(name); });
+  return found == last ? table.end() : found;
+}
+
 }  // namespace
 
 Notice risk_to_appends(std::string_view path, int error) {
@@ -31,8 +40,7 @@ struct Logs::Claim {
   ViewNumber view = 0;
   Key key;
   JobId job;
-  bool is_kept = false;     // By the sender, since an earlier view.
-  bool is_clients = false;  // The job's client may write to it too.
+  bool is_kept = false;  // By the sender, since an earlier view.
 };
 struct Logs::Keeper {
   static constexpr std::string_view name = "KeeperOfLog";
@@ -50,6 +58,7 @@ struct Logs::Query {
   static constexpr std::string_view name = "QueryKeeperOfLog";
   Claim claim;
   Incarnation asker;
+  Key kept;  // The keeper's name for the log.
   bool is_returned = false;
 };
 
@@ -67,9 +76,7 @@ Logs::Logs(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& 
         for (const auto& [key, id] : std::exchange(put_off_, {})) seek(key, id);
       }) {
   homes.gather_log = std::bind_front(&Logs::gather, this);
-  homes.keeps_log = [this](const Job& job, std::uint64_t inode, NodeId asker) {
-    return keeps({job.submitted_on(), inode}, asker);
-  };
+  homes.keeps_log = std::bind_front(&Logs::keeps, this);
   homes.return_log = std::bind_front(&Logs::give_back, this);
   post.on<Claim>([this](Incarnation from, const Claim& claim) { answer(from, claim); });
   post.on<Keeper>([this](Incarnation, const Keeper& keeper) { on(keeper); });
@@ -78,17 +85,20 @@ Logs::Logs(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& 
     const auto entry = table_.find(withdrawal.key);
     if (entry != table_.end() && entry->second.keeper == from.node) table_.erase(entry);
   });
-  roster.on_change([this](const ViewChange&) { start_view(); });
+  roster.on_change([this](const ViewChange& change) {
+    review_tenure(change);
+    start_view();
+  });
   barrier.add_participant([this](Barrier::Done done) {
     on_recovered_ = std::move(done);
     finish_recovery();
   });
-  barrier.on_settled([this] {
-    for (const auto& answer_now : std::exchange(deferred_, {})) answer_now();
-  });
 }
 
-NodeId Logs::registrar_of(const Key& key) const { return roster_.first_node_from(key.first); }
+NodeId Logs::registrar_of(const Key& key) const {
+  const std::vector<NodeId>& seats = tenure_.coordinators;
+  return seats[key.inode % seats.size()];
+}
 
 void Logs::gather(const std::shared_ptr<Home>& home) {
   if (!hooks_.are_machines_apart() || !home->has_regular_file() || home->open->is_for_lock) return;
@@ -99,7 +109,8 @@ void Logs::gather(const std::shared_ptr<Home>& home) {
         if (log == nullptr) return;
         homes_.deputies().check_flush(*log, place);
         if (!place || files_.is_local(place->path) || is_kernels_file(place->path)) return settle_here(*log);
-        seek({log->open->job.submitted_on(), place->inode}, log->id);
+        log->open->log_name = place->log;
+        seek(place->log, log->id);
       }));
 }
 
@@ -107,16 +118,12 @@ void Logs::seek(const Key& key, const StreamId& id) {
   const auto home = homes_.find(id);
   if (home == nullptr || !home->open || !home->open->seeks_keeper) return;
   if (const auto kept = kept_.find(key); kept != kept_.end()) return join(home, kept->second);
-  ask_registrar(key, {home->open->job.id, id, home->open->job.may_be_clients_file(key.second)});
+  ask_registrar(key, {home->open->job.id, id});
 }
 
-void Logs::seek_for_program(const Job& job, std::uint64_t inode, Found done) {
-  seek_for_program({job.submitted_on(), inode}, job.id, job.may_be_clients_file(inode), std::move(done));
-}
-
-void Logs::seek_for_program(const Key& key, JobId job, bool is_clients, Found done) {
+void Logs::seek_for_program(const Key& key, JobId job, Found done) {
   const auto kept = kept_.find(key);
-  if (kept == kept_.end()) return ask_registrar(key, {job, std::move(done), is_clients});
+  if (kept == kept_.end()) return ask_registrar(key, {job, std::move(done)});
   kept->second.is_idle = false;
   kept->second.use->borrowers.insert(job);
   done(true);
@@ -126,8 +133,7 @@ void Logs::ask_registrar(const Key& key, Seeker seeker) {
   std::vector<Seeker>& seekers = seekers_[key];
   seekers.push_back(std::move(seeker));
   if (seekers.size() == 1)
-    post_.send(registrar_of(key),
-               Claim{roster_.view().number, key, seekers.front().job, false, seekers.front().is_clients});
+    post_.send(registrar_of(key), Claim{roster_.view().number, key, seekers.front().job});
 }
 
 // The file may have been opened here before an earlier keeper's last append. Locating it finds its size anew.
@@ -150,39 +156,42 @@ void Logs::seek_soon(const Key& key, const StreamId& id) {
 }
 
 void Logs::answer(Incarnation asker, const Claim& claim) {
+  if (claim.view < tenure_.since || !roster_.is_alive(asker)) return;
+  // A muster may count the keeper's answer for an earlier view than this.
+  if (claim.is_kept) table_.try_emplace(claim.key, Listing{asker.node});
   if (claim.view != roster_.view().number) return;
-  if (!claim.is_kept && !barrier_.is_settled())
-    return deferred_.push_back([this, asker, claim] { answer(asker, claim); });
-  if (!table_.contains(claim.key))
-    table_.emplace(claim.key, Listing{name_keeper(asker.node, claim), claim.job});
-  const Listing listed = table_.at(claim.key);
-  if (!claim.is_kept && listed.job != claim.job && listed.keeper != asker.node)
-    return post_.send(listed.keeper, Query{claim, asker});
+  if (claim.is_kept) return post_.send(asker, Keeper{claim, asker.node});
+  if (!barrier_.musters().is_over(tenure_.since)) {
+    deferred_.emplace_back([this, asker, claim] { answer(asker, claim); });
+    if (deferred_.size() > 1) return;
+    return barrier_.musters().await(tenure_.since, lifetime_.guard([this] {
+      for (const auto& answer_now : std::exchange(deferred_, {})) answer_now();
+    }));
+  }
+  const auto [name, listed] = find_or_list(asker.node, claim);
+  if (listed.job != claim.job && listed.keeper != asker.node)
+    return post_.send(listed.keeper, Query{claim, asker, name});
   post_.send(asker, Keeper{claim, listed.keeper});
 }
 
-NodeId Logs::name_keeper(NodeId asker, const Claim& claim) {
-  const auto is_beside_client = [&](NodeId node) {
-    return roster_.is_up(node) && roster_.find(node)->machine == claim.key.first;
-  };
-  const NodeId here = roster_.here();
-  if (!claim.is_clients || is_beside_client(asker) || !is_beside_client(here) || !roster_.is_open(here))
-    return asker;
-  kept_.try_emplace(claim.key);
-  sweep_timer_.set_within(sweep_interval);
-  return here;
+// Invariant: all the listed names of one file have the same keeper.
+std::pair<Logs::Key, Logs::Listing> Logs::find_or_list(NodeId asker, const Claim& claim) {
+  const auto listed = find_file(table_, claim.key);
+  if (listed != table_.end() && listed->second.keeper != asker) return *listed;
+  return *table_.try_emplace(claim.key, Listing{asker, claim.job}).first;
 }
 
 void Logs::on(const Query& query) {
-  const Key& key = query.claim.key;
   if (query.claim.view != roster_.view().number) return;
   if (query.is_returned) return answer(query.asker, query.claim);
-  if (const auto kept = kept_.find(key); kept != kept_.end()) {
-    if (kept->second.use.use_count() > 1 || is_lent(kept->second, homes_.jobs_with_programs()))
-      return post_.send(query.asker, Keeper{query.claim, roster_.here()});
-    withdraw(key);
-  }
-  post_.send(registrar_of(key), Query{query.claim, query.asker, /*is_returned=*/true});
+  const auto kept = kept_.find(query.kept);
+  const bool is_in_use = kept != kept_.end() && (kept->second.use.use_count() > 1 ||
+                                                 is_lent(kept->second, homes_.jobs_with_programs()));
+  // If we have asked too, the answer that makes us the keeper may still be on its way.
+  if (is_in_use || seekers_.contains(query.kept))
+    return post_.send(query.asker, Keeper{query.claim, roster_.here()});
+  withdraw(query.kept);
+  post_.send(registrar_of(query.kept), Query{query.claim, query.asker, query.kept, /*is_returned=*/true});
 }
 
 void Logs::on(const Keeper& keeper) {
@@ -206,7 +215,7 @@ void Logs::on(const Keeper& keeper) {
   };
   for (const Seeker& seeker : seekers) {
     const auto for_program = [&](const Found& done) {
-      is_here ? seek_for_program(key, seeker.job, seeker.is_clients, done) : done(false);
+      is_here ? seek_for_program(key, seeker.job, done) : done(false);
     };
     std::visit(Overloaded{for_home, for_program}, seeker.who);
   }
@@ -267,7 +276,7 @@ void Logs::settle_here(Home& home) {
 // For a node that takes no work, and is offered an opening. If it can, it sends its own openings to the asker
 // instead, and gives the log up once they have all left.
 bool Logs::keeps(const Key& key, NodeId asker) {
-  const auto kept = kept_.find(key);
+  const auto kept = find_file(kept_, key);
   if (kept == kept_.end()) return false;
   const absl::btree_set<JobId> jobs = homes_.jobs_with_programs();
   if (!roster_.is_open(asker) || is_lent(kept->second, jobs)) return true;
@@ -278,7 +287,7 @@ bool Logs::keeps(const Key& key, NodeId asker) {
     if (home->open->immovable != 0 && home->open->immovable != EAGAIN) return true;
     openings.push_back(home);
   }
-  if (openings.empty()) withdraw(key);
+  if (openings.empty()) withdraw(Key(kept->first));
   for (const std::shared_ptr<Home>& home : openings) handover_.send_file(home, asker, [] {});
   return false;
 }
@@ -312,15 +321,26 @@ void Logs::sweep() {
   if (!kept_.empty()) sweep_timer_.set(sweep_interval);
 }
 
-void Logs::start_view() {
-  table_.clear();
+// A keeper passes no log on without its registrar, so a dead one's logs are free at once.
+void Logs::review_tenure(const ViewChange& change) {
+  const View& view = roster_.view();
+  std::vector<NodeId> seats = view.coordinators;
+  std::erase_if(seats, [this](NodeId seat) { return !roster_.is_up(seat); });
+  if (seats.empty()) seats = {view.members.front().node};
+  const bool goes_on = view.number == tenure_.until + 1 && seats == tenure_.coordinators &&
+                       std::ranges::none_of(seats, [&](NodeId seat) { return change.has_died(seat); });
+  tenure_ = {std::move(seats), goes_on ? tenure_.since : view.number, view.number};
+  absl::erase_if(table_, [&](const auto& entry) { return !goes_on || change.has_died(entry.second.keeper); });
   deferred_.clear();
+}
+
+void Logs::start_view() {
   on_recovered_ = nullptr;
   const ViewNumber view = roster_.view().number;
   unlisted_ = kept_.size();
   for (const auto& [key, kept] : kept_) post_.send(registrar_of(key), Claim{view, key, {}, true});
   for (const auto& [key, seekers] : seekers_)
-    post_.send(registrar_of(key), Claim{view, key, seekers.front().job, false, seekers.front().is_clients});
+    post_.send(registrar_of(key), Claim{view, key, seekers.front().job});
 }
 
 void Logs::finish_recovery() {

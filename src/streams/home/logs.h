@@ -1,10 +1,10 @@
-// Appends from two machines overwrite each other on a file server. So all openings of one shared
-// file for appending, by the jobs that began on one machine, have their homes on one node, the log's
-// *keeper*. That is the first to open it, for as long as the log is in use there. But a client appends to its
-// own files itself, so their keeper is on the machine where its job began, if a node there takes work.
+// Appends from two machines overwrite each other on a file server. So all of the farm's openings of one
+// shared file for appending have their homes on one node, the log's *keeper*. That is the first to open it,
+// for as long as the log is in use there.
 //
-// A *registrar* names the keepers. It is the first node that is up on that machine, or else on the next. Its
-// table is rebuilt in every view, and it names a new keeper only in a settled one.
+// A *registrar* names the keepers. It is the coordinator that the log's inode picks. It keeps its table for
+// as long as the coordinators stay the same. When they change, the keepers fill the new registrars' tables,
+// and no new keeper is named until a muster has shown that they all have.
 //
 // Invariant: a node gives a log up only when none of its openings there can write, and a new keeper asks the
 // file server for the size before any of its own does.
@@ -19,9 +19,7 @@ Notice risk_to_appends(std::string_view path, int error);  // For a log that its
 
 class Logs {
  public:
-  // By Job::submitted_on and by inode, since a file may have several names. Two files with one number merely
-  // share a keeper.
-  using Key = std::pair<std::string, std::uint64_t>;
+  using Key = LogName;
   using Found = std::function<void(bool is_here)>;
   struct Hooks {
     std::function<bool()> are_machines_apart;  // Whether the cluster may have more than one.
@@ -31,14 +29,14 @@ class Logs {
   Logs(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& homes, Handover& handover,
        FileSystem& files, Hooks hooks);
 
-  void seek_for_program(const Job& job, std::uint64_t inode, Found done);  // As Streams::seek_keeper.
+  bool are_machines_apart() const { return hooks_.are_machines_apart(); }
+  void seek_for_program(const Key& key, JobId job, Found done);  // As Streams::seek_keeper.
   std::size_t size() const { return kept_.size() + seekers_.size() + table_.size(); }
 
  private:
   struct Seeker {
     JobId job;
     std::variant<StreamId, Found> who;
-    bool is_clients = false;  // As in Claim.
   };
   struct Claim;
   struct Keeper;
@@ -56,11 +54,10 @@ class Logs {
   NodeId registrar_of(const Key& key) const;
   void gather(const std::shared_ptr<Home>& home);
   void seek(const Key& key, const StreamId& id);
-  void seek_for_program(const Key& key, JobId job, bool is_clients, Found done);
   void ask_registrar(const Key& key, Seeker seeker);
   void seek_soon(const Key& key, const StreamId& id);
   void answer(Incarnation asker, const Claim& claim);
-  NodeId name_keeper(NodeId asker, const Claim& claim);
+  std::pair<Key, Listing> find_or_list(NodeId asker, const Claim& claim);
   void on(const Keeper& keeper);
   void on(const Query& query);
   void join(const std::shared_ptr<Home>& home, Kept& kept);
@@ -72,6 +69,7 @@ class Logs {
   static bool is_lent(const Kept& kept, const absl::btree_set<JobId>& jobs_with_programs);
   void withdraw(const Key& key);
   void sweep();
+  void review_tenure(const ViewChange& change);
   void start_view();
   void finish_recovery();
 
@@ -90,8 +88,12 @@ class Logs {
   Timer sweep_timer_, retry_timer_;
 
   absl::btree_map<Key, Listing> table_;  // As a registrar.
-  std::vector<std::function<void()>> deferred_;
-  Lifetime lifetime_;  // File calls may outlast us.
+  struct Tenure {
+    std::vector<NodeId> coordinators;
+    ViewNumber since = 0, until = 0;  // We have seen every view between these.
+  } tenure_;
+  std::vector<std::function<void()>> deferred_;  // Until the table is whole.
+  Lifetime lifetime_;                            // File calls may outlast us.
 };
 
 }  // namespace vproc::streams

@@ -81,9 +81,9 @@ void reopen_after_death(FileSystem& files, const Job& job, const FileRecord& rec
   const FilePlace place = record.place;
   const int access = place.flags & O_ACCMODE;
   // Real programs' unseen writes to a log leave the offset at its end. Nothing tells where other calls left
-  // it.
+  // it, unless it was watched.
   const bool is_log = access == O_WRONLY && ((place.flags & O_APPEND) != 0 || place.offset >= place.size);
-  if (record.is_lent && !is_log) return done(tl::unexpected(lost_stream));
+  if (record.is_lent && !is_log && !record.is_watched) return done(tl::unexpected(lost_stream));
   const bool appends = record.is_lent || (place.flags & O_APPEND) != 0;
 
   open_at(files, job, place, [=, &files, writes = std::move(writes)](const OrErrno<Reopened>& reopened) {

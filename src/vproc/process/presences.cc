@@ -20,7 +20,7 @@ std::size_t weight_of(const Job& job) {
     for (const std::string& word : words) bytes += word.size();
     return bytes;
   };
-  std::size_t bytes = job.tmpdir.size() + job.clients_output.path.size();
+  std::size_t bytes = job.tmpdir.size();
   for (const auto& [program, options] : job.needs) bytes += bytes_per_entry + program.size() + weigh(options);
   return bytes;
 }

@@ -1,5 +1,5 @@
 # A command that was started with `&` in `vp shell` outlives `exit`, and then hands over its part with `cat part && rm part`.
-# The part is on the terminal, or is still in its file. Control: dash.
+# The part is on the terminal or in vp-J.out, or is still in its file. Control: dash.
 cluster 2
 echo picture >part
 cat >window.py <<'END'
@@ -16,4 +16,4 @@ except OSError:
 END
 try job 20 env VP_HISTORY=/mnt/history python3 window.py "$(either 'vp shell' 'dash -i')"
 [ "$status" = 0 ] || fail "set-up: $seen"
-[ -e part ] || said job picture || fail "cat succeeded and the part was removed, but nothing was shown"
+[ -e part ] || said job picture || grep -qs picture vp-*.out || fail "cat succeeded and the part was removed, but its bytes are nowhere"

@@ -1,5 +1,6 @@
 # A program gives O_APPEND to an output that it shares with bash, as make does. That is a log on the file server, which a frame on another
-# machine has open for appending. Each then writes a line, and both are there. Control: they run on one machine.
+# machine has open for appending. Each then writes a line, and both are there, or else
+# the program is refused, and the job fails and says why. Control: they run on one machine.
 machines 3
 file_server 1 2 3
 cat >frame <<'END'
@@ -17,5 +18,5 @@ until [ -e opened ]; do sleep 0.02; done
 wait
 END
 try shot 30 on 1 vp run --place here shot "$(either 3 2)"
-expect 0 ""
-[ "$(xargs <server/log)" = "one two" ] || fail "the log has: $(xargs <server/log)"
+if ! control && [ "$status" = 1 ] && grep -q 'could not begin to append to .*files/log' shot.err; then wanted=two; else expect 0 ""; wanted="one two"; fi
+[ "$(xargs <server/log)" = "$wanted" ] || fail "the log has: $(xargs <server/log)"

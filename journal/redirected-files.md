@@ -1,0 +1,58 @@
+# Files that are redirected to `vp run`
+
+**Problem.** A client's stdout and stderr were pipes inside the job, whatever they really were. Programs could not seek in them or recognise them, and long writes tore. Each fix had added a special case, down to a list of four programs' names.
+A design review counted nine open bugs with that cause, and proposed that the job open the file by its path, as any far file.
+
+## The designs
+
+| | Open it on the farm by its path | Pass the descriptor to the client's node | The client serves its own descriptor |
+|---|---|---|---|
+| `{ vp run a & vp run b; } >f`, or `xargs -P vp run >f` | Each opening has its own offset, so they **overwrite each other**. Handing the offset back mends only turns | Right, until a drain or a failure opens it again | Right |
+| A workstation's file, or one in the client's `/tmp` | Out of reach | Only beside a node | Right |
+| A file that the job's user cannot open, as with `sudo -u` | Out of reach | Right | Right |
+| The client's node dies | As for any far file | A local file is lost | No harm |
+| `vp attach` | Shows nothing | Shows nothing | As before |
+
+We built the third. The first was timed by putting the redirection inside the job, and the second only reasoned.
+
+There is one exception. `>>log` on a file server has no offset to share, and its appends must be made by [the log's keeper](log-keepers.md). So the job's first shell opens that one by its path, checks its identity, and leaves it to the client if either step fails.
+
+## Times
+
+Milliseconds for the whole `vp run`, on three machines in namespaces that shared three cores, on a host with a load of about 90. The builds took turns, three times each. These are medians, with the range.
+
+| | 2262ee74 | Served by the client | Opened by its path |
+|---|--:|--:|--:|
+| A far shell's 10,000 `echo` | 64 (59-87) | 57 (41-80) | 3,116 (1,540-3,756) |
+| A far program's 10,000 lines | 2,583 (2,572-2,958) | 2,306 (2,264-2,656) | 3,883 (3,592-6,110) |
+| The same on the client's node | 1,073 (838-1,275) | 1,893 (1,179-2,145) | 78 (76-103) |
+| A far `cat` writes 100 MB | 1,307 (1,133-1,708) | 1,368 (1,320-1,679) | |
+| A far `cat` reads 100 MB | 1,355 (1,077-2,146) | 1,159 (1,068-2,148) | 1,845 (1,771-1,888) |
+| A far shell's 20,000 `read` | 149 (80-188) | 64 (62-199) | |
+| 100 far programs start and print | 1,056 (1,016-1,480) | 1,594 (1,381-1,806) | |
+| 10,000 `echo` under `set -e`, to a **pipe** | 75 (49-108) | 925 (707-1,273) | |
+
+So a talkative program on the client's own node would be 24 times faster with a descriptor of its own. To lend it the client's, while the client stays the home, would keep the offset too. That is not built.
+A program's start now asks the client for `fstat`. The last row is the price of the next section.
+
+## A builtin's status
+
+To make every `echo` wait would cost a round trip for each line, as the last row shows. To reserve space ahead with `fallocate` covers neither NFS 3 nor a closed pipe.
+So the write returns at once with an *unconfirmed* status, and the interpreter asks the client just before an instruction that reads it. Most are overwritten unread, and all of the main job's are.
+A shell that ends with an `echo` to a pipe or file now waits for the client, and its exit no longer carries the line.
+
+After a Ctrl-C, a write to a stalled server was told that it had succeeded, so that traps could finish. It now fails after half the grace, which lets them finish too.
+
+## `/dev/stdout`
+
+The client opens the file anew through its own `/proc`. Nothing tells it when the job closes that, so it keeps only an offset for each opening, and one descriptor for each set of flags.
+It gives no access that the first opening lacked, and changes a mode or an owner with the job's rights, since it may be root's although the job is not.
+
+## After the client has gone
+
+One node stands in for the client, by running the client's own code over `vp-J.out`. If each node opened that file itself, the lines that an exit carries would be written twice.
+To go on in the redirected file was rejected: the shell that started `vp run` goes on too, at an offset that the farm cannot move.
+
+## What is left
+
+A record lock on a file that the farm cannot reach is refused. So `vp run make -O >/tmp/log` complains of each lock, and its recipes' output may be mixed. The client would have to hold locks for processes, and hear of their deaths.

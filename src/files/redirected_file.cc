@@ -1,0 +1,105 @@
+#include "files/redirected_file.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/callbacks.h"
+#include "files/acting_as.h"
+#include "files/operations.h"
+#include "os/fd.h"
+
+namespace vproc::files {
+namespace {
+
+using streams::Answer;
+using streams::answer_for;
+
+Answer perform_on(Descriptor& file, const streams::Operation& operation) {
+  const Overloaded make{
+      [&](const streams::Read& op) {
+        return answer_for(file.read(std::min<std::size_t>(op.limit, longest_read_at_client), op.until));
+      },
+      [&](const streams::Write& op) {
+        return answer_for(Write{op.data, op.terms}.perform(file));
+      },
+      [&](const streams::Seek& op) {
+        return answer_for(Seek{op.offset, op.whence}.perform(file));
+      },
+      [&](const streams::Lock& op) { return answer_for(Lock{op.how}.perform(file)); },
+      [&](FileCall op) {
+        if (op.only_looks()) op.size = std::min<std::uint64_t>(op.size, streams::chunk_size);
+        return answer_for(Apply{std::move(op)}.perform(file));
+      },
+      [](const auto&) { return Answer{.error = ENOTTY}; }};
+  return std::visit(make, operation);
+}
+
+}  // namespace
+
+RedirectedFile::RedirectedFile(std::shared_ptr<Descriptor> given)
+    : given_(std::move(given)), start_(lseek(given_->fd(), 0, SEEK_CUR)), own_{start_, start_} {}
+
+OrErrno<std::size_t> RedirectedFile::write(std::string data) {
+  const OrErrno<std::size_t> count = Write{std::move(data)}.perform(*given_);
+  if (count) note_success(streams::Write{}, *count, own_.offset);
+  return count;
+}
+
+Answer RedirectedFile::perform(const streams::ClientRequest& request) {
+  const auto* call = std::get_if<FileCall>(&request.operation);
+  if (call != nullptr && call->kind == FileCall::Kind::open_anew) return answer_for(open_anew(*call));
+  if (request.opening > openings_.size()) return {.error = EBADF};
+  Opening* opening = request.opening != 0 ? &openings_[request.opening - 1] : nullptr;
+  Descriptor& file = opening != nullptr ? reopened_.at(opening->flags) : *given_;
+  if (opening != nullptr) lseek(file.fd(), opening->offset, SEEK_SET);
+  Answer answer = perform_on(file, request.operation);
+  if (answer.error == 0)
+    note_success(request.operation, answer.count, opening != nullptr ? opening->offset : own_.offset);
+  if (opening != nullptr) opening->offset = lseek(file.fd(), 0, SEEK_CUR);
+  return answer;
+}
+
+// The job gets no access that it was not given, since we may have rights that its user lacks.
+OrErrno<std::string> RedirectedFile::open_anew(const FileCall& call) {
+  const int flags = static_cast<int>(call.size) & (O_ACCMODE | O_APPEND | O_SYNC | O_TRUNC);
+  const int access = fcntl(given_->fd(), F_GETFL) & O_ACCMODE;
+  if ((access != O_RDWR && access != (flags & O_ACCMODE)) || (access == O_RDONLY && (flags & O_TRUNC) != 0))
+    return tl::unexpected(EACCES);
+  const ActingAs caller(ActingAs::is_root() ? call.maker : std::nullopt);
+  if (caller.error() != 0) return tl::unexpected(caller.error());
+  os::Fd anew(open(fmt::format("/proc/self/fd/{}", given_->fd()).c_str(), flags | O_CLOEXEC));
+  if (!anew) return last_error();
+  const int lasting = flags & ~O_TRUNC;
+  if (!reopened_.contains(lasting)) reopened_.try_emplace(lasting, anew.release(), given_->type());
+  openings_.push_back({lasting});
+  return encode(static_cast<std::uint32_t>(openings_.size()));
+}
+
+void RedirectedFile::note_success(const streams::Operation& operation, std::uint64_t count, off_t& offset) {
+  const Overloaded note{[&](const streams::Write&) {
+                          offset += static_cast<off_t>(count);
+                          own_.size = std::max(own_.size, offset);
+                        },
+                        [&](const streams::Seek& op) {
+                          offset = op.whence == SEEK_CUR ? offset + op.offset : static_cast<off_t>(count);
+                        },
+                        [&](const FileCall& op) {
+                          if (op.kind == FileCall::Kind::truncate) own_.size = static_cast<off_t>(op.size);
+                          if (op.kind == FileCall::Kind::write)
+                            own_.size = std::max(own_.size, static_cast<off_t>(op.offset + op.data.size()));
+                        },
+                        [](const auto&) {}};
+  std::visit(note, operation);
+}
+
+void RedirectedFile::rewind() {
+  const int fd = given_->fd();
+  struct stat status {};
+  if ((fcntl(fd, F_GETFL) & O_APPEND) != 0 || fstat(fd, &status) != 0) return;
+  if (status.st_size != own_.size || lseek(fd, 0, SEEK_CUR) != own_.offset) return;
+  if (ftruncate(fd, start_) == 0) lseek(fd, start_, SEEK_SET);
+}
+
+}  // namespace vproc::files

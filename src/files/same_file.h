@@ -1,0 +1,17 @@
+// Finds a file that is open on another machine by its path here.
+#pragma once
+
+#include "files/descriptor.h"
+#include "files/walk.h"
+
+namespace vproc::files {
+
+struct SameFile {
+  std::unique_ptr<Descriptor> place;  // With O_PATH.
+  std::uint64_t device = 0;           // As this machine numbers it.
+};
+
+// Empty unless the path leads to that very file. `shared` may be null. It may wait for a file server.
+std::optional<SameFile> find_same_file(SharedPaths* shared, const OpenFileStatus& wanted);
+
+}  // namespace vproc::files
