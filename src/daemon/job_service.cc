@@ -23,7 +23,6 @@ constexpr Duration longest_hold = 1s;  // Less than a client waits for the answe
 constexpr Duration patience_with_gateway = 2s;
 constexpr Duration start_patience = 2s;
 constexpr std::size_t most_given_up = 256;
-constexpr std::string_view host_variable = "VP_SUBMITTED_ON=";
 constexpr std::string_view one_job = "a connection carries one job at a time";
 
 constexpr int cannot_run = 126;  // As a shell says of a command that it found.
@@ -44,20 +43,6 @@ bool are_sane(const std::vector<SharedLog>& logs) {
 void set_variable(std::vector<std::string>& environment, const std::string& name, std::uint32_t value) {
   std::erase_if(environment, [&](const std::string& variable) { return variable.starts_with(name + '='); });
   environment.push_back(fmt::format("{}={}", name, value));
-}
-
-std::string clients_host_in(const Launch& launch) {
-  for (const std::string& entry : launch.environment) {
-    if (entry.starts_with(host_variable)) return entry.substr(host_variable.size(), HOST_NAME_MAX);
-  }
-  return {};
-}
-
-// It goes in the environment, so that later attempts have it too, and so do the jobs that this one starts.
-void note_clients_host(Launch& launch) {
-  if (!clients_host_in(launch).empty()) return;
-  launch.environment.insert(launch.environment.begin(),
-                            std::string(host_variable) + launch.host.substr(0, HOST_NAME_MAX));
 }
 
 std::string output_of(JobId job, const StartJob& request) {
@@ -198,7 +183,6 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   const Starter starter{session.caller().uid, request.client};
   if (std::ranges::count(given_up_, starter) != 0)
     return call.fail(Error::refused, "its client has given it up");
-  if (is_from_afar) note_clients_host(request.launch);
   auto job = create({session.caller(), request, "", usual_needs_}, is_from_afar);
   if (!job) return call.fail(job.error().error, job.error().message);
   const std::string tie = reason_to_start_here(request.launch, host_);
@@ -264,8 +248,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                   .home = plan.home,
                   .began_ns = Duration(std::chrono::system_clock::now().time_since_epoch()).count(),
                   .is_detached = request.detached,
-                  .tmpdir = scratch_.choose(),
-                  .clients_host = clients_host_in(request.launch)};
+                  .tmpdir = scratch_.choose()};
   std::vector<std::string>& environment = request.launch.environment;
   if (!owner.tmpdir.empty() || host_.places.has_farms_tmp)
     std::erase_if(environment, [](const std::string& variable) { return variable.starts_with("TMPDIR="); });

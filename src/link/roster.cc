@@ -43,13 +43,6 @@ NodeId Roster::heard_coordinator() const {
   return heard == coordinators.end() ? here() : *heard;
 }
 
-NodeId Roster::first_node_from(std::string_view machine) const {
-  const auto rank = [machine](const Member& member) {
-    return std::pair(member.machine < machine, std::string_view(member.machine));
-  };
-  return std::ranges::min_element(view_.members, {}, rank)->node;
-}
-
 NodeId Roster::peer_on(std::string_view machine, std::size_t choice) const {
   std::vector<NodeId> peers;
   for (const Member& member : view_.members) {

@@ -81,9 +81,6 @@ class Roster {
   NodeId peer_on(std::string_view machine, std::size_t choice) const;
   // The same, for a machine as a user names it. This node comes first, and one that accepts no work last.
   NodeId node_on(std::string_view name, std::size_t choice) const;
-  // The first node of that machine, or if none is up there, of the next by name. All nodes agree on it in a
-  // view.
-  NodeId first_node_from(std::string_view machine) const;
   NodeId heard_coordinator() const;  // The first that is no suspect, or else this node.
   // The last view by which a node may have died. One may have come and gone in views that this node skipped.
   ViewNumber last_loss() const { return last_loss_; }

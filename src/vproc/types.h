@@ -40,11 +40,7 @@ struct Job {
   std::int64_t began_ns = 0;  // Since 1970, by the clock of the node that began it.
   bool is_detached = false;   // From its start, so that its output is appended to a file.
   std::string tmpdir;         // Its own folder in the scratch folder, if the farm has one.
-  std::string clients_host;   // Empty unless it was submitted from another machine than `home`.
   JobClock clock;             // Of the node that began it.
-
-  // Jobs that were submitted on one machine share their locks.
-  const std::string& submitted_on() const { return clients_host.empty() ? home : clients_host; }
 };
 
 constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }
