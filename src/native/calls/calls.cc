@@ -158,6 +158,7 @@ Task dispatch(Syscall& call) {
     case SYS_timer_delete: return delete_timer(call);
     case SYS_pkey_alloc:
     case SYS_pkey_free: return protection_key(call);
+    case SYS_exit_group:
     case SYS_semop: return let_run();
     case SYS_semtimedop: return semtimedop(call);
     case SYS_rt_sigsuspend: return let_run();  // It was wound back.

@@ -234,8 +234,8 @@ std::optional<Maker> maker_of(const Syscall& call);  // Empty if the caller has 
 Task make(Syscall& call);
 bool is_look(const Syscall& call);
 Task look(Syscall& call);
+Task create(Syscall& call, int path_index, int flags);
 // `folder_index` is -1 for a call that takes no folder's descriptor.
-Task create(Syscall& call, int folder_index, int path_index, int flags);
 bool may_lead_through_link(const Syscall& call, int folder_index, int path_index);
 
 // direct.cc

@@ -11,7 +11,6 @@
 
 #include <cstring>
 
-#include "files/links.h"
 #include "native/calls/calls.h"
 #include "native/process/process.h"
 #include "native/trace/filter.h"
@@ -28,16 +27,13 @@ constexpr Duration usual_open = 50ms;  // One that takes longer may be waiting a
 const ties::Places& places_of(const Syscall& call) { return *call.process.services().places; }
 
 // It may have links and ".." in it.
-std::string absolute(const Syscall& call, int folder, std::string path) {
+std::string path_argument(const Syscall& call, int folder_index, int path_index) {
+  std::string path = string_at(call, call.arg(path_index));
   if (path.empty() || path.starts_with('/')) return path;
+  const int folder = folder_index == no_folder_argument ? AT_FDCWD : call.int_arg(folder_index);
   const std::string base =
       procfs::read_link(call.tracee.tid(), folder == AT_FDCWD ? "cwd" : fmt::format("fd/{}", folder));
   return fmt::format("{}/{}", base, path);
-}
-
-std::string path_argument(const Syscall& call, int folder_index, int path_index) {
-  const int folder = folder_index == no_folder_argument ? AT_FDCWD : call.int_arg(folder_index);
-  return absolute(call, folder, string_at(call, call.arg(path_index)));
 }
 
 // For a call that has returned. Has it made again if the process is being moved to the thing.
@@ -75,33 +71,19 @@ bool surely_has_no_link(const std::string& path) {
   return true;
 }
 
-enum class LastLink : std::uint8_t { kept, followed };
-
-// Makes `path` the normal one that it leads to.
-Task resolve(Syscall& call, std::string& path, LastLink last) {
-  if (!path.starts_with('/')) co_return;
-  while (path.size() > 1 && path.ends_with('/')) path.pop_back();
-  std::string way(last == LastLink::followed ? path : ties::folder_of(path));
-  const std::string rest = path.substr(way.size()), lane(ties::folder_of(path));
-  const auto follow = [way] { return files::follow_links(way); };
-  if (!surely_has_no_link(way)) co_await off_thread(call, lane, follow, way);
-  path = ties::normal_path(way + rest);
-}
-
-// For a call that makes or changes what has that name.
-Task change(Syscall& call, std::string path, LastLink last = LastLink::kept) {
-  co_await resolve(call, path, last);
+// For a call that makes or changes what its last path leads to.
+Task change(Syscall& call) {
+  const std::string path = call.reached[1].path.empty() ? call.reached[0].path : call.reached[1].path;
   if (!places_of(call).ties_maker(path)) co_return;
   co_await call.run();
-  if (call.result() == 0) call.self.note(Made{Thing::at(std::move(path))});
+  if (call.result() == 0) call.self.note(Made{Thing::at(path)});
 }
 
-Task make_node(Syscall& call, std::string path, int mode) {
-  if (!S_ISFIFO(mode)) co_return co_await change(call, std::move(path));
-  co_await resolve(call, path, LastLink::kept);
-  if (places_of(call).is_untied(path)) co_return;
+Task make_node(Syscall& call, int mode) {
+  if (!S_ISFIFO(mode)) co_return co_await change(call);
+  const Sought sought{Sought::Aim::listen, {Kind::fifo, call.reached[0].path}};
+  if (places_of(call).is_untied(sought.thing.name)) co_return;
   co_await call.run();
-  const Sought sought{Sought::Aim::listen, {Kind::fifo, path}};
   if (call.result() == 0) co_await seek(call, sought);
 }
 
@@ -193,7 +175,7 @@ std::optional<Thing> socket_named_by(const Syscall& call) {
   if (name.starts_with('\0')) {
     std::ranges::replace(name, '\0', '@');  // As /proc/net/unix shows it.
   } else {
-    name = absolute(call, AT_FDCWD, name.substr(0, name.find('\0')));
+    name = call.reached[0].path;
   }
   // The C library tries its name cache at every look-up of a user or host.
   if (places_of(call).is_untied(name) || name.ends_with("/run/nscd/socket")) return std::nullopt;
@@ -210,9 +192,8 @@ bool is_loopback(const SocketAddress& address) {
 }
 
 Task bind(Syscall& call) {
-  std::optional<Thing> socket = socket_named_by(call);
+  const std::optional<Thing> socket = socket_named_by(call);
   if (!socket) co_return;
-  co_await resolve(call, socket->name, LastLink::kept);
   co_await call.run();
   const Sought sought{Sought::Aim::listen, *socket};
   if (call.result() == 0) co_await seek(call, sought);
@@ -247,7 +228,6 @@ Task connect(Syscall& call) {
     wanted = port_of(*address);
   if (!wanted) co_return;
   call.process.connecting_socket.reset();
-  co_await resolve(call, wanted->name, LastLink::followed);
   co_await call.run();
   const bool may_be_elsewhere = call.result() == -ENOENT && places_of(call).is_local(wanted->name);
   if (!may_be_elsewhere && !was_refused(call)) co_return;
@@ -292,18 +272,14 @@ bool may_lead_through_link(const Syscall& call, int folder_index, int path_index
   return !path.empty() && !surely_has_no_link(path);
 }
 
-Task create(Syscall& call, int folder_index, int path_index, int flags) {
+Task create(Syscall& call, int path_index, int flags) {
   bool is_far_file = false;
   co_await open_far_file(call, path_index, flags, is_far_file);
   if (call.is_answered()) co_return;
   const bool must_see_result =
       !is_far_file && (flags & (O_NOFOLLOW | O_DIRECTORY)) == 0 && may_meet_far_file(call);
   if (!call.process.services().places) co_return co_await open_plainly(call, path_index, must_see_result);
-  std::string path = path_argument(call, folder_index, path_index);
-  const bool may_wait = (flags & (O_NONBLOCK | O_DIRECTORY | O_PATH)) == 0 && !ties::is_installed(path);
-  if (!may_wait && !ties::may_change_file(flags))
-    co_return co_await open_plainly(call, path_index, must_see_result);
-  co_await resolve(call, path, LastLink::followed);
+  const std::string& path = call.reached[0].path;
   co_await run_open(call, path);
   if (must_see_result) co_await undo_open_of_far_file(call, path_index);
   if (call.result() >= 0) co_await gather_log(call, static_cast<int>(call.result()), flags);
@@ -322,36 +298,24 @@ bool is_look(const Syscall& call) {
 
 Task look(Syscall& call) {
   if (!call.process.services().places) co_return;
-  if (call.number() == SYS_inotify_add_watch)
-    co_await warn_watcher(call, path_argument(call, no_folder_argument, 1));
-  if (std::ranges::count(altering_calls, call.number()) == 0) co_return;
-  const int path_index = takes_folder(call.number()) ? 1 : 0;
-  co_await change(call, path_argument(call, path_index - 1, path_index), LastLink::followed);
+  if (call.number() == SYS_inotify_add_watch) co_await warn_watcher(call, call.reached[0].path);
+  if (std::ranges::count(altering_calls, call.number()) != 0) co_await change(call);
 }
 
 Task make(Syscall& call) {
-  constexpr int none = no_folder_argument;
   switch (call.number()) {
-    case SYS_creat: return create(call, none, 0, O_WRONLY | O_CREAT | O_TRUNC);
-    case SYS_openat2: return create(call, 0, 1, call.tracee.load<int>(call.arg(2)).value_or(0));
-    case SYS_mknod: return make_node(call, path_argument(call, none, 0), call.int_arg(1));
-    case SYS_mknodat: return make_node(call, path_argument(call, 0, 1), call.int_arg(2));
-    case SYS_mkdir: return change(call, path_argument(call, none, 0));
-    case SYS_mkdirat: return change(call, path_argument(call, 0, 1));
-    case SYS_link:
-    case SYS_symlink:
-    case SYS_rename: return change(call, path_argument(call, none, 1));
-    case SYS_symlinkat: return change(call, path_argument(call, 1, 2));
-    case SYS_linkat:
-    case SYS_renameat:
-    case SYS_renameat2: return change(call, path_argument(call, 2, 3));
+    case SYS_creat: return create(call, 0, O_WRONLY | O_CREAT | O_TRUNC);
+    case SYS_openat2: return create(call, 1, call.tracee.load<int>(call.arg(2)).value_or(0));
+    case SYS_mknod: return make_node(call, call.int_arg(1));
+    case SYS_mknodat: return make_node(call, call.int_arg(2));
     case SYS_shmget: return make_numbered(call, Kind::sysv_memory);
     case SYS_semget: return make_numbered(call, Kind::sysv_semaphores);
     case SYS_msgget: return make_numbered(call, Kind::sysv_queue);
     case SYS_mq_open: return make_queue(call);
     case SYS_bind: return bind(call);
     case SYS_listen: return listen(call);
-    default: return connect(call);
+    case SYS_connect: return connect(call);
+    default: return change(call);
   }
 }
 

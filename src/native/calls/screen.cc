@@ -79,8 +79,7 @@ Task walk(Syscall& call, Route route, files::Reached& reached) {
   reached = std::move(*found);
 }
 
-Task walk_paths(Syscall& call, const PathCall& known) {
-  const std::optional<open_how> how = opening_of(call);
+Task walk_paths(Syscall& call, const PathCall& known, std::optional<open_how> how) {
   for (std::size_t i = 0; i < known.paths().size() && !call.is_answered(); ++i) {
     const std::optional<Route> route = route_of(call, known.paths()[i], how);
     if (route) co_await walk(call, *route, call.reached.at(i));
@@ -92,6 +91,28 @@ Task walk_paths(Syscall& call, const PathCall& known) {
   if (!opened.is_cached) co_return;
   call.thread.may_be_opening = true;
   call.process.open_files.note_opening((how->flags & O_ACCMODE) != O_RDONLY);
+}
+
+// Proxies, FIFOs and terminals are no files or folders, and the path of a proxy begins with no slash.
+bool is_ordinary(const files::Reached& reached, const ties::Places& places) {
+  const bool is_plain =
+      reached.type == 0 || reached.type == S_IFREG || reached.type == S_IFDIR || reached.type == S_IFLNK;
+  return is_plain && reached.path.starts_with('/') && !reached.path.starts_with("/proc/") &&
+         !reached.path.starts_with("/dev/") && !places.ties_maker(reached.path);
+}
+
+// Most calls on paths concern no stream and no tie, and so can run as soon as they have been walked.
+bool needs_handler(const Syscall& call, const PathCall& known, const std::optional<open_how>& how) {
+  constexpr std::array always{SYS_execve,  SYS_execveat,         SYS_bind, SYS_connect, SYS_mknod,
+                              SYS_mknodat, SYS_inotify_add_watch};
+  if (std::ranges::count(always, call.number()) != 0 || call.process.traits.devices.differ()) return true;
+  if (how && (how->flags & O_APPEND) != 0) return true;
+  // Another machine may be making a FIFO of that name, at which the open would wait.
+  if (how && call.reached[0].type == 0 && call.reached[0].is_cached) return true;
+  return !std::ranges::all_of(std::span(call.reached).first(known.paths().size()),
+                              [&](const files::Reached& reached) {
+                                return is_ordinary(reached, call.process.services().local_places());
+                              });
 }
 
 // A program that is executed may be started again elsewhere, in the folder that has the present one's path.
@@ -146,6 +167,7 @@ bool sends_news(const Syscall& call) {
     case SYS_dup2:
     case SYS_dup3: return may_be_locked(call, call.int_arg(1));
     case SYS_close_range:
+    case SYS_exit_group:
     case SYS_execve:
     case SYS_execveat: return call.process.traits.has_closes_filter;
     case SYS_tkill:
@@ -185,7 +207,11 @@ Task follow_lock(Syscall& call) {
 
 Task screen(Syscall& call, Task (*handler)(Syscall&)) {
   Services& services = call.process.services();
-  if (const PathCall* known = find_path_call(call.number())) co_await walk_paths(call, *known);
+  if (const PathCall* known = find_path_call(call.number())) {
+    const std::optional<open_how> how = opening_of(call);
+    co_await walk_paths(call, *known, how);
+    if (!needs_handler(call, *known, how)) co_return;
+  }
   const bool executes =
       (call.number() == SYS_execve || call.number() == SYS_execveat) && call.reached[0].type == S_IFREG;
   if (executes || call.number() == SYS_getcwd) co_await renew_directory(call);

@@ -356,7 +356,7 @@ Task open(Syscall& call, int path_index) {
   if (start && std::string_view(start->data(), start->size()) == "/dev/pts/")
     co_return co_await open_slave(call, call.int_arg(path_index + 1));
   if (start != std::to_array("/dev/tty"))
-    co_return co_await create(call, path_index - 1, path_index, call.int_arg(path_index + 1));
+    co_return co_await create(call, path_index, call.int_arg(path_index + 1));
   RealFd held;
   const std::string terminal = controlling_terminal(call, held);
   if (terminal.empty() && call.process.traits.traps < TrapLevel::terminal) co_return;

@@ -116,8 +116,9 @@ inline constexpr std::array<sock_filter, 9> opens_filter{{
 }};
 
 // Traps whatever can close a descriptor, and so give up a file's lock.
-inline constexpr std::array<sock_filter, 7> closes_filter{{
+inline constexpr std::array<sock_filter, 8> closes_filter{{
     BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_exit_group, 5, 0),
     BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_close, 4, 0),
     BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_close_range, 3, 0),
     BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_dup2, 2, 0),
