@@ -62,8 +62,10 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
       census_(node_, agents_) {
   if (config.heeds_ties) files_.is_in_local_place = std::bind_front(&ties::Places::is_local, config.places);
   if (config.heeds_ties)
-    agents_.on_started(
-        [first = files::ShareMounts{config.mounts}](agent::AgentLink& link) { link.send(first); });
+    agents_.on_started([&roster = node_.roster(), declared = config.mounts](agent::AgentLink& link) {
+      const auto nodes_here = std::ranges::count(roster.view().members, roster.machine(), &Member::machine);
+      link.send(files::ShareMounts{declared, nodes_here > 1});
+    });
   programs_.hooks().likeness = &likeness_;
   if (config.farm_tmp) {
     agents_.give_farm_tmp(config.farm_tmp->space.get(), config.name_of_cluster);

@@ -98,6 +98,7 @@ void FileServer::share_mounts(ShareMounts message) {
     });
   };
   shared_ = std::make_shared<SharedPaths>(std::move(message.declared), agent_.job().tmpdir, tell_daemon);
+  has_neighbours_ = message.has_neighbours;
   agent_.channel().set_herald([shared = shared_] { shared->begin_epoch(); });
 }
 

@@ -32,6 +32,8 @@ class FileServer {
   std::vector<int> descriptors() const;
   // Null if the cluster has only one machine.
   const std::shared_ptr<SharedPaths>& shared_paths() const { return shared_; }
+  // Whether a FIFO can join the job's processes here to those of another node, with no word from the daemon.
+  bool has_neighbours() const { return has_neighbours_; }
 
   // Called once a lock on one of its files has been taken or given up. `how` is as for flock. It may
   // set an errno, with which the call then fails.
@@ -72,6 +74,7 @@ class FileServer {
 
   agent::Agent& agent_;
   std::shared_ptr<SharedPaths> shared_;
+  bool has_neighbours_ = false;
   std::map<int, Served> files_;
   std::map<std::uint64_t, std::shared_ptr<Anchor>> anchors_;                   // By Start::number.
   absl::flat_hash_map<CallId, std::shared_ptr<std::atomic<bool>>> is_wanted_;  // Of the calls on paths.

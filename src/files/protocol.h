@@ -11,6 +11,7 @@ using CallId = std::uint64_t;
 // An agent's first message, if its cluster may have several machines.
 struct ShareMounts {
   mounts::Declarations declared;
+  bool has_neighbours = false;  // Other nodes run on its machine.
 };
 
 // A process has tried to use a mount that cannot be made exact.

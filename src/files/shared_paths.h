@@ -1,7 +1,7 @@
 // What a job's agent has refreshed of the machine's NFS caches: docs/shared-paths.md. Several threads may use
 // it.
 //
-// Invariant: a process learns of another machine's doings only through its daemon or through a file lock, and
+// Invariant: a process learns of another machine's doings only through its daemon, a file lock or a FIFO, and
 // each of those begins a new *epoch* first. So a file that has been refreshed in the present epoch shows
 // every change that any of this agent's processes can know of.
 #pragma once

@@ -143,8 +143,14 @@ std::shared_ptr<Proxy> proxy_in(const Syscall& call) {
   return call.process.services().proxies.behind(call.tracee.tid(), call.int_arg(0));
 }
 
-// /proc cannot tell, since closing any descriptor of a file gives up the process's record locks.
-bool may_be_locked(const Syscall& call, int fd) {
+bool is_fifo_to_neighbour(const Syscall& call, int fd) {
+  return call.process.traits.uses_fifo && call.process.services().is_fifo_to_neighbour(call.tracee.tid(), fd);
+}
+
+// It may give up a lock, or end a FIFO's input. /proc cannot tell of the lock, since closing any descriptor
+// of a file gives up the process's record locks.
+bool is_closing_news(const Syscall& call, int fd) {
+  if (is_fifo_to_neighbour(call, fd)) return true;
   const auto file = procfs::inode_behind(call.tracee.tid(), fd);
   return file && call.process.services().locked_shared_files.contains(*file);
 }
@@ -157,19 +163,20 @@ bool sends_news(const Syscall& call) {
     case SYS_writev:
     case SYS_pwritev2: {
       const auto proxy = proxy_in(call);
-      return proxy != nullptr && carries_news(*proxy) && !call.thread.io;
+      if (proxy == nullptr) return is_fifo_to_neighbour(call, call.int_arg(0));
+      return carries_news(*proxy) && !call.thread.io;
     }
     case SYS_kill:
     case SYS_tgkill:
     case SYS_rt_sigqueueinfo:
     case SYS_rt_tgsigqueueinfo: return std::cmp_not_equal(call.int_arg(0), call.self.pid().number);
-    case SYS_close: return may_be_locked(call, call.int_arg(0));
+    case SYS_close: return is_closing_news(call, call.int_arg(0));
     case SYS_dup2:
-    case SYS_dup3: return may_be_locked(call, call.int_arg(1));
+    case SYS_dup3: return is_closing_news(call, call.int_arg(1));
     case SYS_close_range:
     case SYS_exit_group:
     case SYS_execve:
-    case SYS_execveat: return call.process.traits.has_closes_filter;
+    case SYS_execveat: return call.process.traits.has_closes_filter || call.process.traits.uses_fifo;
     case SYS_tkill:
     case SYS_pidfd_send_signal: return true;
     default: return is_lock(call);
@@ -203,6 +210,27 @@ Task follow_lock(Syscall& call) {
   co_await inject_closes_filter(call);
 }
 
+// For an open of a FIFO. From now on the program's use of it must be seen.
+Task watch_fifo(Syscall& call) {
+  Traits& traits = call.process.traits;
+  if (traits.uses_fifo || traits.has_own_filter || !call.is_answered() || call.result() < 0 ||
+      !call.process.services().is_fifo_to_neighbour(call.tracee.tid(), static_cast<int>(call.result())))
+    co_return;
+  traits.uses_fifo = true;
+  remove_shortcuts(call);
+  if (traits.untrapped == Untrapped::all || traits.untrapped == Untrapped::direct)
+    co_await inject_second_filter(call);
+  if (!traits.has_closes_filter) co_await inject_closes_filter(call);
+}
+
+// Only a call that is trapped can be run and then followed up.
+Task read_fifo(Syscall& call) {
+  call.thread.wants_trap = call.was_asked();
+  if (call.was_asked()) co_return call.restart();
+  co_await call.run();
+  call.process.services().shared_paths()->begin_epoch();
+}
+
 }  // namespace
 
 Task screen(Syscall& call, Task (*handler)(Syscall&)) {
@@ -222,7 +250,10 @@ Task screen(Syscall& call, Task (*handler)(Syscall&)) {
   }
   if (services.circles.is_due(call.process, Sweep::flush) && sends_news(call))
     co_await sweep_files(call, Sweep::flush);
+  const bool reads = call.number() == SYS_read || call.number() == SYS_readv;
+  if (reads && is_fifo_to_neighbour(call, call.int_arg(0))) handler = read_fifo;
   co_await handler(call);
+  if (call.reached[0].type == S_IFIFO && opening_of(call)) co_await watch_fifo(call);
   if (is_lock(call)) co_await follow_lock(call);
   if (call.is_answered() && services.circles.is_due(call.process, Sweep::refresh) && has_brought_news(call))
     co_await sweep_files(call, Sweep::refresh);

@@ -265,6 +265,17 @@ SpawnRequest Startup::prepare_request() {
     request.traps.level = TrapLevel::terminal;  // Any program may open /dev/tty.
   services.tracer();
   open_descriptors(process_, *blueprint_, request);
+  process_.traits.uses_fifo = std::ranges::any_of(request.opens, [&](const SpawnRequest::Open& open) {
+    const auto* lent = std::get_if<LentFd>(&open.source);
+    const auto* own = std::get_if<RealFd>(&open.source);
+    return (lent != nullptr || own != nullptr) &&
+           services.is_fifo_to_neighbour(procfs::self, lent != nullptr ? lent->fd : own->get());
+  });
+  if (process_.traits.uses_fifo) {
+    request.traps.level = std::max(request.traps.level, TrapLevel::streams);
+    request.traps.direct = {};
+    request.traps.closes = true;
+  }
   process_.traits.traps = request.traps.level;
   process_.traits.untrapped = request.traps.level == TrapLevel::processes ? Untrapped::all
                               : request.traps.direct == Traps{}.direct    ? Untrapped::none

@@ -69,6 +69,7 @@ struct Traits {
   bool is_to_be_managed = false;
   bool lists_processes = false;     // It is a tool that does so, and /proc is not the job's own.
   bool uses_signalfd = false;       // Or its ancestor did.
+  bool uses_fifo = false;           // To another node, so all its transfers and closes are trapped.
   bool may_have_semaphore = false;  // An eventfd of that kind. Before Linux 6.5, /proc does not tell.
   bool has_changed_user = false;
   bool has_own_filter = false;

@@ -102,6 +102,14 @@ bool Services::may_be_shared(std::string_view path) const {
   return shared_paths() && std::ranges::none_of(shared_paths()->mounts().declared().own, is_in);
 }
 
+// One that ties nobody is not relied on between machines either.
+bool Services::is_fifo_to_neighbour(pid_t tid, int fd) const {
+  if (!files_.has_neighbours() || procfs::inode_behind(tid, fd).value_or(procfs::Inode{}).type != S_IFIFO)
+    return false;
+  const std::string path = procfs::read_link(tid, fmt::format("fd/{}", fd));
+  return path.starts_with('/') && !local_places().is_untied(path);
+}
+
 // A program that is starting may be about to get an end. One that runs may be giving its end another number,
 // so we look twice.
 void Services::find_users(const bridge::FindPipeUsers& question) {

@@ -45,6 +45,8 @@ struct Services {
 
   // Null if there is only one machine.
   const std::shared_ptr<files::SharedPaths>& shared_paths() const { return files_.shared_paths(); }
+  // Whether that is a FIFO whose other end may be on another node of this machine.
+  bool is_fifo_to_neighbour(pid_t tid, int fd) const;
   std::set<procfs::Inode> open_files() const;  // The agent's and its programs'.
 
   RemoteVproc& add_child();

@@ -334,6 +334,8 @@ std::vector<sock_filter> compile(const Traps& traps) {
   if (level >= TrapLevel::terminal) trap_terminal(rules);
   if (traps.making) trap_making(rules);
   if (traps.making) trap_paths(rules);
+  if (traps.closes)
+    rules.trap({SYS_close, SYS_close_range, SYS_dup2, SYS_dup3, SYS_exit_group}, {has_no_pass});
   return level >= TrapLevel::streams ? with_transfer_pass(rules.compile()) : rules.compile();
 }
 

@@ -73,6 +73,7 @@ struct Traps {
   bool dropped_pages = false;  // For one that has moved with a removed library.
   bool has_listener = false;
   bool making = false;  // Those of making_calls and looking_calls, and opens.
+  bool closes = false;  // Those of closes_filter.
   DistantKinds distant;
   // Whether stdin and stdout are *direct*: real, and read and written with no trap. calls/direct.cc guards
   // them.
