@@ -46,3 +46,36 @@ News also passes through real pipes, unseen. Programs that have shared one are t
 Linux's usual tick is 1 to 4 ms, in which a farm finishes several frames. Any process on the machine can fill the cache inside that tick, so no care of ours helps. We refuse the mount, and name the option.
 
 **FUSE** shows neither its timeouts nor how it numbers inodes, so it is refused until the operator declares it. The tests declare their imitation in the same way.
+
+## What it costs
+
+Requests of one frame under vproc, on NFS 4.2 in [the guest](real-nfs.md), in its third run, four folders deep.
+
+| Frame | Requests | The imitation of epochs | With no vproc |
+|---|--:|--:|--:|
+| 200 imports | 267 | 236 | 36 |
+| 500 textures | TEXTURES | 6 | 1 |
+| 100 textures | 19 | | 1 |
+| The same, printing a line to the client after each | 815 | | |
+| 100 of `vsh`'s `[ -e tex/N ]` | 306 | | |
+| 100 lines by `vsh`'s `read` | 112 | | |
+
+The last three rows are the price of the simple rule: the answer to each write is a message, and so begins an epoch. If a server feels that, exempt the message that only ends a write.
+
+Seconds on the FUSE imitation, on four cores of a loaded machine, in three alternating runs. Before, these gave no exact files.
+
+| Work | Before | With epochs |
+|---|--:|--:|
+| bash starts 300 programs | 0.8, 0.8, 0.8 | 1.3, 1.4, 1.2 |
+| 200 pipelines at once, in one circle | 3.3, 2.8, 2.9 | 4.2, 4.1, 4.1 |
+| 500 MB through a pipe between machines, with a shared file open for writing at each end | 4.2, 4.2, 4.4 | 9.8, 10.7, 8.7 |
+
+The pipe pays a sweep at each end for every block, and its writer loses its conduit.
+
+## What the first version missed
+
+- **Pages beside a writer.** While any process on the machine has a file open for writing, NFS takes every change for its own and keeps the pages. On real NFS, `vsh` read `old` after waiting for a child that wrote `new`.
+  We now drop the pages of a changed file that the job has opened for writing on that node. We cannot see a writer that is outside it.
+- **Mapped pages** stay until somebody reads the file. A sweep now reads a byte of each mapped file that is not code.
+- **A renamed working directory** keeps its old path in the kernel. `vsh` started programs by that path, and so in the folder's successor. The first fix asked the server at every `getcwd`, and the textures took 521 requests.
+- **Ignored signals were lost** on a farm, for some minutes of this project's history: a program's start waited for its walk before it read them from the core. The promise check found that, and no case had.

@@ -155,6 +155,12 @@ bool is_closing_news(const Syscall& call, int fd) {
   return file && call.process.services().locked_shared_files.contains(*file);
 }
 
+// A process that stops itself tells its parent.
+bool is_signal_news(const Syscall& call, int signal) {
+  return std::cmp_not_equal(call.int_arg(0), call.self.pid().number) || signal == SIGSTOP ||
+         signal == SIGTSTP;
+}
+
 // An exit and a move are seen to by the process, and the bytes of a real pipe by whoever takes them out of
 // it.
 bool sends_news(const Syscall& call) {
@@ -167,9 +173,9 @@ bool sends_news(const Syscall& call) {
       return carries_news(*proxy) && !call.thread.io;
     }
     case SYS_kill:
+    case SYS_rt_sigqueueinfo: return is_signal_news(call, call.int_arg(1));
     case SYS_tgkill:
-    case SYS_rt_sigqueueinfo:
-    case SYS_rt_tgsigqueueinfo: return std::cmp_not_equal(call.int_arg(0), call.self.pid().number);
+    case SYS_rt_tgsigqueueinfo: return is_signal_news(call, call.int_arg(2));
     case SYS_close: return is_closing_news(call, call.int_arg(0));
     case SYS_dup2:
     case SYS_dup3: return is_closing_news(call, call.int_arg(1));

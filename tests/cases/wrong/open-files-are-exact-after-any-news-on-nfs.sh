@@ -125,3 +125,14 @@ for edge in "pipe", "end":
         child.wait()
         os.dup2(kept, fd)
 EOF
+
+# A child that stops itself tells its parent.
+on_nfs new <<'EOF'
+#!/usr/bin/python3 -S
+import os, subprocess
+child = subprocess.Popen(["need", "-t", "second", "python3", "-Sc",
+                          "import os, signal; os.write(os.open('state', os.O_WRONLY | os.O_CREAT), b'new'); os.kill(os.getpid(), signal.SIGSTOP)"])
+os.waitpid(child.pid, os.WUNTRACED)
+print(open("state").read())
+child.kill()
+EOF
