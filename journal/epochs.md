@@ -53,8 +53,8 @@ Requests of one frame under vproc, on NFS 4.2 in [the guest](real-nfs.md), in it
 
 | Frame | Requests | The imitation of epochs | With no vproc |
 |---|--:|--:|--:|
-| 200 imports | 267 | 236 | 36 |
-| 500 textures | TEXTURES | 6 | 1 |
+| 200 imports | 249 | 236 | 36 to 132 |
+| 500 textures | 19 | 6 | 1 |
 | 100 textures | 19 | | 1 |
 | The same, printing a line to the client after each | 815 | | |
 | 100 of `vsh`'s `[ -e tex/N ]` | 306 | | |
@@ -72,10 +72,25 @@ Seconds on the FUSE imitation, on four cores of a loaded machine, in three alter
 
 The pipe pays a sweep at each end for every block, and its writer loses its conduit.
 
+## The screen
+
+Microseconds for a call on a local path five names long, on a farm, on a loaded machine, in three alternating runs.
+
+| | `stat` | `open` and `close` | `stat` with threads |
+|---|--:|--:|--:|
+| Before | 19, 18, 18 | 48, 45, 51 | 86, 77, 34 |
+| The walk, and then the old handlers | 44, 43, 29 | 72, 51, 66 | 144, 181, 141 |
+| The walk, and a handler only where one is needed | 21, 25, 34 | 23, 28, 32 | 48, 27, 60 |
+
+These calls are still ptrace stops, which work on every kernel. The agent's loop walks what the kernel has cached, by `RESOLVE_CACHED`, and gives the rest to a thread.
+A prototype heard them as seccomp notifications on a thread of its own, and took about 7 µs on an idle machine ([its patch](paths/screen-by-notifications.patch)). It refreshed nothing, needed Linux 6.18, and could stall all of a program's
+descendants on one caller's memory. It is the next step for speed, and was not built.
+
 ## What the first version missed
 
 - **Pages beside a writer.** While any process on the machine has a file open for writing, NFS takes every change for its own and keeps the pages. On real NFS, `vsh` read `old` after waiting for a child that wrote `new`.
   We now drop the pages of a changed file that the job has opened for writing on that node. We cannot see a writer that is outside it.
 - **Mapped pages** stay until somebody reads the file. A sweep now reads a byte of each mapped file that is not code.
 - **A renamed working directory** keeps its old path in the kernel. `vsh` started programs by that path, and so in the folder's successor. The first fix asked the server at every `getcwd`, and the textures took 521 requests.
-- **Ignored signals were lost** on a farm, for some minutes of this project's history: a program's start waited for its walk before it read them from the core. The promise check found that, and no case had.
+- **A FIFO between two nodes of one machine** carries news past both agents. A program that opens one there now has its transfers trapped. A byte read from it costs a sweep, so machines with one node are spared that.
+- **Ignored signals were lost** on a farm: a program's start waited for its walk before it read them from the core. The promise check found that, and no case had.

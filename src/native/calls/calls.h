@@ -22,6 +22,9 @@ Task put_off(Syscall& call);
 // screen.cc
 Task screen(Syscall& call, Task (*handler)(Syscall&));
 
+// news.cc
+Task with_sweeps(Syscall& call, Task (*handler)(Syscall&));
+
 // family.cc
 Task clone(Syscall& call);
 Task wait4(Syscall& call);

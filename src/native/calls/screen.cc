@@ -1,5 +1,5 @@
-// On a farm, every trapped call passes here: its paths are walked, and open files are swept if it sends or
-// brings news. Whatever may wait for a file server is done on a thread, and holds up only that call.
+// On a farm, every trapped call passes here first, and has its paths walked. Whatever may wait for a file
+// server is done on a thread, and holds up only that call.
 #include <linux/openat2.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -133,89 +133,6 @@ Task renew_directory(Syscall& call) {
                            procfs::read_link(call.tracee.tid(), "cwd"), describe_errno(renewed.error()))});
 }
 
-bool is_lock(const Syscall& call) {
-  return call.number() == SYS_flock || (call.number() == SYS_fcntl && is_record_lock(call));
-}
-
-bool takes_descriptors(long call) { return call == SYS_recvmsg || call == SYS_recvmmsg; }
-
-std::shared_ptr<Proxy> proxy_in(const Syscall& call) {
-  return call.process.services().proxies.behind(call.tracee.tid(), call.int_arg(0));
-}
-
-bool is_fifo_to_neighbour(const Syscall& call, int fd) {
-  return call.process.traits.uses_fifo && call.process.services().is_fifo_to_neighbour(call.tracee.tid(), fd);
-}
-
-// It may give up a lock, or end a FIFO's input. /proc cannot tell of the lock, since closing any descriptor
-// of a file gives up the process's record locks.
-bool is_closing_news(const Syscall& call, int fd) {
-  if (is_fifo_to_neighbour(call, fd)) return true;
-  const auto file = procfs::inode_behind(call.tracee.tid(), fd);
-  return file && call.process.services().locked_shared_files.contains(*file);
-}
-
-// A process that stops itself tells its parent.
-bool is_signal_news(const Syscall& call, int signal) {
-  return std::cmp_not_equal(call.int_arg(0), call.self.pid().number) || signal == SIGSTOP ||
-         signal == SIGTSTP;
-}
-
-// An exit and a move are seen to by the process, and the bytes of a real pipe by whoever takes them out of
-// it.
-bool sends_news(const Syscall& call) {
-  switch (call.number()) {
-    case SYS_write:
-    case SYS_writev:
-    case SYS_pwritev2: {
-      const auto proxy = proxy_in(call);
-      if (proxy == nullptr) return is_fifo_to_neighbour(call, call.int_arg(0));
-      return carries_news(*proxy) && !call.thread.io;
-    }
-    case SYS_kill:
-    case SYS_rt_sigqueueinfo: return is_signal_news(call, call.int_arg(1));
-    case SYS_tgkill:
-    case SYS_rt_tgsigqueueinfo: return is_signal_news(call, call.int_arg(2));
-    case SYS_close: return is_closing_news(call, call.int_arg(0));
-    case SYS_dup2:
-    case SYS_dup3: return is_closing_news(call, call.int_arg(1));
-    case SYS_close_range:
-    case SYS_exit_group:
-    case SYS_execve:
-    case SYS_execveat: return call.process.traits.has_closes_filter || call.process.traits.uses_fifo;
-    case SYS_tkill:
-    case SYS_pidfd_send_signal: return true;
-    default: return is_lock(call);
-  }
-}
-
-bool has_brought_news(const Syscall& call) {
-  if (is_lock(call)) return call.result() == 0;
-  const auto proxy = call.number() == SYS_read || call.number() == SYS_readv ? proxy_in(call) : nullptr;
-  const bool is_from_file = proxy != nullptr && RemoteStreams::type_of(proxy->stream()) == S_IFREG;
-  return brings_news(call.number(), call.result()) && !is_from_file;
-}
-
-Task sweep_files(Syscall& call, Sweep sweep) {
-  const std::weak_ptr<void> token = call.process.services().circles.sweep_for(call.process, sweep);
-  while (!token.expired()) co_await call.changed();
-}
-
-// The file server grants a lock with no word from the daemon, and a close gives it up with no trap.
-Task follow_lock(Syscall& call) {
-  if (!call.is_answered()) co_await call.run();
-  Services& services = call.process.services();
-  services.shared_paths()->begin_epoch();
-  const auto verdict = services.shared_paths()->verdict_behind(call.tracee.tid(), call.int_arg(0));
-  const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
-  if (call.result() != 0 || !file || file->type != S_IFREG) co_return;
-  if (verdict && verdict->coherence == mounts::Coherence::local) co_return;
-  services.locked_shared_files.insert(*file);
-  const Traits& traits = call.process.traits;
-  if (traits.has_closes_filter || traits.has_own_filter) co_return;
-  co_await inject_closes_filter(call);
-}
-
 // For an open of a FIFO. From now on the program's use of it must be seen.
 Task watch_fifo(Syscall& call) {
   Traits& traits = call.process.traits;
@@ -229,18 +146,9 @@ Task watch_fifo(Syscall& call) {
   if (!traits.has_closes_filter) co_await inject_closes_filter(call);
 }
 
-// Only a call that is trapped can be run and then followed up.
-Task read_fifo(Syscall& call) {
-  call.thread.wants_trap = call.was_asked();
-  if (call.was_asked()) co_return call.restart();
-  co_await call.run();
-  call.process.services().shared_paths()->begin_epoch();
-}
-
 }  // namespace
 
 Task screen(Syscall& call, Task (*handler)(Syscall&)) {
-  Services& services = call.process.services();
   if (const PathCall* known = find_path_call(call.number())) {
     const std::optional<open_how> how = opening_of(call);
     co_await walk_paths(call, *known, how);
@@ -250,19 +158,8 @@ Task screen(Syscall& call, Task (*handler)(Syscall&)) {
       (call.number() == SYS_execve || call.number() == SYS_execveat) && call.reached[0].type == S_IFREG;
   if (executes || call.number() == SYS_getcwd) co_await renew_directory(call);
   if (call.is_answered() || call.number() == SYS_getcwd) co_return;
-  if (takes_descriptors(call.number())) {
-    call.thread.may_be_opening = true;
-    call.process.open_files.note_opening(/*is_for_writing=*/true);
-  }
-  if (services.circles.is_due(call.process, Sweep::flush) && sends_news(call))
-    co_await sweep_files(call, Sweep::flush);
-  const bool reads = call.number() == SYS_read || call.number() == SYS_readv;
-  if (reads && is_fifo_to_neighbour(call, call.int_arg(0))) handler = read_fifo;
-  co_await handler(call);
+  co_await with_sweeps(call, handler);
   if (call.reached[0].type == S_IFIFO && opening_of(call)) co_await watch_fifo(call);
-  if (is_lock(call)) co_await follow_lock(call);
-  if (call.is_answered() && services.circles.is_due(call.process, Sweep::refresh) && has_brought_news(call))
-    co_await sweep_files(call, Sweep::refresh);
 }
 
 }  // namespace vproc::native::calls
