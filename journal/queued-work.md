@@ -21,6 +21,8 @@ A stress test and a studio's week, both at 2262ee74, lost work in plain use.
 | Park descriptors in one process for each user | Exact through renames, but bounded by that process's limit, and a stalled `close` there holds up all the user's jobs. Not built |
 | **Close idle files, and open them again by their paths** | Built (`files/shelf.h`). A file already outlives its node in that way |
 
+With that, 20,000 detached jobs on two nodes were all accepted, and all rendered. It took 12 minutes on three busy cores, at a time when the ledger and the matcher still looked at every job for each event; those two led the profile.
+
 A shelved file that is renamed is lost, so files are shelved only in a shortage, where the job used to be dropped. The loss is loud: the file's inode, owner and birth are checked.
 
 Waiting took little code, because a link to an agent could always be written to before the agent ran. A link that must wait is simply not connected yet.
@@ -31,7 +33,8 @@ And a running frame's log may have an agent when new files may not. One cycle is
 `need --retry` also failed if its job had all the processes that it may, when an attempt was to be forked. It now waits.
 
 **Not mended.** A log that a real shell has opened for a queued need is not shelved while that shell runs, since it may still share it. So an agent's hard limit on descriptors bounds those, and `need` fails aloud beyond it.
-systemd's default is 524,288, which is more than a job has processes.
+systemd's default is 524,288, which is more than a job has processes. Such needs also queue ever more slowly, since each compares its descriptors with all the job's streams: 6,500 in 100 s on three busy cores.
+And a user who is out of real processes on the machine where a need is granted still has that need fail with 126, unless its agent could not start there either.
 
 ## The shell around a need
 

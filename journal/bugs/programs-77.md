@@ -10,6 +10,9 @@ The agent takes every SIGSTOP for the fence's. SIGTSTP does stop a program, but 
 - So it did if the core gave it any signal meanwhile, since the agent then waits for a state that a stopped process is not sent: `sigcont-for-a-real-pid-works-after-another-signal`.
 - The fence's SIGSTOP discards a pending SIGCONT, so a lapse of the lease had to end every such stop, though nobody had asked: `program-stopped-by-its-real-pid-stays-so-through-a-stall` and `stop-through-vp-outlasts-a-short-pause-of-the-node`.
 
-**Still open.** The first two have small mends. For the third, the fence would have to note a pending SIGCONT before it stops a thread, and one could still come in between. `sigstop-for-a-real-pid-stops-its-program` shows the bug.
+**Mended for SIGSTOP,** by leaving the stop to the kernel. The signal is passed on, and each thread that then parks is given `PTRACE_LISTEN`. The kernel keeps the state and reports a SIGCONT itself, whoever takes or discards the signal,
+so none of those three faults can arise. The core knows nothing of such a stop, so a move is refused meanwhile. Test: `sigstop-for-a-real-pid-stops-its-program`. Stops inside a PID namespace work in the same way.
 
-A user sees: SIGSTOP that is sent to a program's real PID, from outside its job, does not stop it, and SIGCONT for that PID ends no stop; `vp kill` does both.
+**Still open.** SIGTSTP for a real PID is the core's stop, which `vp ps` shows. To leave that to the kernel too would hide it from `vp ps`, and the core has no state yet for a stop that it did not make. `sigcont-for-a-real-pid-ends-a-stop-by-sigtstp` shows it.
+
+A user sees: SIGCONT for a program's real PID does not end a stop by SIGTSTP; `vp kill -s CONT` does.

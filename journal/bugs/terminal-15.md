@@ -14,6 +14,4 @@ That left the processes with their cluster PIDs, which the container's own `/pro
 and `SA_NOCLDWAIT` has gone. The core still has a process for each, for `vp ps`, Ctrl-C and the job's end, and discards their zombies. Two calls still go to the core, since they would reach the fence:
 `kill(0)` from the agent's real group, and the first process's `setsid`.
 
-**Refused aloud:** a signal from inside that would stop a process. Only the core can stop one, and the real parent's wait would never hear of it.
-
 Tests: `first-process-of-a-namespace-has-pid-1`, `frame-in-a-container-finds-itself-in-proc` and `container-has-its-own-family-of-processes`. Every fork costs one more `readlink`.

@@ -13,3 +13,5 @@ Two cases of open bugs now accept a refusal that says why, which is how those bu
 |---|---|
 | `writable-file-in-proc-outlasts-its-processs-move` | That the move is refused ([programs-15](../bugs/programs-15.md)). The file must be read either way |
 | `written-page-of-a-removed-library-is-read-again-after-a-move` | That the job fails ([programs-72](../bugs/programs-72.md)) |
+
+`real-shell-finds-its-child-in-proc-without-root` is stricter: a complaint beside status 0 no longer passes.

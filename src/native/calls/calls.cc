@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include "files/operations.h"
 #include "native/process/process.h"
 #include "native/trace/name_calls.h"
 #include "native/trace/path_calls.h"
@@ -224,6 +225,18 @@ Task dispatch(Syscall& call) {
   }
 }
 
+// The program is about to be told that a process of its job does not exist.
+void note_look_in_machines_proc(const Syscall& call) {
+  const agent::Agent& agent = call.process.services().agent;
+  const PathCall* known =
+      agent.is_fenced() && agent.proc_root() < 0 ? find_path_call(call.number()) : nullptr;
+  if (known == nullptr || !files::names_cluster_pid(string_at(call, call.arg(known->paths().front().path))))
+    return;
+  call.self.add_notice(
+      {"a program looked for one of the job's processes in /proc, which is the machine's own on this "
+       "cluster: start the cluster as root, or use `kill -0`"});
+}
+
 Task dispatch_with_devices(Syscall& call) {
   const bool shows_device = std::ranges::count(status_calls, call.number()) != 0;
   if (shows_device && call.process.traits.devices.differ()) return with_known_device(call, dispatch(call));
@@ -233,6 +246,7 @@ Task dispatch_with_devices(Syscall& call) {
 }  // namespace
 
 Task handle(Syscall& call) {
+  note_look_in_machines_proc(call);
   return call.process.services().shared_paths() ? screen(call, dispatch_with_devices)
                                                 : dispatch_with_devices(call);
 }

@@ -49,17 +49,9 @@ bool is_namespaces_own(const Syscall& call) {
   }
 }
 
-// Only the core may stop a process, and the real parent would not hear of that.
 Task leave_to_namespace(Syscall& call) {
-  const auto is_one_of = [&](std::initializer_list<long> calls) {
-    return std::ranges::count(calls, call.number()) != 0;
-  };
-  if (is_one_of({SYS_setsid, SYS_setpgid})) call.process.services().tracer().expect_other_groups();
-  int signal = 0;
-  if (is_one_of({SYS_kill, SYS_tkill, SYS_rt_sigqueueinfo, SYS_pidfd_send_signal})) signal = call.int_arg(1);
-  if (is_one_of({SYS_tgkill, SYS_rt_tgsigqueueinfo})) signal = call.int_arg(2);
-  if (is_signal(signal) && default_action(signal) == DefaultAction::stop)
-    call.refuse(EPERM, "cannot stop a process from inside a PID namespace: use `vp kill`");
+  if (call.number() == SYS_setsid || call.number() == SYS_setpgid)
+    call.process.services().tracer().expect_other_groups();
   co_return;
 }
 

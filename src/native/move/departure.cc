@@ -150,6 +150,7 @@ void Departure::cancel() {
 Task Departure::capture(bool has_just_executed) {
   try {
     if (const std::string why = process_.traits.why_pinned(); !why.empty()) throw Refusal(why);
+    if (leader_.is_really_stopped()) throw Refusal("it has been stopped through its real PID");
     if (is_open_in_proc(process_)) throw PassingRefusal("another program has one of its files in /proc open");
     if (has_just_executed) check_memory_policy(leader_.tid());
     blueprint_.setting = capture_setting(process_, has_just_executed);

@@ -235,6 +235,10 @@ SpawnRequest Startup::prepare_request() {
   const Setting& setting = blueprint_->setting;
   SpawnRequest request{.setting = setting};
   request.traps.has_listener = services.agent.is_fenced() && Listeners::are_supported();
+  services.tracer();
+  // A zygote that cannot be started is tried again for the program, which then fails with the reason.
+  request.traps.looks =
+      services.zygote.start() && services.agent.is_fenced() && services.agent.proc_root() < 0;
   request.clock_lead = services.zygote.jobs_lead();
   request.traps.making = services.places.has_value();
   if (blueprint_->stage == Blueprint::Stage::unstarted) {
@@ -263,7 +267,6 @@ SpawnRequest Startup::prepare_request() {
   }
   if (self.job().has_terminal || services.own_terminals.of_session(self.sid().number) != nullptr)
     request.traps.level = TrapLevel::terminal;  // Any program may open /dev/tty.
-  services.tracer();
   open_descriptors(process_, *blueprint_, request);
   process_.traits.uses_fifo = std::ranges::any_of(request.opens, [&](const SpawnRequest::Open& open) {
     const auto* lent = std::get_if<LentFd>(&open.source);

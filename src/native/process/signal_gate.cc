@@ -45,6 +45,11 @@ bool is_packed(const siginfo_t& info) {
   return info.si_code == SI_QUEUE && info.si_errno >> 16 == packed_mark;
 }
 
+// The fence uses tgkill. That looks like kill, with no sender, if the user's queue of signals is full.
+bool may_be_fences(const siginfo_t& info, const Process& process) {
+  return info.si_pid == 0 || (info.si_code == SI_TKILL && !process.traits.is_in_pid_namespace);
+}
+
 }  // namespace
 
 bool is_ignored(int signal, const procfs::ThreadStatus& status) {
@@ -271,7 +276,8 @@ void SignalGate::send(const SignalInfo& info, const procfs::ThreadStatus& status
   const bool ignored = is_ignored(info.signal, status);
   const auto awaits_stop = [](const auto& thread) {
     const procfs::ThreadStatus own = procfs::status(thread->tracee.tid());
-    return ((own.pending_for_process | own.pending_for_thread) & stop_signals) != 0;
+    return ((own.pending_for_process | own.pending_for_thread) & stop_signals) != 0 ||
+           thread->tracee.is_really_stopped();
   };
   const bool cancels_a_stop = info.signal == SIGCONT && std::ranges::any_of(process_.threads(), awaits_stop);
   if (ignored && !blocked && !cancels_a_stop) return;  // The kernel would wake a tracee even for this.
@@ -306,14 +312,15 @@ int SignalGate::send_to(const Thread& thread, const SignalInfo& info) {
 }
 
 SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
-  if (signal == SIGSTOP) return Fate::dropped;  // The fence's. Only the core may stop a process.
   siginfo_t info = thread.tracee.signal_info();
+  // Whoever has stopped it by a real PID will continue it so, which only the kernel can see.
+  if (signal == SIGSTOP) return may_be_fences(info, process_) ? Fate::dropped : Fate::left_to_kernel;
   // From the terminal that we share with an embedded node, which passes it on to the job itself.
   if (info.si_code == SI_KERNEL && (signal == SIGINT || signal == SIGQUIT || signal == SIGTSTP))
     return Fate::dropped;
   const bool was_sent = signal == state_.sent;
   if (was_sent) state_.sent = 0;
-  const bool is_undone = are_stops_undone_ && is_packed(info);
+  const bool is_from_core = is_packed(info), is_undone = are_stops_undone_ && is_from_core;
   unpack(info);
   thread.tracee.set_signal_info(info);
 
@@ -335,7 +342,7 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
   if (is_ignored(signal, status)) return Fate::dropped;
   // A thread that is no longer stopped is ending already, and /proc may have forgotten its handlers.
   if ((core_signals & bit_of(signal)) != 0 || status.state != 't') return Fate::left_to_kernel;
-  if ((stop_signals & bit_of(signal)) != 0) {
+  if ((stop_signals & bit_of(signal)) != 0 && (is_from_core || !process_.traits.is_in_pid_namespace)) {
     if (!is_undone) process_.stop_by(signal);
   } else if (process_.traits.is_in_pid_namespace) {
     return Fate::left_to_kernel;  // Its real parent is to see this very signal.

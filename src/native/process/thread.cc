@@ -250,6 +250,7 @@ void Thread::abandon_progress() {
 
 void Thread::resume(int signal) {
   parked_ = false;
+  if (tracee.is_really_stopped()) return tracee.await_sigcont();
   if (is_wound_back()) {
     own_mask_ = tracee.blocked();
     tracee.set_blocked(~SignalMask{0});

@@ -278,6 +278,17 @@ void trap_making(Rules& rules) {
   rules.trap({SYS_fcntl}, {int_is(1, F_SETFL), {2, SCMP_CMP_MASKED_EQ, O_APPEND, O_APPEND}});
 }
 
+void trap_status_of_paths(Rules& rules) {
+  rules.trap({SYS_newfstatat}, {{3, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, 0}});
+  rules.trap({SYS_statx}, {{2, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, 0}});
+}
+
+void trap_looks(Rules& rules) {
+  rules.trap({SYS_stat, SYS_lstat, SYS_access, SYS_faccessat, SYS_faccessat2, SYS_open, SYS_openat},
+             {has_no_pass});
+  trap_status_of_paths(rules);
+}
+
 // Three of them also stand for fstat and futimens.
 void trap_paths(Rules& rules) {
   for (const PathCall& call : path_calls()) {
@@ -286,8 +297,7 @@ void trap_paths(Rules& rules) {
   }
   rules.trap({SYS_getcwd});
   rules.trap({SYS_utimensat}, {is_set(1), has_no_pass});
-  rules.trap({SYS_newfstatat}, {{3, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, 0}});
-  rules.trap({SYS_statx}, {{2, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, 0}});
+  trap_status_of_paths(rules);
 }
 
 // Goes ahead of the rules, which have no way to make an exception.
@@ -336,6 +346,7 @@ std::vector<sock_filter> compile(const Traps& traps) {
   if (traps.making) trap_paths(rules);
   if (traps.closes)
     rules.trap({SYS_close, SYS_close_range, SYS_dup2, SYS_dup3, SYS_exit_group}, {has_no_pass});
+  if (traps.looks && !traps.making) trap_looks(rules);
   return level >= TrapLevel::streams ? with_transfer_pass(rules.compile()) : rules.compile();
 }
 

@@ -71,6 +71,7 @@ struct Traps {
   bool cpu_clocks = false;     // For a program that has moved, whose real ones have begun again.
   bool devices = false;        // For one that has moved, and knows its file servers by other device numbers.
   bool dropped_pages = false;  // For one that has moved with a removed library.
+  bool looks = false;          // Whatever tests or opens a path, for a job that has no /proc of its own.
   bool has_listener = false;
   bool making = false;  // Those of making_calls and looking_calls, and opens.
   bool closes = false;  // Those of closes_filter.

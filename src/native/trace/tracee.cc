@@ -58,6 +58,11 @@ void Tracee::resume_to_call_boundary(int signal) const {
   ptrace(PTRACE_SYSCALL, target(), nullptr, static_cast<long>(signal));
 }
 
+void Tracee::await_sigcont() const {
+  is_interrupted_ = false;
+  ptrace(PTRACE_LISTEN, target(), nullptr, nullptr);
+}
+
 void Tracee::interrupt() const {
   was_disturbed_ = true;
   is_interrupted_ = ptrace(PTRACE_INTERRUPT, target(), nullptr, nullptr) == 0;

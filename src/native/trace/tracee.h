@@ -42,7 +42,7 @@ struct Stop {
     exiting,  // Only after `watch_exit`. It goes on by itself as soon as `on_stop` has returned.
   };
   Kind kind = Kind::parked;
-  int signal = 0;     // signalled
+  int signal = 0;     // signalled; or parked, while the kernel has the whole process stopped by it
   pid_t child = 0;    // cloned
   Status status;      // ended
   Usage usage;        // ended
@@ -70,6 +70,9 @@ class Tracee {
 
   void resume(int signal = 0) const;
   void resume_to_call_boundary(int signal = 0) const;
+  // It is parked in a stop of the kernel's own: see SignalGate::on_delivery.
+  bool is_really_stopped() const { return last_stop_.kind == Stop::Kind::parked && last_stop_.signal != 0; }
+  void await_sigcont() const;  // For such a thread. It parks again then, or when it is interrupted.
   // Parks it soon, unless another stop comes first: any stop uses the request up.
   void interrupt() const;
   // Whether it has been interrupted since it was last let go. It then runs no more of its program.

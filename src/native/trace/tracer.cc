@@ -29,7 +29,7 @@ Stop decode_stop(int status, const rusage& used) {
   switch (status >> 16) {
     case 0: break;
     case PTRACE_EVENT_SECCOMP: return {trapped};
-    case PTRACE_EVENT_STOP: return {parked};
+    case PTRACE_EVENT_STOP: return {parked, WSTOPSIG(status) == SIGTRAP ? 0 : WSTOPSIG(status)};
     case PTRACE_EVENT_EXEC: return {executed};
     case PTRACE_EVENT_EXIT: return {exiting};
     default: return {cloned};

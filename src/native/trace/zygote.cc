@@ -101,21 +101,33 @@ class Berth {
 
 Zygote::Zygote(agent::Agent& agent) : agent_(agent), jobs_lead_(lead_of(agent.job().clock)) {}
 
-// Any other clock than the job's takes a zygote of its own, which ends once it has made the child.
-OrErrno<void> Zygote::make_child(std::string_view plan, const os::Fd& channel, Duration clock_lead) {
-  const bool is_usual = clock_lead == jobs_lead_;
-  if (is_usual && socket_ && send_order(socket_.get(), plan, channel)) return {};
-  if (is_usual) socket_ = os::Fd();  // It may have been sent a part of the plan.
-  auto helper = agent_.start_helper(clock_lead);
-  if (!helper && is_usual && clock_lead != 0s && !is_no_answer(helper.error())) {
-    jobs_lead_ = 0s;
+OrErrno<void> Zygote::start() {
+  if (socket_) return {};
+  auto helper = agent_.start_helper(jobs_lead_);
+  if (!helper && jobs_lead_ != 0s && !is_no_answer(helper.error())) {
     lacks_jobs_clock_ = true;
-    helper = agent_.start_helper(0s);
+    helper = agent_.start_helper(jobs_lead_ = 0s);
   }
   if (!helper) return tl::unexpected(helper.error());
-  if (!send_order(helper->socket.get(), plan, channel)) return tl::unexpected(errno);
-  if (is_usual) socket_ = std::move(helper->socket);
+  socket_ = std::move(helper->socket);
   return {};
+}
+
+// Any other clock than the job's takes a zygote of its own, which ends once it has made the child.
+OrErrno<void> Zygote::make_child(std::string_view plan, const os::Fd& channel, Duration clock_lead) {
+  if (clock_lead != jobs_lead_) {
+    const auto helper = agent_.start_helper(clock_lead);
+    if (!helper) return tl::unexpected(helper.error());
+    if (!send_order(helper->socket.get(), plan, channel)) return tl::unexpected(errno);
+    return {};
+  }
+  if (socket_ && send_order(socket_.get(), plan, channel)) return {};
+  socket_ = os::Fd();  // It may have been sent a part of the plan.
+  if (const auto started = start(); !started) return started;
+  if (send_order(socket_.get(), plan, channel)) return {};
+  const int error = errno;
+  socket_ = os::Fd();
+  return tl::unexpected(error);
 }
 
 // Children are born with every signal blocked. Since SIGCHLD is ignored, the agent's wait as their tracer is

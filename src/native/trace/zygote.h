@@ -20,6 +20,8 @@ class Zygote {
   // The spawner could not make a time namespace, so programs have the machine's clock after all.
   bool lacks_jobs_clock() const { return lacks_jobs_clock_; }
 
+  // Starts the zygote that has the job's clock, unless it runs. The job has its /proc from then on, if ever.
+  OrErrno<void> start();
   // Has a Child made, for an encoded Plan and the socket `channel`. If that fails, a Greeting there says why.
   // The program's monotonic clocks are `clock_lead` ahead of ours.
   OrErrno<void> make_child(std::string_view plan, const os::Fd& channel, Duration clock_lead);

@@ -1,7 +1,8 @@
 # On a cluster that an ordinary user has started, a bash script that looks for its living child in /proc finds it, or
-# is told that /proc cannot be used. Control: root's cluster.
+# fails and is told that /proc cannot be used. Control: root's cluster.
 export VP_CLUSTER=/tmp/cluster
 as=$(either victim env)
 "$as" vp cluster up --nodes 3 >/dev/null
 try job 20 "$as" vp run bash -c 'sleep 5 & if [ -d "/proc/$!" ]; then echo running; else echo ended; fi; kill $!'
-[ -s job.err ] || expect 0 running
+expect_or_failure running
+[ "$status" = 0 ] || grep -q '^vp: .*/proc' job.err || fail "$seen"
