@@ -15,7 +15,8 @@ and so took nearly all of them; or it showed the folder as empty. A script's own
 | **Ask one machine, at first use** | Built (`src/likeness`). A shell that uses no file pays nothing |
 
 The model is the machine where the job was submitted, and not that of its first process. A detached job's first process is sent to any machine, which may be the very one that is out of date.
-The job must not depend on its model, so one that is silent for 2 s is replaced by the machine of the nearest ancestor.
+At first a model that was silent for 2 s was replaced by the machine of the nearest ancestor. That made "cannot tell" into "alike", so a busy model let an old wrapper run. It is now waited for until its verdict.
+The job must outlive it, so each answer is also kept on the ancestor's node, which then stands in.
 
 A wrapper that is installed by a script has another time on every machine, so small files are compared by their bytes. Large ones come from packages, which keep their times.
 

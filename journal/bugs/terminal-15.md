@@ -14,4 +14,4 @@ That left the processes with their cluster PIDs, which the container's own `/pro
 and `SA_NOCLDWAIT` has gone. The core still has a process for each, for `vp ps`, Ctrl-C and the job's end, and discards their zombies. Two calls still go to the core, since they would reach the fence:
 `kill(0)` from the agent's real group, and the first process's `setsid`.
 
-Tests: `first-process-of-a-namespace-has-pid-1`, `frame-in-a-container-finds-itself-in-proc` and `container-has-its-own-family-of-processes`. Every fork costs one more `readlink`.
+Tests: `first-process-of-a-namespace-has-pid-1`, `frame-in-a-container-finds-itself-in-proc` and `container-has-its-own-family-of-processes`. The fence follows the tree of processes as well as the group: `container-with-a-session-of-its-own-is-fenced`. Every fork costs one more `readlink`.

@@ -59,6 +59,9 @@ OrErrno<likeness::Footing> FindFooting::perform() const {
   const Mounts all = our_mounts();
   likeness::Footing footing{stamp_of(folder, S_IFDIR, all)};
   if (!footing.folder) return footing;
+  std::error_code leads_nowhere;
+  if (question.entered_by != question.folder.path)
+    footing.entered = fs::canonical(question.entered_by, leads_nowhere);
   const WorkingFolder::Identity& wanted = question.folder.identity;
   const WorkingFolder::Identity found = Identify{path}.perform().value_or(WorkingFolder{}).identity;
   footing.is_very_folder = wanted.volume != 0 && found.volume == wanted.volume && found.inode == wanted.inode;

@@ -6,7 +6,7 @@ namespace vproc::likeness {
 namespace {
 
 constexpr Duration verdicts_life = 5s, review_period = 100ms;
-constexpr Duration models_patience = 2s;  // If there is another model to ask.
+constexpr Duration idle_review_period = 5s;
 
 }  // namespace
 
@@ -23,15 +23,28 @@ struct Comparer::Told {
   std::optional<Footing> footing;  // Empty if the sender's agent has failed.
 };
 
+// To the node of the sender's ancestor, which outlasts the job's frames.
+struct Comparer::Remember {
+  static constexpr std::string_view name = "ModelsPrograms";
+  JobId job;
+  std::vector<Stamp> programs;
+};
+
 Comparer::Comparer(const Roster& roster, Timers& timers, Post& post, Kernel& kernel, Look look)
     : roster_(roster), timers_(timers), post_(post), kernel_(kernel), look_(std::move(look)) {
   post.on<Ask>([this](Incarnation from, const Ask& ask) {
-    const auto answer = [this, from, job = ask.job.id, question = ask.question](OrErrno<Footing> found) {
-      post_.send(from, Told{job, question, found ? std::optional(std::move(*found)) : std::nullopt});
+    const auto answer = [this, from, ask](OrErrno<Footing> found) {
+      Told told{ask.job.id, ask.question};
+      if (found) told.footing = is_model_for(ask.job) ? *found : known_.as_on_model(ask.job.id, *found);
+      post_.send(from, told);
     };
     look_(ask.job, ask.question, lifetime_.guard(answer));
   });
   post.on<Told>([this](Incarnation from, const Told& told) { on(from.node, told); });
+  post.on<Remember>([this](Incarnation, const Remember& news) {
+    known_.note(news.job, news.programs);
+    review_timer_.set_within(idle_review_period);
+  });
 }
 
 void Comparer::compare(const Vproc& process, const Question& question, Done done) {
@@ -51,25 +64,22 @@ std::optional<Verdict> Comparer::poll(Vproc& process, const Question& question) 
   return std::nullopt;
 }
 
-// The first choice comes last.
-std::vector<Incarnation> Comparer::models_for(const Vproc& process) const {
-  std::vector<Incarnation> models;
-  const NodeId ancestors = kernel_.node_of_parent(kernel_.eldest_ancestor_here(process));
-  if (roster_.is_up(ancestors) && !roster_.is_on_this_machine(ancestors))
-    models.push_back(roster_.incarnation_of(ancestors));
-  const Job& job = process.job();
-  const NodeId home = roster_.peer_on(job.home, job.id.number);
-  if (home != no_node && (models.empty() || roster_.find(ancestors)->machine != job.home)) {
-    if (models.empty()) models.push_back(roster_.self());
-    models.push_back(roster_.incarnation_of(home));
+// Null if this node must stand in.
+const Member* Comparer::choose_model(const Inquiry& inquiry) const {
+  const Job& job = inquiry.job;
+  if (const NodeId heard = roster_.peer_on(job.home, job.id.number); heard != no_node)
+    return roster_.find(heard);
+  for (const Member& member : roster_.view().members) {
+    if (member.is_open() && member.machine == job.home) return &member;
   }
-  return models;
+  return roster_.is_on_this_machine(inquiry.ancestors) ? nullptr : roster_.find(inquiry.ancestors);
 }
 
 // Null if there is a finding.
 Comparer::Inquiry* Comparer::inquire(const Key& key, const Vproc& process, const Question& question) {
   if (!findings_.contains(key) && !inquiries_.contains(key)) {
-    inquiries_[key] = {process.job(), question, models_for(process)};
+    inquiries_[key] = {process.job(), question,
+                       kernel_.node_of_parent(kernel_.eldest_ancestor_here(process))};
     review_timer_.set_within(review_period);
     look_(process.job(), question, lifetime_.guard(std::bind_front(&Comparer::on_looked, this, key)));
   }
@@ -85,35 +95,55 @@ void Comparer::on_looked(const Key& key, OrErrno<Footing> here) {
               fmt::format("machine {} cannot use files: {}", roster_.machine(), describe_errno(here.error())),
               here.error()});
   }
-  if (is_beyond_doubt(inquiry.question, *here)) return conclude(key, {});
+  const WorkingFolder& folder = inquiry.question.folder;
+  inquiry.is_folder_sure =
+      has_sure_folder(*here) || (here->is_very_folder && folder.path == folder.logical_path);
+  if (inquiry.is_folder_sure && inquiry.question.command.empty()) return conclude(key, {});
   inquiry.here = std::move(*here);
   ask_model(key);
 }
 
 void Comparer::ask_model(const Key& key) {
   Inquiry& inquiry = inquiries_.at(key);
-  if (inquiry.models.empty() || inquiry.models.back() == roster_.self()) return conclude(key, {});
-  inquiry.asked_at = timers_.now();
-  post_.send(inquiry.models.back(), Ask{inquiry.job, inquiry.question});
+  const Member* model = choose_model(inquiry);
+  const Footing as_known = known_.as_on_model(key.first, *inquiry.here);
+  if (model == nullptr) return judge(key, as_known, no_node);
+  const bool was_alike = inquiry.is_folder_sure && known_.has_all_of(key.first, *inquiry.here) &&
+                         !difference(*inquiry.here, as_known);
+  if (was_alike && roster_.is_suspect(model->node)) return conclude(key, {});
+  if (inquiry.asked && roster_.is_alive(*inquiry.asked)) return;
+  inquiry.asked = roster_.incarnation_of(model->node);
+  post_.send(*inquiry.asked, Ask{inquiry.job, inquiry.question});
 }
 
 void Comparer::on(NodeId from, const Told& told) {
   const Key key{told.job, encode(told.question)};
   const auto found = inquiries_.find(key);
-  if (found == inquiries_.end() || !found->second.here || found->second.models.back().node != from) return;
-  if (!told.footing) {
-    found->second.models.pop_back();
-    return ask_model(key);
+  if (found == inquiries_.end() || !found->second.asked || found->second.asked->node != from) return;
+  Inquiry& inquiry = found->second;
+  inquiry.asked.reset();
+  if (!told.footing) return;  // It is asked again.
+  if (roster_.find(from)->machine == inquiry.job.home) {
+    known_.note(told.job, told.footing->programs);
+    if (roster_.is_up(inquiry.ancestors) && inquiry.ancestors != from)
+      post_.send(inquiry.ancestors, Remember{told.job, told.footing->programs});
   }
-  const std::optional<std::string> lack = difference(*found->second.here, *told.footing);
+  judge(key, *told.footing, from);
+}
+
+void Comparer::judge(const Key& key, const Footing& model, NodeId its_node) {
+  const Inquiry& inquiry = inquiries_.at(key);
+  const std::optional<std::string> lack = difference(*inquiry.here, model);
   if (!lack) return conclude(key, {});
-  const std::string why = fmt::format("unlike machine {}, it {}", roster_.find(from)->machine, *lack);
-  kernel_.add_notice(
-      told.job,
-      {.text = "a machine was passed over: " + why, .forbids_success = false, .nodes = {roster_.here()}});
+  const std::string& name = its_node != no_node ? roster_.find(its_node)->machine : inquiry.job.home;
+  kernel_.add_notice(key.first,
+                     {.text = fmt::format("a machine was passed over: unlike machine {}, it {}", name, *lack),
+                      .forbids_success = false,
+                      .nodes = {roster_.here()}});
   conclude(key, {.kind = Verdict::Kind::differs,
                  .why = fmt::format("machine {} {}", roster_.machine(), *lack),
-                 .model = from});
+                 .model = its_node,
+                 .is_in_wrong_folder = has_taken_other_link(*inquiry.here, model)});
 }
 
 void Comparer::conclude(const Key& key, const Verdict& verdict) {
@@ -128,17 +158,19 @@ void Comparer::conclude(const Key& key, const Verdict& verdict) {
 
 void Comparer::review() {
   std::erase_if(findings_, [this](const auto& entry) { return entry.second.until <= timers_.now(); });
+  known_.keep_only(std::bind_front(&Kernel::has_processes, &kernel_));
   std::vector<Key> unanswered;
   for (const auto& [key, inquiry] : inquiries_) {
-    if (!inquiry.here) continue;
-    const Incarnation model = inquiry.models.back();
-    const bool is_slow = roster_.is_suspect(model.node) || timers_.now() - inquiry.asked_at > models_patience;
-    if (!roster_.is_alive(model) || (is_slow && inquiry.models.size() > 1)) unanswered.push_back(key);
+    if (inquiry.here) unanswered.push_back(key);
   }
   for (const Key& key : unanswered) {
-    inquiries_.at(key).models.pop_back();
-    ask_model(key);
+    if (kernel_.has_processes(key.first)) {
+      ask_model(key);
+    } else {
+      inquiries_.erase(key);
+    }
   }
+  if (!known_.empty()) review_timer_.set(idle_review_period);
   if (!findings_.empty() || !inquiries_.empty()) review_timer_.set(review_period);
 }
 

@@ -1,20 +1,21 @@
 // Tells whether this machine gives a command the same footing as its job's *model* does. That is the machine
-// where the job was submitted. If that takes no work or does not answer, it is the machine of the process's
-// nearest ancestor on another node, and for want of one it is this machine.
+// where the job was submitted, and it is waited for until its verdict. Once it is dead or takes no work, the
+// node of the process's nearest distant ancestor stands in, or else this one, with what it knew of the model.
 #pragma once
 
 #include "base/errnos.h"
 #include "base/lifetime.h"
-#include "likeness/footing.h"
+#include "likeness/known_programs.h"
 #include "vproc/kernel.h"
 
 namespace vproc::likeness {
 
 struct Verdict {
   enum class Kind : std::uint8_t { alike, differs, unknown } kind = Kind::alike;
-  std::string why;         // Unless it is alike: a sentence that names this machine.
-  int error = 0;           // If it is unknown: how the job's agent here has failed.
-  NodeId model = no_node;  // If it differs: a node of that machine.
+  std::string why;                  // Unless it is alike: a sentence that names this machine.
+  int error = 0;                    // If it is unknown: how the job's agent here has failed.
+  NodeId model = no_node;           // If it differs: a node of that machine, unless none is left.
+  bool is_in_wrong_folder = false;  // See has_taken_other_link.
 };
 
 class Comparer {
@@ -34,13 +35,15 @@ class Comparer {
  private:
   struct Ask;
   struct Told;
+  struct Remember;
   using Key = std::pair<JobId, std::string>;  // With the encoded question.
   struct Inquiry {
     Job job;
     Question question;
-    std::vector<Incarnation> models;  // The last is being asked, once `here` is known.
+    NodeId ancestors = no_node;
     std::optional<Footing> here;
-    Instant asked_at;
+    bool is_folder_sure = false;
+    std::optional<Incarnation> asked;
     std::vector<Done> callbacks;
     std::set<Pid> pollers;
   };
@@ -49,11 +52,12 @@ class Comparer {
     Instant until;
   };
 
-  std::vector<Incarnation> models_for(const Vproc& process) const;
+  const Member* choose_model(const Inquiry& inquiry) const;
   Inquiry* inquire(const Key& key, const Vproc& process, const Question& question);
   void on_looked(const Key& key, OrErrno<Footing> here);
   void ask_model(const Key& key);
   void on(NodeId from, const Told& told);
+  void judge(const Key& key, const Footing& model, NodeId its_node);
   void conclude(const Key& key, const Verdict& verdict);
   void review();
 
@@ -64,6 +68,7 @@ class Comparer {
   Look look_;
   std::map<Key, Inquiry> inquiries_;
   std::map<Key, Finding> findings_;
+  KnownPrograms known_;
   Timer review_timer_{timers_, [this] { review(); }};
   Lifetime lifetime_;
 };

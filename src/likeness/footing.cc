@@ -25,16 +25,25 @@ bool is_same_program(const Stamp& here, const Stamp& model) {
 
 Question Question::about(WorkingFolder folder, std::string_view command, std::string_view search_path) {
   constexpr std::size_t longest_search_path = 32 << 10;
+  std::string entered_by = folder.logical_path;
   return {std::move(folder), std::string(command.substr(0, PATH_MAX)),
-          std::string(search_path.substr(0, command.empty() ? 0 : longest_search_path))};
+          std::string(search_path.substr(0, command.empty() ? 0 : longest_search_path)),
+          std::move(entered_by)};
 }
 
-bool is_beyond_doubt(const Question& question, const Footing& here) {
-  if (!here.folder || !question.command.empty()) return false;
-  return here.is_very_folder || here.folder->is_own || here.folder->is_served;
+bool has_sure_folder(const Footing& here) {
+  return here.folder && (here.folder->is_own || here.folder->is_served);
+}
+
+bool has_taken_other_link(const Footing& here, const Footing& model) {
+  return here.folder && !has_sure_folder(here) && here.entered == here.folder->path &&
+         !model.entered.empty() && model.entered != here.entered &&
+         !(model.folder && model.folder->is_served);
 }
 
 std::optional<std::string> difference(const Footing& here, const Footing& model) {
+  if (has_taken_other_link(here, model))
+    return fmt::format("has a link to {}, and not to {}", here.entered, model.entered);
   if (!model.folder) return std::nullopt;
   if (!here.folder || (!here.is_very_folder && !is_same_folder(*here.folder, *model.folder)))
     return fmt::format("lacks the folder {}", model.folder->path);

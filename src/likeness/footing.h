@@ -12,6 +12,7 @@ struct Question {
   WorkingFolder folder;
   std::string command;      // Empty if only the folder matters.
   std::string search_path;  // For a command or an interpreter with no slash.
+  std::string entered_by;   // A path that may have led to the folder, through links.
 
   static Question about(WorkingFolder folder, std::string_view command, std::string_view search_path);
 };
@@ -30,11 +31,15 @@ struct Stamp {
 struct Footing {
   std::optional<Stamp> folder;  // If that cannot be found, nothing else is looked for.
   std::vector<Stamp> programs;  // The command's file, and then each interpreter, as far as they are found.
+  std::string entered;          // Where Question::entered_by leads, unless that is the folder's own path.
   bool is_very_folder = false;  // Its identity shows it to be the one that was asked about.
 };
 
-// Whether no other machine's footing could differ from this one.
-bool is_beyond_doubt(const Question& question, const Footing& here);
+// Whether no other machine's folder could differ from this one.
+bool has_sure_folder(const Footing& here);
+// Whether the folder was entered through a link that leads elsewhere on the model. To move would not mend
+// that.
+bool has_taken_other_link(const Footing& here, const Footing& model);
 // How a machine fails to give what `model` does: the end of a sentence that begins with its name.
 std::optional<std::string> difference(const Footing& here, const Footing& model);
 

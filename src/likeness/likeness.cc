@@ -36,6 +36,9 @@ void Likeness::go_to_model(Pid process) {
   Vproc* traveller = kernel_.find(process);
   const auto trip = trips_.find(process);
   const Member* model = trip != trips_.end() ? roster_.find(trip->second.model) : nullptr;
+  if (trip != trips_.end() && trip->second.model == no_node)
+    return on_answer(process, tl::unexpected(MoveError{
+                                  Error::refused, "the machine that its job was submitted on has gone"}));
   if (traveller == nullptr || model == nullptr) return on_answer(process, MoveResult());  // It will ask anew.
   const auto answered = std::bind_front(&Likeness::on_answer, this, process);
   if (Kernel::tenancy_of(*traveller) != nullptr)

@@ -26,12 +26,7 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
       mover_(roster, timers, post, kernel, liaison_, holds_),
       ancestors_(roster, timers, post, kernel),
       matcher_(std::make_unique<Matcher>(roster, timers, post)),
-      wake_timer_(timers,
-                  [this] {
-                    for (const Pid pid : std::exchange(sleepers_, {})) {
-                      if (Vproc* process = kernel_.find(pid)) process->wake();
-                    }
-                  }),
+      wake_timer_(timers, [this] { wake_sleepers(); }),
       survey_timer_(timers, [this] { answer_surveys(fail(Error::unavailable)); }) {
   kernel.hooks().room = this;
   queue_.on_change = [this](JobId job) {
@@ -173,8 +168,19 @@ Counts Room::counts_left_for(const Tenancy& tenancy, const Hold& hold) const {
 }
 
 void Room::wake_soon(const Vproc& process) {
-  sleepers_.insert(process.pid());
+  sleepers_.push_back(process.pid());
   wake_timer_.set_within(short_sleep);
+}
+
+void Room::wake_sleepers() {
+  constexpr int most_at_once = 16;
+  for (int woken = 0; woken < most_at_once && !sleepers_.empty(); sleepers_.pop_front()) {
+    Vproc* process = kernel_.find(sleepers_.front());
+    if (process == nullptr) continue;
+    process->wake();
+    ++woken;
+  }
+  if (!sleepers_.empty()) wake_timer_.set(short_sleep);
 }
 
 void Room::give_back(Vproc& process) {

@@ -2,6 +2,8 @@
 // thread. docs/room.md describes it for users, and protocol.h has its messages.
 #pragma once
 
+#include <deque>
+
 #include "room/ancestors.h"
 #include "room/mover.h"
 #include "room/queue.h"
@@ -54,6 +56,7 @@ class Room final : private RoomKeeper {
   void give_back(Vproc& process);
   // Has the needs that are queued beside a tenant's parent pass over this machine for a while.
   void warn_of_this_machine(const Vproc& tenant);
+  // Only a few are woken at a time, so that thousands may poll in this way.
   void wake_soon(const Vproc& process);
   // Moves the process to its parent's node, unless the parent is still on `followed`. Gives that node.
   // If that node is draining it gives `followed` instead, and wakes the process when the drain is over.
@@ -81,6 +84,7 @@ class Room final : private RoomKeeper {
   void move(Vproc& tenant, NodeId to, bool force, Mover::Done done) override;
   void move_to_machine(Vproc& tenant, const std::string& machine, Mover::Done done) override;
 
+  void wake_sleepers();
   void wake_followers();
   void end_group(const Hold& hold, Pgid group);
   void end_if_beheaded(const Hold& hold);
@@ -105,7 +109,7 @@ class Room final : private RoomKeeper {
   Ancestors ancestors_;
   std::unique_ptr<Matcher> matcher_;
   std::uint16_t last_suitable_ = 1;  // The search for a node that could meet a need begins here.
-  std::set<Pid> sleepers_;           // See `wake_soon`.
+  std::deque<Pid> sleepers_;         // See `wake_soon`.
   std::map<Pid, NodeId> kept_from_;  // Waiting processes, and their parents' draining nodes.
   std::vector<std::function<void(Result<Occupancy>)>> surveys_;
   std::uint64_t survey_round_ = 0;

@@ -164,6 +164,7 @@ bool Waiter::may_begin_here() {
   services_.room.give_back(*self_);
   services_.room.wake_soon(*self_);
   wish_.followed = no_node;
+  follow_parent();
   return false;
 }
 

@@ -380,7 +380,7 @@ struct Executed {
 // The process has executed that file, and does not begin until it is sent Compared: see likeness/comparer.h.
 struct Compare {
   Key process = 0;
-  std::string directory, path;
+  std::string directory, logical_directory, path;
 };
 struct Compared {
   Key process = 0;

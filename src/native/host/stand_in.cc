@@ -525,13 +525,19 @@ void StandIn::on(const bridge::Compare& question) {
   if (!comparison_.expired()) return agent_->reject("questions without awaiting the answers");
   const auto asker = std::make_shared<std::weak_ptr<agent::AgentLink>>(agent_->link().weak_from_this());
   comparison_ = asker;
-  const std::string directory = question.directory.substr(0, PATH_MAX);
-  likeness->comparer().compare(
-      *self_, likeness::Question::about({directory, directory}, question.path, {}),
-      [asker, key = question.process](const likeness::Verdict& verdict) {
-        if (const auto link = asker->lock())
-          link->send(bridge::Compared{key, verdict.kind == likeness::Verdict::Kind::alike});
-      });
+  const auto answer = [asker, key = question.process, pid = self_->pid(),
+                       &kernel = services_->node.kernel()](const likeness::Verdict& verdict) {
+    if (Vproc* misled = verdict.is_in_wrong_folder ? kernel.find(pid) : nullptr) {
+      misled->add_notice({"a program was not run in the folder that it had entered, since " + verdict.why});
+      return misled->exit(Status::exited(126));
+    }
+    if (const auto link = asker->lock())
+      link->send(bridge::Compared{key, verdict.kind == likeness::Verdict::Kind::alike});
+  };
+  likeness::Question asked = likeness::Question::about(
+      {question.directory.substr(0, PATH_MAX), question.directory.substr(0, PATH_MAX)}, question.path, {});
+  asked.entered_by = question.logical_directory.substr(0, PATH_MAX);
+  likeness->comparer().compare(*self_, asked, answer);
 }
 
 // An honest agent has given the status already.

@@ -125,8 +125,12 @@ void Process::compare_program() {
   if (comparison_ == Comparison::asked) return;
   if (comparison_ == Comparison::unasked && !services_->is_on_jobs_model) {
     comparison_ = Comparison::asked;
-    return services_->daemon.tell(
-        bridge::Compare{self_->key(), procfs::read_link(real_pid(), "cwd"), accounts.uncompared->path});
+    const std::string directory = procfs::read_link(real_pid(), "cwd");
+    bridge::Compare question{self_->key(), directory, directory, accounts.uncompared->path};
+    for (const std::string& entry : procfs::strings_in(real_pid(), "environ")) {
+      if (entry.starts_with("PWD=/")) question.logical_directory = entry.substr(entry.find('/'));
+    }
+    return services_->daemon.tell(question);
   }
   if (std::exchange(comparison_, Comparison::unasked) == Comparison::differs && is_unconfined(*this)) {
     comparison_ = Comparison::asked;

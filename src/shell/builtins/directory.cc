@@ -7,6 +7,7 @@
 
 #include <climits>
 #include "shell/builtins/builtin.h"
+#include "shell/run/like_machines.h"
 #include "shell/run/local_things.h"
 
 namespace vproc::shell {
@@ -92,12 +93,17 @@ Outcome cd(Invocation& call) {
     }
   }
   if (!directory) directory = try_directory(process, target, physical);
+  if (!directory && directory.error() == ENOENT) {
+    const std::string missing = without_dots(process, target);
+    require_like_folder(process, {missing, missing});
+  }
   if (!directory) raise_error("can't cd to {}: {}", target, describe_errno(directory.error()));
 
   const Answer& found = process.ask([&] { return Io::identify(process.absolute(*directory)); });
   if (found.error != 0) raise_error("can't cd to {}: {}", target, describe_errno(found.error));
   WorkingFolder folder = decode<WorkingFolder>(found.data).value_or(WorkingFolder{.path = *directory});
   folder.logical_path = *directory;
+  require_like_folder(process, {folder.path, folder.logical_path});
   if (process.services.options.locality != nullptr) note_directory(process, folder.path);
 
   if (announces) call.out = *directory + '\n';

@@ -11,6 +11,9 @@ namespace vproc::shell {
 // way.
 void require_like_machine(Process& process, std::string_view command = {}, std::string_view search_path = {});
 
+// The same, for a folder that the shell is about to enter.
+void require_like_folder(Process& process, const WorkingFolder& folder);
+
 // Why no process of the job may leave this node, if that is so.
 std::optional<std::string> objection_to_leaving(const Services& services, const Vproc& self);
 
