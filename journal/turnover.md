@@ -33,3 +33,15 @@ Eighty nodes fall silent at once. Then 250 get SIGTERM, with 30 s to leave. Coor
 | Healthy nodes lost | 0 | 0 | 0 |
 
 The old build met these targets too. All the nodes share one machine's memory, so moves are far cheaper than on a farm.
+
+## The cost to the calm main job
+
+The main job at full size, in three runs of 40 trials with each build, in turn. The new build here is 3b1c0f89. Cells give each run's median in ms.
+
+| | Old | New |
+|---|---|---|
+| Ctrl-C | 23.5, 22.3, 22.5 | 23.9, 23.0, 24.9 |
+| Launch | 72.6, 70.4, 68.6 | 75.0, 73.9, 80.7 |
+
+The target was no slower, and it is **missed**: the launch is about 5% slower, and Ctrl-C about 3%, though its ranges overlap. The host was busier during the last run.
+We have not found which change costs that. The build has many besides these.
