@@ -16,6 +16,7 @@ Cells give the healthy machines' finished frames, in percent of what fits, for e
 | Machine 3 is down 2 s in 3 | 60, 71, 48, 57, 51, 57 | 54, 60, 51, 60, 40, 51 | 51, then 100 |
 
 So lossy workers had done their harm through views, which did not settle. A lossy matcher still costs the farm about half of the first 10 s.
+Six later runs aimed each of the last two faults at each of the three coordinators. They had 65 to 100 in the first 10 s, and 100 from then on.
 
 ## How a lossy node is known
 
