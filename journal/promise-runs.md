@@ -408,6 +408,8 @@ These were run by someone who wrote none of the product's changes, on four cores
 - `handovers` looks for stale names after a fork, wait, pipe, signal or move (P150). `chains` has subshells that only wait for needs (P163, P164).
 - In `endless_failures`, four nodes fall silent in turn. A frame, a listing and a Ctrl-C may each take 21 s, which is five verdicts (P160).
 - The judges of `/tmp` (P114 to P117) no longer accept a failure that is named, and P121 no longer accepts "connection refused".
+- After seed 1010103, three judges were **loosened** to [the stated limits](retired/stated-limits.md), which are no fixes. P41 now asks that the side with the majorities survives a partition, and not the larger one.
+  P106 excuses a job that failed aloud for an append in doubt, or after several nodes failed at once. P110 excuses a pipe on whose lost node programs kept starting. Each excuse is counted and printed.
 
 **Trials of the new judges,** narrowed to their own clients, on an unfinished build that had epochs but not one `/tmp`:
 

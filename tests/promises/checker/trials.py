@@ -182,15 +182,15 @@ class Trials(Nemesis):
         self.lasting_fault(draw, "lasting lack of TCP", machine, strike)
 
     def cut_off_the_few(self, draw):
-        """The machines of two members of etcd and of two coordinators are cut from the rest, if the rest are more."""
+        """The machines of two members of etcd and of two coordinators are cut from the rest."""
         farm, seats = self.farm, [self.farm.machine_of[node] for node in self.seats(draw)]
         few = min(({farm.machine_of[member] for member in members} | set(machines)
                    for members in itertools.combinations(ETCD, 2) for machines in itertools.combinations(seats, 2)), key=len)
         many = [machine for machine in farm.machines if machine not in few]
-        larger_side = [node for machine in many for node in farm.nodes_on(machine)] * (len(many) > len(few))
+        winners = [node for machine in few for node in farm.nodes_on(machine)]
         ways = [way for one in few for other in many for way in ((one, other), (other, one))]
         with self.fault("lopsided cut", out=list(farm.machine_of), doomed=farm.nodes, hindered=farm.machines + farm.workstations,
-                        larger_side=larger_side) as number:
+                        winners=winners) as number:
             with self.dropping(number, *(f"iifname port{one} oifname port{other}" for one, other in ways)):
                 time.sleep(20)
 
