@@ -425,4 +425,5 @@ These were run by someone who wrote none of the product's changes, on four cores
 |---|---|---|---|---|---|
 | 1010101 | d03b73f8 | | | | **Void:** a copy of the check lacked the Python client, and started nothing |
 | 1010101 | d03b73f8 | Machines, 10x1, `--seconds 45`, without `clash`, `bulky` and `chains` | 71 | 2,773 | **P18, P59, P77, P85, P86 and P96 broke for a new bug:** on a farm, a real program lost its ignored signals. 974e0e61 mended it, with the case `ignored-signals-stay-ignored-on-a-farm`. **P160** broke for a listing. So did **P41** (membership-3), **P106** (promises-1 twice, streams-110 three times) and **P110** (streams-117). P150 had a false alarm: a drain refused a move, and the job did not say so. It now does |
-| 1010102 | bf6b4176 | Machines, 10x1, only the clients of `/tmp`, `handovers`, `chains` and `ties`, under `endless_failures` | 16 | 42 | **P160** broke for a listing. This record is the selftest's `sample-of-views` |
+| 1010102 | One `/tmp` (bf6b4176), as built before it was joined with 974e0e61 | Machines, 10x1, only the clients of `/tmp`, `handovers`, `chains` and `ties`, under `endless_failures` | 16 | 42 | **P160** broke for a listing. This record is the selftest's `sample-of-views` |
+| 1010103 | The same | Machines, 7x2, `--seconds 45` | 77 | 3,360 | **P18, P59, P77, P85 and P96** broke for the ignored signals, whose case fails on that build. **P160** broke for a listing. So did **P15 and P31** (perhaps promises-155), **P41** (membership-3) and **P106** (promises-1). One fault was starvation |

@@ -8,7 +8,7 @@ Read by someone who wrote none of these changes. Each list in [retired](../retir
 | [matcher](../retired/matcher.md) | The same assertions, on ten seeds. The reader no longer forks while its file's home is dead. `lossy-workers-leave-the-others-busy` had left `make test` unlisted, which was reported |
 | [settling](../retired/settling.md) | As strict. The plants keep their bugs |
 | [epochs](../retired/epochs.md) | As strict on Linux 6.5 and later. The new case of shell-240 asks more than the old one, but nothing tests a mount that counts inodes and is wrongly declared. The flood in larger blocks has the same bytes and checks, and a sixteenth of the reads |
-| [queued-work](../retired/queued-work.md) | True reasons. Two cases accept a refusal, and still fail on a wrong answer |
+| [queued-work](../retired/queued-work.md) | True reasons. Two cases accept a refusal, and still fail on a wrong answer. Three others became stricter |
 | [one-tmp](../retired/one-tmp.md) | Every deleted case is listed. Four were retired although their expectation still holds, in `/tmp` or in a local place, and were sent back to be ported. Many ported cases about copies can hardly fail any more, and could go. Only the cases were compared, and not `tests/ties` or `tests/e2e` |
 | [stated-limits](../retired/stated-limits.md) | All 13 are weaker on purpose, say so, and still fail on a silent loss |
 | [streams](../retired/streams.md) | True reasons. Four tests of cost now end their shells with a status of their own, so no test counts the messages of a shell that ends with `echo`, which is the usual kind |

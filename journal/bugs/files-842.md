@@ -1,0 +1,9 @@
+# files-842: a script that is sourced or given as an argument is not compared
+
+A frame uses its machine's old copy of a script that it sources or gives to an interpreter, as in `python3 /opt/render.py`, with status 0.
+
+**Found by** an independent test, as a user.
+
+**Cause.** [Machines are compared](../unlike-machines.md) only in the working directory and in what is executed.
+
+**Still open.** The case is `frames-read-no-old-copy-of-a-script-that-they-are-given`.
