@@ -55,10 +55,10 @@ Requests of one frame under vproc, on NFS 4.2 in [the guest](real-nfs.md), in it
 |---|--:|--:|--:|
 | 200 imports | 249 | 236 | 36 to 132 |
 | 500 textures | 19 | 6 | 1 |
-| 100 textures | 19 | | 1 |
-| The same, printing a line to the client after each | 815 | | |
-| 100 of `vsh`'s `[ -e tex/N ]` | 306 | | |
-| 100 lines by `vsh`'s `read` | 112 | | |
+| 100 textures | 18 | | 1 |
+| The same, printing a line to the client after each | 612 | | |
+| 100 of `vsh`'s `[ -e tex/N ]` | 307 | | |
+| 100 lines by `vsh`'s `read` | 113 | | |
 
 The last three rows are the price of the simple rule: the answer to each write is a message, and so begins an epoch. If a server feels that, exempt the message that only ends a write.
 

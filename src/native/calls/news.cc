@@ -2,6 +2,7 @@
 // until they have been refreshed: docs/shared-paths.md.
 #include "native/calls/calls.h"
 #include "native/process/process.h"
+#include "native/process/sharers.h"
 
 namespace vproc::native::calls {
 namespace {
@@ -89,6 +90,17 @@ Task follow_lock(Syscall& call) {
   co_await inject_closes_filter(call);
 }
 
+// A child may have taken a lock for its parent, as `flock 9` does.
+Task follow_wait(Syscall& call) {
+  const Traits& traits = call.process.traits;
+  if (traits.has_closes_filter || traits.has_own_filter ||
+      call.process.services().locked_shared_files.empty())
+    co_return;
+  bool may_hold = false;
+  look_at_descriptors(call.process, [&](pid_t /*tid*/, int fd) { may_hold |= is_closing_news(call, fd); });
+  if (may_hold) co_await inject_closes_filter(call);
+}
+
 // Only a call that is trapped can be run and then followed up.
 Task read_fifo(Syscall& call) {
   call.thread.wants_trap = call.was_asked();
@@ -111,6 +123,8 @@ Task with_sweeps(Syscall& call, Task (*handler)(Syscall&)) {
   if (reads && is_fifo_to_neighbour(call, call.int_arg(0))) handler = read_fifo;
   co_await handler(call);
   if (is_lock(call)) co_await follow_lock(call);
+  const bool waits = call.number() == SYS_wait4 || call.number() == SYS_waitid;
+  if (waits && call.is_answered() && has_brought_news(call)) co_await follow_wait(call);
   if (call.is_answered() && services.circles.is_due(call.process, Sweep::refresh) && has_brought_news(call))
     co_await sweep_files(call, Sweep::refresh);
 }

@@ -30,8 +30,11 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
       files_(files),
       alarm_(agent.loop()) {
   directory.jobs_boot_time = agent.job().clock.zero;
-  files.on_lock =
-      lifetime_.guard([this](int fd, int how, int& error) { error = unlisted_locks.note_served(fd, how); });
+  files.on_lock = lifetime_.guard([this](int fd, int how, int& error) {
+    error = unlisted_locks.note_served(fd, how);
+    const auto file = procfs::inode_behind(procfs::self, fd);
+    if (shared_paths() != nullptr && file) locked_shared_files.insert(*file);
+  });
   files.may_hold = [this](const local::TestLock& test) {
     return may_have_flock(test.path) || may_have_flock(test.path);
   };

@@ -136,3 +136,16 @@ os.waitpid(child.pid, os.WUNTRACED)
 print(open("state").read())
 child.kill()
 EOF
+
+# So does the close of a lock that `flock FD` has taken for its parent.
+on_nfs new <<'EOF'
+#!/usr/bin/python3 -S
+import os, subprocess
+lock = os.open("lock", os.O_RDWR | os.O_CREAT)
+subprocess.run(["flock", str(lock)], pass_fds=[lock])
+child = subprocess.Popen(["need", "-t", "second", "sh", "-c", "echo >&2; flock lock cat state"], stderr=subprocess.PIPE)
+child.stderr.readline()
+os.write(os.open("state", os.O_WRONLY | os.O_CREAT), b"new")
+os.close(lock)
+child.wait()
+EOF
