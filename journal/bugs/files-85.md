@@ -12,7 +12,8 @@ for three programs that it knew by name.
 
 **Cost.** Each new watch waits for a thread of the agent.
 
-**Still open.** A notice with status 0 is no answer. To carry the event, the watcher's node would have to hear of every change that the job makes below that folder on any machine, and put it into the kernel's queue, which takes
-only the kernel's own events. To fail the job instead would fail every program that watches a shared folder and needs no event from elsewhere. The case is `watcher-is-not-left-waiting-for-a-picture-from-another-machine`.
+**Now refused aloud.** A notice with status 0 was no answer, and the kernel's queue takes no event of ours. So the agent watches the same path, and looks at it once a second. A change with no event is another machine's.
+If a watcher with one thread sleeps through it, the job fails. The case is `watcher-is-not-left-waiting-for-a-picture-from-another-machine`.
 
-A user sees: a program that watches a shared folder with inotify does not hear of what its job writes there on another machine; `vp run` warns of it, and exits 0.
+**Not covered.** These get only the warning: a watcher with several threads, since toolkits watch their settings so; one that wakes by itself; a watch on `/tmp` itself; and a file that is overwritten in a watched folder.
+A change by another job counts like the job's own.

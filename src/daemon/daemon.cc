@@ -99,6 +99,10 @@ Daemon::Daemon(Config config, Resources resources)
       reloader_(loop_, config_.file, std::bind_front(&Daemon::reload, this)),
       stop_timer_(timers_, [this] { continue_stopping(); }) {
   timers_.set_now(net::now());
+  if (config_.places.has_farms_tmp && !config_.farm_tmp) {
+    scratch_is_back_ = spawner::await_farm_tmp(config_.places.scratch, config_.mounts);
+    restart_if_scratch_is_back();
+  }
   if (config_.always_tls) return;
   auto mailboxes = net::Mailboxes::open(loop_, config_.node, credentials_);
   if (mailboxes) mailboxes_ = std::move(*mailboxes);
@@ -499,15 +503,29 @@ void Daemon::await_signal() {
     if (cancelled) return;
     await_signal();
     timers_.set_now(net::now());
-    drain_ends_ = timers_.now();
-    if (phase_ == Phase::serving) {
-      spdlog::info("draining before we stop; a second signal stops us at once");
-      phase_ = Phase::draining;
-      drain_ends_ += config_.stop_timeout;
-      membership_->set_draining(true);
-    }
-    continue_stopping();
+    wants_restart_ = false;
+    stop();
   });
+}
+
+// Whether a node takes work is fixed when it joins. This one runs nothing, and its clients go to other nodes.
+void Daemon::restart_if_scratch_is_back() {
+  if (phase_ != Phase::serving) return;
+  if (scratch_is_back_.wait_for(0s) != std::future_status::ready) return scratch_timer_.set(1s);
+  spdlog::info("starting again, since the farm's /tmp can now be mounted");
+  wants_restart_ = true;
+  stop();
+}
+
+void Daemon::stop() {
+  drain_ends_ = timers_.now();
+  if (phase_ == Phase::serving) {
+    spdlog::info("draining before we stop; a second signal stops us at once");
+    phase_ = Phase::draining;
+    drain_ends_ += config_.stop_timeout;
+    membership_->set_draining(true);
+  }
+  continue_stopping();
 }
 
 void Daemon::continue_stopping() {

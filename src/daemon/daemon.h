@@ -32,6 +32,8 @@ class Daemon {
 
   // Returns after SIGTERM or SIGINT, once the node has left the cluster.
   void run();
+  // It has left by itself, since it could now give jobs the farm's /tmp.
+  bool wants_restart() const { return wants_restart_; }
 
  private:
   struct Resources;
@@ -61,6 +63,8 @@ class Daemon {
   void reload(net::Outcome<Reloaded> reloaded);
   void leave_will();
   void await_signal();
+  void restart_if_scratch_is_back();
+  void stop();
   void continue_stopping();
   void leave_when_programs_have_ended();
   void warn_rarely(std::string_view what, std::string_view why);
@@ -101,6 +105,9 @@ class Daemon {
   Instant thawed_at_ = Instant::min();
   Instant drain_ends_{};
   Timer stop_timer_;
+  std::future<void> scratch_is_back_;
+  Timer scratch_timer_{timers_, [this] { restart_if_scratch_is_back(); }};
+  bool wants_restart_ = false;
   std::map<Uid, std::size_t> looks_at_callers_;  // In this second: see may_be_in_job.
   Instant looks_count_until_{};
 };

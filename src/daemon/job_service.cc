@@ -185,7 +185,9 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
     return call.fail(Error::refused, "its client has given it up");
   auto job = create({session.caller(), request, "", usual_needs_}, is_from_afar);
   if (!job) return call.fail(job.error().error, job.error().message);
-  const std::string tie = reason_to_start_here(request.launch, host_);
+  const std::string tie = job->output_host.empty() || !host_.places.has_farms_tmp
+                              ? reason_to_start_here(request.launch, host_)
+                              : "its output is " + job->output;
   if (request.detached) {
     const Attached attached{job->id, request.grace, job->output};
     job->client.session = static_cast<std::uint64_t>(request.client);
@@ -252,6 +254,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   std::vector<std::string>& environment = request.launch.environment;
   if (!owner.tmpdir.empty() || host_.places.has_farms_tmp)
     std::erase_if(environment, [](const std::string& variable) { return variable.starts_with("TMPDIR="); });
+  if (host_.places.has_farms_tmp) std::erase_if(environment, names_clients_tmp);
   if (!owner.tmpdir.empty()) {
     environment.push_back("TMPDIR=" + owner.tmpdir);
     job.scratch = JobScratch{owner.tmpdir, owner.gid, owner.groups, node_.roster().self()};
@@ -269,6 +272,9 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   for (int signal = 1; signal <= max_signal; ++signal) {
     if ((ignored & bit_of(signal)) != 0) (*leader)->set_disposition(signal, Disposition::ignored);
   }
+  if (std::string file = local_file_given(request.launch, host_); !file.empty())
+    Kernel::change_ties(**leader).add(Thing::at(std::move(file)), {.owner = (*leader)->pid()},
+                                      (*leader)->memory());
 
   job.id = (*leader)->job().id;
   (request.detached ? job.output : job.spare_output) = output_of(job.id, request);

@@ -62,12 +62,24 @@ std::optional<std::string> object_to_path(const std::string& path, const std::st
                      path, host);
 }
 
-std::string reason_to_start_here(const client::Launch& launch, const HostFacts& here) {
+std::string local_file_given(const client::Launch& launch, const HostFacts& here) {
   for (std::size_t i = 1; i < launch.own_paths.size(); ++i) {
-    const std::string& path = launch.own_paths[i];
-    if (here.places.has_farms_tmp && here.places.ties(ties::normal_path(path))) return "it was given " + path;
+    std::string path = ties::normal_path(launch.own_paths[i]);
+    if (here.places.has_farms_tmp && here.places.ties(path) && path.size() < PATH_MAX) return path;
   }
   return {};
+}
+
+std::string reason_to_start_here(const client::Launch& launch, const HostFacts& here) {
+  const std::string path = local_file_given(launch, here);
+  return path.empty() ? "" : "it was given " + path;
+}
+
+bool names_clients_tmp(std::string_view variable) {
+  const std::size_t end = variable.find('=');
+  const std::string_view name = variable.substr(0, end);
+  return (name == "TMP" || name == "TEMP" || name == "TEMPDIR") &&
+         ties::is_replaced(variable.substr(end + 1));
 }
 
 std::vector<std::string> take_names_in_tmp(client::Launch& launch, const HostFacts& here) {

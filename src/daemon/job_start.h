@@ -23,6 +23,8 @@ std::optional<std::string> object_to_path(const std::string& path, const std::st
                                           const HostFacts& here, bool is_from_afar);
 // Why the job must start on this machine, if it must: an argument is a file in a local place.
 std::string reason_to_start_here(const client::Launch& launch, const HostFacts& here);
+std::string local_file_given(const client::Launch& launch, const HostFacts& here);  // Or empty.
+bool names_clients_tmp(std::string_view variable);  // As a stand-in for TMPDIR.
 std::vector<std::string> take_names_in_tmp(client::Launch& launch, const HostFacts& here);
 
 // Makes the first process check its directory wherever it starts, and open a detached job's output file. If

@@ -7,6 +7,7 @@
 #include <array>
 #include <csignal>
 #include <cstring>
+#include <filesystem>
 
 #include "agent/orders.h"
 #include "daemon/agent_main.h"
@@ -58,6 +59,14 @@ void prepare_process() {
 int give_up(int status, std::string_view why) {
   fmt::print(stderr, "vpd: {}\n", why);
   return status;
+}
+
+int start_again(std::vector<char*> words) {
+  std::erase_if(words, [](std::string_view word) { return word == "--replace-coordinators"; });
+  words.push_back(nullptr);
+  std::error_code ignored;
+  ::execv(std::filesystem::read_symlink("/proc/self/exe", ignored).c_str(), words.data());
+  return give_up(1, "cannot start again: " + std::generic_category().message(errno));
 }
 
 }  // namespace
@@ -138,7 +147,10 @@ int main(int argc, char** argv) {
   static vproc::SpareBuffers spare_buffers;
   vproc::SpareBuffers::for_new_here = &spare_buffers;
   vproc::open_log(*config);
-  const auto daemon = vproc::Daemon::open(std::move(*config), replace_coordinators);
+  auto daemon = vproc::Daemon::open(std::move(*config), replace_coordinators);
   if (!daemon) return give_up(1, daemon.error());
   (*daemon)->run();
+  if (!(*daemon)->wants_restart()) return 0;
+  daemon->reset();
+  return start_again({argv, argv + argc});
 }

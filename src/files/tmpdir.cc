@@ -1,7 +1,12 @@
 #include "files/tmpdir.h"
 
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
+
+#include <algorithm>
+#include <array>
 
 #include "mounts/mount.h"
 
@@ -18,6 +23,14 @@ OrErrno<void> provide_own_folder(const std::string& path) {
   return {};
 }
 
+bool is_on_file_server(const std::string& path) {
+  constexpr std::array<std::uint32_t, 5> servers{NFS_SUPER_MAGIC, FUSE_SUPER_MAGIC, CIFS_SUPER_MAGIC,
+                                                 SMB2_SUPER_MAGIC, CEPH_SUPER_MAGIC};
+  struct statfs mount {};
+  return statfs(path.c_str(), &mount) == 0 &&
+         std::ranges::count(servers, static_cast<std::uint32_t>(mount.f_type)) != 0;
+}
+
 bool Tmpdir::has(std::string_view path) const {
   return !path_.empty() && mounts::is_at_or_below(path, path_);
 }
@@ -27,6 +40,20 @@ OrErrno<void> Tmpdir::provide() {
   if (mkdir(path_.c_str(), S_IRWXU) != 0 && errno != EEXIST) return tl::unexpected(errno);
   is_there_ = true;
   return {};
+}
+
+OrErrno<Tmpdir::Kept> Tmpdir::keep(const std::string& file) const {
+  struct stat found {};
+  if (lstat(file.c_str(), &found) != 0) return tl::unexpected(errno);
+  if (!S_ISREG(found.st_mode) || found.st_nlink != 1 || !is_on_file_server(file))
+    return tl::unexpected(EINVAL);
+  const std::string folder = folder_of_kept(path_);
+  const Kept kept{folder + '/' + std::to_string(found.st_ino), found.st_ino,
+                  static_cast<std::uint64_t>(found.st_size)};
+  return provide_own_folder(folder).and_then([&]() -> OrErrno<Kept> {
+    if (link(file.c_str(), kept.path.c_str()) != 0) return tl::unexpected(errno);
+    return kept;
+  });
 }
 
 }  // namespace vproc::files

@@ -12,14 +12,24 @@ namespace vproc::files {
 // Makes a folder that only the user may enter, unless the user has it already.
 OrErrno<void> provide_own_folder(const std::string& path);
 
+bool is_on_file_server(const std::string& path);  // It may wait for that.
+
 class Tmpdir {
  public:
+  struct Kept {
+    std::string path;
+    std::uint64_t inode = 0, size = 0;
+  };
+  static std::string folder_of_kept(const std::string& tmpdir) { return tmpdir + "-removed"; }
+
   explicit Tmpdir(std::string path) : path_(std::move(path)) {}
 
   bool has(std::string_view path) const;
   // Whether a call on that path must wait for `provide`.
   bool is_awaited_by(std::string_view path) const { return !is_there_ && has(path); }
   OrErrno<void> provide();
+  // Gives another name to a file that is about to lose its last, if it would then be lost to other machines.
+  OrErrno<Kept> keep(const std::string& file) const;
 
  private:
   const std::string path_;  // Empty if the job has none.

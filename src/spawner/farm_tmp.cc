@@ -10,7 +10,6 @@
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
-#include <future>
 
 #include "base/timers.h"
 #include "spawner/proc_mount.h"
@@ -19,7 +18,7 @@
 namespace vproc::spawner {
 namespace {
 
-constexpr Duration patience = 15s;
+constexpr Duration patience = 15s, retry_interval = 5s;
 constexpr mode_t mode_of_tmp = 01777;
 
 struct Place {
@@ -97,7 +96,9 @@ os::Fd provide_folder(const std::string& scratch, const char* name) {
 
 // It has a thread to itself, which it takes into the new namespace.
 FarmTmp make_namespace(const std::string& scratch, const mounts::Declarations& declared) {
-  if (geteuid() != 0) throw std::runtime_error("the daemon is not root");
+  if (geteuid() != 0)
+    throw std::runtime_error(
+        "the daemon is not root; a cluster on one machine needs `single_machine = true`");
   require(unshare(CLONE_NEWNS) == 0, "make a mount namespace");
   os::Fd space(open("/proc/thread-self/ns/mnt", O_RDONLY | O_CLOEXEC));
   if (!keeps_root(space))
@@ -123,19 +124,43 @@ FarmTmp make_namespace(const std::string& scratch, const mounts::Declarations& d
   return {std::move(space), is_remounted};
 }
 
+std::future<FarmTmp> attempt(const std::string& scratch, const mounts::Declarations& declared) {
+  std::packaged_task<FarmTmp()> task([=] { return make_namespace(scratch, declared); });
+  std::future<FarmTmp> made = task.get_future();
+  std::thread(std::move(task)).detach();
+  return made;
+}
+
+bool can_mount(const std::string& scratch, const mounts::Declarations& declared) {
+  try {
+    attempt(scratch, declared).get();
+    return true;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 tl::expected<FarmTmp, std::string> mount_farm_tmp(const std::string& scratch,
                                                   const mounts::Declarations& declared) {
   try {
-    std::packaged_task<FarmTmp()> task([=] { return make_namespace(scratch, declared); });
-    std::future<FarmTmp> made = task.get_future();
-    std::thread(std::move(task)).detach();
+    std::future<FarmTmp> made = attempt(scratch, declared);
     if (made.wait_for(patience) == std::future_status::ready) return made.get();
     return tl::unexpected(fmt::format("{} has not answered for {} s", scratch, patience / 1s));
   } catch (const std::runtime_error& error) {
     return tl::unexpected(std::string(error.what()));
   }
+}
+
+std::future<void> await_farm_tmp(const std::string& scratch, const mounts::Declarations& declared) {
+  std::packaged_task<void()> task([=] {
+    do std::this_thread::sleep_for(retry_interval);
+    while (!can_mount(scratch, declared));
+  });
+  std::future<void> possible = task.get_future();
+  std::thread(std::move(task)).detach();
+  return possible;
 }
 
 }  // namespace vproc::spawner

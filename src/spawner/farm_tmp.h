@@ -1,6 +1,7 @@
 // Mounts the farm's /tmp and /var/tmp, once for each daemon: docs/machines.md.
 #pragma once
 
+#include <future>
 #include <string>
 #include <tl/expected.hpp>
 
@@ -19,5 +20,8 @@ struct FarmTmp {
 // mounts do not change. It gives up on a file server that stays silent.
 tl::expected<FarmTmp, std::string> mount_farm_tmp(const std::string& scratch,
                                                   const mounts::Declarations& declared);
+
+// Tries again and again, on a thread. The result becomes ready once `mount_farm_tmp` would succeed.
+std::future<void> await_farm_tmp(const std::string& scratch, const mounts::Declarations& declared);
 
 }  // namespace vproc::spawner

@@ -57,12 +57,6 @@ bool is_replaced(std::string_view path) {
   return std::ranges::any_of(replaced_places, [&](auto place) { return is_at_or_below(path, place); });
 }
 
-bool is_installed(std::string_view path) {
-  constexpr std::array<std::string_view, 9> systems{"/usr/", "/bin/",  "/sbin/", "/lib/", "/lib64/",
-                                                    "/etc/", "/proc/", "/sys/",  "/dev/"};
-  return std::ranges::any_of(systems, [&](std::string_view folder) { return path.starts_with(folder); });
-}
-
 Places Places::usual() {
   std::string pulse_folder = "pulse-";  // In TMPDIR.
   for (int i = 0; i < 12; ++i) pulse_folder += "[[:alnum:]]";

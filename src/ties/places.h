@@ -24,9 +24,6 @@ std::string normal_path(std::string_view path);
 inline std::string_view folder_of(std::string_view path) { return path.substr(0, path.rfind('/')); }
 bool may_change_file(int open_flags);
 bool is_replaced(std::string_view path);  // Whether it is at or below one of replaced_places.
-// Whether it is in one of the system's own folders, where most opens are. They have no FIFOs and no user's
-// links.
-bool is_installed(std::string_view path);
 
 // What is wrong with a setting's normal path, if anything: the end of a sentence that begins with its name.
 std::optional<std::string> objection_to_local_place(std::string_view path);

@@ -210,12 +210,8 @@ class Machines(Scripts, RigTest):
 
     def test_fuser_says_that_it_cannot_see_every_holder(self):
         self.write("scene", "")
-        self.assertRan(self.cluster.vp("run", "-c", "exec 3<scene; fuser scene 3<&-; echo $?"), 0, "1\n",
+        self.assertRan(self.cluster.vp("run", "-c", "exec 3<scene; fuser scene 3<&-; echo $?"), 1, "1\n",
                        "fuser does not see the open files of the job's programs on other machines, nor those of vsh")
-
-    def test_a_file_watcher_is_said_to_see_one_machine(self):
-        watcher = shutil.copy("/bin/true", self.rig.plain / "inotifywait")
-        self.assertRan(self.cluster.vp("run", watcher), 0, "", "inotifywait is told only of changes made on its own machine")
 
     def test_a_writer_that_does_not_wait_goes_to_its_fifos_maker(self):
         self.write("supervise.py", "import os\nos.mkfifo('orders')\nprint(flush=True)\nos.read(0, 1)")

@@ -1,13 +1,11 @@
 // Calls that make or seek a thing of the machine's own. They run as they were made, and the core is told
 // what came of them. They are trapped only on a cluster that may have several machines.
-#include <linux/magic.h>
 #include <linux/openat2.h>
 #include <netinet/in.h>
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
-#include <sys/vfs.h>
 
 #include <cstring>
 
@@ -125,17 +123,16 @@ void note_opened(const Syscall& call, int flags) {
     call.self.note(Made{Thing::at(std::move(path))});
 }
 
-Task warn_watcher(Syscall& call, std::string path) {
-  const auto look = [path] {
-    constexpr std::array<std::uint32_t, 5> servers{NFS_SUPER_MAGIC, FUSE_SUPER_MAGIC, CIFS_SUPER_MAGIC,
-                                                   SMB2_SUPER_MAGIC, CEPH_SUPER_MAGIC};
-    struct statfs mount {};
-    return statfs(path.c_str(), &mount) == 0 &&
-           std::ranges::count(servers, static_cast<std::uint32_t>(mount.f_type)) != 0;
+Task warn_watcher(Syscall& call) {
+  const auto is_on_server = std::make_shared<bool>();
+  const auto start = [&](const std::function<void()>& done) {
+    call.process.services().shared_watches.add(call.self.pid(), call.reached[0].path, [=](bool is_so) {
+      *is_on_server = is_so;
+      done();
+    });
   };
-  bool is_on_server = false;
-  co_await off_thread(call, path, look, is_on_server);
-  if (is_on_server)
+  co_await call.await(start);
+  if (*is_on_server)
     call.process.complain(
         "is told only of changes made on its own machine; `vp run --place here` keeps a job on one");
 }
@@ -298,7 +295,7 @@ bool is_look(const Syscall& call) {
 
 Task look(Syscall& call) {
   if (!call.process.services().places) co_return;
-  if (call.number() == SYS_inotify_add_watch) co_await warn_watcher(call, call.reached[0].path);
+  if (call.number() == SYS_inotify_add_watch) co_await warn_watcher(call);
   if (std::ranges::count(altering_calls, call.number()) != 0) co_await change(call);
 }
 

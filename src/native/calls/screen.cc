@@ -115,6 +115,27 @@ bool needs_handler(const Syscall& call, const PathCall& known, const std::option
                               });
 }
 
+// Empty unless the call may take a file's last name.
+std::string name_removed_by(const Syscall& call) {
+  switch (call.number()) {
+    case SYS_unlink:
+    case SYS_unlinkat: return call.reached[0].path;
+    case SYS_rename:
+    case SYS_renameat: return call.reached[1].path;
+    case SYS_renameat2: return call.int_arg(4) == 0 ? call.reached[1].path : "";
+    default: return {};
+  }
+}
+
+Task keep_removed_file(Syscall& call) {
+  const auto shared = call.process.services().shared_paths();
+  const std::string path = name_removed_by(call);
+  const auto keep = [shared, path] { return shared->tmpdir().keep(path); };
+  OrErrno<files::Tmpdir::Kept> kept;
+  co_await on_thread(call, ties::folder_of(path), keep, kept);
+  if (kept) call.process.services().removed_files.add(std::move(*kept));
+}
+
 // A program that is executed may be started again elsewhere, in the folder that has the present one's path.
 Task renew_directory(Syscall& call) {
   const auto shared = call.process.services().shared_paths();
@@ -152,6 +173,8 @@ Task screen(Syscall& call, Task (*handler)(Syscall&)) {
   if (const PathCall* known = find_path_call(call.number())) {
     const std::optional<open_how> how = opening_of(call);
     co_await walk_paths(call, *known, how);
+    if (!call.is_answered() && call.process.services().shared_paths()->tmpdir().has(name_removed_by(call)))
+      co_await keep_removed_file(call);
     if (!needs_handler(call, *known, how)) co_return;
   }
   const bool executes =

@@ -9,6 +9,7 @@
 
 #include "base/wire.h"
 #include "native/process/process.h"
+#include "native/process/sharers.h"
 #include "procview/real_proc.h"
 
 namespace vproc::native {
@@ -81,7 +82,26 @@ bool has_lock(const Process& process, std::string_view path_end, bool only_for_w
   return false;
 }
 
+std::int64_t last_file_in_use(const Process& process, std::vector<std::uint64_t> inodes) {
+  std::set<std::uint64_t> used;
+  const auto note = [&](pid_t tid, int fd) {
+    if (const auto file = procfs::inode_behind(tid, fd)) used.insert(file->number);
+  };
+  // One look can miss a descriptor that is getting another number.
+  for (int look = 0; look < 2; ++look) {
+    if (!look_at_descriptors(process, note)) return -EAGAIN;
+  }
+  for (const procfs::Mapping& mapping : procfs::brief_mappings(process.real_pid()))
+    used.insert(mapping.inode);
+  while (!inodes.empty() && !used.contains(inodes.back())) inodes.pop_back();
+  return std::ssize(inodes);
+}
+
 procview::Outcome make_on(Process& process, const procview::Adjustment& adjustment) {
+  if (adjustment.call == who_has_files) {
+    const auto inodes = decode<std::vector<std::uint64_t>>(adjustment.input);
+    return {inodes ? last_file_in_use(process, *inodes) : -EINVAL};
+  }
   if (adjustment.call == who_has_lock) {
     const bool has_it = process.self().pid().number != adjustment.arguments[1] &&
                         has_lock(process, adjustment.input, adjustment.arguments[0] == F_RDLCK);

@@ -36,6 +36,9 @@ inline constexpr long signal_thread = -3;
 // its own on that file, or 0. The first argument is the lock that is wanted, F_RDLCK or F_WRLCK, and the lock
 // must be in its way. The second is the PID of the program that asks, which does not count.
 inline constexpr long who_has_lock = -4;
+// Nor this, whose input is an encoded list of inode numbers. It gives the place, from 1, of the last that a
+// program has open or mapped, or 0.
+inline constexpr long who_has_files = -5;
 
 class Adjustments {
  public:

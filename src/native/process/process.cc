@@ -24,8 +24,6 @@ constexpr std::array process_listers{"/ps",  "/pgrep",  "/pkill",   "/pidwait",
                                      "/top", "/pstree", "/killall", "/killall5"};
 // These say nothing of a process whose descriptors they may not see.
 constexpr std::array descriptor_listers{"/lsof", "/fuser"};
-// These have no other way to learn of a change.
-constexpr std::array file_watchers{"/inotifywait", "/inotifywatch", "/entr"};
 constexpr int cannot_execute = 126;
 constexpr int most_respites = 24;
 constexpr Duration respite = 1ms, longest_starvation = 1s;
@@ -220,8 +218,6 @@ void Process::check_program() {
   if (is_one_of(descriptor_listers) && services_->places)
     self_->add_notice(
         {"the job asked who has a file open, which a farm cannot answer: wait for the writer instead"});
-  if (services_->places && is_one_of(file_watchers))
-    complain("is told only of changes made on its own machine; `vp run --place here` keeps a job on one");
   if (procfs::program_wants_other_rights(real_pid(), static_cast<uid_t>(self_->job().uid)))
     complain("is a set-user-ID program, and ran without that privilege");
 }

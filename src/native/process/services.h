@@ -17,6 +17,8 @@
 #include "native/process/own_terminals.h"
 #include "native/process/pid_files.h"
 #include "native/process/proxies.h"
+#include "native/process/removed_files.h"
+#include "native/process/shared_watches.h"
 #include "native/process/unlisted_locks.h"
 #include "native/remote/remote_vproc.h"
 #include "native/remote/streams.h"
@@ -87,6 +89,8 @@ struct Services {
   std::map<const Vproc*, Process*> processes;
   procview::Directory directory;
   Adjustments adjustments{*this};
+  RemovedFiles removed_files{*this};
+  SharedWatches shared_watches{*this};
 
  private:
   RemoteVproc* find(bridge::Key process) const;

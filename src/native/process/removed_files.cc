@@ -1,0 +1,54 @@
+#include "native/process/removed_files.h"
+
+#include <unistd.h>
+
+#include "native/process/services.h"
+
+namespace vproc::native {
+namespace {
+
+// So many small files are not worth a question to the whole job.
+constexpr std::size_t most_left_to_job = 1024, largest_left_to_job = 1 << 20;
+constexpr std::size_t most_in_question = 100;
+constexpr Duration shortest_pause = 100ms, pause_for_user = 2s;
+
+}  // namespace
+
+RemovedFiles::RemovedFiles(Services& services)
+    : services_(services), timer_(services.timers, [this] { ask(); }) {}
+
+void RemovedFiles::add(files::Tmpdir::Kept file) {
+  if (file.size <= largest_left_to_job && ++left_to_job_ <= most_left_to_job) return;
+  kept_.push_back(std::move(file));
+  if (reply_ == nullptr) timer_.set_within(shortest_pause);
+}
+
+void RemovedFiles::ask() {
+  if (!services_.adjustments.has_room()) return timer_.set(shortest_pause);
+  std::vector<std::uint64_t> inodes(std::min(kept_.size(), most_in_question));
+  for (std::size_t i = 0; i < inodes.size(); ++i) inodes[i] = kept_[i].inode;
+  procview::Ask question;
+  question.adjustment = {.call = who_has_files, .input = encode(inodes)};
+  auto answered = services_.make_token([this, asked = inodes.size()] { release_unused(asked); });
+  reply_ = services_.adjustments.start(std::move(question), [answered] {});
+}
+
+// The answer names only the last file that is in use, so those before it are asked about again.
+void RemovedFiles::release_unused(std::size_t asked) {
+  const auto outcome = std::exchange(reply_, nullptr)->value_or(procview::Adjusted{}).outcome;
+  if (!outcome || outcome->result < 0) return timer_.set(pause_for_user);
+  const std::size_t first_unused = std::min<std::size_t>(outcome->result, asked);
+  for (std::size_t i = 0; i < asked; ++i) {
+    files::Tmpdir::Kept file = std::move(kept_.front());
+    kept_.pop_front();
+    if (i < first_unused) {
+      kept_.insert(kept_.end() - static_cast<std::ptrdiff_t>(i + 1 == first_unused ? i : 0), std::move(file));
+      continue;
+    }
+    const auto remove = [path = file.path] { return OrErrno<int>(unlink(path.c_str())); };
+    services_.agent.workers().run(std::hash<const void*>()(this), remove, [](const OrErrno<int>&) {});
+  }
+  if (!kept_.empty()) timer_.set(first_unused == 0 ? shortest_pause : pause_for_user);
+}
+
+}  // namespace vproc::native

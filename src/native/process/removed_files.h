@@ -1,0 +1,31 @@
+// Files that the job has removed from its TMPDIR. A file server forgets a file with its last name, although
+// another machine has it open. So each is given a hidden name first, which goes when no program of the job
+// has the file any more, or else with the job.
+#pragma once
+
+#include <deque>
+
+#include "base/timers.h"
+#include "files/tmpdir.h"
+#include "native/process/adjustments.h"
+
+namespace vproc::native {
+
+class RemovedFiles {
+ public:
+  explicit RemovedFiles(Services& services);
+
+  void add(files::Tmpdir::Kept file);
+
+ private:
+  void ask();
+  void release_unused(std::size_t asked);
+
+  Services& services_;
+  std::size_t left_to_job_ = 0;
+  std::deque<files::Tmpdir::Kept> kept_;
+  Adjustments::Reply reply_;  // While the job is being asked about the first of those.
+  Timer timer_;
+};
+
+}  // namespace vproc::native
