@@ -4,4 +4,4 @@ A killed frame with unwritten data for a silent server cannot exit. systemd wait
 since the old cgroup still shared out its controller, and so could take no process.
 
 **Mended.** The service has `KillMode=process`, and `vpd-clean-up` runs after the daemon. It takes the controller back, and kills what is left without waiting for it.
-No obituary is sent while a program's exit hangs, but the new daemon replaces the old incarnation, which reports the death. The case is `crash-with-cgroup` in `tests/debian`.
+No obituary is sent while a program's exit hangs, so the death is reported when the new daemon joins or the lease ends. In the emulated guest, with a lease of 20 s, two runs took 9 and 22 s. The case is `crash-with-cgroup` in `tests/debian`.
