@@ -15,3 +15,6 @@ Two cases of open bugs now accept a refusal that says why, which is how those bu
 | `written-page-of-a-removed-library-is-read-again-after-a-move` | That the job fails ([programs-72](../bugs/programs-72.md)) |
 
 `real-shell-finds-its-child-in-proc-without-root` is stricter: a complaint beside status 0 no longer passes.
+
+`frames-see-what-their-script-has-mounted` ran a `./view` that the rig no longer built, so its job failed, which the case allowed. Its control showed that.
+It now mounts with `nfs-like`, and allows no failure. That found a bug: a mount by a process that had changed its rights was not noted.

@@ -8,7 +8,7 @@ namespace vproc::native::calls {
 
 // A process with a mount namespace of its own cannot leave anyway, and nobody else sees its mounts.
 Task change_mounts(Syscall& call) {
-  if (!is_unconfined(call.process)) co_return;
+  if (!has_jobs_mounts(call.process, call.tracee.tid())) co_return;
   const std::vector<Mount> before = mounts_of(call.tracee.tid());
   co_await call.run();
   if (call.result() < 0) co_return;

@@ -24,11 +24,18 @@ Task protection_key(Syscall& call) {
   keys = call.number() == SYS_pkey_alloc ? keys | 1U << call.result() : keys & ~(1U << freed);
 }
 
-// The library's own bytes are to be had nowhere, and a program seldom looks at this call's result.
+// A program seldom looks at this call's result.
 Task drop_pages(Syscall& call) {
+  const std::set<Address>& overwritten = call.process.traits.overwritten_library_pages;
+  const auto any_between = [&](Address from, Address to) {
+    const auto page = overwritten.lower_bound(from);
+    return page != overwritten.end() && *page < to;
+  };
+  const Address start = call.arg(0), end = start + call.arg(1);
+  if (!any_between(start, end)) co_return;
   for (const procfs::Mapping& mapping : procfs::brief_mappings(call.tracee.tid())) {
-    const bool overlaps = mapping.start < call.arg(0) + call.arg(1) && call.arg(0) < mapping.end;
-    if (!overlaps || mapping.shared || !is_copy_of_library(mapping.name)) continue;
+    if (mapping.shared || !is_copy_of_library(mapping.name)) continue;
+    if (!any_between(std::max(start, mapping.start), std::min(end, mapping.end))) continue;
     call.self.add_notice(
         {"a program gave up pages of a library that had been removed before the program was moved, "
          "and cannot have them back: run it again"});

@@ -186,6 +186,7 @@ Task Departure::capture_state(Snapshot& snapshot) {
   const bool has_copied_ahead = snapshot.is_copied_ahead = process_.self().is_copying_ahead();
   snapshot.mappings = read_mappings();
   NamelessCapture nameless = make_movable(snapshot.mappings);
+  nameless.note_written_library_pages(blueprint_.traits.overwritten_library_pages);
   if (has_copied_ahead && !nameless.is_needed()) finish_copying(snapshot, {});
   co_await read_timer_files(snapshot.timer_files);
   Window window;

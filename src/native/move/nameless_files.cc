@@ -105,6 +105,23 @@ std::uint64_t size_within_file(pid_t pid, const NamelessFile::View& view) {
   return may_be_guard(pid, view.place.start + within * page_size) ? view.place.size : within * page_size;
 }
 
+// Of a private view.
+std::vector<Address> written_pages(pid_t pid, Extent place) {
+  constexpr std::uint64_t exists = std::uint64_t{3} << 62, is_files = std::uint64_t{1} << 61;
+  std::vector<std::uint64_t> entries(place.size / page_size);
+  const auto bytes = std::as_writable_bytes(std::span(entries));
+  const RealFd page_map = RealFd::open(procfs::path(pid, "pagemap"), O_RDONLY);
+  const auto at = static_cast<off_t>(place.start / page_size * sizeof entries[0]);
+  if (pread(page_map.get(), bytes.data(), bytes.size(), at) != std::ssize(bytes))
+    throw Refusal("the map of its pages cannot be read");
+  std::vector<Address> pages;
+  for (std::size_t i = 0; i < entries.size(); ++i) {
+    if ((entries[i] & exists) != 0 && (entries[i] & is_files) == 0)
+      pages.push_back(place.start + i * page_size);
+  }
+  return pages;
+}
+
 bool is_any_memory_swapped() {
   struct sysinfo machine {};
   return sysinfo(&machine) != 0 || machine.freeswap != machine.totalswap;
@@ -210,6 +227,7 @@ void NamelessCapture::take_view(const Mapping& mapping, const Mappings& views) {
     const std::string_view library = removed_library(mapping, views);
     if (library.empty()) throw Refusal(fmt::format("it has mapped {}", mapping.name));
     if (mapping.protection == PROT_NONE && is_in_memory(mapping.name)) gaps_in_memory_.insert(mapping.start);
+    library_views_.push_back({mapping.start, mapping.size()});
     return add_view_of_library(files, mapping, library);
   }
   if (file == files.end()) {
@@ -224,15 +242,14 @@ void NamelessCapture::take_view(const Mapping& mapping, const Mappings& views) {
       {{mapping.start, mapping.size()}, mapping.offset, mapping.protection, !mapping.shared});
 }
 
+void NamelessCapture::note_written_library_pages(std::set<Address>& pages) const {
+  for (const Extent& place : library_views_)
+    std::ranges::copy(written_pages(process_.real_pid(), place), std::inserter(pages, pages.end()));
+}
+
 void NamelessCapture::add_own_pages(NamelessFile& file, std::uint64_t& pages_left) const {
-  constexpr std::uint64_t exists = std::uint64_t{3} << 62, is_files = std::uint64_t{1} << 61;
   constexpr std::uint64_t largest_searched = std::uint64_t{4} << 30;
   const auto refusal = [&] { return Refusal(fmt::format("it has a private copy of {}", file.name)); };
-  const auto read = [&](const char* name, std::uint64_t at, std::span<std::byte> into) {
-    const RealFd source = RealFd::open(procfs::path(process_.real_pid(), name), O_RDONLY);
-    if (pread(source.get(), into.data(), into.size(), static_cast<off_t>(at)) != std::ssize(into))
-      throw refusal();
-  };
   for (const NamelessFile::View& view : file.views) {
     if (!view.is_private) continue;
     if (view.place.size > largest_searched) {
@@ -241,15 +258,12 @@ void NamelessCapture::add_own_pages(NamelessFile& file, std::uint64_t& pages_lef
       if (mapping == all.end() || mapping->has_own_pages) throw refusal();
       continue;
     }
-    std::vector<std::uint64_t> entries(view.place.size / page_size);
-    read("pagemap", view.place.start / page_size * sizeof entries[0],
-         std::as_writable_bytes(std::span(entries)));
-    for (std::size_t i = 0; i < entries.size(); ++i) {
-      if ((entries[i] & exists) == 0 || (entries[i] & is_files) != 0) continue;
+    const RealFd memory = RealFd::open(procfs::path(process_.real_pid(), "mem"), O_RDONLY);
+    for (const Address at : written_pages(process_.real_pid(), view.place)) {
       if (pages_left-- == 0) throw refusal();
-      const Address at = view.place.start + i * page_size;
       std::string& page = file.own_pages[at] = std::string(page_size, '\0');
-      read("mem", at, std::as_writable_bytes(std::span(page)));
+      if (pread(memory.get(), page.data(), page.size(), static_cast<off_t>(at)) != std::ssize(page))
+        throw refusal();
     }
   }
 }

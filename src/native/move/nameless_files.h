@@ -55,6 +55,7 @@ class NamelessCapture {
   NamelessCapture(const Process& process, DescriptorImage& descriptors, Mappings& mappings);
 
   bool is_needed() const;
+  void note_written_library_pages(std::set<Address>& pages) const;
   // Which pages of shared memory exist, only the process itself can find out.
   void add_questions(CallTable& table);
   // The end of a view of a file that is only mapped, where no other view goes on. The file's size cannot be
@@ -84,6 +85,7 @@ class NamelessCapture {
   const Process& process_;
   DescriptorImage& descriptors_;
   std::vector<Question> questions_;
+  std::vector<Extent> library_views_;
   // Where a removed library's views without rights begin, if an earlier move has made a memfd of it. Of a
   // file on a disk, mincore would hide pages that exist.
   std::set<Address> gaps_in_memory_;

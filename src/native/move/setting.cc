@@ -148,6 +148,11 @@ bool is_unconfined(const Process& process) {
   }
 }
 
+bool has_jobs_mounts(const Process& process, pid_t thread) {
+  return procfs::read_link(thread, "root") == "/" &&
+         procfs::read_link(thread, "ns/mnt") == usual_namespace(process.services().agent, "ns/mnt");
+}
+
 void check_memory_policy(pid_t pid) {
   static const std::string agents = memory_policy_of(procfs::self);
   if (memory_policy_of(pid) != agents) throw Refusal("it has a memory policy of its own");

@@ -11,6 +11,7 @@ Setting capture_setting(const Process& process, bool with_arguments, bool needs_
 // Whether it has the rights, the root and the mounts that its agent has, so that a path means the same to
 // both.
 bool is_unconfined(const Process& process);
+bool has_jobs_mounts(const Process& process, pid_t thread);  // Whatever its rights are.
 // Of a program that has just been executed, which cannot be asked. Throws Refusal unless it is the agent's.
 void check_memory_policy(pid_t pid);
 Usage time_used_by(pid_t pid);

@@ -260,8 +260,7 @@ SpawnRequest Startup::prepare_request() {
     request.is_hurried = true;
     request.clock_lead = clock_lead_for(*snapshot);
     request.traps.cpu_clocks = true;
-    request.traps.dropped_pages =
-        std::ranges::any_of(blueprint_->descriptors.nameless, is_copy_of_library, &NamelessFile::name);
+    request.traps.dropped_pages = !process_.traits.overwritten_library_pages.empty();
     process_.traits.devices.on_arriving();
     request.traps.devices = process_.traits.devices.differ();
   }

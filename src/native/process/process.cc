@@ -580,6 +580,7 @@ void Process::on_executed() {
   traits.pins.erase(PinScope::program);
   traits.devices = {};
   traits.protection_keys = 0;
+  traits.overwritten_library_pages.clear();
   accounts.copied_again = 0;
   traits.command = bridge::command_line(procfs::strings_in(real_pid(), "cmdline"));
   const bool waits_for_room = is_need(*this) || !under_job_need(*this).empty();

@@ -99,6 +99,8 @@ struct Traits {
   std::uint32_t protection_keys = 0;     // A bit for each that it has allocated.
   std::map<PinScope, std::string> pins;  // Why it cannot move.
   GivenFiles given_files;
+  // Of removed libraries. It wrote them before a move, so what lay under them is to be had nowhere.
+  std::set<Address> overwritten_library_pages;
 
   std::string why_pinned() const { return pins.empty() ? "" : pins.begin()->second; }
 };
