@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "base/refused_mount.h"
+
 namespace vproc {
 
 std::string_view describe_errno(int error) {
@@ -13,7 +15,7 @@ std::string_view describe_errno(int error) {
     case node_unreachable: return "A node with processes of this job does not answer";
     case no_jobs_proc:
       return "/proc does not know a job's processes unless its daemon is root: use `kill -0`";
-    case EMEDIUMTYPE: return "This mount could show stale files, so jobs may not use it";
+    case refused_mount: return "This mount could show stale files, so jobs may not use it";
     default: return std::strerror(error);
   }
 }

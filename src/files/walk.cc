@@ -11,6 +11,7 @@
 #include <climits>
 #include <ranges>
 
+#include "base/refused_mount.h"
 #include "files/interpreter.h"
 #include "files/shared_paths.h"
 

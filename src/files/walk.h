@@ -14,8 +14,6 @@ namespace vproc::files {
 
 class SharedPaths;
 
-inline constexpr int refused_mount = EMEDIUMTYPE;
-
 // A path, as a call was given it.
 struct Route {
   // What the call does with the thing at its end.

@@ -16,7 +16,8 @@ refused() {
 	[ "$(cat server/work/frame)" = other ] || fail "$* changed the frame"
 }
 refused env -C files/work vp run -c 'migrate 2; echo mine >frame'
-refused vp run -c '[ -e link/frame ]; true'
+refused vp run -c '[ -e link/frame ] || : >missed'
+[ ! -e missed ] || fail 'vsh took the refusal for a missing file'
 refused vp run -c 'files/tool; true'
 refused vp run bash -c 'echo mine 2>/dev/null >link/frame; true'
 refused vp run bash -c 'exec 3<.; rm -f /dev/fd/3/files/work/frame 2>/dev/null; true'
