@@ -35,6 +35,9 @@ Milliseconds for the whole `vp run`, on three machines in namespaces that shared
 So a talkative program on the client's own node would be 24 times faster with a descriptor of its own. To lend it the client's, while the client stays the home, would keep the offset too. That is not built.
 A program's start now asks the client for `fstat`. The last row is the price of the next section.
 
+A small main job, of 2,000 workers on 8 nodes, took turns in the same way. The medians of 15 trials from Ctrl-C to the prompt were 24.0, 25.3 and 24.9 ms at 2262ee74, and 23.9, 24.5 and 23.8 now; the worst were 39 and 50.
+Those of its launch were 49, 47 and 51, against 58, 60 and 40. That build had other changes too, and the host was too busy to show a small difference.
+
 ## A builtin's status
 
 To make every `echo` wait would cost a round trip for each line, as the last row shows. To reserve space ahead with `fallocate` covers neither NFS 3 nor a closed pipe.

@@ -27,4 +27,6 @@ The nodes' protocol changes: `ToClient` has one more field, and `HasNoLastWords`
 **Still open.** An independent attack showed that the report still takes 13 s if a line that was written after the latest verdict gets ahead of it: `report-of-a-death-does-not-wait-behind-that-of-a-later-one`.
 It also timed the plain form at 9.6 to 10.1 s, which is not always within the promise. So the two cases that meet that form stay on the list of expected failures, where they were, although they have passed since the fix. The unit test guards the fix.
 
+**Weighed, and not built.** The report could pass the queued output. But a dead process's line could then follow the report of its death, which trades a late answer for a wrong one.
+
 A user sees: if two nodes of a `vp run` fail one after the other while others go on failing, a report of a death can reach its terminal just after 10 s, or after 13 s if other processes of the job print at that moment.

@@ -26,4 +26,6 @@ None was taken when all had arrived before the kill, and on 65b4eea all 16 were.
 It no longer counts that hold while it keeps a copy of one of the job's processes for a dead node, if the read end has ever been in an image there. Writes to such a pipe wait for the view to settle, even if a reader does live at the home.
 The case is `write-after-wait-finds-a-reader-gone-that-was-lost-as-it-moved`. By reading, the write can still succeed if the reader was moving from another node than the home, or was a real program that had begun to run, whose frozen original still has the kernel's read end.
 
+**Weighed, and not built.** The agent could hold every program that has the write end, as it does for a move, until the doubt ends. But a held program runs no handler, so a Ctrl-C's grace could pass meanwhile.
+
 A user sees: just after a program has collected a pipe's last reader, which node failure killed, another program's write to that pipe can succeed, and only a later one brings SIGPIPE; so can its own, if the reader was lost as it moved, and was a real program or did not leave from the pipe's node.

@@ -195,7 +195,7 @@ LogName name_log(std::string_view path, std::uint64_t inode, const Identity& ide
           identity.volume != 0 ? digest(fmt::format("{} {}", identity.volume, identity.birth)) : 0};
 }
 
-WorkingFolder::Identity identity_of_file(int fd) { return identity_of(fd); }
+WorkingFolder::Identity identity_of_file(int fd) { return identity_of_folder(fd); }
 std::uint64_t birth_of(int fd) { return identity_of(fd).birth; }
 
 OrErrno<WorkingFolder> identify_folder(int start, const char* path) {

@@ -135,11 +135,11 @@ struct OpenFileStatus {
   std::string path;  // On the machine that has it open.
   WorkingFolder::Identity identity;
 
-  // Whether `found`, to which `path` leads on some machine, is this file. A file server and its clients know
-  // a file by different volumes, and then only its last change can tell.
+  // Whether `found`, to which `path` leads on some machine, is this file. Its volume may be unknown, or
+  // differ between a file server and its clients, and then only its last change can tell.
   bool is_same_file(const OpenFileStatus& found) const {
-    const bool has_same_birth =
-        identity.volume == found.identity.volume && identity.birth == found.identity.birth;
+    const bool has_same_birth = identity.volume != 0 && identity.volume == found.identity.volume &&
+                                identity.birth == found.identity.birth;
     return file.inode != 0 && file.inode == found.file.inode &&
            (has_same_birth || file.modified_ns == found.file.modified_ns);
   }

@@ -93,8 +93,8 @@ struct FirstGroupStops {  // See KernelHooks::first_group_stops.
 // request whose caller has gone, and only fetches the answer, which may have a loan to be ended.
 struct Keep {
   Token token = 0;
-  std::vector<std::pair<RequestName, std::uint64_t>>
-      written;  // From a gateway: by an earlier client, and how much.
+  // From a gateway: the writes that an earlier client has made, and their sizes.
+  std::vector<std::pair<RequestName, std::uint64_t>> written;
 };
 
 // The `count` of an answer to an Intake is the block's offset in the loan, plus this many times the moves

@@ -52,8 +52,8 @@ class Streams {
   // For a shared file that a real program here has opened for appending. If its keeper is this node, it stays
   // so while the job has real programs here.
   void seek_keeper(const Job& job, const LogName& log, std::function<void(bool is_here)> done);
-  bool are_machines_apart()
-      const;  // Whether the cluster may have more than one. Only then do logs have keepers.
+  // Whether the cluster may have more than one machine. Only then do logs have keepers.
+  bool are_machines_apart() const;
   // Descriptors 0, 1 and 2 for a job's first process. They lead to the client of whichever job uses them.
   Descriptors client_descriptors(const ClientLayout& layout);
   // Ends as a write whose result was `unconfirmed` would have, had it waited.

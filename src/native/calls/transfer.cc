@@ -138,8 +138,8 @@ Task read_range(Syscall& call, Stream file, Buffers buffers, Claimed range) {
   while (count < range.size) {
     const FileCall rest{FileCall::Kind::read, range.offset + count, range.size - count};
     co_await on_file(call, file, rest, result);
-    if (result.error == EINTR && !call.may_set_aside)
-      continue;  // Nobody else would read what we have claimed.
+    // Nobody else would read what we have claimed.
+    if (result.error == EINTR && !call.may_set_aside) continue;
     if (result.error == EINTR) {
       call.thread.unanswered = {};  // It can be made again from its start.
       co_return call.answer(restart_always);

@@ -16,8 +16,8 @@ class OffsetWatch {
 
  private:
   agent::Channel& channel_;
-  std::map<int, std::optional<std::uint64_t>>
-      told_;  // The offset of each of our descriptors that is watched.
+  // The offset of each of our descriptors that is watched.
+  std::map<int, std::optional<std::uint64_t>> told_;
 };
 
 }  // namespace vproc::native
