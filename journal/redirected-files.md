@@ -17,6 +17,8 @@ We built the third. The first was timed by putting the redirection inside the jo
 
 There is one exception. `>>log` on a file server has no offset to share, and its appends must be made by [the log's keeper](log-keepers.md). So the job's first shell opens that one by its path, checks its identity, and leaves it to the client if either step fails.
 
+An independent test found that a job missed a line which its own frame had appended to its stdin on NFS. The client now asks the server for the file's status before each call but a plain write.
+
 ## Times
 
 Milliseconds for the whole `vp run`, on three machines in namespaces that shared three cores, on a host with a load of about 90. The builds took turns, three times each. These are medians, with the range.

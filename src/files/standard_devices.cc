@@ -177,7 +177,10 @@ struct StandardDevices::State {
 
   OrErrno<std::string> look(const FileCall& call) {
     Device& file = device(Channel::input);
-    return ask(file, encode(call), [call, held = file.shared] { return Apply{call}.perform(*held); });
+    return ask(file, encode(call), [call, held = file.shared] {
+      refresh(*held);
+      return Apply{call}.perform(*held);
+    });
   }
 
   InputFile& input() {
@@ -312,6 +315,9 @@ std::int64_t StandardDevices::output_taken() const {
 bool StandardDevices::is_input_a_file() const { return state_->device(Channel::input).start >= 0; }
 
 OrErrno<std::uint64_t> StandardDevices::seek(std::int64_t offset, int whence) {
+  if (whence != SEEK_SET && whence != SEEK_CUR) {
+    if (const auto fresh = look({FileCall::Kind::describe}); !fresh) return tl::unexpected(fresh.error());
+  }
   return state_->input().seek(offset, whence);
 }
 

@@ -405,7 +405,9 @@ class ClientStreams::Home {
   Answer seek(const Seek& op, bool is_file) {
     if (op.whence == whence_of_use)
       return {.count = is_file ? devices_.seek(0, SEEK_CUR).value_or(0) : 0, .data = encode(reads_)};
-    return is_file ? answer_for(devices_.seek(op.offset, op.whence)) : Answer{.error = ESPIPE};
+    if (!is_file) return {.error = ESPIPE};
+    const auto offset = devices_.seek(op.offset, op.whence);
+    return offset ? Answer{.count = *offset} : no_input(offset.error());
   }
 
   Answer look(FileCall call) {
