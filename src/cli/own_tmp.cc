@@ -21,8 +21,8 @@ using Words = std::vector<std::string>;
 constexpr std::size_t longest_script = 1 << 20, most_entries = 4096, most_names = 256;
 // What these name is replaced, is the login's and not the job's, or is vp's own.
 constexpr std::array unused_variables{
-    "TMPDIR=", "TMP=",        "TEMP=",       "TEMPDIR=", "XDG_RUNTIME_DIR=", "TMUX=", "OLDPWD=",
-    "_=",      "KRB5CCNAME=", "XAUTHORITY=", "VP_"};
+    "TMPDIR=", "TMP=", "TEMP=",       "TEMPDIR=",    "XDG_RUNTIME_DIR=", "TMUX=",
+    "OLDPWD=", "_=",   "KRB5CCNAME=", "XAUTHORITY=", "SESSION_MANAGER=", "VP_"};
 
 // 0 unless it is the user's.
 mode_t type_of_own(const std::string& path) {

@@ -35,9 +35,12 @@ void RemovedFiles::ask() {
 
 // The answer names only the last file that is in use, so those before it are asked about again.
 void RemovedFiles::release_unused(std::size_t asked) {
-  const auto outcome = std::exchange(reply_, nullptr)->value_or(procview::Adjusted{}).outcome;
-  if (!outcome || outcome->result < 0) return timer_.set(pause_for_user);
-  const std::size_t first_unused = std::min<std::size_t>(outcome->result, asked);
+  const std::int64_t last_used = std::exchange(reply_, nullptr)
+                                     ->value_or(procview::Adjusted{})
+                                     .outcome.value_or(procview::Outcome{})
+                                     .result;
+  if (last_used < 0) return timer_.set(pause_for_user);
+  const std::size_t first_unused = std::min<std::size_t>(last_used, asked);
   for (std::size_t i = 0; i < asked; ++i) {
     files::Tmpdir::Kept file = std::move(kept_.front());
     kept_.pop_front();

@@ -24,5 +24,6 @@ trigger is_refused vp run --detach --output /tmp/log true
 
 on 1 sh -c 'mkdir /tmp/agent; touch /tmp/krb5cc_0; python3 -c "import socket; socket.socket(socket.AF_UNIX).bind(\"/tmp/agent/7\")"'
 runs env SSH_AUTH_SOCK=/tmp/agent/7 TMUX=/tmp/agent/7,12,0 KRB5CCNAME=FILE:/tmp/krb5cc_0 TMPDIR=/tmp/agent vp run true
+runs env SESSION_MANAGER=local/desk:@/tmp/agent/12,unix/desk:/tmp/agent/12 vp run true
 runs vp run -c ': /mnt/tmp/agent ${HOME}/tmp/agent /tmp/agents /tmp'
 runs sh -c 'vp run cat </tmp/krb5cc_0 >/tmp/agent/out'
