@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <filesystem>
 
 #include "mounts/mount.h"
 
@@ -54,6 +55,17 @@ OrErrno<Tmpdir::Kept> Tmpdir::keep(const std::string& file) const {
     if (link(file.c_str(), kept.path.c_str()) != 0) return tl::unexpected(errno);
     return kept;
   });
+}
+
+std::vector<Tmpdir::Kept> Tmpdir::kept_files() const {
+  std::vector<Kept> kept;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(folder_of_kept(path_), error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (struct stat found{}; lstat(entry->path().c_str(), &found) == 0)
+      kept.push_back({entry->path(), found.st_ino, static_cast<std::uint64_t>(found.st_size)});
+  }
+  return kept;
 }
 
 }  // namespace vproc::files

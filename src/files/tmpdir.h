@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <string>
+#include <vector>
 
 #include "base/errnos.h"
 
@@ -28,8 +29,10 @@ class Tmpdir {
   // Whether a call on that path must wait for `provide`.
   bool is_awaited_by(std::string_view path) const { return !is_there_ && has(path); }
   OrErrno<void> provide();
+  bool has_been_used() const { return is_there_; }
   // Gives another name to a file that is about to lose its last, if it would then be lost to other machines.
   OrErrno<Kept> keep(const std::string& file) const;
+  std::vector<Kept> kept_files() const;  // By any of the job's agents.
 
  private:
   const std::string path_;  // Empty if the job has none.

@@ -173,8 +173,9 @@ Task screen(Syscall& call, Task (*handler)(Syscall&)) {
   if (const PathCall* known = find_path_call(call.number())) {
     const std::optional<open_how> how = opening_of(call);
     co_await walk_paths(call, *known, how);
-    if (!call.is_answered() && call.process.services().shared_paths()->tmpdir().has(name_removed_by(call)))
-      co_await keep_removed_file(call);
+    const files::Tmpdir& tmpdir = call.process.services().shared_paths()->tmpdir();
+    if (tmpdir.has_been_used()) call.process.services().removed_files.adopt();
+    if (!call.is_answered() && tmpdir.has(name_removed_by(call))) co_await keep_removed_file(call);
     if (!needs_handler(call, *known, how)) co_return;
   }
   const bool executes =

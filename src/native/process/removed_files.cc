@@ -23,6 +23,20 @@ void RemovedFiles::add(files::Tmpdir::Kept file) {
   if (reply_ == nullptr) timer_.set_within(shortest_pause);
 }
 
+void RemovedFiles::adopt() {
+  if (std::exchange(has_adopted_, true)) return;
+  using Found = OrErrno<std::vector<files::Tmpdir::Kept>>;
+  const auto list = [shared = services_.shared_paths()] { return Found(shared->tmpdir().kept_files()); };
+  services_.agent.workers().run(std::hash<const void*>()(this), list, [this](const Found& found) {
+    if (!found) return;
+    services_.make_token([this, found] {
+      for (const files::Tmpdir::Kept& file : *found) {
+        if (file.size > largest_left_to_job) add(file);
+      }
+    });
+  });
+}
+
 void RemovedFiles::ask() {
   if (!services_.adjustments.has_room()) return timer_.set(shortest_pause);
   std::vector<std::uint64_t> inodes(std::min(kept_.size(), most_in_question));

@@ -16,12 +16,15 @@ class RemovedFiles {
   explicit RemovedFiles(Services& services);
 
   void add(files::Tmpdir::Kept file);
+  // Once, takes over the large files of agents that ended, being idle, while those were still in use.
+  void adopt();
 
  private:
   void ask();
   void release_unused(std::size_t asked);
 
   Services& services_;
+  bool has_adopted_ = false;
   std::size_t left_to_job_ = 0;
   std::deque<files::Tmpdir::Kept> kept_;
   Adjustments::Reply reply_;  // While the job is being asked about the first of those.

@@ -36,7 +36,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
     if (shared_paths() != nullptr && file) locked_shared_files.insert(*file);
   });
   files.may_hold = [this](const local::TestLock& test) {
-    return may_have_flock(test.path) || may_have_flock(test.path);
+    return may_have_flock(test.path) || may_have_flock(test.path);  // One look can miss it.
   };
   files.after_sweep = [this](Sweep sweep, int pipe, std::function<void()> then) {
     if (shared_paths() == nullptr || processes.empty()) return then();
