@@ -32,7 +32,7 @@ Flow check(Process& process, const Instruction& instruction) {
   State& state = process.state;
   process.scratch().substitution_status = 0;
   // The agent holds the folder open for only a second more. A question in flight must have its answer.
-  if (!process.has_signal() || process.scratch().io) process.follow_folder();
+  if (!process.has_signal() || process.scratch().io) process.glance_at_folder();
   if (process.has_signal()) {
     start_trap(process);
     return Flow::again;

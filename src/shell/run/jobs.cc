@@ -280,6 +280,7 @@ bool reap(Process& process) {
     const auto& [pid, status, usage, may_have_changed_room, shares_stop] = **news;
     const bool with_shell = shares_stop && state.waits_through_stops && !process.is_interactive();
     state.may_have_moved_folder = state.settings->folder.grip.shared->is_held_open;
+    state.glanced_in_vain = false;
     if (usage != Usage{}) process.jobs().usage.add(usage);
     if (state.foreground != nullptr) charge_search(&state.foreground->job);
     if (state.foreground != nullptr && state.foreground->job.record(pid.number, status, with_shell)) continue;

@@ -162,6 +162,18 @@ void Process::follow_folder() {
   if (services.options.locality != nullptr) note_directory(*this, path);
 }
 
+void Process::glance_at_folder() {
+  if (state.glanced_in_vain) return;
+  try {
+    follow_folder();
+  } catch (const Suspended&) {
+    services.streams.lose_patience(scratch().io);
+    if (scratch().io.holds_up()) throw;
+    scratch().io = {};
+    state.glanced_in_vain = true;
+  }
+}
+
 std::string Process::absolute(std::string_view path) const {
   // No file has an empty name, or this one.
   if (path.empty()) return "/dev/null/";

@@ -80,7 +80,8 @@ class Process {
   }
   // Brings the folder's path up to date, for other nodes to find it by. May throw Suspended.
   void follow_folder();
-  void check_folder();  // Before a call that starts from it: see like_machines.h.
+  void glance_at_folder();  // The same, but it gives up on an agent that is stalled.
+  void check_folder();      // Before a call that starts from it: see like_machines.h.
   [[noreturn]] void fail_for_folder() const;
   std::string absolute(std::string_view path) const;
   // The real path for one such as /dev/fd/3/name, which leads through a folder that we have open. Else empty.

@@ -79,6 +79,7 @@ struct State {
   bool awaits_placement = false;
   // A child has ended, which may have renamed our folder.
   bool may_have_moved_folder = false;
+  bool glanced_in_vain = false;      // Since then: see Process::glance_at_folder.
   std::uint8_t machines_passed = 0;  // That it has left because they differed.
 };
 
