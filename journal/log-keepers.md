@@ -13,7 +13,7 @@ So jobs from two machines had two keepers and lost lines ([files-505](bugs/files
 | The server's file handle | FUSE has none, and NFS 3 and 4 may differ |
 | The mount's path and the inode | **Chosen.** But a bind mount gives one file a second name |
 
-So two names with one inode also count as one file if their handles, or their births on one volume, are equal. On FUSE the volume alone must do. If even that is unknown, a log that is reached through two mount points has two keepers; that is from reading.
+So two names with one inode also count as one file if their handles, or their births on one volume, are equal. FUSE has neither, and a first version lost lines through a bind mount there. So all mounts of one FUSE program count as one volume, and strangers with one inode on two of them still share a keeper.
 
 ## Who lists the keepers
 

@@ -20,3 +20,7 @@ The case is `workstation-and-frames-append-to-one-log`.
 With two writers at once, of 300 lines each, the log had 589 lines of 600, since the other can append between the question and the write. It cost a further round trip for each append and only hid the loss, so it was not kept.
 
 **Mended.** The job opens a `>>log` on a file server itself, so the log's keeper makes every append. A process outside the job that appends meanwhile is as on NFS. [The design](../redirected-files.md) has the rest.
+
+**Still open.** If the client's path does not lead to the log on the farm, or the log is on the client's own disk, the client still makes its own appends. The case is `client-on-the-file-server-and-frames-append-to-one-log`.
+
+A user sees: if `vp run shot >>log` is typed where the log has another path than on the farm, or on the file server itself, and the job also appends to it by its name, lines can be lost, with status 0.

@@ -10,4 +10,4 @@ The appends keep their own job's rights. But they wait for that node, and a prog
 The file's owner or mode would do until somebody changed it: one log would then have two keepers, and lose lines without a word. None of these was built.
 The case is `another-users-file-with-the-same-inode-number-does-not-fail-a-job`.
 
-**Mended.** A log is [known by its mount's path too](../log-keepers.md).
+**Mended.** A log is [known by its mount's path too](../log-keepers.md). Two mounts of one FUSE program cannot be told apart. That is a **stated limit**, since it only delays, or fails aloud.

@@ -16,3 +16,7 @@ Since [streams-582](streams-582.md) a change of that file's mode or owner is mad
 The job is not told which file its stderr is, so any change of that is dropped: `fchmod-closes-the-jobs-redirected-errors`.
 
 **Mended.** Every program is shown the file, so the list of four names is gone. The client changes the mode, owner and times, of stderr too. [The design](../redirected-files.md) has the rest.
+
+**Still open.** `fstat` waits only 2 s for this machine's number for the device, since a frame that only prints must not wait for its mount. The case is `frame-knows-its-log-though-its-mount-is-slow`.
+
+A user sees: while a frame's own mount of its redirected output stalls for over 2 s, `fstat` gives another machine's device number, so `grep -r` may read its own output.

@@ -185,14 +185,21 @@ OrErrno<os::Fd> find(const WorkingFolder& folder, bool may_search) {
 LogName name_log(std::string_view path, std::uint64_t inode, const Identity& identity) {
   const std::unique_ptr<FILE, int (*)(FILE*)> mounts(setmntent("/proc/self/mounts", "re"), endmntent);
   std::size_t longest = 0;
+  std::string type;
   std::array<char, PATH_MAX> space{};
   for (mntent mount{}; mounts && getmntent_r(mounts.get(), &mount, space.data(), space.size()) != nullptr;) {
     const std::string_view top = mount.mnt_dir;
-    if (path.starts_with(top) && path.substr(top.size()).starts_with('/'))
-      longest = std::max(longest, top.size());
+    if (top.size() < longest || !path.starts_with(top) || !path.substr(top.size()).starts_with('/')) continue;
+    longest = top.size();
+    type = mount.mnt_type;
   }
-  return {inode, digest(path.substr(0, longest)),
-          identity.volume != 0 ? digest(fmt::format("{} {}", identity.volume, identity.birth)) : 0};
+  // Nothing tells whether two mounts of one FUSE program have the same files. To share a keeper loses no
+  // line.
+  const std::uint64_t birth = type.starts_with("fuse") ? digest(type)
+                              : identity.volume != 0
+                                  ? digest(fmt::format("{} {}", identity.volume, identity.birth))
+                                  : 0;
+  return {inode, digest(path.substr(0, longest)), birth};
 }
 
 WorkingFolder::Identity identity_of_file(int fd) { return identity_of_folder(fd); }

@@ -10,4 +10,5 @@ for i in 1 2 3 4 5; do echo "noted $i" >&3; echo "printed $i"; done
 EOF
 try shot 30 on 1 sh -c "vp run --place here shot $(either 2 1) >files/log"
 output=$(grep -acxE '(noted|printed) [1-5]' server/log) || true
+seen+=", and the log gave: $output"
 expect_or_failure 10
