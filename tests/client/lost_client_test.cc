@@ -86,7 +86,7 @@ INSTANTIATE_TEST_SUITE_P(ByStatusAndByMove, LineOnADeadNode,
 // The child's node keeps a copy of the line that went with its status. It is slow to find the client, which
 // gets the line from the parent's node and leaves.
 TEST_F(LostClient, ASpareCopyOfALineIsNotSaidToBeLostOnceItsJobHasEnded) {
-  start("{ migrate 3; sleep 12; echo line; } & wait");
+  start("{ migrate 3; sleep 12; echo line; exit 0; } & wait");
   cluster.run_for(400ms);
   client.freeze();
   cluster.crash(home);
