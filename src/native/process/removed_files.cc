@@ -48,6 +48,7 @@ void RemovedFiles::ask() {
 }
 
 // The answer names only the last file that is in use, so those before it are asked about again.
+// A job with no real program gives no outcome, and a silent node an error.
 void RemovedFiles::release_unused(std::size_t asked) {
   const std::int64_t last_used = std::exchange(reply_, nullptr)
                                      ->value_or(procview::Adjusted{})

@@ -4,6 +4,8 @@
 #pragma once
 
 #include <map>
+#include <memory>
+#include <string>
 
 #include "base/ids.h"
 #include "base/timers.h"
