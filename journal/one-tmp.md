@@ -50,3 +50,20 @@ Now such a lock fails aloud. FUSE does not say where it keeps locks, but the ker
 A FUSE program that takes locks and keeps them to its machine cannot be told from one that passes them on.
 
 What is left, for folders and WAL databases, was keyed by user and machine. It is now keyed by path alone, so it holds among all jobs.
+
+## Removed files
+
+NFS keeps a removed file only for the machine that removes it. To ask the whole job before each removal would put a round of messages into every `rm`.
+To keep every file until the job ends would fill the server. So a file first gets a second name, and the job is asked afterwards, about a hundred files at a time.
+The first version lost its list when the agent ended, being idle. A later agent now takes over the large files.
+
+## A late file server
+
+Whether a node takes work is fixed when it joins. So one that can at last mount `/tmp` leaves in good order and executes itself again. It runs nothing by then.
+
+## What is left
+
+- Sockets and folders' locks are listed by path, so one that is renamed or linked is missed. Their registrar waits for a settled view.
+- Removing a file from `local_places` ties nobody.
+- A program that passes a stream to its server, as `tmux` does, is refused if it reaches the socket from another node without going there. Rigs whose machines share one mount show that.
+- Nothing notices a `single_machine` that is left set when a second machine joins.
