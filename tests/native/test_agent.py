@@ -200,7 +200,7 @@ os.write(1, b"real %s\\n" % os.path.realpath(b"/proc/self/ns").split(b"/")[-2]);
         self.assertFalse((self.cluster.files / "failed").exists())
 
 
-class StalledMount(RigTest):
+class StalledMountTest(RigTest):
     machines, rig_options = 1, {"nodes_each": 3, "nfs": True}
 
     def beside_a_listener(self, source, *arguments, then=""):
@@ -217,6 +217,15 @@ class StalledMount(RigTest):
         client.send("\n")
         return client, listener
 
+    def assertHears(self, client, listener):
+        self.cluster.must("kill", "-s", "USR1", listener)
+        self.assertEqual(client.line(), "heard")
+
+
+class StalledExactMount(StalledMountTest):
+    """Signals and input wait for no refresh here, so they can send a program into a call that stalls."""
+    plan_options = ("--exact", "{files}")
+
     def stall_on_a_page(self, threads):
         scene = self.rig.files / f"scene-{self._testMethodName}"
         scene.write_bytes(bytes(4 << 20) + b"text\n" + bytes(4 << 20))
@@ -227,10 +236,6 @@ class StalledMount(RigTest):
         eventually(lambda: Path(f"/proc/{real_pid}/syscall").read_text().startswith("1 "), "the write to begin")
         self.assertHears(client, listener)
         return client
-
-    def assertHears(self, client, listener):
-        self.cluster.must("kill", "-s", "USR1", listener)
-        self.assertEqual(client.line(), "heard")
 
     def test_a_program_that_waits_for_a_page_in_a_write_to_a_shells_pipe_holds_up_no_other(self):
         reader = """| { trap 'echo reading; read -r line; echo "$line"; exit' USR2
@@ -284,6 +289,28 @@ class StalledMount(RigTest):
 
     def test_a_program_that_waited_for_a_page_goes_on_when_the_mount_does(self):
         client = self.stall_on_a_page(threads=3)
+        self.rig.unstall()
+        self.assertEqual(client.line(), "text")
+
+
+class StalledMount(StalledMountTest):
+    def signal_a_program_that_has_a_file_there(self):
+        scene = self.rig.files / f"scene-{self._testMethodName}"
+        scene.write_bytes(bytes(4 << 20) + b"text\n")
+        client, listener = self.beside_a_listener(STUCK_ON_PAGE, scene, 1)
+        stuck = client.expect(r"mapped (\d+) \d+\n")[1]
+        self.rig.stall()
+        self.cluster.must("kill", "-s", "USR1", stuck)
+        self.assertHears(client, listener)
+        return client
+
+    def test_a_signal_that_waits_for_a_refresh_holds_up_neither_other_programs_nor_ctrl_c(self):
+        client = self.signal_a_program_that_has_a_file_there()
+        client.signal(signal.SIGINT)
+        self.assertEqual(client.finish()[1], "cleaned up\nkilled by signal INT\n")
+
+    def test_a_signal_that_waited_for_a_refresh_arrives_when_the_mount_answers(self):
+        client = self.signal_a_program_that_has_a_file_there()
         self.rig.unstall()
         self.assertEqual(client.line(), "text")
 

@@ -44,6 +44,17 @@ OrErrno<void> refresh_file(files::SharedPaths& shared, pid_t tid, int fd) {
   return shared.refresh_open_file(copy.get());
 }
 
+// By its name alone, since a walk could wait for the server.
+bool is_surely_fresh(const std::string& path, const std::vector<mounts::Mount>& all,
+                     const mounts::Declarations& declared) {
+  if (declared.is_unchanging(path)) return true;
+  const auto holds_it = [&](const mounts::Mount& mount) { return mounts::is_at_or_below(path, mount.path); };
+  const auto mount = std::find_if(all.rbegin(), all.rend(), holds_it);
+  if (mount == all.rend()) return false;
+  const mounts::Verdict verdict = mounts::judge(*mount, declared);
+  return verdict.coherence == mounts::Coherence::exact && !verdict.keeps_pages;
+}
+
 // NFS drops a changed file's pages, the mapped ones too, when somebody next reads it. Programs and libraries
 // are left out, since nobody can change those in place and live. Gives whether there was any such file.
 OrErrno<bool> refresh_mappings(files::SharedPaths& shared, pid_t tid) {
@@ -51,9 +62,11 @@ OrErrno<bool> refresh_mappings(files::SharedPaths& shared, pid_t tid) {
   for (const procfs::Mapping& mapping : procfs::brief_mappings(tid)) {
     if (mapping.is_file()) protections[mapping.name] |= mapping.protection;
   }
+  const std::vector<mounts::Mount> all = mounts::parse_mountinfo(procfs::read(tid, "mountinfo"));
   bool has_any = false;
   for (const auto& [path, protection] : protections) {
     if ((protection & PROT_EXEC) != 0 || mounts::is_removed(path)) continue;
+    if (is_surely_fresh(path, all, shared.mounts().declared())) continue;
     const auto file = files::walk(shared, {.path = path, .aim = files::Route::Aim::open, .thread = tid});
     if (!file) return tl::unexpected(file.error());
     if (!file->is_cached || file->type != S_IFREG) continue;
