@@ -50,6 +50,9 @@ Without failures nothing is added. In `make sim-costs` placement takes 8 message
 - **"Five verdicts" does not hold for a listing, or a signal that finds nobody, whose processes' origins die too.** It may have to prove several absences in turn, each under a new tracker: 9 of 300 runs took over 22.5 s with nine of 14 nodes failing.
   The promise is made only while the trackers stay, and the simulator demands twenty verdicts otherwise.
 
+**Still failing.** About one `--churn` schedule in 1,500 fails since `LeaderSearch` shuts out the moves of every job's first process until it ends. And in one of 7,000, a listing of the cluster
+took over 90 s; its flush alone took 49 s. We suspect exits that wait for a dead parent whose origin keeps returning, and have not shown it.
+
 ## Streams
 
 Every home that had ever moved waited for a ruling in every view. So under churn a pipe that had followed its reader never ended, though it had nothing on a failed node, and no home could move.
@@ -61,6 +64,7 @@ the old choice depended on the number of members, and a thousand arbiters would 
 - A release, followed by a new holding on that node, can be overtaken by the ruling that names the new one, and then ends it (`releases_unnumbered`). By reading, the barrier had this race too. Releases now carry a number.
 
 The model has one deputy and one hand-over, and its arbiter lives. A change of arbiter, a second heir and an unconfirmed hand-over are covered only by the seeded tests, which run again with views kept from settling (`streams.unsettled`).
+One of 1,500 such seeds found a hang: a verdict released a waiting offer before the dead reader was a ghost, so the new home never asked for a ruling (`streams.offer_at_a_verdict`).
 
 ## The sweep
 

@@ -78,6 +78,11 @@ bool Handover::can_move(const Home& home) const {
   };
   if (home.in_kernel && holds_up(home.in_kernel->job, homes_.debt_of_programs(home.in_kernel->job)))
     return false;
+  // A verdict can release an offer before its node has been noted as a ghost.
+  const auto is_dead = [this](Incarnation node) { return !roster_.is_alive(node); };
+  if (std::ranges::any_of(home.holders.in, is_dead) || std::ranges::any_of(home.holders.out, is_dead) ||
+      (home.account.loan && is_dead(home.account.loan->read.node)))
+    return false;
   return home.is_serving() && home.ghosts.empty() && !home.moved_from && home.unanswered_closes.empty() &&
          !holds_up(home.debtor, home.debt);
 }
