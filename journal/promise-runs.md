@@ -427,3 +427,16 @@ These were run by someone who wrote none of the product's changes, on four cores
 | 1010101 | d03b73f8 | Machines, 10x1, `--seconds 45`, without `clash`, `bulky` and `chains` | 71 | 2,773 | **P18, P59, P77, P85, P86 and P96 broke for a new bug:** on a farm, a real program lost its ignored signals. 974e0e61 mended it, with the case `ignored-signals-stay-ignored-on-a-farm`. **P160** broke for a listing. So did **P41** (membership-3), **P106** (promises-1 twice, streams-110 three times) and **P110** (streams-117). P150 had a false alarm: a drain refused a move, and the job did not say so. It now does |
 | 1010102 | One `/tmp` (bf6b4176), as built before it was joined with 974e0e61 | Machines, 10x1, only the clients of `/tmp`, `handovers`, `chains` and `ties`, under `endless_failures` | 16 | 42 | **P160** broke for a listing. This record is the selftest's `sample-of-views` |
 | 1010103 | The same | Machines, 7x2, `--seconds 45` | 77 | 3,360 | **P18, P59, P77, P85 and P96** broke for the ignored signals, whose case fails on that build. **P160** broke for a listing. So did **P15 and P31** (perhaps promises-155), **P41** (membership-3) and **P106** (promises-1). One fault was starvation |
+| 1010104 | 5c2963b4 | Machines, 10x1, `--seconds 40`, beside a guest on the same cores | 86 | 3,437 | **P160** broke for a listing. So did **P15 and P31** (perhaps promises-155), **P141** (programs-17), and **P13, P18, P113 and P133** (below). It is **also void,** since `the_side_with_the_majorities_lives` saw nothing. Five faults were starvation |
+| 1010105 | 80d344cc | Machines, 7x2, `--seconds 40` | 77 | 3,474 | **P160** broke for a listing, and **P18** for one beside a machine without TCP (membership-7, now a stated limit). Nothing else broke |
+| 1010105 | 80d344cc | One machine, 14 nodes, `--seconds 40` | 65 | 2,253 | **P160** broke for a listing, and **P141** (programs-17). The two runs together are valid |
+
+**Not settled.**
+- *The listing.* Under `endless_failures`, a `vp ps` of the whole farm had not returned after 21 s, in each of the six runs. The frame and the Ctrl-C were served each time.
+  The silent nodes were trackers of some listed processes, so the contract's bound may not apply. About ten stagings with moving shells and short jobs did not repeat it: their listings took 4 to 10 s.
+  Only `check --rig machines --shape 10x1 --plots endless_failures` shows it, so it is not in `open.txt`.
+- *The log* (`log-1531` of seed 1010104, P13 and P18) was slow and not stuck. It had written 3,800 of its 4,000 lines when the check gave up.
+- *The pipe* (`late_writes-12712`, P113). During a drain, a write succeeded after `wait` had returned the last reader. It may be the limit that streams.md states.
+- *The counts* (`tally-11679`, P133). A job on the losing side of a partition was recorded with 7 and 5 needs, where its script had seen 13 and 11.
+
+No run lost confirmed data, or showed a stale name. Commits after 80d344cc changed `src/`, and these runs do not cover them.

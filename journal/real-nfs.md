@@ -31,6 +31,14 @@ that a frame stuck on NFS kept a crashed node from restarting, and that no progr
 A guest that is stopped before it is saved wakes stopped, so it is saved while it runs. One that has a 9p folder mounted cannot be saved, so it mounts that again when it wakes.
 The machines have no udev. With it, each answered every device's events, and installing the package took 145 to 185 s in place of 45.
 
+## Results
+
+On 80d344cc, with NFS 4.2 and default options, 33 of the guest's 34 cases passed, each run once. Three guests took 13 minutes on eight cores.
+
+- **`stalled-server` failed,** since `vp jobs` named no stalled path. It did name one on d03b73f8, and in a shortened run on 80d344cc. The cause is not known, and one try on the imitation did not repeat it.
+- A Blender shot went through a drain, and gave the pictures of one machine.
+- The third run of a frame made 254 requests for its imports and 24 for its textures, where 354 and 56 are allowed. The second runs made 454 and 524. Without vproc, a fourth made 54 and 1.
+
 ## The imitation
 
 There were two, both on libfuse's interface of paths, and both with the caching of names switched off.
