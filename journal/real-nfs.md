@@ -37,6 +37,7 @@ On 80d344cc, with NFS 4.2 and default options, 33 of the guest's 34 cases passed
 
 - **`stalled-server` failed,** since `vp jobs` named no stalled path. It did name one on d03b73f8, and in a shortened run on 80d344cc. The cause is not known, and one try on the imitation did not repeat it.
 - A Blender shot went through a drain, and gave the pictures of one machine.
+- NFS 3 with default options is refused. With `lookupcache=none`, 18 of the cases were run, and all passed but that same check.
 - The third run of a frame made 254 requests for its imports and 24 for its textures, where 354 and 56 are allowed. The second runs made 454 and 524. Without vproc, a fourth made 54 and 1.
 
 ## The imitation
