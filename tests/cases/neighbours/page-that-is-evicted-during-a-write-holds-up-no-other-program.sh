@@ -26,7 +26,7 @@ int main(int count, char** words) {
 }
 END
 echo 'bash -c "while :; do /bin/date >>ticks; sleep 0.1; done" </dev/null >/dev/null 2>&1 & ./writer' >script
-start job sh -c 'exec vp run --place here script >/dev/null'
+start job sh -c 'vp run --place here script | cat >/dev/null'
 await test -e busy
 for round in $(seq 20); do
 	sleep 0.2
