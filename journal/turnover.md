@@ -45,3 +45,10 @@ The main job at full size, in three runs of 40 trials with each build, in turn. 
 
 The target was no slower, and it is **missed**: the launch is about 5% slower, and Ctrl-C about 3%, though its ranges overlap. The host was busier during the last run.
 We have not found which change costs that. The build has many besides these.
+
+The same comparison with 8e979789 found no such difference, so the first may have been the host's noise. Forty trials give no 99th percentile.
+
+| | Old | New |
+|---|---|---|
+| Ctrl-C | 25.5, 24.2, 24.3 | 24.2, 24.8, 24.6 |
+| Launch | 78.6, 78.0, 75.8 | 77.2, 78.0, 75.9 |
