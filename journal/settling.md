@@ -75,3 +75,7 @@ Another child may so not know that it is an orphan, and if its own node dies, no
 
 Two other ways were thought through and dropped. If the source announces the move, announcements can pass the commit, and exits bounce in the main job.
 If the child's tracker reports a ghost of its parent's claim, that misses a parent that exits as its node dies, and a tracker that changes meanwhile.
+
+**Not yet shown.** The last change had 28,000 schedules. With 10 for each workload, 84 of 97 plants were caught, and two more were caught earlier by longer runs. Still to be caught are `move-unconfirmed` and `one-flush`, which the new rules may mask, and
+`left-frozen`, `stall-kills`, `fork-escapes`, `late-view-unknown`, `restart-unnoticed`, `refuser-leaves`, `joiner-founds`, `setpgid-from-the-grave` and `stale-obituary`.
+The check of progress under `--churn` allows twenty verdicts for a process that was born on a failing node. It failed with five.
