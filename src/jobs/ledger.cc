@@ -20,9 +20,12 @@ using namespace ledger;
 struct Ledger::Parts {
   // A coordinator's parts for one term.
   struct Term {
-    explicit Term(Parts& parts) : record_server(parts.context, parts.record_table) {}
+    explicit Term(Parts& parts)
+        : record_server(parts.context, parts.record_table),
+          unoffered(parts.context.timers, std::bind_front(&Parts::offer_rerun, &parts)) {}
 
     RecordServer record_server;
+    InSteps<JobId> unoffered;  // These may be due to rerun.
     // It has then loaded the records, and submitted the notices that they call for; then heard from every
     // member.
     enum class Stage : std::uint8_t { loading, loaded, rebuilt } stage = Stage::loading;
@@ -56,7 +59,8 @@ struct Ledger::Parts {
   void await_load(std::function<void()> done);
   void offer_rerun(JobId job) const;
   void on_leader_exit(const LeaderExit& exit);
-  Token ask_about_job(Question question, std::optional<Duration> patience, Answer done);
+  Token ask_about_job(Question question, std::optional<Duration> patience, Answer done,
+                      Urgency urgency = Urgency::prompt);
 
   Context context;
   ViewNumber last_view = 0;
@@ -139,9 +143,9 @@ void Ledger::Parts::on_news(JobId job, bool may_be_old) {
 
 // Until the rebuild, a successor that the last first coordinator gave the job may still be on its way.
 void Ledger::Parts::offer_rerun(JobId job) const {
-  const JobRecord& record = record_table.entries().at(job).record();
-  if (record.is_due_to_rerun() && context.is_first() && term->stage == Term::Stage::rebuilt)
-    rerun_owed(record);
+  const RecordTable::Entry* entry = record_table.find(job);
+  if (entry == nullptr || !entry->record().is_due_to_rerun()) return;
+  if (context.is_first() && term->stage == Term::Stage::rebuilt) rerun_owed(entry->record());
 }
 
 void Ledger::Parts::on_view_change(const ViewChange& change) {
@@ -214,8 +218,7 @@ void Ledger::Parts::on_loaded() {
 void Ledger::Parts::on_rebuilt() {
   term->stage = Term::Stage::rebuilt;
   term->record_server.on_rebuilt();
-  if (!context.is_first()) return;
-  for (const JobId job : record_table.current()) offer_rerun(job);
+  if (context.is_first()) term->unoffered.add_all(record_table.current());
 }
 
 void Ledger::Parts::on_leader_exit(const LeaderExit& exit) {
@@ -228,12 +231,14 @@ void Ledger::Parts::on_leader_exit(const LeaderExit& exit) {
   context.kernel.await_job_end(exit.job, true, report_end);
 }
 
-Ledger::Token Ledger::Parts::ask_about_job(Question question, std::optional<Duration> patience, Answer done) {
-  return query_sender.ask(question, patience, [done = std::move(done)](Result<JobPage> page) {
+Ledger::Token Ledger::Parts::ask_about_job(Question question, std::optional<Duration> patience, Answer done,
+                                           Urgency urgency) {
+  auto on_page = [done = std::move(done)](Result<JobPage> page) {
     if (!page) return done(fail(page.error()));
     // Of two jobs with one number, the later is meant.
     done(std::ranges::max(page->records, {}, &JobRecord::started));
-  });
+  };
+  return query_sender.ask(question, patience, std::move(on_page), urgency);
 }
 
 Ledger::Ledger(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, Store& store,
@@ -280,8 +285,9 @@ Ledger::Token Ledger::list(JobId from, Duration patience, std::function<void(Res
   return parts_->query_sender.ask({.kind = Question::Kind::list, .job = from}, patience, std::move(done));
 }
 
-Ledger::Token Ledger::await_end(JobId job, Answer done) {
-  return parts_->ask_about_job({.kind = Question::Kind::end, .job = job}, std::nullopt, std::move(done));
+Ledger::Token Ledger::await_end(JobId job, Answer done, Urgency urgency) {
+  return parts_->ask_about_job({.kind = Question::Kind::end, .job = job}, std::nullopt, std::move(done),
+                               urgency);
 }
 
 Ledger::Token Ledger::await_client(JobId job, const ClientAttachment& attachment, Answer done) {

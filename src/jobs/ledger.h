@@ -83,8 +83,9 @@ class Ledger {
   // has the job already, though the store may have stalled.
   Token get_to_attach(JobId job, Duration patience, Answer done);
   // Answers once no process of the job is left. The status is final: every later answer has the same.
-  // Ask early, so that the answer is already on its way when the job ends.
-  Token await_end(JobId job, Answer done);
+  // Ask early, so that the answer is already on its way when the job ends. Lazy questions, for which no
+  // client waits, are sent a few at a time, since there may be one for each job.
+  Token await_end(JobId job, Answer done, Urgency urgency = Urgency::prompt);
   // Answers once the job has an attachment that supersedes `attachment`, or has ended. With {}, that is at
   // once.
   Token await_client(JobId job, const ClientAttachment& attachment, Answer done);

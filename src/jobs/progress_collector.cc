@@ -157,11 +157,12 @@ Collector::Entry& Collector::enter(JobId job) {
   entry.job = job;
   entry.saving.emplace(timers_, [this, job] { save(job); });
   entry.forgetting.emplace(timers_, [this, job] { forget(job); });
-  ledger_.await_end(job, [this, &entry](const Result<JobRecord>&) {
+  const auto on_end = [this, &entry](const Result<JobRecord>&) {
     entry.has_ended = true;
     save_within(entry, settling_delay);
     entry.forgetting->set(memory_span);
-  });
+  };
+  ledger_.await_end(job, on_end, Urgency::lazy);
   return entry;
 }
 

@@ -90,9 +90,10 @@ void ScratchFolders::make(const JobRecord& job, const Job& owner, std::function<
   const auto made = [this, job, done = std::move(done)](const OrErrno<local::Reply>& reply) {
     if (reply) {
       inodes_[job.id] = reply->inode;
-      ledger_.await_end(job.id, [this, job](const Result<JobRecord>&) {
+      const auto on_end = [this, job](const Result<JobRecord>&) {
         if (inodes_.contains(job.id)) await_removal(job, [] {});
-      });
+      };
+      ledger_.await_end(job.id, on_end, Urgency::lazy);
       return done();
     }
     // The folder may have been made, and only the answer lost.

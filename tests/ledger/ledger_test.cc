@@ -269,6 +269,34 @@ TEST_F(LedgerTest, AViewWithTheSameSeatsAndNoDeathCostsNothingForEachJob) {
   cluster.reset();
 }
 
+TEST_F(LedgerTest, ANewTermHearsLazyQuestionsAFewAtATimeAndAClientsAtOnce) {
+  form();
+  constexpr std::size_t many = 1500;
+  std::vector<JobId> jobs;
+  std::size_t ended = 0;
+  while (jobs.size() < many) {
+    jobs.push_back(start(others[0], {.leader_lives = 60s}));
+    at(others[1], [&, job = jobs.back()](Office& office) {
+      office.ledger.await_end(
+          job, [&](const auto& record) { ended += record.has_value(); }, Urgency::lazy);
+    });
+  }
+  at(others[1], [&](Office& office) { office.ledger.await_end(jobs.back(), [](const auto&) {}); });
+  cluster->run_for(1s);
+  std::map<Duration, std::size_t> bursts;
+  cluster->observe([&](const Sent& sent) {
+    if (sent.name == "AskLedger") ++bursts[cluster->now()];
+  });
+  cluster->crash(coordinators[1]);
+  cluster->run_for(10s);
+  ASSERT_FALSE(bursts.empty());
+  EXPECT_EQ(bursts.begin()->second % 200, 3U);  // The client's, to each coordinator.
+  for (const auto& [time, questions] : bursts) EXPECT_LE(questions, 3U * 201);
+  cluster->run_for(70s);
+  EXPECT_EQ(ended, many);
+  cluster.reset();
+}
+
 TEST_F(LedgerTest, OnlyANewCoordinatorLoadsTheRecords) {
   form();
   for (int jobs = 0; jobs < 100; ++jobs) start(others[0], {});

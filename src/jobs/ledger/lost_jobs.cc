@@ -18,35 +18,23 @@ LostJobs::LostJobs(Context& context, const RecordTable& record_table, Submitter&
       submitter_(submitter),
       flush_(flush),
       examined_(std::move(examined)),
-      step_timer_(context.timers, [this] { examine_some(); }),
+      unexamined_(context.timers, std::bind_front(&LostJobs::examine, this)),
       inquest_timer_(context.timers, [this] { open_inquest(); }) {}
 
-void LostJobs::examine_all() {
-  unexamined_ = record_table_.current();
-  step_timer_.set_within(0s);
-}
+void LostJobs::examine_all() { unexamined_.add_all(record_table_.current()); }
 
-void LostJobs::examine_soon(JobId job) {
-  unexamined_.insert(job);
-  step_timer_.set_within(0s);
-}
+void LostJobs::examine_soon(JobId job) { unexamined_.add(job); }
 
-// It goes round, so that every job has its turn however often nodes die.
-void LostJobs::examine_some() {
-  for (std::size_t left = jobs_in_a_step; left > 0 && !unexamined_.empty(); --left) {
-    const auto next = unexamined_.upper_bound(last_examined_);
-    last_examined_ = unexamined_.extract(next == unexamined_.end() ? unexamined_.begin() : next).value();
-    const JobRecord* record = record_table_.find_unfinished(last_examined_);
-    if (record == nullptr) continue;
-    // While the first process lives, the node on which it ends will report the rest.
-    if (record->is_opened() && !record->status) {
-      look_for_leader(record->id);
-    } else {
-      watch(*record);
-    }
-    examined_(*record);
+void LostJobs::examine(JobId job) {
+  const JobRecord* record = record_table_.find_unfinished(job);
+  if (record == nullptr) return;
+  // While the first process lives, the node on which it ends will report the rest.
+  if (record->is_opened() && !record->status) {
+    look_for_leader(job);
+  } else {
+    watch(*record);
   }
-  if (!unexamined_.empty()) step_timer_.set(between_steps);
+  examined_(*record);
 }
 
 void LostJobs::look_for_leader(JobId job) {

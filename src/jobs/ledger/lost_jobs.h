@@ -6,6 +6,7 @@
 
 #include "base/lifetime.h"
 #include "jobs/ledger/flush.h"
+#include "jobs/ledger/in_steps.h"
 #include "jobs/ledger/record_table.h"
 #include "jobs/ledger/submitter.h"
 
@@ -28,7 +29,7 @@ class LostJobs {
   enum class Finding : std::uint8_t { leaderless, empty };
   using Findings = std::map<JobId, Finding>;
 
-  void examine_some();
+  void examine(JobId job);
   void look_for_leader(JobId job);
   void watch(const JobRecord& record);
   void note(JobId job, Finding finding);
@@ -40,12 +41,11 @@ class LostJobs {
   Submitter& submitter_;
   Flush& flush_;
   std::function<void(const JobRecord&)> examined_;
-  std::set<JobId> unexamined_;
-  JobId last_examined_;
+  InSteps<JobId> unexamined_;
   std::set<JobId> sought_;   // Their first processes are being looked for.
   std::set<JobId> watched_;  // Until no process is left.
   Findings findings_;        // For the next inquest.
-  Timer step_timer_, inquest_timer_;
+  Timer inquest_timer_;
   Lifetime lifetime_;
 };
 

@@ -15,10 +15,6 @@
 
 namespace vproc::ledger {
 
-// Work on every job is done in steps, so that it holds up no client.
-inline constexpr std::size_t jobs_in_a_step = 200;
-inline constexpr Duration between_steps = 5ms;
-
 struct Context {
   Roster& roster;
   Timers& timers;

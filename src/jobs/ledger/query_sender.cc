@@ -2,17 +2,19 @@
 
 namespace vproc::ledger {
 
-QuerySender::QuerySender(Context& context) : context_(context) {
+QuerySender::QuerySender(Context& context)
+    : context_(context), unsent_(context.timers, [this](Ledger::Token token) { send(open_.at(token)); }) {
   context.on<Reply>([this](NodeId from, const Reply& reply) { on_reply(from, reply); });
 }
 
-Ledger::Token QuerySender::ask(Question question, std::optional<Duration> patience, Done done) {
+Ledger::Token QuerySender::ask(Question question, std::optional<Duration> patience, Done done,
+                               Urgency urgency) {
   const bool awaits_end = question.kind == Question::Kind::end || question.kind == Question::Kind::rerun;
   if (!awaits_end || patience || question.prompt_notices || question.wants_unstored_client)
-    return inquire(std::move(question), patience, std::move(done));
+    return inquire(std::move(question), patience, std::move(done), urgency);
   const Ledger::Token token{++last_token_};
   const Subject subject{question.kind, question.job};
-  waiters_[token] = {subject, std::move(done)};
+  waiters_[token] = {subject, urgency, std::move(done)};
   join(token, subject);
   return token;
 }
@@ -20,9 +22,16 @@ Ledger::Token QuerySender::ask(Question question, std::optional<Duration> patien
 void QuerySender::join(Ledger::Token waiter, Subject subject) {
   Wait& wait = waits_[subject];
   wait.waiters.insert(waiter);
-  if (wait.waiters.size() > 1) return;
+  const Urgency urgency = waiters_.at(waiter).urgency;
+  if (wait.waiters.size() > 1) {
+    if (urgency == Urgency::lazy) return;
+    Inquiry& inquiry = open_.at(wait.inquiry);
+    inquiry.urgency = urgency;
+    if (unsent_.remove(wait.inquiry)) send(inquiry);
+    return;
+  }
   wait.inquiry = inquire({.kind = subject.first, .job = subject.second}, std::nullopt,
-                         std::bind_front(&QuerySender::end_wait, this, subject));
+                         std::bind_front(&QuerySender::end_wait, this, subject), urgency);
 }
 
 // A job's end is true for good, but a denial may be older than a waiter that joined later, who asks again.
@@ -42,29 +51,38 @@ void QuerySender::end_wait(Subject subject, const Result<JobPage>& answer) {
   }
 }
 
-Ledger::Token QuerySender::inquire(Question question, std::optional<Duration> patience, Done done) {
+Ledger::Token QuerySender::inquire(Question question, std::optional<Duration> patience, Done done,
+                                   Urgency urgency) {
   const Ledger::Token token{++last_token_};
-  question.term = context_.term();
   question.token = token;
   Inquiry& inquiry = open_[token];
   inquiry.question = question;
   inquiry.done = std::move(done);
+  inquiry.urgency = urgency;
   if (patience) {
     inquiry.patience.emplace(context_.timers, [this, token] { finish(token, fail(Error::unavailable)); });
     inquiry.patience->set(*patience);
   }
-  context_.tell_coordinators(question);
+  send_soon(token, inquiry);
   return token;
 }
 
+void QuerySender::send_soon(Ledger::Token token, Inquiry& inquiry) {
+  if (inquiry.urgency == Urgency::lazy) return unsent_.add(token);
+  send(inquiry);
+}
+
+// Replies count only in their own term, so none has come since this one began.
+void QuerySender::send(Inquiry& inquiry) {
+  inquiry.question.term = context_.term();
+  inquiry.answered = inquiry.denied = inquiry.heard_more = {};
+  inquiry.records.clear();
+  inquiry.next.reset();
+  context_.tell_coordinators(inquiry.question);
+}
+
 void QuerySender::ask_again() {
-  for (auto& [token, inquiry] : open_) {
-    inquiry.question.term = context_.term();
-    inquiry.answered = inquiry.denied = inquiry.heard_more = {};
-    inquiry.records.clear();
-    inquiry.next.reset();
-    context_.tell_coordinators(inquiry.question);
-  }
+  for (auto& [token, inquiry] : open_) send_soon(token, inquiry);
 }
 
 void QuerySender::cancel(Ledger::Token token) {
@@ -74,6 +92,7 @@ void QuerySender::cancel(Ledger::Token token) {
       return;
     token = waits_.extract(wait).mapped().inquiry;
   }
+  unsent_.remove(token);
   if (const auto inquiry = open_.extract(token))
     context_.tell_coordinators(Withdraw{context_.term(), token, inquiry.mapped().question.job},
                                Urgency::lazy);

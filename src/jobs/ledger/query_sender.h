@@ -4,6 +4,7 @@
 // together can say that a job is not listed, or that a list is complete.
 #pragma once
 
+#include "jobs/ledger/in_steps.h"
 #include "jobs/ledger/protocol.h"
 
 namespace vproc::ledger {
@@ -15,7 +16,8 @@ class QuerySender {
 
   explicit QuerySender(Context& context);
 
-  Ledger::Token ask(Question question, std::optional<Duration> patience, Done done);
+  Ledger::Token ask(Question question, std::optional<Duration> patience, Done done,
+                    Urgency urgency = Urgency::prompt);
   void ask_again();
   void cancel(Ledger::Token token);
   std::size_t size() const { return open_.size() + waiters_.size(); }
@@ -24,6 +26,7 @@ class QuerySender {
   struct Inquiry {
     Question question{};
     Done done;
+    Urgency urgency = Urgency::prompt;
     NodeSet answered, denied;
     NodeSet heard_more;  // As they last said.
     std::map<JobId, JobRecord> records;
@@ -38,10 +41,13 @@ class QuerySender {
   };
   struct Waiter {
     Subject subject;
+    Urgency urgency;
     Done done;
   };
 
-  Ledger::Token inquire(Question question, std::optional<Duration> patience, Done done);
+  Ledger::Token inquire(Question question, std::optional<Duration> patience, Done done, Urgency urgency);
+  void send_soon(Ledger::Token token, Inquiry& inquiry);
+  void send(Inquiry& inquiry);
   void join(Ledger::Token waiter, Subject subject);
   void end_wait(Subject subject, const Result<JobPage>& answer);
   bool is_settled(const Inquiry& inquiry) const;
@@ -52,6 +58,7 @@ class QuerySender {
   std::map<Ledger::Token, Inquiry> open_;
   std::map<Subject, Wait> waits_;
   std::map<Ledger::Token, Waiter> waiters_;
+  InSteps<Ledger::Token> unsent_;  // Lazy questions that this term has yet to hear.
   std::uint64_t last_token_ = 0;
 };
 

@@ -1,5 +1,7 @@
 #include "jobs/ledger/reservations.h"
 
+#include "jobs/ledger/in_steps.h"
+
 namespace vproc::ledger {
 
 struct Reservations::Ask {

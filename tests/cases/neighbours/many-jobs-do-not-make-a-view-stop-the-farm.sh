@@ -1,5 +1,5 @@
 # Five users have run 50,000 short jobs, which have all ended, and one has 20,000 queued. The last of those were submitted within twice the
-# time of the first. A drain, a join and a setting then hold up a bystander's job by under 50 ms, in the median. Control: a hundredth as many jobs.
+# time of the first. A drain, a coordinator's too, a join and a setting then hold up a bystander's job by under 50 ms, in the median. Control: a hundredth as many jobs.
 # Time limit: 1500 s
 vp cluster up --nodes 6 --cores 1 --tag 1=full >/dev/null
 mapfile -t workers < <(vp nodes --json | jq '.[] | select(.role != "coordinator" and .node != 1).node')
@@ -34,13 +34,18 @@ slowest() {
 drain() { vp drain "${workers[1]}" && vp undrain "${workers[1]}"; }
 join() { vp cluster restart "${workers[1]}"; }
 setting() { vp count licence "$round"; }
+unseating() {
+	local seat
+	seat=$(vp nodes --json | jq "[.[] | select(.role == \"coordinator\" and .node != 1 and .node != ${workers[0]}).node] | .[$round % length]")
+	vp drain "$seat" && vp undrain "$seat"
+}
 declare -A took
-for event in true drain join setting; do
+for event in true drain join setting unseating; do
 	took[$event]=$(slowest $event)
 	echo "$event: ${took[$event]}" >&2
 done
 median() { cut -d' ' -f3 <<<"${took[$1]}"; }
-for event in drain join setting; do
-	(($(median $event) < $(median true) + 50)) || fail "beside a $event the slowest jobs took ${took[$event]} ms, and otherwise ${took[true]}"
+for event in drain join setting unseating; do
+	(($(median $event) < $(median true) + 50)) || fail "beside each $event the slowest jobs took ${took[$event]} ms, and otherwise ${took[true]}"
 done
 control || ((last < 2 * first)) || fail "the first thousand jobs took $first ms to submit, and the last $last"
