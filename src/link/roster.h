@@ -21,6 +21,7 @@ struct Capacity {
   std::uint64_t memory = std::uint64_t{1} << 30;
   boost::container::flat_set<std::string> tags;
   bool copies_ahead = false;  // Otherwise a real program is frozen for the whole of a move from it.
+  bool is_transient = false;  // Its machine may be reclaimed, so it is given nothing but needs.
   bool operator==(const Capacity&) const = default;
 };
 
@@ -34,8 +35,9 @@ struct Member {
   std::string address;
   Capacity capacity;
 
-  // Whether processes, streams and duties may be sent to it.
-  bool is_open() const { return takes_work && !draining; }
+  bool takes_needs() const { return takes_work && !draining; }
+  // Whether other processes, streams and duties may be sent to it too.
+  bool is_open() const { return takes_needs() && !capacity.is_transient; }
   bool operator==(const Member&) const = default;
 };
 

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <cmath>
 
@@ -15,6 +16,8 @@ constexpr std::size_t longest_label = 32, most_labels = 16, most_programs = 64;
 constexpr std::uint32_t largest_number = 1'000'000;
 constexpr double largest_size = 0x1p50;
 constexpr std::string_view units = "KMGT";
+constexpr std::array<std::string_view, 10> options_with_values{
+    "-c", "-m", "-r", "-t", "-i", "-o", "--retry", "--on", "--timeout", "--evict"};
 
 template <class... Arguments>
 tl::unexpected<std::string> complain(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -36,12 +39,69 @@ Parsed<void> add_count(Counts& counts, std::string_view text) {
   return parse_whole(number, 1).map([&](std::uint32_t count) { counts[*name] = count; });
 }
 
+Parsed<Duration> parse_seconds(std::string_view text) {
+  constexpr double longest = 1e9;
+  double seconds = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), seconds, std::chars_format::fixed);
+  if (error != std::errc() || end != text.end() || !(seconds >= 0 && seconds <= longest))
+    return complain("'{:.40}' is not a number of seconds, such as 90 or 0.5", text);
+  return std::chrono::ceil<Duration>(std::chrono::duration<double>(seconds));
+}
+
+Parsed<void> set_timeout(Terms& terms, std::string_view text) {
+  const Parsed<Duration> timeout = parse_seconds(text);
+  if (!timeout) return tl::unexpected(timeout.error());
+  if (*timeout == Duration()) return complain("it must be more than 0; leave it out for no limit");
+  terms.timeout = *timeout;
+  return {};
+}
+
+Parsed<void> add_reasons(Terms::Reasons& reasons, std::string_view text) {
+  for (const absl::string_view reason : absl::StrSplit(absl::string_view(text.data(), text.size()), ',')) {
+    if (reason == "fail") {
+      reasons.fail = true;
+    } else if (reason == "memory") {
+      reasons.memory = true;
+    } else if (reason == "timeout") {
+      reasons.timeout = true;
+    } else {
+      return complain("'{:.40}' is not 'fail', 'memory' or 'timeout'", std::string(reason));
+    }
+  }
+  return {};
+}
+
+Parsed<void> set_eviction(Terms& terms, std::string_view text) {
+  if (text == "park")
+    return complain("this version cannot park a need; give SIGNAL:SECONDS, such as TERM:30");
+  const std::size_t colon = text.find(':');
+  const std::optional<int> signal = parse_signal(text.substr(0, colon));
+  if (colon == std::string_view::npos || !signal || *signal == 0)
+    return complain("'{:.40}' is not SIGNAL:SECONDS, such as TERM:30", text);
+  if (default_action(*signal) == DefaultAction::stop)
+    return complain("SIG{} would stop the command, and not end it", signal_name(*signal));
+  return parse_seconds(text.substr(colon + 1)).map([&](Duration grace) {
+    terms.eviction = {static_cast<std::uint8_t>(*signal), grace};
+  });
+}
+
+Parsed<void> add_file(std::vector<std::string>& files, std::string_view path) {
+  if (path.empty()) return complain("the file's name is empty");
+  files.emplace_back(path);
+  return {};
+}
+
 Parsed<void> apply(NeedOptions& options, std::string_view option, std::string_view value) {
   Need& need = options.need;
   if (option == "-c") return parse_whole(value, 1).map([&](std::uint32_t cores) { need.cores = cores; });
   if (option == "-m") return parse_size(value).map([&](std::uint64_t bytes) { need.memory = bytes; });
   if (option == "-r") return add_count(need.counts, value);
   if (option == "-t") return parse_label(value).map([&](const std::string& tag) { need.tags.insert(tag); });
+  if (option == "-i") return add_file(options.files.inputs, value);
+  if (option == "-o") return add_file(options.files.outputs, value);
+  if (option == "--on") return add_reasons(options.terms.retry_on, value);
+  if (option == "--timeout") return set_timeout(options.terms, value);
+  if (option == "--evict") return set_eviction(options.terms, value);
   return parse_whole(value, 0).map([&](std::uint32_t retries) { options.retries = retries; });
 }
 
@@ -104,7 +164,7 @@ Parsed<NeedOptions> parse_need(std::span<const std::string_view> words) {
     // may have done part of its work. Use it for a frame that can safely be run again. The gain was not
     // measured. No journal entry covers the choice; see docs/room.md, and journal/bugs/room-3.md for how an
     // attempt fails.
-    if (option != "-c" && option != "-m" && option != "-r" && option != "-t" && option != "--retry")
+    if (std::ranges::count(options_with_values, option) == 0)
       return complain("'{:.40}' is not an option", word);
     if (option == word && options.length == words.size()) return complain("{} needs a value", option);
     const std::string_view value =
@@ -114,6 +174,9 @@ Parsed<NeedOptions> parse_need(std::span<const std::string_view> words) {
     if (options.need.counts.size() + options.need.tags.size() > most_labels)
       return complain("a need may name {} tags and counted things", most_labels);
   }
+  if (options.terms.retry_on != Terms::Reasons() && !options.retries)
+    return complain("--on needs --retry N, which says how often to try again");
+  if (options.terms.eviction && !options.retries) options.retries = 0;
   return options;
 }
 

@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 #include <tl/expected.hpp>
+#include <vector>
 
 #include "link/roster.h"
 #include "vproc/tenancy.h"
@@ -35,9 +36,16 @@ struct Need {
   auto operator<=>(const Need&) const = default;
 };
 
+// As given by -i and -o.
+struct NeedFiles {
+  std::vector<std::string> inputs, outputs;
+};
+
 struct NeedOptions {
   Need need;
-  std::optional<std::uint32_t> retries;
+  std::optional<std::uint32_t> retries;  // With a value, `need` stays behind and runs attempts.
+  Terms terms;
+  NeedFiles files;
   bool has_local_tmp = false;
   std::size_t length = 0;  // How many words were options.
 };

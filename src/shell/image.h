@@ -25,10 +25,13 @@ struct UnlikeMachine {
 // What a `need` has asked for, and how far it has got.
 struct Wish {
   room::Need need;
+  Terms terms;
+  room::NeedFiles files;
   room::Seniority seniority;  // Of the process that ran `need`.
   bool is_attempt = false;    // That process is its parent, and may retry it.
   NodeId followed = no_node;  // Where its parent was when it last looked.
   bool has_asked = false;
+  bool may_resume = false;  // An earlier attempt was cut short, and may have left a checkpoint.
   Dependence dependence = Dependence::none;
   std::vector<UnlikeMachine> passed_over;
 

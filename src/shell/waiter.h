@@ -41,39 +41,6 @@ class Waiter : public Shell {
   bool is_weighed_ = false;
 };
 
-// `need --retry`, which stays beside its parent and runs each attempt as a child that is a Waiter.
-class Retrier final : public Waiter {
- public:
-  using Waiter::Waiter;
-
-  std::string command() const override { return "need --retry " + command_words(); }
-  std::optional<std::string> waits_for() const override { return std::nullopt; }
-  void run() override;
-  bool is_passing_on_signals() const override;
-  bool take_refusal(std::uint32_t sender, int signal) override;
-  void on_woken_while_stopped() override;
-  Freeze freeze(NodeId to) override;
-
- private:
-  struct Sent {
-    std::uint32_t sender = 0;
-    std::uint8_t signal = 0;
-    bool operator==(const Sent&) const = default;
-  };
-
-  bool prepare_streams();
-  void start_attempt();
-  void pass_on_signals();
-  void pass_on(const SignalInfo& signal);
-  void send(vproc::Scope heirs, const SignalInfo& signal);
-  bool is_sending();
-  std::optional<vproc::Scope> heirs_of(const SignalInfo& signal);
-
-  Rewind rewind_;
-  std::optional<Sent> awaited_;  // What the kill under way passes on, if its sender waits for it.
-  std::vector<Sent> refused_;    // The attempt's queue was full, and their senders have yet to be told.
-};
-
 // A process for `need` with these operands. With `only_programs`, the command is never a function or a
 // builtin.
 std::unique_ptr<Pproc> start_need(Process& process, std::span<const Text> operands,

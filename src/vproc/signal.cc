@@ -59,11 +59,13 @@ void Usage::add(const Usage& more) {
   user_us += more.user_us;
   system_us += more.system_us;
   max_rss_kib = std::max(max_rss_kib, more.max_rss_kib);
+  outgrown = std::max(outgrown, more.outgrown);
   for (std::size_t i = 0; i < counts.size(); ++i) counts.at(i) += more.counts.at(i);
 }
 
 int Status::wait_status() const {
   switch (kind) {
+    case Kind::timed_out:
     case Kind::exited: return W_EXITCODE(code, 0);
     case Kind::stopped: return W_STOPCODE(code);
     case Kind::continued: return __W_CONTINUED;
@@ -80,6 +82,8 @@ std::string Status::reason() const {
     case Kind::node_failure: return "killed by node failure";
     case Kind::lost_input: return "killed for lost input";
     case Kind::out_of_memory: return "killed for memory";
+    case Kind::timed_out: return "timed out";
+    case Kind::evicted: return "evicted";
     case Kind::stopped: return "stopped by signal " + signal_name(code);
     case Kind::continued: return "continued";
   }

@@ -46,7 +46,9 @@ struct Status {
     continued,
     dumped_core,
     lost_input,
-    out_of_memory
+    out_of_memory,
+    timed_out,
+    evicted
   };
   Kind kind = Kind::exited;
   std::uint8_t code = 0;  // The exit code or the signal.
@@ -59,9 +61,13 @@ struct Status {
   static Status node_failure() { return {Kind::node_failure, SIGKILL}; }
   static Status lost_input() { return {Kind::lost_input, SIGKILL}; }
   static Status out_of_memory() { return {Kind::out_of_memory, SIGKILL}; }
+  // A need's command is given these in place of its own status, once it has been told to end.
+  static Status timed_out() { return {Kind::timed_out, 124}; }
+  static Status evicted() { return {Kind::evicted, SIGTERM}; }
 
+  bool has_exit_code() const { return kind == Kind::exited || kind == Kind::timed_out; }
   bool is_final() const { return kind != Kind::stopped && kind != Kind::continued; }
-  int shell_code() const { return kind == Kind::exited ? code : 128 + code; }
+  int shell_code() const { return has_exit_code() ? code : 128 + code; }
   int wait_status() const;     // As waitpid gives it.
   std::string reason() const;  // "exited", "killed by signal INT", "killed by node failure"
   bool operator==(const Status&) const = default;
@@ -98,6 +104,7 @@ struct Usage {
   std::uint64_t max_rss_kib = 0;
   // Minor and major page faults, blocks read and written, and voluntary and other switches.
   std::array<std::uint64_t, 6> counts{};
+  std::uint64_t outgrown = 0;  // The bytes that its need had, if it was killed for memory.
   void add(const Usage& more);
   bool operator==(const Usage&) const = default;
 };

@@ -35,6 +35,32 @@ struct StandardPipes {
   bool operator==(const StandardPipes&) const = default;
 };
 
+// What a need's options say about how an attempt may end.
+struct Terms {
+  // Those for which it is tried again, besides node failure and eviction.
+  struct Reasons {
+    bool fail = false, memory = false, timeout = false;
+    bool operator==(const Reasons&) const = default;
+  };
+  struct Eviction {
+    std::uint8_t signal = 0;
+    Duration grace{};  // Until SIGKILL.
+  };
+
+  Reasons retry_on;
+  std::optional<Duration> timeout;
+  std::optional<Eviction> eviction;
+};
+
+// One need whose command has begun. Each of its processes has a copy.
+struct Lease {
+  Pid holder;               // The process that asked.
+  bool is_attempt = false;  // Its parent may run another.
+  Terms terms;
+  std::optional<Duration> time_left;  // Until all its processes are killed.
+  std::optional<Status> fate;  // It has been told to end, and this is its status whatever the command gives.
+};
+
 inline constexpr std::string_view tie_of_local_tmp = "its TMPDIR is on its node's disk";
 
 struct Tenancy {
@@ -42,6 +68,9 @@ struct Tenancy {
   std::vector<Loan> loans;     // The outermost first.
   std::uint32_t asker = 0;     // The PID of the innermost need that it belongs to.
   std::set<std::string> tags;  // That inner needs have asked of the node.
+  std::vector<Lease> leases;   // The outermost first.
+  Sid session;                 // That of the outermost need's command.
+  bool is_stray = false;  // It has left that session and outlived the command, and holds only its counts.
   bool has_local_tmp = false;  // By `need --local-tmp`, which ties the need to its node.
   // These are set only in the process that asked, and are not inherited.
   bool is_on_its_way = false;  // It has been granted the room, and its command has not begun.

@@ -172,6 +172,7 @@ struct Waited {
   Usage usage;
   bool may_have_changed_room = false;  // It is a need, whose command may have run on more than one node.
   bool shares_stop = false;  // It has stopped, by a signal that may have been sent to its parent too.
+  NodeId node = no_node;     // Where it was then.
 };
 
 enum class RunState : std::uint8_t { running, sleeping, stopped, zombie, queued };

@@ -59,6 +59,7 @@ bool is_ignored(int signal, const procfs::ThreadStatus& status) {
 
 std::pair<int, int> describe_child(Status status) {
   switch (status.kind) {
+    case Status::Kind::timed_out:
     case Status::Kind::exited: return {CLD_EXITED, status.code};
     case Status::Kind::stopped: return {CLD_STOPPED, status.code};
     case Status::Kind::continued: return {CLD_CONTINUED, status.code};

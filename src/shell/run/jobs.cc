@@ -36,6 +36,8 @@ std::string describe_status(Status status) {
     case Status::Kind::node_failure: return "Killed by node failure";
     case Status::Kind::lost_input: return "Killed for lost input";
     case Status::Kind::out_of_memory: return "Killed for memory";
+    case Status::Kind::timed_out: return "Timed out";
+    case Status::Kind::evicted: return "Evicted";
     default: return describe_signal(status.code);
   }
 }
@@ -277,7 +279,7 @@ bool reap(Process& process) {
   while (process.fuel > 0) {
     const Result<std::optional<Waited>> news = process.self.wait({.stopped = monitor, .continued = monitor});
     if (!news || !*news) return true;
-    const auto& [pid, status, usage, may_have_changed_room, shares_stop] = **news;
+    const auto& [pid, status, usage, may_have_changed_room, shares_stop, node] = **news;
     const bool with_shell = shares_stop && state.waits_through_stops && !process.is_interactive();
     state.may_have_moved_folder = state.settings->folder.grip.shared->is_held_open;
     state.glanced_in_vain = false;
@@ -320,7 +322,7 @@ Flow await_foreground(Process& process) {
   } else if (status == Status::killed(SIGINT)) {
     // The terminal sent it to the job's group alone, but the user meant the whole command line.
     if (process.is_interactive() && job.group != 0 && !state.in_handler) state.due_signal = SIGINT;
-  } else if (status.kind != Status::Kind::exited && status != Status::killed(SIGPIPE)) {
+  } else if (!status.has_exit_code() && status != Status::killed(SIGPIPE)) {
     process.write(2, describe_status(status) + '\n');
   }
   return Flow::again;

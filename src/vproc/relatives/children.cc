@@ -389,6 +389,7 @@ Result<std::optional<Waited>> Children::wait(Resident& parent, const WaitFor& wh
 
   Entry& entry = **selected;
   Waited waited{entry.child.pid, *entry.child.news};
+  waited.node = entry.child.where.at.node;
   waited.may_have_changed_room = entry.child.may_have_changed_room;
   waited.shares_stop = entry.child.shares_stop && waited.status.kind == Status::Kind::stopped;
   const auto usage = parent.children->usage.find(waited.pid.number);
