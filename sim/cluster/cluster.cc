@@ -109,10 +109,14 @@ void Cluster::stall_store(Duration span) {
 
 Machine& Cluster::machine(NodeId id) const { return *machines_.at(number_of(id) - 1); }
 
-void Cluster::learn(const View& view) {
+void Cluster::check_agreement(const View& view) const {
   if (view.number == view_.number) INVARIANT(view == view_, "nodes disagree about view {}", view.number);
-  if (view.number <= view_.number) return;
-  view_ = view;
+}
+
+void Cluster::learn(const ViewNews& news) {
+  if (news.view.number <= view_.number) return;
+  ViewNews(news).apply_to(view_);
+  const View& view = view_;
   std::ranges::fill(admitted_, 0);
   for (const Member& member : view.members) admitted_.at(number_of(member.node)) = member.since;
   if (!options_.trace) return;

@@ -121,7 +121,8 @@ class Cluster {
   friend class Machine;
   Machine& machine(NodeId id) const;
   void* equipment(NodeId id) const;
-  void learn(const View& view);
+  void learn(const ViewNews& news);
+  void check_agreement(const View& view) const;
   void print(std::string_view line) const;
 
   ClusterOptions options_;

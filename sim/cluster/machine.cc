@@ -47,10 +47,10 @@ MembershipHooks Machine::membership_hooks() {
     outbox_.push_back({to, true, std::string(datagram)});
   };
   hooks.admitted = [this](Incarnation self) { admit(self); };
-  hooks.view_changed = [this](const View& view) {
-    cluster_.learn(view);
-    cluster_.trace("n{} has view {}", number_of(id_), view.number);
-    node_->install(view);
+  hooks.view_changed = [this](ViewNews news) {
+    cluster_.learn(news);
+    cluster_.trace("n{} has view {}", number_of(id_), news.view.number);
+    node_->follow(std::move(news));
   };
   hooks.expelled = [this] { expel(); };
   hooks.suspects_changed = [this](const NodeSet& suspects) {
@@ -99,6 +99,7 @@ void Machine::admit(Incarnation self) {
   };
   driver.links.catch_up = [this](ViewNumber view, NodeId peer) { membership_->catch_up(view, peer); };
   node_ = std::make_unique<Node>(self, options, std::move(driver));
+  node_->roster().on_change([this](const ViewChange&) { cluster_.check_agreement(node_->roster().view()); });
   node_->barrier().on_settled([this] { membership_->note_settled(node_->roster().view().number); });
   add_listener(node_->kernel().hooks().ready, [this, self] { membership_->note_ready(self); });
   if (const Duration delay = cluster_.options().settling_delay; delay != 0s) delay_settling(delay);

@@ -9,7 +9,7 @@ namespace vproc {
 
 enum class NodeId : std::uint16_t {};  // From 1 to max_node.
 inline constexpr NodeId no_node{0};
-inline constexpr std::uint16_t max_node = 1020;
+inline constexpr std::uint16_t max_node = 4080;
 constexpr std::uint16_t number_of(NodeId node) { return static_cast<std::uint16_t>(node); }
 constexpr bool is_valid(NodeId node) { return node != no_node && number_of(node) <= max_node; }
 
@@ -22,7 +22,8 @@ struct Incarnation {
   auto operator<=>(const Incarnation&) const = default;
 };
 
-inline constexpr int serial_bits = 20;
+inline constexpr int node_bits = 12, serial_bits = 30 - node_bits;
+static_assert(max_node < 1 << node_bits);
 // Linux's own PIDs are all lower. So neither kind can be taken for the other, by `kill` or in /proc.
 inline constexpr std::uint32_t lowest_pid = 1U << 22;
 inline constexpr std::uint32_t highest_pid = (1U << 30) - 1;  // A mutex has no room for a higher owner.

@@ -183,7 +183,7 @@ MembershipHooks Daemon::membership_hooks() {
                           [this, address](std::string_view bytes) { datagrams_.send(address, bytes); });
   };
   hooks.admitted = std::bind_front(&Daemon::begin_life, this);
-  hooks.view_changed = std::bind_front(&Daemon::install, this);
+  hooks.view_changed = std::bind_front(&Daemon::follow, this);
   hooks.expelled = std::bind_front(&Daemon::end_life, this);
   hooks.lease_extended = [this] {
     const Instant previous_end = std::exchange(lease_end_, membership_->lease_end());
@@ -355,25 +355,20 @@ void Daemon::begin_life(Incarnation self) {
   });
 }
 
-void Daemon::install(const View& view) {
+void Daemon::follow(ViewNews news) {
   if (!services_) return;  // We are about to leave.
   NodeSet gone;
-  for (const Incarnation old : members_) {
-    const auto same = std::ranges::lower_bound(view.members, old.node, {}, &Member::node);
-    gone[number_of(old.node)] =
-        same == view.members.end() || same->node != old.node || same->since != old.since;
+  for (const NodeId node : nodes_in(news.gone)) gone[number_of(node)] = members_.erase(node) != 0;
+  bool has_newcomers = false;
+  for (const Member& member : news.view.members) {
+    const ViewNumber before = std::exchange(members_[member.node], member.since);
+    has_newcomers |= before != member.since;
+    gone[number_of(member.node)] = before != member.since && before != 0;
   }
-  peers_.disconnect_if([&](NodeId node) { return gone.test(number_of(node)); });
-  const auto is_new = [this](const Member& member) {
-    return !std::ranges::binary_search(members_, Incarnation{member.node, member.since});
-  };
-  const std::string revoked_before = std::exchange(revocations_, revocations_in(view));
-  if (revocations_ != revoked_before || std::ranges::any_of(view.members, is_new))
-    passport_timer_.set_within(passport_delay);
-  members_.clear();
-  members_.reserve(view.members.size());
-  for (const Member& member : view.members) members_.push_back({member.node, member.since});
-  services_->node().install(view);
+  if (gone.any()) peers_.disconnect_if([&](NodeId node) { return gone.test(number_of(node)); });
+  const std::string revoked_before = std::exchange(revocations_, revocations_in(news.view));
+  if (revocations_ != revoked_before || has_newcomers) passport_timer_.set_within(passport_delay);
+  services_->node().follow(std::move(news));
 }
 
 void Daemon::end_life() {

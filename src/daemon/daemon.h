@@ -4,6 +4,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <boost/container/flat_map.hpp>
 #include <memory>
 
 #include <spdlog/spdlog.h>
@@ -54,7 +55,7 @@ class Daemon {
 
   Load heartbeat();
   void begin_life(Incarnation self);
-  void install(const View& view);
+  void follow(ViewNews news);
   void end_life();
   void receive_client(std::shared_ptr<net::Connection> connection, const net::ProvenClient& client);
   bool has_other_machines() const;
@@ -93,8 +94,8 @@ class Daemon {
 
   std::unique_ptr<Services> services_;  // Null between incarnations.
   PacketQueue early_packets_;           // From peers that learn of our admission before we do.
-  std::vector<Incarnation> members_;    // Of the latest view.
-  std::string revocations_;             // Likewise.
+  boost::container::flat_map<NodeId, ViewNumber> members_;  // The incarnations of the latest view.
+  std::string revocations_;                                 // Likewise.
   Trimmer trimmer_;
   TurnWatch turn_watch_{[](std::string_view line) { spdlog::warn("{}", line); }};
   Instant next_warning_{};

@@ -8,7 +8,8 @@ namespace vproc {
 namespace {
 
 constexpr std::size_t most_at_once = 8;  // Besides one on the machine of each end.
-constexpr std::size_t stride = 1031;     // A prime above max_node, so every member has its turn.
+constexpr std::size_t stride = 4099;     // A prime above max_node, so every member has its turn.
+static_assert(stride > max_node);
 
 }  // namespace
 

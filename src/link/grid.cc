@@ -2,17 +2,26 @@
 
 namespace vproc {
 
-NodeId Grid::crossing(NodeId row_of, NodeId column_of) const {
-  return static_cast<NodeId>(number_of(row_of) / width * width + number_of(column_of) % width);
+// It grows in few steps, since each costs every node new connections. Two nodes need not agree on it.
+std::size_t Grid::width_for(const Roster& roster) const {
+  if (width) return *width;
+  const std::size_t highest = number_of(roster.view().members.back().node);
+  std::size_t side = 32;
+  while (side * side < highest) side += 16;
+  return side;
 }
 
 // Our own row comes first, so that what a node sends to all leaves by its row, and what all send to it
 // arrives by its column. But a corner on the machine of either end makes one of the hops nearly free.
 NodeId Grid::corner(const Roster& roster, NodeId to, NodeId avoided) const {
+  if (!is_used(roster)) return no_node;
+  const auto crossing = [side = width_for(roster)](NodeId row_of, NodeId column_of) {
+    return static_cast<NodeId>(number_of(row_of) / side * side + number_of(column_of) % side);
+  };
   const NodeId here = roster.here();
   const NodeId in_row = crossing(here, to);
   const NodeId in_column = crossing(to, here);
-  if (!is_used(roster) || in_row == here || in_row == to) return no_node;
+  if (in_row == here || in_row == to) return no_node;
 
   const auto will_do = [&](NodeId node) { return node != avoided && roster.accepts_work(node); };
   if (!will_do(in_column)) return will_do(in_row) ? in_row : no_node;

@@ -1,15 +1,18 @@
 // How a node reaches a cluster of very many machines over few connections.
 //
 // Node numbers are laid out in rows. Two nodes that share no row or column have two corners, which share one
-// with each. So 62 connections, which all traffic keeps open, reach 1,000 nodes in two hops.
+// with each. So 62 connections, which all traffic keeps open, reach 1,000 nodes in two hops, and 126
+// reach 4,000.
 #pragma once
+
+#include <optional>
 
 #include "link/roster.h"
 
 namespace vproc {
 
 struct Grid {
-  std::size_t width = 32;
+  std::optional<std::size_t> width;  // By default, about the square root of the highest number.
   std::size_t least_machines = Machines::most_in_mesh + 1;
 
   bool is_used(const Roster& roster) const { return roster.machines().count() >= least_machines; }
@@ -18,7 +21,7 @@ struct Grid {
   NodeId corner(const Roster& roster, NodeId to, NodeId avoided) const;
 
  private:
-  NodeId crossing(NodeId row_of, NodeId column_of) const;
+  std::size_t width_for(const Roster& roster) const;
 };
 
 }  // namespace vproc

@@ -1,14 +1,15 @@
 // Which members of a view are on one machine, and so reach each other through its memory.
 #pragma once
 
+#include <functional>
+#include <optional>
 #include <span>
+#include <string_view>
 #include <vector>
 
-#include "base/ids.h"
+#include "link/node_set.h"
 
 namespace vproc {
-
-struct View;
 
 class Machines {
  public:
@@ -17,8 +18,10 @@ class Machines {
   static constexpr std::size_t most_in_mesh = 256;
 
   Machines() = default;
-  // Without `share_memory`, all packets go by the network, and each node counts as a machine.
-  Machines(const View& view, bool share_memory);
+  // The machines of `members`, of whom all but the `changed` are as they were in `before`. A node whose
+  // machine has no name sends all its packets by the network, and so counts as a machine.
+  Machines(const Machines& before, std::span<const NodeId> members, const NodeSet& changed,
+           const std::function<std::optional<std::string_view>(NodeId)>& name_of);
 
   std::size_t count() const { return starts_.size() - 1; }
   // These take members only. Machines are numbered from 0, in the order of their first nodes.

@@ -7,6 +7,49 @@
 
 namespace vproc {
 
+ViewNews ViewNews::of_whole(View view) {
+  NodeSet gone = NodeSet().set();
+  for (const Member& member : view.members) gone.reset(number_of(member.node));
+  return {std::move(view), gone};
+}
+
+void ViewNews::apply_to(View& earlier) && {
+  std::vector<Member> members = std::move(earlier.members);
+  const auto from = [&](NodeId node) { return std::ranges::lower_bound(members, node, {}, &Member::node); };
+  const auto is_gone = [this](const Member& member) { return gone[number_of(member.node)]; };
+  if (gone.any()) {
+    const auto first = from(static_cast<NodeId>(gone._Find_first()));
+    members.erase(std::remove_if(first, members.end(), is_gone), members.end());
+  }
+
+  std::vector<Member> newcomers;
+  for (Member& member : view.members) {
+    if (const auto known = from(member.node); known != members.end() && known->node == member.node) {
+      *known = std::move(member);
+    } else {
+      newcomers.push_back(std::move(member));
+    }
+  }
+  // Merged from the back, so that no member moves twice.
+  std::size_t unmoved = members.size();
+  std::size_t filled = unmoved + newcomers.size();
+  if (filled > members.capacity()) members.reserve(filled + filled / 16);
+  members.resize(filled);
+  for (auto newcomer = newcomers.rbegin(); newcomer != newcomers.rend(); ++newcomer) {
+    while (unmoved > 0 && members[unmoved - 1].node > newcomer->node)
+      members[--filled] = std::move(members[--unmoved]);
+    members[--filled] = std::move(*newcomer);
+  }
+  earlier = std::move(view);
+  earlier.members = std::move(members);
+}
+
+void ViewNews::add(ViewNews later) {
+  gone |= later.gone;
+  for (const Member& member : later.view.members) gone.reset(number_of(member.node));
+  std::move(later).apply_to(view);
+}
+
 const Member* Roster::find(NodeId node) const {
   const std::size_t index = number_of(node);
   return index < slots_.size() && slots_[index] != 0 ? &view_.members[slots_[index] - 1] : nullptr;
@@ -52,28 +95,39 @@ NodeId Roster::peer_on(std::string_view machine, std::size_t choice) const {
   return peers.empty() ? no_node : peers[choice % peers.size()];
 }
 
-void Roster::install(View view) {
-  INVARIANT(view.number > view_.number, "view {} after view {}", view.number, view_.number);
-  const View previous = std::exchange(view_, std::move(view));
-  slots_.assign(view_.members.empty() ? 0 : number_of(view_.members.back().node) + 1, 0);
+ViewChange Roster::change_by(const ViewNews& news) const {
+  ViewChange change{.died = up_ & news.gone};
+  for (const Member& member : news.view.members) {
+    if (is_alive({member.node, member.since})) continue;
+    PROTOCOL_INVARIANT(member.since > view_.number, "view {} brings node {} back after its verdict",
+                       news.view.number, number_of(member.node));
+    change.joined.set(number_of(member.node));
+  }
+  change.died |= up_ & change.joined;
+  return change;
+}
+
+void Roster::follow(ViewNews news) {
+  INVARIANT(news.view.number > view_.number, "view {} after view {}", news.view.number, view_.number);
+  const ViewChange change = change_by(news);
+  if (change.died.any() || news.view.number != view_.number + 1) last_loss_ = news.view.number;
+  NodeSet told;
+  for (const Member& member : news.view.members) {
+    told.set(number_of(member.node));
+    open_[number_of(member.node)] = member.is_open();
+  }
+  up_ = (up_ & ~news.gone) | told;
+  open_ &= up_;
+  std::move(news).apply_to(view_);
+
+  const std::vector<NodeId> nodes = nodes_in(up_);
+  slots_.assign(nodes.empty() ? 0 : number_of(nodes.back()) + 1, 0);
   std::uint16_t place = 0;
-  for (const Member& member : view_.members) slots_.at(number_of(member.node)) = ++place;
-  machines_ = Machines(view_, share_memory_);
+  for (const NodeId node : nodes) slots_[number_of(node)] = ++place;
   INVARIANT(is_alive(self_), "view {} leaves out its own node", view_.number);
-
-  for (const Member& member : view_.members) {
-    if (member.since > previous.number) continue;
-    const auto before = std::ranges::lower_bound(previous.members, member.node, {}, &Member::node);
-    PROTOCOL_INVARIANT(
-        before != previous.members.end() && before->node == member.node && before->since == member.since,
-        "view {} brings node {} back after its verdict", view_.number, number_of(member.node));
-  }
-
-  ViewChange change;
-  for (const Member& member : previous.members) {
-    if (!is_alive({member.node, member.since})) change.died.set(number_of(member.node));
-  }
-  if (change.died.any() || view_.number != previous.number + 1) last_loss_ = view_.number;
+  machines_ = Machines(machines_, nodes, told, [this](NodeId node) {
+    return share_memory_ ? std::optional<std::string_view>(find(node)->machine) : std::nullopt;
+  });
   for (const auto& listener : listeners_) listener(change);
 }
 

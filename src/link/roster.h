@@ -1,7 +1,6 @@
 // Who is in the cluster, as far as this node knows. Membership writes it; every other layer reads it.
 #pragma once
 
-#include <bitset>
 #include <boost/container/flat_set.hpp>
 #include <functional>
 #include <map>
@@ -11,6 +10,7 @@
 
 #include "base/ids.h"
 #include "link/machines.h"
+#include "link/node_set.h"
 
 namespace vproc {
 
@@ -52,13 +52,25 @@ struct View {
   std::map<std::string, std::string> settings;  // Cluster-wide, such as the balancer's.
   ViewNumber seated_in =
       0;  // Since this view the coordinators have been the same incarnations, in this order.
+  // The coordinator for work that bears no pause, if the last has had to hand that on. See SteadySeat.
+  NodeId steady_seat = no_node;
   bool operator==(const View&) const = default;
 };
 
-using NodeSet = std::bitset<max_node + 1>;
+// A view, for one who has an earlier view. Thousands of nodes take in every view, so none of them reads or
+// copies the members that are as they were.
+struct ViewNews {
+  View view;     // Of the members it has at least those that have joined or changed.
+  NodeSet gone;  // No member is in this. It has at least the nodes that have ceased to be members.
+
+  static ViewNews of_whole(View view);
+  void apply_to(View& earlier) &&;
+  void add(ViewNews later);
+};
 
 struct ViewChange {
-  NodeSet died;  // Nodes whose incarnation in our previous view is gone. They may be back as new ones.
+  NodeSet died;    // Nodes whose incarnation in our previous view is gone. They may be back as new ones.
+  NodeSet joined;  // Nodes that have an incarnation which our previous view lacked.
   bool has_died(NodeId node) const { return died.test(number_of(node)); }
 };
 
@@ -72,11 +84,13 @@ class Roster {
   const View& view() const { return view_; }
   const Machines& machines() const { return machines_; }
   const Member* find(NodeId node) const;
-  bool is_up(NodeId node) const { return find(node) != nullptr; }
+  const NodeSet& up() const { return up_; }      // The members.
+  const NodeSet& open() const { return open_; }  // Those that are Member::is_open.
+  bool is_up(NodeId node) const { return is_valid(node) && up_[number_of(node)]; }
   bool is_alive(Incarnation incarnation) const;
   Incarnation incarnation_of(NodeId node) const { return {node, find(node)->since}; }  // It must be up.
   bool is_draining(NodeId node) const { return is_up(node) && find(node)->draining; }
-  bool is_open(NodeId node) const { return is_up(node) && find(node)->is_open(); }
+  bool is_open(NodeId node) const { return is_valid(node) && open_[number_of(node)]; }
   const std::string& machine() const { return find(here())->machine; }  // Once a view has been installed.
   bool is_on_this_machine(NodeId node) const { return is_up(node) && find(node)->machine == machine(); }
   // One of the other nodes there that accept work, or no_node. `choice` picks among them.
@@ -88,7 +102,8 @@ class Roster {
   ViewNumber last_loss() const { return last_loss_; }
 
   // Takes a later view that includes this incarnation, then calls the listeners in the order they came.
-  void install(View view);
+  void follow(ViewNews news);
+  void install(View view) { follow(ViewNews::of_whole(std::move(view))); }
   void on_change(std::function<void(const ViewChange&)> listener);
 
   // Advice for choosing nodes: no answer may depend on it.
@@ -98,13 +113,15 @@ class Roster {
   void set_suspects(const NodeSet& suspects) { suspects_ = suspects; }
 
  private:
+  ViewChange change_by(const ViewNews& news) const;
+
   Incarnation self_;
   bool share_memory_;
   View view_;
   Machines machines_;
   ViewNumber last_loss_ = 0;
   std::vector<std::uint16_t> slots_;  // By node: one more than its place among the members, or 0.
-  NodeSet suspects_;
+  NodeSet up_, open_, suspects_;
   std::vector<std::function<void(const ViewChange&)>> listeners_;
 };
 

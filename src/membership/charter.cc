@@ -76,44 +76,48 @@ bool Charter::has_working_member() const {
       nodes, [](const auto& entry) { return entry.second.alive && entry.second.member.takes_work; });
 }
 
-View Charter::view() const {
-  View view{.number = number, .coordinators = coordinators};
+ViewNews Charter::news_of(const NodeSet& changed) const {
+  ViewNews news{.view = {.number = number, .coordinators = coordinators}};
+  View& view = news.view;
   for (const auto& [key, setting] : settings) {
     if (key != last_removal) view.settings.emplace(key, setting.value);
   }
   std::ranges::stable_partition(view.coordinators, [this](NodeId node) { return node == nearest_to_store; });
   view.seated_in = term;
   for (const NodeId node : coordinators) view.seated_in = std::max(view.seated_in, nodes.at(node).changed);
-  view.members.reserve(nodes.size());
-  for (const auto& [node, enrolment] : nodes) {
-    if (enrolment.alive) view.members.push_back(enrolment.member);
+  for (const NodeId node : nodes_in(changed)) {
+    if (const Enrolment* enrolment = find_alive(node)) {
+      view.members.push_back(enrolment->member);
+    } else {
+      news.gone.set(number_of(node));
+    }
   }
-  return view;
+  return news;
 }
 
-bool Charter::is_well_formed() const {
+View Charter::view() const { return news_of(NodeSet().set()).view; }
+
+NodeSet Charter::changed_since(ViewNumber base) const {
+  NodeSet changed;
+  for (const auto& [node, enrolment] : nodes) changed[number_of(node)] = enrolment.changed > base;
+  return changed;
+}
+
+bool Charter::is_well_formed() const { return Charter().can_take(*this); }
+
+bool Charter::can_take(const Charter& changes) const {
   const auto is_filed = [](const auto& entry) {
     return is_valid(entry.first) && entry.second.member.node == entry.first;
   };
-  const auto is_on_record = [this](const FormerTerm& ended) {
-    return std::ranges::all_of(ended.coordinators, [this](NodeId node) { return nodes.contains(node); });
+  const auto holder = [&](NodeId node) { return changes.nodes.contains(node) ? &changes : this; };
+  const auto is_on_record = [&](const FormerTerm& ended) {
+    return std::ranges::all_of(ended.coordinators,
+                               [&](NodeId node) { return holder(node)->nodes.contains(node); });
   };
-  return (number == 0 || lease >= MembershipTiming::shortest_lease) && std::ranges::all_of(nodes, is_filed) &&
-         std::ranges::all_of(former, is_on_record) &&
-         std::ranges::all_of(coordinators, [&](NodeId node) { return find_alive(node) != nullptr; });
-}
-
-std::string Charter::describe() const {
-  std::size_t members = 0;
-  std::vector<int> dropped;
-  for (const auto& [node, enrolment] : nodes) {
-    members += enrolment.alive ? 1 : 0;
-    if (!enrolment.alive && enrolment.changed == number) dropped.push_back(number_of(node));
-  }
-  std::vector<int> seats(coordinators.size());
-  std::ranges::transform(coordinators, seats.begin(), number_of);
-  return fmt::format("view {}: {} members, coordinators [{}], dropped [{}]", number, members,
-                     fmt::join(seats, " "), fmt::join(dropped, " "));
+  const auto is_alive = [&](NodeId node) { return holder(node)->find_alive(node) != nullptr; };
+  return (changes.number == 0 || changes.lease >= MembershipTiming::shortest_lease) &&
+         std::ranges::all_of(changes.nodes, is_filed) && std::ranges::all_of(changes.former, is_on_record) &&
+         std::ranges::all_of(changes.coordinators, is_alive);
 }
 
 Charter Charter::changes_since(ViewNumber base) const {
@@ -125,9 +129,22 @@ Charter Charter::changes_since(ViewNumber base) const {
   return changes;
 }
 
-Charter Charter::with_changes(Charter changes) const {
-  changes.nodes.insert(nodes.begin(), nodes.end());
-  return changes;
+void Charter::take(Charter changes) {
+  auto all = std::move(nodes);
+  std::vector<std::pair<NodeId, Enrolment>> newcomers;
+  for (auto& entry : changes.nodes) {
+    if (const auto known = all.find(entry.first); known != all.end()) {
+      known->second = std::move(entry.second);
+    } else {
+      newcomers.push_back(std::move(entry));
+    }
+  }
+  if (const std::size_t size = all.size() + newcomers.size(); size > all.capacity())
+    all.reserve(size + size / 16);
+  if (!newcomers.empty())
+    all.insert(boost::container::ordered_unique_range, newcomers.begin(), newcomers.end());
+  *this = std::move(changes);
+  nodes = std::move(all);
 }
 
 Charter Charter::successor() const {

@@ -69,12 +69,15 @@ struct Charter {
   bool has_working_coordinator() const;
   bool has_working_member() const;
   View view() const;
+  // The view, for one who lacks only what has become of those nodes.
+  ViewNews news_of(const NodeSet& changed) const;
+  NodeSet changed_since(ViewNumber base) const;
   bool is_well_formed() const;
-  std::string describe() const;  // For the log.
 
   // A charter that holds only the nodes changed since view `base`. It needs no history, as none is dropped.
   Charter changes_since(ViewNumber base) const;
-  Charter with_changes(Charter changes) const;
+  bool can_take(const Charter& changes) const;  // Whether the result would be well formed.
+  void take(Charter changes);
 
   // For building the next charter.
   Charter successor() const;

@@ -9,14 +9,14 @@ namespace {
 
 constexpr const char* record_key = "view/record";
 constexpr std::size_t piece_size = 1050;  // Leaves room for the longest address.
-// More than a node is likely to have missed. A PID's birth has room for 500,000.
+// More than a node is likely to have missed.
 constexpr ViewNumber leap = 5000;
 constexpr Duration prompt_answer = 1s;
 constexpr Duration retry_delay = 250ms;
 
 }  // namespace
 
-CharterSync::CharterSync(Context& context, std::function<void()> advanced)
+CharterSync::CharterSync(Context& context, std::function<void(const NodeSet& changed)> advanced)
     : context_(context),
       advanced_(std::move(advanced)),
       overdue_(context.timers, [this] { miss_store(); }),
@@ -115,9 +115,10 @@ void CharterSync::commit(Charter next) {
       RARE("a view was not committed, or not known to be");
       return read_store();
     }
+    const NodeSet changed = next.changed_since(context_.charter.number);
     context_.charter = next;
     announce();
-    advanced_();
+    advanced_(changed);
   }));
 }
 
@@ -134,8 +135,9 @@ void CharterSync::announce() {
 }
 
 void CharterSync::adopt(Charter charter) {
+  const NodeSet changed = charter.changed_since(context_.charter.number);
   context_.charter = std::move(charter);
-  advanced_();
+  advanced_(changed);
 }
 
 void CharterSync::learn_of(ViewNumber number, const Peer& peer) {
@@ -161,9 +163,10 @@ void CharterSync::on(Piece piece, ViewNumber number, const Peer& from) {
   std::string bytes;
   for (const auto& [index, part] : std::exchange(assembly_.pieces, {})) bytes += part;
   std::optional<Charter> changes = decode<Charter>(bytes);
-  if (!changes || changes->number != number) return;
-  Charter charter = context_.charter.with_changes(std::move(*changes));
-  if (charter.is_well_formed()) adopt(std::move(charter));
+  if (!changes || changes->number != number || !context_.charter.can_take(*changes)) return;
+  const NodeSet changed = changes->changed_since(context_.charter.number);
+  context_.charter.take(std::move(*changes));
+  advanced_(changed);
 }
 
 std::vector<Piece> CharterSync::pieces_since(ViewNumber base) const {

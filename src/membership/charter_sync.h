@@ -10,7 +10,7 @@ namespace vproc::membership {
 class CharterSync {
  public:
   // `advanced` is called after each change of the charter, and never from inside a public call but `on`.
-  CharterSync(Context& context, std::function<void()> advanced);
+  CharterSync(Context& context, std::function<void(const NodeSet& changed)> advanced);
 
   // False until the store has been read once.
   bool is_loaded() const { return loaded_; }
@@ -42,7 +42,7 @@ class CharterSync {
   std::vector<Piece> pieces_since(ViewNumber base) const;
 
   Context& context_;
-  std::function<void()> advanced_;
+  std::function<void(const NodeSet& changed)> advanced_;
   bool loaded_ = false;
   bool reading_ = false;
   bool committing_ = false;

@@ -8,6 +8,7 @@ namespace vproc::membership {
 namespace {
 
 constexpr int ticks_per_heartbeat = 5;
+constexpr int size_that_gathers_for_a_beat = 1020;
 constexpr Duration store_check_interval = 2s;
 // After an outage of the store, one coordinator may be answered a few seconds later than another.
 constexpr Duration longest_without_store = 4s;
@@ -192,8 +193,10 @@ std::optional<Charter> Coordinator::next_charter() {
     wanted = true;
   }
   // Every view makes every node pass a barrier, so joiners gather for longer the larger the cluster is.
-  const auto size = static_cast<int>(watch_.members().size() + applicants_.size());
-  if (wanted || context_.now() - view_seen_ >= context_.timing().heartbeat * size / max_node) {
+  const auto size = std::min(static_cast<int>(watch_.members().size() + applicants_.size()),
+                             2 * size_that_gathers_for_a_beat);
+  if (wanted ||
+      context_.now() - view_seen_ >= context_.timing().heartbeat * size / size_that_gathers_for_a_beat) {
     wanted |= apply_joins(next);
   }
   if (awaits_heir) {

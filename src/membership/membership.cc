@@ -1,5 +1,7 @@
 #include "membership/membership.h"
 
+#include <fmt/format.h>
+
 #include "base/callbacks.h"
 #include "base/invariant.h"
 #include "membership/coordinator.h"
@@ -35,7 +37,7 @@ class Membership::Agent {
       : context(std::move(options), timers, store, std::move(hooks),
                 [this](std::string_view datagram) { receive(datagram); }),
         wishes{SettingWishes(context)},
-        charter_sync_(context, [this] { follow_charter(); }),
+        charter_sync_(context, [this](const NodeSet& changed) { follow_charter(changed); }),
         path_check_(
             context, [this] { return lease ? lease->suspects() : NodeSet(); },
             [this] { follow_path_check(); }),
@@ -52,7 +54,10 @@ class Membership::Agent {
   void leave(std::function<void()> done);
   void voice_wishes();
   bool doubts_its_path() const { return path_check_.is_under_way(); }
-  bool is_cut_off() const { return context.charter.cut_off().test(number_of(context.here())); }
+  bool is_cut_off() const {
+    const auto self = context.charter.nodes.find(context.here());
+    return self != context.charter.nodes.end() && self->second.cut_off;
+  }
 
   Context context;
   Wishes wishes;
@@ -60,7 +65,8 @@ class Membership::Agent {
   std::optional<Coordinator> coordinator;
 
  private:
-  void follow_charter();
+  void follow_charter(NodeSet changed);
+  void report_view(const NodeSet& changed);
   void revise_will();
   void follow_path_check();
   void appeal();
@@ -76,6 +82,7 @@ class Membership::Agent {
   CharterSync charter_sync_;
   PathCheck path_check_;
   Invitations invitations_;
+  NodeSet members_;  // Of the last view that was reported.
   std::uint64_t nonce_;
   bool may_replace_coordinators_;
   bool is_unanswered_ = false;  // As a joiner, for some seconds.
@@ -135,7 +142,7 @@ void Membership::Agent::catch_up(ViewNumber view, NodeId peer) {
     charter_sync_.learn_of(view, {peer, known->member.address});
 }
 
-void Membership::Agent::follow_charter() {
+void Membership::Agent::follow_charter(NodeSet changed) {
   const Charter& charter = context.charter;
   const Enrolment* self = charter.find_alive(context.here());
   if (lease && (self == nullptr || self->member.since != lease->since())) end_incarnation();
@@ -147,6 +154,7 @@ void Membership::Agent::follow_charter() {
 
   if (!lease) {
     context.log("joined in view {}", self->member.since);
+    changed.set();
     join_timer_.cancel();
     may_replace_coordinators_ = is_unanswered_ = false;
     expect_coordinators();
@@ -164,8 +172,24 @@ void Membership::Agent::follow_charter() {
   }
   lease->on_new_charter();
   revise_will();
-  if (context.hooks.log) context.hooks.log(charter.describe());
-  if (context.hooks.view_changed) context.hooks.view_changed(charter.view());
+  report_view(changed);
+}
+
+void Membership::Agent::report_view(const NodeSet& changed) {
+  const Charter& charter = context.charter;
+  ViewNews news = charter.news_of(changed);
+  members_ = (members_ | changed) & ~news.gone;
+  std::vector<int> seats(charter.coordinators.size());
+  std::ranges::transform(charter.coordinators, seats.begin(), number_of);
+  std::vector<int> dropped;
+  for (const NodeId node : nodes_in(news.gone)) {
+    const auto found = charter.nodes.find(node);
+    if (found != charter.nodes.end() && found->second.changed == charter.number)
+      dropped.push_back(number_of(node));
+  }
+  context.log("view {}: {} members, coordinators [{}], dropped [{}]", charter.number, members_.count(),
+              fmt::join(seats, " "), fmt::join(dropped, " "));
+  if (context.hooks.view_changed) context.hooks.view_changed(std::move(news));
 }
 
 void Membership::Agent::revise_will() {

@@ -1,4 +1,4 @@
-// A NodeSet in at most 128 bytes, and in none when it is empty.
+// A NodeSet for a datagram: in a few bytes if it has few runs of nodes, and in none if it is empty.
 #pragma once
 
 #include "base/wire.h"
@@ -8,14 +8,16 @@ namespace vproc {
 
 class PackedNodes {
  public:
+  static constexpr std::size_t most_bytes = 1 + (max_node + 8) / 8;
+
   PackedNodes() = default;
   explicit PackedNodes(const NodeSet& nodes);
   NodeSet unpack() const;
-  void write(Writer& out) const { out(bits_); }
-  void read(Reader& in) { in(bits_); }
+  void write(Writer& out) const { out(bytes_); }
+  void read(Reader& in) { in(bytes_); }
 
  private:
-  std::string bits_;
+  std::string bytes_;
 };
 
 }  // namespace vproc

@@ -134,7 +134,7 @@ struct MembershipHooks {
   std::function<void(NodeId to, const std::string& address, std::string_view datagram)> send;
   // A new incarnation begins: build its Roster and all above it. `view_changed` follows at once.
   std::function<void(Incarnation self)> admitted;
-  std::function<void(const View&)> view_changed;
+  std::function<void(ViewNews)> view_changed;  // For one who has had all since `admitted`.
   // The incarnation is over: destroy its processes and all its state before returning. Unless the node is
   // leaving, it then rejoins by itself.
   std::function<void()> expelled;
@@ -142,6 +142,8 @@ struct MembershipHooks {
   std::function<void()> lease_extended;
   std::function<void(const NodeSet&)> suspects_changed;
   std::function<Load()> load;  // Asked at each heartbeat.
+  // Whether work is waiting for what only the coordinator in the steady seat does. See SteadySeat.
+  std::function<bool()> is_in_demand = [] { return false; };
   std::function<void(std::string_view line)> log;
   // A datagram that ends this incarnation at once, and where to send it. Only whoever knows that the daemon
   // and all its programs have ended may do so.

@@ -26,8 +26,10 @@ Node::Node(Incarnation self, const NodeOptions& options, NodeDriver driver)
       balance_(roster_, timers_, post_, barrier_, kernel_, room_, memory_watch_, driver_.set_draining,
                options.kernel.seed) {}
 
-void Node::install(View view) {
-  if (view.number > (next_view_ ? *next_view_ : roster_.view()).number) next_view_ = std::move(view);
+void Node::follow(ViewNews news) {
+  if (news.view.number <= (next_view_ ? next_view_->view : roster_.view()).number) return;
+  if (next_view_) return next_view_->add(std::move(news));
+  next_view_ = std::move(news);
 }
 
 void Node::receive(std::string_view packet) {
@@ -70,7 +72,7 @@ void Node::turn(Instant now) {
 
 void Node::take_packets() {
   if (next_view_) {
-    roster_.install(*std::exchange(next_view_, std::nullopt));
+    roster_.follow(*std::exchange(next_view_, std::nullopt));
     links_.release_held();
   }
   bool enough = false;

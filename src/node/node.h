@@ -44,7 +44,8 @@ class Node {
   ~Node() { kernel_.destroy_pprocs(); }  // Some have places in the room's queue.
 
   // Inputs. A view must include this incarnation; one that is not the latest so far is ignored.
-  void install(View view);
+  void follow(ViewNews news);
+  void install(View view) { follow(ViewNews::of_whole(std::move(view))); }
   void receive(std::string_view packet);
   void connection_lost(NodeId peer) { links_.connection_lost(peer); }
   // How outside events (a client's request, a finished file operation) reach the layers.
@@ -93,7 +94,7 @@ class Node {
   NodeDriver driver_;
   std::size_t slices_per_turn_;
   // These outlast the layers, whose destructors may still submit.
-  std::optional<View> next_view_;
+  std::optional<ViewNews> next_view_;
   PacketQueue inbound_;
   std::vector<std::function<void()>> tasks_, on_flush_;
   std::size_t next_step_ = 0;  // Of a turn that is paused.

@@ -183,6 +183,7 @@ struct TellOccupancy {
 // The last, since the first coordinator has the most other duties.
 inline NodeId matcher_of(const Roster& roster) {
   const View& view = roster.view();
+  if (view.steady_seat != no_node) return view.steady_seat;
   return view.coordinators.empty() ? view.members.front().node : view.coordinators.back();
 }
 

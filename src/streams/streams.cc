@@ -372,7 +372,10 @@ bool Streams::may_be_jobs_log(const Stream& stream) {
 std::uint64_t Streams::pipe_number(const Stream& stream) {
   if (stream == nullptr || stream->kind() != Description::Kind::pipe) return 0;
   const StreamId id = static_cast<const Holding&>(*stream).reference.end.stream;
-  return std::uint64_t{number_of(id.maker.node)} << 54 ^ std::uint64_t{id.maker.since} << 36 ^ id.serial;
+  constexpr int low_bits = 64 - node_bits;
+  const std::uint64_t low =
+      (std::uint64_t{id.maker.since} << 34 ^ id.serial) % (std::uint64_t{1} << low_bits);
+  return std::uint64_t{number_of(id.maker.node)} << low_bits | low;
 }
 
 void Streams::note_lock(const Stream& file) {

@@ -37,7 +37,7 @@ TEST(Config, OnlyNodesOnLoopbackIgnoreTies) {
 
 TEST(Config, EveryErrorNamesItsLine) {
   const std::vector<std::array<std::string_view, 3>> cases{
-      {"= 7", "= 1021", "/etc/vpd.toml:1: 'node' must be a whole number from 1 to 1020"},
+      {"= 7", "= 4081", "/etc/vpd.toml:1: 'node' must be a whole number from 1 to 4080"},
       {"= 7", "= \"7\"", "/etc/vpd.toml:1: 'node' must be a whole number"},
       {"node = 7", "", "/etc/vpd.toml:1: 'node' is missing"},
       {":7400", "", "/etc/vpd.toml:2: 'address' cannot be used: '10.0.0.7' is not HOST:PORT"},

@@ -6,7 +6,7 @@ import time
 
 from harness import ClusterTest, eventually, sleepers
 
-NOBODY_HOME = 5 << 20 | 999_999  # A PID of node 2 that it has not given out.
+NOBODY_HOME = 17 << 18 | 249_999  # A PID of node 2 that it has not given out.
 
 
 class Listings(ClusterTest):

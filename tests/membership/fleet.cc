@@ -18,7 +18,8 @@ struct Fleet::Daemon {
   bool paused = false;
   std::vector<std::function<void()>> inputs;
   Duration wake_at = Duration::max();
-  ViewNumber since = 0, view = 0;
+  ViewNumber since = 0;
+  View view;
   NodeSet suspects;
   std::string obituary;
   std::vector<std::string> heirs;  // Their addresses.
@@ -87,12 +88,13 @@ MembershipHooks Fleet::hooks_for(Daemon& daemon) {
   hooks.admitted = [&daemon](Incarnation self) { daemon.since = self.since; };
   // There is no barrier here.
   const auto settle = [&daemon] {
-    daemon.membership->note_settled(daemon.view);
+    daemon.membership->note_settled(daemon.view.number);
     daemon.membership->note_ready({daemon.node, daemon.since});
   };
-  hooks.view_changed = [this, &daemon, settle](const View& view) {
-    EXPECT_GT(view.number, std::exchange(daemon.view, view.number));
-    learn(view);
+  hooks.view_changed = [this, &daemon, settle](ViewNews news) {
+    EXPECT_GT(news.view.number, daemon.view.number);
+    std::move(news).apply_to(daemon.view);
+    learn(daemon.view);
     if (holds_lease(daemon.node)) settle();
   };
   hooks.expelled = [this, &daemon] {
@@ -255,7 +257,7 @@ bool Fleet::is_whole() const {
          std::ranges::all_of(view().members, [&](const Member& member) {
            const auto found = daemons_.find(member.node);
            return found != daemons_.end() && found->second->since == member.since &&
-                  found->second->view == view().number && holds_lease(member.node);
+                  found->second->view.number == view().number && holds_lease(member.node);
          });
 }
 

@@ -27,10 +27,10 @@ using net::Fd;
 using net::system_failure;
 
 struct flock lock_of(Server server) {
-  constexpr off_t etcd_offset =
-      1023;  // The same in every build, so that each can stop a cluster of another's.
-  static_assert(etcd_offset >= max_node);
-  const off_t byte = server.number + (server.is_node() ? 0 : etcd_offset);
+  // The same in every build, so that each can stop a cluster of another's. Higher nodes come after etcd.
+  constexpr off_t etcd_offset = 1023;
+  const off_t skipped = server.number > etcd_offset ? Server::etcd_members : 0;
+  const off_t byte = server.number + (server.is_node() ? skipped : etcd_offset);
   return {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
 }
 

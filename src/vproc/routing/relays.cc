@@ -61,25 +61,11 @@ std::vector<Branch> branches_for(const Roster& roster, const NodeSet& targets, s
   return branches;
 }
 
-std::vector<NodeId> nodes_in(const NodeSet& set) {
-  std::vector<NodeId> nodes;
-  for (std::size_t number = set._Find_first(); number < set.size(); number = set._Find_next(number)) {
-    nodes.push_back(static_cast<NodeId>(number));
-  }
-  return nodes;
-}
-
 NodeSet set_of(const std::vector<NodeId>& nodes) {
   NodeSet set;
   for (const NodeId node : nodes) {
     if (is_valid(node)) set.set(number_of(node));
   }
-  return set;
-}
-
-NodeSet all_members(const Roster& roster) {
-  NodeSet set;
-  for (const Member& member : roster.view().members) set.set(number_of(member.node));
   return set;
 }
 

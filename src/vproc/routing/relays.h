@@ -19,8 +19,6 @@ struct Branch {
 // blocks take no account of machines.
 std::vector<Branch> branches_for(const Roster& roster, const NodeSet& targets, std::size_t fanout,
                                  std::size_t most_machines);
-std::vector<NodeId> nodes_in(const NodeSet& set);
 NodeSet set_of(const std::vector<NodeId>& nodes);
-NodeSet all_members(const Roster& roster);
 
 }  // namespace vproc

@@ -55,8 +55,7 @@ void Seeker::broadcast() {
   for (const Scope scope : std::exchange(wanted_, {})) {
     doubtful.set(number_of(tracker_.tracker_of(scope.id.origin())));
   }
-  for (Branch& branch :
-       branches_for(roster_, all_members(roster_), options_.fanout, options_.most_machines)) {
+  for (Branch& branch : branches_for(roster_, roster_.up(), options_.fanout, options_.most_machines)) {
     const auto trusted = std::ranges::find_if(branch.nodes, [&](NodeId node) {
       return !doubtful.test(number_of(node)) && !roster_.is_suspect(node);
     });

@@ -7,8 +7,14 @@
 namespace vproc {
 namespace {
 
-constexpr int lap_bits = 12;                     // The rest of a birth is the view that admitted the origin.
+constexpr std::uint32_t laps = 1U << 12;         // Of an origin's serials, that births tell apart.
 constexpr std::uint32_t serials_per_ghost = 16;  // More ghosts than that would keep too many PIDs from use.
+
+// A birth recurs after half a million views. A number is never given out while it is in use, so the two could
+// be confused only by a message or a user's request that had waited for so long.
+std::uint32_t birth_of(ViewNumber admitted, std::uint32_t lap) {
+  return admitted % (never_born / laps) * laps + lap + 1;
+}
 
 std::uint64_t mix(std::uint64_t x) {
   x = (x ^ x >> 31) * 0x9e3779b97f4a7c15U;
@@ -69,13 +75,13 @@ Result<Pid> Tracker::allocate(Uid user, const std::function<bool(std::uint32_t)>
     if (++next_serial_ >= serials_) {
       RARE("PIDs wrap around");
       next_serial_ = 0;
-      lap_ = (lap_ + 1) % ((1U << lap_bits) - 1);
+      lap_ = (lap_ + 1) % (laps - 1);
     }
     const std::uint32_t number = first_pid_of(roster_.here()) + next_serial_;
     if (avoids && avoids(number)) continue;
     const auto next = records_.lower_bound(Pid{number, 0});
     if (next == records_.end() || next->first.number != number) {
-      unclaimed_ = {Pid{number, roster_.self().since << lap_bits | (lap_ + 1)}, user};
+      unclaimed_ = {Pid{number, birth_of(roster_.self().since, lap_)}, user};
       return unclaimed_.first;
     }
   }

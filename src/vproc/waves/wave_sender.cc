@@ -75,7 +75,9 @@ WaveSender::WaveSender(const Roster& roster, Timers& timers, Post& post, const B
 // Bit 62 sets these apart from a process's, which is its PID, and a client's, which has the top bit.
 RequestId WaveSender::fresh_id() {
   const auto [node, since] = roster_.self();
-  const std::uint64_t prefix = 1U << 30 | std::uint32_t{number_of(node)} << 20 | (since & 0xfffff);
+  constexpr int view_bits = 30 - node_bits;
+  const std::uint64_t prefix =
+      1U << 30 | std::uint32_t{number_of(node)} << view_bits | since % (1U << view_bits);
   return {prefix << 32 | (++last_number_ & 0xffffffff), 1};
 }
 
@@ -228,7 +230,7 @@ void WaveSender::on(Incarnation from, const AskNodes& question) {
   if (wave.scope.kind != Scope::Kind::cluster)
     answer.tenure = {roster_.here(), tracker_.tracked_since(wave.scope.id.origin())};
   if (wave.scope.kind == Scope::Kind::cluster) {
-    answer.nodes = nodes_in(all_members(roster_));
+    answer.nodes = nodes_in(roster_.up());
   } else if (active_waves_.retired(wave.id)) {
     RARE("tracker turns away a wave that is over");  // Another attempt at the call has had its answer.
     active_waves_.note_over(wave);
@@ -269,7 +271,7 @@ void WaveSender::on(const Nodes& answer) {
   } else {
     sending.findings.outcome.merge(answer.outcome);
   }
-  const NodeSet newcomers = set_of(answer.nodes) & all_members(roster_) & ~sending.targets;
+  const NodeSet newcomers = set_of(answer.nodes) & roster_.up() & ~sending.targets;
   // Nodes that have left the set under an earlier tracker may hold the only proof that anyone was reached.
   sending.targets |= newcomers;
   if (sending.targets.none() && answer.haunted_in == 0) return conclude(answer.key, sending);
@@ -347,7 +349,7 @@ void WaveSender::conclude(Key key, Sending& sending) {
 void WaveSender::flood(Key key, Sending& sending) {
   RARE("wave floods the cluster");
   active_waves_.activate(sending.wave);
-  sending.flood = wave_tree_.start(sending.wave, Round::collect, all_members(roster_), signal_patience,
+  sending.flood = wave_tree_.start(sending.wave, Round::collect, roster_.up(), signal_patience,
                                    gather(key, [](Sending&) {}));
 }
 
@@ -357,7 +359,7 @@ void WaveSender::glance(Key key, Sending& sending) {
   wave_tree_.cancel(sending.pass);
   sending.question = 0;
   active_waves_.activate(sending.wave);
-  sending.pass = wave_tree_.start(sending.wave, Round::glance, all_members(roster_), glance_time / 3,
+  sending.pass = wave_tree_.start(sending.wave, Round::glance, roster_.up(), glance_time / 3,
                                   gather(key, [this, key](Sending&) { finish(key); }));
   sending.deadline->set(glance_time);
 }

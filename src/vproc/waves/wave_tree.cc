@@ -103,7 +103,7 @@ void WaveTree::relay(Incarnation asker, const Visit& visit) {
              if (complete) post_.send(asker, *reply, Urgency::prompt, bearing);
            });
   visit_directly(pass);
-  excuse(pass, ~all_members(roster_));
+  excuse(pass, ~roster_.up());
 }
 
 // By post, so that no pass ends in the middle of a change of view.
