@@ -28,6 +28,24 @@ The program loses an `argv[0]` that was not its path.
 
 It costs one round trip to the daemon for each execution, and one to the model for each program, node and 5 s.
 
+## Every path
+
+Programs alone were too little. A frame wrote under a bare mount point by a full path, ran an old script through an interpreter, and did not find a renderer that `timeout` searched for.
+
+| Option | Why not, or why |
+|---|---|
+| A machine differs if it lacks any of the model's shared mounts | A workstation has mounts that no frame uses. It mends one bug of three |
+| Compare the arguments that name files | It misses what is sourced, imported or linked, and it guesses |
+| Let the frame go on, and fail the job afterwards | An ordinary shot would fail for one stale machine |
+| **Compare each path that ends on a machine's own disk, before the call** | Built. The screen already walks every path, so it knows which those are. Paths on a file server cost nothing |
+
+The hard part is what may differ. Each machine has its own name, accounts and caches, and an undeclared cache must not draw the whole shot to the model. No property of a file tells a cache from software:
+root's jobs may write anywhere, and a record of what jobs made would not outlast a daemon. So there are two rules. What has changed since the job began is taken for the job's doing. Names that are a machine's own by custom are listed in `sighting.cc`.
+Any other difference passes the machine over, aloud, which costs time and no frame. That includes the C library, so a farm whose machines are patched at different times runs on those that match the model until `uncompared` says otherwise.
+
+A program that has begun is moved, and makes its call again. Its open scripts are then compared by their bytes, as wrappers are. A child of `vfork` cannot move, and that is how Python, dash and make start programs.
+If it executes a file that only the model has, it is given `/bin/sh` instead, which is turned into a managed shell before its first instruction.
+
 ## A job's mounts
 
 Only root's jobs can mount in the usual namespace. Comparing lists of mounts would take an automounter's or a login's for the job's, so the three calls are trapped. To copy a mount to another machine is not possible in general, so the job stays.

@@ -4,6 +4,6 @@ A machine that lacks a mount is not passed over if a frame uses it only by full 
 
 **Found by** an independent test, as a user.
 
-**Cause.** [Machines are compared](../unlike-machines.md) only in the working directory and in what is executed. An untried way out: a machine differs if it lacks one of the model's shared mounts.
+**Cause.** [Machines were compared](../unlike-machines.md) only in the working directory and in what is executed.
 
-**Still open.** The case is `frames-write-nothing-under-a-missing-mount`.
+**Mended** by [comparing every path](../unlike-machines.md#every-path). A path that the model has on a file server must be on one here too, and a folder that is filled there must not be bare here. If the model itself lacks the mount, that is not noticed. The case is `frames-write-nothing-under-a-missing-mount`.

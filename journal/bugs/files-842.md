@@ -4,6 +4,6 @@ A frame uses its machine's old copy of a script that it sources or gives to an i
 
 **Found by** an independent test, as a user.
 
-**Cause.** [Machines are compared](../unlike-machines.md) only in the working directory and in what is executed.
+**Cause.** [Machines were compared](../unlike-machines.md) only in the working directory and in what is executed.
 
-**Still open.** The case is `frames-read-no-old-copy-of-a-script-that-they-are-given`.
+**Mended** by [comparing every path](../unlike-machines.md#every-path). Each file that a process reads or tests on its machine's own disk is compared first, and so are links and listed folders. The case is `frames-read-no-old-copy-of-a-script-that-they-are-given`.

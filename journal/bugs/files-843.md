@@ -4,6 +4,6 @@ A frame that starts its renderer through bash or `timeout` fails with "not found
 
 **Found by** an independent test, as a user.
 
-**Cause.** A real program searches the `PATH` itself, and only what it then executes is [compared](../unlike-machines.md).
+**Cause.** A real program searches the `PATH` itself, and only what it then executed was [compared](../unlike-machines.md).
 
-**Still open.** The case is `machine-without-a-wrapped-renderer-is-passed-over`.
+**Mended** by [comparing every path](../unlike-machines.md#every-path). A look for a file, or an execution of one, that would find nothing is compared first. The case is `machine-without-a-wrapped-renderer-is-passed-over`.

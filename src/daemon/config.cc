@@ -133,6 +133,9 @@ ties::Places read_places(Section& top, bool is_on_loopback) {
   const bool is_alone = top.flag("single_machine").value_or(is_on_loopback);
   ties::Places places = is_alone ? ties::Places::usual() : ties::Places::of_farm();
   if (top.has("untied_names")) places.untied = top.texts("untied_names", true);
+  // `uncompared`, or `--uncompared`: no machine is passed over for what it has at these paths. It is empty
+  // because a difference may change a frame. List those that are known not to (journal/unlike-machines.md).
+  if (top.has("uncompared")) places.uncompared = top.texts("uncompared", true);
   // `local_places`, or `--local`: what is made in these folders ties a process to its machine. It
   // is empty because only the operator knows which other folders are not shared. Name each that jobs use,
   // such as a local disk. Its own gain was not measured (journal/ties.md).
@@ -217,13 +220,13 @@ std::optional<std::set<std::uint32_t>> read_ids(Section& top, std::string_view k
 
 Config read_config(Section top) {
   top.expect({"node", "address", "credentials", "etcd"},
-             {"machine",          "transport",     "folder",           "faults",         "log_level",
-              "log_format",       "stop_timeout",  "takes_work",       "lease_ms",       "client_timeout",
-              "cgroup",           "user_agents",   "user_files",       "user_processes", "user_memory_mib",
-              "user_connections", "scratch",       "local_places",     "untied_names",   "cores",
-              "memory",           "tags",          "nodes_on_machine", "needs",          "copy_ahead",
-              "allow_users",      "allow_groups",  "root_squash",      "exact",          "refreshable",
-              "unchanging",       "single_machine"});
+             {"machine",          "transport",      "folder",           "faults",         "log_level",
+              "log_format",       "stop_timeout",   "takes_work",       "lease_ms",       "client_timeout",
+              "cgroup",           "user_agents",    "user_files",       "user_processes", "user_memory_mib",
+              "user_connections", "scratch",        "local_places",     "untied_names",   "cores",
+              "memory",           "tags",           "nodes_on_machine", "needs",          "copy_ahead",
+              "allow_users",      "allow_groups",   "root_squash",      "exact",          "refreshable",
+              "unchanging",       "single_machine", "uncompared"});
   Config config;
   config.node = static_cast<NodeId>(top.integer("node", 1, max_node).value_or(0));
   config.address = read_address(top);

@@ -40,7 +40,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
                config.farm_tmp && config.farm_tmp->is_remounted ? "/var/tmp" : config.places.scratch, seed),
       need_folders_(node_.kernel(), node_.room(), files_, config.places.disk(), std::random_device()()),
       directory_(node_.roster(), node_.timers(), node_.post(), [&membership] { return membership.table(); }),
-      likeness_(node_.roster(), node_.timers(), node_.post(), node_.kernel(), node_.room(),
+      likeness_(node_.roster(), node_.timers(), node_.post(), node_.kernel(), node_.room(), config.places,
                 std::bind_front(&RealFiles::find_footing, &files_)),
       programs_(node_, streams_, agents_, files_, std::bind_front(&ShellHost::start, &shell_),
                 config.heeds_ties ? std::optional(config.places) : std::nullopt,

@@ -15,12 +15,12 @@
 #include <algorithm>
 #include <array>
 #include <filesystem>
-#include <fstream>
-#include <sstream>
 
 #include "files/folder_name.h"
 #include "files/present_path.h"
+#include "files/sight.h"
 #include "files/walk.h"
+#include "os/mountinfo.h"
 
 namespace vproc::files {
 namespace {
@@ -39,12 +39,6 @@ std::uint64_t digest(std::string_view bytes) {  // FNV-1a, which is the same in 
   return hash;
 }
 
-std::string boot_id() {
-  std::string id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
-  return id;
-}
-
 std::uint64_t digest_of_handle(int fd) {
   alignas(file_handle) std::array<char, sizeof(file_handle) + MAX_HANDLE_SZ> space{};
   auto* handle = reinterpret_cast<file_handle*>(space.data());
@@ -60,34 +54,25 @@ std::uint64_t volume_on_fuse(std::uint64_t mount) {
   constexpr std::array<std::string_view, 3> numbered_by_server{"fuse.glusterfs", "fuse.ceph-fuse",
                                                                "fuse.juicefs"};
   constexpr std::array<std::uint64_t, 5> tops_of_any_disk{0, 1, 2, 128, 256};
-  std::ifstream mounts("/proc/self/mountinfo");
-  for (std::string line; std::getline(mounts, line);) {
-    std::uint64_t id = 0;
-    std::string skipped, root, top, type;
-    std::istringstream fields(line);
-    if (!(fields >> id) || id != mount) continue;
-    fields >> skipped >> skipped >> root >> top;
-    while (fields >> skipped && skipped != "-") continue;
-    fields >> type;
-    if (std::ranges::count(numbered_by_server, type) != 0) return digest(type);
-    struct statx found {};
-    if (root != "/" || type.starts_with("fuseblk") ||
-        statx(AT_FDCWD, top.c_str(), 0, STATX_INO | STATX_MNT_ID, &found) != 0 || found.stx_mnt_id != mount ||
-        std::ranges::count(tops_of_any_disk, found.stx_ino) != 0)
-      return 0;
-    return digest(fmt::format("{} {}", type, found.stx_ino));
-  }
-  return 0;
+  const os::Mounts all = os::read_mounts().value_or(os::Mounts());
+  const auto fuse = std::ranges::find(all, mount, &mounts::Mount::id);
+  if (fuse == all.end()) return 0;
+  if (std::ranges::count(numbered_by_server, fuse->type) != 0) return digest(fuse->type);
+  struct statx found {};
+  if (fuse->root != "/" || fuse->type.starts_with("fuseblk") ||
+      statx(AT_FDCWD, fuse->path.c_str(), 0, STATX_INO | STATX_MNT_ID, &found) != 0 ||
+      found.stx_mnt_id != mount || std::ranges::count(tops_of_any_disk, found.stx_ino) != 0)
+    return 0;
+  return digest(fmt::format("{} {}", fuse->type, found.stx_ino));
 }
 
 Identity identity_of(int fd) {
-  static const std::string boot = boot_id();
   struct statx found {};
   struct statfs system {};
   if (statx(fd, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &found) != 0 || fstatfs(fd, &system) != 0)
     return {};
   const std::uint64_t volume =
-      digest(fmt::format("{} {}:{}", boot, found.stx_dev_major, found.stx_dev_minor));
+      digest(fmt::format("{} {}:{}", boot_id(), found.stx_dev_major, found.stx_dev_minor));
   switch (system.f_type) {
     case NFS_SUPER_MAGIC:
     case CEPH_SUPER_MAGIC: return {on_file_server, found.stx_ino, digest_of_handle(fd)};

@@ -7,26 +7,20 @@
 #include <xxhash.h>
 
 #include <filesystem>
-#include <fstream>
 
 #include "base/first_line.h"
 #include "files/operations.h"
-#include "mounts/mount.h"
+#include "files/sight.h"
+#include "os/mountinfo.h"
 
 namespace vproc::files {
 namespace {
 
 namespace fs = std::filesystem;
 using likeness::Stamp;
-using Mounts = std::vector<mounts::Mount>;
+using os::Mounts;
 
-constexpr std::size_t largest_digested = 1 << 20;
 constexpr std::size_t longest_first_line = 256, most_interpreters = 5;  // As in Linux.
-
-Mounts our_mounts() {
-  std::ifstream file("/proc/self/mountinfo");
-  return mounts::parse_mountinfo(std::string(std::istreambuf_iterator<char>(file), {}));
-}
 
 std::optional<Stamp> stamp_of(const fs::path& path, mode_t type, const Mounts& all) {
   struct statx found {};
@@ -53,10 +47,13 @@ fs::path search(const fs::path& folder, const std::string& name, const std::stri
 }  // namespace
 
 OrErrno<likeness::Footing> FindFooting::perform() const {
+  if (question.is_about_file())
+    return sight(question).map(
+        [](likeness::Sighting seen) { return likeness::Footing{.file = std::move(seen)}; });
   const OrErrno<std::string> present = Resolve{path}.perform();
   if (!present) return tl::unexpected(present.error());
   const fs::path folder = *present;
-  const Mounts all = our_mounts();
+  const Mounts all = os::read_mounts().value_or(Mounts());
   likeness::Footing footing{stamp_of(folder, S_IFDIR, all)};
   if (!footing.folder) return footing;
   std::error_code leads_nowhere;

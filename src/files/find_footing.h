@@ -6,7 +6,7 @@
 
 namespace vproc::files {
 
-// To be performed within the question's folder, whose path `path` is.
+// To be performed within the question's folder, whose path `path` is, unless it is about a file.
 struct FindFooting {
   std::string path;
   likeness::Question question;

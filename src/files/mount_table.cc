@@ -6,7 +6,8 @@
 #include <sys/sysmacros.h>
 
 #include <algorithm>
-#include <fstream>
+
+#include "os/mountinfo.h"
 
 namespace vproc::files {
 
@@ -36,11 +37,9 @@ OrErrno<mounts::Verdict> MountTable::verdict_on(const struct statx& thing, pid_t
 OrErrno<mounts::Verdict> MountTable::judge(const struct statx& thing, pid_t viewer) const {
   std::vector<mounts::Mount> all;
   for (const pid_t thread : {viewer, this_process}) {
-    std::ifstream list(in_proc(thread, "mountinfo"));
-    if (!list) return tl::unexpected(errno);
-    std::string text;
-    std::getline(list, text, '\0');
-    std::ranges::move(mounts::parse_mountinfo(text), std::back_inserter(all));
+    auto listed = os::read_mounts(in_proc(thread, "mountinfo"));
+    if (!listed) return tl::unexpected(listed.error());
+    std::ranges::move(*listed, std::back_inserter(all));
     const auto own = std::ranges::find(all, thing.stx_mnt_id, &mounts::Mount::id);
     if (own != all.end()) return mounts::judge(*own, declared_);
   }

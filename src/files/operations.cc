@@ -489,6 +489,8 @@ std::optional<Route> route_of(const PathOperation& operation) {
   const std::string path(path_of(operation));
   if (path.empty() || is_about_processes(path) || std::holds_alternative<Tend>(operation))
     return std::nullopt;
+  const auto* footing = std::get_if<FindFooting>(&operation);
+  if (footing != nullptr && footing->question.is_about_file()) return std::nullopt;  // It enters no server.
   const auto* status = std::get_if<Stat>(&operation);
   const bool enters = std::holds_alternative<List>(operation) || std::holds_alternative<Identify>(operation);
   return At(path).route(enters ? Route::Aim::open : Route::Aim::look,

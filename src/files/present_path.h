@@ -3,10 +3,12 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 
 #include "base/errnos.h"
+#include "os/mountinfo.h"
 
 namespace vproc::files {
 
@@ -17,17 +19,16 @@ inline OrErrno<std::string> present_path_of(int fd, std::string_view expected) {
   if (error) return tl::unexpected(error.value());
   if (expected.ends_with("/.")) expected.remove_suffix(2);
   if (path == expected) return path;  // The list of mounts may be long.
-  std::string word, mount;
+  std::string word;
+  std::uint64_t mount = 0;
   for (std::ifstream info(fmt::format("/proc/self/fdinfo/{}", fd)); info >> word;) {
     if (word == "mnt_id:") info >> mount;
   }
-  bool has_root = false;  // Under chroot, the mount that holds the root is not listed.
-  std::ifstream mounts("/proc/self/mountinfo");
-  for (std::string id, top; mounts >> id >> word >> word >> word >> top && std::getline(mounts, word);) {
-    if (id == mount) return path;
-    has_root |= top == "/";
-  }
-  if (!has_root) return path;
+  const os::Mounts all = os::read_mounts().value_or(os::Mounts());
+  // Under chroot, the mount that holds the root is not listed.
+  if (std::ranges::count(all, mount, &mounts::Mount::id) != 0 ||
+      std::ranges::count(all, "/", &mounts::Mount::path) == 0)
+    return path;
   return tl::unexpected(ENODEV);
 }
 

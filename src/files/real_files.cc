@@ -79,12 +79,11 @@ void RealFiles::ask(const Job& job, PathOperation operation, FileCallback<std::s
 void RealFiles::find_footing(const Job& job, const likeness::Question& question,
                              FileCallback<likeness::Footing> done) {
   const auto agent = agents_->of(job, agent::Purpose::frames);
-  const auto on_found = [this, done = std::move(done)](OrErrno<likeness::Footing> footing) {
-    if (!footing) return done(is_no_answer(footing.error()) ? footing : likeness::Footing{});
-    if (footing->folder) footing->folder->is_own = is_local(footing->folder->path);
-    for (likeness::Stamp& program : footing->programs) program.is_own = is_local(program.path);
-    done(std::move(footing));
+  const auto on_found = [done = std::move(done)](const OrErrno<likeness::Footing>& footing) {
+    done(footing || is_no_answer(footing.error()) ? footing : likeness::Footing{});
   };
+  if (question.is_about_file())
+    return ask(job, FindFooting{question.file.path, question}, decoding<likeness::Footing>(on_found));
   within(question.folder, [&] {
     ask(job, FindFooting{question.folder.path, question}, decoding<likeness::Footing>(on_found));
   });

@@ -52,6 +52,7 @@ class Walk {
     shared_.mounts().forget_if_changed();
     OrErrno<void> progress = route_.path.starts_with('/') ? OrErrno<void>() : jump(link_to_folder());
     if (progress) progress = take_up(route_.path);
+    way_ = way_ahead();
     std::optional<SharedPaths::Wait> wait;
     if (may_wait_) wait.emplace(shared_, destination());
     while (progress && !ahead_.empty()) progress = path_ == "/proc" ? leave_proc() : step();
@@ -59,9 +60,15 @@ class Walk {
     if (progress && (route_.aim == Aim::open || route_.aim == Aim::write)) progress = settle_pages();
     if (!progress && !is_fault_of_path(progress.error())) return tl::unexpected(progress.error());
     if (is_cached_ && route_.aim == Aim::write) shared_.note_writer(destination());
-    if (!progress) return Reached{.path = destination(), .is_cached = is_cached_};
-    return Reached{destination(), thing_.stx_mode & std::uint32_t{S_IFMT},
-                   makedev(thing_.stx_dev_major, thing_.stx_dev_minor), thing_.stx_ino, is_cached_};
+    Reached reached{.path = destination(),
+                    .is_cached = is_cached_,
+                    .own_way = is_local_ ? way_ : own_link_,
+                    .ends_on_own_disk = is_local_};
+    if (!progress) return reached;
+    reached.type = thing_.stx_mode & std::uint32_t{S_IFMT};
+    reached.device = makedev(thing_.stx_dev_major, thing_.stx_dev_minor);
+    reached.inode = thing_.stx_ino;
+    return reached;
   }
 
   // Of the regular file that was reached. A program that may only be executed keeps it to itself.
@@ -82,6 +89,12 @@ class Walk {
     std::string path = path_;
     for (const std::string& name : std::views::reverse(ahead_)) append(path, name);
     return path.empty() ? "/" : path;
+  }
+
+  std::string way_ahead() const {
+    std::string way = path_;
+    for (const std::string& name : std::views::reverse(ahead_)) way.append("/").append(name);
+    return way;
   }
 
   // Puts a path ahead of the names that are left. A final slash makes a link before it be followed.
@@ -155,8 +168,11 @@ class Walk {
     if (!may_wait_ && !is_local_) return tl::unexpected(EAGAIN);
     if (++links_ > most_links) return tl::unexpected(ELOOP);
     return read_link(link.get(), "").and_then([this](const std::string& target) {
+      if (is_local_) own_link_ = fmt::format("{}/{}", path_, ahead_.back());
       ahead_.pop_back();
-      return take_up(target);
+      return take_up(target).map([this] {
+        if (!is_local_) way_ = way_ahead();
+      });
     });
   }
 
@@ -195,7 +211,8 @@ class Walk {
   // Where we are.
   os::Fd place_;
   struct statx thing_ {};
-  std::string path_;  // Empty for the root.
+  std::string path_;            // Empty for the root.
+  std::string way_, own_link_;  // See Reached::own_way.
   bool has_come_by_name_ = false, is_local_ = true, is_cached_ = false;
 };
 
@@ -211,6 +228,7 @@ OrErrno<Reached> walk(SharedPaths& shared, const Route& route) {
     if (shared.tmpdir().is_awaited_by(reached->path))
       return shared.tmpdir().provide().and_then([&] { return walk(shared, route); });
     if (!first) first = *reached;
+    if (depth != 0 && reached->type == 0) first->lacks_interpreter = true;
     const bool runs = route.aim == Aim::run && reached->type == S_IFREG;
     next = {.path = runs ? one.interpreter() : "", .aim = Aim::run, .thread = route.thread};
   }

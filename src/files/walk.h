@@ -38,6 +38,11 @@ struct Reached {
   std::uint32_t type = 0;  // The S_IFMT bits, or 0 if the walk did not get there.
   std::uint64_t device = 0, inode = 0;
   bool is_cached = false;  // It is, or would be, among what needs refreshing and flushing.
+  // What of it another machine may have otherwise: the path with its links, if it ends on this machine's own
+  // disk, or else the last link there on its way.
+  std::string own_way;
+  bool ends_on_own_disk = false;
+  bool lacks_interpreter = false;
 };
 
 // It fails only if the call must fail too: with `refused_mount`, for a shortage, or as the server did. A path

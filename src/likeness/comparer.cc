@@ -5,8 +5,12 @@
 namespace vproc::likeness {
 namespace {
 
-constexpr Duration verdicts_life = 5s, review_period = 100ms;
-constexpr Duration idle_review_period = 5s;
+constexpr Duration verdicts_life = 5s, review_period = 100ms, idle_review_period = 5s;
+
+std::optional<std::string> difference(const Question& question, const Footing& here, const Footing& model) {
+  return question.is_about_file() ? difference(question.file, here.file, model.file)
+                                  : difference(here, model);
+}
 
 }  // namespace
 
@@ -14,6 +18,7 @@ struct Comparer::Ask {
   static constexpr std::string_view name = "AskFooting";
   Job job;
   Question question;
+  std::uint32_t bare_folder = 0;
 };
 
 struct Comparer::Told {
@@ -27,28 +32,61 @@ struct Comparer::Told {
 struct Comparer::Remember {
   static constexpr std::string_view name = "ModelsPrograms";
   JobId job;
-  std::vector<Stamp> programs;
+  FileUse file;
+  Footing footing;
 };
 
-Comparer::Comparer(const Roster& roster, Timers& timers, Post& post, Kernel& kernel, Look look)
-    : roster_(roster), timers_(timers), post_(post), kernel_(kernel), look_(std::move(look)) {
+Comparer::Comparer(const Roster& roster, Timers& timers, Post& post, Kernel& kernel, ties::Places places,
+                   Look look)
+    : roster_(roster),
+      timers_(timers),
+      post_(post),
+      kernel_(kernel),
+      places_(std::move(places)),
+      look_(std::move(look)) {
   post.on<Ask>([this](Incarnation from, const Ask& ask) {
     const auto answer = [this, from, ask](OrErrno<Footing> found) {
       Told told{ask.job.id, ask.question};
-      if (found) told.footing = is_model_for(ask.job) ? *found : known_.as_on_model(ask.job.id, *found);
+      if (found)
+        told.footing =
+            is_model_for(ask.job) ? *found : known_.as_on_model(ask.job.id, ask.question.file, *found);
       post_.send(from, told);
     };
-    look_(ask.job, ask.question, lifetime_.guard(answer));
+    Question question = ask.question;
+    question.bare_folder = ask.bare_folder;
+    find(ask.job, std::move(question), answer);
   });
   post.on<Told>([this](Incarnation from, const Told& told) { on(from.node, told); });
   post.on<Remember>([this](Incarnation, const Remember& news) {
-    known_.note(news.job, news.programs);
+    known_.note(news.job, news.file, news.footing);
     review_timer_.set_within(idle_review_period);
   });
 }
 
+bool Comparer::is_needless(const Job& job, const Question& question) const {
+  if (is_model_for(job)) return true;
+  if (!question.is_about_file()) return false;
+  const std::string path = ties::normal_path(question.file.path);
+  if (!is_compared(path, places_)) return true;
+  for (std::string_view folder = path; !folder.empty(); folder = ties::folder_of(folder)) {
+    if (served_.contains({job.id, std::string(folder)})) return true;
+  }
+  return false;
+}
+
+void Comparer::find(const Job& job, Question question, std::function<void(OrErrno<Footing>)> done) {
+  question.job_began_ns = job.began_ns;
+  look_(job, question, lifetime_.guard([this, done = std::move(done)](OrErrno<Footing> found) {
+    if (!found) return done(found);
+    if (found->folder) found->folder->is_own = places_.is_local(found->folder->path);
+    for (Stamp& program : found->programs) program.is_own = !is_compared(program.path, places_);
+    found->file.last.is_own |= !is_compared(found->file.last.path, places_);
+    done(std::move(found));
+  }));
+}
+
 void Comparer::compare(const Vproc& process, const Question& question, Done done) {
-  if (is_model_for(process.job())) return done({});
+  if (is_needless(process.job(), question)) return done({});
   const Key key{process.job().id, encode(question)};
   if (Inquiry* inquiry = inquire(key, process, question))
     return inquiry->callbacks.push_back(std::move(done));
@@ -56,7 +94,7 @@ void Comparer::compare(const Vproc& process, const Question& question, Done done
 }
 
 std::optional<Verdict> Comparer::poll(Vproc& process, const Question& question) {
-  if (is_model_for(process.job())) return Verdict{};
+  if (is_needless(process.job(), question)) return Verdict{};
   const Key key{process.job().id, encode(question)};
   Inquiry* inquiry = inquire(key, process, question);
   if (inquiry == nullptr) return findings_.at(key).verdict;
@@ -81,7 +119,7 @@ Comparer::Inquiry* Comparer::inquire(const Key& key, const Vproc& process, const
     inquiries_[key] = {process.job(), question,
                        kernel_.node_of_parent(kernel_.eldest_ancestor_here(process))};
     review_timer_.set_within(review_period);
-    look_(process.job(), question, lifetime_.guard(std::bind_front(&Comparer::on_looked, this, key)));
+    find(process.job(), question, std::bind_front(&Comparer::on_looked, this, key));
   }
   const auto inquiry = inquiries_.find(key);
   return inquiry != inquiries_.end() ? &inquiry->second : nullptr;
@@ -96,24 +134,31 @@ void Comparer::on_looked(const Key& key, OrErrno<Footing> here) {
               here.error()});
   }
   const WorkingFolder& folder = inquiry.question.folder;
-  inquiry.is_folder_sure =
-      has_sure_folder(*here) || (here->is_very_folder && folder.path == folder.logical_path);
-  if (inquiry.is_folder_sure && inquiry.question.command.empty()) return conclude(key, {});
+  const Question& question = inquiry.question;
+  inquiry.is_folder_sure = question.is_about_file() || has_sure_folder(*here) ||
+                           (here->is_very_folder && folder.path == folder.logical_path);
+  const bool is_sure = question.is_about_file()
+                           ? here->file.last.is_own || is_plainly_served(question.file, here->file)
+                           : inquiry.is_folder_sure && question.command.empty();
   inquiry.here = std::move(*here);
+  if (is_sure) return conclude(key, {});
   ask_model(key);
 }
 
 void Comparer::ask_model(const Key& key) {
   Inquiry& inquiry = inquiries_.at(key);
   const Member* model = choose_model(inquiry);
-  const Footing as_known = known_.as_on_model(key.first, *inquiry.here);
+  const FileUse& file = inquiry.question.file;
+  const Footing as_known = known_.as_on_model(key.first, file, *inquiry.here);
   if (model == nullptr) return judge(key, as_known, no_node);
-  const bool was_alike = inquiry.is_folder_sure && known_.has_all_of(key.first, *inquiry.here) &&
-                         !difference(*inquiry.here, as_known);
+  const bool was_alike = inquiry.is_folder_sure && known_.has_all_of(key.first, file, *inquiry.here) &&
+                         !difference(inquiry.question, *inquiry.here, as_known);
   if (was_alike && roster_.is_suspect(model->node)) return conclude(key, {});
   if (inquiry.asked && roster_.is_alive(*inquiry.asked)) return;
   inquiry.asked = roster_.incarnation_of(model->node);
-  post_.send(*inquiry.asked, Ask{inquiry.job, inquiry.question});
+  const Sighting& seen = inquiry.here->file;
+  const auto bare_folder = static_cast<std::uint32_t>(seen.is_bare ? seen.inodes.size() - 1 : 0);
+  post_.send(*inquiry.asked, Ask{inquiry.job, inquiry.question, bare_folder});
 }
 
 void Comparer::on(NodeId from, const Told& told) {
@@ -124,16 +169,16 @@ void Comparer::on(NodeId from, const Told& told) {
   inquiry.asked.reset();
   if (!told.footing) return;  // It is asked again.
   if (roster_.find(from)->machine == inquiry.job.home) {
-    known_.note(told.job, told.footing->programs);
+    known_.note(told.job, told.question.file, *told.footing);
     if (roster_.is_up(inquiry.ancestors) && inquiry.ancestors != from)
-      post_.send(inquiry.ancestors, Remember{told.job, told.footing->programs});
+      post_.send(inquiry.ancestors, Remember{told.job, told.question.file, *told.footing});
   }
   judge(key, *told.footing, from);
 }
 
 void Comparer::judge(const Key& key, const Footing& model, NodeId its_node) {
   const Inquiry& inquiry = inquiries_.at(key);
-  const std::optional<std::string> lack = difference(*inquiry.here, model);
+  const std::optional<std::string> lack = difference(inquiry.question, *inquiry.here, model);
   if (!lack) return conclude(key, {});
   const std::string& name = its_node != no_node ? roster_.find(its_node)->machine : inquiry.job.home;
   kernel_.add_notice(key.first,
@@ -150,6 +195,12 @@ void Comparer::conclude(const Key& key, const Verdict& verdict) {
   const Duration life = verdict.kind == Verdict::Kind::unknown ? review_period : verdicts_life;
   findings_[key] = {verdict, timers_.now() + life};
   const auto inquiry = inquiries_.extract(key);
+  const std::optional<Footing>& here = inquiry.mapped().here;
+  if (verdict.kind == Verdict::Kind::alike && here && here->file.last.is_served) {
+    const std::string top =
+        ties::normal_path(inquiry.mapped().question.file.path.substr(0, here->file.length));
+    served_[{key.first, top}] = timers_.now() + life;
+  }
   for (const Pid pid : inquiry.mapped().pollers) {
     if (Vproc* process = kernel_.find(pid)) process->wake();
   }
@@ -158,6 +209,7 @@ void Comparer::conclude(const Key& key, const Verdict& verdict) {
 
 void Comparer::review() {
   std::erase_if(findings_, [this](const auto& entry) { return entry.second.until <= timers_.now(); });
+  std::erase_if(served_, [this](const auto& entry) { return entry.second <= timers_.now(); });
   known_.keep_only(std::bind_front(&Kernel::has_processes, &kernel_));
   std::vector<Key> unanswered;
   for (const auto& [key, inquiry] : inquiries_) {

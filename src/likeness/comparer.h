@@ -24,7 +24,7 @@ class Comparer {
   using Look = std::function<void(const Job&, const Question&, std::function<void(OrErrno<Footing>)>)>;
   using Done = std::function<void(const Verdict&)>;
 
-  Comparer(const Roster& roster, Timers& timers, Post& post, Kernel& kernel, Look look);
+  Comparer(const Roster& roster, Timers& timers, Post& post, Kernel& kernel, ties::Places places, Look look);
 
   bool is_model_for(const Job& job) const { return job.home.empty() || job.home == roster_.machine(); }
   // `done` may be called at once. A verdict is reused for a few seconds.
@@ -52,6 +52,8 @@ class Comparer {
     Instant until;
   };
 
+  bool is_needless(const Job& job, const Question& question) const;
+  void find(const Job& job, Question question, std::function<void(OrErrno<Footing>)> done);
   const Member* choose_model(const Inquiry& inquiry) const;
   Inquiry* inquire(const Key& key, const Vproc& process, const Question& question);
   void on_looked(const Key& key, OrErrno<Footing> here);
@@ -65,9 +67,12 @@ class Comparer {
   Timers& timers_;
   Post& post_;
   Kernel& kernel_;
+  const ties::Places places_;
   Look look_;
   std::map<Key, Inquiry> inquiries_;
   std::map<Key, Finding> findings_;
+  // Folders on file servers, each with the time until which nothing below it need be compared.
+  std::map<std::pair<JobId, std::string>, Instant> served_;
   KnownPrograms known_;
   Timer review_timer_{timers_, [this] { review(); }};
   Lifetime lifetime_;

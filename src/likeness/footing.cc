@@ -15,13 +15,16 @@ bool is_same_folder(const Stamp& here, const Stamp& model) {
 
 // A file server's attributes may be cached, and so tell nothing.
 bool is_same_program(const Stamp& here, const Stamp& model) {
-  if (here.is_served && model.is_served) return true;
-  if (here.size != model.size) return false;
-  if (here.digest != 0 && model.digest != 0) return here.digest == model.digest;
-  return here.modified_ns == model.modified_ns;
+  return (here.is_served && model.is_served) || has_same_bytes(here, model);
 }
 
 }  // namespace
+
+Question Question::about(FileUse file) {
+  file.path.resize(std::min<std::size_t>(file.path.size(), PATH_MAX));
+  if (file.kind == FileUse::Kind::run) return about({"/", "/"}, file.path, {});
+  return {.file = std::move(file)};
+}
 
 Question Question::about(WorkingFolder folder, std::string_view command, std::string_view search_path) {
   constexpr std::size_t longest_search_path = 32 << 10;

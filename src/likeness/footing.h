@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "likeness/sighting.h"
 #include "streams/folder.h"
 
 namespace vproc::likeness {
@@ -13,19 +14,15 @@ struct Question {
   std::string command;      // Empty if only the folder matters.
   std::string search_path;  // For a command or an interpreter with no slash.
   std::string entered_by;   // A path that may have led to the folder, through links.
+  // If its path is not empty, the question is about that alone.
+  FileUse file;
+  std::int64_t job_began_ns = 0;
+  // For the model: the asker has an empty folder after so many names, unless this is 0.
+  std::uint32_t bare_folder = 0;
 
+  bool is_about_file() const { return !file.path.empty(); }
+  static Question about(FileUse file);
   static Question about(WorkingFolder folder, std::string_view command, std::string_view search_path);
-};
-
-// A file or a folder, as one machine has it.
-struct Stamp {
-  std::string path;
-  bool is_served = false;  // By a file server.
-  bool is_own = false;     // It is in a place that is meant to differ between machines.
-  std::uint64_t inode = 0;
-  std::uint64_t size = 0;  // Of a folder that is not served: 0 if it is empty.
-  std::int64_t modified_ns = 0;
-  std::uint64_t digest = 0;  // Of the bytes of a small file. Otherwise 0.
 };
 
 struct Footing {
@@ -33,6 +30,7 @@ struct Footing {
   std::vector<Stamp> programs;  // The command's file, and then each interpreter, as far as they are found.
   std::string entered;          // Where Question::entered_by leads, unless that is the folder's own path.
   bool is_very_folder = false;  // Its identity shows it to be the one that was asked about.
+  Sighting file;
 };
 
 // Whether no other machine's folder could differ from this one.

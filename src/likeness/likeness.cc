@@ -1,5 +1,7 @@
 #include "likeness/likeness.h"
 
+#include <fmt/core.h>
+
 namespace vproc::likeness {
 namespace {
 
@@ -8,15 +10,28 @@ constexpr Duration review_period = 100ms;
 }  // namespace
 
 Likeness::Likeness(const Roster& roster, Timers& timers, Post& post, Kernel& kernel, room::Room& room,
-                   Comparer::Look look)
+                   ties::Places places, Comparer::Look look)
     : roster_(roster),
       kernel_(kernel),
       room_(room),
-      comparer_(roster, timers, post, kernel, std::move(look)),
+      comparer_(roster, timers, post, kernel, std::move(places), std::move(look)),
       own_mounts_(timers, kernel),
       review_timer_(timers, [this] { review(); }) {}
 
-void Likeness::send_away(Vproc& process, NodeId model, bool may_roam) {
+std::optional<std::string> Likeness::send_away(Vproc& process, const Verdict& verdict, bool may_roam) {
+  if (is_leaving(process.pid())) return std::nullopt;
+  const auto last_trip = trips_.extract(process.pid());
+  if (!last_trip && !verdict.is_in_wrong_folder) {
+    set_out(process, verdict.model, may_roam);
+    return std::nullopt;
+  }
+  std::string message = fmt::format("{}, and a process could not leave it: {}", verdict.why,
+                                    last_trip ? *last_trip.mapped().refusal : "it has entered that folder");
+  process.add_notice({message});
+  return message;
+}
+
+void Likeness::set_out(Vproc& process, NodeId model, bool may_roam) {
   const Pid pid = process.pid();
   trips_[pid] = {model};
   const bool is_tenant = Kernel::tenancy_of(process) != nullptr;
@@ -63,11 +78,6 @@ void Likeness::on_answer(Pid process, const std::optional<MoveResult>& result) {
 bool Likeness::is_leaving(Pid process) const {
   const auto trip = trips_.find(process);
   return trip != trips_.end() && !trip->second.refusal;
-}
-
-std::optional<std::string> Likeness::take_refusal(Pid process) {
-  const auto trip = trips_.extract(process);
-  return trip ? trip.mapped().refusal : std::nullopt;
 }
 
 void Likeness::review() {

@@ -11,18 +11,17 @@ namespace vproc::likeness {
 class Likeness {
  public:
   Likeness(const Roster& roster, Timers& timers, Post& post, Kernel& kernel, room::Room& room,
-           Comparer::Look look);
+           ties::Places places, Comparer::Look look);
 
   Comparer& comparer() { return comparer_; }
   OwnMounts& own_mounts() { return own_mounts_; }
 
-  // Moves a managed process off this machine: to any other if it `may_roam`, and failing that to the model. A
-  // tenant's whole need goes to the model, once there is room. The process is woken if it turns out to be
-  // stuck.
-  void send_away(Vproc& process, NodeId model, bool may_roam);
+  // Moves a process off this machine, which differs: to any other if it `may_roam`, and failing that to the
+  // model. A tenant's whole need goes to the model, once there is room. The process is woken if it turns out
+  // to be stuck. Its next call then gives the reason and fails the job, and the process must not go on.
+  std::optional<std::string> send_away(Vproc& process, const Verdict& verdict, bool may_roam);
   bool is_leaving(Pid process) const;
-  // Gives, once, the reason why it could not leave.
-  std::optional<std::string> take_refusal(Pid process);
+  static constexpr int stuck_status = 126;
 
  private:
   struct Trip {
@@ -31,6 +30,7 @@ class Likeness {
     std::optional<std::string> refusal;
   };
 
+  void set_out(Vproc& process, NodeId model, bool may_roam);
   void go_to_model(Pid process);
   void on_answer(Pid process, const std::optional<MoveResult>& result);
   void review();

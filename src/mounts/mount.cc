@@ -51,13 +51,17 @@ std::vector<Mount> parse_mountinfo(std::string_view text) {
     if (dash - words.begin() < 6 || words.end() - dash < 4) return {};
     const std::pair<std::string, std::string> device = absl::StrSplit(words[2], ':');
     mounts.push_back({.id = parse_number<std::uint64_t>(words[0]).value_or(0),
+                      .parent = parse_number<std::uint64_t>(words[1]).value_or(0),
                       .device = makedev(parse_number<unsigned>(device.first).value_or(0),
                                         parse_number<unsigned>(device.second).value_or(0)),
                       .root = unescaped(words[3]),
                       .path = unescaped(words[4]),
                       .type = dash[1],
                       .source = unescaped(dash[2]),
-                      .options = absl::StrSplit(dash[3], ',')});
+                      .options = absl::StrSplit(dash[3], ','),
+                      .is_shared = std::any_of(words.begin() + 6, dash, [](const std::string& word) {
+                        return word.starts_with("shared:");
+                      })});
   }
   return mounts;
 }
@@ -74,6 +78,10 @@ bool is_removed(std::string_view path) {
 bool is_at_or_below(std::string_view path, std::string_view folder) {
   return !folder.empty() && path.starts_with(folder) &&
          (path.size() == folder.size() || folder == "/" || path[folder.size()] == '/');
+}
+
+bool is_kernels(std::string_view path) {
+  return is_at_or_below(path, "/proc") || is_at_or_below(path, "/sys") || is_at_or_below(path, "/dev");
 }
 
 }  // namespace vproc::mounts

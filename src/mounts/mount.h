@@ -9,11 +9,12 @@
 namespace vproc::mounts {
 
 struct Mount {
-  std::uint64_t id = 0, device = 0;
+  std::uint64_t id = 0, parent = 0, device = 0;
   std::string root;  // The folder of its file system that it shows.
   std::string path;
   std::string type, source;
   std::vector<std::string> options;  // Of its file system, such as "vers=4.2".
+  bool is_shared = false;            // The kernel passes the mounts that are made on it to other namespaces.
 
   bool has_option(std::string_view option) const;
   // Whether other machines may have the very same files. Any type that we do not know is taken to be so.
@@ -31,5 +32,6 @@ bool is_removed(std::string_view path);
 
 // Both are absolute, and have no ".", ".." or final slash.
 bool is_at_or_below(std::string_view path, std::string_view folder);
+bool is_kernels(std::string_view path);  // At or below /proc, /sys or /dev.
 
 }  // namespace vproc::mounts

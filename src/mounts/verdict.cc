@@ -12,7 +12,6 @@ using Words = std::initializer_list<std::string_view>;
 
 // Their servers take back what a machine has cached before another machine may change it.
 constexpr std::array coherent_types{"ceph", "lustre", "gpfs", "gfs2", "ocfs2"};
-constexpr std::array kernels_folders{"/proc", "/sys", "/dev"};
 
 bool is_nfs(const Mount& mount) { return mount.type == "nfs" || mount.type == "nfs4"; }
 bool is_smb(const Mount& mount) { return mount.type == "cifs" || mount.type == "smb3"; }
@@ -64,7 +63,7 @@ Verdict judge_coherence(const Mount& mount, const Declarations& declared) {
     return refuse(mount, "each machine numbers its files itself", "mount it with serverino");
   if (is_listed(mount, declared.exact)) return {Coherence::exact};
   if (is_nfs(mount)) return judge_nfs(mount, is_listed(mount, declared.refreshable));
-  if (is_in_any(mount.path, kernels_folders)) return {Coherence::local};
+  if (is_kernels(mount.path)) return {Coherence::local};
   if (is_listed(mount, declared.refreshable)) return {Coherence::refreshable};
   if (is_smb(mount)) return judge_smb(mount);
   if (std::ranges::count(coherent_types, mount.type) != 0) return {Coherence::exact};

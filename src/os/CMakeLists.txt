@@ -1,1 +1,1 @@
-vproc_library(os USES vproc_base)
+vproc_library(os USES vproc_base vproc_mounts)

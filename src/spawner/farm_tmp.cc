@@ -9,9 +9,9 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <fstream>
 
 #include "base/timers.h"
+#include "os/mountinfo.h"
 #include "spawner/proc_mount.h"
 #include "ties/places.h"
 
@@ -34,8 +34,7 @@ void require(bool has_succeeded, const std::string& what) {
 mounts::Mount mount_of(const std::string& path) {
   struct statx found {};
   require(statx(AT_FDCWD, (path + "/.").c_str(), 0, STATX_MNT_ID, &found) == 0, "find " + path);
-  std::ifstream table("/proc/thread-self/mountinfo");
-  const auto all = mounts::parse_mountinfo(std::string(std::istreambuf_iterator<char>(table), {}));
+  const os::Mounts all = os::read_mounts("/proc/thread-self/mountinfo").value_or(os::Mounts());
   const auto mount = std::ranges::find(all, found.stx_mnt_id, &mounts::Mount::id);
   if (mount == all.end()) throw std::runtime_error("no mount is listed for " + path);
   return *mount;

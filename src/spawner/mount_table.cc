@@ -1,42 +1,31 @@
 #include "spawner/mount_table.h"
 
-#include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <linux/openat2.h>
 #include <sys/mount.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <ranges>
-#include <sstream>
 
 #include "ties/places.h"
 
 namespace vproc::spawner {
 namespace {
 
-std::string read_all(const os::Fd& file) {
-  std::string text;
-  std::array<char, 16 << 10> piece{};
-  lseek(file.get(), 0, SEEK_SET);
-  for (ssize_t size = 0; (size = read(file.get(), piece.data(), piece.size())) > 0;)
-    text.append(piece.data(), size);
-  return text;
-}
-
 bool has(const Mounts& mounts, const Mount& wanted) {
   return std::ranges::any_of(mounts, [&](const Mount& mount) {
-    return mount.place == wanted.place && mount.device == wanted.device && mount.root == wanted.root;
+    return mount.path == wanted.path && mount.device == wanted.device && mount.root == wanted.root;
   });
 }
 
 bool is_ours_to_copy(const Mount& mount, const Mounts& all, bool has_farms_tmp) {
-  if (has_farms_tmp && ties::is_replaced(mount.place)) return false;
+  if (has_farms_tmp && ties::is_replaced(mount.path)) return false;
   const auto parent = std::ranges::find(all, mount.parent, &Mount::id);
-  return !mount.is_in_proc() && parent != all.end() && !parent->is_shared;
+  return !is_in_proc(mount) && parent != all.end() && !parent->is_shared;
 }
 
 // A user may own the folders on the way, and must not be able to lead us elsewhere.
@@ -47,35 +36,21 @@ os::Fd open_place(const std::string& path) {
 
 // Invalid if another mount covers it, or has taken its place.
 os::Fd copy_of(const Mount& mount) {
-  const os::Fd top = open_place(mount.place);
-  const os::Fd info(open(fmt::format("/proc/self/fdinfo/{}", top.get()).c_str(), O_RDONLY | O_CLOEXEC));
-  if (read_all(info).find(fmt::format("mnt_id:\t{}\n", mount.id)) == std::string::npos) return {};
+  const os::Fd top = open_place(mount.path);
+  struct statx found {};
+  if (statx(top.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MNT_ID, &found) != 0 ||
+      found.stx_mnt_id != mount.id)
+    return {};
   return os::Fd(open_tree(top.get(), "", OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_EMPTY_PATH));
 }
 
 // Through the descriptor, which `real_proc` names without a look at the job's own /proc.
 void unmount(const Mount& mount, const os::Fd& real_proc) {
-  const os::Fd top = open_place(mount.place);
+  const os::Fd top = open_place(mount.path);
   if (top && fchdir(real_proc.get()) == 0) umount2(fmt::format("self/fd/{}", top.get()).c_str(), MNT_DETACH);
 }
 
 }  // namespace
-
-// "36 35 98:0 /root /place rw,noatime shared:1 - ext4 /dev/sda1 rw", with octal escapes in the paths.
-Mounts read_mounts(const os::Fd& mountinfo) {
-  Mounts mounts;
-  std::istringstream lines(read_all(mountinfo));
-  for (std::string line; std::getline(lines, line);) {
-    Mount& mount = mounts.emplace_back();
-    std::istringstream words(line);
-    std::string word, place;
-    words >> mount.id >> mount.parent >> mount.device >> mount.root >> place;
-    absl::CUnescape(place, &mount.place);
-    while (words >> word && word != "-") mount.is_shared |= word.starts_with("shared:");
-    words >> mount.type;
-  }
-  return mounts;
-}
 
 void copy_changes(const Mounts& before, const Mounts& now, const JobMounts& job, bool has_farms_tmp) {
   const os::Fd real_proc(open("/proc", O_PATH | O_CLOEXEC));
@@ -85,14 +60,15 @@ void copy_changes(const Mounts& before, const Mounts& now, const JobMounts& job,
       added.emplace_back(&mount, copy_of(mount));
   }
   if (!job.enter()) return;
-  const Mounts jobs = read_mounts(os::Fd(openat(real_proc.get(), "self/mountinfo", O_RDONLY | O_CLOEXEC)));
+  const Mounts jobs = os::read_mounts(os::Fd(openat(real_proc.get(), "self/mountinfo", O_RDONLY | O_CLOEXEC)))
+                          .value_or(Mounts());
   for (const Mount& mount : std::views::reverse(before)) {
     if (is_ours_to_copy(mount, before, has_farms_tmp) && !has(now, mount) && has(jobs, mount))
       unmount(mount, real_proc);
   }
   for (const auto& [mount, copy] : added) {
     if (!copy || has(jobs, *mount)) continue;
-    move_mount(copy.get(), "", open_place(mount->place).get(), "",
+    move_mount(copy.get(), "", open_place(mount->path).get(), "",
                MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_EMPTY_PATH);
   }
 }

@@ -2,25 +2,15 @@
 // systemd. We copy the others.
 #pragma once
 
-#include <string>
-#include <vector>
-
-#include "os/fd.h"
+#include "os/mountinfo.h"
 #include "spawner/proc_mount.h"
 
 namespace vproc::spawner {
 
-struct Mount {
-  std::string id, parent;  // These differ between namespaces.
-  std::string device, root, place, type;
-  bool is_shared = false;
+using mounts::Mount;
+using os::Mounts;
 
-  bool is_in_proc() const { return place == "/proc" || place.starts_with("/proc/"); }
-};
-
-using Mounts = std::vector<Mount>;
-
-Mounts read_mounts(const os::Fd& mountinfo);
+inline bool is_in_proc(const Mount& mount) { return mounts::is_at_or_below(mount.path, "/proc"); }
 
 // For a child of the spawner's, since it may wait for a file server. Makes in the job's namespace the changes
 // from `before` to `now` that the kernel has not.

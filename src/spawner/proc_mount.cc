@@ -85,9 +85,9 @@ bool keeps_root(const os::Fd& space) {
 }
 
 bool would_miss_automounts() {
-  return std::ranges::any_of(
-      read_mounts(os::Fd(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC))),
-      [](const Mount& mount) { return mount.type == "autofs" && !mount.is_shared && !mount.is_in_proc(); });
+  return std::ranges::any_of(os::read_mounts().value_or(Mounts()), [](const Mount& mount) {
+    return mount.type == "autofs" && !mount.is_shared && !is_in_proc(mount);
+  });
 }
 
 os::Fd copy_mount(int folder, const char* path) {

@@ -232,12 +232,14 @@ class Spawner {
     return mounts_;
   }
 
-  void read_machines_mounts() { mounts_ = std::make_shared<const Mounts>(read_mounts(mountinfo_)); }
+  void read_machines_mounts() {
+    mounts_ = std::make_shared<const Mounts>(os::read_mounts(mountinfo_).value_or(Mounts()));
+  }
 
   // One child at a time does this for a job, so that changes are made in their order.
   void copy_mounts(pid_t agent, Ward& ward) {
     if (ward.mounts_copied == nullptr || ward.mounts_copied == mounts_ || ward.mount_copier != 0) return;
-    const auto is_passed_on = [](const Mount& mount) { return mount.is_shared || mount.is_in_proc(); };
+    const auto is_passed_on = [](const Mount& mount) { return mount.is_shared || is_in_proc(mount); };
     if (std::ranges::all_of(*ward.mounts_copied, is_passed_on)) {
       ward.mounts_copied = mounts_;
       return;

@@ -1,1 +1,1 @@
-vproc_library(ties USES vproc_streams)
+vproc_library(ties USES vproc_streams vproc_mounts)

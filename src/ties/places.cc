@@ -7,13 +7,12 @@
 #include <algorithm>
 #include <array>
 
+#include "mounts/mount.h"
+
 namespace vproc::ties {
 namespace {
 
-bool is_at_or_below(std::string_view path, std::string_view folder) {
-  return !folder.empty() && path.starts_with(folder) &&
-         (path.size() == folder.size() || path[folder.size()] == '/');
-}
+using mounts::is_at_or_below;
 
 // Scripts choose these paths, and std::filesystem::path allocates memory for each name in one.
 std::string_view take_name(std::string_view& path) {
@@ -85,8 +84,8 @@ bool Places::ties_opener(std::string_view path, int flags, std::uint32_t type) c
 
 // Most paths lack a pattern's first letters, which is much quicker to see than a match of each of their
 // names.
-bool Places::is_untied(std::string_view path) const {
-  return std::ranges::any_of(untied, [&](const std::string& pattern) {
+bool matches_any(std::string_view path, const std::vector<std::string>& patterns) {
+  return std::ranges::any_of(patterns, [&](const std::string& pattern) {
     const std::string_view start = std::string_view(pattern).substr(0, pattern.find_first_of("*?[\\"));
     if (pattern.starts_with('/')) {
       return path.starts_with(start) &&

@@ -23,6 +23,9 @@ std::string normal_path(std::string_view path);
 
 inline std::string_view folder_of(std::string_view path) { return path.substr(0, path.rfind('/')); }
 bool may_change_file(int open_flags);
+// The patterns are as in the shell. A path matches if any of its names does, or if it begins with a match for
+// a pattern that begins with a slash.
+bool matches_any(std::string_view path, const std::vector<std::string>& patterns);
 bool is_replaced(std::string_view path);  // Whether it is at or below one of replaced_places.
 
 // What is wrong with a setting's normal path, if anything: the end of a sentence that begins with its name.
@@ -34,18 +37,17 @@ struct Places {
   static Places of_farm();
 
   std::vector<std::string> local;
-  // Patterns, as in the shell. A path ties nobody if any of its names matches one, or if it begins with a
-  // match for one that begins with a slash.
-  std::vector<std::string> untied;
-  std::string scratch;         // Shared, even if it is inside a local place.
-  bool has_farms_tmp = false;  // Jobs do not see the machine's replaced_places.
+  std::vector<std::string> untied;      // Patterns. A path that matches ties nobody.
+  std::vector<std::string> uncompared;  // Patterns. A path that matches may differ between machines.
+  std::string scratch;                  // Shared, even if it is inside a local place.
+  bool has_farms_tmp = false;           // Jobs do not see the machine's replaced_places.
 
   // A folder on the machine's own disk, in which a job may make files.
   std::string disk() const { return std::string(has_farms_tmp ? jobs_disk : "/var/tmp"); }
 
   // These take normal paths.
   bool is_local(std::string_view path) const;
-  bool is_untied(std::string_view path) const;
+  bool is_untied(std::string_view path) const { return matches_any(path, untied); }
   bool ties(std::string_view path) const { return is_local(path) && !is_untied(path); }
   // Whether making or changing it ties too. What is made in /run is meant for one machine.
   bool ties_maker(std::string_view path) const;

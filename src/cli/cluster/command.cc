@@ -91,6 +91,9 @@ void add_place_options(CLI::App& app, PlaceOptions& places) {
   app.add_option("--untied", places.untied,
                  "A pattern for names that tie no process, in place of the usual ones. May be repeated")
       ->allow_extra_args(false);
+  app.add_option("--uncompared", places.uncompared,
+                 "A pattern for paths that may differ between machines. May be repeated")
+      ->allow_extra_args(false);
 }
 
 void add_lease(CLI::App& app, unsigned& lease_ms) {

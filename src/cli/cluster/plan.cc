@@ -95,6 +95,7 @@ std::string settings_for(const PlaceOptions& places) {
   if (!places.scratch.empty()) lines += fmt::format("scratch = {}\n", Json(places.scratch).dump());
   if (!places.local.empty()) lines += fmt::format("local_places = {}\n", Json(places.local).dump());
   if (!places.untied.empty()) lines += fmt::format("untied_names = {}\n", Json(places.untied).dump());
+  if (!places.uncompared.empty()) lines += fmt::format("uncompared = {}\n", Json(places.uncompared).dump());
   if (!places.exact.empty()) lines += fmt::format("exact = {}\n", Json(places.exact).dump());
   if (!places.refreshable.empty())
     lines += fmt::format("refreshable = {}\n", Json(places.refreshable).dump());

@@ -9,12 +9,12 @@ namespace vproc::cli {
 // The settings of docs/machines.md. Those that are empty are left at their defaults.
 struct PlaceOptions {
   std::string scratch;
-  std::vector<std::string> local, untied;
+  std::vector<std::string> local, untied, uncompared;
   std::vector<std::string> exact, refreshable, unchanging;  // docs/shared-paths.md
 
   bool empty() const {
-    return scratch.empty() && local.empty() && untied.empty() && exact.empty() && refreshable.empty() &&
-           unchanging.empty();
+    return scratch.empty() && local.empty() && untied.empty() && uncompared.empty() && exact.empty() &&
+           refreshable.empty() && unchanging.empty();
   }
 };
 

@@ -13,6 +13,7 @@
 
 #include "base/timers.h"
 #include "files/protocol.h"
+#include "likeness/file_use.h"
 #include "streams/launcher.h"
 #include "streams/terminal.h"
 #include "ties/places.h"
@@ -386,6 +387,21 @@ struct Compared {
   Key process = 0;
   bool is_alike = true;
   bool is_model = false;  // This machine is the job's, so the agent need not ask again.
+};
+
+// The process is about to use that path. If this machine differs there, the daemon sends it away if it
+// `may_leave`, or ends it if it is stuck.
+struct CompareFile {
+  Key process = 0;
+  likeness::FileUse use;
+  bool may_leave = true;
+};
+struct FileCompared {
+  enum class Outcome : std::uint8_t { alike, differs, unknown };
+  Key process = 0;
+  likeness::FileUse use;
+  Outcome outcome = Outcome::alike;
+  bool is_model = false;  // As in Compared.
 };
 
 // One of the mounts that the job has made on this node, or nothing if none is left.

@@ -22,6 +22,11 @@ Task put_off(Syscall& call);
 // screen.cc
 Task screen(Syscall& call, Task (*handler)(Syscall&));
 
+// unlike_machines.cc
+// Once the call's path at `index` has been walked. Answers the call, which is then made again, unless this
+// machine has there what the job's model does.
+Task compare_file(Syscall& call, files::Route route, std::size_t index, likeness::FileUse::Kind kind);
+
 // news.cc
 Task with_sweeps(Syscall& call, Task (*handler)(Syscall&));
 

@@ -213,7 +213,7 @@ Task share_memory(Syscall& call) {
 
 // An exec gives up a thread's robust mutexes as its death would, but only if it succeeds.
 Task exec(Syscall& call) {
-  co_await hand_on_bare_script(call);
+  if (call.process.lineage.missing_program.empty()) co_await hand_on_bare_script(call);
   if (call.is_answered()) co_return;
   note_execve(call);
   const RobustList held(call.tracee, call.thread.id);

@@ -79,12 +79,22 @@ Task walk(Syscall& call, Route route, files::Reached& reached) {
   reached = std::move(*found);
 }
 
+likeness::FileUse::Kind kind_of_use(const Syscall& call, const Route& route,
+                                    const std::optional<open_how>& how) {
+  using Kind = likeness::FileUse::Kind;
+  if (how && ties::may_change_file(static_cast<int>(how->flags))) return Kind::change;
+  if (how && (how->flags & (O_DIRECTORY | O_PATH)) == O_DIRECTORY) return Kind::list;
+  const bool reads_link = call.number() == SYS_readlink || call.number() == SYS_readlinkat;
+  return route.aim == Aim::name && !reads_link ? Kind::change : Kind::read;
+}
+
 Task walk_paths(Syscall& call, const PathCall& known, std::optional<open_how> how) {
   for (std::size_t i = 0; i < known.paths().size() && !call.is_answered(); ++i) {
     const std::optional<Route> route = route_of(call, known.paths()[i], how);
     if (route) co_await walk(call, *route, call.reached.at(i));
+    if (route && !call.is_answered()) co_await compare_file(call, *route, i, kind_of_use(call, *route, how));
   }
-  if (!how) co_return;
+  if (!how || call.is_answered()) co_return;
   const files::Reached& opened = call.reached[0];
   if (opened.type == S_IFIFO)
     call.process.services().circles.join(call.process, {opened.device, opened.inode, S_IFIFO});
@@ -176,7 +186,7 @@ Task screen(Syscall& call, Task (*handler)(Syscall&)) {
     const files::Tmpdir& tmpdir = call.process.services().shared_paths()->tmpdir();
     if (tmpdir.has_been_used()) call.process.services().removed_files.adopt();
     if (!call.is_answered() && tmpdir.has(name_removed_by(call))) co_await keep_removed_file(call);
-    if (!needs_handler(call, *known, how)) co_return;
+    if (call.is_answered() || !needs_handler(call, *known, how)) co_return;
   }
   const bool executes =
       (call.number() == SYS_execve || call.number() == SYS_execveat) && call.reached[0].type == S_IFREG;

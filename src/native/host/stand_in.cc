@@ -540,6 +540,31 @@ void StandIn::on(const bridge::Compare& question) {
   likeness->comparer().compare(*self_, asked, answer);
 }
 
+void StandIn::on(const bridge::CompareFile& question) {
+  using Outcome = bridge::FileCompared::Outcome;
+  using Kind = likeness::Verdict::Kind;
+  constexpr long most_under_way = 1 << 16;  // One for each thread.
+  likeness::Likeness* likeness = services_->hooks.likeness;
+  if (likeness == nullptr || likeness->comparer().is_model_for(self_->job()))
+    return agent_->link().send(bridge::FileCompared{question.process, question.use, Outcome::alike, true});
+  if (file_comparisons_.use_count() > most_under_way || question.use.path.size() > PATH_MAX)
+    return agent_->reject("too many questions about files");
+  const auto answer = [=, counted = file_comparisons_, asker = agent_->link().weak_from_this(),
+                       pid = self_->pid(),
+                       &kernel = services_->node.kernel()](const likeness::Verdict& verdict) {
+    Vproc* user = kernel.find(pid);
+    const auto link = asker.lock();
+    if (user == nullptr || link == nullptr) return;
+    if (verdict.kind == Kind::differs && question.may_leave && likeness->send_away(*user, verdict, false))
+      return user->exit(Status::exited(likeness::Likeness::stuck_status));
+    const Outcome outcome = verdict.kind == Kind::alike     ? Outcome::alike
+                            : verdict.kind == Kind::differs ? Outcome::differs
+                                                            : Outcome::unknown;
+    link->send(bridge::FileCompared{question.process, question.use, outcome});
+  };
+  likeness->comparer().compare(*self_, likeness::Question::about(question.use), answer);
+}
+
 // An honest agent has given the status already.
 void StandIn::on(const bridge::Finished& /*finished*/) { end(Status::killed(SIGKILL), "it has ended"); }
 

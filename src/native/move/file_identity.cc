@@ -8,6 +8,7 @@
 #include <cstring>
 #include <filesystem>
 
+#include "files/sight.h"
 #include "native/move/platform.h"
 
 namespace vproc::native {
@@ -39,7 +40,8 @@ bool FileIdentity::is_like(const FileIdentity& other) const {
       boot == other.boot && device == other.device && mounted_folder == other.mounted_folder;
   if (is_served || other.is_served || is_on_same_disk || owner != other.owner) return false;
   if (S_ISDIR(mode)) return S_ISDIR(other.mode) && (!is_empty_folder || other.is_empty_folder);
-  return mode == other.mode && has_version_of(other);
+  return mode == other.mode &&
+         (digest != 0 && other.digest != 0 ? digest == other.digest : has_version_of(other));
 }
 
 bool FileIdentity::has_version_of(const FileIdentity& other) const {
@@ -82,6 +84,9 @@ FileIdentity Identifier::behind(std::string_view link) const {
   FileIdentity found = of(look(link));
   if (std::error_code unread; S_ISDIR(found.mode) && !found.is_served)
     found.is_empty_folder = std::filesystem::is_empty(procfs::path(pid_, link), unread);
+  if (S_ISREG(found.mode) && !found.is_served && found.size <= files::largest_digested &&
+      link.starts_with("fd/"))
+    found.digest = files::digest_of_file(procfs::path(pid_, link)).value_or(0);
   return found;
 }
 

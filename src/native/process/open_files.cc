@@ -4,6 +4,7 @@
 
 #include "native/process/process.h"
 #include "native/process/sharers.h"
+#include "native/trace/mounts.h"
 
 namespace vproc::native {
 namespace {
@@ -62,7 +63,7 @@ OrErrno<bool> refresh_mappings(files::SharedPaths& shared, pid_t tid) {
   for (const procfs::Mapping& mapping : procfs::brief_mappings(tid)) {
     if (mapping.is_file()) protections[mapping.name] |= mapping.protection;
   }
-  const std::vector<mounts::Mount> all = mounts::parse_mountinfo(procfs::read(tid, "mountinfo"));
+  const std::vector<mounts::Mount> all = mounts_of(tid);
   bool has_any = false;
   for (const auto& [path, protection] : protections) {
     if ((protection & PROT_EXEC) != 0 || mounts::is_removed(path)) continue;

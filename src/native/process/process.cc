@@ -121,6 +121,10 @@ void Process::run() {
 // process, the path may not mean what it does to the agent.
 void Process::compare_program() {
   if (comparison_ == Comparison::asked) return;
+  if (accounts.uncompared->is_missing) {
+    comparison_ = Comparison::asked;
+    return execute_elsewhere(*this, *accounts.uncompared);
+  }
   if (comparison_ == Comparison::unasked && !services_->is_on_jobs_model) {
     comparison_ = Comparison::asked;
     const std::string directory = procfs::read_link(real_pid(), "cwd");
@@ -601,6 +605,10 @@ void Process::on_executed() {
   const bool may_differ = services_->places && !traits.is_in_pid_namespace &&
                           (!services_->is_on_jobs_model || seat != self_->node());
   if (may_differ && !traits.is_to_be_managed) accounts.uncompared = execution_of(*this);
+  if (!before.missing_program.empty()) {
+    accounts.uncompared = {.path = before.missing_program, .is_missing = true};
+    return;
+  }
   const bool is_tied = services_->places && note_program(before, seat != self_->node());
   if (is_tied || seat == self_->node() || stopped_ || freezing_ || !can_ask()) return;
   if (waits_for_room) return;  // It waits beside its parent.

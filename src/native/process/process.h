@@ -120,6 +120,7 @@ struct FastTimer {
 struct Execution {
   std::string path;
   std::uint32_t words_added = 0;  // By the kernel, ahead of a script's path: its interpreter, and an option.
+  bool is_missing = false;        // So another file has been executed in its place, which must never begin.
 };
 
 // What the real kernel does not know of a process. A child inherits none of it.
@@ -148,7 +149,8 @@ struct Accounts {
 
 // What matters between a fork and the exec that may follow it.
 struct Lineage {
-  std::string parents_binary;  // Only where there are several machines.
+  std::string parents_binary;   // Only where there are several machines.
+  std::string missing_program;  // What the execve under way was given: see Execution::is_missing.
   bool is_forked = false;
   bool has_set_interrupts = false;  // To other than the default.
   bool began_to_ignore_interrupts = false;

@@ -131,6 +131,7 @@ RemoteVproc& Services::add_child() {
 }
 
 void Services::forget(bridge::Key process) {
+  file_comparisons.forget(process);
   pid_files.forget_holder(process);
   vprocs_.erase(process);
 }

@@ -11,6 +11,7 @@
 #include "native/process/adjustments.h"
 #include "native/process/circles.h"
 #include "native/process/close_watchers.h"
+#include "native/process/file_comparisons.h"
 #include "native/process/inflow.h"
 #include "native/process/offset_watch.h"
 #include "native/process/outflow.h"
@@ -91,6 +92,7 @@ struct Services {
   Adjustments adjustments{*this};
   RemovedFiles removed_files{*this};
   SharedWatches shared_watches{*this};
+  FileComparisons file_comparisons{*this};
 
  private:
   RemoteVproc* find(bridge::Key process) const;

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "mounts/verdict.h"
+#include "os/mountinfo.h"
 
 namespace vproc::native {
 namespace {
@@ -29,8 +30,7 @@ void UnlistedLocks::on_listed(const procfs::Inode& file, const std::string& labe
     return mount.type == "fuse" || mount.type.starts_with("fuse.") ||
            (label == " FLOCK " ? verdict.keeps_flocks_local : verdict.keeps_record_locks_local);
   };
-  const bool is_local =
-      std::ranges::any_of(mounts::parse_mountinfo(procfs::read(procfs::self, "mountinfo")), keeps_it_local);
+  const bool is_local = std::ranges::any_of(os::read_mounts().value_or(os::Mounts()), keeps_it_local);
   (is_local ? kept_local_ : listed_).emplace(file.device, label);
 }
 

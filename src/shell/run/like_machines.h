@@ -14,6 +14,9 @@ void require_like_machine(Process& process, std::string_view command = {}, std::
 // The same, for a folder that the shell is about to enter.
 void require_like_folder(Process& process, const WorkingFolder& folder);
 
+// The same, for a path that it is about to use, which may be relative.
+void require_like_file(Process& process, likeness::FileUse use);
+
 // Why no process of the job may leave this node, if that is so.
 std::optional<std::string> objection_to_leaving(const Services& services, const Vproc& self);
 

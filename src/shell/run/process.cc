@@ -39,6 +39,12 @@ std::string_view without_own_folder(std::string_view path) {
   return rest == path.npos ? "." : path.substr(rest);
 }
 
+using Use = likeness::FileUse::Kind;
+
+likeness::FileUse use_of(std::string_view path, Use kind, bool follows_last = true) {
+  return {std::string(without_own_folder(path).substr(0, PATH_MAX)), kind, follows_last};
+}
+
 constexpr std::size_t max_spare_bytes = 1 << 16;
 constexpr std::size_t max_answers = 4096;
 constexpr std::size_t max_complaint = 1 << 16;
@@ -138,6 +144,12 @@ void Process::check_folder() {
   if (asked_ == scratch().answers.size() && !scratch().io) require_like_machine(*this);
 }
 
+void Process::check_file(const likeness::FileUse& use) {
+  if (asked_ != scratch().answers.size() || scratch().io || use.path.empty()) return;
+  if (!use.path.starts_with('/')) require_like_machine(*this);
+  require_like_file(*this, use);
+}
+
 // A script must not take a folder that is out of our reach for an empty one.
 void Process::fail_for_folder() const {
   throw ShellError{
@@ -198,13 +210,13 @@ std::string Process::through_descriptor(std::string_view path) {
 
 const Answer& Process::stat(std::string_view path, bool follow_link) {
   if (const std::string real = through_descriptor(path); !real.empty()) return stat(real, follow_link);
-  return ask_about(without_own_folder(path),
-                   [&] { return Io::stat(absolute(path), follow_link, state.descriptors); });
+  return ask_to_use(use_of(path, Use::read, follow_link),
+                    [&] { return Io::stat(absolute(path), follow_link, state.descriptors); });
 }
 
 const Answer& Process::list(std::string_view path) {
   if (const std::string real = through_descriptor(path); !real.empty()) return list(real);
-  const Answer& listing = ask_about(without_own_folder(path), [&] { return Io::list(absolute(path)); });
+  const Answer& listing = ask_to_use(use_of(path, Use::list), [&] { return Io::list(absolute(path)); });
   if (path != "/dev/fd/" && path != "/proc/self/fd/") return listing;
   Answer& own = scratch().answers[asked_ - 1] = {};
   for (const Descriptors::Entry& entry : state.descriptors.entries())
@@ -215,7 +227,7 @@ const Answer& Process::list(std::string_view path) {
 
 bool Process::can_access(std::string_view path, int mode) {
   if (const std::string real = through_descriptor(path); !real.empty()) return can_access(real, mode);
-  const int error = ask_about(without_own_folder(path), [&] {
+  const int error = ask_to_use(use_of(path, Use::read), [&] {
                       return Io::access(absolute(path), mode, state.descriptors);
                     }).error;
   return error == 0;
@@ -223,7 +235,8 @@ bool Process::can_access(std::string_view path, int mode) {
 
 const Answer& Process::open_once(std::string_view path, int flags) {
   if (scratch().io && has_signal()) scratch().io.interrupt();
-  const Answer& opened = ask_about(without_own_folder(path), [&] {
+  const Use kind = ties::may_change_file(flags) ? Use::change : Use::read;
+  const Answer& opened = ask_to_use(use_of(path, kind), [&] {
     Io io = Io::open(absolute(path), flags, 0666 & ~state.settings->umask, state.descriptors);
     if (has_signal()) io.interrupt();
     return io;

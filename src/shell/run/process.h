@@ -1,6 +1,7 @@
 // A shell during one slice: its state, and the small operations that every instruction is made of.
 #pragma once
 
+#include "likeness/file_use.h"
 #include "shell/effort.h"
 #include "shell/error.h"
 #include "shell/services.h"
@@ -78,6 +79,12 @@ class Process {
     if (answer.error == ESTALE) fail_for_folder();
     return answer;
   }
+  // The same, for a path that must lead to the same as on the job's model: see like_machines.h.
+  template <class Make>
+  const Answer& ask_to_use(const likeness::FileUse& use, Make make) {
+    check_file(use);
+    return ask_about(use.path, make);
+  }
   // Brings the folder's path up to date, for other nodes to find it by. May throw Suspended.
   void follow_folder();
   void glance_at_folder();  // The same, but it gives up on an agent that is stalled.
@@ -103,6 +110,7 @@ class Process {
   bool has_ended = false;  // By exit or exec.
 
  private:
+  void check_file(const likeness::FileUse& use);
   void remember(std::optional<IoResult> result);
   const Answer* open_anew(std::string_view path, int flags);  // Null if it cannot be.
   const Answer& open_once(std::string_view path, int flags);

@@ -98,7 +98,8 @@ std::unique_ptr<Pproc> executor(Process& process, Words words) {
 }
 
 const Answer& load_header(Process& process, std::string_view path) {
-  return process.ask_about(path, [&] { return Io::load(process.absolute(path), signature_reach); });
+  return process.ask_to_use({std::string(path)},
+                            [&] { return Io::load(process.absolute(path), signature_reach); });
 }
 
 bool is_named_vsh(std::string_view path) { return path == "vsh" || path.ends_with("/vsh"); }
@@ -140,7 +141,7 @@ std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_v
   if (name == "setsid") return executor(process, words);
   if (name == "vsh") return new_shell(process, program_of(process, "", words));
 
-  const OrErrno<std::string> path = search(process, name, search_path, X_OK);
+  const OrErrno<std::string> path = search(process, name, search_path, X_OK, /*compares=*/false);
   if (!path) require_like_machine(process, name, search_path);
   if (!path) cannot_run(name, path.error());
   const Answer header = load_header(process, *path);
@@ -240,7 +241,8 @@ bool is_managed_program(std::string_view name) {
 
 std::string_view last_component(std::string_view path) { return path.substr(path.rfind('/') + 1); }
 
-OrErrno<std::string> search(Process& process, std::string_view name, std::string_view path, int mode) {
+OrErrno<std::string> search(Process& process, std::string_view name, std::string_view path, int mode,
+                            bool compares) {
   int error = ENOENT;
   if (name.empty()) return tl::unexpected(error);
   const bool as_given = name.find('/') != std::string_view::npos;
@@ -248,8 +250,9 @@ OrErrno<std::string> search(Process& process, std::string_view name, std::string
   for (const std::string_view directory : split(as_given ? "" : path, ':')) {
     std::string candidate = directory.empty() ? std::string(name) : fmt::format("{}/{}", directory, name);
     process.effort.add(4 + candidate.size() / 16);
-    const Answer& found = process.ask_about(
-        candidate, [&] { return Io::stat(process.absolute(candidate), true, process.state.descriptors); });
+    const auto look = [&] { return Io::stat(process.absolute(candidate), true, process.state.descriptors); };
+    const Answer& found =
+        compares ? process.ask_to_use({candidate}, look) : process.ask_about(candidate, look);
     if (found.error == EIO || (as_given && found.error == EACCES)) return tl::unexpected(found.error);
     if (found.error != 0) continue;
     if (S_ISREG(found.status.mode) &&

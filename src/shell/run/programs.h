@@ -13,7 +13,9 @@ std::string_view last_component(std::string_view path);
 std::vector<Text> under_job_need(const Vproc& self, std::string_view program, std::span<const Text> command);
 
 // The first regular file of that name on `path` that allows `mode`. ENOENT, or EACCES if there was another.
-OrErrno<std::string> search(Process& process, std::string_view name, std::string_view path, int mode);
+// Unless it `compares` each place with the job's model, the caller must compare the command.
+OrErrno<std::string> search(Process& process, std::string_view name, std::string_view path, int mode,
+                            bool compares = true);
 
 // These take the command's words from `first` on, and throw ShellError with status 126 or 127.
 // Runs it as the foreground job, or else a trap that is due first.

@@ -1,0 +1,167 @@
+#include "files/sight.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+
+#include "files/mount_table.h"
+#include "os/mountinfo.h"
+
+namespace vproc::files {
+namespace {
+
+namespace fs = std::filesystem;
+using likeness::FileUse;
+using likeness::Sighting;
+
+constexpr unsigned wanted = STATX_BASIC_STATS | STATX_MNT_ID | STATX_BTIME;
+
+std::uint64_t digest_of(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+std::int64_t nanoseconds(const statx_timestamp& time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; }
+
+// Calls `visit` with each entry's path for as long as it gives true. A folder that may not be read has none.
+template <class Visit>
+OrErrno<void> visit_entries(const std::string& folder, Visit visit) {
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error); !error && entry != fs::end(entry);
+       entry.increment(error)) {
+    if (!visit(entry->path())) break;
+  }
+  if (is_no_answer(error.value())) return tl::unexpected(error.value());
+  return {};
+}
+
+class Sight {
+ public:
+  Sight(const likeness::Question& question, os::Mounts mounts)
+      : question_(question), path_(question.file.path), mounts_(std::move(mounts)) {}
+
+  OrErrno<Sighting> run() {
+    std::vector<std::size_t> ends{1};  // Of the root, and of each name.
+    for (std::size_t at = 1; at < path_.size(); ++at) {
+      if (path_[at] != '/' && (at + 1 == path_.size() || path_[at + 1] == '/')) ends.push_back(at + 1);
+    }
+    for (const std::size_t end : ends) {
+      const OrErrno<bool> is_found = step(end, end == ends.back());
+      if (!is_found) return tl::unexpected(is_found.error());
+      if (!*is_found || seen_.last.is_served) break;
+    }
+    if (mount_ == nullptr) return Sighting{};
+    seen_.names_left = ends.size() - seen_.inodes.size();
+    return describe_last().map([this] { return std::move(seen_); });
+  }
+
+ private:
+  OrErrno<bool> step(std::size_t end, bool is_last) {
+    const std::string way = path_.substr(0, end);
+    const bool follows = !is_last || question_.file.follows_last;
+    const int flags = (is_last ? AT_NO_AUTOMOUNT : 0) | (follows ? 0 : AT_SYMLINK_NOFOLLOW);
+    struct statx found {};
+    if (statx(AT_FDCWD, way.c_str(), flags | AT_STATX_DONT_SYNC, wanted, &found) != 0)
+      return is_no_answer(errno) ? OrErrno<bool>(tl::unexpected(errno)) : false;
+    const auto mount = std::ranges::find(mounts_, found.stx_mnt_id, &mounts::Mount::id);
+    if (mount == mounts_.end()) return tl::unexpected(EAGAIN);  // It has just been mounted.
+    mount_ = &*mount;
+    thing_ = found;
+    seen_.last.is_served = mount->is_served();
+    seen_.length = end;
+    seen_.inodes.push_back(found.stx_ino);
+    if (question_.bare_folder == 0 || question_.bare_folder + 1 != seen_.inodes.size() || mount->is_served())
+      return true;
+    return visit_entries(way, std::bind_front(&Sight::seek_old_entry, this)).map([] { return true; });
+  }
+
+  bool seek_old_entry(const fs::path& entry) {
+    struct statx found {};
+    if (statx(AT_FDCWD, entry.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC, wanted,
+              &found) != 0)
+      return true;
+    const statx_timestamp made = (found.stx_mask & STATX_BTIME) != 0 ? found.stx_btime : found.stx_ctime;
+    seen_.has_filled_folder =
+        nanoseconds(made) < question_.job_began_ns && !likeness::is_kept_by_each_machine(entry.native());
+    return !seen_.has_filled_folder;
+  }
+
+  OrErrno<void> describe_last() {
+    const std::string way = path_.substr(0, seen_.length);
+    likeness::Stamp& last = seen_.last;
+    seen_.type = thing_.stx_mode & S_IFMT;
+    const os::Fd held(open(way.c_str(), O_PATH | O_CLOEXEC | (seen_.type == S_IFLNK ? O_NOFOLLOW : 0)));
+    if (!held && is_no_answer(errno)) return tl::unexpected(errno);
+    std::error_code gone;
+    last.path = fs::read_symlink(in_proc(this_process, fmt::format("fd/{}", held.get())), gone);
+    last.is_own = mount_->type == "autofs" && seen_.names_left == 0;  // Nobody has entered it yet.
+    if (last.is_served || !last.path.starts_with('/') || mounts::is_kernels(last.path)) return {};
+    seen_.is_recent = nanoseconds(thing_.stx_ctime) >= question_.job_began_ns;
+    const std::string inside = last.path.substr(std::min(mount_->path.size(), last.path.size()));
+    seen_.place = digest_of(fmt::format(
+        "{} {} {}", boot_id(), mount_->device,
+        ties::normal_path(fmt::format("{}/{}/{}", mount_->root, inside, path_.substr(seen_.length)))));
+    if (seen_.type == S_IFDIR) return describe_folder(way);
+    last.size = thing_.stx_size;
+    last.modified_ns = nanoseconds(thing_.stx_mtime);
+    if (seen_.type == S_IFLNK) last.digest = digest_of(fs::read_symlink(way, gone).native());
+    if (seen_.type != S_IFREG) return {};
+    seen_.is_runnable = (thing_.stx_mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+    if (question_.file.kind == FileUse::Kind::change || last.size > largest_digested) return {};
+    return digest_of_file(way).map([&](std::uint64_t digest) { last.digest = digest; });
+  }
+
+  OrErrno<void> describe_folder(const std::string& way) {
+    const bool is_listed = question_.file.kind == FileUse::Kind::list && seen_.names_left == 0;
+    seen_.is_bare = (thing_.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 && access(way.c_str(), R_OK) == 0;
+    return visit_entries(way, [&](const fs::path& entry) {
+      seen_.is_bare = false;
+      if (is_listed && !likeness::is_kept_by_each_machine(entry.native()))
+        seen_.last.digest += digest_of(entry.filename().native());
+      return is_listed;
+    });
+  }
+
+  const likeness::Question& question_;
+  const std::string& path_;
+  const os::Mounts mounts_;
+  Sighting seen_;
+  // Of the last name that was found.
+  const mounts::Mount* mount_ = nullptr;
+  struct statx thing_ {};
+};
+
+}  // namespace
+
+const std::string& boot_id() {
+  static const std::string id = [] {
+    std::string text;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> text;
+    return text;
+  }();
+  return id;
+}
+
+OrErrno<Sighting> sight(const likeness::Question& question) {
+  const auto attempt = [&] {
+    return os::read_mounts().and_then([&](os::Mounts all) { return Sight(question, std::move(all)).run(); });
+  };
+  // Each attempt may make an automounter mount one more.
+  constexpr int most_attempts = 8;
+  OrErrno<Sighting> seen = attempt();
+  for (int made = 1; made < most_attempts && !seen && seen.error() == EAGAIN; ++made) seen = attempt();
+  return seen;
+}
+
+OrErrno<std::uint64_t> digest_of_file(const std::string& path) {
+  const os::Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  struct stat status {};
+  if (!file && is_no_answer(errno)) return tl::unexpected(errno);
+  if (!file || fstat(file.get(), &status) != 0) return 0;
+  std::string bytes(std::min<std::size_t>(status.st_size, largest_digested), '\0');
+  return read(file.get(), bytes.data(), bytes.size()) == std::ssize(bytes) ? digest_of(bytes) : 0;
+}
+
+}  // namespace vproc::files

@@ -1,0 +1,19 @@
+// A call's use of a path, as far as machines are compared for it.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+
+namespace vproc::likeness {
+
+struct FileUse {
+  enum class Kind : std::uint8_t { read, list, change, run };  // To test a name is to read it.
+  std::string path;                                            // Absolute, and with its links still in it.
+  Kind kind = Kind::read;
+  bool follows_last = true;
+
+  auto operator<=>(const FileUse&) const = default;
+};
+
+}  // namespace vproc::likeness

@@ -1,0 +1,101 @@
+#include "likeness/sighting.h"
+
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include "mounts/mount.h"
+
+namespace vproc::likeness {
+namespace {
+
+using Difference = std::optional<std::string>;
+using Kind = FileUse::Kind;
+
+std::string other_link(const Sighting& here, const Sighting& model) {
+  return fmt::format("has a link to {}, and not to {}", here.last.path, model.last.path);
+}
+
+// This machine may be the server itself.
+Difference difference_from_mount(const FileUse& use, const Sighting& here, const Sighting& model) {
+  const std::size_t top = model.inodes.size() - 1;
+  const bool has_top = top < here.inodes.size();
+  if (has_top && here.inodes[top] == model.inodes[top] && !(here.is_bare && top + 1 == here.inodes.size()))
+    return std::nullopt;
+  if (here.last.is_served) {
+    const bool leads_elsewhere = top + 1 == here.inodes.size() && here.last.path != model.last.path;
+    return leads_elsewhere ? Difference(other_link(here, model)) : std::nullopt;
+  }
+  const bool only_sees_top = use.kind == Kind::read && model.names_left == 0 && here.type == S_IFDIR;
+  if (has_top && only_sees_top) return std::nullopt;
+  return fmt::format("lacks the mount {}", use.path.substr(0, model.length));
+}
+
+// What has appeared on the model since the job began is a cache's entry, since results go to shared paths or
+// local places.
+bool lacks_thing(const FileUse& use, const Sighting& here, const Sighting& model) {
+  if (model.inodes.size() <= here.inodes.size() || model.is_recent) return false;
+  return use.kind == Kind::change ? model.type == S_IFDIR : model.names_left == 0;
+}
+
+// The distribution's folders list all its packages, most of which no frame uses.
+bool is_listing_compared(std::string_view path) {
+  return path != "/" && !mounts::is_at_or_below(path, "/usr") && !mounts::is_at_or_below(path, "/etc");
+}
+
+Difference difference_in_thing(const FileUse& use, const Sighting& here, const Sighting& model) {
+  if (here.last.path != model.last.path) return other_link(here, model);
+  const bool has_bytes = here.type == S_IFREG || here.type == S_IFLNK;
+  if (here.type != model.type || here.is_runnable != model.is_runnable ||
+      (has_bytes && !has_same_bytes(here.last, model.last)))
+    return fmt::format("has another {}", here.last.path);
+  if (here.type == S_IFDIR && use.kind == Kind::list && !model.is_recent &&
+      is_listing_compared(here.last.path) && here.last.digest != model.last.digest)
+    return fmt::format("has other names in {}", here.last.path);
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool has_same_bytes(const Stamp& here, const Stamp& model) {
+  if (here.size != model.size) return false;
+  if (here.digest != 0 && model.digest != 0) return here.digest == model.digest;
+  return here.modified_ns == model.modified_ns;
+}
+
+bool is_compared(std::string_view path, const ties::Places& places) {
+  return path.starts_with('/') && !mounts::is_kernels(path) && !ties::is_replaced(path) &&
+         !places.is_local(path) && !ties::matches_any(path, places.uncompared);
+}
+
+bool is_kept_by_each_machine(std::string_view path) {
+  static const std::vector<std::string> patterns{
+      "*cache*",        "*Cache*",     "/var",       "/etc/host*",     "/etc/machine-*",     "/etc/resolv*",
+      "/etc/nsswitch*", "/etc/passwd", "/etc/group", "/etc/*shadow",   "/etc/localtime",     "/etc/timezone",
+      "/etc/adjtime",   "/etc/fstab",  "/etc/mtab",  "/etc/*-release", "/etc/*_version",     "/etc/ssh",
+      "/etc/ssl",       "/etc/pki",    "/etc/krb5*", "/etc/vproc",     "/usr/lib/os-release"};
+  return ties::matches_any(path, patterns);
+}
+
+bool is_plainly_served(const FileUse& use, const Sighting& here) {
+  return here.last.is_served && here.last.path == ties::normal_path(use.path.substr(0, here.length));
+}
+
+// What has changed here since the job began may be the job's own doing, which it must go on seeing. An
+// upgrade at that time would reach a job on one machine too.
+Difference difference(const FileUse& use, const Sighting& here, const Sighting& model) {
+  if (here.inodes.empty() || model.inodes.empty() || here.last.is_own || model.last.is_own)
+    return std::nullopt;
+  if (model.last.is_served) return difference_from_mount(use, here, model);
+  if (here.last.is_served || here.place == model.place || here.is_recent ||
+      is_kept_by_each_machine(here.last.path))
+    return std::nullopt;
+  const bool enters = here.names_left != 0 || use.kind == Kind::list;
+  if (here.is_bare && model.has_filled_folder && enters && is_listing_compared(here.last.path))
+    return fmt::format("has nothing in {}", here.last.path);
+  if (is_kept_by_each_machine(ties::normal_path(use.path))) return std::nullopt;
+  if (lacks_thing(use, here, model)) return fmt::format("lacks {}", use.path.substr(0, model.length));
+  if (use.kind == Kind::change || here.names_left != 0 || model.names_left != 0) return std::nullopt;
+  return difference_in_thing(use, here, model);
+}
+
+}  // namespace vproc::likeness

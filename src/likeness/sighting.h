@@ -1,0 +1,50 @@
+// What a machine has at a path that a process uses, and the rule for when two machines have the same there.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "likeness/file_use.h"
+#include "ties/places.h"
+
+namespace vproc::likeness {
+
+// A file or a folder, as one machine has it.
+struct Stamp {
+  std::string path;
+  bool is_served = false;  // By a file server.
+  bool is_own = false;     // It is in a place that is meant to differ between machines.
+  std::uint64_t inode = 0;
+  std::uint64_t size = 0;  // Of a folder that is not served: 0 if it is empty.
+  std::int64_t modified_ns = 0;
+  std::uint64_t digest =
+      0;  // Of a small file's bytes, a link's text or a listed folder's names. Otherwise 0.
+};
+
+// A path is followed name by name, until one is missing or leads to a file server.
+struct Sighting {
+  std::vector<std::uint64_t> inodes;  // Of the root, and of each name that was found.
+  std::uint32_t length = 0;           // Of the start of the path that was found.
+  std::uint32_t names_left = 0;
+  Stamp last;              // Its path has no links.
+  std::uint32_t type = 0;  // Its S_IFMT bits.
+  bool is_runnable = false;
+  bool is_recent = false;  // It has changed since the job began.
+  bool is_bare = false;    // An empty folder with nothing mounted on it.
+  // The folder that was asked about has an entry from before the job: see Question::bare_folder.
+  bool has_filled_folder = false;
+  std::uint64_t place = 0;  // The same only for machines that share one kernel and one copy of the file.
+};
+
+bool has_same_bytes(const Stamp& here, const Stamp& model);
+
+// False for the kernel's files, and for the places that are declared to be each machine's own.
+bool is_compared(std::string_view path, const ties::Places& places);
+// A cache, a machine's state or its identity. Only a mount that is missing there counts as a difference.
+bool is_kept_by_each_machine(std::string_view path);
+// Whether it is on a file server whatever another machine has.
+bool is_plainly_served(const FileUse& use, const Sighting& here);
+// How a machine fails to give what `model` does: the end of a sentence that begins with its name.
+std::optional<std::string> difference(const FileUse& use, const Sighting& here, const Sighting& model);
+
+}  // namespace vproc::likeness

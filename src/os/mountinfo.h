@@ -1,0 +1,15 @@
+// Reads a list of mounts from /proc, which never waits for a file server.
+#pragma once
+
+#include "base/errnos.h"
+#include "mounts/mount.h"
+#include "os/fd.h"
+
+namespace vproc::os {
+
+using Mounts = std::vector<mounts::Mount>;  // A mount comes after those that it covers.
+
+OrErrno<Mounts> read_mounts(const Fd& mountinfo);  // From its start.
+OrErrno<Mounts> read_mounts(const std::string& mountinfo = "/proc/self/mountinfo");
+
+}  // namespace vproc::os
