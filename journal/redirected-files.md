@@ -19,6 +19,22 @@ There is one exception. `>>log` on a file server has no offset to share, and its
 
 An independent test found that a job missed a line which its own frame had appended to its stdin on NFS. The client now asks the server for the file's status before each call but a plain write.
 
+## A log that the client writes
+
+The client still appends by itself if it is on the file server, has another path for the log, or is given `O_APPEND` late, as by `make`. The job's appends by name then overwrote its lines ([clients-543](bugs/clients-543.md), [files-210](bugs/files-210.md)).
+Only the last of these was built. The others were reasoned.
+
+| Design | Verdict |
+|---|---|
+| The client sends its appends to the keeper | It knows no path on the farm. And the loss of its node would fail every `vp run make >log`, with an append in doubt |
+| Look for the file under each shared mount | A guess, and a stalled mount would hold up jobs that never use it |
+| List the client with the keepers | Nothing can check a client's claim to an inode, so it could stall or read other users' appends |
+| The open gives a stream of the client's | After `vp attach` or a hang-up those lines would go to another place |
+| The opening's home forwards each append | The home, and so a drain, would wait for a silent client |
+| The home refers the *writer* to the client | **Chosen.** Calls to a client already outlast moves and its silence. Only a log with the inode of the client's file pays: three round trips for each append |
+
+A file server and its clients share nothing of a file's identity but its inode and its last change. So the client compares those, and if it has written meanwhile, the job's view is taken again and must lie between two of its own.
+
 ## Times
 
 Milliseconds for the whole `vp run`, on three machines in namespaces that shared three cores, on a host with a load of about 90. The builds took turns, three times each. These are medians, with the range.

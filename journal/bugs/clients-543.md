@@ -21,6 +21,7 @@ With two writers at once, of 300 lines each, the log had 589 lines of 600, since
 
 **Mended.** The job opens a `>>log` on a file server itself, so the log's keeper makes every append. A process outside the job that appends meanwhile is as on NFS. [The design](../redirected-files.md) has the rest.
 
-**Still open.** If the client's path does not lead to the log on the farm, or the log is on the client's own disk, the client still makes its own appends. The case is `client-on-the-file-server-and-frames-append-to-one-log`.
+**Open at 5541b557.** If the client's path does not lead to the log on the farm, or the log is on the client's own disk, the client still makes its own appends. The case is `client-on-the-file-server-and-frames-append-to-one-log`.
 
-A user sees: if `vp run shot >>log` is typed where the log has another path than on the farm, or on the file server itself, and the job also appends to it by its name, lines can be lost, with status 0.
+**Mended.** The client then makes the job's appends by name too, so one kernel makes them all: [the design](../redirected-files.md#a-log-that-the-client-writes).
+That case no longer accepts a failure, and `clients-file-is-appended-to-by-busy-frames` has writers that do not take turns. Another job's appends are [streams-600](streams-600.md).

@@ -15,6 +15,6 @@ To trap its appends would do the same to those other holders, whose writes no fi
 
 **Refused aloud.** That `fcntl` gives `EPERM`, and the job fails with a notice that says to use `>>`.
 
-**Still open** if the opening is the client's. With `vp run make >log`, the client makes the appends, and is no keeper. The case is `clients-output-that-begins-to-append-overwrites-no-line`.
+**Open at 5541b557** if the opening is the client's. With `vp run make >log`, the client makes the appends, and is no keeper. The case is `clients-output-that-begins-to-append-overwrites-no-line`.
 
-A user sees: with `vp run make >log` on NFS, lines that a frame on another machine appends to that log by its name can be lost, with status 0; `>>log` is safe.
+**Mended** as [clients-543](clients-543.md) was, whenever the opening begins to append. That case no longer accepts a failure.

@@ -227,6 +227,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   // A detached job's caller may change the file as soon as it has the job's ID.
   if (has_prologue && !request.detached) briefing.script.reset();
   if (streams_.are_machines_apart()) briefing.logs = std::move(request.logs);
+  if (!streams_.are_machines_apart()) request.layout.output_files = {};
   if (request.detached) request.layout.kinds[STDIN_FILENO] = ClientLayout::Kind::null;
   const SignalMask ignored = take_number(request.launch, ignored_signals_variable);
   if (request.retries > 0 || request.attempt > 1)
@@ -250,7 +251,8 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                   .home = plan.home,
                   .began_ns = Duration(std::chrono::system_clock::now().time_since_epoch()).count(),
                   .is_detached = request.detached,
-                  .tmpdir = scratch_.choose()};
+                  .tmpdir = scratch_.choose(),
+                  .clients_files = request.layout.output_files};
   std::vector<std::string>& environment = request.launch.environment;
   if (!owner.tmpdir.empty() || host_.places.has_farms_tmp)
     std::erase_if(environment, [](const std::string& variable) { return variable.starts_with("TMPDIR="); });

@@ -36,6 +36,10 @@ Answer perform_on(Descriptor& file, const streams::Operation& operation) {
   return std::visit(make, operation);
 }
 
+os::Fd reopen(const Descriptor& file, int flags) {
+  return os::Fd(open(fmt::format("/proc/self/fd/{}", file.fd()).c_str(), flags | O_CLOEXEC));
+}
+
 }  // namespace
 
 void refresh(Descriptor& file) {
@@ -55,6 +59,9 @@ OrErrno<std::size_t> RedirectedFile::write(std::string data) {
 Answer RedirectedFile::perform(const streams::ClientRequest& request) {
   const auto* call = std::get_if<FileCall>(&request.operation);
   if (call != nullptr && call->kind == FileCall::Kind::open_anew) return answer_for(open_anew(*call));
+  if (call != nullptr && call->kind == FileCall::Kind::take_appends) is_offered_ = false;
+  if (const auto* write = std::get_if<streams::Write>(&request.operation); write != nullptr && request.log)
+    return append(*request.log, *write);
   if (request.opening > openings_.size()) return {.error = EBADF};
   Opening* opening = request.opening != 0 ? &openings_[request.opening - 1] : nullptr;
   Descriptor& file = opening != nullptr ? reopened_.at(opening->flags) : *given_;
@@ -67,6 +74,26 @@ Answer RedirectedFile::perform(const streams::ClientRequest& request) {
   return answer;
 }
 
+// A file server and its clients agree only on a file's inode and last change. If we have written since the
+// job's status was taken, that is asked for again, and must fall between two of our own.
+Answer RedirectedFile::append(const streams::NamedLog& log, const streams::Write& write) {
+  if (is_offered_) return {.error = streams::not_clients_log};
+  refresh(*given_);
+  const OrErrno<OpenFileStatus> own = describe(*given_);
+  if (!own) return {.error = own.error()};
+  if (!own->is_same_file(log.status)) {
+    const std::int64_t theirs = log.status.file.modified_ns, ours = own->file.modified_ns;
+    if (!log.earlier_change) return {streams::maybe_clients_log, static_cast<std::uint64_t>(ours)};
+    if (own->file.inode != log.status.file.inode || theirs < *log.earlier_change || theirs > ours)
+      return {.error = streams::not_clients_log};
+  }
+  if ((own->flags & O_APPEND) != 0) return perform_on(*given_, write);
+  os::Fd anew = reopen(*given_, O_WRONLY | O_APPEND);
+  if (!anew) return {.error = errno};
+  Descriptor appender(anew.release(), given_->type());
+  return perform_on(appender, write);
+}
+
 // The job gets no access that it was not given, since we may have rights that its user lacks.
 OrErrno<std::string> RedirectedFile::open_anew(const FileCall& call) {
   const int flags = static_cast<int>(call.size) & (O_ACCMODE | O_APPEND | O_SYNC | O_TRUNC);
@@ -75,7 +102,7 @@ OrErrno<std::string> RedirectedFile::open_anew(const FileCall& call) {
     return tl::unexpected(EACCES);
   const ActingAs caller(ActingAs::is_root() ? call.maker : std::nullopt);
   if (caller.error() != 0) return tl::unexpected(caller.error());
-  os::Fd anew(open(fmt::format("/proc/self/fd/{}", given_->fd()).c_str(), flags | O_CLOEXEC));
+  os::Fd anew = reopen(*given_, flags);
   if (!anew) return last_error();
   const int lasting = flags & ~O_TRUNC;
   if (!reopened_.contains(lasting)) reopened_.try_emplace(lasting, anew.release(), given_->type());

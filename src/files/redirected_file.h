@@ -20,6 +20,7 @@ class RedirectedFile {
 
   OrErrno<std::size_t> write(std::string data);
   streams::Answer perform(const streams::ClientRequest& request);
+  void offer_to_job() { is_offered_ = true; }  // As a SharedLog.
   // For a job that is to run again: takes its output out of the file, if that has had nobody else's since.
   void rewind();
 
@@ -35,6 +36,7 @@ class RedirectedFile {
   };
 
   OrErrno<std::string> open_anew(const FileCall& call);
+  streams::Answer append(const streams::NamedLog& log, const streams::Write& write);
   void note_success(const streams::Operation& operation, std::uint64_t count, off_t& offset);
 
   std::shared_ptr<Descriptor> given_;
@@ -42,6 +44,7 @@ class RedirectedFile {
   std::map<int, Descriptor> reopened_;  // By Opening::flags.
   off_t start_;
   Extent own_;
+  bool is_offered_ = false;  // And not left to us since. The log's keeper then makes the job's appends.
 };
 
 }  // namespace vproc::files

@@ -280,7 +280,9 @@ std::vector<SharedLog> StandardDevices::shared_logs() {
     Descriptor& output = device.descriptor;
     if (!device.may_stall || device.answer.valid() || (fcntl(output.fd(), F_GETFL) & O_APPEND) == 0) continue;
     const auto status = Locate{}.perform(output).and_then([&](const FilePlace&) { return describe(output); });
-    if (status && status->path.starts_with('/')) logs.push_back({static_cast<int>(channel), *status});
+    if (!status || !status->path.starts_with('/')) continue;
+    logs.push_back({static_cast<int>(channel), *status});
+    device.file->offer_to_job();
   }
   return logs;
 }
@@ -346,6 +348,11 @@ bool StandardDevices::is_pipe(Channel channel) const {
 }
 
 bool StandardDevices::is_file(Channel channel) const { return state_->device(channel).file != nullptr; }
+
+std::uint64_t StandardDevices::inode_of_file(Channel channel) const {
+  const auto& device = state_->device(channel);
+  return S_ISREG(device.descriptor.type()) ? device.identity.second : 0;
+}
 
 bool StandardDevices::lead_to_one_place(Channel first, Channel second) const {
   const auto& one = state_->device(first);

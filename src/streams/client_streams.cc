@@ -271,6 +271,7 @@ class ClientStreams::Home {
     if (is_claim(request) && request.channel == Channel::input && request.opening == 0)
       return !borrower_ && devices_.is_input_a_file();
     if (!serves_files_ || !devices_.is_file(request.channel)) return false;
+    if (request.log && std::holds_alternative<Write>(request.operation)) return true;
     const bool is_input = request.channel == Channel::input && request.opening == 0;
     return std::visit(
         Overloaded{
@@ -296,6 +297,7 @@ class ClientStreams::Home {
       write->data += rest;
     }
     if (!is_for_queue(request)) {
+      if (request.log) return {.error = not_clients_log};
       if (request.opening == 0 || std::holds_alternative<Write>(request.operation)) return perform(request);
       return {.error = std::holds_alternative<Await>(request.operation) ? 0 : EIO};
     }
@@ -682,6 +684,8 @@ ClientStreams::~ClientStreams() = default;
 ClientLayout ClientStreams::layout() const {
   ClientLayout layout;
   for (int fd = 0; fd < 3; ++fd) layout.kinds[fd] = home_->devices_.kind_of(static_cast<Channel>(fd));
+  layout.output_files = {home_->devices_.inode_of_file(Channel::output),
+                         home_->devices_.inode_of_file(Channel::error)};
   return layout;
 }
 

@@ -23,7 +23,8 @@ inline constexpr std::string_view output_refused =
 // What a node needs to know to start a job with a client's streams.
 struct ClientLayout {
   enum class Kind : std::uint8_t { pipe, terminal, file, two_way_file, null, closed };
-  std::array<Kind, 3> kinds{};  // Of stdin, stdout and stderr.
+  std::array<Kind, 3> kinds{};                  // Of stdin, stdout and stderr.
+  std::array<std::uint64_t, 2> output_files{};  // As Job::clients_files.
 };
 
 inline constexpr std::size_t longest_read_at_client = 256 << 10;  // Of a regular file, in one request.
@@ -64,7 +65,8 @@ class ClientDevices {
 
   virtual ClientLayout::Kind kind_of(Channel channel) const;
   virtual bool is_pipe(Channel /*channel*/) const { return false; }
-  virtual bool is_file(Channel /*channel*/) const { return false; }  // Or a device that stores.
+  virtual bool is_file(Channel /*channel*/) const { return false; }             // Or a device that stores.
+  virtual std::uint64_t inode_of_file(Channel /*channel*/) const { return 0; }  // If it is a regular one.
   virtual bool lead_to_one_place(Channel /*first*/, Channel /*second*/) const { return true; }
   virtual Instant now() const { return {}; }  // By a clock that runs on while the client is stopped.
 

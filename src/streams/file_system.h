@@ -92,6 +92,8 @@ struct FileCall {
     // Moves the offset past `size` bytes, or to the end. Gives an encoded Claimed, for the caller to read.
     claim,
     open_anew,  // With the flags in `size`. Gives a stream.
+    // For a SharedLog: whoever has this opening, the client or a keeper, is to make all the job's appends.
+    take_appends,
   };
   // With these answers, `take_back` has left the file as it was.
   static constexpr std::string_view has_more_in_it = "more";  // Its offset is beyond `size`.

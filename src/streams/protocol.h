@@ -29,6 +29,17 @@ inline constexpr int lost_answer = -3;   // The pipe had left it, but it may hav
 inline constexpr int out_of_turn = -4;
 // From a client that has done nothing, since the caller may have ended while the request waited.
 inline constexpr int ask_again = -5;
+// For an append that has not been made: see holder/clients_logs.h. With the first, a home gives the client's
+// descriptor and the file's status, and a client gives its own file's last change.
+inline constexpr int maybe_clients_log = -6, not_clients_log = -7;
+
+enum class ClientsLog : std::uint8_t { unknown, is_not, has_appended };  // What a holder has found out.
+
+// A log that the job has opened by its name, for a client to compare with its own file.
+struct NamedLog {
+  OpenFileStatus status;
+  std::optional<std::int64_t> earlier_change;  // That of the client's file, at some time before `status`.
+};
 
 // As the `whence` of a Seek, it changes nothing, and gives a file's offset and the stream's encoded Use.
 inline constexpr int whence_of_use = INT_MIN;
@@ -200,6 +211,7 @@ struct Request {
   // For a file: the PID of the caller's eldest ancestor on its node, or of the need that this belongs to.
   std::uint32_t family = 0;
   RestOfWrite rest;
+  ClientsLog clients_log = ClientsLog::unknown;
 };
 struct Reply {
   static constexpr std::string_view name = "StreamReply";
@@ -300,6 +312,7 @@ struct ClientRequest {
   std::optional<Incarnation> dead_borrower;
   std::uint32_t opening = 0;  // Unless 0, what FileCall::Kind::open_anew gave.
   RestOfWrite rest;
+  std::optional<NamedLog> log;  // The write is to be appended, and only if the channel leads to this file.
 };
 
 struct ToClient {

@@ -226,6 +226,7 @@ Stream Streams::adopt(const Job& job, std::shared_ptr<File> file, int flags) {
 }
 
 void Streams::seek_keeper(const Job& job, const LogName& log, std::function<void(bool)> done) {
+  if (parts_->logs.may_be_clients(job, log)) return done(false);
   parts_->logs.seek_for_program(log, job.id, std::move(done));
 }
 

@@ -41,6 +41,8 @@ struct Job {
   bool is_detached = false;   // From its start, so that its output is appended to a file.
   std::string tmpdir;         // Its own folder in the scratch folder, if the farm has one.
   JobClock clock;             // Of the node that began it.
+  // The inodes of its first client's stdout and stderr, if they are regular files and machines are apart.
+  std::array<std::uint64_t, 2> clients_files{};
 };
 
 constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }

@@ -182,6 +182,7 @@ Descriptors with_shared_logs(Process& process) {
     if (opened == nullptr || log.status.path != logs.front().status.path)
       opened = open_shared_log(process, log.status);
     if (opened != nullptr) descriptors.set(log.descriptor, opened);
+    process.ask([&] { return Io::on_file(descriptors.get(log.descriptor), {FileCall::Kind::take_appends}); });
   }
   return descriptors;
 }

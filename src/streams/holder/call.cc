@@ -6,9 +6,10 @@ namespace vproc::streams {
 namespace {
 
 // In one request. Those to a client are short, since its gateway holds them while it is silent.
-std::size_t longest_write_to(const Description& stream) {
+std::size_t longest_write_of(const Call& call) {
+  const Description& stream = *call.stream;
   const bool is_at_node = stream.kind() == Description::Kind::file && S_ISREG(Descriptions::type_of(stream));
-  return is_at_node ? longest_file_write : chunk_size;
+  return is_at_node && !is_on_detour(call, Detour::Step::to_client) ? longest_file_write : chunk_size;
 }
 
 }  // namespace
@@ -31,16 +32,21 @@ bool Waiters::empty() const { return calls_.empty(); }
 std::string_view Call::unsent_rest() const {
   const auto* write = operation<Write>();
   if (write == nullptr || !S_ISREG(Descriptions::type_of(*stream))) return {};
-  const std::size_t piece = longest_write_to(*stream);
+  const std::size_t piece = longest_write_of(*this);
   const std::size_t start = result.count + piece + rest.size;
   return std::string_view(write->data).substr(std::min(start, write->data.size()), piece);
 }
 
+bool Call::has_own_rest() const {
+  return operation<Write>() != nullptr && operation<Write>()->data.size() > longest_write_of(*this);
+}
+
 Operation Call::next_request() const {
+  if (auto instead = request_on_detour(*this)) return std::move(*instead);
   if (const std::string_view piece = unsent_rest(); !piece.empty())
     return FileCall{FileCall::Kind::set_aside, rest.size, rest.id, std::string(piece)};
   if (const auto* write = operation<Write>())
-    return Write{write->data.substr(result.count, longest_write_to(*stream)), write->terms};
+    return Write{write->data.substr(result.count, longest_write_of(*this)), write->terms};
   return std::get<Operation>(task.what);
 }
 
@@ -57,9 +63,9 @@ void Call::accept(Answer answer, Waiters& waiters) {
     if (task.may_wait || must_collect()) return move_to(Stage::blocked);
     return end(result.count == 0 ? EAGAIN : 0);
   }
+  if (follow_detour(*this, answer)) return;
   const auto* write = operation<Write>();
-  const bool has_own_rest = write != nullptr && write->data.size() > longest_write_to(*stream);
-  if (answer.error == rest_is_missing && has_own_rest && rest.size != 0) {
+  if (answer.error == rest_is_missing && has_own_rest() && rest.size != 0) {
     rest.size = 0;
     return move_to(Stage::ready);
   }
@@ -68,7 +74,7 @@ void Call::accept(Answer answer, Waiters& waiters) {
     rest.size += sent;
     return move_to(Stage::ready);
   }
-  if (write != nullptr && (std::exchange(rest.size, 0) == 0 || has_own_rest)) {
+  if (write != nullptr && (std::exchange(rest.size, 0) == 0 || has_own_rest())) {
     result.count += std::min<std::uint64_t>(answer.count, write->data.size() - result.count);
     if (result.count < write->data.size()) return move_to(Stage::ready);
     return end(0);

@@ -4,6 +4,7 @@
 #include <boost/intrusive/list.hpp>
 #include <functional>
 
+#include "streams/holder/clients_logs.h"
 #include "streams/io.h"
 #include "streams/protocol.h"
 
@@ -49,6 +50,7 @@ struct Task {
   bool confirms = false;   // See Streams::confirm_output.
   bool interrupted = false;
   std::optional<RequestName> repeats;  // A request that it left unanswered on another node.
+  std::optional<Detour> detour;
 };
 
 using WaiterHook =
@@ -80,6 +82,7 @@ struct Call : WaiterHook {
   }
   // For a write to a file that is too long for one request, what is still to be sent ahead of it.
   std::string_view unsent_rest() const;
+  bool has_own_rest() const;  // It sends that itself, and its caller has not.
   // What to ask next. It stays the same until the answer comes.
   Operation next_request() const;
   // Takes the home's answer. If it says to wait, the call joins `waiters`.

@@ -157,11 +157,15 @@ bool Calls::step(const std::shared_ptr<Call>& call, Vproc& self) {
 }
 
 void Calls::ask_home(const std::shared_ptr<Call>& call, Vproc& self) {
+  if (is_on_detour(*call, Detour::Step::back_to_home))
+    return holdings_.ask(call, static_cast<Holding&>(*call->stream).waiters);
   if (const auto verdict = local_verdict(*call)) return call->end(*verdict);
   if (deferral_.intercept(*call, self)) return;
   // Several threads of one process may be in such writes.
   if (call->rest.id == 0 && !call->unsent_rest().empty())
     call->rest.id = std::uint64_t{self.pid().number} << 32 | 1U << 31 | ++long_writes_;
+  if (is_on_detour(*call, Detour::Step::to_client))
+    return clients_.ask(call, self.job().id, call->task.detour->channel, std::nullopt);
   const Plain* plain = as_plain(*call->stream);
   if (plain == nullptr) {
     deferral_.prepare_for_home(*call, self);
@@ -355,6 +359,11 @@ bool Calls::survives_loss(Call& call, Vproc& self) {
 
 void Calls::conclude(Call& call, Vproc& self) {
   IoResult& result = call.result;
+  if (result.error == too_long_for_client) {
+    notify_(self.job().id, {"a program could not append over 8 MiB at once to the file that is also the "
+                            "output of vp run: write less at a time, or write it to stdout"});
+    result.error = EIO;
+  }
   if (const auto* lock = call.operation<Lock>();
       lock != nullptr && result.error == 0 && call.stream->kind() == Description::Kind::file)
     static_cast<Holding&>(*call.stream).reference.note_lock(lock->how != LOCK_UN);

@@ -137,6 +137,9 @@ void ClientRoutes::send(Route& route, Token token) {
                                          : Keep{open.keeps};
   if (route.place->is_input_cut_off && call != nullptr && wants_input(*call))
     return wait_for_next_client(route, token);
+  const bool is_detour = call != nullptr && is_on_detour(*call, Detour::Step::to_client);
+  if (is_detour && route.place->state != State::attached)
+    return answer(route, token, {.error = not_clients_log});
   const bool is_for_spare = !route.place->spare_output.empty() && is_about_output(operation);
   if (route.place->state != State::attached && !is_for_spare)
     return answer(route, token, answer_without_client(route.place->state, operation));
@@ -145,11 +148,12 @@ void ClientRoutes::send(Route& route, Token token) {
   if (!route.to_keep.empty()) oldest = std::min(oldest, *route.to_keep.begin());
   if (call != nullptr) call->stalled.reset();
   const bool has_borrower_died = route.borrower && !roster_.is_alive(*route.borrower);
+  const Plain* plain = call != nullptr && call->stream != nullptr ? as_plain(*call->stream) : nullptr;
   const std::string request = encode(ClientRequest{
       token, token - oldest, open.channel, open.user, std::move(operation),
       call != nullptr ? call->task.repeats : std::nullopt, has_borrower_died ? route.borrower : std::nullopt,
-      call != nullptr && call->stream != nullptr ? as_plain(*call->stream)->fields.opening : 0,
-      call != nullptr ? call->rest : RestOfWrite{}});
+      plain != nullptr ? plain->fields.opening : 0, call != nullptr ? call->rest : RestOfWrite{},
+      is_detour ? std::optional(call->task.detour->log) : std::nullopt});
   if (is_for_spare) {
     if (!route.owner) route.owner = find_job(route.job);
     return post_.send(route.place->node,

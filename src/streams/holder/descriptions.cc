@@ -162,7 +162,7 @@ int Descriptions::kernel_descriptor(JobId job, const Description& stream) const 
   const auto home = homes_.find(end.stream);
   if (home == nullptr || !home->is_serving() || home->moved_from || !has_exact_offset(stream)) return -1;
   if (home->open && (home->account.loan || home->open->seeks_keeper)) return -1;
-  if (home->open && home->open->is_away_from_keeper()) return -1;  // Its appends would not be seen.
+  if (home->open && home->open->appends_elsewhere()) return -1;  // Its appends would not be seen.
   if (const KernelPipe* pipe = home->in_kernel.get()) {
     if (pipe->job != job || pipe->fetching == KernelPipe::Fetching::everything) return -1;
     if (end.side == Direction::out && homes_.may_be_broken(*home)) return -1;
@@ -181,7 +181,7 @@ std::optional<LateLoan> Descriptions::lend_late(JobId job, const Description& fi
       !has_exact_offset(file))
     return std::nullopt;
   homes_.deputies().note_lent(home);
-  return LateLoan{home->open->file->kernel_descriptor(), home->open->is_away_from_keeper()};
+  return LateLoan{home->open->file->kernel_descriptor(), home->open->appends_elsewhere()};
 }
 
 bool Descriptions::has_exact_offset(const Description& stream) const {

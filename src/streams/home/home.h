@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <functional>
 #include <memory>
@@ -46,7 +47,17 @@ struct PipeExposure {
 struct LogUse {
   // The jobs whose real programs have been given the kernel's descriptor of one of its openings.
   absl::btree_set<JobId> borrowers;
+  // Some that are known to have taken the log over from their clients: see FileCall::Kind::take_appends.
+  absl::btree_set<JobId> takers;
 };
+
+// The descriptor of the job's client that may lead to that log, or 0. See holder/clients_logs.h.
+inline int clients_descriptor_of(const Job& job, const LogName& log) {
+  if (log.inode == 0) return 0;
+  return log.inode == job.clients_files[0]   ? STDOUT_FILENO
+         : log.inode == job.clients_files[1] ? STDERR_FILENO
+                                             : 0;
+}
 
 struct OpenFile {
   std::shared_ptr<File> file;  // Null until an inherited file has been opened again.
@@ -64,6 +75,8 @@ struct OpenFile {
   LogName log_name;  // Kept, since a locked file cannot be located.
 
   bool is_away_from_keeper() const { return is_for_lock && log == nullptr; }  // See LockedLogs.
+  bool may_be_clients() const { return clients_descriptor_of(job, log_name) != 0; }
+  bool appends_elsewhere() const { return is_away_from_keeper() || may_be_clients(); }
   OrErrno<FilePlace> unless_locked(const OrErrno<FilePlace>& place) const {
     return place && is_locked ? tl::unexpected(EBUSY) : place;
   }

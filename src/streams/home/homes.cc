@@ -30,12 +30,6 @@ bool needs_keeper(const Operation& operation) {
          (call != nullptr && !call->only_looks());
 }
 
-bool adds_bytes(const Operation& operation) {
-  const auto* call = std::get_if<FileCall>(&operation);
-  if (call == nullptr) return std::holds_alternative<Write>(operation);
-  return call->kind == FileCall::Kind::write || call->kind == FileCall::Kind::set_aside;
-}
-
 std::size_t bytes_in(const Operation& operation) {
   if (const auto* call = std::get_if<FileCall>(&operation)) return call->data.size();
   const auto* write = std::get_if<Write>(&operation);
@@ -51,6 +45,12 @@ Direction side_of(const Operation& operation) {
       await != nullptr && await->direction != Direction::in)
     return Direction::out;
   return std::holds_alternative<Write>(operation) ? Direction::out : Direction::in;
+}
+
+bool adds_bytes(const Operation& operation) {
+  const auto* call = std::get_if<FileCall>(&operation);
+  if (call == nullptr) return std::holds_alternative<Write>(operation);
+  return call->kind == FileCall::Kind::write || call->kind == FileCall::Kind::set_aside;
 }
 
 bool may_end_in_mid_write(const Read& read, std::string_view data) {
@@ -423,13 +423,14 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
   const RequestName name{from, request.token};
   if (waits_for_loan(*home, from, request)) return;
   const auto weak = std::weak_ptr(home);
-  if (std::holds_alternative<Write>(request.operation) && !home->open->copies.deputies.empty()) {
-    if (!deputies_.may_begin(home, name, [=, this] { serve(from, request); })) return;
-  }
   const auto give = [=, this, side = side_of(request.operation)](Answer answer) {
     if (const auto still_open = weak.lock())
       answer_from_file(*still_open, side, from, name.token, std::move(answer));
   };
+  if (home->open->may_be_clients() && heed_client(home, request, give)) return;
+  if (std::holds_alternative<Write>(request.operation) && !home->open->copies.deputies.empty()) {
+    if (!deputies_.may_begin(home, name, [=, this] { serve(from, request); })) return;
+  }
   const bool moves_bytes =
       std::holds_alternative<Read>(request.operation) || std::holds_alternative<Write>(request.operation);
   const auto record = [=, this, oldest = request.oldest, family = request.family](Answer answer) {

@@ -13,7 +13,8 @@
 
 namespace vproc::streams {
 
-Direction side_of(const Operation& operation);                       // Of a pipe.
+Direction side_of(const Operation& operation);  // Of a pipe.
+bool adds_bytes(const Operation& operation);
 bool may_end_in_mid_write(const Read& read, std::string_view data);  // Of a write that must stay whole.
 
 class Homes {
@@ -38,6 +39,9 @@ class Homes {
   std::function<void(const std::shared_ptr<Home>&)> gather_log = [](const std::shared_ptr<Home>&) {};
   std::function<bool(const LogName&, NodeId asker)> keeps_log;
   std::function<void(const Home&, const FileCall&, std::function<void(Answer)> give)> open_anew;
+  // True if that has answered the request, or will.
+  std::function<bool(const std::shared_ptr<Home>&, const Request&, const std::function<void(Answer)>& give)>
+      heed_client;
   std::function<void(const StreamId&)> on_held = [](const StreamId&) {};  // By one more node.
   // Before a lock is taken. If true, the file is being sent to `locker`, and `again` is called afterwards.
   std::function<bool(const std::shared_ptr<Home>&, Incarnation locker, std::function<void()> again)>

@@ -16,6 +16,8 @@ constexpr std::size_t most_lent = 1 << 12;  // Of a job's logs here that only it
 constexpr std::size_t most_borrowers =
     64;  // Of one log, before those that have no programs here are dropped.
 
+constexpr std::size_t most_takers = 64;
+
 // The entry for that file, under any of its names.
 template <class Table>
 auto find_file(Table& table, const LogName& name) {
@@ -24,6 +26,9 @@ auto find_file(Table& table, const LogName& name) {
                                   [&](const auto& entry) { return entry.first.may_be(name); });
   return found == last ? table.end() : found;
 }
+
+// The opening's copy of the job goes wherever it does.
+void forget_client(OpenFile& log) { log.job.clients_files = {}; }
 
 }  // namespace
 
@@ -77,6 +82,7 @@ Logs::Logs(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& 
       }) {
   homes.gather_log = std::bind_front(&Logs::gather, this);
   homes.keeps_log = std::bind_front(&Logs::keeps, this);
+  homes.heed_client = std::bind_front(&Logs::heed_client, this);
   homes.return_log = std::bind_front(&Logs::give_back, this);
   post.on<Claim>([this](Incarnation from, const Claim& claim) { answer(from, claim); });
   post.on<Keeper>([this](Incarnation, const Keeper& keeper) { on(keeper); });
@@ -141,6 +147,7 @@ void Logs::join(const std::shared_ptr<Home>& home, Kept& kept) {
   kept.is_idle = false;
   if (home->open->record.is_lent) kept.use->borrowers.insert(home->open->job.id);
   home->open->log = kept.use;
+  if (kept.use->takers.contains(home->open->job.id)) forget_client(*home->open);
   home->open->file->locate(
       lifetime_.guard([this, weak = std::weak_ptr(home)](const OrErrno<FilePlace>& place) {
         const auto log = weak.lock();
@@ -266,6 +273,59 @@ bool Logs::give_back(const std::shared_ptr<Home>& home, Incarnation locker, std:
       std::exchange(open.is_for_lock, true))
     return false;
   return handover_.send_file(home, locker.node, std::move(again));
+}
+
+bool Logs::may_be_clients(const Job& job, const Key& key) const {
+  const auto kept = kept_.find(key);
+  return clients_descriptor_of(job, key) != 0 &&
+         (kept == kept_.end() || !kept->second.use->takers.contains(job.id));
+}
+
+bool Logs::heed_client(const std::shared_ptr<Home>& home, const Request& request,
+                       const std::function<void(Answer)>& give) {
+  OpenFile& log = *home->open;
+  const auto* call = std::get_if<FileCall>(&request.operation);
+  const bool takes_appends = call != nullptr && call->kind == FileCall::Kind::take_appends;
+  if (takes_appends && log.log != nullptr) {
+    if (log.log->takers.size() == most_takers) log.log->takers.clear();
+    log.log->takers.insert(log.job.id);
+  }
+  if (takes_appends || request.clients_log == ClientsLog::is_not) {
+    forget_client(log);
+    return false;
+  }
+  const bool is_append = adds_bytes(request.operation);
+  if (!is_append && request.clients_log != ClientsLog::has_appended) return false;
+  // This finds the file's size and last change anew.
+  log.file->locate(lifetime_.guard([this, weak = std::weak_ptr(home)](const OrErrno<FilePlace>& place) {
+    if (const auto still_open = weak.lock()) homes_.deputies().check_flush(*still_open, place);
+  }));
+  if (!is_append) {
+    warn_other_jobs(log);
+    return false;
+  }
+  const auto descriptor = static_cast<std::uint64_t>(clients_descriptor_of(log.job, log.log_name));
+  log.file->call({FileCall::Kind::describe}, [give, descriptor](const OrErrno<std::string>& status) {
+    give(status ? Answer{maybe_clients_log, descriptor, *status} : Answer{.error = status.error()});
+  });
+  return true;
+}
+
+// A client appends only for its own job.
+void Logs::warn_other_jobs(const OpenFile& log) {
+  if (log.log == nullptr) return;
+  absl::btree_set<JobId> jobs =
+      log.log->borrowers.empty() ? absl::btree_set<JobId>() : homes_.jobs_with_programs();
+  absl::erase_if(jobs, [&](JobId job) { return !log.log->borrowers.contains(job); });
+  for (const auto& [id, home] : homes_.all()) {
+    if (home->open && home->open->log == log.log) jobs.insert(home->open->job.id);
+  }
+  if (jobs.size() < 2) return;
+  const Notice risk{
+      fmt::format("two jobs' appends to {} may overwrite each other, since one job's vp run writes that file "
+                  "itself: give it to vp run with >>, by the path that it has on the farm",
+                  log.path)};
+  for (const JobId job : jobs) hooks_.notify(job, risk);
 }
 
 void Logs::settle_here(Home& home) {

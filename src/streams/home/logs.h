@@ -31,6 +31,7 @@ class Logs {
 
   bool are_machines_apart() const { return hooks_.are_machines_apart(); }
   void seek_for_program(const Key& key, JobId job, Found done);  // As Streams::seek_keeper.
+  bool may_be_clients(const Job& job, const Key& key) const;     // See holder/clients_logs.h.
   std::size_t size() const { return kept_.size() + seekers_.size() + table_.size(); }
 
  private:
@@ -64,6 +65,9 @@ class Logs {
   void send(const Key& key, const std::shared_ptr<Home>& home, NodeId keeper, int misses = 0);
   void keep_apart(const std::shared_ptr<Home>& home, int error);
   bool give_back(const std::shared_ptr<Home>& home, Incarnation locker, std::function<void()> again);
+  bool heed_client(const std::shared_ptr<Home>& home, const Request& request,
+                   const std::function<void(Answer)>& give);
+  void warn_other_jobs(const OpenFile& log);
   void settle_here(Home& home);
   bool keeps(const Key& key, NodeId asker);
   static bool is_lent(const Kept& kept, const absl::btree_set<JobId>& jobs_with_programs);

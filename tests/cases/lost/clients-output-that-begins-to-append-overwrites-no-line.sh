@@ -1,5 +1,5 @@
 # `vp run shot >log`, with the log on the file server. A program gives O_APPEND to its stdout, as make does, and a frame on another machine
-# takes turns between that and the log's name. All lines are there, or the job fails. Control: the frame is on the client's machine.
+# takes turns between that and the log's name. All lines are there. Control: the frame is on the client's machine.
 machines 3
 file_server 1 2 3
 cat >shot <<'EOF'
@@ -11,4 +11,4 @@ EOF
 try shot 30 on 1 sh -c "vp run --place here shot $(either 2 1) >files/log"
 output=$(grep -acxE '(noted|printed) [1-5]' server/log) || true
 seen+=", and the log gave: $output"
-expect_or_failure 10
+expect 0 10
