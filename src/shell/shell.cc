@@ -216,6 +216,7 @@ bool Shell::finish() {
   state_.frames.clear();
   state_.descriptors.close_all();
   state_.terminal.reset();
+  if (services_.streams.unlocks_hold_up_exit(*self_)) return false;
   // Shells are destroyed many at a time, but each finishes in a slice of its own.
   if (state_.most_kib > large_kib) {
     state_.variables = {};

@@ -36,7 +36,7 @@ void Sleeper::run() {
 bool Sleeper::finish() {
   timer_.cancel();
   state_.descriptors.close_all();
-  return true;
+  return !services_.streams.unlocks_hold_up_exit(*self_);
 }
 
 void Sleeper::save(Writer& image, NodeId /*to*/) {

@@ -231,6 +231,11 @@ struct Held {
   static constexpr std::string_view name = "StreamHeld";
   Token token = 0;
 };
+// Ahead of the Held for a Release, once a file server has kept the file's close waiting for a second.
+struct ClosingSlowly {
+  static constexpr std::string_view name = "StreamClosingSlowly";
+  Token token = 0;
+};
 struct Release {
   static constexpr std::string_view name = "ReleaseStream";
   End end;

@@ -8,6 +8,7 @@
 #include "streams/holder/intakes.h"
 #include "streams/holder/locked_logs.h"
 #include "streams/holder/strays.h"
+#include "streams/holder/unlocks.h"
 #include "streams/home/gateway.h"
 #include "streams/home/handover.h"
 #include "streams/home/logs.h"
@@ -47,6 +48,7 @@ struct Streams::Parts {
         locked_logs(timers, files, homes, logs, holdings, descriptions,
                     [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }),
         strays(timers, core, holdings, clients),
+        unlocks(timers, core, holdings),
         spare_outputs(timers, post, files,
                       [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }),
         new_openings(timers, files, homes, descriptions) {
@@ -160,6 +162,7 @@ struct Streams::Parts {
   Calls calls;
   LockedLogs locked_logs;
   Strays strays;
+  Unlocks unlocks;
   SpareOutputs spare_outputs;
   NewOpenings new_openings;
   absl::btree_map<JobId, std::shared_ptr<Call>> hang_ups, stops;
@@ -389,7 +392,7 @@ void Streams::note_lock(const Stream& file) {
   parts_->homes.deputies().refresh(home);
 }
 
-void Streams::watch_unlocks(JobId job) { parts_->holdings.watch_unlocks(job); }
+bool Streams::unlocks_hold_up_exit(Vproc& self) { return parts_->unlocks.hold_up_exit(self); }
 
 NodeId Streams::home_of_file(const Stream& stream) {
   if (stream == nullptr || stream->kind() != Description::Kind::file) return no_node;
@@ -509,19 +512,20 @@ void Streams::evacuate(const std::function<NodeId()>& choose) {
 std::vector<std::string> Streams::homes_here() const { return parts_->handover.homes_here(); }
 
 std::map<std::string, std::size_t> Streams::census() const {
-  return {{"stream homes", parts_->homes.all().size()},
-          {"stream forwards", parts_->homes.forward_count()},
-          {"pipe writers", parts_->homes.exposure().size()},
-          {"file records", parts_->homes.deputies().size() + parts_->logs.size()},
-          {"stream cases", parts_->arbiter.size()},
-          {"stream holdings", parts_->holdings.size()},
-          {"stream requests", parts_->holdings.unanswered() + parts_->hang_ups.size() + parts_->stops.size() +
-                                  parts_->strays.size() + parts_->locked_logs.size()},
-          {"backlogs", parts_->queues.size() + parts_->loans.size() + parts_->intakes.size()},
-          {"last words", parts_->last_words.size() + parts_->gateway.last_words_kept()},
-          {"files read ahead", parts_->homes.read_ahead().size()},
-          {"client routes", parts_->clients.size()},
-          {"attached clients", parts_->gateway.size() + parts_->spare_outputs.size()}};
+  return {
+      {"stream homes", parts_->homes.all().size()},
+      {"stream forwards", parts_->homes.forward_count()},
+      {"pipe writers", parts_->homes.exposure().size()},
+      {"file records", parts_->homes.deputies().size() + parts_->logs.size()},
+      {"stream cases", parts_->arbiter.size()},
+      {"stream holdings", parts_->holdings.size()},
+      {"stream requests", parts_->holdings.unanswered() + parts_->hang_ups.size() + parts_->stops.size() +
+                              parts_->strays.size() + parts_->locked_logs.size() + parts_->unlocks.size()},
+      {"backlogs", parts_->queues.size() + parts_->loans.size() + parts_->intakes.size()},
+      {"last words", parts_->last_words.size() + parts_->gateway.last_words_kept()},
+      {"files read ahead", parts_->homes.read_ahead().size()},
+      {"client routes", parts_->clients.size()},
+      {"attached clients", parts_->gateway.size() + parts_->spare_outputs.size()}};
 }
 
 }  // namespace vproc

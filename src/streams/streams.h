@@ -74,9 +74,9 @@ class Streams {
   Stream find_file(JobId job, int descriptor, int flags);
   // A real program here has locked the description of `file`, whose home is this node.
   void note_lock(const Stream& file);
-  // For Pproc::finish. The exit is reported only when the homes know of the locked files and read ends that
-  // the job has closed here.
-  void watch_unlocks(JobId job);
+  // For Pproc::finish, once it has closed its descriptors. True while a file that was locked is being closed,
+  // and `self` will then be woken. A real program answers for all that its job has closed here.
+  bool unlocks_hold_up_exit(Vproc& self);
   // An end of a kernel pipe, which must not block. Both ends have one home: `same_pipe` is a kernel
   // descriptor that it has, or -1 if there is none yet.
   Stream adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side, int same_pipe);

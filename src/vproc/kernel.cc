@@ -195,6 +195,10 @@ bool Kernel::is_interrupted(const Vproc& resident) {
   return static_cast<const Resident&>(resident).presence[Resident::in_job]->is_interrupted;
 }
 
+bool Kernel::has_had_sigkill(const Vproc& resident) {
+  return static_cast<const Resident&>(resident).has_had_sigkill;
+}
+
 NodeId Kernel::node_of_parent(const Vproc& resident) const {
   return core_->parents.last_seen(resident.ppid()).node;
 }

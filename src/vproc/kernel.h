@@ -196,6 +196,7 @@ class Kernel {
   static void make_die_with_parent(Vproc& resident);
   // Whether its job has had Ctrl-C, or the like.
   static bool is_interrupted(const Vproc& resident);
+  static bool has_had_sigkill(const Vproc& resident);
   NodeId node_of_parent(const Vproc& resident) const;  // A hint. no_node for an orphan.
   const Vproc& eldest_ancestor_here(
       const Vproc& resident) const;  // Itself, if its parent is not on this node.

@@ -360,8 +360,7 @@ bool StandIn::finish() {
   if (!has_last_debt_) take_on_debt();
   has_last_debt_ = true;
   if (services_->streams.holds_up_exit(*self_)) return false;
-  services_->streams.watch_unlocks(self_->job().id);
-  return true;
+  return !services_->streams.unlocks_hold_up_exit(*self_);
 }
 
 // An agent that did not even end the program will not end its loan either.

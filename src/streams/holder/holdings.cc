@@ -36,6 +36,7 @@ Holdings::Holdings(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
   homes.on_local_reply([this](Reply reply) { on_reply(std::move(reply)); });
   post.on<Reply>([this](Incarnation, Reply reply) { on_reply(std::move(reply)); });
   post.on<Held>([this](Incarnation, Held message) { drop_hold(message.token); });
+  post.on<ClosingSlowly>([this](Incarnation, ClosingSlowly message) { on_slow_close(message.token); });
   post.on<Redirect>([this](Incarnation, Redirect message) { on_redirect(message); });
   post.on<Ready>([this](Incarnation, Ready message) {
     if (Holding* holding = find(message.end)) holding->waiters.wake_all();
@@ -71,7 +72,13 @@ Holdings::Holdings(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
   // What a dead node passed to us must be counted as ours before it stops being counted as theirs.
   barrier.add_participant([this](Barrier::Done done) {
     const auto noted = after_all(holds_.size() + 1, std::move(done));
-    for (auto& [token, hold] : holds_) hold.on_noted = noted;
+    for (auto& [token, hold] : holds_) {
+      if (hold.unlock == OpenHold::Unlock::slow) {
+        noted();
+      } else {
+        hold.on_noted = noted;
+      }
+    }
     noted();
   });
 }
@@ -132,7 +139,9 @@ bool Holdings::put_off_close(const Holding& closed) {
   kept->hold = closed.hold;
   kept->may_close = true;
   close_after(debt, std::move(kept),
-              watched_ ? watched_closes_.emplace_back(std::make_shared<LateClose>()) : nullptr);
+              watched_
+                  ? watched_closes_.emplace_back(std::make_shared<LateClose>(LateClose{reference.is_locked}))
+                  : nullptr);
   return true;
 }
 
@@ -171,15 +180,19 @@ void Holdings::close(const Reference& reference) {
   if (reference.is_locked && home != roster_.self() && roster_.is_alive(home)) {
     const Token token = next_token_++;
     if (watched_) watched_->push_back(token);
-    holds_[token] = {
-        .end = reference.end, .home = home, .unlocks_for = reference.job, .ends_lock = ends_lock};
+    holds_[token] = {.end = reference.end,
+                     .home = home,
+                     .unlocks_for = reference.job,
+                     .ends_lock = ends_lock,
+                     .unlock = OpenHold::Unlock::asked};
     if (ends_lock) holds_[token].on_answer.push_back(expect_damage(reference.job));
     return post_.send(home, Release{reference.end, token, next_token_});
   }
   if (reference.is_locked && home == roster_.self()) {
     const Token token = next_token_++;
     if (watched_) watched_->push_back(token);
-    holds_[token] = {.end = reference.end, .home = home, .unlocks_for = reference.job};
+    holds_[token] = {
+        .end = reference.end, .home = home, .unlocks_for = reference.job, .unlock = OpenHold::Unlock::asked};
     return homes_.release(home, {reference.end, token, next_token_});
   }
   const bool is_reader = reference.type == S_IFIFO && reference.readable;
@@ -239,7 +252,13 @@ void Holdings::send_release(const End& end, Incarnation home) {
 KernelHooks::Confirm Holdings::watch(const std::function<void()>& action) {
   watched_.emplace();
   action();
-  std::vector<Token> tokens = *std::exchange(watched_, std::nullopt);
+  KernelHooks::Confirm watched = take_watched();
+  watched_.reset();
+  return watched;
+}
+
+KernelHooks::Confirm Holdings::take_watched() {
+  std::vector<Token> tokens = std::exchange(*watched_, {});
   if (tokens.empty() && watched_closes_.empty()) return nullptr;
   return [this, tokens = std::move(tokens),
           closes = std::exchange(watched_closes_, {})](std::function<void()> done) {
@@ -266,6 +285,39 @@ void Holdings::watch_unlocks(JobId job) {
   for (const auto& [token, hold] : holds_) {
     if (watched_ && hold.unlocks_for == job) watched_->push_back(token);
   }
+}
+
+KernelHooks::Confirm Holdings::take_watched_unlocks() {
+  const auto is_unlock = [this](Token token) {
+    const auto hold = holds_.find(token);
+    return hold != holds_.end() && hold->second.unlock != OpenHold::Unlock::none;
+  };
+  const bool has_unlock = watched_ && (std::ranges::any_of(*watched_, is_unlock) ||
+                                       std::ranges::any_of(watched_closes_, &LateClose::is_of_lock));
+  return has_unlock ? take_watched() : nullptr;
+}
+
+// The home has the release, so its death can no longer end the lock early.
+void Holdings::on_slow_close(Token token) {
+  const auto found = holds_.find(token);
+  if (found == holds_.end()) return;
+  OpenHold& hold = found->second;
+  hold.unlock = OpenHold::Unlock::slow;
+  hold.ends_lock = false;
+  if (hold.on_noted) std::exchange(hold.on_noted, nullptr)();
+}
+
+bool Holdings::has_slow_unlock(JobId job) const {
+  return std::ranges::any_of(holds_,
+                             [job](const auto& entry) { return entry.second.is_slow_unlock_of(job); });
+}
+
+void Holdings::give_up_slow_unlocks(JobId job) {
+  std::vector<Token> slow;
+  for (const auto& [token, hold] : holds_) {
+    if (hold.is_slow_unlock_of(job)) slow.push_back(token);
+  }
+  for (const Token token : slow) drop_hold(token);
 }
 
 void Holdings::confirm(const std::vector<Token>& tokens, std::function<void()> done) {

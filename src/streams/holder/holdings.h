@@ -92,7 +92,12 @@ class Holdings {
   // KernelHooks::watch_holdings.
   KernelHooks::Confirm watch(const std::function<void()>& action);
   KernelHooks::Confirm unconfirmed(JobId job);  // KernelHooks::unconfirmed_holdings.
-  void watch_unlocks(JobId job);                // See Streams::watch_unlocks.
+  // For Unlocks, inside `watch`. The first adds all that the job has closed here. The second takes all that
+  // is watched, if a lock's file is among it, and otherwise gives null.
+  void watch_unlocks(JobId job);
+  KernelHooks::Confirm take_watched_unlocks();
+  bool has_slow_unlock(JobId job) const;
+  void give_up_slow_unlocks(JobId job);
 
   // `call` is on a Holding. If it is told to wait, it joins `waiters`.
   void ask(const std::shared_ptr<Call>& call, Waiters& waiters);
@@ -128,14 +133,24 @@ class Holdings {
     bool ends_lock = false;          // Unless it is answered, the lock may have gone before its holders did.
     bool is_new = false;             // No home has counted this node yet.
     std::function<void()> on_noted;  // As `on_answer`, or once an arbiter has it.
+    enum class Unlock : std::uint8_t {
+      none,
+      asked,
+      slow
+    } unlock = Unlock::none;  // No view waits for a slow one.
+
+    bool is_slow_unlock_of(JobId job) const { return unlock == Unlock::slow && unlocks_for == job; }
   };
 
   struct LateClose {  // One that an exit waits for.
+    bool is_of_lock = false;
     bool is_done = false;
     std::function<void()> done;
   };
 
   Holding* find(const End& end) const;
+  KernelHooks::Confirm take_watched();
+  void on_slow_close(Token token);
   void confirm(const std::vector<Token>& tokens, std::function<void()> done);
   bool must_wait(JobId job, Debt debt, bool is_for_exit) const;
   bool put_off_close(const Holding& closed);

@@ -630,24 +630,23 @@ void Homes::release(Incarnation from, const Release& message) {
   after_release(*home);
 }
 
-// A lock lasts until the kernel has closed its file, so its last holder's close is answered only then. A view
-// may be waiting for that answer too, and must not wait long for a file server.
+// A lock lasts until the kernel has closed its file, so its last holder's close is answered only then.
 void Homes::answer_once_closed(Home& home) {
   const auto closes = std::make_shared<std::vector<RequestName>>(std::exchange(home.unanswered_closes, {}));
   closing_.emplace_back(timers_.now() + close_patience, closes);
   close_timer_.set_within(close_patience);
-  home.open->file->once_closed([this, weak = std::weak_ptr(closes)] {
-    if (const auto unanswered = weak.lock()) answer_closes(*unanswered);
-  });
+  home.open->file->once_closed(lifetime_.guard([this, closes] { answer_closes(*closes); }));
 }
 
 void Homes::answer_closes(std::vector<RequestName>& closes) {
   for (const RequestName& close : std::exchange(closes, {})) post_.send(close.node, Held{close.token});
 }
 
-void Homes::answer_late_closes() {
-  for (; !closing_.empty() && closing_.front().first <= timers_.now(); closing_.pop_front())
-    answer_closes(*closing_.front().second);
+void Homes::tell_of_slow_closes() {
+  for (; !closing_.empty() && closing_.front().first <= timers_.now(); closing_.pop_front()) {
+    for (const RequestName& close : *closing_.front().second)
+      post_.send(close.node, ClosingSlowly{close.token});
+  }
   if (!closing_.empty()) close_timer_.set_within(closing_.front().first - timers_.now());
 }
 

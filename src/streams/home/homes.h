@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "base/lifetime.h"
 #include "link/barrier.h"
 #include "streams/attachment.h"
 #include "streams/home/deputies.h"
@@ -144,7 +145,7 @@ class Homes {
   void wake_for_pipe(Home& pipe, bool everyone = false);
   void answer_once_closed(Home& home);
   void answer_closes(std::vector<RequestName>& closes);
-  void answer_late_closes();
+  void tell_of_slow_closes();
   void after_release(Home& home);
   void age_forwards();
   bool could_show_debt(const Home& home, const Operation& operation) const;
@@ -198,7 +199,8 @@ class Homes {
   Timer forward_timer_;
   static constexpr Duration close_patience = 1s;
   std::deque<std::pair<Instant, std::shared_ptr<std::vector<RequestName>>>> closing_;  // Each until then.
-  Timer close_timer_{timers_, [this] { answer_late_closes(); }};
+  Timer close_timer_{timers_, [this] { tell_of_slow_closes(); }};
+  Lifetime lifetime_;  // File calls may outlast us.
 };
 
 }  // namespace vproc::streams
