@@ -61,21 +61,22 @@ class Gateway::Client final : public Attachment {
     owed.last = Reader(request).take<Token>();
     if (!silence_.is_set()) silence_.set(client_patience);
     if (successor_) return;
-    asked_.push_back(summary_of({from, owed.last}, request));
-    if (frames_.empty()) gateway_->post_.send(gateway_->roster_.here(), SendFrame{job_});
+    // It may be able to pass those that wait.
+    if (frames_.empty() || loss < frames_.back().loss)
+      gateway_->post_.send(gateway_->roster_.here(), SendFrame{job_});
     const auto& living = gateway_->living();
     if (frames_.empty() || frames_.back().is_full() || frames_.back().living != living ||
         frames_.back().loss != loss)
       frames_.push_back({living, loss});
     Writer out(frames_.back().bytes);
     out(FrameToClient{from, request});
-    ++frames_.back().requests;
+    frames_.back().requests.push_back(summary_of({from, owed.last}, request));
     if (frames_.back().is_full()) send_frame();
   }
 
   void retire(NodeId successor, Duration patience, std::function<void()> done) override {
     on_retired_ = std::move(done);
-    for (const Frame& unsent : std::exchange(frames_, {})) asked_.resize(asked_.size() - unsent.requests);
+    frames_.clear();
     retirement_.set(asked_.empty() ? Duration() : patience);
     if (gateway_ == nullptr) return;
     successor_ = successor;
@@ -106,8 +107,13 @@ class Gateway::Client final : public Attachment {
 
   // Last words go where their writer's death falls among the frames. A later frame may tell of that death,
   // and the words may tell of the death of one who wrote in an earlier frame.
+  //
+  // A frame that needs no words passes those that wait for some. It was written before the death that they
+  // may tell of, and no message arrives before its sender's view, so they cannot have caused it.
   void send_frame() {
-    const auto held = std::ranges::find_if(frames_, [this](const Frame& frame) { return must_wait(frame); });
+    auto held = std::ranges::find_if(frames_, [this](const Frame& frame) { return must_wait(frame); });
+    held = std::stable_partition(
+        held, frames_.end(), [this](const Frame& frame) { return !predecessor_ && needs_no_words(frame); });
     if (held == frames_.begin()) return;
     std::vector<Frame> ready(std::move_iterator(frames_.begin()), std::move_iterator(held));
     frames_.erase(frames_.begin(), held);
@@ -121,6 +127,7 @@ class Gateway::Client final : public Attachment {
           ++next;
         }
       }
+      std::ranges::move(frame.requests, std::back_inserter(asked_));
       send_(std::move(frame.bytes));
     }
     if (!frames_.empty()) return note_last_words();  // The rest may belong after a frame that waits.
@@ -192,18 +199,18 @@ class Gateway::Client final : public Attachment {
   void abandon() { gateway_ = nullptr; }
 
  private:
-  struct Frame {
-    std::shared_ptr<const Living> living;  // In the view in which all of it came.
-    ViewNumber loss = 0;  // The last that it can tell of. It may have waited for another gateway since.
-    std::string bytes;
-    std::size_t requests = 0;
-    bool is_full() const { return bytes.size() >= 4 * chunk_size; }
-  };
   struct Asked {
     RequestName name;
     std::vector<RequestName> last_calls;
     std::optional<RequestName> write;  // If it is one, the name by which it would be repeated.
     bool may_be_repeated = false;
+  };
+  struct Frame {
+    std::shared_ptr<const Living> living;  // In the view in which all of it came.
+    ViewNumber loss = 0;  // The last that it can tell of. It may have waited for another gateway since.
+    std::string bytes;
+    std::vector<Asked> requests;
+    bool is_full() const { return bytes.size() >= 4 * chunk_size; }
   };
   struct Owed {
     std::size_t replies = 0;
@@ -283,6 +290,9 @@ class Gateway::Client final : public Attachment {
       on_silence();
     }
     for (Asked& asked : asked_) asked.may_be_repeated = true;
+    for (Frame& frame : frames_) {
+      for (Asked& unsent : frame.requests) unsent.may_be_repeated = true;
+    }
   }
 
   // False for what nobody is waiting for. A client answers in order, so one that withholds an answer is as
@@ -317,7 +327,7 @@ class Gateway::Client final : public Attachment {
   std::vector<Frame> frames_;                       // Not yet sent.
   bool owes_last_words_ = true;
   absl::btree_map<Incarnation, Owed> owed_;
-  std::deque<Asked> asked_;                                       // And not yet answered.
+  std::deque<Asked> asked_;                                       // Sent, and not yet answered.
   absl::btree_map<Incarnation, Token> taken_;                     // The last of each node's deferred calls.
   std::deque<std::pair<RequestName, std::uint64_t>> repeatable_;  // See Taken::writes.
   std::optional<Incarnation> predecessor_;                        // Until it has said what its client took.
