@@ -16,6 +16,7 @@ After `exec 3<shot` in `vsh`, `cat /dev/fd/3/picture` on another node says "Not 
 
 At first `ls -l /proc/self/fd` failed beside such a descriptor. A path that ends at the descriptor is now never refused: `program-lists-its-descriptors-beside-a-far-folder`.
 
-**Still open.** Calls other than `open` and `stat` are not trapped for this. The case is `program-makes-a-name-in-a-folder-that-its-script-opened-on-another-node`.
+**Open at 5541b557.** Calls other than `open` and `stat` are not trapped for this. The case is `program-makes-a-name-in-a-folder-that-its-script-opened-on-another-node`.
 
-A user sees: a program on another node gets "Not a directory" from `fchdir`, `mkdir` or `unlinkat` through a folder that its script has open, unless it has first opened or tested a name there.
+**Mended.** A program that holds a far folder has every call on a path trapped, and `fchdir` and `getdents` too. One rule, ahead of all handlers, takes it to the folder's node.
+`program-uses-a-far-folder-by-any-call` tries each kind of call as the program's first.

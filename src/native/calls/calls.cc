@@ -159,6 +159,10 @@ Task dispatch(Syscall& call) {
     case SYS_timer_delete: return delete_timer(call);
     case SYS_pkey_alloc:
     case SYS_pkey_free: return protection_key(call);
+    case SYS_fchdir:
+    case SYS_getcwd:
+    case SYS_getdents:
+    case SYS_getdents64:
     case SYS_exit_group:
     case SYS_semop: return let_run();
     case SYS_semtimedop: return semtimedop(call);
@@ -243,12 +247,22 @@ Task dispatch_with_devices(Syscall& call) {
   return dispatch(call);
 }
 
+Task screen_and_dispatch(Syscall& call) {
+  return call.process.services().shared_paths() ? screen(call, dispatch_with_devices)
+                                                : dispatch_with_devices(call);
+}
+
+Task handle_beside_far_folder(Syscall& call) {
+  co_await visit_far_folders(call);
+  if (!call.is_answered()) co_await screen_and_dispatch(call);
+}
+
 }  // namespace
 
 Task handle(Syscall& call) {
   note_look_in_machines_proc(call);
-  return call.process.services().shared_paths() ? screen(call, dispatch_with_devices)
-                                                : dispatch_with_devices(call);
+  return call.process.services().proxies.has_folders() ? handle_beside_far_folder(call)
+                                                       : screen_and_dispatch(call);
 }
 
 }  // namespace vproc::native::calls

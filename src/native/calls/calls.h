@@ -206,6 +206,9 @@ Task socket_name(Syscall& call);
 Task socket_option(Syscall& call);
 Task use_socket(Syscall& call);
 
+// far_folders.cc
+Task visit_far_folders(Syscall& call);  // Answers only a call that uses one.
+
 // logs.cc
 Task skip(Syscall& call);                           // Others can be injected only once a call has returned.
 Task gather_log(Syscall& call, int fd, int flags);  // For a call that has returned.

@@ -10,7 +10,6 @@
 #include <sys/sysmacros.h>
 
 #include <boost/asio/steady_timer.hpp>
-#include <cstring>
 
 #include "files/same_file.h"
 #include "native/calls/calls.h"
@@ -59,24 +58,6 @@ std::shared_ptr<Proxy> file_named_by(const Syscall& call, Address path) {
 void restart_knowing(Syscall& call, int path_index, const std::shared_ptr<Proxy>& proxy) {
   call.thread.found_proxy = {call.number(), string_at(call, call.arg(path_index)), proxy};
   call.restart();
-}
-
-// A name can be looked up only in the real folder, so a call that starts from a far one is made at its home.
-// `path` is 0 for a call on the descriptor itself.
-Task visit_far_folder(Syscall& call, int folder, Address path, bool follows_last = true) {
-  const std::string name = path != 0 ? string_at(call, path) : "";
-  bool goes_through = !name.empty();
-  if (name.starts_with('/')) {
-    const std::size_t number = name.find("/fd/");
-    const std::size_t end = number == name.npos ? number : name.find('/', number + std::strlen("/fd/"));
-    folder = descriptor_named_by(std::string_view(name).substr(0, end)).value_or(-1);
-    goes_through = end != name.npos;
-    if (!goes_through && !follows_last) co_return;
-  }
-  const auto proxy = folder >= 0 ? proxy_at(call, folder) : nullptr;
-  if (proxy == nullptr || RemoteStreams::type_of(proxy->stream()) != S_IFDIR) co_return;
-  if (goes_through) co_return co_await go_home(call, proxy->stream(), ENOTDIR, "use a folder");
-  if (!call.self.visit_home(proxy->stream()).refusal) co_await await_departure(call);
 }
 
 // The file's device number on this machine, if its path leads to it here. This may wait for a file server.
@@ -346,10 +327,6 @@ Task status(Syscall& call) {
                     : call.number() == SYS_newfstatat ? call.int_arg(3)
                                                       : 0;
   const bool has_folder = call.number() != SYS_stat;
-  co_await visit_far_folder(call, has_folder ? call.int_arg(0) : AT_FDCWD,
-                            is_by_path ? call.arg(has_folder ? 1 : 0) : 0,
-                            (flags & AT_SYMLINK_NOFOLLOW) == 0);
-  if (call.is_answered()) co_return;
   if (is_by_path && (flags & AT_SYMLINK_NOFOLLOW) != 0) {
     if (is_look(call)) co_await look(call);
     co_return;
@@ -374,9 +351,6 @@ Task status(Syscall& call) {
 // As on Linux, the file is opened anew: by its own path if that will do, or else at its home. One kernel
 // should make all the writes to a client's file, so there the home comes first.
 Task open_far_file(Syscall& call, int path_index, int flags, bool& is_far_file) {
-  co_await visit_far_folder(call, path_index == 0 ? AT_FDCWD : call.int_arg(0), call.arg(path_index),
-                            (flags & O_NOFOLLOW) == 0);
-  if (call.is_answered()) co_return;
   const auto proxy = (flags & O_NOFOLLOW) == 0 ? file_named_by(call, call.arg(path_index)) : nullptr;
   is_far_file = proxy != nullptr;
   if (proxy == nullptr) co_return;

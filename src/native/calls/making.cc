@@ -300,6 +300,8 @@ Task look(Syscall& call) {
 }
 
 Task make(Syscall& call) {
+  if (!call.process.services().places && call.number() != SYS_creat && call.number() != SYS_openat2)
+    return look(call);
   switch (call.number()) {
     case SYS_creat: return create(call, 0, O_WRONLY | O_CREAT | O_TRUNC);
     case SYS_openat2: return create(call, 1, call.tracee.load<int>(call.arg(2)).value_or(0));

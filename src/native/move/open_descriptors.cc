@@ -57,6 +57,7 @@ void add_kind(DistantKinds& kinds, const Stream& stream) {
   const std::uint32_t type = RemoteStreams::type_of(stream);
   kinds.readable_file |= (type == S_IFREG || type == S_IFDIR) && stream->is_readable();
   kinds.writable_file |= type == S_IFREG && stream->is_writable();
+  kinds.folder |= type == S_IFDIR;
   kinds.socket |= type == S_IFSOCK;
 }
 

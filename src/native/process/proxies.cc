@@ -104,6 +104,7 @@ RealFd Proxies::open(const Stream& stream, Direction direction, int flags) {
   if (!inode) return RealFd();
   proxy->inode_ = *inode;
   by_stream_[stream.get()] = by_inode_[*inode] = proxy;
+  if (RemoteStreams::type_of(stream) == S_IFDIR) folders_.push_back(proxy);
   proxy->await_last_close_ = [this, weak = std::weak_ptr(proxy)] { await_last_close(weak.lock()); };
   proxy->watch_for_strays_ = [this, weak = std::weak_ptr(proxy)] { watch_for_strays(weak.lock()); };
   await_last_close(proxy);
@@ -113,6 +114,11 @@ RealFd Proxies::open(const Stream& stream, Direction direction, int flags) {
 bool Proxies::has_files() const {
   return std::ranges::any_of(
       by_inode_, [](const auto& entry) { return RemoteStreams::type_of(entry.second->stream()) == S_IFREG; });
+}
+
+bool Proxies::has_folders() {
+  std::erase_if(folders_, [](const std::weak_ptr<Proxy>& proxy) { return proxy.expired(); });
+  return !folders_.empty();
 }
 
 void Proxies::await_last_close(const std::shared_ptr<Proxy>& proxy) {

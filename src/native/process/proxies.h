@@ -83,6 +83,7 @@ class Proxies {
   std::shared_ptr<Proxy> behind(pid_t tid, int fd) const;
   std::shared_ptr<Proxy> terminal() const;
   bool has_files() const;  // Whether any stands for a regular file.
+  bool has_folders();
   // Shows, for good, that the pipe's other end is closed. Programs then get POLLHUP or POLLERR.
   void hang_up(Proxy& proxy);
   // At once, rather than when the event loop comes to them: those of regular files, and of pipes' read ends,
@@ -106,6 +107,7 @@ class Proxies {
   bool will_look_ = false;
   std::map<const Description*, std::shared_ptr<Proxy>> by_stream_;
   std::map<procfs::Inode, std::shared_ptr<Proxy>> by_inode_;
+  std::vector<std::weak_ptr<Proxy>> folders_;
 };
 
 }  // namespace vproc::native

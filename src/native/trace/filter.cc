@@ -340,10 +340,13 @@ std::vector<sock_filter> compile(const Traps& traps) {
   for (const int call : timed_waits) rules.trap({call}, {is_set(timeout_argument)});
   if (level >= TrapLevel::streams) trap_streams(rules, traps);
   trap_distant(rules, traps.distant);
+  if (traps.distant.folder) {
+    for (const int call : folder_calls) rules.trap({call});
+  }
   if (traps.dropped_pages) rules.trap({SYS_madvise}, {int_is(2, MADV_DONTNEED), has_no_pass});
   if (level >= TrapLevel::terminal) trap_terminal(rules);
   if (traps.making) trap_making(rules);
-  if (traps.making) trap_paths(rules);
+  if (traps.making || traps.distant.folder) trap_paths(rules);
   if (traps.closes)
     rules.trap({SYS_close, SYS_close_range, SYS_dup2, SYS_dup3, SYS_exit_group}, {has_no_pass});
   if (traps.looks && !traps.making) trap_looks(rules);

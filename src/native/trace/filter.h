@@ -59,10 +59,12 @@ inline constexpr std::array socket_calls{SYS_recvfrom, SYS_recvmsg,  SYS_recvmms
                                          SYS_sendmmsg, SYS_shutdown, SYS_setsockopt};
 // Only a descriptor that is really a file can take them.
 inline constexpr std::array file_changing_calls{SYS_fallocate, SYS_fchmod, SYS_fchown, SYS_fsetxattr};
+// Only one that is really a folder can take them.
+inline constexpr std::array folder_calls{SYS_fchdir, SYS_getdents, SYS_getdents64};
 
 // What a program's proxies stand for, besides pipes and terminals. calls/distant.cc has the calls.
 struct DistantKinds {
-  bool readable_file = false, writable_file = false, socket = false;
+  bool readable_file = false, writable_file = false, socket = false, folder = false;
   auto operator<=>(const DistantKinds&) const = default;
 };
 
