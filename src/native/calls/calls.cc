@@ -68,6 +68,23 @@ Task status_or_look(Syscall& call) {
   co_await look(call);
 }
 
+// Nothing watches a stream for a program that makes no call. A regular file never brings the signal.
+bool asks_stream_for_sigio(const Syscall& call) {
+  const bool asks = call.number() == SYS_fcntl
+                        ? call.int_arg(1) == F_SETFL && (call.int_arg(2) & O_ASYNC) != 0
+                        : call.int_arg(1) == FIOASYNC && call.tracee.load<int>(call.arg(2)).value_or(0) != 0;
+  const auto proxy =
+      asks ? call.process.services().proxies.behind(call.tracee.tid(), call.int_arg(0)) : nullptr;
+  return proxy != nullptr && RemoteStreams::type_of(proxy->stream()) != S_IFREG;
+}
+
+Task refuse_sigio(Syscall& call) {
+  call.refuse(EINVAL,
+              "cannot have SIGIO from the job's own streams or another node's pipe: use poll, or put `cat |` "
+              "in front of it");
+  co_return;
+}
+
 Task dispatch(Syscall& call) {
   if (is_resumed_in_kernel(call)) return resume_in_kernel(call);
   if (is_namespaces_own(call)) return leave_to_namespace(call);
@@ -125,6 +142,7 @@ Task dispatch(Syscall& call) {
     case SYS_clock_gettime:
     case SYS_clock_getres: return with_cpu_clock(call);
     case SYS_fcntl:
+      if (asks_stream_for_sigio(call)) return refuse_sigio(call);
       if (call.int_arg(1) == F_SETFD) return guard_direct(call);
       if (call.int_arg(1) == F_SETPIPE_SZ) return resize_pipe(call);
       if (call.int_arg(1) == F_SETFL && (call.int_arg(2) & O_NONBLOCK) != 0) note_nonblocking(call);
@@ -215,6 +233,7 @@ Task dispatch(Syscall& call) {
     case SYS_getsockopt: return socket_option(call);
 
     case SYS_ioctl:
+      if (asks_stream_for_sigio(call)) return refuse_sigio(call);
       if (call.int_arg(1) == FIOCLEX) return guard_direct(call);
       if (call.int_arg(1) == FIONBIO) {
         if (call.tracee.load<int>(call.arg(2)).value_or(0) != 0) note_nonblocking(call);

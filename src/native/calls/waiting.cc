@@ -152,8 +152,9 @@ class Watches {
   }
   static bool is_own_side_of_pipe(const Watch& watch) {
     const Stream& stream = watch.proxy->stream();
-    const bool is_clients_output = stream->kind() == Description::Kind::client && !stream->is_readable();
-    return (stream->kind() == Description::Kind::pipe || is_clients_output) &&
+    const bool is_clients_pipe =
+        stream->kind() == Description::Kind::client && RemoteStreams::type_of(stream) == S_IFIFO;
+    return (stream->kind() == Description::Kind::pipe || is_clients_pipe) &&
            watch.direction == side_of(stream);
   }
 

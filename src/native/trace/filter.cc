@@ -201,7 +201,8 @@ void trap_streams(Rules& rules, const Traps& traps) {
   rules.trap({SYS_preadv2, SYS_pwritev2, SYS_sendfile, SYS_splice, SYS_tee, SYS_vmsplice, SYS_poll, SYS_ppoll,
               SYS_select, SYS_pselect6, SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2});
   rules.trap({SYS_io_submit}, {has_no_pass});
-  rules.trap({SYS_ioctl}, {int_is(1, FIONREAD)});
+  for (const int request : {FIONREAD, FIOASYNC}) rules.trap({SYS_ioctl}, {int_is(1, request)});
+  rules.trap({SYS_fcntl}, {int_is(1, F_SETFL), {2, SCMP_CMP_MASKED_EQ, O_ASYNC, O_ASYNC}});
   rules.trap({SYS_fcntl}, {int_is(1, F_SETPIPE_SZ)});
 }
 

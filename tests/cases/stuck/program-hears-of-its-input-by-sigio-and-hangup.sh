@@ -1,4 +1,4 @@
-# On the job's stdin, O_ASYNC brings SIGIO, and poll shows the hang-up.
+# On the job's stdin, O_ASYNC brings SIGIO or is refused aloud, and poll shows the hang-up. Behind `cat`, as the refusal advises, it works.
 build program <<'END'
 #include <fcntl.h>
 #include <poll.h>
@@ -9,8 +9,10 @@ int main() {
 	char byte;
 	sigset_t io;
 	sigemptyset(&io), sigaddset(&io, SIGIO), sigprocmask(SIG_BLOCK, &io, NULL);
-	fcntl(0, F_SETOWN, getpid()), fcntl(0, F_SETFL, O_ASYNC), creat("listening", 0666);
-	dprintf(1, "sigio %d\n", sigtimedwait(&io, NULL, &(struct timespec){3}) == SIGIO);
+	fcntl(0, F_SETOWN, getpid());
+	const int is_refused = fcntl(0, F_SETFL, O_ASYNC) != 0;
+	creat("listening", 0666);
+	dprintf(1, is_refused ? "refused\n" : "sigio %d\n", !is_refused && sigtimedwait(&io, NULL, &(struct timespec){3}) == SIGIO);
 	while (read(0, &byte, 1) > 0) {}
 	struct pollfd input = {0, POLLIN};
 	poll(&input, 1, 3000);
@@ -19,4 +21,7 @@ int main() {
 END
 cluster 2
 try job 12 sh -c "{ until [ -e listening ]; do sleep 0.1; done; echo x; } | $(either 'vp run' '') ./program"
+if grep -q "cannot have SIGIO" job.err; then expect 0 "refused hangup 1"; else expect 0 "sigio 1 hangup 1"; fi
+rm listening
+try advised 12 sh -c "{ until [ -e listening ]; do sleep 0.1; done; echo x; } | $(either 'vp run' dash) -c 'cat | ./program'"
 expect 0 "sigio 1 hangup 1"

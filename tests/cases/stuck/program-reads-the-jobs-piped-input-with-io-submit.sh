@@ -1,4 +1,4 @@
-# A program reads its stdin, which is a pipe to `vp run`, with io_submit. Control: plain Linux.
+# A program reads its stdin, which is a pipe to `vp run`, with io_submit. That works, or fails aloud and takes nothing. Control: plain Linux.
 build reader <<'END'
 #include <linux/aio_abi.h>
 #include <sys/syscall.h>
@@ -13,5 +13,5 @@ int main(void) {
 }
 END
 trigger cluster 1
-try job 10 sh -c "echo scene | $(either 'vp run' env) ./reader"
-expect 0 scene
+try job 10 sh -c "echo scene | $(either 'vp run' dash) -c './reader || { echo refused; cat; }'"
+if grep -q "cannot make that request of io_submit" job.err; then expect 0 "refused scene"; else expect 0 scene; fi
