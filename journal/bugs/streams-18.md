@@ -17,6 +17,7 @@ The job is not told which file its stderr is, so any change of that is dropped: 
 
 **Mended.** Every program is shown the file, so the list of four names is gone. The client changes the mode, owner and times, of stderr too. [The design](../redirected-files.md) has the rest.
 
-**Still open.** `fstat` waits only 2 s for this machine's number for the device, since a frame that only prints must not wait for its mount. The case is `frame-knows-its-log-though-its-mount-is-slow`.
+**Open at 5541b557.** `fstat` waits only 2 s for this machine's number for the device, since a frame that only prints must not wait for its mount. The case is `frame-knows-its-log-though-its-mount-is-slow`.
 
-A user sees: while a frame's own mount of its redirected output stalls for over 2 s, `fstat` gives another machine's device number, so `grep -r` may read its own output.
+**Mended.** After those 2 s the number comes from this machine's table of mounts. That is wrong if the path has a link in it here, or an automounter has yet to act.
+So until the lookup has borne the number out, every `stat` of that file is shown it too. `frame-knows-its-log-though-its-slow-mount-is-behind-a-link` has such a path.

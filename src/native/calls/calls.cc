@@ -262,7 +262,7 @@ void note_look_in_machines_proc(const Syscall& call) {
 
 Task dispatch_with_devices(Syscall& call) {
   const bool shows_device = std::ranges::count(status_calls, call.number()) != 0;
-  if (shows_device && call.process.traits.devices.differ()) return with_known_device(call, dispatch(call));
+  if (shows_device && shows_other_devices(call)) return with_known_device(call, dispatch(call));
   return dispatch(call);
 }
 

@@ -95,6 +95,7 @@ Task pin(Syscall& call, PinScope scope, std::string_view why);
 Task protection_key(Syscall& call);
 Task drop_pages(Syscall& call);
 void note_semaphore_undo(const Syscall& call);
+bool shows_other_devices(const Syscall& call);        // Than the real ones, for some files.
 Task with_known_device(Syscall& call, Task handler);  // For one of status_calls, after its usual handler.
 
 // signals.cc

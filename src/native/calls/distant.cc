@@ -15,6 +15,7 @@
 #include "native/calls/calls.h"
 #include "native/calls/on_worker.h"
 #include "native/process/process.h"
+#include "native/trace/mounts.h"
 #include "native/trace/name_calls.h"
 
 namespace vproc::native::calls {
@@ -66,8 +67,17 @@ std::optional<std::uint64_t> device_here(files::SharedPaths* shared, const OpenF
   return found ? std::optional(found->device) : std::nullopt;
 }
 
+// It is wrong if the path has a link in it here, or its mount has yet to be made.
+std::uint64_t device_by_mounts(const OpenFileStatus& file) {
+  std::uint64_t device = file.file.device;
+  for (const Mount& mount : mounts_of(procfs::self)) {
+    if (mounts::is_at_or_below(file.path, mount.path)) device = mount.device;
+  }
+  return device;
+}
+
 void begin_lookup(Services& services, Proxy& proxy, const OpenFileStatus& file) {
-  proxy.lookup = std::make_shared<Proxy::Lookup>(Proxy::Lookup{services.timers.now()});
+  proxy.lookup = std::make_shared<Proxy::Lookup>(Proxy::Lookup{services.timers.now(), file.file.inode});
   using Device = OrErrno<std::optional<std::uint64_t>>;
   services.agent.workers().run(
       std::hash<std::string>{}(file.path),
@@ -81,8 +91,8 @@ void begin_lookup(Services& services, Proxy& proxy, const OpenFileStatus& file) 
 
 // Gives the file the device number that it has on this machine, so that a program can tell it from others.
 // Its inode becomes 0 if its path does not lead to it here. Nearly every program calls fstat before it
-// prints, and one that only prints must not wait for this machine's mount. So after a while the home's number
-// stands.
+// prints, and one that only prints must not wait for this machine's mount. So after a while we go by the
+// table of mounts.
 Task identify(Syscall& call, std::shared_ptr<Proxy> proxy, OpenFileStatus& found) {
   Services& services = call.process.services();
   if (proxy->lookup == nullptr || (proxy->lookup->is_over && !proxy->lookup->device))
@@ -97,7 +107,11 @@ Task identify(Syscall& call, std::shared_ptr<Proxy> proxy, OpenFileStatus& found
     };
     co_await call.await(wait);
   }
-  if (lookup->device) found.file.device = *lookup->device;
+  if (!lookup->is_over && !lookup->guess) {
+    lookup->guess = device_by_mounts(found);
+    services.proxies.note_guess(lookup);
+  }
+  found.file.device = lookup->guess.value_or(lookup->device.value_or(0));
   if (lookup->is_over && !lookup->device) found.file.inode = 0;
 }
 

@@ -54,17 +54,24 @@ void note_semaphore_undo(const Syscall& call) {
     call.process.traits.pins[PinScope::process] = "it has used a System V semaphore with SEM_UNDO";
 }
 
+bool shows_other_devices(const Syscall& call) {
+  return call.process.traits.devices.differ() || call.process.services().proxies.may_have_guessed_wrong();
+}
+
 Task with_known_device(Syscall& call, Task handler) {
   co_await handler;
-  DeviceNumbers& devices = call.process.traits.devices;
+  const auto show = [&call](DeviceNumbers::File real, bool has_name) {
+    real.device = call.process.services().proxies.device_as_shown(real.device, real.inode);
+    DeviceNumbers& devices = call.process.traits.devices;
+    return devices.differ() ? devices.show(real, has_name, call.tracee.tid()) : real;
+  };
   if (!call.is_answered()) co_await call.run();
   if (call.result() != 0) co_return;
   if (call.number() == SYS_statx) {
     auto status = call.tracee.load<struct statx>(call.arg(4));
     if (!status) co_return;
-    const auto [device, inode] =
-        devices.show({makedev(status->stx_dev_major, status->stx_dev_minor), status->stx_ino},
-                     status->stx_nlink != 0, call.tracee.tid());
+    const auto [device, inode] = show(
+        {makedev(status->stx_dev_major, status->stx_dev_minor), status->stx_ino}, status->stx_nlink != 0);
     status->stx_dev_major = major(device);
     status->stx_dev_minor = minor(device);
     status->stx_ino = inode;
@@ -74,8 +81,7 @@ Task with_known_device(Syscall& call, Task handler) {
   const Address at = call.arg(call.number() == SYS_newfstatat ? 2 : 1);
   auto status = call.tracee.load<struct stat>(at);
   if (!status) co_return;
-  const auto [device, inode] =
-      devices.show({status->st_dev, status->st_ino}, status->st_nlink != 0, call.tracee.tid());
+  const auto [device, inode] = show({status->st_dev, status->st_ino}, status->st_nlink != 0);
   status->st_dev = device;
   status->st_ino = inode;
   call.tracee.store(at, *status);

@@ -115,7 +115,7 @@ bool is_ordinary(const files::Reached& reached, const ties::Places& places) {
 bool needs_handler(const Syscall& call, const PathCall& known, const std::optional<open_how>& how) {
   constexpr std::array always{SYS_execve,  SYS_execveat,         SYS_bind, SYS_connect, SYS_mknod,
                               SYS_mknodat, SYS_inotify_add_watch};
-  if (std::ranges::count(always, call.number()) != 0 || call.process.traits.devices.differ()) return true;
+  if (std::ranges::count(always, call.number()) != 0 || shows_other_devices(call)) return true;
   if (how && (how->flags & O_APPEND) != 0) return true;
   // Another machine may be making a FIFO of that name, at which the open would wait.
   if (how && call.reached[0].type == 0 && call.reached[0].is_cached) return true;

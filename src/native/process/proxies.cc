@@ -121,6 +121,21 @@ bool Proxies::has_folders() {
   return !folders_.empty();
 }
 
+bool Proxies::may_have_guessed_wrong() {
+  std::erase_if(guessed_, [](const auto& lookup) {
+    return lookup->is_over && (!lookup->device || lookup->device == lookup->guess);
+  });
+  return !guessed_.empty();
+}
+
+// A program's own look at the file may end before ours does.
+std::uint64_t Proxies::device_as_shown(std::uint64_t device, std::uint64_t inode) const {
+  const auto guessed = std::ranges::find_if(guessed_, [&](const auto& lookup) {
+    return lookup->inode == inode && (!lookup->is_over || lookup->device == device);
+  });
+  return guessed != guessed_.end() ? *(*guessed)->guess : device;
+}
+
 void Proxies::await_last_close(const std::shared_ptr<Proxy>& proxy) {
   const auto on_hang_up = [this, weak = std::weak_ptr(proxy)](const boost::system::error_code& error) {
     const std::shared_ptr<Proxy> proxy = weak.lock();

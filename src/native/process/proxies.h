@@ -44,6 +44,8 @@ class Proxy {
   // What the path of a regular file leads to on this machine.
   struct Lookup {
     Instant begun;
+    std::uint64_t inode = 0;
+    std::optional<std::uint64_t> guess;  // The device that programs were shown before it was over.
     bool is_over = false;
     std::optional<std::uint64_t> device;  // If that is the file itself.
     std::vector<std::function<void()>> waiters;
@@ -84,6 +86,10 @@ class Proxies {
   std::shared_ptr<Proxy> terminal() const;
   bool has_files() const;  // Whether any stands for a regular file.
   bool has_folders();
+  // A program that has been shown a guess must find that number wherever it meets the file.
+  void note_guess(std::shared_ptr<Proxy::Lookup> lookup) { guessed_.push_back(std::move(lookup)); }
+  bool may_have_guessed_wrong();
+  std::uint64_t device_as_shown(std::uint64_t device, std::uint64_t inode) const;
   // Shows, for good, that the pipe's other end is closed. Programs then get POLLHUP or POLLERR.
   void hang_up(Proxy& proxy);
   // At once, rather than when the event loop comes to them: those of regular files, and of pipes' read ends,
@@ -108,6 +114,7 @@ class Proxies {
   std::map<const Description*, std::shared_ptr<Proxy>> by_stream_;
   std::map<procfs::Inode, std::shared_ptr<Proxy>> by_inode_;
   std::vector<std::weak_ptr<Proxy>> folders_;
+  std::vector<std::shared_ptr<Proxy::Lookup>> guessed_;
 };
 
 }  // namespace vproc::native
