@@ -24,9 +24,18 @@ If the gateway has any last words of the job, or a member may have some, output 
 **Cost.** For each view with a death, one message from each node to each coordinator, and two for each coordinator from each node that has a reconnected client.
 The nodes' protocol changes: `ToClient` has one more field, and `HasNoLastWords`, `AskIfNoLastWords` and `NobodyHasLastWords` are new. The clients' protocol does not.
 
-**Still open.** An independent attack showed that the report still takes 13 s if a line that was written after the latest verdict gets ahead of it: `report-of-a-death-does-not-wait-behind-that-of-a-later-one`.
+**Open at 5541b557.** An independent attack showed that the report still takes 13 s if a line that was written after the latest verdict gets ahead of it: `report-of-a-death-does-not-wait-behind-that-of-a-later-one`.
 It also timed the plain form at 9.6 to 10.1 s, which is not always within the promise. So the two cases that meet that form stay on the list of expected failures, where they were, although they have passed since the fix. The unit test guards the fix.
 
-**Weighed, and not built.** The report could pass the queued output. But a dead process's line could then follow the report of its death, which trades a late answer for a wrong one.
+**Weighed then, and not built.** The report could pass the queued output. But a dead process's line could then follow the report of its death, which trades a late answer for a wrong one.
 
-A user sees: if two nodes of a `vp run` fail one after the other while others go on failing, a report of a death can reach its terminal just after 10 s, or after 13 s if other processes of the job print at that moment.
+**Mended,** in two steps. Each was timed by the first of those cases.
+
+| | The report came after |
+|---|--:|
+| At 5541b557 | 12.8 s |
+| Output that needs no last words passes output that waits for some | 9.7 to 10.0 s |
+| A node whose gateway is a suspect asks where the client is, and does not wait for the verdict | 7.9 to 8.0 s |
+
+The first is safe where passing all output was not. What is passed was written in a later view, and no message arrives before its sender's view, so it cannot have caused what passes it. A dead process's lines are all of earlier views than its report.
+The second also follows a client that `vp attach` has replaced. A line that the old one had not acknowledged is then shown by both, as it is when its node dies.

@@ -14,6 +14,7 @@ using State = ClientPlace::State;
 constexpr Duration first_pause = 20ms, longest_pause = 500ms;
 constexpr Duration absence_life = 250ms;  // A client may attach, so word that there is none goes stale.
 constexpr Duration route_life = 10s;
+constexpr Duration suspect_interval = 250ms;
 
 bool is_about_output(const Operation& operation) {
   const auto* call = std::get_if<FileCall>(&operation);
@@ -160,6 +161,7 @@ void ClientRoutes::send(Route& route, Token token) {
                       ToSpareOutput{route.job, route.owner, route.place->spare_output, request},
                       Urgency::prompt, Bearing::of(route.job));
   }
+  suspect_timer_.set_within(suspect_interval);
   const ViewNumber loss = has_borrower_died ? roster_.last_loss() : open.loss;
   post_.send(route.place->node, ToClient{route.job, request, loss}, Urgency::prompt, Bearing::of(route.job));
 }
@@ -264,6 +266,27 @@ void ClientRoutes::settle_at(Route& route, ClientPlace place) {
     if (!route.place || !route.requests.contains(token)) continue;
     RARE("streams: a request is sent after looking for the client");
     send(route, token);
+  }
+}
+
+// A client leaves a silent node seconds before its verdict, and what we have for it need not wait for that.
+void ClientRoutes::look_past_suspects() {
+  for (const auto& [job, route] : decltype(routes_)(routes_)) {
+    if (route->requests.empty() || !route->place || route->place->state != State::attached) continue;
+    suspect_timer_.set_within(suspect_interval);
+    const NodeId gateway = route->place->node;
+    if (!roster_.is_suspect(gateway) || !hooks_.locate_client ||
+        std::exchange(route->is_looking_past_suspect, true))
+      continue;
+    hooks_.locate_client(job, [this, gateway, weak = std::weak_ptr(route)](const ClientPlace& place) {
+      const auto still_wanted = weak.lock();
+      if (still_wanted == nullptr) return;
+      still_wanted->is_looking_past_suspect = false;
+      const bool has_moved =
+          place.state == State::attached && place.node != gateway && roster_.is_up(place.node);
+      if (has_moved && still_wanted->place && still_wanted->place->node == gateway)
+        settle_at(*still_wanted, place);
+    });
   }
 }
 

@@ -54,6 +54,7 @@ class ClientRoutes {
     Waiters waiters;
     std::optional<Job> owner;  // For its spare output.
     bool has_told_of_input = false;
+    bool is_looking_past_suspect = false;
     std::optional<Incarnation> borrower;  // As the client last said.
   };
 
@@ -70,6 +71,7 @@ class ClientRoutes {
   void locate(Route& route);
   void settle_at(Route& route, ClientPlace place);
   void on_timer(JobId job);
+  void look_past_suspects();
   void tidy(Route& route);
 
   Roster& roster_;
@@ -82,6 +84,7 @@ class ClientRoutes {
   std::deque<JobId> with_lost_output_;  // The latest that we have told of.
   absl::btree_map<JobId, std::shared_ptr<Route>> routes_;
   Token next_token_ = 1;
+  Timer suspect_timer_{timers_, [this] { look_past_suspects(); }};
 };
 
 }  // namespace vproc::streams
