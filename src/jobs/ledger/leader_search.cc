@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration settling_patience = 500ms;
 constexpr Duration load_period = 100ms;
+constexpr Duration narrowing_delay = 100ms;  // So that the answers of one round cost one broadcast.
 
 }  // namespace
 
@@ -22,8 +23,9 @@ struct LeaderSearch::Claim {
   ViewNumber last_round_in;
   std::set<JobId> jobs;  // Those whose first process, or its status, is here or on its way.
 };
-struct LeaderSearch::Over {
-  static constexpr std::string_view name = "LeaderSearchOver";
+struct LeaderSearch::Narrow {
+  static constexpr std::string_view name = "LeadersStillSought";
+  std::set<JobId> jobs;  // None: the search is over.
 };
 
 LeaderSearch::LeaderSearch(Context& context, const RecordTable& record_table, Submitter& submitter,
@@ -32,16 +34,20 @@ LeaderSearch::LeaderSearch(Context& context, const RecordTable& record_table, Su
       record_table_(record_table),
       submitter_(submitter),
       is_loaded_(std::move(is_loaded)),
-      timer_(context.timers, [this] { advance(); }) {
+      timer_(context.timers, [this] { advance(); }),
+      narrow_timer_(context.timers, [this] { narrow(); }) {
   context.kernel.hooks().shuts_out_leader = [this](JobId job) {
     return std::ranges::any_of(shut_out_, [job](const auto& entry) { return entry.second.contains(job); });
   };
   context.post.on<Ask>([this](Incarnation from, const Ask& ask) { on(from, ask); });
   context.post.on<Claim>([this](Incarnation from, const Claim& claim) { on(from, claim); });
-  context.post.on<Over>([this](Incarnation from, Over) {
-    shut_out_.erase(from);
-    context_.kernel.review_arrivals();
-  });
+  context.post.on<Narrow>([this](Incarnation from, const Narrow& news) { on(from, news); });
+}
+
+void LeaderSearch::on(Incarnation from, const Narrow& news) {
+  shut_out_[from] = news.jobs;
+  if (news.jobs.empty()) shut_out_.erase(from);
+  context_.kernel.review_arrivals();
 }
 
 void LeaderSearch::on(Incarnation from, const Ask& ask) {
@@ -61,7 +67,9 @@ bool LeaderSearch::knows_status(JobId job) const {
 
 void LeaderSearch::on(Incarnation from, const Claim& claim) {
   if (claim.search != search_ || sought_.empty()) return;
-  for (const JobId job : claim.jobs) sought_.erase(job);
+  for (const JobId job : claim.jobs) {
+    if (sought_.erase(job) != 0) narrow_timer_.set_within(narrowing_delay);
+  }
   if (claim.last_round_in == last_round_in_) awaited_.erase(from);
   if (sought_.empty()) return end();
   if (awaited_.empty()) advance();
@@ -133,10 +141,16 @@ void LeaderSearch::advance() {
   end();
 }
 
+void LeaderSearch::narrow() {
+  narrow_timer_.cancel();
+  for (const Incarnation node : asked_) context_.post.send(node, Narrow{sought_});
+}
+
 void LeaderSearch::end() {
   if (asked_.empty()) return;
-  for (const Incarnation node : std::exchange(asked_, {})) context_.post.send(node, Over{});
   sought_.clear();
+  narrow();
+  asked_.clear();
   awaited_.clear();
   coordinators_.clear();
   last_round_in_ = 0;

@@ -2,9 +2,9 @@
 // long as one node after another fails.
 //
 // The first coordinator asks every member which first processes it has. A member that answers takes none of
-// those in until the search is over. So a process that nobody has claimed can only be among the members that
-// are silent, and is dead once they are. They may have told a coordinator of its exit first, so those are
-// asked again.
+// those in until it hears that the process has been found, or that the search is over. So a process that
+// nobody has claimed can only be among the members that are silent, and is dead once they are. They may have
+// told a coordinator of its exit first, so those are asked again.
 #pragma once
 
 #include <set>
@@ -27,15 +27,17 @@ class LeaderSearch {
  private:
   struct Ask;
   struct Claim;
-  struct Over;
+  struct Narrow;
 
   void on(Incarnation from, const Ask& ask);
   void on(Incarnation from, const Claim& claim);
+  void on(Incarnation from, const Narrow& news);
   bool knows_status(JobId job) const;
   void begin();
   void ask(Incarnation node, ViewNumber last_round_in);
   void ask_new_members();
   void advance();
+  void narrow();
   void end();
 
   Context& context_;
@@ -51,7 +53,7 @@ class LeaderSearch {
   ViewNumber last_round_in_ = 0;  // That round counts only in the view in which it began.
   std::set<Incarnation> asked_, awaited_;
   std::set<Incarnation> coordinators_;  // At any time during the search.
-  Timer timer_;
+  Timer timer_, narrow_timer_;
 };
 
 }  // namespace vproc::ledger
