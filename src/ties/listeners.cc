@@ -11,7 +11,7 @@ constexpr std::size_t bytes_per_announcement = 512;  // Besides its name, here a
 
 }  // namespace
 
-// A message from an earlier view is dropped, since its sender repeats it in the new one.
+// A question or an answer from an earlier view is dropped, since the question is repeated in the new one.
 struct Listeners::Listen {
   static constexpr std::string_view name = "Listen";
   ViewNumber view;
@@ -35,6 +35,7 @@ struct Listeners::Find {
 };
 struct Listeners::Found {
   static constexpr std::string_view name = "ListenerFound";
+  ViewNumber view;
   std::uint64_t token;
   NodeId node;
   bool is_final = true;  // If not, `node` should be asked to verify it, or with none the registrar again.
@@ -42,20 +43,21 @@ struct Listeners::Found {
 // The registrar hears only after a second that a file's sharers have ended.
 struct Listeners::Verify {
   static constexpr std::string_view name = "VerifySharer";
+  ViewNumber view;
   std::uint64_t token;
   Key key;
 };
 
 Listeners::Listeners(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel,
-                     const Places& places)
+                     Registrars& registrars, const Places& places)
     : roster_(roster),
       post_(post),
-      barrier_(barrier),
       kernel_(kernel),
+      registrars_(registrars),
       places_(places),
       sweep_timer_(timers, [this] { withdraw_unused(); }) {
   post.on<Listen>([this](Incarnation from, const Listen& listen) {
-    if (!is_current(listen.view)) return;
+    if (listen.view < registrars_.tenure_for(listen.key.first)) return;
     table_[listen.key].insert(from.node);
     post_.send(from, Listed{listen.view, listen.key});
   });
@@ -67,35 +69,22 @@ Listeners::Listeners(Roster& roster, Timers& timers, Post& post, Barrier& barrie
   post.on<Find>([this](Incarnation from, const Find& question) { answer(from, question); });
   post.on<Found>([this](Incarnation, const Found& found) { on(found); });
   post.on<Verify>([this](Incarnation from, const Verify& question) { on(from, question); });
-  roster.on_change([this](const ViewChange&) { start_view(); });
+  roster.on_change([this](const ViewChange& change) { start_view(change); });
   barrier.add_participant([this](Barrier::Done done) {
     on_recovered_ = std::move(done);
     finish_recovery();
   });
-  barrier.on_settled([this] {
-    for (const auto& answer_now : std::exchange(deferred_, {})) answer_now();
-  });
-}
-
-NodeId registrar_of(const Roster& roster, std::string_view shared_path) {
-  std::vector<NodeId> living = roster.view().coordinators;
-  std::erase_if(living, [&](NodeId node) { return !roster.is_up(node); });
-  if (living.empty()) return roster.view().members.front().node;
-  return living[std::hash<std::string_view>()(shared_path) % living.size()];
 }
 
 Listeners::Key Listeners::key_of(JobId job, const Thing& address) const {
   const bool is_farms =
       address.kind == Thing::Kind::socket && address.name.starts_with('/') && !places_.is_local(address.name);
-  return {is_farms ? JobId{} : job, address};
+  return {is_farms ? Registrars::farm : job, address};
 }
 
 NodeId Listeners::registrar_of(const Key& key) const {
   const auto& [job, address] = key;
-  if (job == JobId{}) return ties::registrar_of(roster_, address.name);
-  const std::vector<Member>& members = roster_.view().members;
-  const auto next = std::ranges::lower_bound(members, job.origin(), {}, &Member::node);
-  return (next != members.end() ? *next : members.front()).node;
+  return job == Registrars::farm ? registrars_.of_path(address.name) : registrars_.of_job(job);
 }
 
 void Listeners::announce(const Vproc& process, const Thing& address, std::function<void()> done) {
@@ -168,17 +157,18 @@ std::size_t Listeners::count_files(JobId job) const {
 
 void Listeners::on(const Found& found) {
   const auto question = questions_.find(found.token);
-  if (question == questions_.end()) return;
+  if (!is_current(found.view) || question == questions_.end()) return;
   if (found.is_final) return questions_.extract(question).mapped().done(found.node);
   if (!roster_.is_up(found.node)) return ask(found.token);
-  post_.send(found.node, Verify{found.token, question->second.key});
+  post_.send(found.node, Verify{found.view, found.token, question->second.key});
 }
 
 void Listeners::on(Incarnation asker, const Verify& question) {
   const auto entry = ours_.find(question.key);
   if (entry != ours_.end()) {
     forget_ended_sharers(entry->second);
-    if (!entry->second.sharers.empty()) return post_.send(asker, Found{question.token, roster_.here()});
+    if (!entry->second.sharers.empty())
+      return post_.send(asker, Found{question.view, question.token, roster_.here()});
   }
   // The registrar may have just named this node, in an answer that is still on its way here.
   const bool is_asking =
@@ -187,7 +177,7 @@ void Listeners::on(Incarnation asker, const Verify& question) {
     ours_.erase(question.key);
     post_.send(registrar_of(question.key), Withdraw{question.key});
   }
-  post_.send(asker, Found{question.token, no_node, false});
+  post_.send(asker, Found{question.view, question.token, no_node, false});
 }
 
 void Listeners::forget_ended_sharers(Announcement& announcement) const {
@@ -201,11 +191,13 @@ void Listeners::answer(Incarnation asker, const Find& question) {
   if (!is_current(question.view)) return;
   const auto entry = table_.find(question.key);
   if (entry == table_.end()) {
-    if (!barrier_.is_settled())
-      return deferred_.push_back([this, asker, question] { answer(asker, question); });
-    if (question.aim != Aim::partner_or_here) return post_.send(asker, Found{question.token, no_node});
+    const JobId job = question.key.first;
+    if (!registrars_.has_all_entries_for(job))
+      return registrars_.await_all_entries_for(job, [this, asker, question] { answer(asker, question); });
+    if (question.aim != Aim::partner_or_here)
+      return post_.send(asker, Found{question.view, question.token, no_node});
     table_[question.key].insert(asker.node);
-    return post_.send(asker, Found{question.token, asker.node});
+    return post_.send(asker, Found{question.view, question.token, asker.node});
   }
   // With a listener on each of two machines, and both deaf, the asker would otherwise go to and fro.
   const auto is_near = [&](NodeId node) {
@@ -213,13 +205,17 @@ void Listeners::answer(Incarnation asker, const Find& question) {
   };
   const std::set<NodeId>& nodes = entry->second;
   if (std::ranges::any_of(nodes, is_near))
-    return post_.send(asker, Found{question.token, question.aim == Aim::far_listener ? no_node : asker.node});
-  post_.send(asker, Found{question.token, *nodes.begin(), question.key.second.kind != Thing::Kind::file});
+    return post_.send(asker, Found{question.view, question.token,
+                                   question.aim == Aim::far_listener ? no_node : asker.node});
+  post_.send(asker, Found{question.view, question.token, *nodes.begin(),
+                          question.key.second.kind != Thing::Kind::file});
 }
 
-void Listeners::start_view() {
-  table_.clear();
-  deferred_.clear();
+void Listeners::start_view(const ViewChange& change) {
+  for (auto& [key, nodes] : table_) std::erase_if(nodes, [&](NodeId node) { return change.has_died(node); });
+  std::erase_if(table_, [this](const auto& entry) {
+    return entry.second.empty() || registrars_.has_new_tenure_for(entry.first.first);
+  });
   on_recovered_ = nullptr;
   const ViewNumber view = roster_.view().number;
   for (auto& [key, announcement] : ours_) {

@@ -1,24 +1,22 @@
 // Where processes listen, so that one which finds nothing on its own machine can be told.
 //
-// A socket on a shared path is listed for the whole farm, and its *registrar* is a coordinator. All else is
-// listed for its job, by the node that began that, or the next one that is up. A registrar's table is rebuilt
-// in every view, and it says "nowhere" only in a settled one.
+// A socket on a shared path is listed for the whole farm, and all else for its job. A registrar says
+// "nowhere" only once it has every member's entries.
 #pragma once
 
 #include <map>
 #include <set>
 
 #include "ties/places.h"
+#include "ties/registrars.h"
 #include "vproc/kernel.h"
 
 namespace vproc::ties {
 
-NodeId registrar_of(const Roster& roster, std::string_view shared_path);
-
 class Listeners {
  public:
   Listeners(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel,
-            const Places& places);
+            Registrars& registrars, const Places& places);
 
   // It is listed until no process of the job on this node is tied to it.
   void announce(const Vproc& process, const Thing& address, std::function<void()> done);
@@ -33,7 +31,7 @@ class Listeners {
   // the job may have no more listed, and then `done` is not called.
   bool gather(const Vproc& process, const std::string& file, std::function<void(NodeId)> done);
 
-  std::size_t size() const { return ours_.size() + table_.size() + questions_.size() + deferred_.size(); }
+  std::size_t size() const { return ours_.size() + table_.size() + questions_.size(); }
 
  private:
   using Key = std::pair<JobId, Thing>;  // With no job, for the whole farm.
@@ -66,14 +64,14 @@ class Listeners {
   void ask(std::uint64_t token);
   void forget_ended_sharers(Announcement& announcement) const;
   void answer(Incarnation asker, const Find& question);
-  void start_view();
+  void start_view(const ViewChange& change);
   void finish_recovery();
   void withdraw_unused();
 
   Roster& roster_;
   Post& post_;
-  Barrier& barrier_;
   Kernel& kernel_;
+  Registrars& registrars_;
   const Places& places_;
   std::map<Key, Announcement> ours_;
   std::size_t unlisted_ = 0;  // Of ours.
@@ -83,7 +81,6 @@ class Listeners {
   Timer sweep_timer_;
 
   std::map<Key, std::set<NodeId>> table_;  // As a registrar.
-  std::vector<std::function<void()>> deferred_;
 };
 
 }  // namespace vproc::ties

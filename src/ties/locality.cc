@@ -63,8 +63,9 @@ Locality::Locality(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
       files_(files),
       places_(std::move(places)),
       checks_(timers, kernel, files),
-      listeners_(roster, timers, post, barrier, kernel, places_),
-      locks_(roster, timers, post, barrier, kernel, files),
+      registrars_(roster, barrier.musters()),
+      listeners_(roster, timers, post, barrier, kernel, registrars_, places_),
+      locks_(roster, timers, post, barrier, kernel, registrars_, files),
       twice_mapped_(timers, kernel, files) {
   kernel.hooks().ties = this;
 }

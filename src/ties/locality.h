@@ -72,6 +72,7 @@ class Locality final : public TieKeeper {
   FileSystem& files_;
   const Places places_;
   Checks checks_;
+  Registrars registrars_;
   Listeners listeners_;
   Locks locks_;
   TwiceMapped twice_mapped_;

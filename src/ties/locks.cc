@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "ties/listeners.h"
-
 namespace vproc::ties {
 namespace {
 
@@ -26,19 +24,20 @@ bool shows_lock(const OrErrno<local::Reply>& test) {
 
 }  // namespace
 
-// A message from an earlier view is dropped, since the request is repeated in the new one.
+// A request or an answer from an earlier view is dropped, since the request is repeated in the new one.
 struct Locks::Ask {
   static constexpr std::string_view name = "ClaimLock";
   ViewNumber view;
   std::uint64_t token;
+  std::uint64_t
+      grant;  // New at each repeat, or the withdrawal of a grant that was dropped could end the next.
   Key key;
   bool waits_its_turn = false;
 };
 struct Locks::Answer {
   static constexpr std::string_view name = "LockClaimed";
   enum class Kind : std::uint8_t { granted, held, ask_again };
-  ViewNumber view;
-  std::uint64_t token;
+  Ask ask;
   Kind kind;
   NodeId holder = no_node;
 };
@@ -66,22 +65,23 @@ struct Locks::Restated {
 };
 struct Locks::AskIfPresent {
   static constexpr std::string_view name = "AskIfLockingJobIsPresent";
-  ViewNumber view;
+  ViewNumber neighbours_since;
   JobId job;
 };
 struct Locks::Present {
   static constexpr std::string_view name = "LockingJobIsPresent";
-  ViewNumber view;
+  ViewNumber neighbours_since;
   JobId job;
   bool is_present;
 };
 
-Locks::Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, FileSystem& files)
+Locks::Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel,
+             Registrars& registrars, FileSystem& files)
     : roster_(roster),
       timers_(timers),
       post_(post),
-      barrier_(barrier),
       kernel_(kernel),
+      registrars_(registrars),
       files_(files),
       sweep_timer_(timers, [this] { sweep(); }) {
   post.on<Ask>([this](Incarnation from, const Ask& ask) { on(from.node, ask); });
@@ -94,7 +94,7 @@ Locks::Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kerne
     if (claimants.empty()) table_.erase(withdrawal.key);
   });
   post.on<Restate>([this](Incarnation from, const Restate& claim) {
-    if (claim.view != roster_.view().number) return;
+    if (claim.view < registrars_.tenure_for(Registrars::farm)) return;
     table_[claim.key][from.node] = claim.grant;
     post_.send(from, Restated{claim.view});
   });
@@ -104,26 +104,23 @@ Locks::Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kerne
     finish_recovery();
   });
   post.on<AskIfPresent>([this](Incarnation from, const AskIfPresent& ask) {
-    post_.send(from, Present{ask.view, ask.job, kernel_.has_processes(ask.job)});
+    post_.send(from, Present{ask.neighbours_since, ask.job, kernel_.has_processes(ask.job)});
   });
   post.on<Present>([this](Incarnation, const Present& answer) {
     const auto search = searches_.find(answer.job);
-    if (answer.view != roster_.view().number || search == searches_.end()) return;
+    if (answer.neighbours_since != neighbours_since_ || search == searches_.end()) return;
     --search->second.unanswered;
     if (answer.is_present) search->second.fruitless = 0;
   });
-  roster.on_change([this](const ViewChange&) { start_view(); });
+  roster.on_change([this](const ViewChange& change) { start_view(change); });
   find_neighbours();
   barrier.add_participant([this](Barrier::Done done) {
     on_recovered_ = std::move(done);
     finish_recovery();
   });
-  barrier.on_settled([this] {
-    for (const auto& answer_now : std::exchange(deferred_, {})) answer_now();
-  });
 }
 
-NodeId Locks::registrar_for(const Key& key) const { return registrar_of(roster_, key.path); }
+NodeId Locks::registrar_for(const Key& key) const { return registrars_.of_path(key.path); }
 
 void Locks::claim(const Vproc& process, const Sought& sought, Mode mode, Done done) {
   const Key key{sought.thing.name, mode, process.job().id};
@@ -162,17 +159,18 @@ void Locks::tried(const Vproc& process, const std::string& path) {
 void Locks::ask(std::uint64_t token) {
   const Request& request = requests_.at(token);
   post_.send(registrar_for(request.key),
-             Ask{roster_.view().number, token, request.key, request.waits_its_turn});
+             Ask{roster_.view().number, token, ++last_token_, request.key, request.waits_its_turn});
 }
 
 void Locks::on(NodeId asker, const Ask& ask) {
   if (ask.view != roster_.view().number) return;
-  if (!barrier_.is_settled()) return deferred_.push_back([this, asker, ask] { on(asker, ask); });
+  if (!registrars_.has_all_entries_for(Registrars::farm))
+    return registrars_.await_all_entries_for(Registrars::farm, [this, asker, ask] { on(asker, ask); });
   for (const Mode mode : {Mode::read, Mode::write, Mode::database}) {
     if (clash(mode, ask.key.mode) && recall_for(asker, ask, mode)) return;
   }
-  table_[ask.key][asker] = ask.token;
-  post_.send(asker, Answer{ask.view, ask.token, Answer::Kind::granted});
+  table_[ask.key][asker] = ask.grant;
+  post_.send(asker, Answer{ask, Answer::Kind::granted});
 }
 
 // Recalls one claim with that mode, if another machine has one in the way.
@@ -190,24 +188,27 @@ bool Locks::recall_for(NodeId asker, const Ask& ask, Mode mode) {
 }
 
 void Locks::on(const Answer& answer) {
-  const auto request = requests_.find(answer.token);
-  if (answer.view != roster_.view().number || request == requests_.end()) return;
-  const Key& key = request->second.key;
-  const Vproc* process = kernel_.find(request->second.process);
-  if (answer.kind == Answer::Kind::ask_again && process != nullptr) return take(answer.token);
-  if (answer.kind != Answer::Kind::granted) return requests_.extract(request).mapped().done(answer.holder);
-  if (process == nullptr && !ours_.contains(key)) {
-    post_.send(registrar_for(key), Withdraw{key, answer.token});
-    return requests_.extract(request).mapped().done(no_node);
-  }
+  if (answer.ask.view != roster_.view().number) return;
+  const auto request = requests_.find(answer.ask.token);
+  const Vproc* process = request != requests_.end() ? kernel_.find(request->second.process) : nullptr;
+  if (answer.kind == Answer::Kind::granted) keep_grant(answer, process);
+  if (request == requests_.end()) return;
+  if (answer.kind != Answer::Kind::held && process != nullptr) return take(answer.ask.token);
+  requests_.extract(request).mapped().done(answer.holder);
+}
+
+// `process` is null if whoever asked has gone, or has been served.
+void Locks::keep_grant(const Answer& answer, const Vproc* process) {
+  const Key& key = answer.ask.key;
+  if (process == nullptr && !ours_.contains(key))
+    return post_.send(registrar_for(key), Withdraw{key, answer.ask.grant});
   const auto [claim, is_new] = ours_.try_emplace(key);
   if (is_new) {
     claim->second.job = process->job();
     claim->second.charge = Charge(&process->memory(), bytes_per_claim + 2 * key.path.size());
   }
-  claim->second.grant = answer.token;
+  claim->second.grant = answer.ask.grant;
   sweep_timer_.set_within(sweep_interval);
-  take(answer.token);
 }
 
 // A job that has given up its lock must not hold up another job, though its machine's mount has stalled.
@@ -276,8 +277,8 @@ bool Locks::must_give_way(const Key& key) const {
 void Locks::answer(const Recall& recall, bool is_held) {
   if (is_held && recall.ask.waits_its_turn) note_demand(recall.key);
   if (!roster_.is_up(recall.asker)) return;
-  post_.send(recall.asker, Answer{recall.ask.view, recall.ask.token,
-                                  is_held ? Answer::Kind::held : Answer::Kind::ask_again, roster_.here()});
+  post_.send(recall.asker,
+             Answer{recall.ask, is_held ? Answer::Kind::held : Answer::Kind::ask_again, roster_.here()});
 }
 
 void Locks::forget_ended_takers(Claim& claim) const {
@@ -314,11 +315,14 @@ void Locks::give_up(const Key& key) {
 }
 
 void Locks::find_neighbours() {
-  neighbours_.clear();
+  const std::vector<Incarnation> before = std::exchange(neighbours_, {});
   for (const Member& member : roster_.view().members) {
     if (member.machine == roster_.machine() && member.node != roster_.here())
-      neighbours_.push_back(member.node);
+      neighbours_.push_back({member.node, member.since});
   }
+  if (neighbours_ == before) return;
+  neighbours_since_ = roster_.view().number;
+  searches_.clear();
 }
 
 bool Locks::has_left_machine(JobId job) {
@@ -339,17 +343,18 @@ void Locks::search_again() {
     if (search.unanswered == 0) {
       search.unanswered = neighbours_.size();
       ++search.fruitless;
-      for (const NodeId node : neighbours_) post_.send(node, AskIfPresent{roster_.view().number, job});
+      for (const Incarnation node : neighbours_) post_.send(node, AskIfPresent{neighbours_since_, job});
     }
     ++entry;
   }
 }
 
-void Locks::start_view() {
+void Locks::start_view(const ViewChange& change) {
   find_neighbours();
-  searches_.clear();
-  table_.clear();
-  deferred_.clear();
+  if (registrars_.has_new_tenure_for(Registrars::farm)) table_.clear();
+  for (auto& [key, claimants] : table_)
+    std::erase_if(claimants, [&](const auto& claimant) { return change.has_died(claimant.first); });
+  std::erase_if(table_, [](const auto& entry) { return entry.second.empty(); });
   on_recovered_ = nullptr;
   for (const auto& [key, claim] : ours_)
     post_.send(registrar_for(key), Restate{roster_.view().number, key, claim.grant});

@@ -3,8 +3,8 @@
 //
 // A node *claims* a path for a job from the registrar before a process there takes a lock on it. The claim
 // outlasts the lock, so later locks cost no message. When another machine wants it, the claimant asks its
-// kernel, and gives the claim up unless the lock is held or being taken. The registrar's table is rebuilt in
-// every view, and it grants nothing before the view has settled.
+// kernel, and gives the claim up unless the lock is held or being taken. A registrar grants nothing until
+// it has every member's claims.
 //
 // A machine whose processes pass a lock among themselves would keep it for ever. So once another machine has
 // waited for a while, new waiters there *give way*: they are told that the lock is elsewhere.
@@ -17,6 +17,7 @@
 
 #include "base/lifetime.h"
 #include "streams/file_system.h"
+#include "ties/registrars.h"
 #include "vproc/kernel.h"
 
 namespace vproc::ties {
@@ -27,16 +28,15 @@ class Locks {
   enum class Mode : std::uint8_t { read, write, database };
   using Done = std::function<void(NodeId holder)>;
 
-  Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, FileSystem& files);
+  Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, Registrars& registrars,
+        FileSystem& files);
 
   // Gives a node of another machine where the lock is held. After no_node, the process counts as holding it
   // until it has `tried`, or has left this node, unless it `only_asks`.
   void claim(const Vproc& process, const Sought& sought, Mode mode, Done done);
   void tried(const Vproc& process, const std::string& path);
 
-  std::size_t size() const {
-    return ours_.size() + table_.size() + requests_.size() + deferred_.size() + searches_.size();
-  }
+  std::size_t size() const { return ours_.size() + table_.size() + requests_.size() + searches_.size(); }
 
  private:
   struct Key {
@@ -49,7 +49,7 @@ class Locks {
   };
   struct Claim {
     Job job;
-    std::uint64_t grant = 0;  // The token of the latest. A withdrawal that has crossed one is void.
+    std::uint64_t grant = 0;  // The number of the latest. A withdrawal that has crossed one is void.
     std::multiset<Pid> takers;
     std::uint64_t use = 0;   // A token that changes with each taker.
     std::uint64_t test = 0;  // The token of one that is under way.
@@ -86,6 +86,7 @@ class Locks {
   void on(NodeId asker, const Ask& ask);
   void on(const Answer& answer);
   void on(const Recall& recall);
+  void keep_grant(const Answer& answer, const Vproc* process);
   void give_up_unless_agent_holds(const Key& key, std::function<void()> then);
   static bool may_outlast_job(const Key& key);
   void forget_ended_takers(Claim& claim) const;
@@ -100,15 +101,15 @@ class Locks {
   void find_neighbours();
   bool has_left_machine(JobId job);
   void search_again();
-  void start_view();
+  void start_view(const ViewChange& change);
   void finish_recovery();
   void sweep();
 
   Roster& roster_;
   const Timers& timers_;
   Post& post_;
-  Barrier& barrier_;
   Kernel& kernel_;
+  Registrars& registrars_;
   FileSystem& files_;
   std::map<Key, Claim> ours_;
   std::map<Key, Demand> demands_;  // By the keys of our claims, with no job.
@@ -119,10 +120,10 @@ class Locks {
   Timer sweep_timer_;
   Key last_swept_{};
   std::map<JobId, Search> searches_;
-  std::vector<NodeId> neighbours_;  // The other nodes of this machine.
+  std::vector<Incarnation> neighbours_;  // The other nodes of this machine.
+  ViewNumber neighbours_since_ = 0;
 
   std::map<Key, std::map<NodeId, std::uint64_t>> table_;  // As a registrar: each claimant's grant.
-  std::vector<std::function<void()>> deferred_;
   Lifetime lifetime_;
 };
 

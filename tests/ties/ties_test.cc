@@ -186,5 +186,115 @@ TEST(Listeners, AreFoundWhileTheirRegistrarDies) {
   });
 }
 
+// Twelve machines, of which four take turns to fall silent, each before the last one's verdict. The job has
+// one process on each of two others, and was begun on a third.
+class ChurningFarm {
+ public:
+  explicit ChurningFarm(const ClusterOptions& options)
+      : farm_(with_twelve_nodes(options), {}, ShellCluster::Machines::separate) {
+    EXPECT_TRUE(cluster.await_ready());
+    std::vector<NodeId> plain = cluster.nodes();
+    std::erase_if(plain,
+                  [&](NodeId node) { return std::ranges::count(cluster.view().coordinators, node) != 0; });
+    frail_ = {plain.begin(), plain.begin() + 4};
+    origin = plain.at(4);
+    first = plain.at(7);
+    second = plain.at(8);
+    farm_.start(
+        fmt::format("(migrate {}; echo first; exec sleep 60) & migrate {}; echo second; exec sleep 60",
+                    number_of(first), number_of(second)),
+        origin);
+    EXPECT_TRUE(await_output(farm_, "first\n") && await_output(farm_, "second\n"));
+    farm_.reconnect(first);
+    cluster.run_for(1s);
+    fail_next();
+    cluster.run_for(6s);
+  }
+
+  // Whether the process there is held off or sent elsewhere. Nothing if it has no answer in time.
+  std::optional<bool> is_turned_away(NodeId node, const Sought& sought, Duration limit) {
+    const auto answer = std::make_shared<std::optional<bool>>();
+    cluster.on(node, [=](Node& self) {
+      self.kernel().hooks().ties->seek(*self.kernel().residents().at(0), sought,
+                                       [=](std::optional<Error> error) { *answer = error.has_value(); });
+    });
+    cluster.run_until([&] { return answer->has_value(); }, limit);
+    return *answer;
+  }
+
+  void expect_nothing_left() {
+    frail_.clear();
+    expect_clean_end(farm_);
+  }
+
+ private:
+  static ClusterOptions with_twelve_nodes(ClusterOptions options) {
+    options.nodes = 12;
+    return options;
+  }
+
+  void fail_next() {
+    if (frail_.empty()) return;
+    cluster.crash(frail_.front());
+    cluster.after(6s, [this, node = frail_.front()] { cluster.restart(node); });
+    std::ranges::rotate(frail_, frail_.begin() + 1);
+    cluster.after(2250ms, [this] { fail_next(); });
+  }
+
+  ShellCluster farm_;
+  std::vector<NodeId> frail_;
+
+ public:
+  Cluster& cluster = farm_.cluster();
+  NodeId origin, first, second;
+};
+
+constexpr Duration no_wait = 2s, five_verdicts = 21s;
+
+TEST(Listeners, AreFoundOrMissedWhileNodesKeepFailing) {
+  for_seeds(6, [](const ClusterOptions& options) {
+    ChurningFarm farm(options);
+    const Thing farms{Thing::Kind::socket, "/tmp/socket"}, jobs{Thing::Kind::socket, "@socket"};
+    for (const Thing& socket : {farms, jobs})
+      EXPECT_EQ(farm.is_turned_away(farm.second, {Sought::Aim::connect, socket}, no_wait), false);
+    EXPECT_EQ(farm.is_turned_away(farm.first, {Sought::Aim::listen, jobs}, no_wait), false);
+
+    // The next registrar hears from the listener's node last.
+    farm.cluster.crash(farm.origin);
+    for (const NodeId node : farm.cluster.nodes()) farm.cluster.network().slow_data(farm.first, node, 200ms);
+    farm.cluster.run_for(1s);
+    EXPECT_EQ(farm.is_turned_away(farm.second, {Sought::Aim::connect, jobs}, five_verdicts), true);
+    farm.expect_nothing_left();
+  });
+}
+
+TEST(Locks, HoldAndPassOnWhileNodesKeepFailing) {
+  for_seeds(6, [](const ClusterOptions& options) {
+    ChurningFarm farm(options);
+    Cluster& cluster = farm.cluster;
+    const auto lock = [](int number) {
+      return Sought{Sought::Aim::write_lock, Thing::at(fmt::format("/tmp/{}", number))};
+    };
+    constexpr int locks = 6;  // So that each coordinator has some.
+    for (int number = 0; number < locks; ++number) {
+      EXPECT_EQ(farm.is_turned_away(farm.first, lock(number), no_wait), false);
+      EXPECT_EQ(farm.is_turned_away(farm.second, lock(number), no_wait), true);
+    }
+
+    // The new registrars hear from the holder's node last.
+    for (const NodeId node : cluster.nodes()) cluster.network().slow_data(farm.first, node, 200ms);
+    const std::vector<NodeId> seats = cluster.view().coordinators;
+    cluster.crash(seats.front());
+    for (int number = 0; number < locks; ++number)
+      EXPECT_EQ(farm.is_turned_away(farm.second, lock(number), five_verdicts), true);
+
+    cluster.on(farm.first,
+               [&](Node& node) { node.kernel().residents().at(0)->note(TriedLock{lock(0).thing.name}); });
+    EXPECT_EQ(farm.is_turned_away(farm.second, lock(0), five_verdicts), false);
+    EXPECT_EQ(farm.is_turned_away(farm.first, lock(0), five_verdicts), true);
+    farm.expect_nothing_left();
+  });
+}
+
 }  // namespace
 }  // namespace vproc::sim
