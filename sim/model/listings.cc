@@ -14,7 +14,11 @@ void check_row(World& world, const Scope& scope, Stamp call, const ProcessRow& r
   };
   right(world.maybe_member(process, scope, call), "row");
   right(row.job == process.job.number && row.uid == process.uid, "job or user");
-  right(world.maybe_member(process, Scope::of(Pgid{row.pgid, 0}), call), "group");
+  // A census shows the zombie that a subreaper is about to adopt, in the group that Adoptions then allows.
+  const bool awaits_adoption = !world.is_calm() && row.state == RunState::zombie &&
+                               process.parent != nullptr && row.ppid != process.parent->pid.number;
+  const Stamp in_group_since = awaits_adoption && process.was_regrouped_by_parent ? 0 : call;
+  right(world.maybe_member(process, Scope::of(Pgid{row.pgid, 0}), in_group_since), "group");
   right(world.maybe_member(process, Scope::of(Sid{row.sid, 0}), call), "session");
   if (row.ppid != init_pid.number) {
     right(process.may_be_child_of(row.ppid, call, view), "parent");

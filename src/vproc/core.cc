@@ -56,6 +56,7 @@ void on_view(Core& core, const ViewChange& change) {
   core.courier.on_view(change);
   core.resolver.on_view();
   core.active_waves.on_view(change);
+  if (change.died.any()) core.in_flight.on_verdict();
   core.row_gate.on_view();
   core.wave_tree.on_view(change);
   core.wave_sender.on_view(change);

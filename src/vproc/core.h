@@ -123,8 +123,9 @@ struct Core {
   // moves/
   LargeImages large_images{roster, post, options.image_window};
   FullNodes full_nodes{timers, post, users, residents};
-  Departures departures{roster,    timers,       post,      barrier, hooks,     claims,  presences,
-                        residents, child_tables, in_flight, debts,   kept_jobs, parents, job_notices};
+  Departures departures{roster, timers,    post,      barrier,      hooks,
+                        claims, presences, residents, child_tables, in_flight,
+                        debts,  kept_jobs, parents,   job_notices,  active_waves};
   Arrivals arrivals{roster,       timers,    post,         options,    hooks,      hosts,   claims,
                     users,        presences, scheduler,    residents,  debts,      parents, exits,
                     active_waves, children,  large_images, full_nodes, job_notices};
@@ -142,8 +143,9 @@ struct Core {
               resolver, orphaned_groups, parents,   groups,       kills};
   JobEnds job_ends{roster, post, tracker, presences};
   RollCalls roll_calls{roster, timers, post, tracker, presences};
-  Dispatcher dispatcher{roster, hooks, residents, child_tables, rows,  courier, orphaned_groups, parents,
-                        exits,  stops, children,  groups,       moves, kills,   calls,           job_notices};
+  Dispatcher dispatcher{roster,          hooks,   residents, child_tables, rows,       courier,
+                        orphaned_groups, parents, exits,     stops,        row_gate,   children,
+                        groups,          moves,   kills,     calls,        job_notices};
   Slices slices{scheduler, residents, debts, parents, exits, signals, children, newborns, moves};
   SystemCalls system_calls{roster,  hooks,    scheduler, child_tables, job_notices, parents, exits,
                            signals, children, groups,    strays,       forks,       calls};

@@ -107,8 +107,9 @@ void Kernel::bequeath(Pid parent, Bequest bequest, std::function<void(Result<Nod
 }
 
 void Kernel::list(Scope scope, Duration patience, bool partial, std::function<void(Result<Listing>)> done) {
+  const bool is_census = scope.kind == Scope::Kind::job || scope.kind == Scope::Kind::cluster;
   if (scope.kind != Scope::Kind::process)
-    return core_->wave_sender.list(scope, patience, partial, std::move(done));
+    return core_->wave_sender.list(scope, {is_census}, patience, partial, std::move(done));
 
   struct Query {
     std::function<void(Result<Listing>)> done;  // Empty once it has been called.

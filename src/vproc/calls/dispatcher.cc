@@ -33,8 +33,8 @@ bool concerns_the_dying(const Resident& process, const request::Any& request) {
 Dispatcher::Dispatcher(const Roster& roster, const KernelHooks& hooks, const Residents& residents,
                        const ChildTables& child_tables, const Rows& rows, Courier& courier,
                        OrphanedGroups& orphaned_groups, Parents& parents, Exits& exits, Stops& stops,
-                       Children& children, Groups& groups, Moves& moves, Kills& kills, Calls& calls,
-                       JobNotices& job_notices)
+                       RowGate& row_gate, Children& children, Groups& groups, Moves& moves, Kills& kills,
+                       Calls& calls, JobNotices& job_notices)
     : roster_(roster),
       hooks_(hooks),
       residents_(residents),
@@ -45,6 +45,7 @@ Dispatcher::Dispatcher(const Roster& roster, const KernelHooks& hooks, const Res
       parents_(parents),
       exits_(exits),
       stops_(stops),
+      row_gate_(row_gate),
       children_(children),
       groups_(groups),
       moves_(moves),
@@ -108,11 +109,7 @@ void Dispatcher::serve(Resident& target, const request::Any& request, ReturnAddr
                    if (target.extras) target.extras->deposits.erase(withdrawal.child);
                    answer({});
                  },
-                 [&](const request::NewSubreaper& news) {
-                   if (!Parents::has_room_for(target, news))
-                     job_notices_.add_for(target, Parents::too_many_subreapers(true));
-                   parents_.add_subreaper(target, news, [this, back] { courier_.answer(back, {}); });
-                 },
+                 [&](const request::NewSubreaper& news) { add_subreaper(target, news, back); },
                  [&](const request::Move& move) { moves_.begin(target, move, back); },
                  [&](const request::SetGroup& change) { groups_.on_request(target, change, back); },
                  [&](const Bequest& bequest) {
@@ -154,6 +151,15 @@ void Dispatcher::confirm_parent(Pid pid, ReturnAddress back) {
   if (child->is_orphan() && !child->state.has_died()) hooks_.await_orphans_known(told.add());
   orphaned_groups_.follow_up(*child, told.add());
   told.close();
+}
+
+void Dispatcher::add_subreaper(Resident& descendant, const request::NewSubreaper& news, ReturnAddress back) {
+  if (!Parents::has_room_for(descendant, news))
+    job_notices_.add_for(descendant, Parents::too_many_subreapers(true));
+  const WaitGroup known([this, back] { courier_.answer(back, {}); });
+  parents_.add_subreaper(descendant, news, known.add());
+  row_gate_.show_again(descendant, known.add());
+  known.close();
 }
 
 // A move that has already been cleared of ties must start over.

@@ -18,6 +18,7 @@
 #include "vproc/routing/courier.h"
 #include "vproc/routing/requests.h"
 #include "vproc/signals/stops.h"
+#include "vproc/waves/row_gate.h"
 
 namespace vproc {
 
@@ -25,7 +26,7 @@ class Dispatcher {
  public:
   Dispatcher(const Roster& roster, const KernelHooks& hooks, const Residents& residents,
              const ChildTables& child_tables, const Rows& rows, Courier& courier,
-             OrphanedGroups& orphaned_groups, Parents& parents, Exits& exits, Stops& stops,
+             OrphanedGroups& orphaned_groups, Parents& parents, Exits& exits, Stops& stops, RowGate& row_gate,
              Children& children, Groups& groups, Moves& moves, Kills& kills, Calls& calls,
              JobNotices& job_notices);
 
@@ -37,6 +38,7 @@ class Dispatcher {
   void inspect(const Resident& target, ReturnAddress back);
   void reparent(Resident& child, const request::Reparent& news, ReturnAddress back);
   void confirm_parent(Pid pid, ReturnAddress back);
+  void add_subreaper(Resident& descendant, const request::NewSubreaper& news, ReturnAddress back);
   void inherit(Resident& parent, const Bequest& bequest);
 
   const Roster& roster_;
@@ -49,6 +51,7 @@ class Dispatcher {
   Parents& parents_;
   Exits& exits_;
   Stops& stops_;
+  RowGate& row_gate_;
   Children& children_;
   Groups& groups_;
   Moves& moves_;

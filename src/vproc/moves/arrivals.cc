@@ -269,6 +269,7 @@ void Arrivals::unpack(Resident& process, move::Parcel& parcel, const move::Commi
     if (!process.signals) process.signals = std::make_unique<PendingSignals>(process.memory());
     if (is_signal(info.signal)) process.signals->push(info);
   }
+  active_waves_.enrol(process, parcel.children, commit.latecomers);
   static const Marks none;
   active_waves_.on_arrival(process, [&](Scope scope) -> const Marks& {
     const auto marks = commit.marks.find(scope);

@@ -9,7 +9,7 @@ Departures::Departures(const Roster& roster, const Timers& timers, Post& post, B
                        const KernelHooks& hooks, Claims& claims, const Presences& presences,
                        Residents& residents, ChildTables& child_tables, InFlight& in_flight,
                        const Debts& debts, KeptJobs& kept_jobs, const Parents& parents,
-                       const JobNotices& job_notices)
+                       const JobNotices& job_notices, const ActiveWaves& active_waves)
     : roster_(roster),
       timers_(timers),
       post_(post),
@@ -22,7 +22,8 @@ Departures::Departures(const Roster& roster, const Timers& timers, Post& post, B
       debts_(debts),
       kept_jobs_(kept_jobs),
       parents_(parents),
-      job_notices_(job_notices) {
+      job_notices_(job_notices),
+      active_waves_(active_waves) {
   post.on<move::Landed>([this](Incarnation from, const move::Landed& news) {
     const auto found = departures_.find(news.token);
     if (found != departures_.end() && found->second.to == from) end(news.token);
@@ -86,6 +87,7 @@ move::Parcel Departures::pack(const Resident& process, move::Commit& commit) con
   };
   commit.jobs.try_emplace(pv.job, process.job());
   std::ranges::for_each(process.presence, carry_marks);
+  active_waves_.name_latecomers(process, commit.latecomers);
   if (process.extras) parcel.extras = *process.extras;
   if (process.signals) parcel.signals.assign(process.signals->all().begin(), process.signals->all().end());
   if (process.children) {

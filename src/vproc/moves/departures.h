@@ -21,6 +21,7 @@
 #include "vproc/process/residents.h"
 #include "vproc/reports/parents.h"
 #include "vproc/tracking/claims.h"
+#include "vproc/waves/active_waves.h"
 
 namespace vproc {
 
@@ -29,7 +30,7 @@ class Departures {
   Departures(const Roster& roster, const Timers& timers, Post& post, Barrier& barrier,
              const KernelHooks& hooks, Claims& claims, const Presences& presences, Residents& residents,
              ChildTables& child_tables, InFlight& in_flight, const Debts& debts, KeptJobs& kept_jobs,
-             const Parents& parents, const JobNotices& job_notices);
+             const Parents& parents, const JobNotices& job_notices, const ActiveWaves& active_waves);
 
   // `landed` also runs if the destination dies first: the process had moved, and shares its fate.
   void send(Incarnation to, move::Commit commit, const std::vector<Resident*>& processes,
@@ -70,6 +71,7 @@ class Departures {
   KeptJobs& kept_jobs_;
   const Parents& parents_;
   const JobNotices& job_notices_;
+  const ActiveWaves& active_waves_;
   absl::btree_map<std::uint64_t, Departure> departures_;
   std::uint64_t last_token_ = 0;
   std::function<void()> on_none_for_draining_;

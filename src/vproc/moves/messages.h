@@ -9,6 +9,7 @@
 #include "vproc/moves/large_images.h"
 #include "vproc/notice.h"
 #include "vproc/process/child_table.h"
+#include "vproc/waves/wave.h"
 
 namespace vproc::move {
 
@@ -66,6 +67,7 @@ struct Commit {
   std::string_view images;    // For placement.
   bool is_for_start = false;  // The process was moved in the usual way, but only so as to begin there.
   LargeImages::Number sent_ahead = 0;
+  Latecomers latecomers;  // Among the processes that the parcels name.
 };
 
 struct Landed {

@@ -27,8 +27,8 @@ InFlight::Token InFlight::begin_exit(const Resident& ended) {
 }
 
 InFlight::Token InFlight::begin_exit(const Child& zombie, JobId job) {
-  return begin(Kind::exit, {.scopes = {Scope::of(zombie.pid), Scope::of(zombie.pgid), Scope::of(zombie.sid),
-                                       Scope::of(job), Scope::cluster()}});
+  return begin(Kind::zombie, {.scopes = {Scope::of(zombie.pid), Scope::of(zombie.pgid), Scope::of(zombie.sid),
+                                         Scope::of(job), Scope::cluster()}});
 }
 
 InFlight::Token InFlight::begin_join(Pgid group) { return begin(Kind::join, {.scopes = {Scope::of(group)}}); }
@@ -65,6 +65,11 @@ void InFlight::await(const Awaited& what, std::function<void()> done) {
   waits_.push_back({what, last_order_, std::move(done)});
 }
 
+void InFlight::on_verdict() {
+  last_before_verdict_ = last_order_;
+  if (!waits_.empty()) waker_.set_within(0ms);
+}
+
 void InFlight::wake_waiters() {
   for (Wait& wait : std::exchange(waits_, {})) {
     if (holds_up(wait.what, wait.up_to_order)) {
@@ -76,9 +81,9 @@ void InFlight::wake_waiters() {
 }
 
 template <class Test>
-bool InFlight::any_of(Kind kind, std::uint64_t up_to_order, Test test) const {
+bool InFlight::any_of(Kind kind, std::uint64_t up_to_order, Test test, std::uint64_t after_order) const {
   const auto& all = items_.at(static_cast<std::size_t>(kind));
-  return std::any_of(all.begin(), all.upper_bound(up_to_order),
+  return std::any_of(all.upper_bound(std::min(after_order, up_to_order)), all.upper_bound(up_to_order),
                      [&](const auto& entry) { return test(entry.second); });
 }
 
@@ -98,9 +103,11 @@ bool InFlight::holds_up(const Awaited& what, std::uint64_t up_to_order) const {
   const auto has_joined = [&](const Item& item) { return item.scopes.front() == scope; };
   const auto is_concerned = [&](const Item& item) { return concerns(item, scope); };
   if (what.departures && any_of(Kind::departure, up_to_order, is_carrier)) return true;
-  if (what.zombies && any_of(Kind::exit, up_to_order, is_member)) return true;
+  const std::uint64_t excused = what.until_a_verdict ? last_before_verdict_ : 0;
+  if (what.zombies && any_of(Kind::exit, up_to_order, is_member, excused)) return true;
+  if (what.zombies && any_of(Kind::zombie, up_to_order, is_member)) return true;
   if (what.joins && any_of(Kind::join, up_to_order, has_joined)) return true;
-  if (what.adoptions && any_of(Kind::adoption, up_to_order, is_member)) return true;
+  if (what.adoptions && any_of(Kind::adoption, up_to_order, is_member, excused)) return true;
   if (what.fates && any_of(Kind::fate, last_order_, [&](const Item& item) { return concerns(item, job); }))
     return true;
   return what.stops && any_of(Kind::stop, last_order_, is_concerned);

@@ -21,12 +21,13 @@ class InFlight {
   enum class Kind : std::uint8_t {
     departure,  // A process has been sent to another node, which has not said that it has landed.
     exit,       // A process has ended, and its parent has not acknowledged its status.
+    zombie,     // Its parent has ended, and no subreaper has acknowledged it.
     join,       // A process has entered a group, and its parent's node may not be in the group's node set.
     fate,       // One end of a child's move has died, and the other has not said what became of the child.
     stop,       // A stop has not been decided, or a parent has not heard that its child was continued.
     adoption,   // A process may have been lost, and a subreaper may be about to get its status.
   };
-  static constexpr std::size_t kinds = 6;
+  static constexpr std::size_t kinds = 7;
   struct Token {
     Kind kind = Kind::departure;
     std::uint64_t order = 0;
@@ -42,6 +43,8 @@ class InFlight {
     bool fates = false;  // Of any child in the scope's job.
     bool stops = false;
     bool adoptions = false;  // Only for a job or the cluster. The tracker has those of the narrower scopes.
+    // An exit or adoption that has outlasted a verdict may be waiting for a new tracker, and does not count.
+    bool until_a_verdict = false;
   };
 
   InFlight(Timers& timers, const Presences& presences, const Residents& residents);
@@ -64,6 +67,8 @@ class InFlight {
   // Calls `done`, perhaps at once, when none of what is awaited is in flight.
   void await(const Awaited& what, std::function<void()> done);
 
+  void on_verdict();
+
   std::size_t size() const;
 
  private:
@@ -81,7 +86,7 @@ class InFlight {
   Token begin(Kind kind, Item item);
   auto& items(Kind kind) { return items_.at(static_cast<std::size_t>(kind)); }
   template <class Test>
-  bool any_of(Kind kind, std::uint64_t up_to_order, Test test) const;
+  bool any_of(Kind kind, std::uint64_t up_to_order, Test test, std::uint64_t after_order = 0) const;
   bool holds_up(const Awaited& what, std::uint64_t up_to_order) const;
   bool concerns(const Item& item, Scope scope) const;
   void wake_waiters();
@@ -90,7 +95,7 @@ class InFlight {
   const Residents& residents_;
   std::array<absl::btree_map<std::uint64_t, Item>, kinds> items_;  // By kind, and then in order.
   absl::flat_hash_map<Pid, std::uint32_t> pins_;
-  std::uint64_t last_order_ = 0;
+  std::uint64_t last_order_ = 0, last_before_verdict_ = 0;
   std::vector<Wait> waits_;
   Timer waker_;  // So that no waiter runs in the middle of the step that ends an entry.
 };

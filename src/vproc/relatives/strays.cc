@@ -34,7 +34,8 @@ bool Strays::may_come_to(const Resident& process) {
     subreaper->ensure_extras().no_strays_in = view;
     end_search(pid);
   };
-  wave_sender_.list(Scope::of(process.pv.job), listing_patience, false, listed);
+  // A census would not wait for the statuses that are on their way to the subreaper.
+  wave_sender_.list(Scope::of(process.pv.job), {.is_census = false}, listing_patience, false, listed);
   return true;
 }
 

@@ -46,16 +46,16 @@ Tracker::Tracker(const Roster& roster, Timers& timers, Post& post, Barrier& barr
 NodeId Tracker::tracker_of(NodeId origin) const {
   if (roster_.is_up(origin)) return origin;
   const auto [known, fresh] = surrogates_.try_emplace(origin);
-  if (fresh) known->second = choose_surrogate(origin);
+  if (fresh) known->second = choose_surrogate(roster_.view(), origin);
   return known->second;
 }
 
 // Rendezvous hashing, so that the origins of a lost machine spread over the survivors.
-NodeId Tracker::choose_surrogate(NodeId origin) const {
+NodeId Tracker::choose_surrogate(const View& view, NodeId origin) {
   const auto score = [&](const Member& member) {
     return std::pair(member.is_open(), mix(std::uint64_t{number_of(origin)} << 16 | number_of(member.node)));
   };
-  const auto& members = roster_.view().members;
+  const auto& members = view.members;
   return members.empty() ? no_node : std::ranges::max_element(members, {}, score)->node;
 }
 

@@ -30,6 +30,7 @@ class Tracker {
 
   // The origin itself while it is up, and otherwise a surrogate.
   NodeId tracker_of(NodeId origin) const;
+  static NodeId choose_surrogate(const View& view, NodeId origin);
   // The view since which that tracker has had the origin. Claims made before it must be made again.
   ViewNumber term_of(NodeId origin) const;
 
@@ -110,7 +111,6 @@ class Tracker {
   void lay_ghosts();
   std::optional<Pid> find_deposit(Pid id) const;
   std::optional<Location> find(Scope scope) const;
-  NodeId choose_surrogate(NodeId origin) const;
 
   const Roster& roster_;
   Barrier& barrier_;

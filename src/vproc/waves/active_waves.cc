@@ -22,6 +22,17 @@ void count(Presence* presence, const Wave& wave, int change) {
   if (wave.is<purpose::List>()) presence->listings += change;
 }
 
+// The process itself, its children, and those of whom it keeps a deposit.
+template <class Action>
+void for_each_named(const Resident& process, Action action) {
+  action(process.pid());
+  if (process.extras) {
+    for (const auto& [pid, deposit] : process.extras->deposits) action(pid);
+  }
+  if (!process.children) return;
+  for (const auto& entry : process.children->entries()) action(entry.child.pid);
+}
+
 bool owns_job(const SignalInfo& sender, const Presence& presence) {
   return may_signal(sender, UserIds::of(presence.job->uid), Sid{});
 }
@@ -207,43 +218,51 @@ void ActiveWaves::note_standing(Active& active, const Resident& member) {
 void ActiveWaves::list_members(Active& active, const Presence* presence) {
   const Presence* job = presence != nullptr ? presences_.find(Scope::of(presence->job->id)) : nullptr;
   if (job == nullptr && !active.wave.scope.id.is_bare()) return;
-  for (const Resident* process : job != nullptr ? job->residents : residents_.in_order())
-    list(active.wave.scope, *process, active.findings.as<ListFindings>());
-}
-
-void ActiveWaves::list(Scope scope, const Resident& process, ListFindings& found) const {
-  if (process.is_in(scope)) {
-    found.rows.push_back(rows_.of(process));
-    if (found.siblings.empty() || found.siblings.back().parent != process.ppid())
-      found.siblings.push_back({process.ppid()});
-    found.siblings.back().is_in_doubt |= parents_.is_in_doubt(process.ppid());
-    found.siblings.back().pids.push_back(process.pid());
-  }
-  if (process.extras) {
-    for (const auto& [pid, deposit] : process.extras->deposits) {
-      if (scope.includes(pid, deposit.pgid, deposit.sid, process.pv.job)) found.expected.push_back(pid);
-    }
-  }
-  if (!process.children) return;
-  for (const auto& entry : process.children->entries()) {
-    const Child& child = entry.child;
-    if (!scope.includes(child.pid, child.pgid, child.sid, process.pv.job)) continue;
-    if (child.is_zombie()) {
-      found.rows.push_back(rows_.of(process, child));
-    } else {
-      found.expected.push_back(child.pid);
-    }
+  Sightings sightings = sightings_for(active, active.findings.as<ListFindings>());
+  for (const Resident* process : job != nullptr ? job->residents : residents_.in_order()) {
+    if (active.wave.is_census()) for_each_named(*process, [&](Pid pid) { active.cohort.insert(pid); });
+    sightings.add(*process);
   }
 }
 
-std::vector<std::pair<Wave, ListFindings>> ActiveWaves::listings_of(const Resident& process) const {
+Sightings ActiveWaves::sightings_for(const Active& active, ListFindings& found) const {
+  return {roster_, rows_, parents_, active.wave.scope, active.wave.is_census() ? &active.cohort : nullptr,
+          found};
+}
+
+void ActiveWaves::name_latecomers(const Resident& leaving, Latecomers& latecomers) const {
+  for (const std::uint64_t order : near(leaving)) {
+    const Active& active = active_.at(order);
+    if (!active.wave.is_census()) continue;
+    for_each_named(leaving, [&](Pid pid) {
+      if (!active.cohort.contains(pid)) latecomers.emplace(active.wave.id, pid);
+    });
+  }
+}
+
+// A source that had not heard of the census names none, and had none.
+void ActiveWaves::enrol(const Resident& arriving, const std::vector<Child>& children,
+                        const Latecomers& latecomers) {
+  for (const std::uint64_t order : near(arriving)) {
+    Active& active = active_.at(order);
+    if (!active.wave.is_census()) continue;
+    const auto enrol_one = [&](Pid pid) {
+      if (!latecomers.contains({active.wave.id, pid})) active.cohort.insert(pid);
+    };
+    for_each_named(arriving, enrol_one);
+    for (const Child& child : children) enrol_one(child.pid);
+  }
+}
+
+std::vector<std::pair<Wave, ListFindings>> ActiveWaves::listings_of(const Resident& process,
+                                                                    std::uint64_t up_to) const {
   std::vector<std::pair<Wave, ListFindings>> listings;
   for (const auto& [order, active] : active_) {
-    if (order > process.unlisted_up_to) break;
+    if (order > up_to) break;
     if (!active.wave.is<purpose::List>()) continue;
     ListFindings found;
-    list(active.wave.scope, process, found);
-    if (!found.rows.empty() || !found.expected.empty()) listings.emplace_back(active.wave, std::move(found));
+    sightings_for(active, found).add(process);
+    if (!found.rows.empty() || !found.wards.empty()) listings.emplace_back(active.wave, std::move(found));
   }
   return listings;
 }
@@ -293,7 +312,7 @@ void ActiveWaves::on_arrival(Resident& process, const std::function<const Marks&
     Active& active = active_.at(order);
     const Wave& wave = active.wave;
     if (wave.is<purpose::List>()) {
-      list(wave.scope, process, active.findings.as<ListFindings>());
+      sightings_for(active, active.findings.as<ListFindings>()).add(process);
     } else if (process.is_in(wave.scope)) {
       note_standing(active, process);
       const bool permitted = note_member(active, process.takes(wave.sender()));
@@ -333,9 +352,8 @@ void ActiveWaves::on_living_child(const Resident& parent, const Child& child) {
   if (active_.empty()) return;
   for (const std::uint64_t order : index_.near(child.pid, child.pgid, child.sid, parent.pv.job)) {
     Active& active = active_.at(order);
-    if (active.wave.is<purpose::List>() &&
-        active.wave.scope.includes(child.pid, child.pgid, child.sid, parent.pv.job))
-      active.findings.as<ListFindings>().expected.push_back(child.pid);
+    if (active.wave.is<purpose::List>())
+      sightings_for(active, active.findings.as<ListFindings>()).add(parent, child);
   }
 }
 

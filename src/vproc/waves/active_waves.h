@@ -25,6 +25,7 @@
 #include "vproc/tracking/tracker.h"
 #include "vproc/waves/findings.h"
 #include "vproc/waves/scope_index.h"
+#include "vproc/waves/sightings.h"
 #include "vproc/waves/wave.h"
 
 namespace vproc {
@@ -65,8 +66,8 @@ class ActiveWaves {
   enum class Part : std::uint8_t { none, first, rest, both };
   Findings findings(RequestId id, Part rows = Part::none);
   void add_findings(RequestId id, Findings&& found_elsewhere);
-  // What each listing that may miss the process would find of it and its children, if anything.
-  std::vector<std::pair<Wave, ListFindings>> listings_of(const Resident& process) const;
+  // What each listing, up to that wave, would find of the process and its children, if anything.
+  std::vector<std::pair<Wave, ListFindings>> listings_of(const Resident& process, std::uint64_t up_to) const;
 
   // A new presence has no members, so it has had every active wave.
   void on_created(Presence& presence) const;
@@ -75,6 +76,9 @@ class ActiveWaves {
   void on_leaving(const Presence& presence);
   // If so it must not leave: it could outlive this node, which alone can tell the sender of the refusal.
   bool may_have_refused(const Resident& process) const;
+  // A census lists only those who were born ahead of it, so each move says which of them were not.
+  void name_latecomers(const Resident& leaving, Latecomers& latecomers) const;
+  void enrol(const Resident& arriving, const std::vector<Child>& children, const Latecomers& latecomers);
   // `had` gives the marks that its group, session or job had at its source.
   void on_arrival(Resident& process, const std::function<const Marks&(Scope)>& had);
   void on_zombie(const Resident& parent, const Child& child);
@@ -108,6 +112,7 @@ class ActiveWaves {
     std::vector<NodeId> subscribers;
     Findings findings;
     Box<ListFindings> first_rows;
+    Cohort cohort;       // Of a census.
     Incarnation teller;  // Of a wave that only looks: the node that is to tell us of its end, if any.
   };
   struct Listener {
@@ -132,7 +137,7 @@ class ActiveWaves {
   void signal_members(Active& active, Presence& presence);
   void seek_anchor(Active& active, const Presence& group);
   void list_members(Active& active, const Presence* presence);
-  void list(Scope scope, const Resident& process, ListFindings& found) const;
+  Sightings sightings_for(const Active& active, ListFindings& found) const;
   void signal(Active& active, Resident& member, bool may_refuse);
   JoinFindings findings_for_joiner(const Active& active) const;
   static void note_standing(Active& active, const Resident& member);

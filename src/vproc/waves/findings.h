@@ -36,16 +36,36 @@ struct AnchorFindings {
 
 struct ListFindings {
   struct Siblings {
-    Pid parent;
-    bool is_in_doubt = false;  // That parent may have been lost with its node.
+    std::vector<Pid> succession;  // Their parent, and then each subreaper that would take its place.
+    bool is_in_doubt = false;     // That parent may have been lost with its node.
     std::vector<Pid> pids;
+  };
+  // Members that a parent or subreaper knows of. One that is lost with its node comes back as a zombie.
+  struct Wards {
+    struct Ward {
+      Pid pid;
+      std::uint32_t pgid = 0, sid = 0;
+      Uid uid{};
+      Duration born{};
+    };
+    std::vector<Pid> succession;  // Up to the one that knows of them.
+    bool is_in_doubt = false;     // Their parent, if that is another, may have been lost with its node.
+    std::vector<Ward> members;
   };
   std::vector<ProcessRow> rows;
   std::vector<Siblings> siblings;
-  // Members that a parent or subreaper knows of. One that is lost with its node comes back as a zombie.
-  std::vector<Pid> expected;
+  std::vector<Wards> wards;
+  std::vector<Pid> finished;  // These have a row, but keep no children any more.
 
   void merge(ListFindings&& other);
+  // Leaves one row for each number. A process that moved or exited meanwhile was seen more than once.
+  void sort_rows();
+  // These four need sorted rows.
+  ProcessRow* row_of(Pid pid);
+  bool has_row_for(std::uint32_t number) const;
+  bool is_listed_alive(Pid pid);
+  // A lost process is reported before its children hear of it.
+  bool may_be_orphans(const Siblings& children, bool has_seen_loss);
 };
 
 struct Findings {

@@ -10,6 +10,7 @@
 #include "vproc/reports/parents.h"
 #include "vproc/routing/courier.h"
 #include "vproc/waves/findings.h"
+#include "vproc/waves/wave.h"
 
 namespace vproc {
 
@@ -20,9 +21,7 @@ class Listings {
   // Gives null once the listing has been given up. `done` is then not called.
   using Found = std::function<ListFindings*()>;
   // Puts the rows in order, and asks after what node failure has left in doubt. `done` may run at once.
-  void complete(Scope scope, bool has_seen_loss, const Found& found, std::function<void()> done);
-  // A process that moved or exited meanwhile was seen more than once.
-  static std::vector<ProcessRow> once_each(std::vector<ProcessRow> rows);
+  void complete(const Wave& wave, bool has_seen_loss, const Found& found, std::function<void()> done);
 
  private:
   // What each process that was asked after has said of itself, if it is still a member.

@@ -28,9 +28,17 @@ RowGate::RowGate(const Roster& roster, Post& post, ActiveWaves& active_waves)
 }
 
 void RowGate::show(const Resident& process, std::function<void()> done) {
+  show(process, process.unlisted_up_to, std::move(done));
+}
+
+void RowGate::show_again(const Resident& process, std::function<void()> done) {
+  show(process, active_waves_.latest(), std::move(done));
+}
+
+void RowGate::show(const Resident& process, std::uint64_t up_to, std::function<void()> done) {
   const WaitGroup seen(std::move(done));
-  for (auto& [wave, found] : active_waves_.listings_of(process)) {
-    RARE("a move waits until a lister has its row");
+  for (auto& [wave, found] : active_waves_.listings_of(process, up_to)) {
+    RARE("a process waits until a lister has its row");
     unseen_[++last_token_] = {wave.started_on, seen.add()};
     post_.send(wave.started_on, Show{last_token_, wave.id, std::move(found)});
   }

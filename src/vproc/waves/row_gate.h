@@ -22,6 +22,8 @@ class RowGate {
 
   // Calls `done`, perhaps at once, when each node that is listing the process has its row or has died.
   void show(const Resident& process, std::function<void()> done);
+  // The same for a process that has a new subreaper, which a census must know before it can lose its parent.
+  void show_again(const Resident& process, std::function<void()> done);
   std::size_t size() const { return unseen_.size(); }
 
   void on_view();
@@ -33,6 +35,8 @@ class RowGate {
     Incarnation lister;
     std::function<void()> done;
   };
+
+  void show(const Resident& process, std::uint64_t up_to, std::function<void()> done);
 
   const Roster& roster_;
   Post& post_;

@@ -1,7 +1,10 @@
 // A wave visits every member of a group, session or job, by way of their nodes.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <optional>
+#include <utility>
 #include <variant>
 #include "vproc/process/marks.h"
 
@@ -25,9 +28,16 @@ struct Probe {
 struct Join {};
 // Does some member keep this group from being orphaned?
 struct SeekAnchor {};
-struct List {};
+struct List {
+  // A census is of a whole job or the cluster, so it meets every relative of each member. It can tell who is
+  // dead from who has no row, and need not wait for the trackers of their PIDs. See census.h.
+  bool is_census = false;
+};
 
 }  // namespace purpose
+
+// Processes that were born behind a census, and the ID of its wave.
+using Latecomers = absl::btree_set<std::pair<RequestId, Pid>>;
 
 struct Wave {
   RequestId id;
@@ -40,6 +50,7 @@ struct Wave {
     return std::holds_alternative<Purpose>(purpose);
   }
   const purpose::Signal* signal() const { return std::get_if<purpose::Signal>(&purpose); }  // Or null.
+  bool is_census() const { return is<purpose::List>() && std::get<purpose::List>(purpose).is_census; }
   bool is_hang_up() const { return signal() != nullptr && signal()->is_hang_up; }
   // Whose rights it has. The cluster's own waves have root's.
   const SignalInfo& sender() const {

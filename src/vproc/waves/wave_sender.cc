@@ -134,13 +134,13 @@ void WaveSender::adopt(NodeId asker, const AdoptWave& request) {
   start(wave, [](Sending&) {});
 }
 
-void WaveSender::list(Scope scope, Duration patience, bool partial,
+void WaveSender::list(Scope scope, purpose::List manner, Duration patience, bool partial,
                       std::function<void(Result<Listing>)> done) {
-  const Key key = start({{}, scope, purpose::List{}}, [partial, done = std::move(done)](Sending& sending) {
+  const Key key = start({{}, scope, manner}, [partial, done = std::move(done)](Sending& sending) {
     if (!sending.gaps.empty() && !partial) return done(fail(Error::unavailable));
-    std::vector<ProcessRow>& rows = sending.findings.as<ListFindings>().rows;
-    done(Listing{sending.gaps.empty() ? std::move(rows) : Listings::once_each(std::move(rows)),
-                 std::move(sending.gaps)});
+    auto& found = sending.findings.as<ListFindings>();
+    if (!sending.gaps.empty()) found.sort_rows();
+    done(Listing{std::move(found.rows), std::move(sending.gaps)});
   });
   Sending& sending = sendings_.at(key);
   sending.loss_at_deadline = roster_.last_loss();
@@ -342,7 +342,7 @@ void WaveSender::conclude(Key key, Sending& sending) {
     const bool is_wanted = same != sendings_.end() && same->second.gaps.empty();
     return is_wanted ? &same->second.findings.as<ListFindings>() : nullptr;
   };
-  listings_.complete(sending.wave.scope, has_seen_loss, if_still_wanted, [this, key] { finish(key); });
+  listings_.complete(sending.wave, has_seen_loss, if_still_wanted, [this, key] { finish(key); });
 }
 
 // The tracker is silent or recovering. The call must wait for it, but reachable members need not.

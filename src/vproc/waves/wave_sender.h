@@ -35,7 +35,8 @@ class WaveSender {
   // Whether some member keeps the group from being orphaned, and whether one is owed a hang-up.
   void seek_anchor(Pgid group, std::function<void(const AnchorFindings&)> done);
   void hang_up(Pgid group, std::function<void()> done);
-  void list(Scope scope, Duration patience, bool partial, std::function<void(Result<Listing>)> done);
+  void list(Scope scope, purpose::List manner, Duration patience, bool partial,
+            std::function<void(Result<Listing>)> done);
 
   // For signals that the cluster itself sends.
   RequestId fresh_id();

@@ -10,7 +10,7 @@ Bearing bearing_of(Scope scope) {
   return scope.kind == Scope::Kind::job ? Bearing::of(job_led_by(scope.id)) : Bearing{};
 }
 
-InFlight::Awaited awaited_in(WaveTree::Round round, Scope scope, bool is_listing) {
+InFlight::Awaited awaited_in(WaveTree::Round round, Scope scope, std::optional<purpose::List> listing) {
   using enum WaveTree::Round;
   return {.scope = scope,
           .departures = round != collect && round != glance,
@@ -18,7 +18,8 @@ InFlight::Awaited awaited_in(WaveTree::Round round, Scope scope, bool is_listing
           .joins = round == deliver,
           .fates = round != deliver,
           .stops = round == linger,
-          .adoptions = is_listing && round == flush};
+          .adoptions = listing && round == flush,
+          .until_a_verdict = listing && listing->is_census};
 }
 
 ActiveWaves::Part rows_for(WaveTree::Round round) {
@@ -50,7 +51,7 @@ WaveTree::WaveTree(const Roster& roster, Timers& timers, Post& post, const Kerne
   // The wave itself has come just ahead of this, as the preface.
   post.on<Visit>([this](Incarnation from, const Visit& visit) {
     if (!visit.relay_to.empty()) return relay(from, visit);
-    in_flight_.await(awaited_in(visit.round, visit.scope, visit.is_listing),
+    in_flight_.await(awaited_in(visit.round, visit.scope, visit.listing),
                      [this, from, visit] { answer(from, visit); });
   });
   post.on<Visited>([this](Incarnation, Visited&& reply) { on(std::move(reply)); });
@@ -67,9 +68,10 @@ WaveTree::Token WaveTree::start(const Wave& wave, Round round, const NodeSet& ta
   // After Ctrl-C the user is waiting for the exits, which these answers should not hold up.
   const Urgency urgency =
       wave.signal() != nullptr && wave.signal()->interrupt ? Urgency::lazy : Urgency::prompt;
-  Pass& pass =
-      open({0, wave.id, wave.scope, round, urgency, wave.is<purpose::List>()}, targets, std::move(progress));
-  Visit visit = pass.visit;
+  Visit visit{0, wave.id, wave.scope, round, urgency};
+  if (const auto* listing = std::get_if<purpose::List>(&wave.purpose)) visit.listing = *listing;
+  Pass& pass = open(visit, targets, std::move(progress));
+  visit = pass.visit;
   bool relayed = false;
   // A relay could let the search for an anchor overtake what the tracker has told a node before.
   const std::size_t fanout = wave.is<purpose::SeekAnchor>() ? targets.size() : options_.fanout;

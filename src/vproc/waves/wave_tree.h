@@ -53,7 +53,7 @@ class WaveTree {
     Scope scope;
     Round round;
     Urgency urgency;  // Of the answer.
-    bool is_listing;
+    std::optional<purpose::List> listing;
     std::vector<NodeId> relay_to;  // None: the receiver answers for itself.
   };
   struct Visited;
