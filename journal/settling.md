@@ -38,7 +38,6 @@ Without failures nothing is added. In `make sim-costs` placement takes 8 message
 ## What went wrong
 
 - **Random schedules do not find these races.** 1,500 passed with no gate, and 28,000 with no sweep. Both are scenarios now (`sim/scenarios/settling.txt`), and so are others that the plants showed to be missing.
-  One rule has no plant: a wave's restart under a new tracker. The model needs it (`any_tenure`), but in the simulator other messages bring the wave to that tracker first.
 - **The first row gate held up every move in a listing's scope.** The new `--churn` workload failed 8 of its first 64 runs: a lister fell silent, and untouched jobs could not move for 4 s.
   Nodes now give rows with their first answer, so only a process that arrives during the listing needs the gate. We changed the model to match.
 - **The model has no zombies.** A child that is lost during a listing comes back as a zombie on its parent's node, which may have answered already. Collecting again after each death never ends for a wide job.
@@ -47,11 +46,44 @@ Without failures nothing is added. In `make sim-costs` placement takes 8 message
 - **A wave that only looks was forgotten at each view,** which had hidden that nobody tells a node of its end if the node's teller dies. Six of 32,500 schedules left such a wave behind.
 - **A listing guessed an orphan's new parent from the subreapers that it had at the start.** Over 4 s that gave a wrong parent, once in 4,000 runs. The orphan is now asked itself.
 - **A wave waited for the fate of any job's child,** so an untouched job's listing could wait for a verdict.
-- **"Five verdicts" does not hold for a listing, or a signal that finds nobody, whose processes' origins die too.** It may have to prove several absences in turn, each under a new tracker: 9 of 300 runs took over 22.5 s with nine of 14 nodes failing.
-  The promise is made only while the trackers stay, and the simulator demands twenty verdicts otherwise.
 
-**Still failing.** About one `--churn` schedule in 1,500 fails since `LeaderSearch` shuts out the moves of every job's first process until it ends. And in one of 7,000, a listing of the cluster
-took over 90 s; its flush alone took 49 s. We suspect exits that wait for a dead parent whose origin keeps returning, and have not shown it.
+## The search for a first process
+
+While the coordinators looked for a lost first process, every node refused every job's first process, until the last silent node had its verdict. That failed 16 of 20,000 `--churn` schedules.
+The searcher now tells all nodes, at most every 100 ms, which it still seeks (`moves-during-a-search`). A node could instead have asked when it met such a move, with fewer messages. But the move would then
+have depended on the searcher for the whole search, and under churn there is always one.
+
+## The census
+
+A listing of the cluster took over 90 s in 2 of those 20,000 schedules. On daemons it missed 21 s in six runs of six, where four nodes fell silent for 6 s in every 9.
+
+**The cause.** A listing needed trackers to say that PIDs had gone: of each lost parent, and through the exits and adoptions that it waited for. A new tracker needs two musters, which is 8 s under churn.
+An origin that is away for 2 s after its verdict, and then back for 3, never has a tracker for so long. The listing then waited for ever (`listed-without-trackers`).
+
+| Option | Outcome |
+|---|---|
+| Keep a returning node from tracking, or from joining, until a surrogate has rebuilt | By reasoning, each absence then takes up to five verdicts, and a listing needs three in a row |
+| A second, steady tracker for the PIDs of dead incarnations | It would bound exits and moves too. Every claim and the gate would have two trackers, and a listing would still need two absences in a row. Not built |
+| Let the listing judge those who were on a node when its wave came, and ask trackers about the rest | Built first. The wave took 3 to 12 s, but 2.7% of listings still took over 22 s, and one in 8,000 over 90. All that time went on processes that were born or had moved during the listing |
+| **List only those born ahead of the wave** | Chosen. None of 2,400 took over 22 s |
+
+The wave goes ahead of every message, so it cuts history in two, as in Chandy and Lamport's snapshot. Each node knows who was there at the cut, and a commit names those of its processes that were not.
+The ancestors of a listed process are all older than the cut. The listing misses no such process that lives (`listing` in `models/settle.pml`), so one with no row is dead. The rest follows on the lister's node, with no message, and is not in the model.
+
+- An orphan's parent is the first of its subreapers that has a row. A process that gets a new subreaper shows the lister before it answers, or the guess that failed before would be back.
+- A dead child, or a deposit whose parent is dead, is a zombie. So no exit or adoption that has outlasted a verdict is waited for. Such a zombie can be listed just before `wait` would return it, as a traced one can on Linux.
+- A subreaper's own search for strays must not end before the statuses have come, so it is no census.
+
+Two mistakes came out in the first 10,000 schedules. A dying subreaper takes no withdrawals, so its deposits brought back a child that had been waited for. And a deposit can lag behind a parent's `setpgid`,
+which the checker allowed only once the zombie had been adopted ([the change](retired/settling.md)).
+
+## Sockets and folder locks
+
+Registrars emptied their tables in every view, and waited for it to settle. So under churn every first `flock` of a folder hung, and so did every refused `connect`. Entries never pass between nodes, so one muster rebuilds a table,
+and only a new registrar needs it. Keeping the table brought two races that emptying it had hidden or made rare. A grant that a view had dropped could be withdrawn after its repeat had been granted, so each repeat has a new number.
+And an answer from the last registrar was believed, so answers now carry their view.
+
+Nothing else in `src/` waits for a settled view but the rule that removes nodes with no data path, which counts a failure as over only then.
 
 ## Streams
 
@@ -76,6 +108,14 @@ Another child may so not know that it is an orphan, and if its own node dies, no
 Two other ways were thought through and dropped. If the source announces the move, announcements can pass the commit, and exits bounce in the main job.
 If the child's tracker reports a ghost of its parent's claim, that misses a parent that exits as its node dies, and a tracker that changes meanwhile.
 
-**Not yet shown.** The last change had 28,000 schedules. With 10 for each workload, 84 of 97 plants were caught, and two more were caught earlier by longer runs. Still to be caught are `move-unconfirmed` and `one-flush`, which the new rules may mask, and
-`left-frozen`, `stall-kills`, `fork-escapes`, `late-view-unknown`, `restart-unnoticed`, `refuser-leaves`, `joiner-founds`, `setpgid-from-the-grave` and `stale-obituary`.
-The check of progress under `--churn` allows twenty verdicts for a process that was born on a failing node. It failed with five.
+## The plants
+
+Eleven plants had escaped, and a twelfth had been dropped since nothing caught it. None was harmless. Each now names a scenario, and `make plants` fails if that scenario stops catching it.
+Four had been hidden by the new rules, which give most news a second way to travel:
+
+| Plant | What hid it | What the scenario does |
+|---|---|---|
+| `move-unconfirmed` | A parent answers a report only once the group and session are confirmed | Gives the job another tracker than those |
+| `refuser-leaves` | The destination tells the tracker of the refusal, ahead of its answer to the muster | Lets the view settle first, by another way |
+| `joiner-founds` | A group is founded in its tracker's tenure, and no longer in the view | Changes the tracker between a client's attempts |
+| `any-tenure` | Any message of the sender, a seeker or the ledger spreads the wave | Follows the model's trail, with the sender mute and no ledger |

@@ -29,6 +29,8 @@ std::string word_for(Status status) {
   switch (status.kind) {
     case Status::Kind::exited: return fmt::format("exited {}", status.code);
     case Status::Kind::out_of_memory: return "killed for memory";
+    case Status::Kind::timed_out: return "timed out";
+    case Status::Kind::evicted: return "evicted";
     case Status::Kind::dumped_core:
     case Status::Kind::lost_input:
     case Status::Kind::killed: return "killed " + signal_name(status.code);

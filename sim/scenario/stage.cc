@@ -1,6 +1,8 @@
 #include "sim/scenario/stage.h"
 
+#include <algorithm>
 #include <numeric>
+#include <vector>
 
 #include "sim/cluster/faults.h"
 #include "sim/probe/rest.h"
@@ -8,6 +10,8 @@
 
 namespace vproc::sim {
 namespace {
+
+constexpr Duration churn_interval = 2250ms, churn_absence = 6s;
 
 struct Setting {
   ClusterOptions cluster{.nodes = 4, .balancing = false};
@@ -35,8 +39,10 @@ Setting read_setting(const Scenario& scenario, std::uint64_t seed, bool trace) {
       if (words.skip("refusals")) setting.quirks.refuse_percent = words.number();
       if (words.skip("handlers")) setting.quirks.slow_handler_percent = words.number();
       if (words.skip("obituaries")) setting.cluster.obituary_percent = words.number();
+      if (words.skip("unlisted")) setting.quirks.with_ledger = false;
       if (!words.empty())
-        words.reject("nodes, pids, fanout, queue, limit, refusals, handlers or obituaries, in that order");
+        words.reject(
+            "nodes, pids, fanout, queue, limit, refusals, handlers, obituaries or unlisted, in that order");
     }
   }
   return setting;
@@ -67,6 +73,7 @@ class Stage {
     if (sabotaged_) testbed_.run_for(cluster_.random().one_of<Duration>({10ms, 6s}));
     PROMISE(world_, sabotaged_ || trigger_.empty(), "no {} was sent, so its fault never struck", trigger_);
     trigger_.clear();
+    is_churning_ = false;
     faults_.stop();
     settle();
     cast_.check_all_done();
@@ -109,7 +116,8 @@ class Stage {
   }
 
   void strike(const std::string& fault, Words& words) {
-    if (fault == "heal") return cluster_.network().heal();
+    if (fault == "heal") return heal();
+    if (fault == "churn") return churn(words);
     if (fault == "stall") return cluster_.stall_store(words.number() * 1ms);
     if (fault == "after") {
       trigger_ = words.next();
@@ -123,10 +131,46 @@ class Stage {
     if (fault == "resume") return cluster_.resume(node);
     if (fault == "isolate") return cluster_.isolate(node);
     if (fault == "drain" || fault == "undrain") return testbed_.set_draining(node, fault == "drain");
+    if (fault == "mute" || fault == "deafen") return cut_data(node, fault == "mute");
+    if (fault == "lag") return lag(node, words.number() * 1ms);
     const NodeId other = cast_.take_node(words);
     if (fault == "cut") return cluster_.network().cut(node, other);
     if (fault == "slow") return cluster_.network().slow(node, other, words.number() * 1ms);
     words.reject("a known command");
+  }
+
+  // No way leads round these two, and heartbeats still pass.
+  void lag(NodeId node, Duration delay) {
+    for (const NodeId other : cluster_.nodes()) cluster_.network().slow_data(node, other, delay);
+  }
+
+  void cut_data(NodeId node, bool is_outward) {
+    for (const NodeId other : cluster_.nodes())
+      cluster_.network().cut_data(is_outward ? node : other, is_outward ? other : node);
+  }
+
+  void heal() {
+    is_churning_ = false;
+    cluster_.network().heal();
+  }
+
+  // Each node falls silent before the verdict on the last. None stays up or away for long enough that a
+  // tracker of its PIDs could rebuild.
+  void churn(Words& words) {
+    std::vector<NodeId> victims;
+    while (!words.empty()) victims.push_back(cast_.take_node(words));
+    is_churning_ = true;
+    fail_in_turn(victims);
+  }
+
+  void fail_in_turn(std::vector<NodeId> victims) {
+    if (!is_churning_ || victims.empty()) return;
+    cluster_.crash(victims.front());
+    cluster_.after(churn_absence, [this, victim = victims.front()] {
+      if (cluster_.has_crashed(victim)) cluster_.restart(victim);
+    });
+    std::ranges::rotate(victims, victims.begin() + 1);
+    cluster_.after(churn_interval, [this, victims] { fail_in_turn(victims); });
   }
 
   void watch(const Sent& sent) {
@@ -142,6 +186,10 @@ class Stage {
       PROMISE(world_, messages() <= words.number(), "expected at most so many {}, but there were {}", line,
               messages());
       return;
+    }
+    if (words.skip("answers")) {
+      PROMISE(world_, !clients_.unanswered(), "expected answers, but {} has none", *clients_.unanswered());
+      return words.finish();
     }
     const std::string name(words.next());
     const Process* process = cast_.find(name);
@@ -178,6 +226,7 @@ class Stage {
   }
 
   bool sabotaged_;
+  bool is_churning_ = false;
   Cast cast_;
   Testbed testbed_;
   Cluster& cluster_ = testbed_.cluster();

@@ -1,14 +1,19 @@
 #include "sim/trial/churn.h"
 
 #include <algorithm>
+#include <set>
+
+#include "base/invariant.h"
+#include "vproc/tracking/tracker.h"
 
 namespace vproc::sim {
 namespace {
 
 constexpr int nodes = 14;  // Enough that some have always served their probation.
 constexpr std::size_t sound_nodes = 5;
-constexpr Duration no_wait = 2s;            // Going round a silent relay takes up to 1 s.
-constexpr Duration verdict = 4500ms;        // From a node's silence, on the slowest clock.
+constexpr Duration no_wait = 2s;      // Going round a silent relay takes up to 1 s.
+constexpr Duration verdict = 4500ms;  // From a node's silence, on the slowest clock.
+constexpr Duration longest_watch = 20 * verdict;
 constexpr Duration listing_patience = 20s;  // As `vp ps` has.
 
 }  // namespace
@@ -53,13 +58,12 @@ void Churn::fail_next() {
 
 const Process* Churn::start_job() {
   const auto leader = std::make_shared<const Process*>();
-  demand("the start of a job", no_wait, [=, this](const Clients::Done& done) {
+  demand_at_once("the start of a job", [=, this](const Clients::Done& done) {
     clients_.start_job(random_.pick(sound_), root_uid, [=](const Process& started) {
       *leader = &started;
       done(std::nullopt);
     });
   });
-  await_answers();
   return *leader;
 }
 
@@ -76,42 +80,79 @@ void Churn::use_untouched_job() {
       {"the kill of an untouched job", kill(job, SIGKILL)},
       {"a probe for its process", kill(Scope::of(leader->pid), 0)},
       {"a probe for that job", kill(job, 0)}};
-  for (const auto& [what, call] : calls) {
-    demand(what, no_wait, call);
-    await_answers();
-  }
+  for (const auto& [what, call] : calls) demand_at_once(what, call);
 }
 
-// Only those whose trackers stay are promised a bound.
 void Churn::use_random_jobs() {
   std::vector<JobId> jobs;
   for (const Process& process : world_.processes()) {
     if (process.parent == nullptr && std::ranges::count(sound_, process.pid.origin()) != 0)
       jobs.push_back(process.job);
   }
-  demand_in_five_verdicts("a listing of the cluster", Scope::cluster(), list(Scope::cluster()), false);
+  demand_in_five_verdicts({"a listing of the cluster", Scope::cluster()}, list(Scope::cluster()));
   for (const JobId job : jobs) {
-    demand_in_five_verdicts("the listing of a job", Scope::of(job), list(Scope::of(job)), false);
-    demand_in_five_verdicts("a signal to a job", Scope::of(job),
-                            kill(Scope::of(job), random_.one_of({0, SIGUSR1, SIGCONT, SIGKILL})), true);
+    const Scope scope = Scope::of(job);
+    demand_in_five_verdicts({"the listing of a job", scope}, list(scope));
+    const int signal = random_.one_of({0, SIGUSR1, SIGCONT, SIGKILL});
+    demand_in_five_verdicts({"a signal to a job", scope, signal}, kill(scope, signal));
   }
   await_answers();
 }
 
-// A listing, or a signal that finds nobody, may have to ask after any process. The tracker of a PID is lost
-// with the node where that process was born.
-void Churn::demand_in_five_verdicts(const char* what, Scope scope, const Call& call, bool is_signal) {
-  const auto is_answered = demand(what, 20 * verdict, call);
-  cluster_.after(5 * verdict, lifetime_.guard([=, this] {
-    const std::vector<Process*>& all = world_.candidates(scope);
-    const auto lives = [this](const Process* process) { return world_.surely_lives(*process); };
-    const auto has_frail_tracker = [this](const Process* process) {
-      return std::ranges::count(frail_, process->pid.origin()) != 0;
-    };
-    const bool asks_after_pids = !is_signal || std::ranges::none_of(all, lives);
-    PROMISE(world_, *is_answered || (asks_after_pids && std::ranges::any_of(all, has_frail_tracker)),
-            "Progress: {} took over five verdicts, though its trackers stayed", what);
-  }));
+// "While its trackers stay, other work waits for at most five verdicts in a row."
+void Churn::demand_in_five_verdicts(Work work, const Call& call) {
+  work.began = cluster_.now();
+  work.began_at = world_.tick();
+  work.is_answered = make(work.what, call);
+  cluster_.after(5 * verdict, lifetime_.guard([=, this] { judge(work); }));
+}
+
+void Churn::judge(const Work& work) {
+  if (*work.is_answered) return;
+  const Duration waited = cluster_.now() - std::max(work.began, last_change_of_tracker(work));
+  PROMISE(world_, waited < 5 * verdict, "Progress: {} took over five verdicts, though its trackers stayed",
+          work.what);
+  if (work.signal) {
+    RARE("a signal outlasts five verdicts, since a tracker has changed");
+  } else {
+    RARE("a listing outlasts five verdicts, since a tracker has changed");
+  }
+  // Its trackers may never stay. It must still be answered once the failures stop.
+  if (cluster_.now() - work.began >= longest_watch) return stop_awaiting(*work.is_answered);
+  if (!world_.violation()) cluster_.after(5 * verdict - waited, lifetime_.guard([=, this] { judge(work); }));
+}
+
+// A signal that reaches a member needs only its job's tracker, unless it must wait for parents to hear of it.
+// Any other work may have to ask after a member, a member's parent or a member's group.
+Duration Churn::last_change_of_tracker(const Work& work) const {
+  const std::vector<Process*> members = world_.possible_members(work.scope, work.began_at);
+  const auto lives = [this](const Process* member) { return world_.surely_lives(*member); };
+  std::set<NodeId> origins;
+  if (work.scope != Scope::cluster()) origins.insert(work.scope.id.origin());
+  if (!work.signal || work.signal == SIGCONT || std::ranges::none_of(members, lives)) {
+    for (const Process* member : members) {
+      origins.insert({member->pid.origin(), member->group.latest().origin()});
+      if (member->parent != nullptr) origins.insert(member->parent->pid.origin());
+    }
+  }
+  Duration latest{};
+  for (const NodeId origin : origins) {
+    const auto& [tracker, since] = tenures_.at(origin);
+    latest = std::max(latest, cluster_.is_dead(tracker) ? cluster_.now() : since);
+  }
+  return latest;
+}
+
+void Churn::note_trackers() {
+  const View& view = cluster_.view();
+  if (std::exchange(noted_in_, view.number) == view.number) return;
+  const auto find = [&](NodeId node) { return std::ranges::find(view.members, node, &Member::node); };
+  for (const NodeId origin : cluster_.nodes()) {
+    const auto member =
+        find(find(origin) != view.members.end() ? origin : Tracker::choose_surrogate(view, origin));
+    const Incarnation tracker{member->node, member->since};
+    if (tenures_[origin].tracker != tracker) tenures_[origin] = {tracker, cluster_.now()};
+  }
 }
 
 Churn::Call Churn::list(Scope scope) {
@@ -132,23 +173,38 @@ Churn::Call Churn::kill(Scope scope, int signal) {
   };
 }
 
-// The call is made once, and must have a final answer in time.
-std::shared_ptr<const bool> Churn::demand(const char* what, Duration limit, const Call& call) {
+// The call is made once, and must have a final answer.
+std::shared_ptr<bool> Churn::make(const char* what, const Call& call) {
   const auto is_answered = std::make_shared<bool>();
   ++unanswered_;
   call(lifetime_.guard([=, this](std::optional<Error> error) {
+    if (*is_answered) return;
     PROMISE(world_, !error || !is_retryable(*error), "Progress: {} failed while nodes kept failing", what);
-    *is_answered = true;
-    --unanswered_;
-  }));
-  cluster_.after(limit, lifetime_.guard([=, this] {
-    PROMISE(world_, *is_answered, "Progress: {} took over {} ms while nodes kept failing", what, limit / 1ms);
+    stop_awaiting(*is_answered);
   }));
   return is_answered;
 }
 
+void Churn::stop_awaiting(bool& is_answered) {
+  is_answered = true;
+  --unanswered_;
+}
+
+// "Work that had nothing on a failed node, its trackers included, does not wait for it."
+void Churn::demand_at_once(const char* what, const Call& call) {
+  cluster_.after(no_wait, lifetime_.guard([=, this, is_answered = make(what, call)] {
+    PROMISE(world_, *is_answered, "Progress: {} took over {} ms while nodes kept failing", what,
+            no_wait / 1ms);
+  }));
+  await_answers();
+}
+
 void Churn::await_answers() {
-  cluster_.run_until([this] { return unanswered_ == 0 || world_.violation(); }, 1h);
+  const auto is_over = [this] {
+    note_trackers();
+    return unanswered_ == 0 || world_.violation();
+  };
+  cluster_.run_until(is_over, 1h);
 }
 
 }  // namespace vproc::sim

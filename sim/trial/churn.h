@@ -2,6 +2,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/lifetime.h"
@@ -18,6 +21,18 @@ class Churn {
 
  private:
   using Call = std::function<void(const Clients::Done&)>;
+  struct Work {
+    const char* what;
+    Scope scope;
+    std::optional<int> signal;  // None for a listing.
+    Duration began{};
+    Stamp began_at = 0;
+    std::shared_ptr<bool> is_answered;
+  };
+  struct Tenure {
+    Incarnation tracker;
+    Duration since{};
+  };
 
   void fail_next();
   const Process* start_job();
@@ -25,8 +40,13 @@ class Churn {
   void use_random_jobs();
   Call list(Scope scope);
   Call kill(Scope scope, int signal);
-  std::shared_ptr<const bool> demand(const char* what, Duration limit, const Call& call);  // Is it answered?
-  void demand_in_five_verdicts(const char* what, Scope scope, const Call& call, bool is_signal);
+  std::shared_ptr<bool> make(const char* what, const Call& call);  // Is it answered?
+  void stop_awaiting(bool& is_answered);
+  void demand_at_once(const char* what, const Call& call);
+  void demand_in_five_verdicts(Work work, const Call& call);
+  void judge(const Work& work);
+  Duration last_change_of_tracker(const Work& work) const;
+  void note_trackers();
   void await_answers();
 
   Testbed& testbed_;
@@ -36,6 +56,8 @@ class Churn {
   World& world_ = testbed_.world();
   Random& random_ = cluster_.random();
   std::vector<NodeId> sound_, frail_;
+  std::map<NodeId, Tenure> tenures_;  // By origin.
+  ViewNumber noted_in_ = 0;
   int unanswered_ = 0;
   Lifetime lifetime_;
 };
