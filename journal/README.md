@@ -32,6 +32,8 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [A stored format that can grow, and an upgrade with no option](stored-format.md), and [the tests that changed](retired/ledger.md)
 - [The ledger works in terms, and waits for no settled view](ledger-terms.md)
 - [Queued work waits, and stays with its script](queued-work.md), and [the tests that changed](retired/queued-work.md)
+- [Receipts: not rendering a finished frame twice](receipts.md)
+- [A job's next attempt: running frames finish first, and `vp resume`](next-attempts.md)
 - [Machines that differ from their job's](unlike-machines.md)
 - [A grace that stops for a silent node](grace.md)
 - [The client: a short path, and a node that may vanish](client.md)

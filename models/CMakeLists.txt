@@ -17,3 +17,4 @@ foreach(model IN LISTS models)
 endforeach()
 
 add_test(NAME model.write_behind COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/write_behind.py)
+add_test(NAME model.receipts COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/receipts.py)

@@ -18,7 +18,7 @@ _vp() {
 		balance) words='on off' ;;
 		--place) words='auto random here' ;;
 		--signal | -s) [[ $command == kill ]] && words=$(vp kill --list | awk '{ print $2 }') ;;
-		--job | attach | wait) words=$(_vp_first_column jobs) ;;
+		--job | attach | wait | resume) words=$(_vp_first_column jobs) ;;
 		drain | undrain) words=$(_vp_first_column nodes) ;;
 		esac
 	fi

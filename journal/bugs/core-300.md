@@ -6,7 +6,6 @@ On a detached `--retry` job, `vp attach` gave 137 with no word of the next attem
 
 `vp attach` now waits until the rerun is decided, says which job it is, and attaches to that. The case is `attach-follows-a-detached-job-that-is-run-again`.
 
-**Still open.** A foreground job is run again by its first client, which alone has its command and environment, and `vp attach` turns that client away. The case is `attached-job-is-still-run-again`.
-The request would have to be kept on the job's record, as a detached job's is, and be handed to the new client. That has not been tried.
+A foreground job was run again by its first client, which alone had its command and environment, and `vp attach` turns that client away. So it was not run again at all.
 
-A user sees: a foreground job that was started with `--retry` is not run again once `vp attach` has taken it over.
+**Mended.** [The request is on the job's record](../next-attempts.md#a-job-in-the-foreground), and whichever client has the job asks for the next attempt. The case is `attached-job-is-still-run-again`.

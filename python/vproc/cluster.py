@@ -43,6 +43,10 @@ class Cluster:
         words = _launch(command, needs, place=place, output=output, name=name, retry=retry)
         return int(self._output(["run", "--detach", *words], cwd=cwd))
 
+    def resume(self, job: int) -> int:
+        """Runs an ended job again, if it was started with `retry`. Gives the new ID, the same if asked twice."""
+        return int(self._output(["resume", job]))
+
     def logs(self, job: int) -> str:
         """What a detached job has written so far."""
         return self._output(["logs", job])

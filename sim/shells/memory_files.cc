@@ -171,6 +171,8 @@ void MemoryFiles::tend(const Job&, local::Request request, FileCallback<local::R
                  [](const local::TestLock&) {},
                  [&](const local::Follow& follow) { reply->paths = follow.paths; },
                  [&](const local::MakeFolder&) { reply = tl::unexpected(ENOSYS); },
+                 [&](const local::Stamp&) { reply = tl::unexpected(ENOSYS); },
+                 [&](const local::MakeReceipt&) { reply = tl::unexpected(ENOSYS); },
                  [&](const local::Remove& removal) { own_.remove(removal.path); }},
       request);
   answer(std::move(done), std::move(reply));

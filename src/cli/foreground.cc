@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <termios.h>
 
+#include <boost/asio/ip/host_name.hpp>
 #include <cstring>
 #include <filesystem>
 #include <thread>
@@ -94,23 +95,45 @@ int Foreground::run_to_end() {
   return status;
 }
 
-bool Foreground::should_run_again() const {
-  return may_run_again_ && has_lost_first_process_ && !was_interrupted_;
+// The record of a job that has ended for want of its first process, once its next attempt has been decided.
+// The cluster itself runs a detached job again, and nobody runs one that is stopped.
+std::optional<JobRecord> Foreground::await_fate(int status) {
+  if (!has_lost_first_process_ || status != Status::node_failure().shell_code()) return std::nullopt;
+  for (bool has_warned = false; !was_interrupted_; std::this_thread::sleep_for(refusal_pause)) {
+    const auto listed = cluster_.call(client::ListJobs{.job = job_});
+    if (!listed && is_retryable(listed.error().error) && !cluster_.is_out_of_touch()) continue;
+    if (!listed || listed->rows.empty() || was_interrupted_) break;
+    const JobRecord& record = listed->rows.front().record;
+    const bool is_held = record.is_lost_with_retries() && record.is_stopped();
+    if (!record.is_owed_rerun() && !is_held) return record;
+    if (is_held && !std::exchange(has_warned, true))
+      warn(fmt::format("the job is stopped: 'vp kill -s CONT --job {}' lets it run again", job_->number));
+  }
+  return std::nullopt;
 }
 
-bool Foreground::can_give_input_again() const {
-  return devices_.is_input_a_file() || !streams_.has_taken_input();
+// If so, our streams are put back as they were.
+bool Foreground::should_run_again(const JobRecord& lost) {
+  if (lost.background || !lost.is_lost_with_retries()) return false;
+  const bool has_anothers_input =
+      lost.first_input_from && client::ClientToken{lost.first_input_from->second} != token_;
+  if (has_anothers_input || (streams_.has_taken_input() && !devices_.is_input_a_file())) {
+    warn("the job is not run again, since it has read input that cannot be given to it a second time");
+    return false;
+  }
+  if (streams_.lost_output() != 0) return false;
+  devices_.rewind();
+  warn(fmt::format("running the job again (attempt {})", lost.attempt + 1));
+  return true;
 }
 
-// By `vp kill`, which takes the retries off the job's record.
-bool Foreground::was_told_to_end() {
-  const Answer<JobRecord> ended = cluster_.call(client::WaitJob{*job_});
-  return was_interrupted_ || (ended && ended->retries == 0);
+int Foreground::start(client::StartJob request, Keys keys) {
+  return run_attempts(std::move(request), keys, steadfast);
 }
 
 // Each attempt has a connection of its own, so that nothing of the last one's can call into it.
-int Foreground::start(client::StartJob request, Keys keys) {
-  for (client::ClientOptions options = steadfast;; options.heeds_vp_node = false) {
+int Foreground::run_attempts(client::StartJob request, Keys keys, client::ClientOptions options) {
+  for (;; options.heeds_vp_node = false) {
     const auto cluster = client::Client::connect(options);
     if (!cluster) return report(cluster.error());
     Foreground self(**cluster, keys);
@@ -124,27 +147,21 @@ int Foreground::start(client::StartJob request, Keys keys) {
     if (std::ranges::count(request.logs, STDERR_FILENO, &SharedLog::descriptor) != 0) self.warnings_.hold();
     request.has_terminal = self.devices_.lives_by_terminal();
     self.start_ = request;
-    self.may_run_again_ = request.retries > 0;
     self.send_start();
     const int status = self.run_to_end();
-    if (!self.should_run_again() || status != Status::node_failure().shell_code()) return status;
-    if (self.was_told_to_end()) return status;
-    if (!self.can_give_input_again()) {
-      warn("the job is not run again, since it has read input that cannot be given to it a second time");
-      return status;
-    }
-    if (self.streams_.lost_output() != 0) return status;
-    self.devices_.rewind();
+    const bool may_have_retries = request.retries > 0 || request.follows;
+    const std::optional<JobRecord> lost = may_have_retries ? self.await_fate(status) : std::nullopt;
+    if (!lost || !self.should_run_again(*lost)) return status;
     options.passport = (*cluster)->passport();
-    --request.retries;
-    ++request.attempt;
-    warn(fmt::format("running the job again (attempt {})", request.attempt));
+    request.follows = {lost->id, self.token_};
   }
 }
 
 int Foreground::attach(JobId job) {
   std::optional<FollowedFile> output;  // Of the last attempt. The next one appends to the same file.
-  for (client::ClientOptions options = steadfast;; options.heeds_vp_node = false) {
+  client::StartJob next{.launch = {.host = boost::asio::ip::host_name()}};
+  client::ClientOptions options = steadfast;
+  for (;;) {
     const auto cluster = client::Client::connect(options);
     if (!cluster) return report(cluster.error());
     Foreground self(**cluster, Keys::foreground_group);
@@ -156,27 +173,20 @@ int Foreground::attach(JobId job) {
       self.streams_.take_over(self.cluster_.call(client::RecallTerminal{job}).value_or(TerminalUse{}));
     self.send_attach();
     const int status = self.run_to_end();
-    if (!self.has_lost_first_process_ || status != Status::node_failure().shell_code()) return status;
-    const std::optional<JobId> successor = self.await_successor();
-    if (!successor) return status;
-    job = *successor;
+    const std::optional<JobRecord> lost = self.await_fate(status);
+    options.heeds_vp_node = false;
     options.passport = (*cluster)->passport();
+    if (lost && self.should_run_again(*lost)) {
+      next.follows = {lost->id, self.token_};
+      break;
+    }
+    if (!lost || !lost->successor) return status;
+    job = *lost->successor;
     output = std::exchange(self.output_file_, std::nullopt);
     if (output) output->expect_more();
     warn(fmt::format("the job runs again as job {}", job.number));
   }
-}
-
-// The cluster itself runs a detached job again, a moment after it has ended.
-std::optional<JobId> Foreground::await_successor() {
-  while (!was_interrupted_) {
-    const auto listed = cluster_.call(client::ListJobs{.job = job_});
-    if (!listed || listed->rows.empty()) break;
-    const JobRecord& record = listed->rows.front().record;
-    if (!record.is_owed_rerun()) return record.successor;
-    std::this_thread::sleep_for(refusal_pause);
-  }
-  return std::nullopt;
+  return run_attempts(std::move(next), Keys::foreground_group, options);
 }
 
 void Foreground::send_start() {
@@ -228,9 +238,8 @@ void Foreground::on_frame(std::string_view frame) {
 }
 
 void Foreground::share_end_of_input() {
-  const bool has_ended = devices_.has_input_ended();
-  if (std::exchange(has_shared_end_of_input_, has_ended) != has_ended)
-    cluster_.notify(client::NoteInput{has_ended});
+  const client::NoteInput note{devices_.has_input_ended(), streams_.has_taken_input()};
+  if (std::exchange(shared_input_, note) != note) cluster_.notify(note);
 }
 
 // A pipe may end while the job is not reading it.
@@ -254,7 +263,7 @@ void Foreground::on_attached(const client::Attached& attached) {
   }
   job_ = attached.job;
   grace_ = attached.grace;
-  has_shared_end_of_input_ = false;
+  shared_input_ = {};
   attached_once_ ? share_end_of_input() : watch_input();
   attached_once_ = true;
   if (start_ || is_on_record_) {
@@ -426,12 +435,6 @@ std::string Foreground::reason_for_waiting() const {
 
 void Foreground::on_first_process_lost() {
   if (std::exchange(has_lost_first_process_, true)) return;
-  if (should_run_again()) {
-    // A grace that is over at once. A SIGKILL of our own would be taken for the user's, and forbid the rerun.
-    const client::InterruptJob end_the_rest{{client::random_name(), 1}, *job_, 0, Duration::zero()};
-    cluster_.start(end_the_rest, [](const auto&) {});
-    return;
-  }
   warn(fmt::format("{}; waiting for its others, which Ctrl-C ends", first_process_lost));
 }
 

@@ -29,11 +29,10 @@ class Foreground {
  private:
   Foreground(client::Client& cluster, Keys keys);
 
+  static int run_attempts(client::StartJob request, Keys keys, client::ClientOptions options);
   int run_to_end();
-  bool should_run_again() const;
-  bool can_give_input_again() const;
-  bool was_told_to_end();
-  std::optional<JobId> await_successor();
+  std::optional<JobRecord> await_fate(int status);
+  bool should_run_again(const JobRecord& lost);
   void send_start();
   void send_attach();
   template <class Request>
@@ -86,7 +85,7 @@ class Foreground {
   std::optional<JobId> job_;
   client::CallId call_ = client::no_call;  // The one that carries the job.
   bool is_on_record_ = false;              // The job's record has named us as its client.
-  bool has_shared_end_of_input_ = false;
+  client::NoteInput shared_input_;
   bool attached_once_ = false, shell_has_terminal_ = false;
   int refusals_ = 0;
   std::optional<int> status_;
@@ -97,7 +96,6 @@ class Foreground {
   Notices notices_;
   std::optional<FollowedFile> output_file_;  // Of a job that was started detached.
   bool was_interrupted_ = false, has_lost_first_process_ = false;
-  bool may_run_again_ = false;
   bool drop_output_ = false;
 };
 

@@ -1,4 +1,4 @@
-// vp jobs, vp failures and vp wait
+// vp jobs, vp failures, vp wait and vp resume
 #include <fmt/chrono.h>
 
 #include "cli/arguments.h"
@@ -94,6 +94,13 @@ int wait_for_job(const Options& options) {
   return job->exit_code();
 }
 
+int resume_job(const Options& options) {
+  const auto next = client::ask(client::RunJobAgain{job_led_by(*options.job)}, {.outwait_stalls = true});
+  if (!next) return report(next.error(), std::to_string(options.job->number));
+  fmt::print("{}\n", next->number);
+  return success;
+}
+
 const Command jobs("jobs", "List running and finished jobs", [](CLI::App& app) -> Action {
   const auto options = std::make_shared<Options>();
   add_id(app, "JOB", options->job, "Only this job");
@@ -122,6 +129,19 @@ const Command wait("wait", "Wait for a job to end, and exit with its status", []
       "A job may itself end with 1, 2 or 75. With --json, a job was waited for only if it is printed.");
   return [options] { return wait_for_job(*options); };
 });
+
+const Command resume(
+    "resume", "Run an ended job again as its next attempt, and print the new ID",
+    [](CLI::App& app) -> Action {
+      const auto options = std::make_shared<Options>();
+      add_id(app, "JOB", options->job, "A job that was started with --detach and --retry")->required();
+      app.footer(
+          "It has the same command, directory, environment, output file and number of retries. A 'need -o'\n"
+          "that had succeeded gives 0 at once, unless its files have changed. A job is resumed only once: "
+          "asking\n"
+          "again prints the same ID, which can be resumed in its turn.");
+      return [options] { return resume_job(*options); };
+    });
 
 }  // namespace
 }  // namespace vproc::cli

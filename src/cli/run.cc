@@ -234,11 +234,14 @@ const Command run_command("run", "Run a script or program as a job", [](CLI::App
                    : fmt::format("a name has {} bytes at most", JobRecord::max_name);
       });
   // With this, a job outlives the node of its first process. The gain was not measured (journal/progress.md,
-  // "Running a job again"). No reason for the default is recorded, but the whole script runs again, and a
-  // detached job keeps up to 1 MiB in etcd for it (journal/access.md). Use it for a script that skips the
-  // frames that exist.
-  app.add_option("--retry", options->request.retries,
-                 "If node failure kills its first process, end the rest and run it again, up to N times")
+  // "Running a job again"). No reason for the default is recorded, but the whole script runs again, and the
+  // job keeps up to 1 MiB in etcd for it (journal/access.md). Use it for a script whose frames have `need
+  // -o`.
+  app.add_option(
+         "--retry", options->request.retries,
+         "If node failure kills its first process, let its running needs finish, end the rest, and run "
+         "it again, up to N times. With --detach, 'vp resume' can run it again too")
+      ->each([options](const std::string&) { options->request.has_retry_option = true; })
       ->type_name("N")
       ->check(CLI::Range(0, 1000));
   // A detached job does not depend on the client or its machine. No reason for the default is recorded, but

@@ -82,10 +82,16 @@ struct StartJob {
   std::vector<std::string> needs;  // Each is "PROGRAM: OPTIONS".
   std::string label;               // The job's name.
   // How often it may yet be run again after node failure has killed its first process. The cluster does that
-  // for a detached job, and the client for any other.
+  // for a detached job, and for any other when its client asks.
   std::uint32_t retries = 0;
   std::uint32_t attempt = 1;
-  bool has_terminal = false;  // The client ends with one, which may be on none of its standard streams.
+  bool has_terminal = false;      // The client ends with one, which may be on none of its standard streams.
+  bool has_retry_option = false;  // With no retries, it can then still be resumed.
+  // An ended job, and the token with which this client had it last. The new one is that job's next attempt,
+  // and takes only the client's streams and `script` from this request.
+  std::optional<std::pair<JobId, ClientToken>> follows;
+
+  bool has_attempts() const { return has_retry_option || retries > 0 || attempt > 1; }
 };
 
 // For a client that has lost the answer to a detached StartJob, and asks the same node. Once that has said
@@ -151,6 +157,8 @@ struct NoteInput {
   static constexpr std::string_view name = "input";
   using Reply = Done;
   bool has_ended = false;
+  bool may_have_given = false;  // Any input, which a later client could not give to a next attempt.
+  bool operator==(const NoteInput&) const = default;
 };
 
 // A notice, after each change.
@@ -191,6 +199,14 @@ struct ExplainJob {
 struct WaitJob {
   static constexpr std::string_view name = "wait";
   using Reply = JobRecord;
+  JobId job;
+};
+
+// `vp resume`. If the cluster has run the job again by itself, its last attempt is meant. The reply is the
+// one successor that the attempt ever gets, so this may be repeated.
+struct RunJobAgain {
+  static constexpr std::string_view name = "run again";
+  using Reply = JobId;
   JobId job;
 };
 

@@ -101,7 +101,12 @@ AttachedClients::AttachedClients(Sessions& sessions, Ledger& ledger, Streams& st
   sessions.on<client::DetachJob>([this](Session& session, auto, const auto& call) { detach(session, call); });
   sessions.on<client::NoteInput>(
       [this](Session& session, client::NoteInput note, const auto&) {
-        if (is_attached(session)) attachments_.at(&session)->has_input_ended = note.has_ended;
+        if (!is_attached(session)) return;
+        attachments_.at(&session)->has_input_ended = note.has_ended;
+        JobRecord& job = attachments_.at(&session)->job;
+        if (!note.may_have_given || job.retries == 0 || job.background || job.first_input_from) return;
+        job.first_input_from = {job.client.sequence, job.client.session};
+        ledger_.amend(job);
       },
       Sessions::notices_only);
   serve_terminals(sessions);

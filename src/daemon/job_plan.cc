@@ -44,13 +44,13 @@ constexpr auto fields<StartJob> = std::tuple{
     Field{12, &StartJob::attempt},
     NotStored{13, &StartJob::has_terminal},
     NotStored{20, &StartJob::logs},
+    NotStored{40, &StartJob::has_retry_option},
+    NotStored{41, &StartJob::follows},
 };
 template <>
 constexpr auto fields<JobPlan> = std::tuple{
-    Field{1, &JobPlan::caller},
-    Field{2, &JobPlan::request},
-    Field{3, &JobPlan::home},
-    Field{4, &JobPlan::usual_needs},
+    Field{1, &JobPlan::caller},      Field{2, &JobPlan::request},  Field{3, &JobPlan::home},
+    Field{4, &JobPlan::usual_needs}, Field{5, &JobPlan::receipts}, Field{6, &JobPlan::first_retries},
 };
 
 }  // namespace vproc::stored
@@ -81,6 +81,17 @@ std::optional<JobPlan> decode_stored_plan(std::string_view bytes) {
   std::optional<JobPlan> plan = stored::read<JobPlan>(stored::upgrade_plan(expanded(bytes)));
   if (plan && plan->request.launch.arguments.empty()) return std::nullopt;
   return plan;
+}
+
+tl::expected<JobPlan, std::string> plan_next_attempt(const JobRecord& ended) {
+  if (ended.plan.empty()) return tl::unexpected<std::string>("its request is no longer kept");
+  std::optional<JobPlan> plan = decode_stored_plan(ended.plan);
+  if (!plan) return tl::unexpected<std::string>("its stored request is damaged");
+  plan->first_retries =
+      std::max(plan->first_retries, plan->request.retries);  // An earlier release kept none.
+  plan->request.retries = ended.is_being_resumed() ? plan->first_retries : ended.retries - 1;
+  ++plan->request.attempt;
+  return std::move(*plan);
 }
 
 }  // namespace vproc

@@ -11,10 +11,14 @@ struct JobPlan {
   client::StartJob request;
   std::string home;  // The machine on which it was started. Empty for a first attempt.
   ProgramNeeds usual_needs;
+  std::string receipts;             // As in Job. Empty for a first attempt.
+  std::uint32_t first_retries = 0;  // Of the first attempt. Each `vp resume` has as many again.
 };
 
-// For JobRecord::plan. Only a detached job has one, and a later attempt reads its script for itself.
+// For JobRecord::plan. A later attempt reads its script for itself.
 std::string encode_stored_plan(const JobPlan& plan);
 std::optional<JobPlan> decode_stored_plan(std::string_view bytes);
+// From a record that has its plan. The error is for the job's user.
+tl::expected<JobPlan, std::string> plan_next_attempt(const JobRecord& ended);
 
 }  // namespace vproc

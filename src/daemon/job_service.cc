@@ -119,6 +119,8 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
   serve(sessions, &JobService::wait);
   sessions.limit_each_user<WaitJob>(most_waits_per_user);
   serve(sessions, &JobService::list);
+  serve(sessions, &JobService::resume_ended);
+  sessions.limit_each_user<RunJobAgain>(most_waits_per_user);
   add_listener(node_.kernel().hooks().leader_exited,
                [this](const LeaderExit& exit) { streams_.leader_exited(exit); });
   ledger.on_store_full([this] {
@@ -160,31 +162,78 @@ void JobService::may_start(Session& session, MayStart request, const ClientCall<
 
 void JobService::start(Session& session, StartJob request, const ClientCall<StartJob>& call) {
   if (starts_expected_ != 0) --starts_expected_;
+  if (request.follows) return start_next_attempt(session, std::move(request), call);
+  const bool is_from_afar = session.is_remote() && request.launch.host != host_.name;
+  start_planned(session, {session.caller(), std::move(request), "", usual_needs_}, is_from_afar, call);
+}
+
+// Only the job's last client may ask, and it never asks twice, so the job gets one successor.
+void JobService::start_next_attempt(Session& session, StartJob request, const ClientCall<StartJob>& call) {
+  const auto [job, last_token] = *request.follows;
+  ledger_.get_with_plan(
+      job, ledger_patience, [=, this, &session, token = last_token](Result<JobRecord> lost) {
+        if (!call.is_open()) return;  // `session` may be gone.
+        if (!lost) return fail_to_find(call, lost.error());
+        if (!session.caller().may_control(lost->uid)) return call.fail(Error::not_permitted);
+        if (lost->background || !lost->ended || !lost->is_lost_with_retries() ||
+            ClientToken{lost->client.session} != token)
+          return call.fail(Error::refused, "its last attempt has been killed, or was another client's");
+        if (lost->is_stopped()) return call.fail(Error::unavailable, "its last attempt has been stopped");
+        auto plan = plan_next_attempt(*lost);
+        if (!plan) return call.fail(Error::refused, plan.error());
+        StartJob& next = plan->request;
+        next.client = request.client;
+        next.layout = request.layout;
+        next.logs = request.logs;
+        next.has_terminal = request.has_terminal;
+        next.launch.script = request.launch.script;
+        const bool is_from_afar = (session.is_remote() || request.launch.host != next.launch.host) &&
+                                  next.launch.host != host_.name;
+        plan->home.clear();
+        if (const std::optional<JobId> successor =
+                start_planned(session, std::move(*plan), is_from_afar, call)) {
+          lost->drop_secrets();
+          lost->note_successor(*successor);
+          ledger_.amend(*lost);
+        }
+      });
+}
+
+std::optional<Failure> JobService::objection_to_starting(const Session& session, Uid user) {
+  if (const auto ban = session.restrictions.ban ? session.restrictions.ban() : std::nullopt)
+    return Failure{Error::refused, *ban};
+  if (ledger_.is_store_full()) return Failure{Error::refused, Ledger::store_is_full};
+  const Excess excess = ledger_.excess_of(user);
+  if (excess == Excess::written) return Failure{Error::unavailable, std::string(AttachedClients::too_fast)};
+  if (excess == Excess::none) return std::nullopt;
+  return Failure{Error::refused,
+                 "your unfinished jobs have all the room in the cluster's records that one user may; "
+                 "those with --retry take most, since their environment is kept"};
+}
+
+// Gives the job, unless the call has failed.
+std::optional<JobId> JobService::start_planned(Session& session, JobPlan plan, bool is_from_afar,
+                                               const ClientCall<StartJob>& call) {
+  const auto fail = [&call](Error error, std::string message = {}) {
+    call.fail(error, std::move(message));
+    return std::nullopt;
+  };
+  const StartJob& request = plan.request;
   if (request.place > PlacePolicy::here || request.launch.arguments.empty() ||
       !request.launch.directory.starts_with('/') || !is_sane(request.grace) ||
       !is_sane_output(request.output) || request.launch.directory.size() >= PATH_MAX ||
       request.label.size() > JobRecord::max_name || !are_sane(request.logs)) {
-    return call.fail(Error::invalid);
+    return fail(Error::invalid);
   }
-  if (clients_.is_attached(session)) return call.fail(Error::invalid, std::string(one_job));
-  if (const auto ban = session.restrictions.ban ? session.restrictions.ban() : std::nullopt)
-    return call.fail(Error::refused, *ban);
-  if (ledger_.is_store_full()) return call.fail(Error::refused, Ledger::store_is_full);
-  const Excess excess = ledger_.excess_of(session.caller().uid);
-  if (excess == Excess::written) return call.fail(Error::unavailable, AttachedClients::too_fast);
-  if (excess == Excess::kept) {
-    return call.fail(Error::refused,
-                     "your unfinished jobs have all the room in the cluster's records that one user may; "
-                     "those with --retry take most, since their environment is kept");
-  }
-  if (const auto reason = reason_to_start_elsewhere()) return call.fail(Error::unavailable, *reason);
+  if (clients_.is_attached(session)) return fail(Error::invalid, std::string(one_job));
+  if (const auto objection = objection_to_starting(session, plan.caller.uid))
+    return fail(objection->error, objection->message);
+  if (const auto reason = reason_to_start_elsewhere()) return fail(Error::unavailable, *reason);
 
-  const bool is_from_afar = session.is_remote() && request.launch.host != host_.name;
   const Starter starter{session.caller().uid, request.client};
-  if (std::ranges::count(given_up_, starter) != 0)
-    return call.fail(Error::refused, "its client has given it up");
-  auto job = create({session.caller(), request, "", usual_needs_}, is_from_afar);
-  if (!job) return call.fail(job.error().error, job.error().message);
+  if (std::ranges::count(given_up_, starter) != 0) return fail(Error::refused, "its client has given it up");
+  auto job = create(plan, is_from_afar);
+  if (!job) return fail(job.error().error, job.error().message);
   const std::string tie = job->output_host.empty() || !host_.places.has_farms_tmp
                               ? reason_to_start_here(request.launch, host_)
                               : "its output is " + job->output;
@@ -194,12 +243,14 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
     starting_.try_emplace(starter, Starting{call});
     open(*job, std::nullopt,
          [=, this, place = request.place] { begin_detached(attached, starter, place, tie, call); });
-    return;
+    return job->id;
   }
-  const JobRecord record = open(*job, AttachedClients::attacher(session, request.client),
-                                [this, tie, id = job->id] { begin(id, tie); });
+  JobRecord record = open(*job, AttachedClients::attacher(session, request.client),
+                          [this, tie, id = job->id] { begin(id, tie); });
+  record.drop_secrets();
   give_job(session, record, static_cast<std::uint64_t>(request.client));
   clients_.attach(session, record, call.as<AttachJob>());
+  return job->id;
 }
 
 // Starts the first process, held back, and gives the record that must be opened in this turn.
@@ -215,9 +266,16 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                 .grace = std::chrono::ceil<WallTime>(request.grace),
                 .name = request.label,
                 .retries = request.retries};
-  if (request.detached && request.retries > 0) {
-    job.plan = encode_stored_plan(
-        {caller, request, plan.home.empty() ? node_.roster().machine() : plan.home, plan.usual_needs});
+  if (request.has_attempts()) {
+    // On a farm with no scratch folder, the job's directory is all that is known to be shared.
+    if (plan.receipts.empty())
+      plan.receipts = scratch_.choose_for_receipts(streams_.are_machines_apart() ? request.launch.directory
+                                                                                 : host_.places.disk());
+    job.attempt = request.attempt;
+    job.receipts = JobScratch{plan.receipts, caller.gid, caller.groups};
+    JobPlan kept = plan;
+    if (kept.home.empty()) kept.home = node_.roster().machine();
+    job.plan = encode_stored_plan(kept);
     if (job.plan.size() > JobRecord::max_plan)
       return failure(Error::refused,
                      "the script and environment are too long to keep for --retry: put the script in a file");
@@ -230,8 +288,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   if (!streams_.are_machines_apart()) request.layout.output_files = {};
   if (request.detached) request.layout.kinds[STDIN_FILENO] = ClientLayout::Kind::null;
   const SignalMask ignored = take_number(request.launch, ignored_signals_variable);
-  if (request.retries > 0 || request.attempt > 1)
-    set_variable(request.launch.environment, "VP_ATTEMPT", request.attempt);
+  if (request.has_attempts()) set_variable(request.launch.environment, "VP_ATTEMPT", request.attempt);
   room::Parsed<ProgramNeeds> needs = room::parse_program_needs(request.needs);
   if (!needs) return failure(Error::invalid, needs.error());
   needs->insert(plan.usual_needs.begin(), plan.usual_needs.end());
@@ -252,7 +309,9 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                   .began_ns = Duration(std::chrono::system_clock::now().time_since_epoch()).count(),
                   .is_detached = request.detached,
                   .tmpdir = scratch_.choose(),
-                  .clients_files = request.layout.output_files};
+                  .clients_files = request.layout.output_files,
+                  .attempt = job.attempt,
+                  .receipts = plan.receipts};
   std::vector<std::string>& environment = request.launch.environment;
   if (!owner.tmpdir.empty() || host_.places.has_farms_tmp)
     std::erase_if(environment, [](const std::string& variable) { return variable.starts_with("TMPDIR="); });
@@ -302,11 +361,9 @@ JobRecord JobService::open(const JobRecord& job, std::optional<Attacher> client,
 }
 
 tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ended) {
-  std::optional<JobPlan> plan = decode_stored_plan(ended.plan);
-  if (!plan) return tl::unexpected(Reruns::Refusal{Error::refused, "its stored request is damaged"});
-  StartJob& request = plan->request;
-  request.retries = ended.retries - 1;
-  ++request.attempt;
+  const auto plan = plan_next_attempt(ended);
+  if (!plan) return tl::unexpected(Reruns::Refusal{Error::refused, plan.error()});
+  const StartJob& request = plan->request;
   const Roster& roster = node_.roster();
   if (!roster.is_open(roster.here()) && node_.balance().placer().next_peer() == no_node)
     return tl::unexpected(Reruns::Refusal{Error::unavailable, "no node takes work now"});
@@ -320,14 +377,26 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
     return tl::unexpected(Reruns::Refusal{Error::unavailable, "no node of its machine takes work now"});
   auto job = create(*plan, is_from_afar && at_home == no_node, ended.output);
   if (!job) return tl::unexpected(Reruns::Refusal{job.error().error, job.error().message});
-  job->notices.add({.text = fmt::format("this is attempt {}: node failure killed the first process of job {}",
-                                        request.attempt, ended.id.number),
-                    .forbids_success = false});
+  const std::string_view cause =
+      ended.is_being_resumed() ? "it resumes" : "node failure killed the first process of";
+  job->notices.add(
+      {.text = fmt::format("this is attempt {}: {} job {}", request.attempt, cause, ended.id.number),
+       .forbids_success = false});
   open(*job, std::nullopt, [this, id = job->id, at_home] {
     if (at_home == no_node) return begin_again(id);
     begin_again_on(id, at_home);
   });
   return job->id;
+}
+
+void JobService::resume_ended(Session& session, RunJobAgain request, const ClientCall<RunJobAgain>& call) {
+  if (const auto objection = objection_to_starting(session, session.caller().uid))
+    return call.fail(objection->error, objection->message);
+  reruns_.resume(request.job, session.caller().uid, [call](const tl::expected<JobId, Reruns::Refusal>& next) {
+    if (next) return call.reply(*next);
+    if (next.error().reason.empty()) return fail_to_find(call, next.error().error);
+    call.fail(next.error().error, next.error().reason);
+  });
 }
 
 void JobService::begin_again(JobId job) {

@@ -47,10 +47,17 @@ class JobService {
     return starts_expected_ != 0 && node_.timers().now() < starts_expected_until_;
   }
   void start(Session& session, client::StartJob request, const ClientCall<client::StartJob>& call);
+  void start_next_attempt(Session& session, client::StartJob request,
+                          const ClientCall<client::StartJob>& call);
+  std::optional<client::Failure> objection_to_starting(const Session& session, Uid user);
+  std::optional<JobId> start_planned(Session& session, JobPlan plan, bool is_from_afar,
+                                     const ClientCall<client::StartJob>& call);
   tl::expected<JobRecord, client::Failure> create(JobPlan plan, bool is_from_afar,
                                                   const std::string& earlier_output = {});
   JobRecord open(const JobRecord& job, std::optional<Attacher> client, std::function<void()> prepared);
   tl::expected<JobId, Reruns::Refusal> run_again(const JobRecord& ended);
+  void resume_ended(Session& session, client::RunJobAgain request,
+                    const ClientCall<client::RunJobAgain>& call);
   void begin(JobId job, const std::string& tie);
   void begin_again(JobId job);
   void begin_again_on(JobId job, NodeId node);

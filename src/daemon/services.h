@@ -13,6 +13,7 @@
 #include "files/real_files.h"
 #include "jobs/ledger.h"
 #include "jobs/need_folders.h"
+#include "jobs/receipts.h"
 #include "likeness/likeness.h"
 #include "membership/membership.h"
 #include "membership/node_directory.h"
@@ -54,6 +55,7 @@ class Services {
   Ledger ledger_;
   ScratchFolders scratch_;
   NeedFolders need_folders_;
+  Receipts receipts_{node_.kernel(), ledger_, files_};
   std::unique_ptr<OwnFolders> own_folders_;  // Null unless jobs have the farm's /tmp.
   NodeDirectory directory_;
   likeness::Likeness likeness_;

@@ -7,6 +7,7 @@
 
 #include "base/callbacks.h"
 #include "files/folder_name.h"
+#include "files/receipts.h"
 
 namespace vproc::files {
 namespace {
@@ -24,6 +25,17 @@ local::TestLock* lock_test_in(PathRequest& request) {
 
 OrErrno<std::shared_ptr<Descriptor>> perform(const Open& open) { return open.perform(); }
 
+// For an operation that has no one route. A Stamp walks its many paths itself.
+OrErrno<std::shared_ptr<Descriptor>> perform_unwalked(SharedPaths*, const Open& open) {
+  return perform(open);
+}
+OrErrno<std::string> perform_unwalked(SharedPaths* shared, const PathOperation& operation) {
+  const auto* tend = std::get_if<Tend>(&operation);
+  const auto* stamp = tend != nullptr ? std::get_if<local::Stamp>(&tend->request) : nullptr;
+  if (stamp == nullptr) return perform(operation);
+  return take_stamps(*stamp, shared).map([](const local::Reply& reply) { return encode(reply); });
+}
+
 bool gives_path(const Open& /*open*/) { return false; }
 bool gives_path(const PathOperation& operation) {
   return std::holds_alternative<Resolve>(operation) || std::holds_alternative<Identify>(operation);
@@ -39,7 +51,7 @@ auto walk_and_perform(SharedPaths* shared, Anchor* anchor, const std::string& to
   }
   const auto work = [&]() -> decltype(perform(operation)) {
     const std::optional<Route> route = shared != nullptr ? route_of(operation) : std::nullopt;
-    if (!route) return perform(operation);
+    if (!route) return perform_unwalked(shared, operation);
     if (route->folder != AT_FDCWD && gives_path(operation)) {
       if (const auto renewed = renew_name(*shared, route->folder); !renewed)
         return tl::unexpected(renewed.error());

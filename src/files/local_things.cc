@@ -12,6 +12,7 @@
 #include "files/kernel_things.h"
 #include "files/links.h"
 #include "files/operations.h"
+#include "files/receipts.h"
 #include "files/tmpdir.h"
 
 namespace vproc::files {
@@ -220,6 +221,9 @@ Outcome carry_out(const local::Remove& removal) {
   if (rmdir(removal.path.c_str()) != 0 && errno != ENOENT) return failure();
   return {};
 }
+
+Outcome carry_out(const local::Stamp& stamp) { return take_stamps(stamp, nullptr); }
+Outcome carry_out(const local::MakeReceipt& receipt) { return make_receipt(receipt); }
 
 }  // namespace
 

@@ -73,7 +73,7 @@ void examine_all(const Roster& roster, Kernel& kernel, JobId job, std::function<
 
 void diagnose(const Roster& roster, Kernel& kernel, const JobRecord& job,
               std::function<void(std::string)> done) {
-  if (job.is_owed_rerun() && job.is_stopped())
+  if ((job.is_owed_rerun() || job.is_lost_with_retries()) && job.is_stopped())
     return done("SIGCONT, to be run again, as it was stopped when its node failed");
   if (job.ended) return done("");
   const auto is_suspect = [&](const Member& member) { return roster.is_suspect(member.node); };

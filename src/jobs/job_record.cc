@@ -1,5 +1,7 @@
 #include "jobs/job_record.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 namespace vproc {
@@ -7,6 +9,17 @@ namespace vproc {
 bool JobRecord::awaits_word_of_output() const {
   return ended && !client_had_all_output && client.sequence == 1 && !client.is_detached() &&
          std::ranges::count(notices.all(), output_in_doubt, &Notice::text) != 0;
+}
+
+void JobRecord::note_successor(JobId next) {
+  successor = next;
+  notices.add(
+      {.text = fmt::format("the job was run again as job {}", next.number), .forbids_success = false});
+}
+
+void JobRecord::drop_secrets() {
+  plan.clear();
+  receipts.reset();
 }
 
 void JobRecord::merge(const JobRecord& other) {
@@ -21,12 +34,17 @@ void JobRecord::merge(const JobRecord& other) {
     spare_output = other.spare_output;
     name = other.name;
     retries = other.retries;
+    attempt = other.attempt;
   }
   if (other.is_opened()) retries = std::min(retries, other.retries);
   if (other.successor) successor = std::min(*other.successor, successor.value_or(*other.successor));
   if (plan.empty()) plan = other.plan;
   if (other.progress) progress.ensure().merge(*other.progress);
+  if (!receipts) receipts = other.receipts;
   stops = std::max(stops, other.stops);
+  resumes = std::max(resumes, other.resumes);
+  if (other.first_input_from)
+    first_input_from = std::min(*other.first_input_from, first_input_from.value_or(*other.first_input_from));
   standby_heard_for = std::max(standby_heard_for, other.standby_heard_for);
   client = std::max(client, other.client);
   if (other.kill_after) kill_after = std::min(*other.kill_after, kill_after.value_or(*other.kill_after));
@@ -43,7 +61,8 @@ void JobRecord::merge(const JobRecord& other) {
   if (!status) status = other.status;
   // Two nodes may each see the end. All copies must come to agree on one time.
   if (other.ended && status) ended = std::min(*other.ended, ended.value_or(*other.ended));
-  if (ended && !is_owed_rerun()) plan.clear();
+  // A job in the background may yet be resumed.
+  if (ended && (successor || (is_opened() && !background && !is_lost_with_retries()))) plan.clear();
 }
 
 }  // namespace vproc

@@ -12,6 +12,7 @@
 #include "jobs/progress.h"
 #include "vproc/notice.h"
 #include "vproc/signal.h"
+#include "vproc/types.h"
 
 namespace vproc {
 
@@ -36,7 +37,7 @@ struct ClientAttachment {
   auto operator<=>(const ClientAttachment&) const = default;
 };
 
-// A job's TMPDIR, and the rights with which to remove it.
+// A folder of a job's, such as its TMPDIR, and the rights with which to remove it.
 struct JobScratch {
   std::string path;
   std::uint32_t gid = 0;
@@ -66,7 +67,7 @@ struct JobRecord {
   // How often it may yet be run again, should node failure kill its first process. The cluster does that for
   // a job in the background, and its client for any other. It falls to 0 if a user tells the job to end.
   std::uint32_t retries = 0;
-  // How to do that. It holds the user's environment, so it never leaves the coordinators and their store.
+  // How to do that. It holds the user's environment, so no client is ever sent it.
   std::string plan;
   std::optional<JobId> successor;  // The job that runs it again.
   // Unless it is empty, `output` is that host's own, and the same path elsewhere leads to another file.
@@ -80,11 +81,21 @@ struct JobRecord {
   // For a job that has ended with the notice `output_in_doubt`: whether its client's node knew better by
   // then.
   std::optional<bool> client_had_all_output;
+  std::uint32_t attempt = 0;  // As in Job.
+  // As Job::receipts. The folder may be yet to be made, so its name stays with the coordinators, like the
+  // plan.
+  Box<JobScratch> receipts;
+  std::uint32_t resumes = 0;  // How often `vp resume` has asked for a successor, or that has been called off.
+  // The `sequence` and `session` of the first client that may have given it input, if it has retries.
+  std::optional<std::pair<std::uint32_t, std::uint64_t>> first_input_from;
 
   static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 1 << 20;
-  bool is_owed_rerun() const {
-    return background && retries > 0 && status == Status::node_failure() && !kill_after && !successor;
+  bool is_lost_with_retries() const {
+    return retries > 0 && status == Status::node_failure() && !kill_after && !successor;
   }
+  bool is_being_resumed() const { return resumes % 2 == 1 && !successor; }
+  // By the cluster, and not by a client.
+  bool is_owed_rerun() const { return background && (is_lost_with_retries() || is_being_resumed()); }
   bool is_stopped() const { return stops % 2 == 1; }
   bool is_due_to_rerun() const { return is_owed_rerun() && !is_stopped(); }
   // False while only news of the job has arrived, ahead of the record of its start.
@@ -94,6 +105,12 @@ struct JobRecord {
   // Output that has reached the client's node is lost only with the connection. So if the job has had just
   // one, that node is about to say whether the doubt stands.
   bool awaits_word_of_output() const;
+  // With which to remove a folder once the job has ended. It lacks much that its processes' Job had.
+  Job owner_of(const JobScratch& folder) const {
+    return {.id = id, .uid = uid, .gid = folder.gid, .groups = folder.groups};
+  }
+  void note_successor(JobId next);
+  void drop_secrets();  // The plan, and the folder of receipts.
   void merge(const JobRecord& other);
   bool operator==(const JobRecord&) const = default;
 };

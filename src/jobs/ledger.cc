@@ -68,9 +68,10 @@ struct Ledger::Parts {
   Flush flush{context};
   NoticeBoard notice_board{context, submitter};
   QuerySender query_sender{context};
-  RecordTable record_table{context, [this](JobId job) {
-                             archive->note_expiry(job);
-                             term->record_server.respond(job);
+  RecordTable record_table{context, [this](const JobRecord& job) {
+                             archive->note_expiry(job.id);
+                             term->record_server.respond(job.id);
+                             expired(job);
                            }};
   Reservations reservations{context, std::bind_front(&Parts::await_load, this)};
   OrphanWatch orphan_watch{context, submitter, record_table};
@@ -84,7 +85,8 @@ struct Ledger::Parts {
   std::optional<Archive> archive;  // A coordinator has both of these.
   std::optional<Term> term;
   std::vector<std::function<void()>> awaiting_load;
-  Listener abandoned = [](const JobRecord&) {}, kill_owed = abandoned, rerun_owed = abandoned;
+  Listener abandoned = [](const JobRecord&) {}, kill_owed = abandoned, rerun_owed = abandoned,
+           expired = abandoned;
 };
 
 Ledger::Parts::Parts(Context given) : context(std::move(given)) {
@@ -144,8 +146,10 @@ void Ledger::Parts::on_news(JobId job, bool may_be_old) {
 // Until the rebuild, a successor that the last first coordinator gave the job may still be on its way.
 void Ledger::Parts::offer_rerun(JobId job) const {
   const RecordTable::Entry* entry = record_table.find(job);
-  if (entry == nullptr || !entry->record().is_due_to_rerun()) return;
-  if (context.is_first() && term->stage == Term::Stage::rebuilt) rerun_owed(entry->record());
+  if (entry == nullptr || !context.is_first() || term->stage != Term::Stage::rebuilt) return;
+  const JobRecord& record = entry->record();
+  const bool has_remains = record.is_lost_with_retries() && !record.ended && !record.is_stopped();
+  if (record.is_due_to_rerun() || has_remains) rerun_owed(record);
 }
 
 void Ledger::Parts::on_view_change(const ViewChange& change) {
@@ -281,6 +285,11 @@ Ledger::Token Ledger::get_to_attach(JobId job, Duration patience, Answer done) {
   return parts_->ask_about_job(question, patience, std::move(done));
 }
 
+Ledger::Token Ledger::get_with_plan(JobId job, Duration patience, Answer done) {
+  const Question question{.kind = Question::Kind::client, .job = job, .wants_plan = true};
+  return parts_->ask_about_job(question, patience, std::move(done));
+}
+
 Ledger::Token Ledger::list(JobId from, Duration patience, std::function<void(Result<JobPage>)> done) {
   return parts_->query_sender.ask({.kind = Question::Kind::list, .job = from}, patience, std::move(done));
 }
@@ -311,9 +320,10 @@ Ledger::Token Ledger::await_rerun(JobId job, Answer done) {
   return parts_->ask_about_job({.kind = Question::Kind::rerun, .job = job}, std::nullopt, std::move(done));
 }
 
-bool Ledger::is_due_to_rerun(JobId job) const {
+std::optional<JobRecord> Ledger::due_to_rerun(JobId job) const {
   const RecordTable::Entry* entry = parts_->record_table.find(job);
-  return entry != nullptr && entry->record().is_due_to_rerun();
+  if (entry == nullptr || !entry->record().is_due_to_rerun()) return std::nullopt;
+  return entry->record();
 }
 
 void Ledger::note_client(JobId job, Uid user, std::uint64_t session, Duration ago) {
@@ -345,6 +355,10 @@ void Ledger::on_kill_owed(std::function<void(const JobRecord&)> listener) {
 
 void Ledger::on_rerun_owed(std::function<void(const JobRecord&)> listener) {
   parts_->rerun_owed = std::move(listener);
+}
+
+void Ledger::on_expired(std::function<void(const JobRecord&)> listener) {
+  parts_->expired = std::move(listener);
 }
 
 bool Ledger::is_flushed() const {

@@ -82,6 +82,7 @@ class Ledger {
   // As `get`, with the latest attachment that has been heard of, which a new one must supersede. Its client
   // has the job already, though the store may have stalled.
   Token get_to_attach(JobId job, Duration patience, Answer done);
+  Token get_with_plan(JobId job, Duration patience, Answer done);  // No other answer has it.
   // Answers once no process of the job is left. The status is final: every later answer has the same.
   // Ask early, so that the answer is already on its way when the job ends. Lazy questions, for which no
   // client waits, are sent a few at a time, since there may be one for each job.
@@ -104,11 +105,14 @@ class Ledger {
   // `kill_after`: the node that kept its grace may be gone.
   void on_kill_owed(std::function<void(const JobRecord&)> listener);
 
-  // Called on one coordinator, with the plan, when a job is due to rerun, and again after each change of
-  // seats while it is. The listener may give it a successor only until View::seated_in changes, so it never
-  // has two.
+  // Called on one coordinator when a job is due to rerun, or must end so that its client can run it again;
+  // and again after each change of seats while that holds. The listener may give it a successor only until
+  // View::seated_in changes, so it never has two.
   void on_rerun_owed(std::function<void(const JobRecord&)> listener);
-  bool is_due_to_rerun(JobId job) const;  // For that listener: by all that this coordinator has heard.
+  // For that listener: all that this coordinator has heard of the job, with its plan, if it is due to rerun.
+  std::optional<JobRecord> due_to_rerun(JobId job) const;
+  // Called on each coordinator, as that drops a finished job's record.
+  void on_expired(std::function<void(const JobRecord&)> listener);
 
   // Says that a job's client, of that user and with that token, existed so long ago.
   void note_client(JobId job, Uid user, std::uint64_t session, Duration ago);

@@ -1,5 +1,10 @@
-// Runs a detached job again when node failure has killed its first process. The first coordinator does it,
-// from the plan on the job's record, so it depends on no client and on no particular node.
+// Runs a detached job again when node failure has killed its first process, or at `vp resume`. The first
+// coordinator does it, from the plan on the job's record, so it depends on no client and on no particular
+// node.
+//
+// Invariant: attempts never overlap. Of one that has lost its first process, the needs that are running may
+// finish, and all else is killed. The next begins once no process is left. So it is for a job in the
+// foreground too, whose client then asks for the next.
 #pragma once
 
 #include <functional>
@@ -20,7 +25,7 @@ class Reruns {
   };
   using Start = std::function<tl::expected<JobId, Refusal>(const JobRecord& ended)>;
 
-  // Takes Ledger::on_rerun_owed.
+  // Takes Ledger::on_rerun_owed and KernelHooks::attempt_orphaned.
   Reruns(Roster& roster, Timers& timers, Kernel& kernel, Ledger& ledger, Start start);
 
   // Whether a user who sends this signal to a whole job means it to end, to stop or to go on.
@@ -32,6 +37,10 @@ class Reruns {
   void note_signal(RequestId id, JobId job, const SignalInfo& info,
                    std::function<void(bool has_met_rerun)> done);
 
+  // See client::RunJobAgain.
+  using Resumed = std::function<void(tl::expected<JobId, Refusal>)>;
+  void resume(JobId job, Uid caller, Resumed done);
+
  private:
   struct Ban {
     RequestId id;
@@ -42,16 +51,18 @@ class Reruns {
     bool is_on_record = false;
   };
   struct Owed {
-    std::string plan;
     Ledger::Token question{};
-    std::optional<JobRecord> ended;
+    bool has_ended = false, is_being_swept = false;
   };
 
   void impose(const Ban& ban, Duration patience);
   void pass_on(Ban ban, JobId successor);
-  void end_what_is_left(const JobRecord& job);
-  void start_all();
-  bool start(const JobRecord& ended);
+  void await_successor(JobId job, std::uint32_t resumes, Resumed done);
+  void end_unless_script_is_lost(const Vproc& attempt);
+  void see_to_end(const JobRecord& job);
+  void sweep(JobId job);
+  void review_all();
+  bool start(JobId job);
 
   Roster& roster_;
   Kernel& kernel_;
@@ -60,6 +71,7 @@ class Reruns {
   ViewNumber term_ = 0;
   std::map<JobId, Owed> owed_;  // In this term.
   std::set<JobId> settled_;     // Our own word of them may not have reached the ledger yet.
+  std::uint64_t sweeps_ = 0;
   Timer timer_;
 };
 

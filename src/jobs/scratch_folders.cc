@@ -14,11 +14,6 @@ namespace {
 
 constexpr Duration removal_patience = 1s, list_patience = 30s, look_interval = 50ms;
 
-// Only for a job that has ended. Its agent keeps the Job that it was started with, and this one lacks much.
-Job owner_of(const JobRecord& job) {
-  return {.id = job.id, .uid = job.uid, .gid = job.scratch->gid, .groups = job.scratch->groups};
-}
-
 std::uint64_t hash_of(const void* bytes, std::size_t size) {
   std::array<std::uint8_t, SHA256_DIGEST_LENGTH> hash{};
   SHA2_CTX context;
@@ -56,6 +51,10 @@ std::uint64_t ScratchFolders::next_secret() {
 
 std::string ScratchFolders::choose() {
   return root_.empty() ? "" : fmt::format("{}/vp-{:016x}", root_, next_secret());
+}
+
+std::string ScratchFolders::choose_for_receipts(std::string_view otherwise) {
+  return fmt::format("{}/.vp-receipts-{:016x}", root_.empty() ? otherwise : root_, next_secret());
 }
 
 void ScratchFolders::warn_of_twins(const Job& job, const std::string& host,
@@ -128,7 +127,7 @@ void ScratchFolders::wait_for(JobId job, std::function<void()> done) {
 void ScratchFolders::remove(const JobRecord& job, std::optional<std::uint64_t> inode,
                             std::function<void()> done) {
   wait_for(job.id, std::move(done));
-  files_.tend(owner_of(job), local::Remove{job.scratch->path, inode, marker_of(job)},
+  files_.tend(job.owner_of(*job.scratch), local::Remove{job.scratch->path, inode, marker_of(job)},
               lifetime_.guard([this, id = job.id](const auto&) { conclude(id); }));
 }
 
@@ -141,7 +140,8 @@ void ScratchFolders::watch(const JobRecord& job, int looks_left) {
     removal->second.next_look.emplace(timers_, [=, this] { watch(JobRecord(job), looks_left - 1); });
     removal->second.next_look->set(look_interval);
   };
-  files_.tend(owner_of(job), local::Look{{{Thing::Kind::file, job.scratch->path}}}, lifetime_.guard(seen));
+  files_.tend(job.owner_of(*job.scratch), local::Look{{{Thing::Kind::file, job.scratch->path}}},
+              lifetime_.guard(seen));
 }
 
 void ScratchFolders::conclude(JobId job) {

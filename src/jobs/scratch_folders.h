@@ -23,6 +23,8 @@ class ScratchFolders {
 
   // Picks a folder for a job that is about to begin here. Empty if it gets none.
   std::string choose();
+  // The same for Job::receipts, which is in `otherwise` if there is no root. Receipts makes and removes it.
+  std::string choose_for_receipts(std::string_view otherwise);
   // Call once the record is in the store. If the folder cannot be made, the job is killed, with a notice.
   // On a farm `done` waits only a second, and an agent makes the folder if it is used before it is there.
   // This may start the job's agent, so `owner` must be the very Job that its processes have.

@@ -3,6 +3,8 @@
 
 #include <variant>
 
+#include "base/box.h"
+#include "shell/deed.h"
 #include "shell/rewind.h"
 #include "shell/services.h"
 #include "shell/state/state.h"
@@ -27,6 +29,7 @@ struct Wish {
   room::Need need;
   Terms terms;
   room::NeedFiles files;
+  Box<Deed> deed;             // If it has outputs.
   room::Seniority seniority;  // Of the process that ran `need`.
   bool is_attempt = false;    // That process is its parent, and may retry it.
   NodeId followed = no_node;  // Where its parent was when it last looked.

@@ -18,7 +18,7 @@ bool asks_to_end(int signal) {
 }  // namespace
 
 void Retrier::run() {
-  if (wish_.attempts == 0 && !settle_in()) return;
+  if (wish_.attempts == 0 && (!settle_in() || !is_to_do())) return;
   follow_parent();
   pass_on_signals();
   if (self_->must_yield()) return;
@@ -161,6 +161,7 @@ void Retrier::start_attempt() {
   Wish wish{.need = wish_.need,
             .terms = wish_.terms,
             .files = wish_.files,
+            .deed = wish_.deed,
             .seniority = wish_.seniority,
             .is_attempt = true,
             .has_asked = wish_.attempts != 0,

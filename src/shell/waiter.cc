@@ -88,8 +88,6 @@ std::unique_ptr<Pproc> start_need(Process& process, std::span<const Text> operan
   if (options->terms.retry_on != Terms::Reasons() || options->terms.timeout || options->terms.eviction)
     return speaker(process.services, std::move(state), "need: this version has no --on, --timeout or --evict",
                    usage_error);
-  if (!options->files.inputs.empty() || !options->files.outputs.empty())
-    return speaker(process.services, std::move(state), "need: this version has no -i or -o", usage_error);
   const std::span<const Text> command = operands.subspan(options->length);
   const bool is_program = last_component(state.settings->name) == "need";  // A real program has executed it.
   const bool is_own =
@@ -107,6 +105,7 @@ std::unique_ptr<Pproc> start_need(Process& process, std::span<const Text> operan
             .files = std::move(options->files),
             .dependence = dependence_of(state, command.front(), is_own),
             .retries = options->retries};
+  if (!wish.files.outputs.empty()) wish.deed = describe_deed(process, state, is_own);
   return make_waiter(process.services, {std::move(state), std::move(wish)});
 }
 
@@ -170,8 +169,33 @@ bool Waiter::may_begin_here() {
   return false;
 }
 
+bool Waiter::is_to_do() {
+  using enum DeedChecks::Finding;
+  if (!wish_.deed || wish_.deed->is_to_do) return true;
+  const std::optional<DeedChecks::Finding> finding = checks_.examine(as_subject(), *wish_.deed);
+  if (!finding) return false;
+  if (finding == done) self_->exit(Status::exited(0));
+  if (finding == bad_stdout || finding == bad_stderr) {
+    fail(fmt::format(
+             "under -o it may be skipped, so its {} must be the job's own, /dev/null, or a file that is "
+             "opened with >>",
+             finding == bad_stdout ? "stdout" : "stderr"),
+         usage_error);
+  }
+  wish_.deed->is_to_do = finding == to_do;
+  return wish_.deed->is_to_do;
+}
+
+// That is done as late as can be, since an input may change while the need is queued.
+bool Waiter::has_stamped_inputs() {
+  const Tenancy* tenancy = Kernel::tenancy_of(*self_);
+  if (!wish_.deed || tenancy == nullptr) return true;
+  if (services_.room.holds().find(tenancy->hold) == nullptr) return true;  // It has yet to get there.
+  return checks_.stamp_inputs(as_subject(), *wish_.deed);
+}
+
 void Waiter::run() {
-  if (!may_begin_here() || !settle_in()) return;
+  if (!may_begin_here() || !settle_in() || !is_to_do() || !has_stamped_inputs()) return;
   std::set<std::string> avoided;
   for (const UnlikeMachine& machine : wish_.passed_over) avoided.insert(machine.name);
   const bool is_first = !std::exchange(wish_.has_asked, true);
@@ -184,8 +208,9 @@ void Waiter::run() {
   if (answer.state == room::Room::Answer::State::failed && !wish_.passed_over.empty())
     return fail(wish_.passed_over.back().why + ", and no other can meet the need", 1);
   if (answer.state == room::Room::Answer::State::failed) return fail(answer.reason, 1);
-  if (answer.state == room::Room::Answer::State::granted)
-    self_->exec(std::make_unique<Shell>(services_, std::move(state_)));
+  if (answer.state != room::Room::Answer::State::granted) return;
+  if (wish_.deed) DeedChecks::pledge(as_subject(), *wish_.deed);
+  self_->exec(std::make_unique<Shell>(services_, std::move(state_)));
 }
 
 void Waiter::fail(std::string_view reason, int status) {

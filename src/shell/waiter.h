@@ -29,13 +29,18 @@ class Waiter : public Shell {
   std::string command_words() const;
   // False if it has failed instead, for want of memory.
   bool settle_in();
+  // False until the command is known to be worth running. If it is not, the process ends.
+  bool is_to_do();
+  DeedChecks::Subject as_subject() { return {services_, *self_, state_, wish_.files}; }
   void follow_parent() { wish_.followed = services_.room.follow_parent(*self_, wish_.followed); }
   void fail(std::string_view reason, int status);
 
   Wish wish_;
+  DeedChecks checks_;
 
  private:
   bool may_begin_here();
+  bool has_stamped_inputs();
 
   room::Place place_;
   bool is_weighed_ = false;

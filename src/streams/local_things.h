@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/errnos.h"
 #include "vproc/ties.h"
 
 namespace vproc::local {
@@ -46,12 +47,37 @@ struct Remove {
   std::string marker;  // Without that or the inode, the folder is another one of the same name, and is kept.
 };
 
-using Request = std::variant<Look, Follow, TestLock, MakeFolder, Remove>;
+// Gives Reply::digest, of the names, inodes, sizes and times of files, and of all that is below folders. It
+// follows links, and asks the file server.
+struct Stamp {
+  enum class Purpose : std::uint8_t {
+    comparison,
+    inputs,   // Any change after the reply is sure to alter the digest.
+    outputs,  // The same, and they are synced first.
+  };
+  std::string path;  // Of the folder from which `files` start.
+  std::vector<std::string> files;
+  Purpose purpose = Purpose::comparison;
+};
+inline constexpr int has_no_stamp = ESPIPE;  // It is a FIFO, a socket or a device.
+
+inline std::string explain_stamp_error(int error) {
+  if (error == has_no_stamp) return "it is neither a regular file nor a folder";
+  return error == E2BIG ? "it has too many files below it" : std::string(describe_errno(error));
+}
+
+// An empty file, synced, in a folder that only the user may enter and that is made if need be.
+struct MakeReceipt {
+  std::string path;
+};
+
+using Request = std::variant<Look, Follow, TestLock, MakeFolder, Remove, Stamp, MakeReceipt>;
 
 struct Reply {
   std::vector<std::uint8_t> exist;  // For each thing that was looked at.
   std::vector<std::string> paths;
   std::uint64_t inode = 0;
+  std::string digest;
 };
 
 }  // namespace vproc::local

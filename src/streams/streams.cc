@@ -373,6 +373,12 @@ bool Streams::may_be_jobs_log(const Stream& stream) {
   return !path_of(stream).starts_with('/') || static_cast<const Holding&>(*stream).reference.is_jobs_log;
 }
 
+bool Streams::is_jobs_own(const Stream& stream) {
+  if (stream->kind() == Description::Kind::client) return true;
+  return stream->kind() == Description::Kind::file &&
+         static_cast<const Holding&>(*stream).reference.is_jobs_log;
+}
+
 std::uint64_t Streams::pipe_number(const Stream& stream) {
   if (stream == nullptr || stream->kind() != Description::Kind::pipe) return 0;
   const StreamId id = static_cast<const Holding&>(*stream).reference.end.stream;

@@ -105,6 +105,7 @@ class Streams {
   static void note_jobs_log(
       const Stream& stream);  // The opening that a detached job was given for its output.
   static bool may_be_jobs_log(const Stream& stream);
+  static bool is_jobs_own(const Stream& stream);  // It is what `vp run` gave the job's first process.
   // The same for both ends of a pipe on every node, and most unlikely to be another's. 0 if it is no pipe.
   static std::uint64_t pipe_number(const Stream& stream);
   // Whether the home of a file or FIFO is on this machine.

@@ -184,6 +184,17 @@ const Tenancy* Kernel::tenancy_of(const Vproc& resident) {
   return process.is_tenant() ? &*process.extras->tenancy : nullptr;
 }
 
+void Kernel::pledge(Vproc& resident, std::string pledge) {
+  Errand& errand = static_cast<Resident&>(resident).ensure_extras().errand.ensure();
+  errand.runner = resident.pid();
+  errand.pledges.push_back(std::move(pledge));
+}
+
+const Vproc* Kernel::awaiting_receipt(Pid runner) const {
+  const Resident* process = core_->residents.find(runner);
+  return process != nullptr && !process->has_had_sigkill ? process : nullptr;
+}
+
 void Kernel::make_die_with_parent(Vproc& resident) {
   static_cast<Resident&>(resident).ensure_extras().dies_with_parent = true;
 }

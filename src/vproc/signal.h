@@ -92,6 +92,7 @@ struct SignalInfo {
   enum class Audience : std::uint8_t { process, group, wider } audience = Audience::process;
   std::optional<SenderRights> rights;
   bool spares_sender = false;                      // As kill(-1) does.
+  bool spares_running_needs = false;               // Their attempts also outlive `need --retry` from then on.
   bool is_suspension = false;                      // The SIGSTOP with which Ctrl-Z stops a whole job.
   bool is_interrupt = false;                       // It was sent by Ctrl-C.
   std::uint32_t user_ticks = 0, system_ticks = 0;  // Of a child that has ended, in hundredths of a second.

@@ -43,6 +43,8 @@ struct Job {
   JobClock clock;             // Of the node that began it.
   // The inodes of its first client's stdout and stderr, if they are regular files and machines are apart.
   std::array<std::uint64_t, 2> clients_files{};
+  std::uint32_t attempt = 0;  // From 1 under `vp run --retry`, and otherwise 0.
+  std::string receipts;       // If it has attempts: the folder that they share for `need -o`.
 };
 
 constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }

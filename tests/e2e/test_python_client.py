@@ -39,6 +39,14 @@ class Client(ClusterTest):
         script = self.write("count.sh", 'echo "$# $1"')
         self.assertEqual(self.farm.run([script, "--two words", 3]).stdout, "2 --two words\n")
 
+    def test_a_job_is_resumed_once(self):
+        job = self.farm.start("exit $((2 - VP_ATTEMPT))", retry=0)
+        self.assertEqual(self.farm.wait(job).status, 1)
+        successor = self.farm.resume(job)
+        self.assertEqual((self.farm.wait(successor).status, self.farm.resume(job)), (0, successor))
+        with self.assertRaisesRegex(vproc.Refused, "--retry"):
+            self.farm.resume(self.farm.start("true"))
+
     def test_output_keeps_its_bytes(self):
         header = b"\x89PNG\r\n\x1a\n\r"
         self.assertEqual(os.fsencode(self.farm.run(["cat"], input=os.fsdecode(header)).stdout), header)

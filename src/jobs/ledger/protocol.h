@@ -96,6 +96,7 @@ struct Question {
   ClientAttachment after;
   std::optional<std::uint32_t> prompt_notices;  // With `client`: also answer once it has more than this many.
   bool wants_unstored_client = false;
+  bool wants_plan = false;
 };
 struct Reply {
   static constexpr std::string_view name = "LedgerReply";

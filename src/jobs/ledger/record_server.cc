@@ -109,7 +109,8 @@ bool RecordServer::answer_from(const RecordTable::Entry& entry, NodeId node, Ask
 
   asker.was_told_of_more = has_heard_more;
   Reply reply{.term = context_.term(), .token = question.token, .has_heard_more = has_heard_more};
-  if (has_answer) reply.page.records.emplace_back(stored).plan.clear();
+  if (has_answer) reply.page.records.push_back(stored);
+  if (has_answer && !question.wants_plan) reply.page.records.back().drop_secrets();
   if (has_answer && question.wants_unstored_client) reply.page.records.back().client = entry.record().client;
   context_.post.send(node, reply);
   return !has_heard_more;

@@ -21,7 +21,7 @@ std::size_t weight_of(const JobRecord& record) {
          record.progress.or_blank().departed.size() * per_departed_node;
 }
 
-RecordTable::RecordTable(Context& context, std::function<void(JobId)> expired)
+RecordTable::RecordTable(Context& context, std::function<void(const JobRecord&)> expired)
     : context_(context), expired_(std::move(expired)), expiry_timer_(context.timers, [this] { expire(); }) {}
 
 RecordTable::Entry& RecordTable::begin_change(JobId job) {
@@ -119,7 +119,7 @@ JobPage RecordTable::list(JobId from) const {
       page.next = each->first;
     } else if (each->second.stored.is_opened()) {
       JobRecord& row = page.records.emplace_back(each->second.stored);
-      row.plan.clear();
+      row.drop_secrets();
       if (row.progress) row.progress->failures = {};
     }
   }
@@ -129,8 +129,9 @@ JobPage RecordTable::list(JobId from) const {
 void RecordTable::expire() {
   const Instant now = context_.timers.now();
   for (const JobId job : expiry_.take_due(now)) {
+    const JobRecord record = std::move(entries_.at(job).stored);
     drop(job);
-    expired_(job);
+    expired_(record);
   }
   if (const std::optional<Instant> next = expiry_.next_due())
     expiry_timer_.set(std::max(*next - now, expiry_period));

@@ -23,7 +23,7 @@ class RecordTable {
   };
 
   // `expired` is told of each record whose time has come.
-  RecordTable(Context& context, std::function<void(JobId)> expired);
+  RecordTable(Context& context, std::function<void(const JobRecord&)> expired);
 
   void merge(const JobRecord& record);
   // What a stored record has added to our knowledge.
@@ -49,7 +49,7 @@ class RecordTable {
   void expire();
 
   Context& context_;
-  std::function<void(JobId)> expired_;
+  std::function<void(const JobRecord&)> expired_;
   std::map<JobId, Entry> entries_;
   std::set<JobId> unstored_, current_;
   std::map<Uid, std::size_t> current_weights_;

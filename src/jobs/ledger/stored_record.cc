@@ -76,6 +76,10 @@ constexpr auto fields<JobRecord> = std::tuple{
     Field{30, &JobRecord::spare_output},
     Field{31, &JobRecord::input_ended_for},
     Field{32, &JobRecord::client_had_all_output},
+    Field{40, &JobRecord::attempt},
+    Field{41, &JobRecord::receipts},
+    Field{42, &JobRecord::resumes},
+    Field{43, &JobRecord::first_input_from},
 };
 
 }  // namespace vproc::stored

@@ -424,6 +424,10 @@ struct SetParentDeathSignal {
   std::uint8_t signal = 0;
 };
 
+struct NoteDisturbance {
+  Key process = 0;
+};
+
 struct SetUser {
   Key process = 0;
   UserIds user;

@@ -328,6 +328,9 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
   const procfs::ThreadStatus status = procfs::status(thread.tracee.tid());
   if ((status.caught & bit_of(signal)) != 0) {
     if (signal == SIGINT) process_.accounts.has_unseen_interrupt = false;
+    const bool is_own = signal == SIGCHLD || std::cmp_equal(info.si_pid, process_.self().pid().number);
+    if (is_from_core && !is_own && default_action(signal) != DefaultAction::terminate)
+      process_.self().note_disturbance();
     // Only one thread's handlers are counted, and the one that has taken our signal comes first.
     if (state_.depth > 0 && state_.thread != thread.id && !was_sent) return Fate::handled;
     if (state_.depth > 0 && (state_.thread != thread.id || has_left_handler())) state_.depth = 0;
@@ -397,6 +400,7 @@ void SignalGate::unpack(siginfo_t& info) const {
   } else if (info.si_code == SI_TIMER) {
     calls::count_expiries(process_, info);
   } else if ((info.si_code == SI_USER || info.si_code == SI_TKILL) && !process_.traits.is_in_pid_namespace) {
+    if (info.si_pid != process_.real_pid() && info.si_signo != SIGCONT) process_.self().note_disturbance();
     // A real PID means nothing to the program.
     info.si_pid = info.si_pid == process_.real_pid() ? static_cast<pid_t>(process_.self().pid().number) : 0;
   }

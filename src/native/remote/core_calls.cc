@@ -64,6 +64,8 @@ void RemoteVproc::note_exec() {
   sender.reset();
 }
 
+void RemoteVproc::note_disturbance() { tell(bridge::NoteDisturbance{key_}); }
+
 // The core ignores the exit of a copy that has not landed. That exits when it is first run.
 void RemoteVproc::exit(Status status) {
   if (order_ == bridge::Order::prepare || has_exited_) return;

@@ -54,6 +54,7 @@ class RemoteVproc final : public Vproc {
   Result<Vproc*> fork(std::unique_ptr<Pproc> child, const ForkOptions& options,
                       bool signals_deferred) override;
   void note_exec() override;
+  void note_disturbance() override;
   void exit(Status status) override;
   void add_usage(const Usage& usage) override;
   void add_notice(const Notice& notice) override;

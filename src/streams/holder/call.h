@@ -21,7 +21,8 @@ struct PathOperation {
     load,
     home_of,
     follow,
-    identify
+    identify,
+    stamp
   };
   Kind kind = Kind::open;
   std::string path;

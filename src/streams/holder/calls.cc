@@ -242,7 +242,8 @@ void Calls::ask_files(const std::shared_ptr<Call>& call, Vproc& self) {
     return call->end(0);
   }
   const bool locates = op.kind == Kind::resolve && op.start;  // See Io::locate.
-  if (op.kind != Kind::follow && ((op.path.empty() && !locates) || op.path.find('\0') != std::string::npos))
+  const bool is_encoded = op.kind == Kind::follow || op.kind == Kind::stamp;
+  if (!is_encoded && ((op.path.empty() && !locates) || op.path.find('\0') != std::string::npos))
     return call->end(ENOENT);
   call->file_call = files_.abandonable([&] {
     if (!op.start) return call_files(call, op, self.job());
@@ -278,6 +279,11 @@ void Calls::call_files(const std::shared_ptr<Call>& call, const PathOperation& o
           [done = into(call, &IoResult::names)](const OrErrno<local::Reply>& reply) {
             done(reply.map(&local::Reply::paths));
           });
+    case Kind::stamp:
+      return files_.tend(job, decode<local::Stamp>(op.path).value_or(local::Stamp{}),
+                         [done = into(call, &IoResult::data)](const OrErrno<local::Reply>& reply) {
+                           done(reply.map(&local::Reply::digest));
+                         });
     case Kind::home_of: return files_.home_of(job, op.path, into(call, &IoResult::data));
   }
   call->end(EINVAL);

@@ -15,6 +15,7 @@ bool only_looks(const PathOperation& operation) {
     case Kind::load:
     case Kind::follow:
     case Kind::identify:
+    case Kind::stamp:
     case Kind::home_of: return true;
     default: return false;
   }

@@ -31,6 +31,14 @@ Charge Resident::charge_for_image(std::size_t size) {
   return Charge(user().images_under_way, size);
 }
 
+bool Resident::is_in_running_need() const {
+  return is_tenant() && !extras->tenancy->is_on_its_way && !extras->tenancy->is_stray;
+}
+
+void Resident::note_disturbance() {
+  if (errand() != nullptr) errand()->is_disturbed = true;
+}
+
 void Resident::add_usage(const Usage& usage) { ensure_extras().usage.add(usage); }
 
 void Resident::set_user(const UserIds& user) {

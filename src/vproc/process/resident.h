@@ -27,6 +27,7 @@ class Resident : public Vproc, public Runnable {
   bool must_yield() const final;
   MemoryAccount& memory() const final { return *presence[in_job]->memory; }
   void note_exec() final { pv.has_execed = true; }
+  void note_disturbance() final;
   void add_usage(const Usage& usage) final;
   void set_user(const UserIds& user) final;
   Disposition disposition(int signal) const final;
@@ -44,6 +45,8 @@ class Resident : public Vproc, public Runnable {
   Charge charge_for_image(std::size_t size);
   PvprocExtras& ensure_extras();
   bool is_tenant() const { return extras && extras->tenancy; }
+  bool is_in_running_need() const;
+  Errand* errand() const { return extras && extras->errand ? &*extras->errand : nullptr; }
   ChildTable& child_table();
   bool has_children() const { return children && !children->entries().empty(); }
   bool is_orphan() const { return pv.parent.pid == init_pid && pv.pid != leader_of(pv.job); }

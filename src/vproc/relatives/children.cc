@@ -287,6 +287,7 @@ void Children::take(Resident& parent, const request::Report& report, NodeSet& un
   child.may_have_changed_room |= report.leaves_its_room;
   child.regrouped_by = report.regrouped_by;
   parent.pv.left_orphans |= report.left_orphans;
+  if (report.was_disturbed) parent.note_disturbance();
   if (report.usage != Usage{}) parent.children->usage[child.pid.number] = report.usage;
   if (report.user) parent.ensure_extras().zombie_users[child.pid.number] = *report.user;
 
@@ -475,6 +476,7 @@ void Children::on(Incarnation from, const Fate& fate) {
 void Children::lose(Resident& parent, Entry& entry, NodeId node) {
   RARE("child is killed by node failure");
   parent.pv.left_orphans = true;
+  parent.note_disturbance();
   if (hooks_.lost) hooks_.lost(entry.child.pid, parent.pv.job, node);
   record(parent, entry, Status::node_failure());
   if (parent.is_tenant() && hooks_.room != nullptr) hooks_.room->on_child_lost(parent);

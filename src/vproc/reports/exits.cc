@@ -11,6 +11,16 @@ bool may_leave_things(const Resident& process) {
   return process.extras && process.extras->ties.things() != nullptr;
 }
 
+// A SIGKILL that the core has not delivered came from the process's machine, as when that is out of memory.
+bool was_disturbed(const Resident& process) {
+  if (process.errand() == nullptr) return false;
+  const Status death = *process.state.death();
+  if (process.errand()->is_disturbed) return true;
+  if (death == Status::killed(SIGKILL)) return !process.has_had_sigkill;
+  return death.kind != Status::Kind::exited && death.kind != Status::Kind::killed &&
+         death.kind != Status::Kind::dumped_core;
+}
+
 }  // namespace
 
 Exits::Exits(const Roster& roster, const KernelHooks& hooks, Claims& claims, const Presences& presences,
@@ -51,7 +61,7 @@ void Exits::finish(Resident& process) {
     RARE("exit waits for its stop to be decided");
     return;
   }
-  if (awaits_debt(process)) return;
+  if (awaits_receipt(process) || awaits_debt(process)) return;
   const auto closes = hooks_.watch_holdings([&] {
     if (process.pproc->finish()) process.state.become(Stage::finished, process.pv.pid);
   });
@@ -119,6 +129,23 @@ void Exits::conclude(Resident& process, const KernelHooks::Confirm& closes) {
   orphaned_groups_.follow_up(process, told.add());
   announce(process);
   told.close();
+}
+
+// Invariant: a success that has been reported has its receipt, unless SIGKILL would not wait for that.
+bool Exits::awaits_receipt(Resident& process) {
+  Errand* errand = process.errand();
+  if (errand == nullptr || errand->pledges.empty() || process.has_had_sigkill) return false;
+  if (errand->is_being_recorded) return true;
+  if (errand->is_disturbed || process.state.death() != Status::exited(0) || !hooks_.record_success)
+    return false;
+  errand->is_being_recorded = true;
+  hooks_.record_success(process, errand->pledges, [this, pid = process.pv.pid] {
+    Resident* recorded = residents_.find(pid);
+    if (recorded == nullptr) return;
+    recorded->errand()->pledges.clear();
+    scheduler_.wake(*recorded);
+  });
+  return !errand->pledges.empty();
 }
 
 // A drain cannot move a process that is dying, and does not wait for a silent client.
@@ -191,6 +218,7 @@ void Exits::leave(Resident& process, const KernelHooks::Confirm& closes) {
   request::Report report = parents_.describe(process);
   report.status = *process.state.death();
   report.left_orphans = pv.left_orphans;
+  report.was_disturbed = was_disturbed(process);
   report.has_execed = pv.has_execed;
   report.regrouped_by = pv.regrouped_by;
   if (process.extras) {

@@ -62,6 +62,7 @@ class Exits {
     bool is_settled = false;  // What it left has been brought, or named.
   };
 
+  bool awaits_receipt(Resident& process);
   void resume(Resident& process);
   void conclude(Resident& process, const KernelHooks::Confirm& closes);
   bool can_leave_debt(Resident& process) const;

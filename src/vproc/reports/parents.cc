@@ -107,7 +107,7 @@ void Parents::review_roles(Resident& child) {
 // orphaned.
 void Parents::find_new_parent(Resident& child) {
   const ParentInfo former = child.pv.parent;
-  const bool was_its_child = !child.awaits_adoption;
+  const bool was_its_child = !child.awaits_adoption, was_in_doubt = is_in_doubt(former.pid);
   if (child.extras) std::erase(child.extras->subreapers, former.pid);
   if (child.has_subreapers()) {
     parent_links_.change_parent(child, {child.extras->subreapers.front(), former.pgid, former.sid});
@@ -115,7 +115,7 @@ void Parents::find_new_parent(Resident& child) {
   } else {
     parent_links_.change_parent(child, {});
   }
-  if (was_its_child) parent_ended(child, former.pid);
+  if (was_its_child) parent_ended(child, former.pid, was_in_doubt);
   if (child.ppid() == init_pid) end_adoption(child);
 }
 

@@ -66,7 +66,8 @@ class Parents {
   void on_view(const ViewChange& change);
   std::size_t size() const { return waiting_.size(); }
 
-  Event<Resident&, Pid> parent_ended;  // That parent has, and the process is now another's child.
+  // That parent has, and the process is now another's child. With `true`, it may have died with its node.
+  Event<Resident&, Pid, bool> parent_ended;
 
  private:
   struct ParentMoved;

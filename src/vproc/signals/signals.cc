@@ -89,6 +89,7 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
   if (hooks_.signalled) hooks_.signalled(target, info);
   if (info.signal == SIGKILL) exits_.on_sigkill(target);
   if (target.state.has_died()) return;
+  if (target.errand() != nullptr && disturbs(target, info)) target.note_disturbance();
 
   if (default_action(info.signal) == DefaultAction::stop) {
     if (target.signals) target.signals->discard(bit_of(SIGCONT));
@@ -108,6 +109,20 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
     // Ctrl-C does not wait for a move: the process takes it here, and whoever asked for the move asks again.
     if (enqueue(target, info) && interrupt) interrupted(target);
   }
+}
+
+// A process cannot tell that it was stopped and continued, unless it has handlers for that. A real program's
+// host catches every signal, and tells us itself. And a command may signal helpers of its own, as a wrapper
+// ends the display server that it has started.
+bool Signals::disturbs(const Resident& target, const SignalInfo& info) const {
+  const bool is_taken =
+      (target.pv.caught & bit_of(info.signal)) != 0 && target.pproc->kind() != HostKind::native;
+  if (info.child || (!is_taken && default_action(info.signal) != DefaultAction::terminate)) return false;
+  const Pid runner = target.errand()->runner;
+  const Resident* sender = info.sender != 0 ? residents_.find(Pid{info.sender}) : nullptr;
+  const bool is_from_inside =
+      sender != nullptr && sender->errand() != nullptr && sender->errand()->runner == runner;
+  return !is_from_inside || target.pv.pid == runner;
 }
 
 // False if nothing is left for the process itself to take.
@@ -153,8 +168,13 @@ void Signals::watch_alarm(Resident& process) {
   alarm_timer_.set_within(std::max(alarm->due - now, alarm_tick));
 }
 
-void Signals::on_parent_ended(Resident& child, Pid parent) {
+void Signals::on_parent_ended(Resident& child, Pid parent, bool may_have_been_lost) {
   if (!child.extras) return;
+  if (child.extras->dies_with_parent && may_have_been_lost && child.job().attempt != 0 &&
+      child.is_in_running_need() && hooks_.attempt_orphaned) {
+    child.extras->dies_with_parent = false;
+    return hooks_.attempt_orphaned(child);
+  }
   const std::uint8_t signal = child.extras->dies_with_parent ? SIGKILL : child.extras->parent_death_signal;
   if (signal != 0) deliver(child, {signal, parent.number, child.job().uid});
 }

@@ -23,8 +23,9 @@ class Signals {
   bool has_room(const Resident& target, int signal, bool interrupt = false) const;
   void deliver(Resident& target, SignalInfo info, bool interrupt = false);
   void raise(Resident& target, const SignalInfo& info);
-  void watch_alarm(Resident& process);                // At each of its steps.
-  void on_parent_ended(Resident& child, Pid parent);  // See Vproc::set_parent_death_signal.
+  void watch_alarm(Resident& process);  // At each of its steps.
+  // See Vproc::set_parent_death_signal.
+  void on_parent_ended(Resident& child, Pid parent, bool may_have_been_lost);
 
   void set_disposition(Resident& process, int signal, Disposition disposition);
   void set_blocked(Resident& process, SignalMask mask);
@@ -34,6 +35,7 @@ class Signals {
   Event<Resident&> interrupted;  // Ctrl-C, or the like, is in its queue.
 
  private:
+  bool disturbs(const Resident& target, const SignalInfo& info) const;
   bool enqueue(Resident& target, const SignalInfo& info);
   bool must_wait_for_handlers(Resident& process);
 

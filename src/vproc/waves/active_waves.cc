@@ -176,6 +176,7 @@ void ActiveWaves::signal_members(Active& active, Presence& presence) {
 
 void ActiveWaves::note_job_killed(const Wave& wave, const Presence& presence) {
   const SignalInfo& info = wave.signal()->info;
+  if (info.spares_running_needs) return;
   if (info.signal == SIGKILL && wave.scope.kind == Scope::Kind::job && owns_job(info, presence))
     kept_jobs_.on_job_killed(presence.job->id);
 }
@@ -186,7 +187,9 @@ void ActiveWaves::signal(Active& active, Resident& member, bool may_refuse) {
   info.audience = active.wave.scope.kind == Scope::Kind::group ? SignalInfo::Audience::group
                                                                : SignalInfo::Audience::wider;
   if (info.spares_sender && info.sender == member.pv.pid.number) return;
-  if (sent.is_hang_up) {  // No sender would hear of a refusal.
+  if (info.spares_running_needs && member.is_in_running_need()) {
+    if (member.extras->tenancy->command) member.extras->dies_with_parent = false;
+  } else if (sent.is_hang_up) {  // No sender would hear of a refusal.
     signals_.deliver(member, info);
     signals_.deliver(member, {.signal = SIGCONT, .audience = info.audience});
   } else if (may_refuse && !signals_.has_room(member, info.signal, sent.interrupt)) {

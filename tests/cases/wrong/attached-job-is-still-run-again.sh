@@ -16,3 +16,16 @@ fi
 vp ps --pid "$job" --json | jq -e '.[0].node == 5' >/dev/null
 vp cluster kill 5 >/dev/null
 within 20 grep -q 2 attempts || fail "the job was not run again: $(cat first.err second.err | paste -sd' ')"
+finish "$(either second first)" 10
+expect 0 ''
+
+# But what the first client gave it as input cannot be given again.
+if ! control; then
+	start third sh -c 'echo list | vp run --retry 1 -c "read -r line; echo \$VP_ATTEMPT >>readers; migrate 6; : >has-read; sleep 1000"'
+	await test -e has-read
+	start fourth vp attach "$(vp jobs --json | jq 'map(select(.state == "running"))[0].job')"
+	finish third 10
+	vp cluster kill 6 >/dev/null
+	finish fourth 20
+	[ "$status $(cat readers)" = '137 1' ] && grep -q 'read input' fourth.err || fail "attempts $(paste -sd' ' readers), and $seen"
+fi

@@ -1,0 +1,49 @@
+# Receipts: not rendering a finished frame twice
+
+**The problem.** After a power cut, a detached `--retry` job ran again by itself within 3 s, and rendered everything again. A script can skip the files that
+exist, but then takes a half-written one, or one from an old scene, for a frame. And a shot that ended with three failed frames could only be submitted anew.
+
+## What names a finished command
+
+Fourteen scripts were taken through a power cut, with a wrapper around `need` as the prototype.
+
+| The script | A key of directory and arguments | A receipt |
+|---|---|---|
+| Parents in vsh, bash, make, xargs, Python | Skips | Skips |
+| `rm -rf out`, a regenerated input, `>out/f` | **Wrong output** | Runs again |
+| `$$` or `mktemp` in the arguments | Runs again | Runs again |
+| A date in the environment, GNU parallel, a script that renames the output | Skips | Runs again |
+| `x=$(need ...)` | **Wrong** | **Wrong** |
+
+So a receipt must be asked for, it covers files, and a stream whose bytes somebody may depend on is refused. That is checked in every attempt, the first too, so that nobody finds out at night.
+
+A receipt is an empty file. Its name has digests of the command, of the inputs' stamps and of the outputs' stamps. A stamp is a path, inode, size, mtime and ctime.
+
+| Rejected | Why |
+|---|---|
+| Hashes of the contents | Every attempt would read every scene, texture and picture |
+| Records in etcd | 1.4 million frames a day, and each new coordinator loads every record |
+| One file for each output, with the stamps inside | It can be torn, and a dead node's late write replaces a newer one. The model has that history |
+| A parent in the room that waits and then records | It changes the command's PID, and cannot see a signal that is sent to the renderer itself |
+| Recording by `need --retry`, beside the script | Frames that outlive their script would get none |
+| Status 2 for a stdin that is a pipe or a file | `make -j` gives all recipes but one a broken pipe, and `while read ...; done <list` is the usual loop. Stdin is replaced instead, so `need -o out filter <in` reads nothing |
+| Status 2 for a shell function | All the shell's variables and functions go into the digest instead |
+
+## The rules
+
+`models/receipts.py` searches one frame through three attempts and any three mishaps, for three habits of the script: 7,766 to 24,507 states. Taking out any of its nine rules gives a wrong skip or a repeated frame.
+These were not in the prototype.
+
+- **Stamps count only while the exit waits.** SIGKILL does not wait for a stalled server. An agent that took the stamps and made the receipt in one call could do so much later, for another attempt's half picture. So there are two calls, and the daemon looks in between.
+- **A disturbance travels with exit reports.** A mark on the need's room would be on two nodes during a move. Each process has its own mark, which moves with it, and a parent inherits it from a child's exit.
+- **What disturbs.** Any signal to the command's own process, and any to a descendant from outside the need. So `xvfb-run` may end its server. A signal from the process's machine never passes the core, so the agent tells of it.
+  Stop and continue count only if a handler runs, or pausing a job would void every running frame. Our first rule asked the core whether the signal was caught, and was wrong for real programs, whose host catches them all.
+- **One tick of the file's clock passes** after the stamps are taken, 11 ms or for times in whole seconds 2 s. Otherwise `need -o f render; echo >f` could leave the stamp as it was.
+- **Inputs are stamped when the need has its room,** and not when it is queued. An edit meanwhile would make a good frame run again.
+
+## Limits
+
+- An input that is not listed is the user's risk, and so is a program that writes to the outputs from outside the need while it runs.
+- A descendant that is signalled after its parent has ended marks nobody.
+- The tick is not waited for if a file seems over ten minutes old, so a server whose clock is that far behind has the window again.
+- Each coordinator removes the folder as the last record expires. If all are lost at that moment, or the cluster is taken down for good, it stays.

@@ -1,0 +1,153 @@
+#include "files/receipts.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <chrono>
+#include <filesystem>
+#include <set>
+#include <thread>
+
+#include "files/operations.h"
+#include "files/tmpdir.h"
+#include "os/fd.h"
+
+namespace vproc::files {
+namespace {
+
+namespace fs = std::filesystem;
+using Purpose = local::Stamp::Purpose;
+
+constexpr std::size_t most_files = 1'000'000;
+constexpr std::size_t deepest_folder = 64;
+constexpr Duration fine_tick = 11ms,
+                   coarse_tick = 2s;   // Of Linux's clock for files, and of old file systems'.
+constexpr Duration most_skew = 10min;  // Between this machine's clock and a server's.
+
+OrErrno<os::Fd> open_at(int folder, const std::string& path, int flags) {
+  os::Fd file(openat(folder, path.c_str(), flags | O_CLOEXEC | O_NOCTTY | O_NONBLOCK, S_IRUSR | S_IWUSR));
+  if (!file) return tl::unexpected(errno);
+  return file;
+}
+
+// Some file systems cannot sync a folder, and keep nothing of it back.
+OrErrno<void> sync_at(int folder, const std::string& path, int flags = O_RDONLY) {
+  return open_at(folder, path, flags).and_then([](const os::Fd& file) -> OrErrno<void> {
+    if (fsync(file.get()) != 0 && errno != EINVAL && errno != ENOSYS) return tl::unexpected(errno);
+    return {};
+  });
+}
+
+std::string parent_of(const std::string& path) { return fs::path(path).parent_path() / "."; }
+
+class Stamps {
+ public:
+  Stamps(Purpose purpose, SharedPaths* shared, int start)
+      : purpose_(purpose), shared_(shared), start_(start) {}
+
+  OrErrno<void> add(const std::string& path);
+  void outwait_tick() const { std::this_thread::sleep_for(tick_); }
+  std::string digest() const {
+    const XXH128_hash_t hash = XXH3_128bits(text_.data(), text_.size());
+    return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
+  }
+
+ private:
+  OrErrno<struct statx> status_of(const std::string& path) const;
+  OrErrno<void> add_contents(const std::string& folder);
+  void note_change(statx_timestamp time);
+
+  const Purpose purpose_;
+  SharedPaths* const shared_;
+  const int start_;
+  std::string text_;
+  std::size_t files_ = 0, depth_ = 0;
+  Duration tick_{};
+};
+
+// The walk makes sure of the names, and the forced statx of the attributes.
+OrErrno<struct statx> Stamps::status_of(const std::string& path) const {
+  if (shared_ != nullptr) {
+    if (const auto reached = walk(*shared_, {.path = path, .folder = start_}); !reached)
+      return tl::unexpected(reached.error());
+  }
+  struct statx found {};
+  if (statx(start_, path.c_str(), AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &found) != 0)
+    return tl::unexpected(errno);
+  if (!S_ISREG(found.stx_mode) && !S_ISDIR(found.stx_mode)) return tl::unexpected(local::has_no_stamp);
+  return found;
+}
+
+// A device's number is left out, since each machine numbers its own mounts.
+OrErrno<void> Stamps::add(const std::string& path) {
+  if (++files_ > most_files || depth_ > deepest_folder) return tl::unexpected(E2BIG);
+  OrErrno<struct statx> found = status_of(path);
+  if (found && purpose_ == Purpose::outputs) {
+    found = sync_at(start_, path).and_then([&] { return status_of(path); });
+    // If the name is lost, so is the receipt's use, and nothing else.
+    if (depth_ == 0) std::ignore = sync_at(start_, parent_of(path));
+  }
+  if (!found) return tl::unexpected(found.error());
+  Writer{text_}(path, std::uint64_t{found->stx_ino}, std::uint64_t{found->stx_size},
+                std::int64_t{found->stx_mtime.tv_sec}, found->stx_mtime.tv_nsec,
+                std::int64_t{found->stx_ctime.tv_sec}, found->stx_ctime.tv_nsec);
+  note_change(found->stx_ctime);
+  return S_ISDIR(found->stx_mode) ? add_contents(path) : OrErrno<void>();
+}
+
+OrErrno<void> Stamps::add_contents(const std::string& folder) {
+  const OrErrno<os::Fd> opened = open_at(start_, folder, O_PATH | O_DIRECTORY);
+  if (!opened) return tl::unexpected(opened.error());
+  std::set<std::string> names;
+  std::error_code error;
+  for (fs::directory_iterator entry(fmt::format("/proc/self/fd/{}", opened->get()), error), end;
+       !error && entry != end; entry.increment(error))
+    names.insert(entry->path().filename());
+  if (error) return tl::unexpected(error.value());
+  ++depth_;
+  for (const std::string& name : names) {
+    if (const OrErrno<void> added = add(fs::path(folder) / name); !added) return added;
+  }
+  --depth_;
+  return {};
+}
+
+// A second change within one tick of the file's clock would leave its stamp as it is.
+void Stamps::note_change(statx_timestamp time) {
+  using namespace std::chrono;
+  const auto age = floor<seconds>(system_clock::now().time_since_epoch()) - seconds(time.tv_sec);
+  if (purpose_ == Purpose::comparison || age > most_skew) return;
+  tick_ = std::max(tick_, time.tv_nsec == 0 ? coarse_tick : fine_tick);
+}
+
+}  // namespace
+
+OrErrno<local::Reply> take_stamps(const local::Stamp& request, SharedPaths* shared) {
+  const std::optional<Route> route = route_of(Open{request.path, O_RDONLY});
+  if (!route) return tl::unexpected(local::has_no_stamp);
+  const OrErrno<os::Fd> start = open_at(route->folder, route->path, O_PATH | O_DIRECTORY);
+  if (!start) return tl::unexpected(start.error());
+  Stamps stamps(request.purpose, shared, start->get());
+  for (const std::string& file : request.files) {
+    if (const OrErrno<void> added = stamps.add(file); !added) return tl::unexpected(added.error());
+  }
+  stamps.outwait_tick();
+  return local::Reply{.digest = stamps.digest()};
+}
+
+OrErrno<local::Reply> make_receipt(const local::MakeReceipt& receipt) {
+  const std::string folder = fs::path(receipt.path).parent_path();
+  return provide_own_folder(folder)
+      .and_then([&] { return sync_at(AT_FDCWD, receipt.path, O_WRONLY | O_CREAT | O_NOFOLLOW); })
+      .and_then([&] { return sync_at(AT_FDCWD, folder); })
+      .map([&] {
+        std::ignore = sync_at(AT_FDCWD, parent_of(folder));  // The user may have no right to read it.
+        return local::Reply{};
+      });
+}
+
+}  // namespace vproc::files

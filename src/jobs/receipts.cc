@@ -1,0 +1,76 @@
+#include "jobs/receipts.h"
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/callbacks.h"
+
+namespace vproc {
+namespace {
+
+Notice no_receipt(std::string_view reason) {
+  return {.text = "a need that succeeded will run again in a later attempt, since " + std::string(reason),
+          .forbids_success = false};
+}
+
+}  // namespace
+
+Receipts::Receipts(Kernel& kernel, Ledger& ledger, FileSystem& files) : kernel_(kernel), files_(files) {
+  kernel.hooks().record_success = [this](const Vproc& process, const std::vector<std::string>& pledges,
+                                         std::function<void()> done) {
+    const auto one_less = after_all(pledges.size(), std::move(done));
+    for (const std::string& bytes : pledges) {
+      const std::optional<Pledge> pledge = decode<Pledge>(bytes);
+      if (pledge) record(process, *pledge, one_less);
+      if (!pledge) one_less();
+    }
+  };
+  ledger.on_expired([this](const JobRecord& job) {
+    if (!job.receipts || job.successor) return;
+    expired_.emplace_back(job.owner_of(*job.receipts), job.receipts->path);
+    if (expired_.size() == 1) remove_next();
+  });
+}
+
+// Invariant: stamps count only if they were taken while the command's exit was unreported. After that, which
+// SIGKILL can bring about, the files may be another attempt's, and half written.
+void Receipts::record(const Vproc& process, const Pledge& pledge, const std::function<void()>& done) {
+  const auto give_up = [this, job = process.job().id, done](std::string_view reason) {
+    kernel_.add_notice(job, no_receipt(reason));
+    done();
+  };
+  const auto is_local = [&](const std::string& output) {
+    return files_.is_local((std::filesystem::path(pledge.folder.path) / output).lexically_normal().native());
+  };
+  if (std::ranges::any_of(pledge.outputs, is_local)) return give_up("a file of its -o is one machine's own");
+
+  const auto made = lifetime_.guard([give_up, done](const OrErrno<local::Reply>& reply) {
+    if (!reply) return give_up("its receipt cannot be written: " + local::explain_stamp_error(reply.error()));
+    done();
+  });
+  const auto stamped = [=, this, pid = process.pid(),
+                        stem = pledge.stem](const OrErrno<local::Reply>& reply) {
+    const Vproc* ended = kernel_.awaiting_receipt(pid);
+    if (ended == nullptr) return;
+    if (!reply)
+      return give_up("a file of its -o cannot be synced: " + local::explain_stamp_error(reply.error()));
+    files_.tend(ended->job(), local::MakeReceipt{stem + reply->digest}, made);
+  };
+  files_.within(pledge.folder, [&] {
+    files_.tend(process.job(),
+                local::Stamp{pledge.folder.path, pledge.outputs, local::Stamp::Purpose::outputs},
+                lifetime_.guard(stamped));
+  });
+}
+
+// One at a time, since each acts as another user. Every coordinator does it, so no one failure leaves a
+// folder.
+void Receipts::remove_next() {
+  const auto& [owner, folder] = expired_.front();
+  files_.tend(owner, local::Remove{.path = folder, .inode = 0}, lifetime_.guard([this](const auto&) {
+    expired_.pop_front();
+    if (!expired_.empty()) remove_next();
+  }));
+}
+
+}  // namespace vproc

@@ -1,0 +1,29 @@
+// A node's part in the receipts of `need -o` (streams/receipt.h). It makes those of commands that succeed
+// here. A coordinator also removes a job's folder of them, when the record of its last attempt expires.
+#pragma once
+
+#include <deque>
+
+#include "base/lifetime.h"
+#include "jobs/ledger.h"
+#include "streams/file_system.h"
+#include "streams/receipt.h"
+
+namespace vproc {
+
+class Receipts {
+ public:
+  // Takes KernelHooks::record_success and Ledger::on_expired.
+  Receipts(Kernel& kernel, Ledger& ledger, FileSystem& files);
+
+ private:
+  void record(const Vproc& process, const Pledge& pledge, const std::function<void()>& done);
+  void remove_next();
+
+  Kernel& kernel_;
+  FileSystem& files_;
+  std::deque<std::pair<Job, std::string>> expired_;  // Folders and their owners. The first is being removed.
+  Lifetime lifetime_;
+};
+
+}  // namespace vproc

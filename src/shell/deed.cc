@@ -1,0 +1,142 @@
+#include "shell/deed.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <array>
+
+#include "shell/run/process.h"
+#include "streams/receipt.h"
+
+namespace vproc::shell {
+namespace {
+
+using Purpose = local::Stamp::Purpose;
+using Subject = DeedChecks::Subject;
+
+// The layer itself gives these another value in each attempt.
+constexpr auto varying = std::to_array<std::string_view>({"VP_ATTEMPT", "VP_RESUME", "TMPDIR", "PPID"});
+constexpr std::string_view no_stamps = "-";  // In place of a digest.
+
+std::string stem_of(const Subject& need, const Deed& deed) {
+  return fmt::format("{}/{}", need.self.job().receipts, deed.digest);
+}
+
+// A file server may give root's files to nobody.
+bool is_users(const FileStatus& file, Uid user) {
+  constexpr std::uint32_t nobody = 65534;
+  return Uid{file.uid} == user || (user == root_uid && file.uid == nobody);
+}
+
+}  // namespace
+
+Deed describe_deed(Process& parent, State& state, bool is_own) {
+  state.descriptors.set_like_siblings(STDIN_FILENO, parent.services.streams.null(O_RDONLY));
+  if (parent.self.job().receipts.empty()) return {};
+  std::string text;
+  Writer out(text);
+  out(state.settings->folder.path, std::uint64_t{state.arguments.list().size()});
+  for (const Text& word : state.arguments.list()) out(word.view());
+  const auto attribute = is_own ? &Variable::is_set : &Variable::exported;
+  for (const Variable* variable : state.variables.sorted(attribute, parent.effort)) {
+    if (variable->is_set && std::ranges::count(varying, variable->name.view()) == 0)
+      out(variable->name.view(), variable->value.view());
+  }
+  if (is_own) {
+    for (const auto& [name, function] : state.functions->table())
+      out(name, function.index, XXH3_64bits(function.code->identity.data(), function.code->identity.size()));
+  }
+  parent.burn(text.size());
+  const XXH128_hash_t hash = XXH3_128bits(text.data(), text.size());
+  return {fmt::format("{:016x}{:016x}", hash.high64, hash.low64)};
+}
+
+// A shortage of ours is waited out, so that it makes no frame run again.
+template <class Make>
+std::optional<IoResult> DeedChecks::perform(const Subject& need, Make make) {
+  if (!io_) io_ = make();
+  std::optional<IoResult> result = need.services.streams.poll(io_, need.self);
+  if (!result || (result->error != too_many_agents && result->error != out_of_processes)) return result;
+  need.services.room.wake_soon(need.self);
+  return std::nullopt;
+}
+
+std::optional<OrErrno<std::string>> DeedChecks::stamp(const Subject& need,
+                                                      const std::vector<std::string>& files,
+                                                      Purpose purpose) {
+  if (files.empty()) return std::string();
+  const WorkingFolder& folder = need.state.settings->folder;
+  const auto result = perform(need, [&] { return Io::stamp({folder.path, files, purpose}).within(folder); });
+  if (!result) return std::nullopt;
+  if (result->error != 0) return tl::unexpected(result->error);
+  return result->data;
+}
+
+// A command that is skipped writes nothing. That must cost no more than lines of a log.
+std::optional<bool> DeedChecks::is_fit_for_output(const Subject& need, int descriptor) {
+  const Stream& stream = need.state.descriptors.get(descriptor);
+  if (stream == nullptr || stream->kind() == Description::Kind::null || Streams::is_jobs_own(stream))
+    return true;
+  if (need.services.options.roster == nullptr) return true;  // With no cluster, nothing is ever skipped.
+  if (stream->kind() == Description::Kind::pipe) return false;
+  const auto result = perform(need, [&] { return Io::on_file(stream, {FileCall::Kind::describe}); });
+  if (!result) return std::nullopt;
+  const std::optional<OpenFileStatus> file = decode<OpenFileStatus>(result->data);
+  if (result->error != 0 || !file) return false;
+  return S_ISREG(file->file.mode) ? (file->flags & O_APPEND) != 0 : file->path == "/dev/null";
+}
+
+std::optional<bool> DeedChecks::has_receipt(const Subject& need, const Deed& deed) {
+  while (step_ != Step::receipt) {
+    const bool is_of_inputs = step_ == Step::inputs;
+    const auto digest =
+        stamp(need, is_of_inputs ? need.files.inputs : need.files.outputs, Purpose::comparison);
+    if (!digest) return std::nullopt;
+    if (!*digest) return false;
+    stamps_ += **digest;
+    step_ = is_of_inputs ? Step::outputs : Step::receipt;
+  }
+  const auto found = perform(need, [&] { return Io::stat(stem_of(need, deed) + stamps_, false, {}); });
+  if (!found) return std::nullopt;
+  return found->error == 0 && S_ISREG(found->status.mode) && is_users(found->status, need.self.job().uid);
+}
+
+std::optional<DeedChecks::Finding> DeedChecks::examine(const Subject& need, const Deed& deed) {
+  while (step_ < Step::inputs) {
+    const bool is_stdout = step_ == Step::stdout_kind;
+    const std::optional<bool> is_fit = is_fit_for_output(need, is_stdout ? STDOUT_FILENO : STDERR_FILENO);
+    if (!is_fit) return std::nullopt;
+    if (!*is_fit) return is_stdout ? Finding::bad_stdout : Finding::bad_stderr;
+    step_ = is_stdout ? Step::stderr_kind : Step::inputs;
+  }
+  if (need.self.job().attempt < 2 || deed.digest.empty()) return Finding::to_do;
+  const std::optional<bool> is_done = has_receipt(need, deed);
+  if (!is_done) return std::nullopt;
+  stamps_ = std::string();
+  return *is_done ? Finding::done : Finding::to_do;
+}
+
+bool DeedChecks::stamp_inputs(const Subject& need, Deed& deed) {
+  if (deed.digest.empty() || !deed.inputs.empty()) return true;
+  const auto digest = stamp(need, need.files.inputs, Purpose::inputs);
+  if (!digest) return false;
+  deed.inputs = digest->value_or(std::string(no_stamps));
+  if (*digest) return true;
+  need.self.add_notice({.text = "a need will run again in a later attempt, since a file of its -i cannot be "
+                                "looked at: " +
+                                local::explain_stamp_error(digest->error()),
+                        .forbids_success = false});
+  return true;
+}
+
+void DeedChecks::pledge(const Subject& need, const Deed& deed) {
+  if (deed.digest.empty() || deed.inputs == no_stamps) return;
+  Kernel::pledge(need.self, encode(Pledge{need.state.settings->folder, need.files.outputs,
+                                          stem_of(need, deed) + deed.inputs}));
+}
+
+}  // namespace vproc::shell

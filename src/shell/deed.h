@@ -1,0 +1,57 @@
+// What `need -i FILE -o FILE` does before its command begins: it looks for the command's receipt
+// (streams/receipt.h), and otherwise leaves a pledge, by which the command's node makes one.
+#pragma once
+
+#include "room/need.h"
+#include "shell/services.h"
+#include "shell/state/state.h"
+
+namespace vproc::shell {
+
+class Process;
+
+struct Deed {
+  std::string digest;     // Of the command, its directory and its environment.
+  bool is_to_do = false;  // Its streams will do, and no receipt has been found.
+  std::string inputs;     // Their stamps from when it had room, once they have been taken.
+};
+
+// `state` is about to run the command, and is given /dev/null as its stdin. A function or a builtin, which
+// `is_own`, also depends on the shell's other variables and on its functions.
+Deed describe_deed(Process& parent, State& state, bool is_own);
+
+// Each call is repeated until it gives true, or a value, and `self` is woken meanwhile. They only look, so
+// this can be dropped at any time, and begun again on another node.
+class DeedChecks {
+ public:
+  struct Subject {
+    Services& services;
+    Vproc& self;
+    const State& state;
+    const room::NeedFiles& files;
+  };
+  enum class Finding : std::uint8_t { to_do, done, bad_stdout, bad_stderr };
+
+  std::optional<Finding> examine(const Subject& need, const Deed& deed);
+  // For a need that has its room. If the inputs have no stamps, it runs and gets no receipt.
+  bool stamp_inputs(const Subject& need, Deed& deed);
+  static void pledge(const Subject& need, const Deed& deed);  // As the command begins.
+
+  // The digest of those files' stamps.
+  std::optional<OrErrno<std::string>> stamp(const Subject& need, const std::vector<std::string>& files,
+                                            local::Stamp::Purpose purpose);
+
+ private:
+  enum class Step : std::uint8_t { stdout_kind, stderr_kind, inputs, outputs, receipt };
+
+  template <class Make>
+  std::optional<IoResult> perform(const Subject& need, Make make);
+  std::optional<bool> is_fit_for_output(const Subject& need, int descriptor);
+  std::optional<bool> has_receipt(const Subject& need, const Deed& deed);
+
+  Io io_;
+  Step step_ = Step::stdout_kind;
+  std::string stamps_;
+};
+
+}  // namespace vproc::shell

@@ -1,0 +1,21 @@
+// The receipt of a `need -o` is an empty file in a folder of its job's. Its name is made of three digests: of
+// the command with its directory and environment, of its inputs' stamps from before it began, and of its
+// outputs' stamps from after it had succeeded. So it cannot be torn, and one that lands late replaces no
+// other. models/receipts.py has the rules, and journal/receipts.md the reasons.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "streams/folder.h"
+
+namespace vproc {
+
+// What a running command's node needs, to make its receipt.
+struct Pledge {
+  WorkingFolder folder;
+  std::vector<std::string> outputs;
+  std::string stem;  // The receipt's path, without the last digest.
+};
+
+}  // namespace vproc

@@ -1,0 +1,1 @@
+../../cases/wrong/receipts-see-changed-files-on-nfs.sh
