@@ -23,7 +23,20 @@ The cases are `repeated-kill-spares-the-next-owner-of-its-number`, `repeated-kil
 
 The node that a kill was sent through keeps the answer too, and hands it to each new coordinator. The case is `repeated-kill-spares-the-next-owner-though-all-coordinators-died`.
 
-**Still open.** The table is in memory, and holds a user's latest 65,536 IDs. No table of a fixed size can tell every old ID from a new one. To keep it in etcd was rejected: `vp kill` would
-fail whenever etcd does, and any user could fill etcd's history. The case is `repeated-kill-spares-the-next-owner-though-its-node-died-with-the-coordinators`.
+**That table was not enough.** It was in memory, and held a user's latest 65,536 IDs. If the node died with all the coordinators, or the ID was older, a repeat still reached the next owner.
 
-A user sees: a `vp kill` that is repeated under a `--request-id` of the user's own signals the next owner of a reused PID, if the node that it was sent through and all the coordinators have died together, or 65,536 later IDs were used meanwhile.
+| Option | Result |
+|---|---|
+| Refuse every unknown ID once the table has been lost | Sound, but nothing says when to stop refusing. After one restart of the farm, no named kill would ever work again |
+| Have the target's origin remember | It can die with the others |
+| Let an ID expire after a day | A later repeat would be delivered twice |
+| One key in etcd for each ID | Unbounded, so any user could fill the store |
+| **A fixed number of pages in etcd for each user** | Chosen |
+
+**Mended, and refused aloud beyond that.** A kill under an ID of the user's own is sent only once its target's birth is in etcd. The ID's hash chooses one of 8,192 pages. A page has its latest 16 IDs whole,
+and a Bloom filter of 512 bytes for all earlier ones, which is never cleared. A repeat that is found only in the filter gets 75. So an old ID is never taken for a new one. The copying among coordinators is gone.
+One coordinator writes, for each user at most 200 times a second, which bounds a user at 7 MB of keys and about 50 MB of history between two compactions.
+Tests: `repeated-kill-spares-the-next-owner-though-its-node-died-with-the-coordinators`, `LateRepeat.APageOfTargetsNeverTakesAnOldCallForANewOne` and `LateRepeat.IsNotMeantForANewOwnerAfterEveryNodeHasRestarted`.
+
+**What it costs.** Such a kill gives 75 while etcd has no majority. That had been the reason to reject etcd, but no copy in memory can keep the promise, and a kill without `--request-id` still needs no store.
+By calculation, a new ID is taken for a forgotten one once in 6,000 times when its user has made a million, and once in 45 at four million. It is then refused, and the message says to choose another.

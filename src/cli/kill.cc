@@ -174,9 +174,8 @@ Action set_up(CLI::App& app) {
   add_id(app, "--job", options->job, "Every process of this job");
   add_id(app, "--session", options->session, "Every process of this session");
   // With an ID of the caller's own, a script can repeat a kill without a second delivery. By default `vp`
-  // makes one up, since a kill with the caller's own costs a round trip to a majority of the coordinators,
-  // and waits while there is none. Give one if the caller may have to repeat the call. Neither gain nor cost
-  // was timed (journal/bugs/limits-4.md).
+  // makes one up, since a kill with the caller's own costs a write to etcd, and fails while that has no
+  // majority. Give one if the caller may have to repeat the call (journal/bugs/limits-4.md).
   app.add_option("--request-id", options->request_id,
                  "Any text. A repeat of the same call delivers nothing twice");
   add_seconds(app, "--timeout", options->timeout,

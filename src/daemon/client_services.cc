@@ -5,11 +5,12 @@
 
 namespace vproc {
 
-ClientServices::ClientServices(Node& node, Ledger& ledger, Streams& streams, NodeDirectory& directory,
-                               ShellHost& shell, ScratchFolders& scratch, HostFacts host)
+ClientServices::ClientServices(Node& node, Store& store, Ledger& ledger, Streams& streams,
+                               NodeDirectory& directory, ShellHost& shell, ScratchFolders& scratch,
+                               HostFacts host)
     : sessions_(node, {.silence = ledger.options().silent_window}),
       jobs_(sessions_, ledger, streams, shell, scratch, std::move(host)) {
-  serve_processes(sessions_, jobs_.reruns());
+  serve_processes(sessions_, jobs_.reruns(), store);
   sessions_.on<client::ListNodes>(
       [&directory](Session&, client::ListNodes, const ClientCall<client::ListNodes>& call) {
         directory.list([call](const std::vector<NodeRow>& rows) { call.reply(rows); });

@@ -9,8 +9,8 @@ namespace vproc {
 // Must be destroyed before the parts that it is given, with no turn in between.
 class ClientServices {
  public:
-  ClientServices(Node& node, Ledger& ledger, Streams& streams, NodeDirectory& directory, ShellHost& shell,
-                 ScratchFolders& scratch, HostFacts host = {});
+  ClientServices(Node& node, Store& store, Ledger& ledger, Streams& streams, NodeDirectory& directory,
+                 ShellHost& shell, ScratchFolders& scratch, HostFacts host = {});
 
   Sessions& sessions() { return sessions_; }
   JobService& jobs() { return jobs_; }

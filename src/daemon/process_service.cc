@@ -131,11 +131,24 @@ void kill(Kernel& kernel, Reruns& reruns, KillTargets& targets, const Session& s
   if (id.sequence != Marks::named_call || request.signal == 0 || target.is_bare() ||
       target.birth == never_born)
     return send(kernel, reruns, id, info, affects_rerun, request, call);
-  targets.bind(session.caller().uid, id.caller, target, [=, &kernel, &reruns](bool is_meant) {
-    if (!is_meant)
-      return call.fail(Error::no_such_process, "this request ID was for an earlier owner of that number");
-    send(kernel, reruns, id, info, affects_rerun, request, call);
-  });
+  const auto on_verdict = [=, &kernel, &reruns](KillTargets::Verdict verdict) {
+    switch (verdict) {
+      case KillTargets::Verdict::is_meant:
+        return send(kernel, reruns, id, info, affects_rerun, request, call);
+      case KillTargets::Verdict::was_for_another:
+        return call.fail(Error::no_such_process, "this request ID was for an earlier owner of that number");
+      case KillTargets::Verdict::is_forgotten:
+        return call.fail(Error::outcome_unknown,
+                         "this request ID may have been used too long ago to tell for whom, so nothing was "
+                         "sent; if the call is new, give it another ID");
+      case KillTargets::Verdict::store_failed:
+        return call.fail(Error::outcome_unknown,
+                         "etcd could not note this request ID, so nothing was sent now; a kill without "
+                         "--request-id does not need etcd");
+    }
+  };
+  targets.bind(
+      {{session.caller().uid, id.caller, target.birth}, [call] { return call.is_open(); }, on_verdict});
 }
 
 // A dying process turns a move away, but its end may yet wait a long time, for its last output say. The
@@ -194,11 +207,12 @@ class Migrations {
 
 }  // namespace
 
-void serve_processes(Sessions& sessions, Reruns& reruns) {
-  Kernel& kernel = sessions.node().kernel();
-  const auto listings = std::make_shared<ListingQueue>(sessions.node());
-  const auto targets = std::make_shared<KillTargets>(sessions.node().roster(), sessions.node().post());
-  const auto migrations = std::make_shared<Migrations>(sessions.node());
+void serve_processes(Sessions& sessions, Reruns& reruns, Store& store) {
+  Node& node = sessions.node();
+  Kernel& kernel = node.kernel();
+  const auto listings = std::make_shared<ListingQueue>(node);
+  const auto targets = std::make_shared<KillTargets>(node.roster(), node.timers(), node.post(), store);
+  const auto migrations = std::make_shared<Migrations>(node);
   sessions.on<ListProcesses>(
       [listings, &kernel](Session& session, auto request, auto call) {
         list_in_turn(kernel, *listings, session.caller().uid, request, call);

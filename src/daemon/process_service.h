@@ -3,9 +3,10 @@
 
 #include "daemon/sessions.h"
 #include "jobs/reruns.h"
+#include "membership/store.h"
 
 namespace vproc {
 
-void serve_processes(Sessions& sessions, Reruns& reruns);
+void serve_processes(Sessions& sessions, Reruns& reruns, Store& store);
 
 }  // namespace vproc

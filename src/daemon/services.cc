@@ -55,7 +55,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
               .can_run_programs = [this](const Job& job) { return agents_.permits().would_grant(job); },
               .likeness = &likeness_,
               .local_tmp = std::bind_front(&NeedFolders::provide, &need_folders_)}),
-      clients_(node_, ledger_, streams_, directory_, shell_, scratch_,
+      clients_(node_, store_, ledger_, streams_, directory_, shell_, scratch_,
                {boost::asio::ip::host_name(), config.places, config.farm_tmp != nullptr}),
       farm_(clients_.sessions(), Uid{::geteuid()}, std::bind_front(&Membership::set_setting, &membership)),
       agent_reports_(node_, agents_, files_, clients_.jobs().stalls()),

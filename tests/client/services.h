@@ -28,7 +28,7 @@ struct Services {
         directory(node.roster(), node.timers(), node.post(), [] { return std::vector<NodeRow>(); }),
         shell(node.timers(), streams, node.room(), nullptr),
         scratch(node.roster(), node.timers(), kernel, ledger, no_files(), "", 0),
-        clients(node, ledger, streams, directory, shell, scratch) {
+        clients(node, store, ledger, streams, directory, shell, scratch) {
     kernel.add_host(HostKind::shell, shell);
   }
   ~Services() { kernel.destroy_pprocs(); }
