@@ -17,3 +17,6 @@ The case is `orphan-lost-with-all-coordinators-while-etcd-stalls-is-told-of`. It
 So the new coordinators give a notice to every unfinished job whose origin failed with all the former ones: node failure may have killed some of its processes (`LostWitnesses`). A job that lost nothing gets it too.
 The case is `orphan-lost-with-its-origin-and-all-coordinators-while-etcd-stalls-is-told-of`.
 A node that dies within moments of an orphan's exit may also be blamed for it, which has not been staged.
+
+`vp jobs` now has a field `lost`, which is null whenever a loss is only possible or probable, so that no script need read the notice's text.
+The job's status stays its first process's. That status is right, and a loss that is certain does not change it either, so a doubt must not. To fail such jobs would fail every one that had lost nothing.

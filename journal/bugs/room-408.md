@@ -12,3 +12,6 @@ The case is `finished-job-keeps-its-counts-though-all-coordinators-die`. It cost
 **If the origin dies too: said aloud, and not mended.** Any number of copies in memory can die together. Only etcd cannot, so a parent's `wait` would have to wait for a write there, and processes are promised to run on while etcd is out.
 The counts can still fall back by 10 s, but the job now has a notice that they may be short (`LostWitnesses`). Its status, and those that its script got, were never wrong.
 The case is `finished-job-keeps-its-counts-though-its-origin-dies-with-all-coordinators`. If the origin lives, a listing has the old counts for the 3 s until it writes them.
+
+A notice is only text, so a script still took the counts for certain. `vp jobs` now gives [`exact`](room-72.md) as false for such a job, and `vp failures` prints what it has and exits with 1.
+`counts-of-a-job-that-is-cut-off-with-the-matcher-are-whole-or-said-to-be-short` is a case of the same kind, in which the coordinators live.

@@ -10,6 +10,17 @@ In the test below it misstated none of 800 runs. It was not kept, since it is no
 By reading, it also cannot take back a `done` that was written before the verdict, since counts only rise; no run staged that. A need would have to be marked in its exit report, and be counted only once its parent has acknowledged that.
 Two forms of that were thought through, and not built. If the need's node counts it at the acknowledgement, the count races with the job's end, so `vp jobs` could be short with no fault at all.
 If the parent's node counts it, the same window opens at that node's death, and a need can then be counted twice. A record of each attempt by its PID, which can be corrected, would close both.
-`Progress.ANeedThatEndsAsItsNodeDiesIsCountedAsItsParentSawIt` in `tests/client` shows it, and is marked as expected to fail.
 
-A user sees: a frame that ends in the instant in which its node dies can be counted as lost although `wait` gave 0, or the other way round.
+**Now said, and not mended.** Whoever counts can die between the status and the count, unless `wait` itself waits for etcd, and processes are promised to run on without that. So `vp jobs` has a field `exact`,
+and `vp top` and the web page mark the counts. The numbers stay numbers, since scripts read them after every failure. A job's counts are not exact if any of these holds:
+
+- A node has died whose share was not closed. A node closes its share when it holds nothing of the job's and is draining, or has heard that the job has ended. Reports arrive in order, so all before that have come.
+- Node failure has killed any of its processes, or may have.
+- No coordinator answers, or the job has ended and a share is still open. A listing waits up to 315 ms for that, so `vp wait --json` says `exact` when nothing has failed.
+
+A node can die before any report of its own has arrived. So the node where a need was queued names each node that grants it room, and tells of itself before it first asks the matcher.
+`Progress.CountsThatDifferFromWhatTheParentSawAreNeverGivenAsExact` kills nodes as needs end. The first version failed it in 8 of 120 runs, by listing an ended job before the verdict.
+`Progress.TheCountsStayExactIfANodeGoesAfterADrainOrAfterTheJob` guards the other side.
+
+By reading, one gap is left, which no run has staged. A subshell would have to run a need on its own node, and end, on a node from which no report of that job has reached the origin or any coordinator but the matcher's, although its exit has reached its parent.
+That node and the matcher's would then both have to die.

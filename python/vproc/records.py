@@ -54,6 +54,8 @@ class Job(Record):
     queued: Optional[int]  # Its `need` commands that wait for room. None while no coordinator answers.
     done: int
     failed: int
+    exact: bool  # Otherwise node failure may have left those two short, or a need under the wrong one.
+    lost: Optional[bool]  # Whether node failure has killed any of its processes. None if nobody can tell.
     cpu_seconds: float
     memory: Optional[int]  # Resident bytes of its real programs.
     command: str
@@ -70,4 +72,5 @@ class Failure(Record):
     machine: Optional[str]
     status: int
     reason: str  # Such as "exited" or "killed for memory".
+    exact: bool  # Otherwise it was running when its node last reported, and may have ended since.
     command: str

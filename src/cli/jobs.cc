@@ -26,21 +26,34 @@ std::string time_of(WallTime time, bool json) {
 Cell number(std::uint64_t count) { return static_cast<std::int64_t>(count); }
 
 void print_jobs(const std::vector<client::JobRow>& rows, bool json) {
-  Table table({"job", "name", "user", "state", "status", "reason", "queued", "done", "failed", "cpu_seconds",
-               "memory", "client", "started", "ended", "command", "waiting_for", "notices", "output"},
+  Table table({"job",     "name",   "user",    "state",       "status",      "reason", "queued",
+               "done",    "failed", "exact",   "lost",        "cpu_seconds", "memory", "client",
+               "started", "ended",  "command", "waiting_for", "notices",     "output"},
               json);
   for (const auto& [job, waiting_for, activity] : rows) {
     const bool attached = !job.ended && !job.client.is_detached();
     const Tally& total = job.progress.or_blank().total;
-    table.add(
-        {job.id.number, unless_empty(job.name), user_name(job.uid), job.ended ? "finished" : "running",
-         job.ended ? Cell(job.exit_code()) : Cell(), unless_empty(job.ended ? job.status->reason() : ""),
-         activity ? number(activity->queued) : Cell(), number(total.done), number(total.failed),
-         seconds_in(total.cpu_us), activity ? Cell(Bytes{activity->memory}) : Cell(),
-         attached ? Cell(number_of(job.client.node.node)) : Cell(), time_of(job.started, json),
-         unless_empty(job.ended ? time_of(*job.ended, json) : ""),
-         json ? job.command : shortened(job.command, 40), unless_empty(waiting_for),
-         unless_empty(fmt::to_string(fmt::join(job.notices.describe(), "; "))), unless_empty(job.output)});
+    const std::optional<bool> has_lost = job.has_lost_processes();
+    table.add({job.id.number,
+               unless_empty(job.name),
+               user_name(job.uid),
+               job.ended ? "finished" : "running",
+               job.ended ? Cell(job.exit_code()) : Cell(),
+               unless_empty(job.ended ? job.status->reason() : ""),
+               activity ? number(activity->queued) : Cell(),
+               number(total.done),
+               number(total.failed),
+               Flag{activity && job.has_exact_counts()},
+               has_lost ? Cell(Flag{*has_lost}) : Cell(),
+               seconds_in(total.cpu_us),
+               activity ? Cell(Bytes{activity->memory}) : Cell(),
+               attached ? Cell(number_of(job.client.node.node)) : Cell(),
+               time_of(job.started, json),
+               unless_empty(job.ended ? time_of(*job.ended, json) : ""),
+               json ? job.command : shortened(job.command, 40),
+               unless_empty(waiting_for),
+               unless_empty(fmt::to_string(fmt::join(job.notices.describe(), "; "))),
+               unless_empty(job.output)});
   }
   table.print();
 }
@@ -69,17 +82,22 @@ int list_failures(const Options& options) {
     return complain(try_again, "the coordinators are not answering, so the list may be short");
   const auto nodes = client::ask(client::ListNodes{}).value_or(std::vector<NodeRow>());
   const Progress& progress = row.record.progress.or_blank();
-  Table table({"pid", "node", "machine", "status", "reason", "command"}, options.json);
+  Table table({"pid", "node", "machine", "status", "reason", "exact", "command"}, options.json);
   for (const auto& [pid, need] : progress.failures.by_pid) {
     const auto node = std::ranges::find(nodes, need.node, &NodeRow::node);
     table.add({pid.number, number_of(need.node), node != nodes.end() ? Cell(node->machine) : Cell(),
-               need.status.shell_code(), need.status.reason(), need.command});
+               need.status.shell_code(), need.status.reason(), Flag{need.status != Status::node_failure()},
+               need.command});
   }
   table.print();
   const std::size_t listed = progress.failures.by_pid.size();
   if (progress.total.failed > listed)
     warn(fmt::format("{} more failed; a job's record keeps {} at most", progress.total.failed - listed,
                      FailedNeeds::most));
+  if (row.record.has_notice(witnesses_lost))
+    return complain(final_no, "the list may be short, since every node that kept it has failed");
+  if (!row.record.has_exact_counts())
+    warn("a need that began or ended just as its node failed may be missing here, or be listed as lost");
   return success;
 }
 
@@ -88,7 +106,7 @@ int wait_for_job(const Options& options) {
   if (!job) return report(job.error(), std::to_string(options.job->number));
   // A listing has the latest progress.
   if (options.json)
-    print_jobs(fetch_jobs(job->id).value_or(std::vector<client::JobRow>{{*job, "", Activity()}}), true);
+    print_jobs(fetch_jobs(job->id).value_or(std::vector<client::JobRow>{{*job, "", std::nullopt}}), true);
   if (job->status->kind == Status::Kind::node_failure) warn(first_process_lost);
   report(job->notices);
   return job->exit_code();
@@ -107,6 +125,8 @@ const Command jobs("jobs", "List running and finished jobs", [](CLI::App& app) -
   add_json(app, options->json);
   app.footer(
       "QUEUED, DONE and FAILED count the job's 'need' commands, and 'vp failures' lists the failed ones.\n"
+      "Unless EXACT, node failure may have left them short, or a need under the wrong heading.\n"
+      "LOST says whether node failure has killed any of its processes, and is empty if nobody can tell.\n"
       "CPU_SECONDS and MEMORY are those of its real programs.\n"
       "CLIENT is the node through which the job is attached. WAITING_FOR says why a job is stuck.\n"
       "NOTICES are what its status may not show, such as processes killed by node failure.");

@@ -91,12 +91,14 @@ void Table::add(std::initializer_list<Cell> row) {
     if (!std::holds_alternative<std::monostate>(cell) && !std::holds_alternative<std::string_view>(cell)) {
       numeric_[column] = true;
     }
-    add_text(column++, std::visit(Overloaded{[](std::monostate) { return std::string("-"); },
-                                             [](std::int64_t number) { return fmt::to_string(number); },
-                                             [](double number) { return fmt::format("{:.2f}", number); },
-                                             [](Bytes size) { return size.text(); },
-                                             [](std::string_view text) { return printable(text); }},
-                                  cell));
+    add_text(column++,
+             std::visit(Overloaded{[](std::monostate) { return std::string("-"); },
+                                   [](std::int64_t number) { return fmt::to_string(number); },
+                                   [](double number) { return fmt::format("{:.2f}", number); },
+                                   [](Bytes size) { return size.text(); },
+                                   [](Flag flag) { return std::string(flag.is_set ? "yes" : "no"); },
+                                   [](std::string_view text) { return printable(text); }},
+                        cell));
   }
 }
 
@@ -110,6 +112,7 @@ void Table::add_json(std::initializer_list<Cell> row) {
                           [&](std::int64_t number) { append_number(body_, number); },
                           [&](double number) { body_ += fmt::format("{:.2f}", number); },
                           [&](Bytes size) { body_ += fmt::to_string(size.count); },
+                          [&](Flag flag) { body_ += flag.is_set ? "true" : "false"; },
                           [&](std::string_view text) { append_json_string(body_, text); }},
                cell);
   }

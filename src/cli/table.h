@@ -17,8 +17,12 @@ struct Bytes {  // A number in JSON, and such as "1.5G" in text.
 
 inline double seconds_in(std::uint64_t microseconds) { return static_cast<double>(microseconds) / 1e6; }
 
+struct Flag {  // `true` or `false` in JSON, and "yes" or "no" in text.
+  bool is_set = false;
+};
+
 // An empty cell is `null` in JSON and "-" in text.
-using Cell = std::variant<std::monostate, std::int64_t, double, std::string_view, Bytes>;
+using Cell = std::variant<std::monostate, std::int64_t, double, std::string_view, Bytes, Flag>;
 
 // Rows are turned to text as they come, so a listing of 800,000 costs no more memory than its output.
 class Table {

@@ -59,10 +59,14 @@ void fail_to_find(const ClientCall<Request>& call, Error error) {
 
 void add_progress(JobRow& row, const progress::Collector::Summaries* summaries) {
   if (summaries != nullptr || row.record.ended) row.activity.emplace();
+  if (summaries == nullptr) row.record.progress.ensure().is_in_doubt = true;
   if (summaries == nullptr || !summaries->contains(row.record.id)) return;
   const progress::Summary& summary = summaries->at(row.record.id);
   summary.apply_to(row.record);
-  if (row.record.ended) return;
+  if (row.record.ended) {
+    row.record.progress->is_in_doubt |= summary.awaits_reports;
+    return;
+  }
   row.activity = summary.activity;
   if (row.waiting_for.empty()) row.waiting_for = summary.hindrance;
 }
@@ -630,8 +634,12 @@ void JobService::explain(JobPage page, bool is_one_job, const ClientCall<ListJob
       gathered();
     });
     std::vector<JobId> listed;
-    for (const JobRow& row : reply->rows) listed.push_back(row.record.id);
-    collector_.ask(std::move(listed), /*with_failures=*/is_one_job,
+    std::set<JobId> ended;
+    for (const JobRow& row : reply->rows) {
+      listed.push_back(row.record.id);
+      if (row.record.ended) ended.insert(row.record.id);
+    }
+    collector_.ask(std::move(listed), std::move(ended), /*with_failures=*/is_one_job,
                    [reply, gathered](const progress::Collector::Summaries* summaries) {
                      for (JobRow& row : reply->rows) add_progress(row, summaries);
                      gathered();

@@ -8,7 +8,27 @@ namespace vproc {
 
 bool JobRecord::awaits_word_of_output() const {
   return ended && !client_had_all_output && client.sequence == 1 && !client.is_detached() &&
-         std::ranges::count(notices.all(), output_in_doubt, &Notice::text) != 0;
+         has_notice(output_in_doubt);
+}
+
+bool JobRecord::has_notice(std::string_view text) const {
+  return std::ranges::count(notices.all(), text, &Notice::text) != 0;
+}
+
+// A full set of notices may have left out any but that of a sure loss.
+std::optional<bool> JobRecord::has_lost_processes() const {
+  if (has_notice(killed_by_node_failure) || status == Status::node_failure()) return true;
+  if (has_notice(probably_killed_by_node_failure) || has_notice(witnesses_lost) ||
+      notices.all().size() == Notices::max_notices)
+    return std::nullopt;
+  return false;
+}
+
+// A report that is still missing at the job's end may have been lost with a node that awaits its verdict.
+bool JobRecord::has_exact_counts() const {
+  const Tally& total = progress.or_blank().total;
+  return !progress.or_blank().is_in_doubt && has_lost_processes() == false &&
+         (!ended || total.begun == total.done + total.failed);
 }
 
 void JobRecord::note_successor(JobId next) {

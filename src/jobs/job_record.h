@@ -4,6 +4,7 @@
 #include <chrono>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <tuple>
 #include <vector>
 
@@ -45,6 +46,13 @@ struct JobScratch {
   Incarnation remover;  // Removes it, while it lives.
   bool operator==(const JobScratch&) const = default;
 };
+
+// The texts of notices that `JobRecord` reads, besides those of vproc/notice.h. They are stored.
+inline constexpr std::string_view probably_killed_by_node_failure =
+    "some of the job's processes were probably killed by node failure";
+inline constexpr std::string_view witnesses_lost =
+    "node failure may have killed some of the job's processes, and its counts of needs may be short, since "
+    "every coordinator failed together with the node that began it";
 
 // Each part is only ever filled in or superseded, so copies can be merged in any order.
 struct JobRecord {
@@ -111,6 +119,12 @@ struct JobRecord {
   }
   void note_successor(JobId next);
   void drop_secrets();  // The plan, and the folder of receipts.
+
+  bool has_notice(std::string_view text) const;
+  // Whether node failure has killed any of its processes. Empty if nobody can tell.
+  std::optional<bool> has_lost_processes() const;
+  // Whether the counts of its needs, and the list of those that failed, are what their parents were told.
+  bool has_exact_counts() const;
   void merge(const JobRecord& other);
   bool operator==(const JobRecord&) const = default;
 };

@@ -49,6 +49,7 @@ void Progress::merge(const Progress& other) {
   total.raise_to(other.total);
   for (const auto& [node, tally] : other.departed) departed[node].raise_to(tally);
   failures.merge(other.failures);
+  is_in_doubt |= other.is_in_doubt;
 }
 
 void Activity::add(const Activity& more) {

@@ -44,6 +44,8 @@ struct Progress {
   Tally total;
   std::map<Incarnation, Tally> departed;  // The shares in `total` of nodes that have died or been stopped.
   FailedNeeds failures;
+  // A node has failed whose last reports may be missing, or whose last statuses may have reached no parent.
+  bool is_in_doubt = false;
 
   void merge(const Progress& other);
   bool operator==(const Progress&) const = default;

@@ -11,6 +11,7 @@ constexpr Duration saving_period = 10s;
 constexpr Duration settling_delay = 300ms;  // After a job's end, for the last reports.
 constexpr Duration deference = 1s;          // Of each coordinator to the one before it.
 constexpr Duration memory_span = 30s;       // After a job's end. A report cannot be this late.
+constexpr Duration shortest_pause = 5ms, longest_pause = 160ms;
 constexpr Duration ask_patience = 500ms, ledger_patience = 10s;
 
 // Other stages of a pipeline may stand between the two. Those that share a pipe's end are side by side
@@ -98,6 +99,7 @@ struct Collector::Reply {
 void Summary::apply_to(JobRecord& record) const {
   Progress& progress = record.progress.ensure();
   progress.failures.merge(failures);
+  progress.is_in_doubt |= is_in_doubt;
   for (const auto& [node, share] : departed) {
     const bool is_new = progress.departed.try_emplace(node, share.tally).second;
     if (is_new) progress.failures.merge(share.lost);
@@ -124,7 +126,7 @@ Collector::Collector(Roster& roster, Timers& timers, Post& post, Ledger& ledger)
     }
     post_.send(from, reply, Urgency::prompt, Bearing::none());
   });
-  post.on<Reply>([this](Incarnation, const Reply& reply) { answer(reply.token, &reply.summaries); });
+  post.on<Reply>([this](Incarnation, const Reply& reply) { on(reply); });
   roster.on_change([this](const ViewChange&) { on_view_change(); });
 }
 
@@ -137,17 +139,33 @@ std::optional<std::size_t> Collector::rank(JobId job) const {
 
 void Collector::on(Incarnation from, const Report& report) {
   Entry& entry = enter(report.job);
+  if (entry.has_ended && !entry.shares.contains(from)) ask_to_close(entry, from);
+  for (const Incarnation host : report.hosts) expect_report(entry, host);
   Share& share = entry.shares[from];
   if (report.is_whole) entry.stale.erase(from);
   share.tally = report.share.tally;
   share.activity = report.share.activity;
   share.idlers = report.share.idlers;
+  share.is_closed = report.share.is_closed;
   if (report.is_whole) share.running.clear();
   for (const Pid process : report.no_longer_running) share.running.erase(process);
   share.running.insert(report.share.running.begin(), report.share.running.end());
   entry.failures.merge(report.share.failures);
   save_within(entry, entry.has_ended ? settling_delay : saving_period);
   if (entry.has_ended) entry.forgetting->set(memory_span);
+}
+
+void Collector::expect_report(Entry& entry, Incarnation host) {
+  if (host.since > roster_.view().number || roster_.is_alive(host)) {
+    if (entry.shares.try_emplace(host).second && entry.has_ended) ask_to_close(entry, host);
+  } else if (!entry.departed.contains(host)) {
+    entry.is_in_doubt = entry.has_unsaved_loss = true;
+    save_within(entry, 0s);
+  }
+}
+
+void Collector::ask_to_close(const Entry& entry, Incarnation node) {
+  if (rank(entry.job) == 0) post_.send(node, Ended{entry.job}, Urgency::prompt, Bearing::none());
 }
 
 Collector::Entry& Collector::enter(JobId job) {
@@ -159,6 +177,7 @@ Collector::Entry& Collector::enter(JobId job) {
   entry.forgetting.emplace(timers_, [this, job] { forget(job); });
   const auto on_end = [this, &entry](const Result<JobRecord>&) {
     entry.has_ended = true;
+    for (const auto& [node, share] : entry.shares) ask_to_close(entry, node);
     save_within(entry, settling_delay);
     entry.forgetting->set(memory_span);
   };
@@ -175,7 +194,7 @@ void Collector::on_view_change() {
     std::vector<Incarnation> dead;
     for (const auto& [node, share] : entry.shares) {
       if (!was_told_all) entry.stale.insert(node);
-      if (!roster_.is_alive(node)) dead.push_back(node);
+      if (node.since <= roster_.view().number && !roster_.is_alive(node)) dead.push_back(node);
     }
     for (const Incarnation node : dead) bury(entry, node);
   }
@@ -194,6 +213,7 @@ void Collector::bury(Entry& entry, Incarnation node) {
     ++departed.tally.failed;
     departed.lost.add(running.first, {node.node, Status::node_failure(), running.second});
   }
+  entry.is_in_doubt |= !share.is_closed;
   entry.has_unsaved_loss = true;
   save_within(entry, 0s);
 }
@@ -203,10 +223,12 @@ Summary Collector::summarize(const Entry& entry, bool with_failures) {
   for (const auto& [node, share] : entry.shares) {
     summary.living.add(share.tally);
     summary.activity.add(share.activity);
+    summary.awaits_reports |= !share.is_closed;
   }
   for (const auto& [node, share] : entry.departed)
     summary.departed[node] = with_failures ? share : Summary::Departed{share.tally};
   if (with_failures) summary.failures = entry.failures;
+  summary.is_in_doubt = entry.is_in_doubt;
   summary.hindrance = name_hindrance(entry.shares);
   return summary;
 }
@@ -243,14 +265,33 @@ void Collector::forget(JobId job) {
     post_.send(node, Forget{job}, Urgency::lazy, Bearing::none());
 }
 
-void Collector::ask(std::vector<JobId> jobs, bool with_failures, std::function<void(const Summaries*)> done) {
+void Collector::ask(std::vector<JobId> jobs, std::set<JobId> ended, bool with_failures,
+                    std::function<void(const Summaries*)> done) {
   const std::uint64_t token = ++last_token_;
   Asker& asker = askers_[token];
   asker.done = std::move(done);
+  asker.ended = std::move(ended);
   asker.patience.emplace(timers_, [this, token] { answer(token, nullptr); });
-  asker.patience->set(ask_patience);
-  post_.send(roster_.heard_coordinator(), Ask{token, std::move(jobs), with_failures}, Urgency::prompt,
-             Bearing::none());
+  const auto send = [this, &asker, question = Ask{token, std::move(jobs), with_failures}] {
+    asker.patience->set(ask_patience);
+    post_.send(roster_.heard_coordinator(), question, Urgency::prompt, Bearing::none());
+  };
+  asker.asking.emplace(timers_, send);
+  send();
+}
+
+void Collector::on(const Reply& reply) {
+  const auto found = askers_.find(reply.token);
+  if (found == askers_.end()) return;
+  Asker& asker = found->second;
+  const auto is_incomplete = [&](const auto& entry) {
+    return entry.second.awaits_reports && asker.ended.contains(entry.first);
+  };
+  if (asker.pause >= longest_pause || std::ranges::none_of(reply.summaries, is_incomplete))
+    return answer(reply.token, &reply.summaries);
+  asker.pause = std::max(2 * asker.pause, shortest_pause);
+  asker.patience->cancel();
+  asker.asking->set(asker.pause);
 }
 
 void Collector::answer(std::uint64_t token, const Summaries* summaries) {

@@ -17,7 +17,9 @@ struct Summary {
   Activity activity;
   std::map<Incarnation, Departed> departed;
   FailedNeeds failures;
-  std::string hindrance;  // A phrase for what some holder of room is waiting for, or nothing.
+  bool is_in_doubt = false;
+  bool awaits_reports = false;  // Some living node has yet to close its share.
+  std::string hindrance;        // A phrase for what some holder of room is waiting for, or nothing.
 
   void apply_to(JobRecord& record) const;
 };
@@ -28,8 +30,9 @@ class Collector {
 
   Collector(Roster& roster, Timers& timers, Post& post, Ledger& ledger);
 
-  // Null if no coordinator answers in time.
-  void ask(std::vector<JobId> jobs, bool with_failures, std::function<void(const Summaries*)> done);
+  // Null if no coordinator answers in time. It waits a moment for the last reports of the `ended` among them.
+  void ask(std::vector<JobId> jobs, std::set<JobId> ended, bool with_failures,
+           std::function<void(const Summaries*)> done);
 
   std::size_t size() const { return jobs_.size() + askers_.size(); }
 
@@ -43,15 +46,20 @@ class Collector {
     std::map<Incarnation, Summary::Departed> departed;
     FailedNeeds failures;
     bool has_ended = false;
+    bool is_in_doubt = false;
     bool has_unsaved_loss = false;
     std::optional<Timer> saving, forgetting;
   };
   struct Asker {
     std::function<void(const Summaries*)> done;
-    std::optional<Timer> patience;
+    std::set<JobId> ended;
+    Duration pause{};  // Before it asks again.
+    std::optional<Timer> asking, patience;
   };
 
   void on(Incarnation from, const Report& report);
+  void expect_report(Entry& entry, Incarnation host);
+  void ask_to_close(const Entry& entry, Incarnation node);
   Entry& enter(JobId job);
   void on_view_change();
   void bury(Entry& entry, Incarnation node);
@@ -59,6 +67,7 @@ class Collector {
   void save_within(Entry& entry, Duration delay) const;
   void save(JobId job);
   void forget(JobId job);
+  void on(const Reply& reply);
   void answer(std::uint64_t token, const Summaries* summaries);
   std::optional<std::size_t> rank(
       JobId job) const;  // Among the coordinators. The job's origin comes after them.

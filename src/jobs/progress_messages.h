@@ -30,6 +30,9 @@ struct Share {
   std::map<Pid, std::string> running;  // The commands of needs. They are lost if the node is.
   FailedNeeds failures;
   Idlers idlers;
+  // The node holds nothing of the job's, and is draining or knows that the job has ended. Only then does its
+  // death cast no doubt on the counts.
+  bool is_closed = false;
 };
 
 struct Report {
@@ -39,6 +42,13 @@ struct Report {
   bool is_whole = false;
   Share share;
   std::vector<Pid> no_longer_running;
+  // The nodes that have lately granted room to the sender's needs. One may die before it has made any report.
+  std::set<Incarnation> hosts;
+};
+
+struct Ended {
+  static constexpr std::string_view name = "CloseProgress";
+  JobId job;
 };
 
 // The job ended a while ago, and its record has the sum.

@@ -38,13 +38,22 @@ Reporter::Reporter(Roster& roster, Timers& timers, Post& post, Kernel& kernel, r
   });
   add_listener(hooks.arrived, std::bind_front(&Reporter::note_running, this));
   add_listener(hooks.departed, std::bind_front(&Reporter::note_gone, this));
-  add_listener(hooks.changed, [this](JobId job) { change(job, room_delay); });
+  // The coordinators hear of this node before the job can be granted anything from it.
+  add_listener(hooks.changed, [this](JobId job) {
+    if (!std::exchange(change(job, room_delay).was_ever_told, true)) tell({.job = job});
+  });
+  add_listener(hooks.granted,
+               [this](JobId job, Incarnation host) { change(job, room_delay).news.hosts.insert(host); });
   add_listener(kernel.hooks().metered,
                [this](const Vproc& process, std::uint64_t cpu_us, std::int64_t memory) {
                  note_use(process.job().id, cpu_us, memory);
                });
-  roster.on_change([this](const ViewChange&) { greet_new_coordinators(); });
+  roster.on_change([this](const ViewChange&) {
+    greet_new_coordinators();
+    follow_drain();
+  });
   greet_new_coordinators();
+  post.on<Ended>([this](Incarnation, Ended ended) { change(ended.job, 0s).has_job_ended = true; });
   post.on<Forget>([this](Incarnation, Forget forget) {
     if (!due_.contains(forget.job)) jobs_.erase(forget.job);
   });
@@ -159,23 +168,36 @@ void Reporter::send(JobId job, Entry& entry) {
   Report report = std::exchange(entry.news, {});
   report.share.idlers = find_idlers(job, entry);
   if (share.activity.cores_held != 0) idle_timer_.set_within(idle_period);
+  report.share.is_closed =
+      (is_draining_ || entry.has_job_ended) && share.running.empty() && share.activity == Activity();
   const bool has_news = report.share.idlers != share.idlers || share.tally != entry.told ||
                         share.activity != entry.shown || !report.share.running.empty() ||
-                        !report.no_longer_running.empty();
+                        !report.no_longer_running.empty() || !report.hosts.empty() ||
+                        report.share.is_closed != share.is_closed;
   if (!has_news) {
     if (!entry.was_ever_told) jobs_.erase(job);  // No coordinator would tell us to forget it.
     return;
   }
   entry.was_ever_told = true;
   share.idlers = report.share.idlers;
+  share.is_closed = report.share.is_closed;
   entry.told = report.share.tally = share.tally;
   entry.shown = report.share.activity = share.activity;
   report.job = job;
+  tell(report);
+}
+
+void Reporter::tell(const Report& report) {
   for (const Incarnation coordinator : coordinators_)
     post_.send(coordinator, report, Urgency::prompt, Bearing::none());
-  const NodeId origin = leader_of(job).origin();
+  const NodeId origin = leader_of(report.job).origin();
   if (roster_.is_up(origin) && !coordinators_.contains(roster_.incarnation_of(origin)))
     post_.send(origin, report, Urgency::prompt, Bearing::none());
+}
+
+void Reporter::follow_drain() {
+  if (std::exchange(is_draining_, roster_.is_draining(roster_.here())) == is_draining_) return;
+  for (const auto& [job, entry] : jobs_) change(job, 0s);
 }
 
 void Reporter::greet_new_coordinators() {

@@ -29,6 +29,7 @@ class Reporter {
     Activity shown;
     std::map<HoldId, Rest> rests;
     bool was_ever_told = false;
+    bool has_job_ended = false;
   };
 
   Entry& change(JobId job, Duration delay);
@@ -42,7 +43,9 @@ class Reporter {
   void look_at_holders();
   void send_due();
   void send(JobId job, Entry& entry);
+  void tell(const Report& report);
   void greet_new_coordinators();
+  void follow_drain();
 
   Roster& roster_;
   Timers& timers_;
@@ -52,6 +55,7 @@ class Reporter {
   std::map<JobId, Entry> jobs_;
   std::map<JobId, Instant> due_;
   std::set<Incarnation> coordinators_;  // Those that have had every report.
+  bool is_draining_ = false;
   Timer timer_, idle_timer_;
 };
 

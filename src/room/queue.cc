@@ -253,8 +253,8 @@ void Queue::report() {
     for (const auto* line : lines)
       waiting.rows.push_back(
           {as_reported(line->first), static_cast<std::uint32_t>(line->second.places.size()), first_of(line)});
+    on_change(job);  // First, so that the job's progress names this node before anything is granted.
     liaison_.tell(std::move(waiting));
-    on_change(job);
   }
 }
 

@@ -36,6 +36,7 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
     if (hooks_.released) hooks_.released(id);
   };
   post.on<Grant>([this](Incarnation from, const Grant& grant) {
+    if (hooks_.granted) hooks_.granted(grant.demand.job, from);
     if (grant.is_move) return mover_.on(from, grant);
     queue_.on(from, grant);
   });

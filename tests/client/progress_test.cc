@@ -1,5 +1,4 @@
 // Counts of a job's needs, through moves and failures.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/callbacks.h"
@@ -65,15 +64,12 @@ TEST(Progress, TheCountsAreThoseThatTheParentSawWhicheverNodesDieOrDrain) {
   });
 }
 
-// Expected to fail: room-72.
-TEST(Progress, ANeedThatEndsAsItsNodeDiesIsCountedAsItsParentSawIt) {
+// The node's last messages are lost at random. Those of a need that ends at once are all among them.
+TEST(Progress, CountsThatDifferFromWhatTheParentSawAreNeverGivenAsExact) {
   int misstated = 0;
-  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 120; ++seed) {
     ServedCluster cluster({.nodes = 7, .seed = seed});
     ASSERT_TRUE(cluster.await_ready());
-    RoamingClient client(cluster);
-    client.run("need sleep 2 & echo up; wait $!; echo =$?", NodeId{7}, PlacePolicy::here);
-    ASSERT_TRUE(client.await_output("up\n"));
     for (const NodeId id : cluster.nodes()) {
       if (id == NodeId{7}) continue;
       cluster.on(id, [&cluster, id](Node& node) {
@@ -81,12 +77,48 @@ TEST(Progress, ANeedThatEndsAsItsNodeDiesIsCountedAsItsParentSawIt) {
                      [&cluster, id](Vproc&, const std::string&, Status) { cluster.crash(id); });
       });
     }
+    RoamingClient client(cluster);
+    const std::string frame = seed % 2 == 0 ? "sleep 2" : "true";
+    client.run("need sleep 1 & a=$!; need " + frame + " & for p in $! $a; do wait $p; echo =$?; done",
+               NodeId{7}, PlacePolicy::here);
     ASSERT_EQ(client.await_end(60s), Status::exited(0));
-    cluster.run_for(20s);
-    const Progress progress = row_of(cluster, NodeId{7}, *client.job).record.progress.or_blank();
-    misstated += progress.total.done != count_of(client.devices.output, "=0\n") ? 1 : 0;
+    const std::uint64_t done = count_of(client.devices.output, "=0\n");
+    for (const Duration later : {Duration(200ms), Duration(20s), Duration(100s)}) {
+      cluster.run_for(later);
+      const JobRow row = row_of(cluster, NodeId{7}, *client.job);
+      const Tally& total = row.record.progress.or_blank().total;
+      if (total.done == done && total.failed == 2 - done) continue;
+      ++misstated;
+      EXPECT_FALSE(row.record.has_exact_counts())
+          << "seed " << seed << " after " << later / 1ms << " ms: " << total.begun << " begun, " << total.done
+          << " done, " << (row.record.ended ? "ended" : "running");
+    }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misstated, 0), "misstated");
+  EXPECT_GT(misstated, 0) << "no run has staged the race";
+}
+
+TEST(Progress, TheCountsStayExactIfANodeGoesAfterADrainOrAfterTheJob) {
+  for (const bool drains : {false, true}) {
+    ServedCluster cluster(7);
+    RoamingClient client(cluster);
+    client.run(shot, NodeId{7}, PlacePolicy::here);
+    ASSERT_TRUE(client.await_output("up\n"));
+    if (drains) {
+      cluster.on(NodeId{6}, [&cluster](Node&) { cluster.membership(NodeId{6}).set_draining(true); });
+      cluster.run_for(8s);
+      cluster.crash(NodeId{6});
+    }
+    ASSERT_EQ(client.await_end(600s), Status::exited(0));
+    const auto list = [&] { return row_of(cluster, NodeId{7}, *client.job); };
+    JobRow first = list();
+    while (!first.record.ended) first = list();
+    EXPECT_TRUE(first.record.has_exact_counts()) << drains;
+    cluster.crash(NodeId{5});
+    cluster.run_for(100s);
+    const JobRow row = row_of(cluster, NodeId{7}, *client.job);
+    EXPECT_TRUE(row.record.has_exact_counts()) << drains;
+    EXPECT_EQ(row.record.has_lost_processes(), false);
+  }
 }
 
 TEST(Progress, AJobWithNoNeedAndNoRealProgramIsNeverReported) {

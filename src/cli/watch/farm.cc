@@ -24,6 +24,7 @@ Farm::Job describe(const client::JobRow& row, observe::Census& census) {
                                                                         record.started),
                 .share = census.jobs[record.id.number],
                 .total = record.progress.or_blank().total,
+                .has_exact_counts = record.has_exact_counts(),
                 .activity = row.activity.value_or(Activity())};
   if (job.ended && record.status) {
     const Status status = *record.status;

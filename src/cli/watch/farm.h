@@ -17,6 +17,7 @@ struct Farm {
     std::chrono::seconds age{};
     observe::JobShare share;
     Tally total;
+    bool has_exact_counts = true;
     Activity activity;
   };
 

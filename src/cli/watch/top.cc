@@ -117,12 +117,15 @@ void draw_jobs(Screen& screen, const std::vector<Farm::Job>& jobs, std::size_t s
   for (std::size_t i = skipped; i < jobs.size() && screen.rows_left() > 0; ++i) {
     const Farm::Job& job = jobs[i];
     const Colour colour = job.total.failed != 0 ? warning : plain;
+    const auto count = [&job](std::uint64_t needs) {
+      return fmt::format("{}{}", job.has_exact_counts ? "" : "~", needs);
+    };
     const std::string used =
         usage(job.share.running, brief(std::chrono::seconds(job.total.cpu_us / 1'000'000)),
               Bytes{job.activity.memory}.text(), brief(job.age));
     screen.line(fmt::format(columns, job.id, job.user, job.share.processes, job.share.nodes,
-                            job.activity.queued, job.total.done, job.total.failed, used, job.state,
-                            job.name.empty() ? job.command : job.name),
+                            job.activity.queued, count(job.total.done), count(job.total.failed), used,
+                            job.state, job.name.empty() ? job.command : job.name),
                 job.failed ? bad : colour, job.ended ? A_DIM : A_NORMAL);
   }
 }

@@ -182,6 +182,7 @@ class Dashboard {
                       {"begun", job.total.begun},
                       {"done", job.total.done},
                       {"failures", job.total.failed},
+                      {"exact", job.has_exact_counts},
                       {"cores_held", job.activity.cores_held},
                       {"cpu_seconds", seconds_in(job.total.cpu_us)},
                       {"memory", job.activity.memory}});

@@ -3,14 +3,6 @@
 #include "base/invariant.h"
 
 namespace vproc::ledger {
-namespace {
-
-constexpr const char* nobody_knows =
-    "node failure may have killed some of the job's processes, and its counts of needs may be short, since "
-    "every "
-    "coordinator failed together with the node that began it";
-
-}  // namespace
 
 void LostWitnesses::on_view_change(ViewNumber previous) {
   const Roster& roster = context_.roster;
@@ -48,8 +40,8 @@ void LostWitnesses::review() {
       if (origin != nullptr && origin->since <= last_view) return false;
       if (record_table_.find_unfinished(job) == nullptr) return true;
       RARE("a job has lost every witness");
-      submitter_.submit_notice(job,
-                               {.text = nobody_knows, .forbids_success = false, .nodes = {job.origin()}});
+      submitter_.submit_notice(
+          job, {.text = std::string(witnesses_lost), .forbids_success = false, .nodes = {job.origin()}});
       return true;
     });
   }

@@ -9,9 +9,7 @@ Notice killed_with(NodeId node) {
 }
 
 Notice probably_killed_with(NodeId node) {
-  return {.text = "some of the job's processes were probably killed by node failure",
-          .forbids_success = false,
-          .nodes = {node}};
+  return {.text = std::string(probably_killed_by_node_failure), .forbids_success = false, .nodes = {node}};
 }
 
 NoticeBoard::NoticeBoard(Context& context, Submitter& submitter) : submitter_(submitter) {

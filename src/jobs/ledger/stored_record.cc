@@ -49,6 +49,7 @@ constexpr auto fields<Progress> = std::tuple{
     Field{1, &Progress::total},
     Field{2, &Progress::departed},
     Field{3, &Progress::failures},
+    Field{4, &Progress::is_in_doubt},
 };
 template <>
 constexpr auto fields<JobRecord> = std::tuple{

@@ -12,5 +12,7 @@ trigger vp cluster restart $seats >/dev/null
 touch go
 finish shot 30
 expect 0 rendered
-is_true() { vp jobs --json | jq -e ".[0] | .done == 10 or ($(either true false) and (.notices | tostring | test(\"counts of needs may be short\")))" >/dev/null; }
-within 12 is_true || fail "vp jobs had said that 10 were done, and now: $(vp jobs --json | jq -c '.[0] | {state, done, failed, notices}')"
+is_true() { vp jobs --json | jq -e ".[0] | .done == 10 or ($(either true false) and .exact == false and (.notices | tostring | test(\"counts of needs may be short\")))" >/dev/null; }
+within 12 is_true || fail "vp jobs had said that 10 were done, and now: $(vp jobs --json | jq -c '.[0] | {state, done, failed, exact, notices}')"
+try failures 10 vp failures "$(vp jobs --json | jq '.[0].job')"
+[ "$status" = "$(either 1 0)" ] || fail "$seen"

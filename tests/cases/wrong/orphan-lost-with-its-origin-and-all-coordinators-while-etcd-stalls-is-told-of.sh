@@ -19,3 +19,4 @@ touch go
 finish job 60
 [ "$status" != none ] || fail "set-up: $seen"
 grep -q 'node failure' job.err || fail "$seen"
+vp jobs --json | jq -e '.[0] | has("lost") and .lost != false' >/dev/null || fail "vp jobs says that nothing was lost"
