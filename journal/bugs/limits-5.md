@@ -22,7 +22,13 @@ Each program that a background dash executes costs a read of dash's code, 80 KB,
 
 **A program that ignored SIGINT and SIGQUIT itself, and then called `popen` or `posix_spawn`, looked like `system`.** The actions that `system` sets have no flags, and those of `signal` have, which now tells them apart: `ctrl-c-leaves-its-grace-to-a-program-that-ignores-it-and-calls-popen`.
 
-**Still open.** A program that makes exactly the calls of `system`, by `sigaction` with no flags and asking for the old actions, is still taken for it: `ctrl-c-leaves-its-grace-to-a-program-that-ignores-it-as-system-does`. The two differ only at the wait that follows, and the child's treatment must be settled before that.
-A background bash that ignores or blocks SIGTRAP gets no SIGTERM: `ctrl-c-sends-sigterm-to-a-background-bash-that-ignores-sigtrap`. A breakpoint that raised another signal would only move the gap to that signal.
+**A bash that ignores or blocks SIGTRAP: mended, by removing the breakpoint.** Another signal would only have moved the gap, and to repair the action afterwards needs the mask from before, which nothing shows.
+So no signal is raised. bash's one call of `ignore_signal` now goes through 16 bytes in the unused end of its code, which make a system call that the filter traps anyway, and jump on.
+That also removed the table of prologues that the agent had to carry out. It costs a second private page for each `&`. Test: `ctrl-c-sends-sigterm-to-a-background-bash-that-ignores-sigtrap`.
 
-A user sees: At Ctrl-C a background bash that ignores SIGTRAP runs on until the grace ends, and a background program that ignores SIGINT with the very calls of `system`, and then spawns a child, gets SIGTERM.
+**A program that ignores both signals by `sigaction` and then spawns: mended.** POSIX has `system` block SIGCHLD as well. That call is not trapped, and `posix_spawn` hides the mask, so the agent looks at the one call
+that follows the two actions. It costs a background program three more stops for each `system`. Test: `ctrl-c-leaves-its-grace-to-a-program-that-ignores-it-as-system-does`.
+
+**What cannot be told apart.** Take two background programs that ignore SIGINT and SIGQUIT, ask for the old actions, block SIGCHLD, spawn a child and wait for it. One will put the actions back when the wait returns:
+it is `system`, perhaps written by hand, and its child is owed SIGTERM. The other will not, and is owed its grace. Which it will do may depend on the child's status. A Ctrl-C during the wait must be answered before then,
+when the two have made the same calls and may have the same memory. So no rule can serve both, and to fail aloud would fail every `system`. Both count as `system`, which is how POSIX defines that function.

@@ -13,6 +13,9 @@ The agent takes every SIGSTOP for the fence's. SIGTSTP does stop a program, but 
 **Mended for SIGSTOP,** by leaving the stop to the kernel. The signal is passed on, and each thread that then parks is given `PTRACE_LISTEN`. The kernel keeps the state and reports a SIGCONT itself, whoever takes or discards the signal,
 so none of those three faults can arise. The core knows nothing of such a stop, so a move is refused meanwhile. Test: `sigstop-for-a-real-pid-stops-its-program`. Stops inside a PID namespace work in the same way.
 
-**Still open.** SIGTSTP for a real PID is the core's stop, which `vp ps` shows. To leave that to the kernel too would hide it from `vp ps`, and the core has no state yet for a stop that it did not make. `sigcont-for-a-real-pid-ends-a-stop-by-sigtstp` shows it.
+**Mended for SIGTSTP, SIGTTIN and SIGTTOU,** by making both stops (`OutsideStop`). The signal becomes a SIGSTOP at its delivery, since the kernel would judge by the real group whether to discard it.
+Once a thread is listening, the core is given the original signal. So the parent hears of it, `vp ps` shows it, and an orphaned group is spared. The kernel reports a real SIGCONT through that thread, and the agent passes it to the core.
+If the core lets the program run with no SIGCONT, as at Ctrl-C, the agent sends one that the program never sees. Such a program cannot move until it is continued.
+Tests: `sigcont-for-a-real-pid-ends-a-stop-by-sigtstp`, `stop-by-sigtstp-for-a-real-pid-is-like-any-other` and `sigtstp-for-a-real-pid-is-discarded-in-an-orphaned-group`.
 
-A user sees: SIGCONT for a program's real PID does not end a stop by SIGTSTP; `vp kill -s CONT` does.
+Two things were left apart on purpose, since whatever pauses a whole machine's processes uses SIGSTOP and SIGCONT. A real SIGSTOP is not told to the parent, and a real SIGCONT does not end a stop that was made through vproc.

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <bit>
 #include <cstring>
 
 #include "native/calls/calls.h"
@@ -14,7 +15,15 @@ namespace vproc::native::calls {
 namespace {
 
 constexpr std::size_t largest_dash = 1 << 20, largest_bash = 16 << 20;
-constexpr std::uint8_t int3 = 0xcc;
+constexpr std::size_t branch_size = 5;
+// rt_sigaction for the function's argument, with an action that no program could mean and that the kernel
+// would refuse. It changes only registers that any function may.
+constexpr Address action_of_report = 1;
+constexpr std::string_view report_of_trap =
+    "\x6a\x0d\x58"  // push $SYS_rt_sigaction; pop %rax
+    "\x6a\x01\x5e"  // push $action_of_report; pop %rsi
+    "\x45\x31\xc9"  // xor %r9d, %r9d, lest it hold the filter's free pass
+    "\x0f\x05";     // syscall
 constexpr std::array<std::uint8_t, 2> as_for_a_child{SIGINT, SIGQUIT};
 
 bool is_in_background(const Process& process) {
@@ -36,8 +45,8 @@ T part_of(std::string_view file, std::uint64_t at) {
   return part;
 }
 
-// How far a function that the program exports is from its entry point. 0 if there is none.
-std::int64_t find_export(std::string_view program, std::string_view name) {
+// The address, before relocation, of a function that the program exports. 0 if there is none.
+Address find_export(std::string_view program, std::string_view name) {
   const auto header = part_of<Elf64_Ehdr>(program, 0);
   const auto section = [&](std::size_t index) {
     return part_of<Elf64_Shdr>(program, header.e_shoff + index * sizeof(Elf64_Shdr));
@@ -50,20 +59,56 @@ std::int64_t find_export(std::string_view program, std::string_view name) {
       const auto symbol = part_of<Elf64_Sym>(program, symbols.sh_offset + at);
       const std::string_view rest = program.substr(std::min(names + symbol.st_name, program.size()));
       if (symbol.st_value != 0 && rest.starts_with(name) && rest.substr(name.size()).starts_with('\0'))
-        return static_cast<std::int64_t>(symbol.st_value - header.e_entry);
+        return symbol.st_value;
     }
     break;
   }
   return 0;
 }
 
-// The function that bash calls for `trap ''`, and for nothing else. 0 if it cannot be found.
-Address find_ignore_signal(const Syscall& call) {
+// Changes to a program's code, each at a distance from its entry point, in the order in which to make them.
+using Patches = std::vector<std::pair<std::int64_t, std::string>>;
+
+// A call or a jump, as it is written at `from`.
+std::string branch(char opcode, Address from, Address to) {
+  const auto distance =
+      std::bit_cast<std::array<char, 4>>(static_cast<std::int32_t>(to - from - branch_size));
+  return opcode + std::string(distance.begin(), distance.end());
+}
+
+// bash calls `ignore_signal` for `trap ''`, and for nothing else. Each such call is led through a detour in
+// the unused end of the code's last page. Empty if the function, a call of it or that room is missing.
+Patches plan_detour(std::string_view program) {
+  constexpr char call_opcode = '\xe8', jump_opcode = '\xe9';
+  const auto header = part_of<Elf64_Ehdr>(program, 0);
+  const Address function = find_export(program, "ignore_signal");
+  Patches patches;
+  for (std::size_t i = 0; i < header.e_phnum; ++i) {
+    const auto code = part_of<Elf64_Phdr>(program, header.e_phoff + i * sizeof(Elf64_Phdr));
+    if (code.p_type != PT_LOAD || (code.p_flags & PF_X) == 0 || function - code.p_vaddr >= code.p_filesz)
+      continue;
+    const Address detour = code.p_vaddr + code.p_memsz;
+    const std::string body =
+        std::string(report_of_trap) + branch(jump_opcode, detour + report_of_trap.size(), function);
+    if ((detour - 1) / page_size != (detour + body.size() - 1) / page_size) break;
+    const std::string_view text = program.substr(std::min(code.p_offset, program.size()), code.p_filesz);
+    for (std::size_t at = 0; at < text.size(); ++at) {
+      const Address from = code.p_vaddr + at;
+      if ((text[at] != call_opcode && text[at] != jump_opcode) ||
+          !text.substr(at).starts_with(branch(text[at], from, function)))
+        continue;
+      if (patches.empty()) patches.emplace_back(detour - header.e_entry, body);
+      patches.emplace_back(from - header.e_entry, branch(text[at], from, detour));
+    }
+  }
+  return patches;
+}
+
+Patches find_patches(const Syscall& call) {
   using Version = std::tuple<dev_t, ino_t, off_t, time_t>;
-  static std::pair<Version, std::int64_t> last;
-  const pid_t tid = call.tracee.tid();
+  static std::pair<Version, Patches> last;
   const auto found = std::make_shared<decltype(last)>(last);
-  const bool has_looked = call.tracee.strand().call_on_thread([tid, found] {
+  const bool has_looked = call.tracee.strand().call_on_thread([tid = call.tracee.tid(), found] {
     const RealFd file = RealFd::open(procfs::path(tid, "exe"), O_RDONLY);
     struct stat status {};
     if (fstat(file.get(), &status) != 0) return false;
@@ -71,56 +116,37 @@ Address find_ignore_signal(const Syscall& call) {
     if (version == found->first) return true;
     std::string program(std::min<std::size_t>(status.st_size, largest_bash), '\0');
     if (::read(file.get(), program.data(), program.size()) != std::ssize(program)) return false;
-    *found = {version, find_export(program, "ignore_signal")};
+    *found = {version, plan_detour(program)};
     return true;
   });
-  if (!has_looked) return 0;
+  if (!has_looked) return {};
   last = *found;
+  return found->second;
+}
+
+Address entry_point_of(pid_t tid) {
   const std::string table = procfs::read(tid, "auxv");
-  for (std::size_t at = 0; at < table.size() && found->second != 0; at += sizeof(Elf64_auxv_t)) {
+  for (std::size_t at = 0; at < table.size(); at += sizeof(Elf64_auxv_t)) {
     const auto [kind, value] = part_of<std::array<std::uint64_t, 2>>(table, at);
-    if (kind == AT_ENTRY) return value + found->second;
+    if (kind == AT_ENTRY) return value;
   }
   return 0;
 }
 
-// The instructions with which a function may begin, and which we can carry out for it.
-struct Prologue {
-  std::uint32_t bytes = 0, size = 0;
-  unsigned long long user_regs_struct::*pushed = nullptr;
-};
-constexpr auto prologues = std::to_array<Prologue>({{0xfa1e0ff3, 4},  // endbr64
-                                                    {0x53, 1, &user_regs_struct::rbx},
-                                                    {0x55, 1, &user_regs_struct::rbp},
-                                                    {0x5441, 2, &user_regs_struct::r12},
-                                                    {0x5541, 2, &user_regs_struct::r13},
-                                                    {0x5641, 2, &user_regs_struct::r14},
-                                                    {0x5741, 2, &user_regs_struct::r15}});
-
-const Prologue* prologue_in(std::uint32_t code) {
-  const auto* found = std::ranges::find_if(
-      prologues, [code](const Prologue& known) { return std::memcmp(&code, &known.bytes, known.size) == 0; });
-  return found == prologues.end() ? nullptr : found;
-}
-
-bool put_code(const Tracee& tracee, Address at, std::uint8_t byte) {
-  const RealFd memory = RealFd::open(procfs::path(tracee.tid(), "mem"), O_WRONLY);
-  return pwrite(memory.get(), &byte, 1, static_cast<off_t>(at)) == 1;
-}
-
-// A bash that began with SIGINT ignored makes no call for a trap on it, and keeps no note of one. So it gets
-// a breakpoint, which its forks inherit and a move carries like any other change to its memory.
-// It gets none while it ignores or blocks SIGTRAP, since the kernel would undo that at the breakpoint.
+// A bash that began with SIGINT ignored makes no call for a trap on it, and keeps no note of one. So it is
+// made to make one. Its forks inherit the change, and a move carries it like any other to its memory.
 bool watch_for_trap(const Syscall& call) {
-  Breakpoint& breakpoint = call.process.traits.breakpoint;
-  if (breakpoint.at != 0) return true;
-  const procfs::ThreadStatus status = procfs::status(call.tracee.tid());
-  if (((status.ignored | status.blocked) & bit_of(SIGTRAP)) != 0) return false;
-  const Address at = find_ignore_signal(call);
-  const std::uint32_t original = call.tracee.load<std::uint32_t>(at).value_or(0);
-  if (prologue_in(original) == nullptr) return false;
-  if (put_code(call.tracee, at, int3)) breakpoint = {at, original};
-  return breakpoint.at != 0;
+  bool& reports_traps = call.process.traits.reports_traps;
+  if (reports_traps) return true;
+  const Patches patches = find_patches(call);
+  const Address entry = entry_point_of(call.tracee.tid());
+  const RealFd memory = RealFd::open(procfs::path(call.tracee.tid(), "mem"), O_WRONLY);
+  reports_traps = entry != 0 && !patches.empty() && std::ranges::all_of(patches, [&](const auto& patch) {
+                    const auto& [distance, bytes] = patch;
+                    return pwrite(memory.get(), bytes.data(), bytes.size(),
+                                  static_cast<off_t>(entry) + distance) == std::ssize(bytes);
+                  });
+  return reports_traps;
 }
 
 // The addresses that `lea register, [rip + offset]` gives anywhere in that code.
@@ -243,25 +269,30 @@ Task follow_action(Syscall& call, int signal, Address handler) {
   last_ignored = {last_ignored[1], static_cast<std::uint8_t>(is_asking ? signal : 0)};
 }
 
-bool pass_breakpoint(Process& process, const Tracee& tracee) {
-  const Breakpoint breakpoint = process.traits.breakpoint;
-  const Prologue* prologue = prologue_in(breakpoint.original);
-  Registers registers = tracee.registers();
-  if (prologue == nullptr || registers.rip != breakpoint.at + 1) return false;
-  // After a prologue of one byte, a signal that somebody has sent may find the program at the same place.
-  if (prologue->size == 1 && tracee.signal_info().si_code != SI_KERNEL) return false;
-  registers.rip = breakpoint.at + prologue->size;
-  if (prologue->pushed != nullptr)
-    tracee.store(registers.rsp -= sizeof(Address), registers.*prologue->pushed);
-  tracee.set_registers(registers);
-  if (registers.int_arg(0) != SIGINT && registers.int_arg(0) != SIGTRAP) return true;
-  if (put_code(tracee, breakpoint.at, static_cast<std::uint8_t>(breakpoint.original)))
-    process.traits.breakpoint = {};
+bool take_report_of_trap(Syscall& call) {
+  Process& process = call.process;
+  if (!process.traits.reports_traps || call.arg(1) != action_of_report) return false;
+  call.answer(0);
+  if (call.int_arg(0) != SIGINT) return true;
   process.traits.is_background_bash = false;
   process.lineage.began_to_ignore_interrupts = false;
   set_in_background(process, false);
   process.self().confirm_handling();
   return true;
+}
+
+// Those of `system` have no flags, whereas those of `signal` have.
+void note_action(Process& process, bool has_flags) {
+  Lineage& lineage = process.lineage;
+  const bool may_be_system =
+      lineage.ignores_interrupts_again && lineage.last_ignored == as_for_a_child && !has_flags;
+  lineage.like_system = may_be_system ? Lineage::LikeSystem::has_ignored : Lineage::LikeSystem::no;
+}
+
+void note_call_after_action(Process& process, const Tracee& tracee, const Registers& entry) {
+  const bool blocks_children = entry.call() == SYS_rt_sigprocmask && entry.int_arg(0) == SIG_BLOCK &&
+                               tracee.load<SignalMask>(entry.arg(1)) == bit_of(SIGCHLD);
+  process.lineage.like_system = blocks_children ? Lineage::LikeSystem::has_blocked : Lineage::LikeSystem::no;
 }
 
 // Ctrl-C's SIGINT may have been ignored before we knew why.
@@ -279,11 +310,9 @@ void make_up_for_interrupt(Process& process) {
   process.signals().deliver();
 }
 
-// `system` ignores both signals, and then spawns its shell. It uses `clone`, whereas Python uses `vfork`. Its
-// actions have no flags, whereas those of `signal` have.
+// `system` uses `clone`, whereas Python uses `vfork`.
 void note_spawn(const Syscall& call) {
-  const Lineage& lineage = call.process.lineage;
-  if (call.number() != SYS_vfork && lineage.last_ignored == as_for_a_child && lineage.ignores_plainly)
+  if (call.number() != SYS_vfork && call.process.lineage.like_system == Lineage::LikeSystem::has_blocked)
     take_back(call.process);
 }
 
@@ -296,7 +325,7 @@ void note_execve(const Syscall& call) {
 // A real shell starts a command with `&` by ignoring both signals between its fork and its exec.
 void settle_interrupts(Process& process, const Lineage& before) {
   process.traits.is_background_bash = false;
-  process.traits.breakpoint = {};
+  process.traits.reports_traps = false;
   const bool was_dash = std::exchange(process.traits.is_background_dash, false);
   const bool is_new = before.began_to_ignore_interrupts &&
                       (procfs::status(process.real_pid()).ignored & bit_of(SIGQUIT)) != 0;

@@ -149,6 +149,7 @@ Task kill_thread(Syscall& call) {
 }
 
 Task sigaction(Syscall& call) {
+  if (take_report_of_trap(call)) co_return;
   const int signal = call.int_arg(0);
   const auto action = call.tracee.load<KernelSigaction>(call.arg(1));
   if (!action || !is_signal(signal) || call.arg(3) != sizeof(SignalMask)) co_return;
@@ -161,7 +162,8 @@ Task sigaction(Syscall& call) {
   co_await follow_action(call, signal, action->handler);
   if (call.result() != 0) co_return;
   constexpr Address has_restorer = 0x04000000;  // SA_RESTORER, which the C library adds to every action.
-  call.process.lineage.ignores_plainly = (action->flags & ~has_restorer) == 0;
+  note_action(call.process, (action->flags & ~has_restorer) != 0);
+  call.thread.shows_next_call = call.process.lineage.like_system == Lineage::LikeSystem::has_ignored;
   const auto note = [&](SignalMask& signals, Address flag) {
     signals = (signals & ~bit_of(signal)) | ((action->flags & flag) != 0 ? bit_of(signal) : 0);
   };

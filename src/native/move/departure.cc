@@ -11,6 +11,7 @@
 #include "native/move/setting.h"
 #include "native/move/thread_image.h"
 #include "native/process/sharers.h"
+#include "os/timer_interrupts.h"
 
 namespace vproc::native {
 namespace {
@@ -150,7 +151,8 @@ void Departure::cancel() {
 Task Departure::capture(bool has_just_executed) {
   try {
     if (const std::string why = process_.traits.why_pinned(); !why.empty()) throw Refusal(why);
-    if (leader_.is_really_stopped()) throw Refusal("it has been stopped through its real PID");
+    if (leader_.is_really_stopped() || process_.outside_stop.is_shared_with_core())
+      throw Refusal("it has been stopped through its real PID");
     if (is_open_in_proc(process_)) throw PassingRefusal("another program has one of its files in /proc open");
     if (has_just_executed) check_memory_policy(leader_.tid());
     blueprint_.setting = capture_setting(process_, has_just_executed);
@@ -188,7 +190,7 @@ Task Departure::capture_state(Snapshot& snapshot) {
   NamelessCapture nameless = make_movable(snapshot.mappings);
   nameless.note_written_library_pages(blueprint_.traits.overwritten_library_pages);
   if (has_copied_ahead && !nameless.is_needed()) finish_copying(snapshot, {});
-  co_await read_timer_files(snapshot.timer_files);
+  read_timer_files(snapshot.timer_files);
   Window window;
   Injector injector(leader_, snapshot.mappings);
   snapshot.platform = Platform::here();
@@ -244,16 +246,13 @@ void Departure::finish_copying(Snapshot& snapshot, Window window) {
   sender->finish(snapshot.mappings, std::move(window));
 }
 
-Task Departure::read_timer_files(TimerFiles& files) {
+void Departure::read_timer_files(TimerFiles& files) const {
   const auto seems_disarmed = [](const auto& entry) { return !entry.second.countdown.due; };
   for (const auto& [fd, timer] : blueprint_.descriptors.event_files<TimerFile>())
     files[fd] = read_timer_file(leader_.tid(), fd);
-  if (std::ranges::none_of(files, seems_disarmed)) co_return;
-  const Duration until = read_clock(CLOCK_MONOTONIC) + timer_lateness;
-  while (read_clock(CLOCK_MONOTONIC) < until) {
-    turn_timer_.set(timer_lateness);
-    co_await next_turn_.wait();
-  }
+  if (std::ranges::none_of(files, seems_disarmed)) return;
+  if (!leader_.strand().call_on_thread(os::await_timer_interrupts))
+    throw Refusal("it has a timerfd that may have expired, and this machine cannot tell");
   for (auto& entry : files) {
     if (seems_disarmed(entry)) read_again(leader_.tid(), entry.first, entry.second);
   }

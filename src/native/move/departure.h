@@ -26,7 +26,7 @@ class Departure {
   Mappings read_mappings() const;
   NamelessCapture make_movable(Mappings& mappings);  // Or refuses.
   void finish_copying(Snapshot& snapshot, Window window);
-  Task read_timer_files(TimerFiles& files);
+  void read_timer_files(TimerFiles& files) const;
   Task ask_about_files(Injector& injector, NamelessCapture& nameless, Snapshot& snapshot, Window& window);
   Task outline(Snapshot& snapshot);
   Task ask_about_edges(Injector& injector);

@@ -30,8 +30,7 @@ using TimerFiles = std::map<int, TimerFileState>;  // By descriptor.
 
 TimerFileState read_timer_file(pid_t pid, int fd);
 // Between its time and the interrupt that counts it, a timerfd looks disarmed. So one that does is read again
-// after this long.
-inline constexpr Duration timer_lateness = 2ms;
+// once that interrupt must have come.
 void read_again(pid_t pid, int fd, TimerFileState& state);
 // Throws Refusal.
 void arm_timer_files(pid_t copy, const TimerFiles& files);

@@ -103,6 +103,7 @@ void Process::run() {
   if (end_) return;
   pace();
   advance();
+  if (!is_killed_) outside_stop.on_run();
   hurry(false);
   if (accounts.uncompared && !placing_ && !stopped_ && !departure_ && !is_killed_ && can_ask())
     return compare_program();
@@ -303,6 +304,11 @@ void Process::stop_by(int signal) {
   owns_signals_ = false;
   self_->set_disposition(signal, Disposition::default_action);
   self_->raise({.signal = static_cast<std::uint8_t>(signal), .uid = self_->job().uid});
+}
+
+void Process::stay_stopped() {
+  for (const auto& thread : threads_) thread->stop_taking_lock();
+  outside_stop.on_stopped_step();
 }
 
 void Process::kill_by(int signal) {

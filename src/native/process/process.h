@@ -8,6 +8,7 @@
 
 #include "native/process/device_numbers.h"
 #include "native/process/open_files.h"
+#include "native/process/outside_stop.h"
 #include "native/process/seats.h"
 #include "native/process/services.h"
 #include "native/process/signal_gate.h"
@@ -54,12 +55,6 @@ struct OwnAnswers {
   bool has_signalled = false, has_tried_restorer = false;
 };
 
-// In bash: see calls/background.cc.
-struct Breakpoint {
-  Address at = 0;
-  std::uint32_t original = 0;  // The first bytes there.
-};
-
 // What a child inherits.
 struct Traits {
   TrapLevel traps = TrapLevel::processes;
@@ -89,7 +84,7 @@ struct Traits {
   SignalMask unmasked_handlers = 0, handlers_on_own_stack = 0;  // SA_NODEFER and SA_ONSTACK.
   // A shell that ignores SIGINT for `&`, and is not known to have said `trap '' INT` since.
   bool is_background_bash = false, is_background_dash = false;
-  Breakpoint breakpoint;
+  bool reports_traps = false;  // It is a bash whose code has been given a detour: see calls/background.cc.
   std::array<bool, 3> has_set_nonblocking{};  // By descriptor: this very process, and on one that was not.
   // The same for higher descriptors of pipes, each with its inode, while no other process is known to rely on
   // it.
@@ -158,8 +153,9 @@ struct Lineage {
   // It ignored SIGINT only for `&`, and has ignored it again itself, asking for the old action.
   bool ignores_interrupts_again = false;
   std::array<std::uint8_t, 2> last_ignored{};  // By its last two changes of an action, if they were such.
-  bool ignores_plainly = false;                // The last of those had no flags, as those of `system` have.
-  bool borrows_memory = false;                 // After vfork.
+  // How far it has followed `system`, which ignores SIGINT and SIGQUIT, blocks SIGCHLD, and then spawns.
+  enum class LikeSystem : std::uint8_t { no, has_ignored, has_blocked } like_system = LikeSystem::no;
+  bool borrows_memory = false;  // After vfork.
   Pid lender;
   Instant borrowed_at;
   bool lender_has_threads = false;
@@ -196,6 +192,7 @@ class Process final : public Pproc {
   // By POSIX timer, on our monotonic clock: the program has been told of no expiry later than this.
   std::map<int, Duration> timers_told_until;
   Seats seats{*this};
+  OutsideStop outside_stop{*this};
   OpenFiles open_files{*this};
   Circle circle = Circle::none;
   int clones_under_way =
@@ -257,6 +254,7 @@ class Process final : public Pproc {
   void leave_kernel(const std::shared_ptr<void>& token);
   void set_child_handling(const ChildHandling& handling);
   void stop_by(int signal);
+  void stay_stopped();  // At each step while the core has it stopped.
   // Ends it as `signal` would, but saves it a stop.
   void kill_by(int signal);
 

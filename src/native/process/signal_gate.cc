@@ -273,6 +273,7 @@ void SignalGate::send(const SignalInfo& info, const procfs::ThreadStatus& status
   note_taken_from_core(info);
   const SignalMask bit = bit_of(info.signal);
   if (info.signal == SIGCONT || (stop_signals & bit) != 0) are_stops_undone_ = info.signal == SIGCONT;
+  if (info.signal == SIGCONT && process_.outside_stop.absorb_sigcont_of_core()) return;
   const bool blocked = (status.blocked & bit) != 0;
   const bool ignored = is_ignored(info.signal, status);
   const auto awaits_stop = [](const auto& thread) {
@@ -321,6 +322,10 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
     return Fate::dropped;
   const bool was_sent = signal == state_.sent;
   if (was_sent) state_.sent = 0;
+  const bool is_from_outside =
+      !is_packed(info) && !was_sent && info.si_code <= SI_USER && info.si_code != SI_TIMER;
+  if (signal == SIGCONT && is_from_outside && process_.outside_stop.absorb_real_sigcont())
+    return Fate::dropped;
   const bool is_from_core = is_packed(info), is_undone = are_stops_undone_ && is_from_core;
   unpack(info);
   thread.tracee.set_signal_info(info);
@@ -346,6 +351,10 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
   if (is_ignored(signal, status)) return Fate::dropped;
   // A thread that is no longer stopped is ending already, and /proc may have forgotten its handlers.
   if ((core_signals & bit_of(signal)) != 0 || status.state != 't') return Fate::left_to_kernel;
+  if ((stop_signals & bit_of(signal)) != 0 && is_from_outside && !process_.traits.is_in_pid_namespace) {
+    process_.outside_stop.begin(signal);
+    return Fate::made_sigstop;  // The kernel would discard this one if the real group were orphaned.
+  }
   if ((stop_signals & bit_of(signal)) != 0 && (is_from_core || !process_.traits.is_in_pid_namespace)) {
     if (!is_undone) process_.stop_by(signal);
   } else if (process_.traits.is_in_pid_namespace) {

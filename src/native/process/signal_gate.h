@@ -48,7 +48,7 @@ class SignalGate {
   // What a signal that the thread sends says of itself.
   SignalInfo from(const Thread& sender, int signal, std::optional<std::uint64_t> value) const;
 
-  enum class Fate : std::uint8_t { dropped, handled, left_to_kernel };
+  enum class Fate : std::uint8_t { dropped, handled, left_to_kernel, made_sigstop };
   Fate on_delivery(Thread& thread, int signal);
   void on_handler_returned();
   void on_taken(siginfo_t& info);  // By sigwait.

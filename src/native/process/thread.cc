@@ -87,12 +87,20 @@ void Thread::end_call() {
     return resume();
   }
   const bool is_unwatched = !is_watched_ && process_.signals().keeps_back();
-  if (process_.is_held() || is_restart(result.value_or(0)) || is_unwatched) tracee.interrupt();
+  if (process_.is_held() || is_restart(result.value_or(0)) || is_unwatched || shows_next_call)
+    tracee.interrupt();
   tracee.answer(result);
 }
 
 void Thread::hold() const {
   if (!parked_) tracee.interrupt();
+}
+
+// Its registers are as they were when it first parked, so a later parking needs no handling.
+void Thread::go_on_listening() {
+  if (!parked_ && !unhandled_) return;
+  unhandled_.reset();
+  resume();
 }
 
 void Thread::stop_taking_lock() {
@@ -158,6 +166,8 @@ void Thread::on_boundary(Stop::Kind kind) {
   if (call_) return call_->on_stop(kind);
   const Registers registers = tracee.registers();
   const bool is_entry = registers.call() != Registers::no_call && registers.result() == -ENOSYS;
+  if (is_entry && std::exchange(shows_next_call, false))
+    calls::note_call_after_action(process_, tracee, registers);
   if (is_entry && !is_watched_) return on_trap(false);
   // A watched thread parks after each call, since this stop may have used up an interruption.
   if (is_watched_ && !is_entry) park_after_call();
@@ -193,7 +203,6 @@ void Thread::on_trap(bool is_asked) {
 }
 
 void Thread::on_signal(int signal) {
-  if (signal == SIGTRAP && calls::pass_breakpoint(process_, tracee)) return resume();
   Registers registers = tracee.registers();
   note_restartable(registers);
   const SignalGate::Fate fate = process_.signals().on_delivery(*this, signal);
@@ -204,6 +213,7 @@ void Thread::on_signal(int signal) {
   }
   if (fate == SignalGate::Fate::handled && progress.resumes_before != 0) abandon_progress();
   if (fate == SignalGate::Fate::dropped && !is_raised_by_write(signal)) hide_interruption();
+  if (fate == SignalGate::Fate::made_sigstop) signal = SIGSTOP;
   resume(fate == SignalGate::Fate::dropped ? 0 : signal);
 }
 
@@ -257,7 +267,7 @@ void Thread::resume(int signal) {
   }
   if (process_.is_held()) tracee.interrupt();
   const bool needs_trap = is_wound_back() || progress.needs_trap();
-  is_watched_ = !needs_trap && (is_watched_ || process_.signals().keeps_back());
+  is_watched_ = !needs_trap && (is_watched_ || shows_next_call || process_.signals().keeps_back());
   if (needs_trap || is_watched_) {
     tracee.resume_to_call_boundary(signal);
   } else {

@@ -39,6 +39,8 @@ class Thread {
   // Interrupts a call that was not trapped, and keeps `token` until the thread is out of it.
   void leave_kernel(std::shared_ptr<void> token);
   bool may_change_mask() const;  // It is in a trapped call that sleeps under a mask of its own.
+  // While its process is stopped, both by the core and by the kernel: has the kernel report a SIGCONT.
+  void go_on_listening();
   bool is_parked() const { return parked_; }
   // It is stopped, or is in a call that stops when it returns.
   bool is_in_hand() const { return parked_ || unhandled_ || call_; }
@@ -64,6 +66,7 @@ class Thread {
   // It is wound back in the same way, since only a trapped call can be run and then looked at, or since its
   // call blocks signals that its own mask would let in meanwhile.
   bool wants_trap = false;
+  bool shows_next_call = false;  // To calls::note_call_after_action, whether the filter traps it or not.
   // From its call of execve to its next stop. Many kernels close the descriptors that do not survive under a
   // lock which a look at the process needs too, and a close may wait for a file server.
   bool may_be_executing = false;

@@ -151,7 +151,7 @@ void RemoteVproc::run() {
     services_.pid_files.look_at_children(key_);
   if (!is_stopped_) return process_->run();
   if (!was_stopped) process_->stop();
-  for (const auto& thread : process_->threads()) thread->stop_taking_lock();
+  process_->stay_stopped();
 }
 
 void RemoteVproc::conclude_move(const Pproc::Freeze& freeze) {
