@@ -10,11 +10,15 @@ real PID or group to the kernel, and `$PPID` is the real parent.
 
 Tests: `two-shells-on-a-machine-have-different-pids` and `lone-shell-knows-the-machines-processes`.
 
-**Still open.** `$$` of a standalone `vsh` is no real PID, so a process outside that shell cannot signal or probe it.
+**SIGSTOP and SIGKILL: mended.** The process that the caller knows only relays signals to the one that runs the script, and cannot relay these two. So the second looks at the first before each turn, and every 20 ms
+once a real program has taken the script's place. It then stops or kills the script alone, and the children go on. To trace the first process would need no look, but nobody could then run `strace` on `vsh`.
+Tests: `lone-shell-takes-sigstop-and-sigkill-as-sh-does` and `lone-shell-goes-on-after-sigcont-and-ends-at-sigkill`.
 
-To expand `$$` as the real PID was rejected. A child's `getppid`, a signal's sender and `getpid` after `exec` would all differ from it, unless every PID that a real program sees were translated.
+**`$$` and `$!` as PIDs of the machine's: impossible while a standalone `vsh` is a cluster of one node.**
 
-Test: `lone-shell-can-be-probed-by-its-pid`.
-The process that the caller knows only relays signals to the one that runs the script, and cannot relay SIGSTOP or SIGKILL. No fix for that was built: `lone-shell-takes-sigstop-and-sigkill-as-sh-does`.
+- An outsider's `kill` goes to the kernel, which knows only its own processes. A subshell or a `sleep` is managed, and has no process of the kernel's. So no value of `$!` could work.
+- The first process does have one. But a PID must name its origin node, and must never be one that the kernel could give, or it could be taken for a stranger's. The caller's PID is neither.
+  To expand `$$` as that PID all the same would give the process two names. A child's `getppid`, a signal's sender, the group, the session and `getpid` after `exec` would show the other, unless over 60 places translated. That would trade one wrong answer for several.
+- It cannot fail aloud in `vsh`, which does not make the call, and cannot tell what `echo $$ >file` is for. The outsider's `kill` does fail, with `ESRCH`, and never hits a stranger. On Linux, a shell in a PID namespace is no better off.
 
-A user sees: outside a cluster, other programs cannot signal or probe a `vsh` by its `$$`. SIGSTOP for the PID that its caller knows does not stop the script, and SIGKILL for that PID ends its children too.
+The PID that the caller knows takes every signal. `lone-shell-is-known-outside-by-its-callers-pid` asserts that much. A script whose lock file is probed from outside needs a real `sh`.

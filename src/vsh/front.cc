@@ -1,12 +1,17 @@
 #include "vsh/front.h"
 
+#include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <cstdio>
+#include <string>
+#include <string_view>
 
 namespace vproc::vsh {
 namespace {
@@ -84,8 +89,9 @@ Front Front::start() {
   }
   if (back > 0) run_front(back);
 
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() != front.pid_) _exit(1);
+  front.status_file_ = open(("/proc/" + std::to_string(front.pid_) + "/stat").c_str(), O_RDONLY | O_CLOEXEC);
+  prctl(PR_SET_PDEATHSIG, courier());
+  if (front.has_ended()) _exit(1);
   sigemptyset(&set);
   for (const int number : {courier(), SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2})
     sigaddset(&set, number);
@@ -100,7 +106,7 @@ std::optional<Front::Signal> Front::take_signal() {
   signalfd_siginfo info{};
   while (read(signals_, &info, sizeof info) == sizeof info) {
     const auto number = static_cast<int>(info.ssi_signo);
-    if (number == courier() && static_cast<pid_t>(info.ssi_pid) == pid_)
+    if (number == courier() && info.ssi_code == SI_QUEUE && static_cast<pid_t>(info.ssi_pid) == pid_)
       return Signal{info.ssi_int & ~terminal_flag, (info.ssi_int & terminal_flag) != 0};
     if (number != courier() && info.ssi_code == SI_USER)
       return Signal{.number = number, .is_for_group = true};
@@ -108,11 +114,22 @@ std::optional<Front::Signal> Front::take_signal() {
   return std::nullopt;
 }
 
+// "PID (NAME) STATE ...", where the name has 15 bytes at most.
+bool Front::is_stopped() const {
+  std::array<char, 64> start{};
+  const ssize_t size = pread(status_file_, start.data(), start.size(), 0);
+  const std::string_view text(start.data(), std::max<ssize_t>(size, 0));
+  const std::size_t name_end = text.rfind(')');
+  return name_end != std::string_view::npos && text.substr(name_end).starts_with(") T");
+}
+
+bool Front::has_ended() const { return getppid() != pid_; }
+
 void Front::stop() const { send(pid_, W_STOPCODE(SIGTSTP)); }
 
 void Front::release(Status status) const {
   prctl(PR_SET_PDEATHSIG, 0);
-  send(pid_, status.wait_status());
+  if (!has_ended()) send(pid_, status.wait_status());
 }
 
 void Front::end_both(Status status) const { end_as(status.wait_status()); }

@@ -14,8 +14,12 @@ namespace vproc::vsh {
 // The front, as the back sees it.
 class Front {
  public:
-  // Forks, and returns only in the back. Until `release`, the back dies with the front.
+  // Forks, and returns only in the back.
   static Front start();
+
+  // The front cannot relay SIGSTOP or SIGKILL, so the back looks. Its end makes `signal_descriptor` readable.
+  bool is_stopped() const;
+  bool has_ended() const;
 
   struct Signal {
     int number = 0;
@@ -33,7 +37,7 @@ class Front {
 
  private:
   pid_t pid_ = 0;
-  int signals_ = -1;
+  int signals_ = -1, status_file_ = -1;
   SignalMask ignored_ = 0;
 };
 

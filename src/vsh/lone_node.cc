@@ -10,6 +10,7 @@
 namespace vproc::vsh {
 namespace {
 
+constexpr Duration look_interval = 20ms;
 constexpr Incarnation only_node{NodeId{1}, 1};
 constexpr std::uint64_t signal_caller = std::uint64_t{1} << 63;
 
@@ -41,9 +42,11 @@ LoneNode::LoneNode(Front front, const ShellOptions& options)
       programs_(node_, streams_, agents_, files_, std::bind_front(&ShellHost::start, &shell_)),
       shell_(node_.timers(), streams_, node_.room(), &programs_, options),
       devices_(loop_, [this] { terminal_.on_ready(); }),
-      terminal_(devices_, [this](std::string frame) {
-        node_.submit([this, frame = std::move(frame)] { attachment_->receive(frame); });
-      }) {
+      terminal_(devices_,
+                [this](std::string frame) {
+                  node_.submit([this, frame = std::move(frame)] { attachment_->receive(frame); });
+                }),
+      look_timer_(node_.timers(), [] {}) {
   node_.kernel().add_host(HostKind::shell, shell_);
   node_.kernel().hooks().leader_exited = [this](const LeaderExit& exit) { on_leader_exit(exit); };
   const Member self{.node = only_node.node,
@@ -66,7 +69,27 @@ void LoneNode::run(Inheritance inheritance) {
   front_.end_both(*status_);  // A front that is slow hears of our end before it reads of its release.
 }
 
-void LoneNode::turn() { node_.turn(std::chrono::steady_clock::now()); }
+void LoneNode::turn() {
+  if (attachment_ && !status_) follow_front();
+  node_.turn(std::chrono::steady_clock::now());
+}
+
+// The script acts only in a turn, so a look before each is in time. A real program that has taken its place
+// needs no turns, hence the timer.
+void LoneNode::follow_front() {
+  if (followed_ == Followed::end) return;
+  const Pid leader = leader_of(job_.id);
+  Vproc* process = node_.kernel().find(leader);
+  if (process != nullptr && node_.kernel().pproc_of(*process).kind() == HostKind::native)
+    look_timer_.set_within(look_interval);
+  if (front_.has_ended()) {
+    followed_ = Followed::end;
+    node_.submit([this, leader] { kill(Scope::of(leader), SIGKILL); });
+  } else if (followed_ == Followed::nothing && !is_stopped_ && front_.is_stopped()) {
+    followed_ = Followed::stop;
+    node_.submit([this, leader] { kill(Scope::of(leader), SIGSTOP); });
+  }
+}
 
 void LoneNode::wait_for_work() {
   // The watch on signals is always pending, so the loop never runs out of work.
@@ -124,6 +147,7 @@ void LoneNode::forward(Front::Signal signal) {
   if (signal.is_for_group) return signal_subshells(signal.number);
   const Pid leader = leader_of(job_.id);
   const auto foreground = terminal_.foreground();
+  if (signal.number == SIGCONT && followed_ == Followed::stop) followed_ = Followed::nothing;
   if (signal.number == SIGCONT && std::exchange(is_stopped_, false)) {
     devices_.resume_terminal();
     return kill(Scope::of(job_.id), SIGCONT);

@@ -22,6 +22,7 @@ class LoneNode {
 
  private:
   void turn();
+  void follow_front();
   void wait_for_work();
   void start(Inheritance inheritance);
   Descriptors adopt(const Inheritance& inheritance);
@@ -46,7 +47,9 @@ class LoneNode {
 
   Job job_;
   std::uint64_t kills_ = 0;
-  bool is_stopped_ = false;
+  bool is_stopped_ = false;  // The whole job, by SIGTSTP.
+  enum class Followed : std::uint8_t { nothing, stop, end } followed_ = Followed::nothing;
+  Timer look_timer_;
   std::optional<Status> status_;  // The leader's, once it has ended.
   bool has_job_ended_ = false;
 };
