@@ -4,7 +4,10 @@ A frame under `need -m 64M` wrote 300 MiB to files in `/dev/shm`, closed them, a
 
 **Found by** the authors of version 0.2.0, who recorded it as a limit. An independent review of that version (f0d7619) listed it.
 
-**Still open.** Only the kernel knows who filled such a file, so only a limit by cgroup can hold it. To charge a program for the named files that it has open would kill one that only reads a shared cache, as in [room-50](room-50.md), and would miss this case.
-No fix has been tried. The case is `need-is-held-to-its-memory-in-named-files-of-dev-shm`.
+Only the kernel knows who filled such a file, so only a limit by cgroup can hold it. To charge a program for the named files that it has open would kill one that only reads a shared cache, as in [room-50](room-50.md), and would miss this case.
 
-A user sees: unless the daemon has been given a cgroup, a frame can exceed its memory limit by writing files in `/dev/shm`.
+**Mended for the package, and a stated limit without it.** The packaged service had no cgroup unless the operator edited both the unit and `vpd.toml`. It now has `Delegate=memory`, and passes `--default-cgroup`.
+If that cannot be used, as under version 1, the daemon says so and starts with soft limits. `tests/debian/cases/memory-limits.sh` runs with no setting.
+
+A daemon that was started by hand has no cgroup of its own to divide. There the frame's results are right, and the machine's own shortage of memory still closes it to needs.
+`need-without-a-cgroup-is-held-to-its-memory-in-mapped-files-of-dev-shm` asserts what is promised.

@@ -45,9 +45,8 @@ struct Config {
   // For needs' memory limits, or empty. As read it is the operator's subtree, and once prepared this node's
   // part.
   // With `cgroup`, the kernel enforces those limits; without it a program can exceed its limit for up to a
-  // second (docs/progress.md). The gain was not measured. It is off because the operator must delegate a
-  // subtree. Turn it on where a brief excess would harm the machine. It has run only with version 1 of
-  // cgroups (journal/progress.md, "Memory").
+  // second, or by files in /dev/shm (docs/progress.md). It is off here because a subtree must be delegated,
+  // which the packaged service does (journal/bugs/room-73.md).
   std::filesystem::path cgroup;
   Duration client_timeout = 110s;  // Of silence from a client's machine, before its job is hung up.
   Duration lease = MembershipTiming().lease;

@@ -112,7 +112,7 @@ int main(int argc, char** argv) {
 
   vproc::Reloader::hold_signal();
   constexpr int usage_error = 2;
-  std::string path;
+  std::string path, default_cgroup;
   // `--replace-coordinators` thaws a farm that is frozen because all its coordinators are lost. It is off
   // because only the operator can know that they have stopped for good. Give it to one daemon then, or in an
   // upgrade that changes the protocol (docs/operations.md). No gain was measured; journal/leases.md says why
@@ -122,6 +122,8 @@ int main(int argc, char** argv) {
     CLI::App app("One node of a vproc cluster. SIGTERM makes it move its processes away and leave.", "vpd");
     app.add_option("-c,--config", path, "A TOML file with node, address, credentials and [etcd] endpoints")
         ->required();
+    app.add_option("--default-cgroup", default_cgroup,
+                   "The cgroup to use, if it can be used and the configuration names none");
     app.set_version_flag("--version",
                          fmt::format("vpd {} (protocol {})", vproc::net::release, vproc::net::wire_version));
     app.add_flag("--replace-coordinators", replace_coordinators,
@@ -140,6 +142,10 @@ int main(int argc, char** argv) {
     const auto folder = vproc::Cgroups::prepare(config->cgroup, config->node);
     if (!folder) return give_up(usage_error, folder.error());
     config->cgroup = *folder;
+  } else if (!default_cgroup.empty()) {
+    const auto folder = vproc::Cgroups::prepare(default_cgroup, config->node);
+    if (!folder) fmt::print(stderr, "vpd: needs' memory limits are only soft: {}\n", folder.error());
+    config->cgroup = folder.value_or("");
   }
 
   prepare_process();

@@ -97,13 +97,12 @@ unstall() {
 	for n in $machines; do FOLDER=/ on "$n" stat -f /v4 /v3-uncached >/dev/null; done
 }
 
-# with_cgroup N: gives that machine's daemon a cgroup as docs/progress.md says, until the case ends.
+# with_cgroup N: names a cgroup in that machine's vpd.toml, until the case ends.
 with_cgroup() {
 	local etc=/machines/render$1/etc
-	printf '[Service]\nDelegate=memory\n' | install -Dm644 /dev/stdin "$etc/systemd/system/vpd.service.d/cgroup.conf"
 	sed -i '1i cgroup = "/sys/fs/cgroup/system.slice/vpd.service"' "$etc/vproc/vpd.toml"
 	# shellcheck disable=SC2064 # The values of now are meant.
-	trap "unstall; rm -r $etc/systemd/system/vpd.service.d; sed -i /^cgroup/d $etc/vproc/vpd.toml; restart $1" EXIT
+	trap "unstall; sed -i /^cgroup/d $etc/vproc/vpd.toml; restart $1" EXIT
 	restart "$1"
 }
 restart() { FOLDER=/ on "$1" sh -c 'systemctl daemon-reload && systemctl restart vpd' && await all_up; }
