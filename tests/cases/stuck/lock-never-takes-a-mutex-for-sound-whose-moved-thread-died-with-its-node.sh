@@ -1,11 +1,13 @@
-# A later thread is moved, takes a robust mutex, and dies with its node. pthread_mutex_lock in another process of that
-# machine gives EOWNERDEAD. Control: the thread is not moved.
+# A later thread is moved, takes a robust mutex, and dies with its node, and its job says so. As after a power cut, the mutex
+# may stay locked: pthread_mutex_timedlock in another process of that machine gives ETIMEDOUT or EOWNERDEAD, and never 0.
+# Control: the thread is not moved, and it gives EOWNERDEAD.
 build mutex <<'END'
 #include <errno.h>
 #include <fcntl.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <sys/mman.h>
+#include <time.h>
 #include <unistd.h>
 static pthread_mutex_t* map(void) {
 	const int file = open("shared", O_RDWR | O_CREAT, 0600);
@@ -26,7 +28,8 @@ static void* hold(void* unused) {
 int main(int count, char** words) {
 	pthread_t thread;
 	if (count > 1) return pthread_create(&thread, NULL, hold, NULL) || pause();
-	puts(pthread_mutex_lock(map()) == EOWNERDEAD ? "owner died" : "another result");
+	const int result = pthread_mutex_timedlock(map(), &(struct timespec){time(NULL) + 4});
+	puts(result == EOWNERDEAD ? "owner died" : result == ETIMEDOUT ? "busy" : "another result");
 }
 END
 cluster 4
@@ -38,5 +41,7 @@ trigger vp migrate "$(head -n 1 owner.err)" "$node"
 touch go
 await said owner locked
 vp cluster kill "$node"
+finish owner 20
+[ "$status" = 137 ] && grep -q "node failure" owner.err || fail "$seen"
 try taker 20 env VP_NODE=$other vp run --place here ./mutex
-expect 0 "owner died"
+[ "$output" = "$(either busy -)" ] || expect 0 "owner died"
