@@ -11,7 +11,7 @@ for seat in 3 2 1; do
 	await eval 'on 4 vp jobs --json | jq -e "all(.state == \"finished\")" >/dev/null'
 	heal
 	finish shot 30
-	seen_done=$(grep -c done shot.out || true)
+	seen_done=$(grep -c 'done' shot.out || true)
 	record() { on 4 vp jobs --json | jq -c 'max_by(.started) | {status, done, exact}'; }
 	is_true() { record | jq -e ".done >= $seen_done or .exact == false" >/dev/null; }
 	within 12 is_true || fail "the client saw $seen_done needs done, and the record is $(record)"

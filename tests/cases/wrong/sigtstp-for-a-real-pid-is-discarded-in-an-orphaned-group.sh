@@ -11,5 +11,5 @@ await grep -qs ready log
 trigger kill -s TSTP "$(pgrep -x python3)"
 sleep 0.5
 touch go
-within 10 grep -q done log || fail "it stays stopped"
+within 10 grep -q 'done' log || fail "it stays stopped"
 [ "$(paste -sd' ' log)" = "ready done" ] || fail "it said: $(paste -sd' ' log)"
