@@ -1,4 +1,5 @@
 """vsh as its callers see it: descriptors, signals, statuses and the terminal."""
+import ctypes
 import os
 import signal
 import subprocess
@@ -46,8 +47,8 @@ class Descriptors(unittest.TestCase):
 
 
 class Process(unittest.TestCase):
-    def start(self, script):
-        shell = subprocess.Popen([VSH, "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    def start(self, script, **options):
+        shell = subprocess.Popen([VSH, "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE, **options)
         self.addCleanup(shell.__exit__, None, None, None)
         self.assertEqual(shell.stdout.readline(), b"up\n")
         return shell
@@ -77,17 +78,27 @@ class Process(unittest.TestCase):
 
     def test_its_status_survives_a_background_command_that_ends_before_it_is_heard(self):
         shell = self.start("echo up; read x; sleep 0.1 & exit 3")
-        shell.send_signal(signal.SIGSTOP)
+        # A tracer holds the process that we know. SIGSTOP would stop the script too.
+        ptrace, seize, interrupt, detach = ctypes.CDLL(None).ptrace, 0x4206, 0x4207, 17
+        for request in (seize, interrupt):
+            self.assertEqual(ptrace(request, shell.pid, None, None), 0)
+        os.waitpid(shell.pid, 0)
         shell.stdin.write(b"go\n")
         shell.stdin.flush()
         back = Path(f"/proc/{shell.pid}/task/{shell.pid}/children").read_text().strip()
         eventually(lambda: ") Z " in Path(f"/proc/{back}/stat").read_text(), "the node to end")
-        shell.send_signal(signal.SIGCONT)
+        self.assertEqual(ptrace(detach, shell.pid, None, None), 0)
         self.assertEqual(shell.wait(PATIENCE), 3)
 
-    def test_killing_it_leaves_nothing_running(self):
-        shell = self.start("echo up; sleep 999")
+    def test_killing_it_ends_the_script(self):
+        shell = self.start("echo up; read x; echo went on")
         shell.kill()
+        shell.wait(PATIENCE)
+        self.assertEqual(shell.communicate(b"go\n", PATIENCE)[0], b"")
+
+    def test_killing_its_group_leaves_nothing_running(self):
+        shell = self.start("echo up; sleep 999", start_new_session=True)
+        os.killpg(shell.pid, signal.SIGKILL)
         self.assertEqual(shell.communicate(timeout=PATIENCE)[0], b"")
 
 
