@@ -104,6 +104,8 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Large shells beside small jobs: images in pieces, and rests](large-shells.md)
 - [Room: who matches waiting work to free room](room.md)
 - [The matcher keeps its books through views](matcher-tenure.md)
+- [Sick machines, and retries elsewhere](sick-machines.md)
+- [Ending a need: timeouts, eviction, deadlines and what a frame leaves](eviction.md)
 - [Machines that lose packets](lossy-links.md)
 - [Two scans that grew with the square of the queue](long-queues.md)
 - [The farm while nodes come and go](turnover.md)

@@ -97,9 +97,11 @@ class Cluster:
         """With `force`, even off a machine that the process is tied to."""
         self._output(["migrate", *(["--force"] if force else []), pid, node])
 
-    def drain(self, node: NodeName, timeout: Optional[float] = None, wait: bool = False) -> None:
-        """Returns once the node is safe to stop. `Refused` names whatever cannot move, unless `wait` waits for that to end."""
-        self._output(["drain", node, *(["--wait"] if wait else []), *_options(timeout=timeout)])
+    def drain(self, node: NodeName, timeout: Optional[float] = None, wait: bool = False,
+              deadline: Optional[float] = None, reason: Optional[str] = None) -> None:
+        """Returns once the node is safe to stop. `Refused` names whatever cannot move, unless `wait` waits for that to end,
+        or a `deadline` ends it. With a `reason`, the node stays closed through restarts."""
+        self._output(["drain", node, *(["--wait"] if wait else []), *_options(timeout=timeout, deadline=deadline, reason=reason)])
 
     def undrain(self, node: NodeName) -> None:
         self._output(["undrain", node])

@@ -88,7 +88,11 @@ void Machine::admit(Incarnation self) {
   driver.has_lease = [this] { return !lapsed_ && membership_->holds_lease(); };
   const int spell_percent = std::array{0, 5, 40}.at(cluster_.options().seed % 3);
   driver.spell_ends = [=, this] { return spell_percent != 0 && cluster_.random().percent(spell_percent); };
-  driver.set_draining = [this](bool draining) { membership_->set_draining(draining); };
+  driver.lossy = [this] { return membership_->lossy(); };
+  driver.closing.set_drain_reason = [this](const std::string& reason) {
+    return membership_->set_drain_reason(reason);
+  };
+  driver.closing.set_draining = [this](bool draining) { membership_->set_draining(draining); };
   driver.on_record = [this](NodeId node) { return membership_->on_record(node); };
   driver.transmit = [this](NodeId to, std::string_view packet) {
     outbox_.push_back({to, false, std::string(packet)});

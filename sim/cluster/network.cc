@@ -9,7 +9,7 @@ void Network::carry(NodeId from, NodeId to, std::function<void()> arrive) {
 }
 
 void Network::carry(Wire path, std::function<void()> arrive) {
-  if (path.cut || random_.percent(weather_.loss_percent)) return;
+  if (path.cut || random_.percent(std::max(weather_.loss_percent, path.loss_percent))) return;
   if (path.extra > Duration::zero())
     last_slow_arrival_ = std::max(last_slow_arrival_, agenda_.now() + path.extra);
   if (random_.percent(weather_.repeat_percent)) {

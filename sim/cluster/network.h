@@ -46,6 +46,7 @@ class Network {
   void cut_data(NodeId from, NodeId to, std::size_t most_bytes = 0) {
     wires_[{from, to}].most_data = most_bytes;
   }
+  void lose(NodeId from, NodeId to, int percent) { wires_[{from, to}].loss_percent = percent; }
   void slow(NodeId from, NodeId to, Duration extra) { wires_[{from, to}].extra = extra; }
   void slow_data(NodeId from, NodeId to, Duration extra) { wires_[{from, to}].extra_for_data = extra; }
   void mend(NodeId from, NodeId to) { wires_.erase({from, to}); }
@@ -61,6 +62,7 @@ class Network {
     std::optional<std::size_t> most_data;
     Duration extra{};
     Duration extra_for_data{};
+    int loss_percent = 0;
   };
   void carry(Wire path, std::function<void()> arrive);
   Wire wire(NodeId from, NodeId to) const;

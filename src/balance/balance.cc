@@ -14,7 +14,7 @@ constexpr Duration order_patience = 10s;
 struct Balance::DrainOrder {
   static constexpr std::string_view name = "DrainOrder";
   std::uint64_t order;
-  bool draining;
+  DrainWish wish;
 };
 struct Balance::DrainReport {
   static constexpr std::string_view name = "DrainReport";
@@ -23,18 +23,18 @@ struct Balance::DrainReport {
 };
 
 Balance::Balance(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel,
-                 room::Room& room, const room::MemoryWatch& memory, std::function<void(bool)> set_draining,
-                 std::uint64_t seed)
+                 room::Room& room, const room::MemoryWatch& memory, Closing closing, std::uint64_t seed)
     : roster_(roster),
       timers_(timers),
       post_(post),
       kernel_(kernel),
       room_(room),
       memory_(memory),
-      set_draining_(std::move(set_draining)),
+      closing_(std::move(closing)),
       placer_(roster, timers, seed),
       balancer_(roster, timers, post, *this),
-      drain_(roster, timers, barrier, *this, placer_) {
+      drain_(roster, timers, barrier, *this, placer_),
+      deadline_(roster, timers, kernel, room, drain_) {
   kernel.hooks().place = [this](const Vproc& child, const Birth& birth) {
     return placer_.place(child.job().place, birth);
   };
@@ -49,7 +49,7 @@ Balance::Balance(Roster& roster, Timers& timers, Post& post, Barrier& barrier, K
     return DrainProgress{done ? "" : "moves, signals and exit reports to finish"};
   });
   post.on<DrainOrder>([this](Incarnation from, const DrainOrder& order) {
-    post_.send(from, DrainReport{order.order, obey(order)});
+    post_.send(from, DrainReport{order.order, obey(order.wish)});
   });
   post.on<DrainReport>(
       [this](Incarnation, DrainReport report) { finish(report.order, std::move(report.progress)); });
@@ -96,7 +96,7 @@ void Balance::move(Pid pid, NodeId to, std::function<void(MoveResult)> done) {
   kernel_.migrate(root_uid, pid, to, std::move(done));
 }
 
-void Balance::order_drain(NodeId node, bool draining, Progress done) {
+void Balance::order_drain(NodeId node, const DrainWish& wish, Progress done) {
   if (!roster_.is_up(node)) return done(fail(Error::no_such_node));
   const std::uint64_t number = ++last_order_;
   Order& order = orders_[number];
@@ -104,14 +104,23 @@ void Balance::order_drain(NodeId node, bool draining, Progress done) {
   order.patience =
       std::make_unique<Timer>(timers_, [this, number] { finish(number, fail(Error::unavailable)); });
   order.patience->set(order_patience);
-  post_.send(node, DrainOrder{number, draining});
+  post_.send(node, DrainOrder{number, wish});
 }
 
-DrainProgress Balance::obey(const DrainOrder& order) {
-  set_draining_(order.draining);
-  if (order.draining) return drain_.progress();
-  if (!roster_.is_draining(roster_.here())) return {};
-  return {.waiting_for = "the coordinators to open it to work"};
+DrainProgress Balance::obey(const DrainWish& wish) {
+  closing_.set_draining(wish.draining);
+  if (!wish.draining) {
+    deadline_.cancel();
+    if (closing_.set_drain_reason("") && !roster_.is_draining(roster_.here())) return {};
+    return {.waiting_for = "the coordinators to open it to work"};
+  }
+  if (wish.deadline) deadline_.set(*wish.deadline);
+  if (!wish.reason.empty() && !closing_.set_drain_reason(wish.reason))
+    return {.waiting_for = "the coordinators to record the reason"};
+  DrainProgress progress = drain_.progress();
+  if (deadline_.is_set() && progress.waiting_for.empty() && kernel_.resident_count() != 0)
+    progress.waiting_for = "what cannot move to end, as it must by the deadline";
+  return progress;
 }
 
 void Balance::finish(std::uint64_t order, Result<DrainProgress> progress) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "balance/balancer.h"
+#include "balance/deadline.h"
 #include "balance/drain.h"
 #include "balance/placer.h"
 #include "room/memory_watch.h"
@@ -12,20 +13,27 @@ namespace vproc::balance {
 
 class Balance final : private Residents {
  public:
-  // `set_draining` is Membership's. Takes KernelHooks::place for itself.
+  // These are Membership's.
+  struct Closing {
+    std::function<void(bool)> set_draining = [](bool) {};
+    std::function<bool(const std::string&)> set_drain_reason = [](const std::string&) { return true; };
+  };
+
+  // Takes KernelHooks::place for itself.
   Balance(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, room::Room& room,
-          const room::MemoryWatch& memory, std::function<void(bool)> set_draining, std::uint64_t seed);
+          const room::MemoryWatch& memory, Closing closing, std::uint64_t seed);
 
   // The load to send with a heartbeat. It needs no turn.
   Load measure(const LoadHints& hints);
   Placer& placer() { return placer_; }
   Balancer& balancer() { return balancer_; }
   Drain& drain() { return drain_; }
+  Deadline& deadline() { return deadline_; }
 
   // Starts or ends the drain of any node, and gives its progress so far. To follow it, ask again.
   // `unavailable` if the node does not answer soon.
   using Progress = std::function<void(Result<DrainProgress>)>;
-  void order_drain(NodeId node, bool draining, Progress done);
+  void order_drain(NodeId node, const DrainWish& wish, Progress done);
 
  private:
   struct DrainOrder;
@@ -45,7 +53,7 @@ class Balance final : private Residents {
   void move(Pid pid, NodeId to, std::function<void(MoveResult)> done) override;
   std::vector<Resident> describe(const std::vector<Vproc*>& processes) const;
 
-  DrainProgress obey(const DrainOrder& order);
+  DrainProgress obey(const DrainWish& wish);
   void finish(std::uint64_t order, Result<DrainProgress> progress);
 
   Roster& roster_;
@@ -54,10 +62,11 @@ class Balance final : private Residents {
   Kernel& kernel_;
   room::Room& room_;
   const room::MemoryWatch& memory_;
-  std::function<void(bool)> set_draining_;
+  Closing closing_;
   Placer placer_;
   Balancer balancer_;
   Drain drain_;
+  Deadline deadline_;
   std::map<std::uint64_t, Order> orders_;
   std::uint64_t last_order_ = 0;
 };

@@ -41,6 +41,7 @@ void Drain::follow_view() {
     next_step_.cancel();
     queue_.clear();
     refusals_.clear();
+    is_alone_ = false;
     return;
   }
   if (!muster_ || has_skipped || has_handed_over) {
@@ -51,6 +52,13 @@ void Drain::follow_view() {
 }
 
 bool Drain::is_draining() const { return roster_.is_draining(roster_.here()); }
+
+bool Drain::has_refusals(Pid pid, int least) const {
+  const auto refusal = refusals_.find(pid);
+  return is_alone_ || (refusal != refusals_.end() && refusal->second.times >= least);
+}
+
+bool Drain::is_stuck(Pid pid) const { return has_refusals(pid, refusals_believed); }
 
 void Drain::step() { next_step_.set(progress().waiting_for.empty() ? idle_pace : busy_pace); }
 
@@ -81,8 +89,8 @@ DrainProgress Drain::take_duties() {
 
 DrainProgress Drain::move_processes() {
   const std::size_t count = residents_.count() + residents_.queued();
-  if (count != 0 && placer_.next_peer() == no_node)
-    return {.stuck = {fmt::format("{} processes: no other node can take work", count)}};
+  is_alone_ = count != 0 && placer_.next_peer() == no_node;
+  if (is_alone_) return {.stuck = {fmt::format("{} processes: no other node can take work", count)}};
   // A list of 200,000 takes longer to make than a step, so each is worked off before the next is made. But
   // only a fresh one can show that all who are left are stuck.
   DrainProgress progress;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -20,6 +21,15 @@ struct DrainProgress {
   bool is_complete() const { return waiting_for.empty() && stuck.empty(); }
 };
 
+struct DrainWish {
+  static constexpr std::size_t longest_reason = 200;  // Heartbeats carry it.
+  static constexpr Duration longest_deadline = std::chrono::days(365);
+
+  bool draining = true;
+  std::string reason;  // With one, the node stays closed through restarts.
+  std::optional<Duration> deadline;
+};
+
 class Drain {
  public:
   // Takes one step towards handing something over, and says how far it is. Duties are taken in the order
@@ -32,6 +42,9 @@ class Drain {
   DrainProgress progress();
   // Whether nothing was under way at the last step. It needs no turn.
   bool has_settled() const { return settled_; }
+  bool is_moving(Pid pid) const { return moving_.contains(pid); }
+  bool was_refused(Pid pid) const { return has_refusals(pid, 1); }
+  bool is_stuck(Pid pid) const;
 
  private:
   struct Refusal {
@@ -42,6 +55,7 @@ class Drain {
 
   void follow_view();
   bool is_draining() const;
+  bool has_refusals(Pid pid, int least) const;
   void step();
   DrainProgress take_duties();
   DrainProgress move_processes();
@@ -67,6 +81,7 @@ class Drain {
   std::vector<Pid> queue_;
   std::set<Pid> moving_;
   std::map<Pid, Refusal> refusals_;
+  bool is_alone_ = false;  // No other node could take work, at the last step.
   bool starting_moves_ = false;
   NodeId destination_ = no_node;
   int left_for_destination_ = 0;

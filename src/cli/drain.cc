@@ -19,6 +19,7 @@
 namespace vproc::cli {
 namespace {
 
+using balance::DrainWish;
 using client::AdjustBalance;
 using client::DrainNode;
 using Clock = std::chrono::steady_clock;
@@ -58,11 +59,11 @@ int drain(const DrainNode& request, double timeout, bool outwaits) {
 }
 
 // All the nodes begin before any is waited for, so that none is sent another's processes.
-int drain_together(const std::string& name, const std::vector<NodeRow>& nodes, bool draining, double timeout,
-                   bool outwaits) {
+int drain_together(const std::string& name, const std::vector<NodeRow>& nodes, const DrainWish& wish,
+                   double timeout, bool outwaits) {
   std::vector<DrainNode> requests;
   for (const NodeRow& row : nodes) {
-    if (client::is_in_view(row) || requests.empty()) requests.push_back({row.node, draining});
+    if (client::is_in_view(row) || requests.empty()) requests.push_back({row.node, wish});
   }
   for (const DrainNode& request : requests) {
     if (const auto begun = client::ask(request); !begun) return report(begun.error(), name);
@@ -77,9 +78,11 @@ int drain_together(const std::string& name, const std::vector<NodeRow>& nodes, b
 }
 
 // A node that did not leave in good order may come back at any moment, and would be open to work.
-int check_absentees(const std::string& name, const std::vector<NodeRow>& nodes) {
-  const auto absent = std::ranges::find_if(
-      nodes, [](const NodeRow& row) { return !client::is_in_view(row) && row.why != "it left"; });
+int check_absentees(const std::string& name, const std::vector<NodeRow>& nodes, const DrainWish& wish) {
+  const auto absent = std::ranges::find_if(nodes, [&](const NodeRow& row) {
+    return !client::is_in_view(row) && row.drain_reason.empty() &&
+           (row.why != "it left" || !wish.reason.empty());
+  });
   if (absent == nodes.end()) return success;
   return complain(
       try_again, fmt::format("{} is empty, but its node {} is out ({}), and would take work if it came back. "
@@ -89,7 +92,7 @@ int check_absentees(const std::string& name, const std::vector<NodeRow>& nodes) 
 
 // A node that has started meanwhile is open to work, and may have taken what its neighbours could not send
 // away.
-int drain_machine(const std::string& name, bool draining, double timeout, bool outwaits) {
+int drain_machine(const std::string& name, const DrainWish& wish, double timeout, bool outwaits) {
   const auto began = Clock::now();
   std::set<Incarnation> emptied;
   for (bool is_first = true;; is_first = false) {
@@ -101,16 +104,16 @@ int drain_machine(const std::string& name, bool draining, double timeout, bool o
     for (const NodeRow& row : *nodes) {
       if (client::is_in_view(row)) emptied.insert({row.node, row.since});
     }
-    if (!is_first && emptied.size() == known) return check_absentees(name, *nodes);
-    const int status =
-        drain_together(name, *nodes, draining, timeout - (Clock::now() - began) / 1.0s, outwaits);
-    if (status != success || !draining) return status;
+    if (!is_first && emptied.size() == known) return check_absentees(name, *nodes, wish);
+    const int status = drain_together(name, *nodes, wish, timeout - (Clock::now() - began) / 1.0s, outwaits);
+    if (status != success || !wish.draining) return status;
   }
 }
 
 Action set_up_drain(CLI::App& app, bool draining) {
   auto node = std::make_shared<std::string>();
   auto timeout = std::make_shared<std::optional<double>>();
+  auto wish = std::make_shared<DrainWish>(DrainWish{draining});
   auto outwaits = std::make_shared<bool>();
   app.add_option("NODE", *node, "The node's number, or a machine's name for all its nodes")
       ->required()
@@ -127,12 +130,26 @@ Action set_up_drain(CLI::App& app, bool draining) {
     // journal entry covers it; see docs/operations.md.
     app.add_flag("--wait", *outwaits,
                  "Wait for what cannot move to end, with no limit unless --timeout is given");
+    app.add_option("--reason", wish->reason,
+                   "Keep the node closed through restarts, until 'vp undrain', and say why")
+        ->check([](const std::string& text) {
+          const bool fits = !text.empty() && text.size() <= DrainWish::longest_reason;
+          return fits ? "" : fmt::format("a reason has from 1 to {} bytes", DrainWish::longest_reason);
+        });
+    const auto take_deadline = [wish](double seconds) {
+      if (!(seconds >= 0 && seconds * 1s <= DrainWish::longest_deadline))
+        throw CLI::ValidationError("--deadline", "it must be a number of seconds, and at most a year");
+      wish->deadline = std::chrono::duration_cast<Duration>(seconds * 1s);
+    };
+    app.add_option_function<double>(
+        "--deadline", take_deadline,
+        "Seconds until the node must be empty. What cannot move is ended in time");
   }
   return [=] {
-    const double seconds =
-        timeout->value_or(*outwaits ? std::numeric_limits<double>::infinity() : usual_timeout);
-    if (client::is_machine_name(*node)) return drain_machine(*node, draining, seconds, *outwaits);
-    return drain({*net::parse_node(*node), draining}, seconds, *outwaits);
+    const double seconds = timeout->value_or(*outwaits ? std::numeric_limits<double>::infinity()
+                                                       : usual_timeout + wish->deadline.value_or(0s) / 1.0s);
+    if (client::is_machine_name(*node)) return drain_machine(*node, *wish, seconds, *outwaits);
+    return drain({*net::parse_node(*node), *wish}, seconds, *outwaits);
   };
 }
 

@@ -12,7 +12,22 @@ namespace {
 
 std::string_view role_of(const NodeRow& row) {
   if (row.coordinator) return "coordinator";
-  return row.takes_work ? "worker" : "no-work";
+  if (!row.takes_work) return "no-work";
+  return row.capacity.is_transient ? "transient" : "worker";
+}
+
+std::string why(const NodeRow& row, const room::Occupancy& occupancy) {
+  std::vector<std::string> reasons;
+  if (!row.why.empty()) reasons.push_back(row.why);
+  if (!row.drain_reason.empty()) reasons.push_back(row.drain_reason);
+  if (occupancy.short_of_memory.contains(row.node)) reasons.emplace_back("its machine is short of memory");
+  if (const auto closed = occupancy.closures.find(row.node); closed != occupancy.closures.end()) {
+    std::vector<std::uint32_t> jobs;
+    for (const JobId job : closed->second) jobs.push_back(job.number);
+    reasons.push_back(fmt::format("closed to job{} {}, whose needs failed there three times in a row",
+                                  jobs.size() == 1 ? "" : "s", fmt::join(jobs, ", ")));
+  }
+  return fmt::to_string(fmt::join(reasons, "; "));
 }
 
 int list_nodes(bool json) {
@@ -31,13 +46,12 @@ int list_nodes(bool json) {
     const auto size_cell = [json](std::uint64_t bytes, const std::string& text) {
       return json ? Cell(static_cast<std::int64_t>(bytes)) : Cell(text);
     };
-    const bool is_short = occupancy && occupancy->short_of_memory.contains(row.node);
     table.add({number_of(row.node), name_of(row.state), row.machine, row.load.processes, row.load.cores(),
                std::int64_t{row.capacity.cores}, size_cell(row.capacity.memory, memory),
                occupancy ? Cell(static_cast<std::int64_t>(held.cores)) : Cell(),
                occupancy ? size_cell(held.memory, memory_held) : Cell(), tags, role_of(row),
                std::string_view(row.capacity.copies_ahead ? "live" : "frozen"),
-               is_short && row.why.empty() ? std::string("its machine is short of memory") : row.why});
+               why(row, occupancy.value_or(room::Occupancy()))});
   }
   table.print();
   return success;
@@ -51,7 +65,8 @@ const Command nodes("nodes", "List the nodes", [](CLI::App& app) -> Action {
       "Its load is the cores that needs hold, plus its other processes that keep wanting a core.\n"
       "Its cores and memory are what it has for 'need'. What is held of them is blank while that is not "
       "known.\n"
-      "Its role is worker, coordinator (which works too), or no-work if it only serves clients.\n"
+      "Its role is worker, coordinator (which works too), transient if it runs only needs,\n"
+      "or no-work if it only serves clients.\n"
       "Its moves are live if a large program runs on while its memory is copied from there, and frozen if\n"
       "the node's kernel or its copy_ahead setting does not allow that.");
   return [json] { return list_nodes(*json); };

@@ -16,7 +16,7 @@ struct DrainNode {
   static constexpr std::string_view name = "drain";
   using Reply = balance::DrainProgress;
   NodeId node{};
-  bool draining = true;
+  balance::DrainWish wish;
 };
 
 // Answered at once. Repeat it until the changes are `in_force`.

@@ -132,6 +132,7 @@ Cgroups::Cgroups(fs::path folder, room::Room& room, NativeHost& programs)
     : folder_(std::move(folder)), room_(room) {
   add_listener(programs.hooks().running, std::bind_front(&Cgroups::confine, this));
   programs.hooks().was_killed_for_memory = std::bind_front(&Cgroups::was_killed_for_memory, this);
+  add_listener(room.hooks().vacated, [this](HoldId id, JobId) { release(id); });
   add_listener(room.hooks().released, std::bind_front(&Cgroups::release, this));
   boost::asio::post(worker_, [this] {
     unwanted_ = cgroups_of_needs(folder_);
@@ -151,7 +152,7 @@ fs::path Cgroups::folder_of(HoldId id) const {
 void Cgroups::confine(const Vproc& process, pid_t real_pid) {
   const Tenancy* tenancy = Kernel::tenancy_of(process);
   const room::Hold* hold = tenancy != nullptr ? room_.holds().find(tenancy->hold) : nullptr;
-  if (hold == nullptr) return;
+  if (hold == nullptr || tenancy->is_stray) return;
   const bool is_new = kills_seen_.try_emplace(tenancy->hold).second;
   boost::asio::post(worker_, [this, is_new, real_pid, user = process.job().uid, bytes = hold->amount.memory,
                               folder = folder_of(tenancy->hold)] {
@@ -178,6 +179,9 @@ bool Cgroups::was_killed_for_memory(const Vproc& process) {
 void Cgroups::release(HoldId id) {
   if (kills_seen_.erase(id) == 0) return;
   boost::asio::post(worker_, [this, folder = folder_of(id)] {
+    // The helpers that a need has left keep its cgroup, but not its limit.
+    set(folder / (is_version_1(folder) ? "memory.limit_in_bytes" : "memory.max"),
+        is_version_1(folder) ? "-1" : "max");
     unwanted_.insert(folder);
     remove_unwanted();
   });

@@ -193,6 +193,10 @@ Capacity read_capacity(Section& top) {
   if (capacity.tags.size() > Capacity::most_tags)
     top.complain("tags", fmt::format("may name {} at most", Capacity::most_tags));
   capacity.copies_ahead = top.flag("copy_ahead").value_or(true) && NativeHost::can_copy_ahead();
+  // `transient`, or `--transient`: the loss of this machine then costs only the frames that were running on
+  // it. It is off because a farm needs some nodes for scripts. Set it on machines that may be reclaimed. See
+  // journal/eviction.md.
+  capacity.is_transient = top.flag("transient").value_or(false);
   return capacity;
 }
 
@@ -226,7 +230,7 @@ Config read_config(Section top) {
               "user_connections", "scratch",        "local_places",     "untied_names",   "cores",
               "memory",           "tags",           "nodes_on_machine", "needs",          "copy_ahead",
               "allow_users",      "allow_groups",   "root_squash",      "exact",          "refreshable",
-              "unchanging",       "single_machine", "uncompared"});
+              "unchanging",       "single_machine", "uncompared",       "transient"});
   Config config;
   config.node = static_cast<NodeId>(top.integer("node", 1, max_node).value_or(0));
   config.address = read_address(top);

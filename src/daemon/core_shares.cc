@@ -14,10 +14,11 @@ constexpr double tolerance = 0.05;  // Cores, for helper threads, and for a scri
 
 }  // namespace
 
-CoreShares::CoreShares(Timers& timers, Kernel& kernel, const room::Holds& holds, ProgramHooks& programs)
-    : timers_(timers), kernel_(kernel), holds_(holds), timer_(timers, [this] { review(); }) {
+CoreShares::CoreShares(Timers& timers, Kernel& kernel, room::Room& room, ProgramHooks& programs)
+    : timers_(timers), kernel_(kernel), holds_(room.holds()), timer_(timers, [this] { review(); }) {
   add_listener(programs.running, std::bind_front(&CoreShares::on_running, this));
   add_listener(programs.leaving, std::bind_front(&CoreShares::on_leaving, this));
+  add_listener(room.hooks().vacated, std::bind_front(&CoreShares::on_vacated, this));
   add_listener(kernel.hooks().metered, [this](const Vproc& process, std::uint64_t more_cpu_us, std::int64_t) {
     constexpr std::uint64_t most_us = 3'600'000'000;  // The figure comes from the job's agent.
     if (more_cpu_us != 0) on_metered(process, std::chrono::microseconds(std::min(more_cpu_us, most_us)));
@@ -25,8 +26,7 @@ CoreShares::CoreShares(Timers& timers, Kernel& kernel, const room::Holds& holds,
 }
 
 CoreShares::PartyId CoreShares::party_of(const Vproc& process) {
-  const Tenancy* tenancy = Kernel::tenancy_of(process);
-  if (tenancy != nullptr) return tenancy->hold;
+  if (const std::optional<HoldId> hold = room::room_of(process)) return *hold;
   return process.job().id;
 }
 
@@ -51,9 +51,17 @@ void CoreShares::on_leaving(const Vproc& process) {
   if (party->second.members.empty()) parties_.erase(party);
 }
 
+void CoreShares::on_vacated(HoldId id, JobId job) {
+  auto need = parties_.extract(id);
+  if (!need) return;
+  Party& party = parties_[job];
+  party.user = need.mapped().user;
+  party.members.merge(need.mapped().members);
+}
+
 void CoreShares::on_metered(const Vproc& process, Duration time) {
   if (!timer_.is_set()) {
-    if (Kernel::tenancy_of(process) == nullptr) return;
+    if (!room::room_of(process)) return;
     last_review_ = timers_.now() - review_period;
     timer_.set(0s);
   }

@@ -10,14 +10,14 @@
 #include <variant>
 
 #include "native/native_host.h"
-#include "room/holds.h"
+#include "room/room.h"
 
 namespace vproc {
 
 class CoreShares {
  public:
   // Adds itself to KernelHooks::metered and to the hooks of the programs.
-  CoreShares(Timers& timers, Kernel& kernel, const room::Holds& holds, ProgramHooks& programs);
+  CoreShares(Timers& timers, Kernel& kernel, room::Room& room, ProgramHooks& programs);
 
  private:
   using PartyId = std::variant<JobId, HoldId>;
@@ -36,6 +36,7 @@ class CoreShares {
   static PartyId party_of(const Vproc& process);
   void on_running(const Vproc& process, pid_t real_pid);
   void on_leaving(const Vproc& process);
+  void on_vacated(HoldId id, JobId job);
   void on_metered(const Vproc& process, Duration time);
   void review();
   void settle_debt(const PartyId& id, Party& party, Duration span) const;

@@ -328,11 +328,16 @@ void Daemon::begin_life(Incarnation self) {
     if (is_over) spell_began_ = now;
     return is_over;
   };
-  driver.set_draining = [this](bool draining) {
+  driver.closing.set_draining = [this](bool draining) {
     timers_.set_now(net::now());
     membership_->set_draining(draining || phase_ != Phase::serving);
   };
   driver.share_memory = !config_.always_tls;
+  driver.closing.set_drain_reason = [this](const std::string& reason) {
+    timers_.set_now(net::now());
+    return membership_->set_drain_reason(reason);
+  };
+  driver.lossy = [this] { return membership_->lossy(); };
   driver.on_record = [this](NodeId node) { return membership_->on_record(node); };
   driver.links.reaches = [this](NodeId node) {
     return !fault_injector_.is_broken(node) && (with_mailbox(node) || peers_.reaches(node));
@@ -419,7 +424,8 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, const n
   }
 
   const std::size_t serving = std::ranges::count_if(view.members, &Member::is_open);
-  net::Welcome welcome{config_.node, {serving, view.coordinators.size()}};
+  const std::size_t workers = std::ranges::count_if(view.members, &Member::takes_work);
+  net::Welcome welcome{config_.node, {serving, view.coordinators.size(), workers}};
   if (timers_.now() >= looks_count_until_) {
     looks_at_callers_.clear();
     looks_count_until_ = timers_.now() + 1s;
@@ -519,6 +525,12 @@ void Daemon::stop() {
     phase_ = Phase::draining;
     drain_ends_ += config_.stop_timeout;
     membership_->set_draining(true);
+    if (services_) {
+      Node& node = services_->node();
+      node.submit([this, &node] {
+        node.balance().deadline().set_for_stop(std::max(drain_ends_ - net::now(), Duration()));
+      });
+    }
   }
   continue_stopping();
 }

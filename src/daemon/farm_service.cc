@@ -78,12 +78,15 @@ bool FarmService::are_settings_everywhere() { return settings_muster_.is_over(no
 
 void FarmService::drain(const Caller& caller, DrainNode request, const ClientCall<DrainNode>& call) {
   if (!caller.may_control(owner_)) return call.fail(Error::not_permitted, administrators_only);
-  node_.balance().order_drain(
-      request.node, request.draining, [call](Result<balance::DrainProgress> progress) {
-        if (progress) return call.reply(*progress);
-        call.fail(progress.error(), progress.error() == Error::no_such_node ? "it is not up; see 'vp nodes'"
-                                                                            : "it does not answer");
-      });
+  const Duration deadline = request.wish.deadline.value_or(0s);
+  if (request.wish.reason.size() > balance::DrainWish::longest_reason || deadline < 0s ||
+      deadline > balance::DrainWish::longest_deadline)
+    return call.fail(Error::invalid, "the reason is too long, or the deadline is out of range");
+  node_.balance().order_drain(request.node, request.wish, [call](Result<balance::DrainProgress> progress) {
+    if (progress) return call.reply(*progress);
+    call.fail(progress.error(), progress.error() == Error::no_such_node ? "it is not up; see 'vp nodes'"
+                                                                        : "it does not answer");
+  });
 }
 
 void FarmService::adjust(const Caller& caller, AdjustBalance request, const ClientCall<AdjustBalance>& call) {

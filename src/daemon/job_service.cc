@@ -423,7 +423,10 @@ void JobService::begin_again_on(JobId job, NodeId node) {
   kernel.migrate(root_uid, leader_of(job), node, unless_moved, /*force=*/true);
 }
 
-bool JobService::takes_work() const { return node_.roster().find(node_.roster().here())->takes_work; }
+bool JobService::takes_work() const {
+  const Member& self = *node_.roster().find(node_.roster().here());
+  return self.takes_work && !self.capacity.is_transient;
+}
 
 void JobService::begin(JobId job, const std::string& tie) {
   if (takes_work()) return node_.kernel().let_go(job);

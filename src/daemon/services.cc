@@ -47,7 +47,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
                 config.capacity.copies_ahead),
       cgroups_(config.cgroup.empty() ? nullptr
                                      : std::make_unique<Cgroups>(config.cgroup, node_.room(), programs_)),
-      core_shares_(node_.timers(), node_.kernel(), node_.room().holds(), programs_.hooks()),
+      core_shares_(node_.timers(), node_.kernel(), node_.room(), programs_.hooks()),
       shell_(node_.timers(), streams_, node_.room(), &programs_,
              {.locality = locality_.get(),
               .roster = &node_.roster(),

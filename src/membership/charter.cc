@@ -156,8 +156,14 @@ Charter Charter::successor() const {
 Enrolment& Charter::admit(Member member, std::uint64_t nonce, Duration wanted_lease) {
   member.since = number;
   const NodeId node = member.node;
-  nodes[node] = {
-      .member = std::move(member), .nonce = nonce, .lease = wanted_lease, .alive = true, .changed = number};
+  std::string drain_reason = nodes[node].drain_reason;
+  member.draining |= !drain_reason.empty();
+  nodes[node] = {.member = std::move(member),
+                 .nonce = nonce,
+                 .lease = wanted_lease,
+                 .alive = true,
+                 .changed = number,
+                 .drain_reason = std::move(drain_reason)};
   return nodes[node];
 }
 

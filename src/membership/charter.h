@@ -21,6 +21,7 @@ struct Enrolment {
   bool cut_off = false;
   bool held_nothing = false;  // When it was found to be cut off.
   ViewNumber changed = 0;
+  std::string drain_reason;  // With one, it is draining, and so are its later incarnations.
 };
 
 // Its coordinators may not have heard of its end yet, and may still be granting leases.

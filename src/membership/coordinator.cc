@@ -273,8 +273,13 @@ bool Coordinator::apply_wishes(Charter& next) const {
       next.amend(node).cut_off = false;
       changed = true;
     }
-    if (wish.draining != next.nodes.at(node).member.draining) {
-      next.amend(node).member.draining = wish.draining;
+    if (wish.drain_reason && wish.drain_reason != next.nodes.at(node).drain_reason) {
+      next.amend(node).drain_reason = *wish.drain_reason;
+      changed = true;
+    }
+    const bool draining = wish.draining || !next.nodes.at(node).drain_reason.empty();
+    if (draining != next.nodes.at(node).member.draining) {
+      next.amend(node).member.draining = draining;
       changed = true;
     }
     if (wish.setting && !next.has_set_since(wish.setting->key, wish.setting->made_in)) {

@@ -50,6 +50,7 @@ struct Heartbeat {
   bool lacks_store = false;
   bool is_lossy = false;  // Some coordinator has lately said so.
   std::optional<SettingWish> setting;
+  std::optional<std::string> drain_reason;
 };
 struct Acknowledgement {
   ViewNumber since = 0;

@@ -33,7 +33,8 @@ void Lease::beat() {
                       .holds_nothing = wishes_.cut_off && context_.hooks.data_path.holds_nothing(),
                       .lacks_store = context_.lacks_store,
                       .is_lossy = context_.is_lossy(),
-                      .setting = wishes_.settings.next()};
+                      .setting = wishes_.settings.next(),
+                      .drain_reason = wishes_.drain_reason};
 
   // Answering is most of a coordinator's work, so while all is well they take turns.
   const MembershipTiming& timing = context_.timing();

@@ -13,6 +13,7 @@ struct Wishes {
   bool leaving = false;
   bool cut_off = false;
   bool is_mended = false;
+  std::optional<std::string> drain_reason;  // With none, the one on record stays.
 };
 
 class Lease {

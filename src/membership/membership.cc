@@ -342,6 +342,12 @@ void Membership::set_draining(bool draining) {
   if (std::exchange(agent_->wishes.draining, draining) != draining) agent_->voice_wishes();
 }
 
+bool Membership::set_drain_reason(const std::string& reason) {
+  if (std::exchange(agent_->wishes.drain_reason, reason) != reason) agent_->voice_wishes();
+  const Enrolment* self = agent_->context.charter.find_alive(agent_->context.here());
+  return self != nullptr && self->drain_reason == reason;
+}
+
 bool Membership::set_setting(std::string key, std::string value, ViewNumber seen) {
   SettingWishes& wishes = agent_->wishes.settings;
   const std::optional<SettingWish> before = wishes.next();
@@ -366,6 +372,10 @@ bool Membership::is_cut_off() const { return agent_->is_cut_off(); }
 
 bool Membership::doubts_its_path() const { return agent_->doubts_its_path(); }
 
+NodeSet Membership::lossy() const {
+  return agent_->coordinator ? agent_->coordinator->watch().lossy() : NodeSet();
+}
+
 const LoadHints& Membership::load_hints() const {
   static const LoadHints none;
   return agent_->lease ? agent_->lease->hints() : none;
@@ -384,6 +394,7 @@ std::vector<NodeRow> Membership::table() const {
                                              member.machine, member.address, member.since});
     row.takes_work = member.takes_work;
     row.capacity = member.capacity;
+    row.drain_reason = enrolment.drain_reason;
     row.why = why_absent(enrolment);
     if (charter.stands_aside(node) && (watch == nullptr || agent_->coordinator->hears_outsider(node))) {
       row.state = NodeState::suspect;

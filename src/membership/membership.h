@@ -29,6 +29,9 @@ class Membership {
 
   // Shows in a later view. A draining coordinator is replaced, if any node can replace it.
   void set_draining(bool draining);
+  // While it has a reason, the node is draining in every incarnation. An empty one removes it. Call it until
+  // it returns true: a view then has it.
+  bool set_drain_reason(const std::string& reason);
   // Asks for an entry of View::settings, having seen view `seen`. Together they have at most 500 bytes. Call
   // it at least once a second until it returns true: a view has then set that value since the first call.
   // An empty value removes the entry.
@@ -48,6 +51,7 @@ class Membership {
   // Whether it is checking its data path, and so may yet be removed.
   bool doubts_its_path() const;
 
+  NodeSet lossy() const;  // The nodes that keep losing heartbeats. Only a coordinator knows.
   const LoadHints& load_hints() const;
   // Every node that has ever joined, in order. Only a coordinator knows the loads: see NodeDirectory.
   std::vector<NodeRow> table() const;

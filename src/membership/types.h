@@ -75,6 +75,7 @@ struct NodeRow {
   bool takes_work = true;
   std::string why;  // It is suspect or down.
   Capacity capacity;
+  std::string drain_reason;
 };
 
 // The same on every node, since the charter gives the lease. Clocks may run at rates that differ by up to a

@@ -157,7 +157,7 @@ void Watch::survey_loads() {
   std::int64_t spare_mib = 0;
   for (const auto& [node, watched] : members_) {
     if (!watched.latest || watched.latest->draining || avoided_.test(number_of(node))) continue;
-    if (!context_.charter.nodes.at(node).member.takes_work || lossy_.test(number_of(node))) continue;
+    if (!context_.charter.nodes.at(node).member.is_open() || lossy_.test(number_of(node))) continue;
     light_.push_back({node, watched.latest->load});
     processes += watched.latest->load.processes;
     busy += watched.latest->load.busy;

@@ -48,6 +48,7 @@ struct Refusal {
 struct Muster {
   std::size_t members = 0;  // Those that are open to work, and so could coordinate.
   std::size_t coordinators = 0;
+  std::size_t workers = 0;  // With those that are draining or transient.
 };
 
 struct Welcome {

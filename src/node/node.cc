@@ -1,5 +1,7 @@
 #include "node/node.h"
 
+#include "room/matcher.h"
+
 #include <algorithm>
 #include <array>
 
@@ -23,8 +25,10 @@ Node::Node(Incarnation self, const NodeOptions& options, NodeDriver driver)
       kernel_(roster_, timers_, post_, barrier_, options.kernel),
       room_(roster_, timers_, post_, kernel_, driver_.on_record),
       memory_watch_(roster_, timers_, kernel_, room_),
-      balance_(roster_, timers_, post_, barrier_, kernel_, room_, memory_watch_, driver_.set_draining,
-               options.kernel.seed) {}
+      balance_(roster_, timers_, post_, barrier_, kernel_, room_, memory_watch_, driver_.closing,
+               options.kernel.seed) {
+  room_.matcher().lossy = driver_.lossy;
+}
 
 void Node::follow(ViewNews news) {
   if (news.view.number <= (next_view_ ? next_view_->view : roster_.view()).number) return;

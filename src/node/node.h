@@ -34,7 +34,8 @@ struct NodeDriver {
   std::function<void(NodeId to, std::string_view packet)> transmit = [](NodeId, std::string_view) {};
   LinkHooks links;
   bool share_memory = true;  // Whether packets for the other nodes of this machine go that way.
-  std::function<void(bool)> set_draining = [](bool) {};
+  balance::Balance::Closing closing;
+  std::function<NodeSet()> lossy = [] { return NodeSet(); };  // Known only on a coordinator.
   room::Room::OnRecord on_record = [](NodeId) { return nullptr; };
 };
 

@@ -47,6 +47,14 @@ void Books::note_report(NodeBook& node) {
   awaited_.erase(node.member.node);
 }
 
+// Each tells of its own part of the machine's failures. On a farm of one machine, those decide nothing.
+bool Books::is_known(const NodeBook& node) const {
+  if (!node.has_reported || is_complete() || roster_.machines().count() == 1) return node.has_reported;
+  return std::ranges::none_of(roster_.machines().nodes_beside(node.member.node), [this](NodeId other) {
+    return awaited_.contains(other) && !roster_.is_suspect(other);
+  });
+}
+
 void Books::close(NodeId node) {
   nodes_.erase(node);
   awaited_.erase(node);
@@ -97,6 +105,17 @@ bool Books::remove(HoldId id, NodeBook& node) {
   return !counts.empty();
 }
 
+void Books::vacate(HoldId id, NodeBook& node) {
+  Booking& booking = bookings_.at(id);
+  const Amount amount = std::exchange(booking.nodes.at(node.member.node), {});
+  std::erase_if(node.movable, [id](const Obstacle& obstacle) { return obstacle.id == id; });
+  node.free = node.free + amount;
+  node.last_change = timers_.now();
+  node.is_stuck = false;
+  turns_.remove_held(booking.demand, amount);
+  booking.demand.need = booking.demand.need.counts_alone();
+}
+
 void Books::keep(NodeBook& node, Backlog& backlog) {
   node.kept_for = &backlog;
   node.kept_since = node.last_change = timers_.now();
@@ -107,7 +126,7 @@ void Books::keep(NodeBook& node, Backlog& backlog) {
     const Booking& booking = bookings_.at(id);
     const Need need = booking.as_granted().need;
     const Duration copying = 1ms * (need.memory / bytes_copied_per_ms);
-    if (!booking.was_asked_to_move && need.cores < backlog.demand->need.cores)
+    if (!booking.was_asked_to_move && need.cores != 0 && need.cores < backlog.demand->need.cores)
       node.movable.push_back({id, need.cores, need.memory, booking.since + copying});
   }
   turns_.add_kept(*backlog.demand, backlog.demand->need.on(node.member.capacity));

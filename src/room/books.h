@@ -59,11 +59,14 @@ class Books {
   // Forgets a dead node, which must hold nothing and not be kept.
   void close(NodeId node);
   void end_offers_to(const NodeSet& dead);
+  // Whether it has reported, and so have the other nodes of its machine that are not silent.
+  bool is_known(const NodeBook& node) const;
   bool is_complete() const { return awaited_.empty(); }
 
   Booking& add(HoldId id, const Demand& demand, NodeBook& node, Amount amount, Duration age);
   // Whether counted things have come free.
   bool remove(HoldId id, NodeBook& node);
+  void vacate(HoldId id, NodeBook& node);
   // A kept node counts as its user's. It books no counted thing, which would lie idle meanwhile.
   void keep(NodeBook& node, Backlog& backlog);
   void stop_keeping(NodeBook& node);

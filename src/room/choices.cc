@@ -35,7 +35,8 @@ double obstacles(const NodeBook& node, Amount wanted) {
 bool Matcher::could_run(const Backlog& backlog, const NodeBook& node) const {
   const NodeId id = node.member.node;
   if (shunned_.contains({id, backlog.demand->user, id == backlog.next_source})) return false;
-  return backlog.may_run_on(node.member, roster_.view()) && claims_.leave_enough_for(backlog);
+  return backlog.may_run_on(node.member, roster_.view()) && claims_.leave_enough_for(backlog) &&
+         !health_.is_passed_over(*backlog.demand, node.member);
 }
 
 // The first user in turn who has work that fits takes the room, unless that would pass over a wide need once
@@ -93,7 +94,8 @@ bool Matcher::could_take(const NodeBook& node, HoldId id, const Booking& booking
   const Need need = booking.as_granted().need;
   const Capacity& capacity = node.member.capacity;
   const bool has_room = !node.is_short && need.suits(capacity) && node.has_room_for(need);
-  return node.has_reported && roster_.accepts_work(node.member.node) && (node.holds.contains(id) || has_room);
+  return books_.is_known(node) && node.member.takes_needs() && !roster_.is_suspect(node.member.node) &&
+         (node.holds.contains(id) || has_room);
 }
 
 void Matcher::book_move(HoldId id, NodeId source, NodeBook& to) {
@@ -115,15 +117,18 @@ void Matcher::grant_wishes() {
     for (auto& [number, node] : books_.nodes()) {
       if (booking == nullptr || number == wish.source || !wish.reach.includes(node.member)) continue;
       if (wish.reach.node == no_node && node.kept_for != nullptr) continue;
-      if (could_take(node, id, *booking) && (best == nullptr || node.free.cores < best->free.cores))
-        best = &node;
+      if (!could_take(node, id, *booking) || (best != nullptr && node.free.cores >= best->free.cores))
+        continue;
+      const bool is_named = wish.reach.node != no_node || wish.reach.machine;
+      if (is_named || !health_.is_passed_over(booking->demand, node.member)) best = &node;
     }
     if (best != nullptr) {
       book_move(id, wish.source, *best);
       return true;
     }
     const NodeBook* named = books_.node(wish.reach.node);
-    const bool is_silent = named != nullptr && (!named->has_reported || roster_.is_suspect(wish.reach.node));
+    const bool is_silent =
+        named != nullptr && (!books_.is_known(*named) || roster_.is_suspect(wish.reach.node));
     if (booking != nullptr && (is_silent || timers_.now() < wish.until)) return false;
     post_.send(wish.source, NoRoom{id});
     return true;
@@ -140,7 +145,8 @@ bool Matcher::take_from_kept_node(NodeBook& node, bool has_other_use) {
         return false;
       const Booking& booking = *books_.find(obstacle.id);
       return booking.nodes.size() == 1 && booking.offered_to == no_node &&
-             booking.demand.reach.includes(node.member) && could_take(node, obstacle.id, booking);
+             booking.demand.reach.includes(node.member) && could_take(node, obstacle.id, booking) &&
+             !health_.is_passed_over(booking.demand, node.member);
     };
     const auto chosen = std::ranges::find_if(kept->movable, could_come);
     if (chosen == kept->movable.end()) continue;

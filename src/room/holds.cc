@@ -33,8 +33,8 @@ void Holds::on(const Reserve& order) {
     const Amount amount = grant.demand.need.on(self.capacity);
     const bool fits =
         grant.demand.need.suits(self.capacity) && Amount::of(self.capacity).covers(held_ + amount);
-    const bool is_welcome = self.is_open() || (!grant.is_move && order.source == roster_.self() &&
-                                               grant.demand.is_stuck_on(self, roster_.view()));
+    const bool is_welcome = self.takes_needs() || (!grant.is_move && order.source == roster_.self() &&
+                                                   grant.demand.is_stuck_on(self, roster_.view()));
     if (!fits || !is_welcome || !has_source || order.is_booked) {
       RARE("node refuses what the matcher has chosen it for");
       if (!order.is_booked) liaison_.tell(Released{grant.hold});
@@ -46,6 +46,7 @@ void Holds::on(const Reserve& order) {
   }
   if (!has_source) return;
   holds_.at(grant.hold).awaited.insert(order.source);
+  if (grant.is_move) holds_.at(grant.hold).juniors_at.insert(order.source);
   post_.send(order.source, grant);
 }
 
@@ -87,14 +88,22 @@ void Holds::settle(HoldId id, Incarnation source) {
   release_if_unused(id);
 }
 
-void Holds::set_elders_at(HoldId id, Incarnation node, bool are_there) {
+void Holds::note_elders_at(HoldId id, Incarnation node) {
+  if (const auto found = holds_.find(id); found != holds_.end()) found->second.elders_at.insert(node);
+}
+
+void Holds::note_none_at(HoldId id, Incarnation node) {
   const auto found = holds_.find(id);
   if (found == holds_.end()) return;
-  if (are_there) {
-    found->second.elders_at.insert(node);
-  } else {
-    found->second.elders_at.erase(node);
-  }
+  found->second.elders_at.erase(node);
+  found->second.juniors_at.erase(node);
+}
+
+void Holds::vacate(HoldId id) {
+  Hold& hold = holds_.at(id);
+  held_ = held_ - std::exchange(hold.amount, {});
+  hold.demand.need = hold.demand.need.counts_alone();
+  liaison_.tell(Vacated{id});
 }
 
 void Holds::release_if_unused(HoldId id) {

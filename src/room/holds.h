@@ -17,6 +17,14 @@ struct Hold {
   absl::btree_set<Pid> tenants;
   std::multiset<Incarnation> awaited;  // Nodes that have yet to say Settle. This one is among them in a move.
   std::set<Incarnation> elders_at;     // Nodes that have some of its tenants, which have moved ahead of ours.
+  std::set<Incarnation> juniors_at;    // Nodes that it is moving from, or failed to move from whole.
+
+  // The other nodes that may have some of its tenants.
+  std::set<Incarnation> peers() const {
+    std::set<Incarnation> all = elders_at;
+    all.insert(juniors_at.begin(), juniors_at.end());
+    return all;
+  }
 };
 
 class Holds {
@@ -33,7 +41,10 @@ class Holds {
   // Keeps a hold, with or without tenants, until `settle` is called for this node.
   void pin(HoldId id);
   void settle(HoldId id, Incarnation source);
-  void set_elders_at(HoldId id, Incarnation node, bool are_there);
+  void note_elders_at(HoldId id, Incarnation node);
+  void note_none_at(HoldId id, Incarnation node);
+  // Frees its cores and memory.
+  void vacate(HoldId id);
 
   std::function<void(HoldId)> on_released;
 

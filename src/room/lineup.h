@@ -30,7 +30,7 @@ struct Backlog {
 
   // No process can move to a draining node.
   bool may_run_on(const Member& node, const View& view) const {
-    if (node.is_open()) return demand->suits(node);
+    if (node.takes_needs()) return demand->suits(node);
     return next_source == node.node && demand->is_stuck_on(node, view);
   }
 };

@@ -30,6 +30,9 @@ Matcher::Matcher(Roster& roster, Timers& timers, Post& post)
   listen<Holdings>();
   listen<Waiting>();
   listen<Released>();
+  listen<Vacated>();
+  listen<Outcome>();
+  listen<JobEnded>();
   listen<Shortage>();
   listen<TurnedAway>();
   listen<MoveWanted>();
@@ -70,6 +73,7 @@ void Matcher::end_tenure(bool keeps_seat) {
   shunned_.clear();
   askers_.clear();
   claims_.clear();
+  health_.clear();
 }
 
 // What a dead node held is free at its verdict, counted things too. It cannot have passed a need on unknown
@@ -92,6 +96,7 @@ void Matcher::bury(const NodeSet& dead) {
       }
       release(id, node);
     }
+    health_.forget(node.member.machine);
     closed.push_back(number);
   }
   for (const NodeId node : closed) {
@@ -106,6 +111,9 @@ void Matcher::on(NodeId from, const Holdings& holdings) {
   const bool was_complete = books_.is_complete();
   books_.note_report(node);
   look_at(from);
+  if (!was_complete && books_.is_known(node) && roster_.machines().count() != 1) {
+    for (const NodeId beside : roster_.machines().nodes_beside(from)) look_at(beside);
+  }
   if (books_.is_complete() && !was_complete) look_everywhere();
 }
 
@@ -121,6 +129,23 @@ void Matcher::on(NodeId from, const Released& released) {
   NodeBook& node = *books_.node(from);
   if (node.holds.contains(released.hold)) release(released.hold, node);
 }
+
+void Matcher::on(NodeId from, const Vacated& vacated) {
+  NodeBook& node = *books_.node(from);
+  if (!node.holds.contains(vacated.hold)) return;
+  Booking& booking = *books_.find(vacated.hold);
+  end_offer(booking);  // An offer is known by its demand, which is about to change.
+  sweep(booking.demand.user, booking.demand.job);
+  books_.vacate(vacated.hold, node);
+  look_at(from);
+}
+
+// It comes before the need's Released, so the room of a third failure is not given to the same job again.
+void Matcher::on(NodeId from, const Outcome& outcome) {
+  if (health_.on(books_.node(from)->member, outcome)) look_everywhere();
+}
+
+void Matcher::on(NodeId /*from*/, const JobEnded& ended) { health_.forget(ended.job); }
 
 void Matcher::on(NodeId from, const Shortage& shortage) {
   books_.node(from)->is_short = shortage.is_short;
@@ -190,6 +215,7 @@ void Matcher::tick() {
   claims_.pass_time(span);
   turns_.pass_time(span, frame);
   if (claims_.review()) look_everywhere();
+  if (health_.set_lossy(lossy())) look_everywhere();
   if (std::erase_if(shunned_, [this](const auto& entry) { return entry.second <= timers_.now(); }) != 0)
     look_everywhere();
   for (NodeBook* node : std::vector(books_.kept())) {
@@ -220,15 +246,18 @@ void Matcher::look_everywhere() {
 void Matcher::match() {
   if (!tenure_) return;
   if (size() != 0 || !shunned_.empty()) tick_timer_.set_within(tick_interval);
-  if (books_.is_complete()) {
+  if (books_.is_complete() && !askers_.empty()) {
+    Occupancy occupancy = books_.occupancy();
+    occupancy.closures = health_.closures();
     for (const auto& [asker, round] : std::exchange(askers_, {}))
-      post_.send(asker, TellOccupancy{round, books_.occupancy()});
+      post_.send(asker, TellOccupancy{round, occupancy});
   }
+  has_all_changed_ |= health_.set_lossy(lossy());
   grant_wishes();
 
   std::vector<NodeBook*> nodes;
   const auto consider = [&](NodeBook& node) {
-    if (node.has_reported && node.free.cores != 0 && !node.is_short && node.member.takes_work &&
+    if (books_.is_known(node) && node.free.cores != 0 && !node.is_short && node.member.takes_work &&
         !roster_.is_suspect(node.member.node))
       nodes.push_back(&node);
   };
@@ -253,7 +282,8 @@ bool Matcher::fill(NodeBook& node, bool may_keep) {
   while (grants_left_ != 0 && node.free.cores != 0 && !turns_.contenders().empty()) {
     claims_.review();
     if (Backlog* wide = node.kept_for) {
-      const bool is_wanted = wide->available >= wide->kept.size();
+      const bool is_wanted =
+          wide->available >= wide->kept.size() && !health_.is_passed_over(*wide->demand, node.member);
       if (is_wanted && !(node.has_room_for(wide->demand->need) && claims_.leave_enough_for(*wide))) break;
       stop_keeping(node);
       if (is_wanted) grant(node, *wide);

@@ -4,6 +4,7 @@
 
 #include "link/post.h"
 #include "room/claims.h"
+#include "room/health.h"
 
 namespace vproc::room {
 
@@ -13,7 +14,9 @@ class Matcher {
 
   // Whether running needs may be moved to empty a node for a wide one.
   void allow_moves(bool allowed) { may_move_ = allowed; }
-  std::size_t size() const { return books_.size() + turns_.size() + wishes_.size(); }
+  std::size_t size() const { return books_.size() + turns_.size() + wishes_.size() + health_.size(); }
+  // Nodes that are losing packets, which get only what no other could run.
+  std::function<NodeSet()> lossy = [] { return NodeSet(); };
   // For measurements: a node has begun or ceased to be kept for a wide need.
   std::function<void(NodeId node, bool is_kept)> on_kept = [](NodeId, bool) {};
 
@@ -50,6 +53,9 @@ class Matcher {
   void on(NodeId from, const Holdings& holdings);
   void on(NodeId from, const Waiting& waiting);
   void on(NodeId from, const Released& released);
+  void on(NodeId from, const Vacated& vacated);
+  void on(NodeId from, const Outcome& outcome);
+  void on(NodeId from, const JobEnded& ended);
   void on(NodeId from, const Shortage& shortage);
   void on(NodeId from, const TurnedAway& refusal);
   void on(NodeId from, const MoveWanted& wanted);
@@ -82,6 +88,7 @@ class Matcher {
   Turns turns_;
   Books books_;
   Claims claims_;
+  Health health_{books_};
   std::optional<Tenure> tenure_;  // While this node has the seat.
   ViewNumber last_view_ = 0;
   bool may_move_ = true;

@@ -80,7 +80,7 @@ void MemoryWatch::on_metered(const Vproc& process, std::int64_t more_memory) {
     inquiries_.try_emplace(group);
     timer_.set_within(review_period);
   };
-  if (const Tenancy* tenancy = Kernel::tenancy_of(process)) suspect(tenancy->hold);
+  if (const Group group = room_of(process)) suspect(group);
   if (!room_.holds().all().empty() && total_ > roster_.find(roster_.here())->capacity.memory)
     suspect(std::nullopt);
 }
@@ -138,9 +138,9 @@ std::vector<Vproc*> MemoryWatch::programs_in(Group group) const {
   if (!group) {
     for (const auto& [pid, bytes] : resident_) {
       Vproc* program = kernel_.find(pid);
-      if (program != nullptr && Kernel::tenancy_of(*program) == nullptr) programs.push_back(program);
+      if (program != nullptr && !room_of(*program)) programs.push_back(program);
     }
-  } else if (const Hold* hold = room_.holds().find(*group)) {
+  } else if (const Hold* hold = room_.holds().find(*group); hold != nullptr && hold->amount != Amount()) {
     for (const Pid tenant : hold->tenants) {
       if (resident_.contains(tenant)) programs.push_back(kernel_.find(tenant));
     }

@@ -73,7 +73,7 @@ bool Mover::would_outgrow(const Hold& hold) const {
     sum += bytes;
     largest = std::max(largest, bytes);
   }
-  return sum > largest && sum > hold.amount.memory;
+  return hold.amount != Amount() && sum > largest && sum > hold.amount.memory;
 }
 
 void Mover::move(HoldId id, NodeId to, bool force, Done done, Pid named) {
@@ -102,7 +102,8 @@ bool Mover::is_worth_waiting(HoldId id) const {
   const Move& move = moves_.at(id);
   if (!move.waits || kernel_.find(move.named) == nullptr || is_tied(*holds_.find(id))) return false;
   return std::ranges::any_of(roster_.view().members, [&](const Member& node) {
-    return node.is_open() && move.reach.includes(node) && holds_.find(id)->demand.need.suits(node.capacity);
+    return node.takes_needs() && move.reach.includes(node) &&
+           holds_.find(id)->demand.need.suits(node.capacity);
   });
 }
 
@@ -115,7 +116,7 @@ void Mover::send_back(HoldId id, NodeId to) {
 
 void Mover::on_departed(HoldId id) {
   if (const auto move = moves_.find(id); move != moves_.end() && move->second.to != Incarnation{})
-    holds_.set_elders_at(id, move->second.to, true);
+    holds_.note_elders_at(id, move->second.to);
 }
 
 void Mover::begin(HoldId id, Move move) {
@@ -154,6 +155,11 @@ void Mover::step(HoldId id) {
   if (move.moved > move.tenants_at_start + most_newcomers)
     return finish(id, refusal("its need starts processes faster than they can be moved"));
 
+  const auto is_doomed = [this](Pid tenant) {
+    const std::vector<Lease>& leases = Kernel::tenancy_of(*kernel_.find(tenant))->leases;
+    return !leases.empty() && leases.front().fate;
+  };
+  if (std::ranges::any_of(tenants, is_doomed)) return finish(id, refusal("its need has been told to end"));
   const auto has_local_tmp = [this](Pid tenant) {
     return Kernel::tenancy_of(*kernel_.find(tenant))->has_local_tmp;
   };

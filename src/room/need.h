@@ -32,6 +32,7 @@ struct Need {
   Amount on(const Capacity& node) const;
   // Whether the node could meet it when empty. Counts are no matter for one node.
   bool suits(const Capacity& node) const;
+  Need counts_alone() const { return {0, 0, counts, {}}; }
   std::string describe() const;  // "8 cores, 16GiB, nuke=1, tag gpu"
   auto operator<=>(const Need&) const = default;
 };

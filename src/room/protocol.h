@@ -23,7 +23,9 @@ namespace vproc::room {
 struct Reach {
   std::optional<std::string> machine;
   NodeId node = no_node;
-  std::set<std::string> tags;     // Of inner needs.
+  std::set<std::string> tags;  // Of inner needs.
+  // Machines that earlier attempts have failed on, the latest last. They are used if there is no other.
+  std::vector<std::string> failed_on;
   std::set<std::string> avoided;  // Machines that cannot run it as its job's others do.
 
   bool includes(const Member& member) const {
@@ -46,7 +48,7 @@ struct Demand {
   // Whether a draining node may grant it to a process that is there already. The drain waits for that
   // process, so it must be able to run.
   bool is_stuck_on(const Member& node, const View& view) const {
-    const auto would_do = [this](const Member& other) { return other.is_open() && suits(other); };
+    const auto would_do = [this](const Member& other) { return other.takes_needs() && suits(other); };
     return reach.machine && node.takes_work && suits(node) && std::ranges::none_of(view.members, would_do);
   }
   auto operator<=>(const Demand&) const = default;
@@ -149,6 +151,28 @@ struct Released {
   Tenure tenure = 0;
 };
 
+// Only strays are left in the hold, which keeps nothing but its counted things.
+struct Vacated {
+  static constexpr std::string_view name = "RoomVacated";
+  HoldId hold;
+  Tenure tenure = 0;
+};
+
+// So many more of the job's needs have failed on the sender's machine. With 0, one has succeeded.
+struct Outcome {
+  static constexpr std::string_view name = "NeedOutcome";
+  JobId job;
+  std::uint32_t failures = 0;
+  Tenure tenure = 0;
+};
+
+// From each node that has told of a failure of the job's.
+struct JobEnded {
+  static constexpr std::string_view name = "FailingJobEnded";
+  JobId job;
+  Tenure tenure = 0;
+};
+
 struct MoveWanted {
   static constexpr std::string_view name = "RoomForMoveWanted";
   HoldId hold;
@@ -167,6 +191,7 @@ struct Occupancy {
   std::map<NodeId, Amount> nodes;  // Only those that hold something.
   Counts counts;
   std::set<NodeId> short_of_memory;
+  std::map<NodeId, std::vector<JobId>> closures;  // The jobs whose needs keep failing on a node's machine.
 };
 
 struct AskOccupancy {

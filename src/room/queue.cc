@@ -196,7 +196,7 @@ Demand Queue::as_reported(const Demand& demand) const {
   if (avoidance == avoidances_.end()) return demand;
   Demand narrower = demand;
   for (const auto& [machine, seconds] : avoidance->second.machines) narrower.reach.avoided.insert(machine);
-  const auto would_do = [&](const Member& node) { return node.is_open() && narrower.suits(node); };
+  const auto would_do = [&](const Member& node) { return node.takes_needs() && narrower.suits(node); };
   return std::ranges::any_of(roster_.view().members, would_do) ? narrower : demand;
 }
 

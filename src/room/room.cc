@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 
 #include "base/invariant.h"
+#include "room/evictions.h"
 #include "room/matcher.h"
+#include "room/strays.h"
+#include "room/streaks.h"
 
 namespace vproc::room {
 namespace {
@@ -26,6 +29,10 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
       mover_(roster, timers, post, kernel, liaison_, holds_),
       ancestors_(roster, timers, post, kernel),
       matcher_(std::make_unique<Matcher>(roster, timers, post)),
+      leases_(std::make_unique<Leases>(roster, timers, post, kernel, holds_)),
+      evictions_(std::make_unique<Evictions>(timers, post, kernel, holds_, *leases_)),
+      strays_(std::make_unique<Strays>(timers, kernel, holds_)),
+      streaks_(std::make_unique<Streaks>(roster, kernel, liaison_)),
       wake_timer_(timers, [this] { wake_sleepers(); }),
       survey_timer_(timers, [this] { answer_surveys(fail(Error::unavailable)); }) {
   kernel.hooks().room = this;
@@ -35,14 +42,19 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
   holds_.on_released = [this](HoldId id) {
     if (hooks_.released) hooks_.released(id);
   };
+  strays_->on_vacated = [this](HoldId id, JobId job) {
+    if (hooks_.vacated) hooks_.vacated(id, job);
+    if (hooks_.changed) hooks_.changed(job);
+  };
   post.on<Grant>([this](Incarnation from, const Grant& grant) {
     if (hooks_.granted) hooks_.granted(grant.demand.job, from);
+    if (grant.is_move) leases_->on_moving(grant.hold);
     if (grant.is_move) return mover_.on(from, grant);
     queue_.on(from, grant);
   });
   post.on<Unfit>([this](Incarnation from, const Unfit& warning) { queue_.on(from.node, warning); });
   post.on<Settle>([this](Incarnation from, const Settle& settle) {
-    if (settle.is_vacated) holds_.set_elders_at(settle.hold, from, false);
+    if (settle.is_vacated) holds_.note_none_at(settle.hold, from);
     holds_.settle(settle.hold, from);
     if (settle.send_back) mover_.send_back(settle.hold, from.node);
   });
@@ -60,19 +72,22 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
 Room::~Room() = default;
 
 std::size_t Room::size() const {
-  return holds_.all().size() + queue_.size() + mover_.size() + matcher_->size();
+  return holds_.all().size() + queue_.size() + mover_.size() + matcher_->size() + leases_->size() +
+         evictions_->size() + strays_->size();
 }
 
 Room::Answer Room::ask(Place& place, Vproc& process, const Request& request) {
   if (const Tenancy* tenancy = Kernel::tenancy_of(process)) {
-    return tenancy->is_on_its_way ? begin(process, *tenancy, request)
-                                  : share(process, *tenancy, request.need);
+    if (tenancy->is_on_its_way) return begin(process, *tenancy, request);
+    if (!tenancy->is_stray) return share(process, *tenancy, request);
+    leave_hold(process);  // It has no room to share.
   }
   if (place.is_in_line()) return {};
   Demand demand{process.job().id, process.job().uid, static_cast<std::int8_t>(request.niceness),
                 request.need};
   demand.is_attempt = request.is_attempt;
   demand.reach.avoided = request.avoided;
+  demand.reach.failed_on = request.failed_on;
   if (place.range() != Place::Range::farm) demand.reach.machine = roster_.machine();
   if (place.range() == Place::Range::node) demand.reach.node = roster_.here();
   if (std::string reason = obstacle(demand, request.is_first); !reason.empty()) {
@@ -117,13 +132,29 @@ Room::Answer Room::begin(Vproc& process, Tenancy tenancy, const Request& request
   tenancy.command = request.command();
   tenancy.pipes = request.pipes;
   tenancy.asker = process.pid().number;
-  Kernel::set_tenancy(process, tenancy);
+  lease(process, tenancy, request);
   if (hooks_.entered) hooks_.entered(process, tenancy.hold, *hold);
   if (hooks_.began) hooks_.began(process, *tenancy.command);
   return {State::granted};
 }
 
-Room::Answer Room::share(Vproc& process, Tenancy tenancy, const Need& need) {
+Room::Answer Room::lease(Vproc& process, Tenancy tenancy, const Request& request) {
+  // A process that has executed `need` again stays one holder, under the stricter of the two limits.
+  Lease lease = Leases::draw_up(process.pid(), request.terms, request.is_attempt);
+  if (tenancy.leases.empty() || tenancy.leases.back().holder != lease.holder) {
+    tenancy.leases.push_back(lease);
+  } else if (std::optional<Duration>& left = tenancy.leases.back().time_left; lease.time_left) {
+    left = std::min(*lease.time_left, left.value_or(*lease.time_left));
+  }
+  leases_->on_entered(tenancy);
+  Kernel::set_tenancy(process, std::move(tenancy));
+  return {State::granted};
+}
+
+Room::Answer Room::share(Vproc& process, Tenancy tenancy, const Request& request) {
+  const Need& need = request.need;
+  if (request.terms.eviction)
+    return {State::failed, "only the need around it can be evicted; give that --evict"};
   const Hold* hold = holds_.find(tenancy.hold);
   if (hold == nullptr) return {State::failed, "the need around it has lost its room"};
   const Capacity around{static_cast<std::uint32_t>(hold->amount.cores), hold->amount.memory,
@@ -135,7 +166,7 @@ Room::Answer Room::share(Vproc& process, Tenancy tenancy, const Need& need) {
             fmt::format("it asks for {} inside a need of {}", need.describe(), outer.describe())};
   }
   if (need.counts.empty() && std::ranges::includes(hold->demand.need.tags, need.tags))
-    return {State::granted};
+    return lease(process, std::move(tenancy), request);
   // While the need is on two nodes, neither sees all its loans, and it may end on either.
   if (!hold->awaited.empty()) {
     wake_soon(process);
@@ -149,8 +180,7 @@ Room::Answer Room::share(Vproc& process, Tenancy tenancy, const Need& need) {
   }
   if (!need.counts.empty()) tenancy.loans.push_back({process.pid(), need.counts});
   tenancy.tags.insert(need.tags.begin(), need.tags.end());
-  Kernel::set_tenancy(process, tenancy);
-  return {State::granted};
+  return lease(process, std::move(tenancy), request);
 }
 
 // A loan lasts while any tenant descends from its borrower.
@@ -166,6 +196,19 @@ Counts Room::counts_left_for(const Tenancy& tenancy, const Hold& hold) const {
     for (const auto& [name, count] : loans[depth].counts) left[name] -= std::min(left[name], count);
   }
   return left;
+}
+
+std::string Room::machine_of(NodeId node) const {
+  return roster_.is_up(node) ? roster_.find(node)->machine : std::string();
+}
+
+std::uint64_t Room::most_memory_for(Need need) const {
+  need.memory = 0;
+  std::uint64_t most = 0;
+  for (const Member& node : roster_.view().members) {
+    if (node.takes_needs() && need.suits(node.capacity)) most = std::max(most, node.capacity.memory);
+  }
+  return most;
 }
 
 void Room::wake_soon(const Vproc& process) {
@@ -186,6 +229,10 @@ void Room::wake_sleepers() {
 
 void Room::give_back(Vproc& process) {
   warn_of_this_machine(process);
+  leave_hold(process);
+}
+
+void Room::leave_hold(Vproc& process) {
   const HoldId hold = Kernel::tenancy_of(process)->hold;
   Kernel::set_tenancy(process, std::nullopt);
   holds_.leave(hold, process.pid());
@@ -226,8 +273,16 @@ void Room::on_entered(Vproc& tenant) {
   const Tenancy& tenancy = *Kernel::tenancy_of(tenant);
   if (tenancy.command && hooks_.arrived) hooks_.arrived(tenant, *tenancy.command);
   if (!holds_.enter(tenancy.hold, tenant.pid())) return;
+  leases_->on_entered(tenancy);
+  strays_->on_entered(tenancy);
   if (hooks_.entered && !tenancy.is_on_its_way)
     hooks_.entered(tenant, tenancy.hold, *holds_.find(tenancy.hold));
+}
+
+Status Room::on_dying(Vproc& tenant, Status status) { return leases_->on_dying(tenant, status); }
+
+bool Room::awaits_remains(Vproc& tenant, Status status, std::function<void()> then) {
+  return leases_->awaits_remains(tenant, status, std::move(then));
 }
 
 void Room::on_left(Vproc& tenant, std::optional<Status> status) {
@@ -239,7 +294,11 @@ void Room::on_left(Vproc& tenant, std::optional<Status> status) {
   if (!status) mover_.on_departed(id);
   const bool died_with_parent =
       status == Status::killed(SIGKILL) && tenancy.command && tenant.ppid() == init_pid;
+  const bool has_command_ended = status && tenancy.command;
+  if (has_command_ended && !Kernel::is_interrupted(tenant)) streaks_->on_ended(tenant.job().id, *status);
   holds_.leave(id, tenant.pid());
+  leases_->on_left(id);
+  if (has_command_ended) strays_->on_command_ended(id, tenant.sid());
   if (const Hold* hold = holds_.find(id); hold != nullptr && died_with_parent && hold->demand.is_attempt)
     end_group(*hold, group_led_by(tenant.pid()));
   // It may have left for a node that was declared dead meanwhile.

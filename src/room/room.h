@@ -10,7 +10,11 @@
 
 namespace vproc::room {
 
+class Evictions;
+class Leases;
 class Matcher;
+class Strays;
+class Streaks;
 
 // For the layers that watch and limit needs. All are optional, and must change nothing in the core.
 struct RoomHooks {
@@ -26,8 +30,17 @@ struct RoomHooks {
   std::function<void(JobId job)> changed;  // What the job has in this node's queue, or holds here.
   // A process has come under a need on this node, by beginning it, by a fork or by a move.
   std::function<void(Vproc& tenant, HoldId id, const Hold& hold)> entered;
+  // All that is left of a need has just become work that asks for nothing. See Strays.
+  std::function<void(HoldId id, JobId job)> vacated;
   std::function<void(HoldId id)> released;  // The need holds nothing on this node any more.
 };
+
+// The hold whose cores and memory the process has, unless it asks for nothing.
+inline std::optional<HoldId> room_of(const Vproc& process) {
+  const Tenancy* tenancy = Kernel::tenancy_of(process);
+  if (tenancy == nullptr || tenancy->is_stray) return std::nullopt;
+  return tenancy->hold;
+}
 
 class Room final : private RoomKeeper {
  public:
@@ -46,7 +59,9 @@ class Room final : private RoomKeeper {
     bool is_first = false;  // The process has not waited before, on any node.
     std::function<std::string()> command;
     StandardPipes pipes;
-    std::set<std::string> avoided;  // Machines.
+    std::set<std::string> avoided;       // Machines.
+    std::vector<std::string> failed_on;  // As in Reach.
+    Terms terms;
   };
   struct Answer {
     enum class State : std::uint8_t { waiting, granted, failed } state = State::waiting;
@@ -65,6 +80,9 @@ class Room final : private RoomKeeper {
   NodeId follow_parent(Vproc& process, NodeId followed);
   bool is_draining() const { return roster_.is_draining(roster_.here()); }
   bool suits_this_node(const Need& need) const { return need.suits(roster_.find(roster_.here())->capacity); }
+  std::string machine_of(NodeId node) const;  // Empty if it is down.
+  // The most memory that any node has which could meet the need otherwise.
+  std::uint64_t most_memory_for(Need need) const;
 
   // Moves a tenant's need to any node that has room for it.
   void move_away(Vproc& tenant, std::function<void(MoveResult)> done);
@@ -75,17 +93,22 @@ class Room final : private RoomKeeper {
   const Holds& holds() const { return holds_; }
   const Queue& queue() const { return queue_; }
   Liaison& liaison() { return liaison_; }
+  Leases& leases() { return *leases_; }
+  Evictions& evictions() { return *evictions_; }
   Matcher& matcher() { return *matcher_; }
   // Of all its tables. It reaches 0 soon after the last need has ended.
   std::size_t size() const;
 
  private:
   void on_entered(Vproc& tenant) override;
+  Status on_dying(Vproc& tenant, Status status) override;
+  bool awaits_remains(Vproc& tenant, Status status, std::function<void()> then) override;
   void on_left(Vproc& tenant, std::optional<Status> status) override;
   void on_child_lost(Vproc& tenant) override;
   void move(Vproc& tenant, NodeId to, bool force, Mover::Done done) override;
   void move_to_machine(Vproc& tenant, const std::string& machine, Mover::Done done) override;
 
+  void leave_hold(Vproc& process);
   void wake_sleepers();
   void wake_followers();
   void end_group(const Hold& hold, Pgid group);
@@ -93,7 +116,8 @@ class Room final : private RoomKeeper {
   void end_if_attempt(const Hold& hold);
 
   Answer begin(Vproc& process, Tenancy tenancy, const Request& request);
-  Answer share(Vproc& process, Tenancy tenancy, const Need& need);
+  Answer share(Vproc& process, Tenancy tenancy, const Request& request);
+  Answer lease(Vproc& process, Tenancy tenancy, const Request& request);
   Counts counts_left_for(const Tenancy& tenancy, const Hold& hold) const;
   std::string obstacle(const Demand& demand, bool with_counts);
   void ask_matcher();
@@ -110,6 +134,10 @@ class Room final : private RoomKeeper {
   Mover mover_;
   Ancestors ancestors_;
   std::unique_ptr<Matcher> matcher_;
+  std::unique_ptr<Leases> leases_;
+  std::unique_ptr<Evictions> evictions_;
+  std::unique_ptr<Strays> strays_;
+  std::unique_ptr<Streaks> streaks_;
   std::uint16_t last_suitable_ = 1;  // The search for a node that could meet a need begins here.
   std::deque<Pid> sleepers_;         // See `wake_soon`.
   std::map<Pid, NodeId> kept_from_;  // Waiting processes, and their parents' draining nodes.

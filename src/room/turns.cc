@@ -26,7 +26,7 @@ void for_each_use(Account& account, const Demand& demand, const auto& act) {
 void Turns::follow_view() {
   farm_ = {};
   for (const Member& member : roster_.view().members) {
-    if (member.is_open()) farm_ = farm_ + Amount::of(member.capacity);
+    if (member.takes_needs()) farm_ = farm_ + Amount::of(member.capacity);
   }
   for (auto& [user, account] : accounts_) {
     for (const auto& [job, held] : account.jobs) account.changed_jobs.insert(job);

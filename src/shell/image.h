@@ -34,7 +34,8 @@ struct Wish {
   bool is_attempt = false;    // That process is its parent, and may retry it.
   NodeId followed = no_node;  // Where its parent was when it last looked.
   bool has_asked = false;
-  bool may_resume = false;  // An earlier attempt was cut short, and may have left a checkpoint.
+  bool may_resume = false;        // An earlier attempt was cut short, and may have left a checkpoint.
+  Box<std::string> first_inputs;  // Their stamps from before the first attempt, empty if they had none.
   Dependence dependence = Dependence::none;
   std::vector<UnlikeMachine> passed_over;
 
@@ -42,7 +43,11 @@ struct Wish {
   std::optional<std::uint32_t> retries;
   std::uint32_t attempts = 0;
   std::uint32_t attempt = 0;  // The PID of the one under way.
+  std::uint32_t retries_used = 0;
   Status last_status;
+  NodeId last_node = no_node;
+  bool is_to_repeat = true;            // By how the last attempt ended.
+  std::vector<std::string> failed_on;  // As in room::Reach. An attempt has it too.
   std::map<int, Disposition> ignored;  // As `need` began. Each attempt begins so, though `need` catches them.
   SignalMask blocked = 0;              // Likewise.
   std::vector<StreamMark> marks;       // Of the attempt that is under way, or about to be.

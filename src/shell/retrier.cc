@@ -3,13 +3,25 @@
 #include <algorithm>
 #include <utility>
 
+#include "room/evictions.h"
 #include "shell/run/jobs.h"
 
 namespace vproc::shell {
 namespace {
 
 constexpr std::size_t most_refusals = 65'536;  // As many as can have been queued.
+constexpr std::size_t most_failed_machines = 8;
 const Name attempt_name("VP_ATTEMPT");
+
+std::string_view cause_of_retry(Status status) {
+  switch (status.kind) {
+    case Status::Kind::node_failure: return "node failure";
+    case Status::Kind::out_of_memory: return "it was killed for memory";
+    case Status::Kind::timed_out: return "it timed out";
+    case Status::Kind::evicted: return "it was evicted";
+    default: return "it failed";
+  }
+}
 
 bool asks_to_end(int signal) {
   return signal == SIGINT || signal == SIGTERM || signal == SIGHUP || signal == SIGQUIT;
@@ -18,24 +30,75 @@ bool asks_to_end(int signal) {
 }  // namespace
 
 void Retrier::run() {
-  if (wish_.attempts == 0 && (!settle_in() || !is_to_do())) return;
+  if (wish_.attempts == 0 && (!settle_in() || !is_to_do() || !has_first_stamps())) return;
   follow_parent();
   pass_on_signals();
   if (self_->must_yield()) return;
+  if (!answer_evictor()) return;
   if (wish_.attempt != 0) {
     const Result<std::optional<Waited>> news =
         self_->wait({.kind = WaitFor::Kind::child, .number = wish_.attempt});
     if (news && !*news) return;
-    wish_.last_status = news ? (*news)->status : Status::exited(1);
-    if (news) self_->add_usage((*news)->usage);
-    for (StreamMark& mark : wish_.marks) mark.has_attempt_moved = !news || (*news)->may_have_changed_room;
-    wish_.attempt = 0;
-    wish_.must_rewind = true;
+    on_attempt_ended(news ? **news : Waited{.status = Status::exited(1), .may_have_changed_room = true});
   }
-  const bool is_over = wish_.last_status != Status::node_failure() || wish_.attempts > *wish_.retries ||
-                       wish_.is_told_to_end || Kernel::is_interrupted(*self_);
+  const bool is_over = !wish_.is_to_repeat || wish_.is_told_to_end || Kernel::is_interrupted(*self_);
   if (wish_.attempts != 0 && is_over) return self_->exit(wish_.last_status);
   if (prepare_streams()) start_attempt();
+}
+
+bool Retrier::has_first_stamps() {
+  if (wish_.files.inputs.empty() || wish_.first_inputs) return true;
+  auto stamps = checks_.stamp(as_subject(), wish_.files.inputs, local::Stamp::Purpose::inputs);
+  if (stamps) wish_.first_inputs = stamps->value_or("");
+  return stamps.has_value();
+}
+
+void Retrier::on_attempt_ended(const Waited& attempt) {
+  const Status status = attempt.status;
+  self_->add_usage(attempt.usage);
+  wish_.attempt = 0;
+  wish_.last_status = status;
+  wish_.last_node = attempt.node;
+  wish_.must_rewind = true;
+  for (StreamMark& mark : wish_.marks) {
+    mark.has_attempt_moved = attempt.may_have_changed_room;
+    mark.was_attempt_lost = status == Status::node_failure();
+  }
+  wish_.may_resume =
+      status == Status::node_failure() || status == Status::evicted() || status == Status::timed_out();
+
+  // An inner need is evicted only with the need around it, and has no room of its own to change.
+  const bool is_inner = room::room_of(*self_).has_value();
+  const bool is_fault = wish_.terms.retry_on.include(status);
+  if (status == Status::evicted()) {
+    wish_.is_to_repeat = !is_inner;
+  } else {
+    wish_.is_to_repeat =
+        (is_fault || status == Status::node_failure()) && wish_.retries_used < *wish_.retries;
+    ++wish_.retries_used;
+  }
+  if (!is_fault || is_inner) return;
+  if (status == Status::out_of_memory()) ask_for_more_memory(attempt.usage.outgrown);
+  if (std::string machine = services_.room.machine_of(attempt.node); !machine.empty()) {
+    std::erase(wish_.failed_on, machine);
+    if (wish_.failed_on.size() == most_failed_machines) wish_.failed_on.erase(wish_.failed_on.begin());
+    wish_.failed_on.push_back(std::move(machine));
+  }
+}
+
+void Retrier::ask_for_more_memory(std::uint64_t outgrown) {
+  const std::uint64_t most = services_.room.most_memory_for(wish_.need);
+  wish_.need.memory = std::max({wish_.need.memory, outgrown, std::min(2 * outgrown, most)});
+}
+
+// False while the streams are being looked at.
+bool Retrier::answer_evictor() {
+  room::Evictions& evictions = services_.room.evictions();
+  if (wish_.attempt == 0 || !(evictions.is_asked(self_->pid()) || rewind_.is_checking())) return true;
+  const std::optional<bool> could =
+      rewind_.could_put_back(services_.streams, *self_, state_.descriptors, wish_.marks);
+  if (could) evictions.answer(self_->pid(), *could && !wish_.is_told_to_end);
+  return could.has_value();
 }
 
 bool Retrier::prepare_streams() {
@@ -43,13 +106,16 @@ bool Retrier::prepare_streams() {
     const std::optional<bool> is_whole =
         rewind_.put_back(services_.streams, *self_, state_.descriptors, wish_.marks);
     if (!is_whole) return false;
+    const std::string_view cause = cause_of_retry(wish_.last_status);
     if (!*is_whole) {
-      self_->add_notice(
-          {"a need was not tried again after node failure, since its streams cannot be put back as they "
-           "were"});
+      self_->add_notice({fmt::format(
+          "a need was not tried again after {}, since its streams cannot be put back as they were", cause)});
       self_->exit(wish_.last_status);
       return false;
     }
+    self_->add_notice({.text = fmt::format("a need was tried again after {}", cause),
+                       .forbids_success = false,
+                       .nodes = {wish_.last_node}});
     wish_.must_rewind = false;
   }
   return rewind_.mark(services_.streams, *self_, state_.descriptors, wish_.marks);
@@ -97,6 +163,7 @@ bool Retrier::take_refusal(std::uint32_t sender, int signal) {
 // it.
 void Retrier::on_woken_while_stopped() {
   follow_parent();
+  answer_evictor();
   const std::optional<SignalInfo::Audience> audience = Kernel::sigstop_of(*self_);
   if (is_sending()) return;
   const std::optional<vproc::Scope> heirs = audience ? heirs_of({.audience = *audience}) : std::nullopt;
@@ -157,6 +224,7 @@ void Retrier::start_attempt() {
   }
   child.at = state_.at;
   child.variables.put({attempt_name.text, Text::of(wish_.attempts + 1), attempt_name.hash, true, true});
+  child.variables.put({resume_name.text, Text::of(0), resume_name.hash, true, true});
   // A licence that has been counted down since the first attempt is waited for.
   Wish wish{.need = wish_.need,
             .terms = wish_.terms,
@@ -165,7 +233,10 @@ void Retrier::start_attempt() {
             .seniority = wish_.seniority,
             .is_attempt = true,
             .has_asked = wish_.attempts != 0,
-            .dependence = wish_.dependence};
+            .may_resume = wish_.may_resume,
+            .first_inputs = wish_.first_inputs,
+            .dependence = wish_.dependence,
+            .failed_on = wish_.failed_on};
   const Result<Vproc*> forked = self_->fork(make_waiter(services_, {std::move(child), std::move(wish)}), {});
   if (!forked && forked.error() == Error::interrupted && !wish_.is_signalling) self_->wake();
   if (!forked && (forked.error() == Error::interrupted || forked.error() == Error::unavailable)) return;

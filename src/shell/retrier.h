@@ -27,6 +27,10 @@ class Retrier final : public Waiter {
     bool operator==(const Sent&) const = default;
   };
 
+  bool has_first_stamps();
+  void on_attempt_ended(const Waited& attempt);
+  void ask_for_more_memory(std::uint64_t outgrown);
+  bool answer_evictor();
   bool prepare_streams();
   void start_attempt();
   void pass_on_signals();

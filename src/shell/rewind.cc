@@ -30,6 +30,33 @@ bool is_watched(const Streams& streams, const Descriptors& descriptors, const De
   return stream->kind() == Description::Kind::client && type == S_IFIFO && !stream->is_writable();
 }
 
+bool is_input(int fd, const Stream& stream) { return fd != STDOUT_FILENO || !stream->is_writable(); }
+
+constexpr std::uint64_t nothing = UINT64_MAX;
+
+// Gives `nothing` if the stream is to stay as it is, and no value if it cannot be put back.
+std::optional<std::uint64_t> bytes_to_undo(const Streams& streams, const Stream& stream,
+                                           const StreamMark& mark, const IoResult& now) {
+  const auto nothing_if = [](bool is_sound) { return is_sound ? std::optional(nothing) : std::nullopt; };
+  if (now.data.empty() && !mark.use.empty())
+    return std::nullopt;  // A client has left, and its count with it.
+  const Streams::UseBetween use = streams.use_between(mark.use, now.data, mark.attempt);
+  const bool is_file = streams.type_of(stream) == S_IFREG, is_read = is_input(mark.fd, stream);
+  const std::uint64_t used = mark.has_attempt_moved || !mark.was_attempt_lost ? use.by_all : use.by_dead;
+  if (!mark.was_attempt_lost && use.is_blind) return std::nullopt;
+  if (mark.has_attempt_moved) {
+    if (!is_file) return nothing_if(used == 0);
+    if (now.count == mark.offset && (is_read || used == 0)) return nothing;
+    if (is_read && now.count != mark.offset + used) return std::nullopt;
+  } else if (used == 0) {
+    const bool has_stayed = mark.was_attempt_lost ? use.by_living == 0 : !is_file || now.count == mark.offset;
+    return nothing_if(has_stayed || mark.fd != STDIN_FILENO);
+  }
+  if (!is_file) return std::nullopt;
+  if (use.is_shared) return nothing_if(!is_read);  // Another's output is there too, and stays.
+  return used;
+}
+
 FileStatus status_in(const IoResult& described) {
   return decode<OpenFileStatus>(described.data).value_or(OpenFileStatus{}).file;
 }
@@ -61,6 +88,30 @@ std::optional<bool> Rewind::put_back(Streams& streams, Vproc& self, const Descri
     if (step_ == Step::looking) marks.pop_back();
   }
   return true;
+}
+
+std::optional<bool> Rewind::could_put_back(Streams& streams, Vproc& self, const Descriptors& descriptors,
+                                           const std::vector<StreamMark>& marks) {
+  bool could = true;
+  for (checked_ = checked_.value_or(0); could && *checked_ < marks.size(); ++*checked_) {
+    const StreamMark& mark = marks[*checked_];
+    const Stream& stream = descriptors.get(mark.fd);
+    if (!io_) io_ = Io::mark(stream);
+    const std::optional<IoResult> now = streams.poll(io_, self);
+    if (!now) return std::nullopt;
+    could = now->error == 0 && mark.is_known && bytes_to_undo(streams, stream, mark, *now);
+  }
+  checked_.reset();
+  return could;
+}
+
+// A detached job's log is everybody's, and is never cut back.
+void Rewind::keep_count(const Streams& streams, const Descriptors& descriptors) {
+  for (const Descriptors::Entry& entry : descriptors.entries()) {
+    const Stream& stream = entry.stream;
+    if (!is_watched(streams, descriptors, entry) || stream->kind() == Description::Kind::client) continue;
+    if (is_input(entry.fd, stream) || !Streams::is_jobs_own(stream)) stream->keep_count();
+  }
 }
 
 // False if the stream cannot be put back. It may start another call.
@@ -96,25 +147,13 @@ bool Rewind::take_answer(const Streams& streams, const Descriptors& descriptors,
 // False if it cannot be done. It starts no call if there is nothing to do.
 bool Rewind::begin_putting_back(const Streams& streams, const Stream& stream, const StreamMark& mark,
                                 const IoResult& now) {
-  if (now.data.empty() && !mark.use.empty()) return false;  // A client has left, and its count with it.
-  const Streams::UseBetween use = streams.use_between(mark.use, now.data, mark.attempt);
-  const bool is_file = streams.type_of(stream) == S_IFREG;
-  const bool is_input = mark.fd != STDOUT_FILENO || !stream->is_writable();
-  const std::uint64_t used = mark.has_attempt_moved ? use.by_all : use.by_dead;
-  if (mark.has_attempt_moved) {
-    if (!is_file) return used == 0;
-    if (now.count == mark.offset && (is_input || used == 0)) return true;
-    if (is_input && now.count != mark.offset + used) return false;
-  } else if (used == 0) {
-    return use.by_living == 0 || mark.fd != STDIN_FILENO;
-  }
-  if (!is_file) return false;
-  if (use.is_shared) return !is_input;  // Another's output is there too, and stays.
+  const std::optional<std::uint64_t> used = bytes_to_undo(streams, stream, mark, now);
+  if (!used || *used == nothing) return used.has_value();
   step_ = Step::putting_back;
-  if (is_input) {
+  if (is_input(mark.fd, stream)) {
     io_ = Io::seek(stream, static_cast<std::int64_t>(mark.offset), SEEK_SET);
   } else {
-    io_ = Io::on_file(stream, {FileCall::Kind::take_back, mark.offset, mark.offset + used});
+    io_ = Io::on_file(stream, {FileCall::Kind::take_back, mark.offset, mark.offset + *used});
   }
   return true;
 }

@@ -1,8 +1,9 @@
 // Lets each attempt of `need --retry` find its streams as the first did, or tells that one cannot.
 //
 // A stream may be shared with processes that go on meanwhile. So it is touched only if nobody but the last
-// attempt has used it. One that ran on one node can have done only what a dead node did. One that moved may
-// have done anything, and what it did through the kernel, at the stream's home, was not even counted.
+// attempt has used it. One that was lost with the only node that it ran on can have done only what a dead
+// node did. One that moved may have done anything, and what it did through the kernel, at the stream's home,
+// was not even counted.
 #pragma once
 
 #include "streams/streams.h"
@@ -17,6 +18,7 @@ struct StreamMark {
   std::string use;
   std::uint32_t attempt = 0;  // Its PID.
   bool has_attempt_moved = false;
+  bool was_attempt_lost = false;  // With its node.
 };
 
 // Its calls may be made twice, so it can be dropped, and begun again, whenever none is in flight.
@@ -27,7 +29,13 @@ class Rewind {
   // False if input has been taken that cannot be given again.
   std::optional<bool> put_back(Streams& streams, Vproc& self, const Descriptors& descriptors,
                                std::vector<StreamMark>& marks);
+  // The same answer for an attempt that still runs, were it to end now. It changes nothing.
+  std::optional<bool> could_put_back(Streams& streams, Vproc& self, const Descriptors& descriptors,
+                                     const std::vector<StreamMark>& marks);
+  // For an attempt that is about to begin here, so that all that its real programs do is counted.
+  static void keep_count(const Streams& streams, const Descriptors& descriptors);
 
+  bool is_checking() const { return checked_.has_value(); }
   bool holds_up() const { return io_.holds_up(); }
 
  private:
@@ -41,6 +49,7 @@ class Rewind {
   Io io_;
   Step step_ = Step::looking;
   FileStatus stdout_;
+  std::optional<std::size_t> checked_;  // How many marks `could_put_back` has got through.
 };
 
 }  // namespace vproc::shell

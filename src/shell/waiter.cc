@@ -85,9 +85,6 @@ std::unique_ptr<Pproc> start_need(Process& process, std::span<const Text> operan
         fmt::format("need: {}\n{}", options ? "no command is given" : options.error(), usage);
     return speaker(process.services, std::move(state), message, usage_error);
   }
-  if (options->terms.retry_on != Terms::Reasons() || options->terms.timeout || options->terms.eviction)
-    return speaker(process.services, std::move(state), "need: this version has no --on, --timeout or --evict",
-                   usage_error);
   const std::span<const Text> command = operands.subspan(options->length);
   const bool is_program = last_component(state.settings->name) == "need";  // A real program has executed it.
   const bool is_own =
@@ -163,6 +160,8 @@ bool Waiter::may_begin_here() {
   if (verdict->kind == likeness::Verdict::Kind::differs)
     wish_.passed_over.push_back({services_.options.roster->machine(), verdict->why});
   services_.room.give_back(*self_);
+  are_inputs_same_.reset();
+  checks_ = {};
   services_.room.wake_soon(*self_);
   wish_.followed = no_node;
   follow_parent();
@@ -186,29 +185,49 @@ bool Waiter::is_to_do() {
   return wish_.deed->is_to_do;
 }
 
+bool Waiter::has_room_here() const {
+  const Tenancy* tenancy = Kernel::tenancy_of(*self_);
+  return tenancy != nullptr && services_.room.holds().find(tenancy->hold) != nullptr;
+}
+
+// No stamp ever comes back. So if these are the same, every earlier attempt had these inputs, and whichever
+// of them wrote the checkpoint, it is of this scene.
+bool Waiter::has_compared_inputs() {
+  if (!wish_.may_resume || are_inputs_same_ || !has_room_here()) return true;
+  if (!wish_.first_inputs) {
+    are_inputs_same_ = true;
+    return true;
+  }
+  const auto stamps = checks_.stamp(as_subject(), wish_.files.inputs, local::Stamp::Purpose::inputs);
+  if (stamps) are_inputs_same_ = stamps->has_value() && **stamps == *wish_.first_inputs;
+  return stamps.has_value();
+}
+
 // That is done as late as can be, since an input may change while the need is queued.
 bool Waiter::has_stamped_inputs() {
-  const Tenancy* tenancy = Kernel::tenancy_of(*self_);
-  if (!wish_.deed || tenancy == nullptr) return true;
-  if (services_.room.holds().find(tenancy->hold) == nullptr) return true;  // It has yet to get there.
-  return checks_.stamp_inputs(as_subject(), *wish_.deed);
+  return !wish_.deed || !has_room_here() || checks_.stamp_inputs(as_subject(), *wish_.deed);
 }
 
 void Waiter::run() {
-  if (!may_begin_here() || !settle_in() || !is_to_do() || !has_stamped_inputs()) return;
+  if (!may_begin_here() || !settle_in() || !is_to_do() || !has_compared_inputs() || !has_stamped_inputs())
+    return;
   std::set<std::string> avoided;
   for (const UnlikeMachine& machine : wish_.passed_over) avoided.insert(machine.name);
+  if (wish_.is_attempt && has_room_here()) Rewind::keep_count(services_.streams, state_.descriptors);
   const bool is_first = !std::exchange(wish_.has_asked, true);
   const StandardPipes pipes{Streams::pipe_number(state_.descriptors.get(0)),
                             Streams::pipe_number(state_.descriptors.get(1))};
-  const room::Room::Answer answer = services_.room.ask(
-      place_, *self_,
-      {wish_.need, std::clamp(state_.settings->niceness, -20, 19), wish_.seniority, wish_.is_attempt,
-       is_first, [this] { return command_words(); }, pipes, std::move(avoided)});
+  const room::Room::Answer answer =
+      services_.room.ask(place_, *self_,
+                         {wish_.need, std::clamp(state_.settings->niceness, -20, 19), wish_.seniority,
+                          wish_.is_attempt, is_first, [this] { return command_words(); }, pipes,
+                          std::move(avoided), wish_.failed_on, wish_.terms});
   if (answer.state == room::Room::Answer::State::failed && !wish_.passed_over.empty())
     return fail(wish_.passed_over.back().why + ", and no other can meet the need", 1);
   if (answer.state == room::Room::Answer::State::failed) return fail(answer.reason, 1);
   if (answer.state != room::Room::Answer::State::granted) return;
+  if (are_inputs_same_ == true)
+    state_.variables.put({resume_name.text, Text::of(1), resume_name.hash, true, true});
   if (wish_.deed) DeedChecks::pledge(as_subject(), *wish_.deed);
   self_->exec(std::make_unique<Shell>(services_, std::move(state_)));
 }

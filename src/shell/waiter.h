@@ -8,6 +8,8 @@
 
 namespace vproc::shell {
 
+inline const Name resume_name("VP_RESUME");
+
 class Waiter : public Shell {
  public:
   Waiter(Services& services, NeedState state);
@@ -40,10 +42,13 @@ class Waiter : public Shell {
 
  private:
   bool may_begin_here();
+  bool has_room_here() const;
   bool has_stamped_inputs();
+  bool has_compared_inputs();
 
   room::Place place_;
   bool is_weighed_ = false;
+  std::optional<bool> are_inputs_same_;  // As before the first attempt. Found out each time that it has room.
 };
 
 // A process for `need` with these operands. With `only_programs`, the command is never a function or a

@@ -20,6 +20,10 @@ class Description {
   bool is_readable() const { return readable_; }
   bool is_writable() const { return writable_; }
   bool is_terminal() const { return terminal_; }
+  // From then on, no real program that starts on this node is lent its kernel descriptor, whose use is not
+  // seen.
+  void keep_count() { is_counted_ = true; }
+  bool is_counted() const { return is_counted_; }
 
  protected:
   Description(Kind kind, bool readable, bool writable, bool terminal)
@@ -29,6 +33,7 @@ class Description {
  private:
   Kind kind_;
   bool readable_, writable_, terminal_;
+  bool is_counted_ = false;
 };
 
 using Stream = std::shared_ptr<Description>;

@@ -70,9 +70,14 @@ struct Streams::Parts {
       return debt_of_act(writer.job().id, &writer, &stream);
     };
     holdings.family_of = [&core](Pid caller) {
+      const Vproc* process = core.find(caller);
+      if (const Tenancy* own = process != nullptr ? Kernel::tenancy_of(*process) : nullptr) {
+        const auto attempt =
+            std::find_if(own->leases.rbegin(), own->leases.rend(), std::mem_fn(&Lease::is_attempt));
+        if (attempt != own->leases.rend()) return attempt->holder.number;
+      }
       const Vproc* eldest = nullptr;
-      for (const Vproc* each = core.find(caller); each != nullptr; each = core.find(each->ppid()))
-        eldest = each;
+      for (const Vproc* each = process; each != nullptr; each = core.find(each->ppid())) eldest = each;
       if (eldest == nullptr) return caller.number;
       const Tenancy* tenancy = Kernel::tenancy_of(*eldest);  // It may be an orphan.
       return tenancy != nullptr && tenancy->asker != 0 ? tenancy->asker : eldest->pid().number;
@@ -322,6 +327,7 @@ Streams::UseBetween Streams::use_between(std::string_view earlier, std::string_v
   for (const auto& [node, count] : after.by_node) {
     if (count <= before[node]) continue;
     all += count - before[node];
+    use.is_blind |= node == unknown_holder;
     if (node != parts_->roster.self() && node != unknown_holder)
       (parts_->roster.is_alive(node) ? use.by_living : use.by_dead) += count - before[node];
   }

@@ -119,6 +119,7 @@ class Streams {
   struct UseBetween {
     std::uint64_t by_dead = 0, by_living = 0;
     std::uint64_t by_all = 0;  // This node too.
+    bool is_blind = false;     // A real program has been lent its kernel descriptor, and may have done more.
     bool is_shared = false;    // Not all of it was the doing of the process `family` and its descendants.
   };
   UseBetween use_between(std::string_view earlier, std::string_view later, std::uint32_t family) const;

@@ -40,6 +40,13 @@ struct Terms {
   // Those for which it is tried again, besides node failure and eviction.
   struct Reasons {
     bool fail = false, memory = false, timeout = false;
+    bool include(Status status) const {
+      using enum Status::Kind;
+      if (status.kind == out_of_memory) return memory;
+      if (status.kind == timed_out) return timeout;
+      const bool is_own_end = status.kind == exited || status.kind == killed || status.kind == dumped_core;
+      return fail && is_own_end && status != Status::exited(0) && status != Status::killed(SIGPIPE);
+    }
     bool operator==(const Reasons&) const = default;
   };
   struct Eviction {
@@ -69,7 +76,7 @@ struct Tenancy {
   std::uint32_t asker = 0;     // The PID of the innermost need that it belongs to.
   std::set<std::string> tags;  // That inner needs have asked of the node.
   std::vector<Lease> leases;   // The outermost first.
-  Sid session;                 // That of the outermost need's command.
+  Sid session;                 // That of the outermost need's command, once it has ended.
   bool is_stray = false;  // It has left that session and outlived the command, and holds only its counts.
   bool has_local_tmp = false;  // By `need --local-tmp`, which ties the need to its node.
   // These are set only in the process that asked, and are not inherited.
@@ -84,6 +91,10 @@ class RoomKeeper {
  public:
   // A tenant has been forked here, or has arrived.
   virtual void on_entered(Vproc& tenant) = 0;
+  // A tenant has its cause of death. Gives the status that it is to end with.
+  virtual Status on_dying(Vproc& tenant, Status status) = 0;
+  // A tenant's exit is about to be reported. If this gives true, that waits until `then` is called.
+  virtual bool awaits_remains(Vproc& tenant, Status status, std::function<void()> then) = 0;
   // A tenant has ended with that status, or has moved away.
   virtual void on_left(Vproc& tenant, std::optional<Status> status) = 0;
   // A tenant here has had a child killed by node failure.

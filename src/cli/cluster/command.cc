@@ -118,6 +118,8 @@ void add_room_options(CLI::App& app, RoomOptions& options) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->check([](const std::string& text) { return objection_of(room::parse_size(text)); });
+  app.add_option("--transient", options.transient,
+                 "Nodes or machines that may be reclaimed, and so run only needs");
   const auto take_tags = [&options](const std::vector<std::string>& texts) {
     for (const std::string& text : texts) {
       const std::size_t equals = text.find('=');

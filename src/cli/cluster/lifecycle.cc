@@ -88,7 +88,7 @@ std::string last_words(const Folder& folder, Server server) {
 // cluster, of which this machine may have a single node. With no `members` to wait for, any cluster will do.
 bool is_complete(const net::Muster& muster, std::size_t members) {
   const std::size_t seats = members == 0 ? 0 : std::min<std::size_t>(muster.members, 3);
-  return muster.members >= members && muster.coordinators >= seats;
+  return muster.workers >= members && muster.coordinators >= seats;
 }
 
 // Waits until each node welcomes a client, and knows of at least `members` nodes.

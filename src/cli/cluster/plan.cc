@@ -113,7 +113,8 @@ std::string settings_for(const RoomOptions& room, Server node, std::size_t nodes
   return lines;
 }
 
-// The settings that --no-work and --tag give to the nodes that they name. Each machine has `nodes_each`.
+// The settings that --no-work, --transient and --tag give to the nodes that they name. Each machine has
+// `nodes_each`.
 using OwnSettings = std::map<Server, std::string>;
 Outcome<OwnSettings> own_settings(const std::string& no_work, const RoomOptions& room,
                                   const std::vector<std::string>& machines, std::uint16_t nodes_each) {
@@ -147,6 +148,12 @@ Outcome<OwnSettings> own_settings(const std::string& no_work, const RoomOptions&
     if (!nodes) return failure(nodes.error());
     if (nodes->size() == count) return failure("--no-work names every node, so no job could run");
     for (const Server node : *nodes) settings[node] = work_setting(node, *nodes, nodes_each);
+  }
+  if (!room.transient.empty()) {
+    const auto nodes = named_by("--transient", room.transient);
+    if (!nodes) return failure(nodes.error());
+    for (const Server node : *nodes) settings[node] += "transient = true\n";
+    if (settings.size() == count) return failure("--transient leaves no node that could run a script");
   }
   std::map<Server, std::set<std::string>> tags;
   for (const auto& [list, tag] : room.tags) {

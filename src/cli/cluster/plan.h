@@ -24,8 +24,11 @@ struct RoomOptions {
   std::vector<std::string> memory;
   std::vector<std::pair<std::string, std::string>> tags;  // A list of nodes or machines, and a tag for them.
   std::vector<std::string> needs;
+  std::string transient;  // A list of nodes or machines.
 
-  bool empty() const { return cores.empty() && memory.empty() && tags.empty() && needs.empty(); }
+  bool empty() const {
+    return cores.empty() && memory.empty() && tags.empty() && needs.empty() && transient.empty();
+  }
 };
 
 struct LocalPlan {

@@ -235,7 +235,7 @@ class Dashboard {
   void drain(const http::Request& request, const http::Respond& respond) {
     const std::uint32_t node = number_in(request, "node");
     if (node == 0 || node > max_node) return respond({400, "Name a node.\n"});
-    client_.start(client::DrainNode{NodeId(node), request.path == "/drain"}, [respond](const auto& reply) {
+    client_.start(client::DrainNode{NodeId(node), {request.path == "/drain"}}, [respond](const auto& reply) {
       respond(response_to(reply, [](const balance::DrainProgress& progress) {
         return Json{{"waiting_for", progress.waiting_for}, {"stuck", progress.stuck}};
       }));

@@ -181,6 +181,7 @@ std::optional<LateLoan> Descriptions::lend_late(JobId job, const Description& fi
       !has_exact_offset(file))
     return std::nullopt;
   homes_.deputies().note_lent(home);
+  if (file.is_counted()) home->account.note_use(unknown_holder, 1);
   return LateLoan{home->open->file->kernel_descriptor(), home->open->appends_elsewhere()};
 }
 

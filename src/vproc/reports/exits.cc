@@ -47,6 +47,7 @@ Exits::Exits(const Roster& roster, const KernelHooks& hooks, Claims& claims, con
 
 void Exits::begin(Resident& process, Status status) {
   if (process.state.has_died() || !process.state.is_resident()) return;
+  if (process.is_tenant() && hooks_.room != nullptr) status = hooks_.room->on_dying(process, status);
   const Stage before = process.state.stage();
   process.state.die(status, process.pv.pid);
   died(process, before);
@@ -202,8 +203,13 @@ void Exits::announce(const Resident& process) {
 
 void Exits::leave(Resident& process, const KernelHooks::Confirm& closes) {
   const Pvproc& pv = process.pv;
-  if (process.awaits_adoption)
-    return parents_.once_adopted(pv.pid, [this, &process, closes] { leave(process, closes); });
+  const auto again = [this, &process, &closes] {
+    return [this, &process, closes] { leave(process, closes); };
+  };
+  if (process.awaits_adoption) return parents_.once_adopted(pv.pid, again());
+  if (process.is_tenant() && hooks_.room != nullptr &&
+      hooks_.room->awaits_remains(process, *process.state.death(), again()))
+    return;
   INVARIANT(!process.has_children() && !orphans_.has_untold_children(pv.pid),
             "the exit of process {} is reported before its children are init's", pv.pid.number);
   INVARIANT(process.group_roles == 0, "process {} has ended, and its group still counts on it",

@@ -1,0 +1,93 @@
+#include "balance/deadline.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "room/evictions.h"
+
+namespace vproc::balance {
+namespace {
+
+constexpr Duration pace = 100ms;
+constexpr Duration longest_margin = 1s;  // For the last exits to be reported.
+constexpr Duration longest_grace = 10s;  // After SIGTERM.
+
+void announce(Vproc& process, std::string_view what) {
+  process.add_notice(
+      {.text = std::string(what) + " was ended, since it could not leave a node that had to be empty",
+       .forbids_success = false,
+       .nodes = {process.node()}});
+}
+
+}  // namespace
+
+Deadline::Deadline(const Roster& roster, Timers& timers, Kernel& kernel, room::Room& room, const Drain& drain)
+    : roster_(roster), timers_(timers), kernel_(kernel), room_(room), drain_(drain), timer_(timers, [this] {
+        step();
+      }) {}
+
+void Deadline::set(Duration left) {
+  const Instant end = timers_.now() + left;
+  if (times_ && times_->end <= end) return;
+  const Duration margin = std::min(left / 10, longest_margin);
+  times_ = {end, end - margin, end - margin - std::min(left / 2, longest_grace), margin};
+  timer_.set(0s);
+}
+
+void Deadline::set_for_stop(Duration left) {
+  is_stopping_ = true;
+  set(left);
+}
+
+void Deadline::cancel() {
+  if (is_stopping_) return;
+  times_.reset();
+  terminated_.clear();
+  timer_.cancel();
+}
+
+// Until the view shows the drain, an evicted frame could be given room here again.
+void Deadline::step() {
+  timer_.set(pace);
+  if (!roster_.is_draining(roster_.here())) return;
+  for (const auto& [id, hold] : room_.holds().all()) {
+    if (const Lease* lease = room_.evictions().lease_of(id)) press_need(id, hold, Lease(*lease));
+  }
+  if (timers_.now() < times_->terminate) return;
+  for (Vproc* process : kernel_.residents()) {
+    const Tenancy* tenancy = Kernel::tenancy_of(*process);
+    if (tenancy == nullptr || tenancy->leases.empty()) press_process(*process);
+  }
+}
+
+void Deadline::press_need(HoldId id, const room::Hold& hold, const Lease& lease) {
+  const Instant now = timers_.now();
+  if (now >= times_->terminate) {
+    if (!lease.fate && !lease.is_attempt) announce(*kernel_.find(*hold.tenants.begin()), "a need");
+    const Duration grace = std::max(times_->kill - now, Duration());
+    return room_.leases().end(id, lease.holder, {Status::evicted(), SIGTERM, grace});
+  }
+  if (!lease.terms.eviction) return;
+  // One that wants more time than there is may yet be able to move.
+  const bool has_been_refused =
+      std::ranges::any_of(hold.tenants, [this](Pid tenant) { return drain_.was_refused(tenant); });
+  const Instant for_its_grace = times_->kill - lease.terms.eviction->grace;
+  const Instant due = has_been_refused ? std::min(for_its_grace, times_->terminate) : times_->terminate;
+  if (now >= due - times_->lead) room_.evictions().evict(id, times_->kill);
+}
+
+// A script that can move is never ended, however short the time.
+void Deadline::press_process(Vproc& process) {
+  const bool is_slow = kernel_.pproc_of(process).move_cost() != 0 && drain_.is_moving(process.pid());
+  if (!is_slow && !drain_.is_stuck(process.pid())) return;
+  const Uid user = process.job().uid;
+  if (terminated_.insert(process.pid()).second) {
+    announce(process, "a process");
+    process.raise({.signal = SIGTERM, .uid = user});
+    if (Kernel::is_stopped(process)) process.raise({.signal = SIGCONT, .uid = user});
+  } else if (timers_.now() >= times_->kill && !is_stopping_) {
+    process.raise({.signal = SIGKILL, .uid = user});
+  }
+}
+
+}  // namespace vproc::balance

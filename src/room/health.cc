@@ -1,0 +1,90 @@
+#include "room/health.h"
+
+#include <algorithm>
+#include <set>
+
+namespace vproc::room {
+namespace {
+
+constexpr std::uint32_t failures_until_sick = 3;
+
+bool is_sick(const std::map<std::string, std::uint32_t>& record, const std::string& machine) {
+  const auto failures = record.find(machine);
+  return failures != record.end() && failures->second >= failures_until_sick;
+}
+
+}  // namespace
+
+bool Health::on(const Member& sender, const Outcome& outcome) {
+  if (outcome.failures == 0 && !jobs_.contains(outcome.job)) return false;
+  Record& record = jobs_[outcome.job];
+  const bool was_sick = is_sick(record, sender.machine);
+  std::uint32_t& failures = record[sender.machine];
+  failures = outcome.failures == 0 ? 0 : failures + outcome.failures;
+  return was_sick != is_sick(record, sender.machine);
+}
+
+// A job with no failures left has no node that would report its end.
+void Health::forget(const std::string& machine) {
+  for (auto& [job, record] : jobs_) record.erase(machine);
+  std::erase_if(jobs_, [](const auto& entry) {
+    return std::ranges::all_of(entry.second, [](const auto& streak) { return streak.second == 0; });
+  });
+}
+
+bool Health::is_passed_over(const Demand& demand, const Member& node) const {
+  const auto record = jobs_.find(demand.job);
+  const std::vector<std::string>& failed_on = demand.reach.failed_on;
+  const auto flaws_of = [&](const Member& member, bool heeds_sickness) {
+    const auto failure = std::ranges::find(failed_on, member.machine);
+    return Flaws{heeds_sickness && record != jobs_.end() && is_sick(record->second, member.machine),
+                 failure == failed_on.end() ? 0 : failure - failed_on.begin() + 1,
+                 lossy_.test(number_of(member.node))};
+  };
+  const Flaws flaws = flaws_of(node, true);
+  if (flaws == Flaws()) return false;
+  const bool is_node_sick = std::get<0>(flaws);
+  if (is_node_sick && do_others_better(demand, record->second)) return true;
+  const Flaws other_flaws = flaws_of(node, false);
+  return other_flaws != Flaws() && std::ranges::any_of(books_.nodes(), [&](const auto& entry) {
+           const Member& other = entry.second.member;
+           return other.takes_needs() && demand.suits(other) && flaws_of(other, !is_node_sick) < other_flaws;
+         });
+}
+
+// A machine that has yet to be tried counts as better, since frames that fail do so long before any succeeds.
+// But once most machines have failed the job, the fault is likely its own, and it waits for no busy stranger.
+bool Health::do_others_better(const Demand& demand, const Record& record) const {
+  std::set<std::string_view> sick, well;
+  for (const auto& [number, node] : books_.nodes()) {
+    if (!node.member.takes_needs() || !demand.suits(node.member)) continue;
+    if (is_sick(record, node.member.machine)) {
+      sick.insert(node.member.machine);
+      continue;
+    }
+    well.insert(node.member.machine);
+    if (well.size() >= record.size() || is_promising(demand, record, node)) return true;
+  }
+  return !well.empty() && well.size() >= sick.size();
+}
+
+bool Health::is_promising(const Demand& demand, const Record& record, const NodeBook& node) const {
+  const auto failures = record.find(node.member.machine);
+  const auto is_jobs = [&](HoldId id) { return books_.find(id)->demand.job == demand.job; };
+  return (failures != record.end() && failures->second == 0) || node.has_room_for(demand.need) ||
+         std::ranges::any_of(node.holds, is_jobs);
+}
+
+std::map<NodeId, std::vector<JobId>> Health::closures() const {
+  std::map<NodeId, std::vector<JobId>> closures;
+  for (const auto& [job, record] : jobs_) {
+    const auto has_sick = [&](const auto& streak) { return streak.second >= failures_until_sick; };
+    if (std::ranges::none_of(record, has_sick) || !do_others_better({.job = job}, record)) continue;
+    for (const auto& [number, node] : books_.nodes()) {
+      if (is_sick(record, node.member.machine)) closures[number].push_back(job);
+    }
+  }
+  return closures;
+}
+
+}  // namespace vproc::room
