@@ -32,6 +32,12 @@ struct StreamHooks {
   // agent. It may answer at once, or never.
   using PipeUsers = std::function<void(bool has_reader, bool has_writer)>;
   std::function<void(JobId, int descriptor, PipeUsers)> find_pipe_users;
+  // Has that agent hold up its programs' writes to such a pipe, while it is among
+  // Streams::read_ends_in_doubt.
+  std::function<void(JobId, int descriptor)> doubt_pipe = [](JobId, int) {};
+  // Calls `then`, perhaps at once, only if no real program that has moved away still has streams here.
+  std::function<void(JobId, const std::function<void()>& then)> if_leavers_have_ended =
+      [](JobId, const auto& then) { then(); };
   // Has the job's agent call Streams::note_unseen_read for each of these of its descriptors: at once, and
   // then before it says anything after a change of the offset. False if the job has no real programs here.
   std::function<bool(JobId, std::vector<int> descriptors)> watch_offsets =

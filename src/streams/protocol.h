@@ -257,6 +257,17 @@ struct CreditReturned {
   static constexpr std::string_view name = "StreamCreditReturned";
   StreamId stream;
 };
+// After a death, a pipe's home asks whether a holder of its read end still has a process for it. One that has
+// none releases it instead of answering.
+struct AskIfReading {
+  static constexpr std::string_view name = "AskIfReadingStream";
+  StreamId stream;
+};
+struct StillReading {
+  static constexpr std::string_view name = "StillReadingStream";
+  StreamId stream;
+  ViewNumber view = 0;
+};
 // From a former home, for a Request or a Hold that it has not acted on.
 struct Redirect {
   static constexpr std::string_view name = "StreamRedirect";

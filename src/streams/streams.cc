@@ -7,6 +7,7 @@
 #include "streams/holder/calls.h"
 #include "streams/holder/intakes.h"
 #include "streams/holder/locked_logs.h"
+#include "streams/holder/lost_copies.h"
 #include "streams/holder/strays.h"
 #include "streams/holder/unlocks.h"
 #include "streams/home/gateway.h"
@@ -48,6 +49,7 @@ struct Streams::Parts {
         locked_logs(timers, files, homes, logs, holdings, descriptions,
                     [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }),
         strays(timers, core, holdings, clients),
+        lost_copies(roster, timers, post, core, hooks, homes, holdings),
         unlocks(timers, core, holdings),
         spare_outputs(timers, post, files,
                       [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }),
@@ -58,10 +60,6 @@ struct Streams::Parts {
       return hooks.watch_offsets(job, std::move(descriptors));
     };
     homes.memory_of = std::bind_front(&Kernel::memory_of, &core);
-    homes.is_own_hold_in_doubt = [this](const End& end) {
-      const auto job = holdings.exporter_of(end);
-      return job && kernel.has_lost_copy(*job);
-    };
     homes.debt_of_programs = std::bind_front(&Queues::debt_of_programs, &queues);
     homes.deputies().on_failed_flush = [&core](JobId job, int error) {
       core.add_notice(job, refusal_of_bytes(error));
@@ -167,6 +165,7 @@ struct Streams::Parts {
   Calls calls;
   LockedLogs locked_logs;
   Strays strays;
+  LostCopies lost_copies;
   Unlocks unlocks;
   SpareOutputs spare_outputs;
   NewOpenings new_openings;
@@ -530,7 +529,7 @@ std::map<std::string, std::size_t> Streams::census() const {
       {"pipe writers", parts_->homes.exposure().size()},
       {"file records", parts_->homes.deputies().size() + parts_->logs.size()},
       {"stream cases", parts_->arbiter.size()},
-      {"stream holdings", parts_->holdings.size()},
+      {"stream holdings", parts_->holdings.size() + parts_->lost_copies.size()},
       {"stream requests", parts_->holdings.unanswered() + parts_->hang_ups.size() + parts_->stops.size() +
                               parts_->strays.size() + parts_->locked_logs.size() + parts_->unlocks.size()},
       {"backlogs", parts_->queues.size() + parts_->loans.size() + parts_->intakes.size()},

@@ -267,11 +267,18 @@ struct ReadBorrowed {
 struct FindPipeUsers {
   std::uint64_t id = 0;
   int descriptor = -1;
+  bool is_about_leavers =
+      false;  // See PipesInDoubt. The streams of those that have ended are given back first.
 };
 
 struct PipeUsers {
   std::uint64_t id = 0;
   bool has_reader = true, has_writer = true;
+  bool has_leavers = false;
+};
+
+struct DoubtPipe {  // See StreamHooks::doubt_pipe.
+  int descriptor = -1;
 };
 
 // ---- From the daemon, about a process

@@ -86,6 +86,7 @@ Task refuse_sigio(Syscall& call) {
 }
 
 Task dispatch(Syscall& call) {
+  if (writes_to_pipe_in_doubt(call.process, call.tracee.tid(), call.entry)) return await_end_of_doubt(call);
   if (is_resumed_in_kernel(call)) return resume_in_kernel(call);
   if (is_namespaces_own(call)) return leave_to_namespace(call);
   if (std::ranges::count(making_calls, call.number()) != 0) return make(call);

@@ -259,8 +259,8 @@ Task guard_direct(Syscall& call);
 Task add_own_filter(Syscall& call);
 Task inject_second_filter(Syscall& call);  // Once the call has returned.
 Task inject_closes_filter(Syscall& call);  // Once the call has been answered.
-Task guard_pipes_in_doubt(Syscall& call);  // After a wait has collected a child. Answers nothing.
-Task write_while_in_doubt(Syscall& call);  // To a real descriptor.
+bool writes_to_pipe_in_doubt(const Process& process, pid_t tid, const Registers& call);  // See PipesInDoubt.
+Task await_end_of_doubt(Syscall& call);
 
 // shortcuts.cc
 // For a read or write on a real descriptor, or on a busy stream. It may have the call made again.

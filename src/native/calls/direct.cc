@@ -2,8 +2,6 @@
 // bring that about, the program adds a second filter, which traps them all.
 #include <sys/syscall.h>
 
-#include <boost/asio/post.hpp>
-
 #include "native/calls/calls.h"
 #include "native/process/process.h"
 
@@ -11,13 +9,6 @@ namespace vproc::native::calls {
 namespace {
 
 constexpr Duration doubt_interval = 20ms;
-
-void ask_for_pipes_in_doubt(Services& services) {
-  services.pipes_in_doubt.clear();
-  for (const int end : services.daemon.ask(bridge::ListHomes{.only_in_doubt = true})) {
-    if (const auto pipe = procfs::inode_behind(procfs::self, end)) services.pipes_in_doubt.insert(*pipe);
-  }
-}
 
 // For a call that has its answer. Another can be made only once this one has returned.
 Task make_return(Syscall& call) {
@@ -71,37 +62,22 @@ Task inject_closes_filter(Syscall& call) {
   if (is_added && std::exchange(traits.has_closes_filter, true)) ++traits.added_filters;
 }
 
-// A write after `wait` has returned a pipe's last reader must bring SIGPIPE. But that reader's node may have
-// passed its end on, so we keep ours open until the view has settled. The report of a death must not wait for
-// that, and so the program's writes do.
-Task guard_pipes_in_doubt(Syscall& call) {
-  Services& services = call.process.services();
-  ask_for_pipes_in_doubt(services);
-  // The answer may have overtaken the order to close our end.
-  co_await call.await([&](auto done) { boost::asio::post(services.agent.loop(), std::move(done)); });
-  const auto is_written = [&](const procfs::Inode& pipe) {
-    return call.process.ends_held_of(pipe).contains(Direction::out);
-  };
-  const Traits& traits = call.process.traits;
-  if (traits.has_own_filter || std::ranges::none_of(services.pipes_in_doubt, is_written)) co_return;
-  co_await make_return(call);
-  remove_shortcuts(call);
-  if (traits.untrapped == Untrapped::all || traits.untrapped == Untrapped::direct)
-    co_await inject_second_filter(call);
+bool writes_to_pipe_in_doubt(const Process& process, pid_t tid, const Registers& call) {
+  constexpr std::array to_first{SYS_write, SYS_writev, SYS_pwritev2, SYS_vmsplice, SYS_sendfile};
+  const int index = std::ranges::count(to_first, call.call()) != 0 ? 0
+                    : call.call() == SYS_tee                       ? 1
+                    : call.call() == SYS_splice                    ? 2
+                                                                   : -1;
+  return index >= 0 && process.services().pipes_in_doubt.has(tid, call.int_arg(index));
 }
 
-// A write that has waited is made again, by when our end is closed if it is to be.
-Task write_while_in_doubt(Syscall& call) {
-  Services& services = call.process.services();
-  const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
-  const auto is_in_doubt = [&] { return file && services.pipes_in_doubt.contains(*file); };
-  if (!is_in_doubt()) co_return ask_for_pipes_in_doubt(services);
+// The write is then made again, by when our end is closed if it is to be.
+Task await_end_of_doubt(Syscall& call) {
   if (call.was_asked()) {
     call.thread.wants_trap = true;
     co_return call.restart();
   }
-  for (ask_for_pipes_in_doubt(services); is_in_doubt(); ask_for_pipes_in_doubt(services)) {
-    if (call.was_interrupted()) break;
+  while (writes_to_pipe_in_doubt(call.process, call.tracee.tid(), call.entry) && !call.was_interrupted()) {
     call.doze();
     call.process.wake_within(doubt_interval);
     co_await call.changed();

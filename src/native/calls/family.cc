@@ -123,7 +123,6 @@ Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>
   call.answer(child || (options & WNOHANG) != 0 ? 0 : restart_if_asked);
   if (!child || !child->status.is_final()) co_return;
   call.process.services().pid_files.on_ended(child->pid);
-  if (child->status == Status::node_failure()) co_await guard_pipes_in_doubt(call);
   if (what.peek) co_return;
   call.process.accounts.children.add(child->usage);
   call.process.seats.vacate(child->pid);

@@ -278,8 +278,6 @@ Task write(Syscall& call) {
   if (proxy == nullptr && is_on_own_terminal(call)) co_return co_await write_own_terminal(call);
   if (proxy == nullptr && appends_to_far_log(call))
     co_return co_await append_at_keeper(call, !has_offset(call));
-  if (proxy == nullptr && !call.process.services().pipes_in_doubt.empty())
-    co_return co_await write_while_in_doubt(call);
   if (proxy == nullptr) co_return co_await count_needless_trap(call);
   if (call.number() == SYS_pwritev2 && (call.int_arg(5) & RWF_APPEND) != 0 && file_proxy_in(call) != nullptr)
     co_return co_await go_home(call, proxy->stream(), EOPNOTSUPP, "use RWF_APPEND on a file");

@@ -118,16 +118,16 @@ void JobAgent::end_intake() {
   if (intake_ != nullptr) intake_->end(UINT64_MAX);
 }
 
-void JobAgent::find_pipe_users(int descriptor, StreamHooks::PipeUsers found) {
+void JobAgent::find_pipe_users(bridge::FindPipeUsers question, Look found) {
   if (looks_.size() >= most_looks) looks_.erase(looks_.begin());
-  const std::uint64_t id = services_->new_key();
-  looks_[id] = std::move(found);
-  link_->send(bridge::FindPipeUsers{id, descriptor});
+  question.id = services_->new_key();
+  looks_[question.id] = std::move(found);
+  link_->send(question);
 }
 
 void JobAgent::on(const bridge::PipeUsers& users) {
   ++answers_;
-  if (const auto look = looks_.extract(users.id)) look.mapped()(users.has_reader, users.has_writer);
+  if (const auto look = looks_.extract(users.id)) look.mapped()(users);
 }
 
 void JobAgent::watch_offsets(const std::vector<int>& descriptors) {

@@ -55,7 +55,8 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   bool is_borrowing_for(bridge::Key process) const {
     return intake_ != nullptr && borrowed_.reader == process;
   }
-  void find_pipe_users(int descriptor, StreamHooks::PipeUsers found);
+  using Look = std::function<void(const bridge::PipeUsers&)>;
+  void find_pipe_users(bridge::FindPipeUsers question, Look found);
   void on(const bridge::PipeUsers& users);
   void watch_offsets(const std::vector<int>& descriptors);
   void on(const bridge::OffsetMoved& moved);
@@ -108,7 +109,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   std::uint64_t may_write_behind_ = most_written_behind;
   std::shared_ptr<Intake> intake_;
   bridge::Borrow borrowed_;
-  std::map<std::uint64_t, StreamHooks::PipeUsers> looks_;
+  std::map<std::uint64_t, Look> looks_;
   std::uint64_t answers_ = 0;                                                // To those.
   std::shared_ptr<const bool> terminal_signals_ = std::make_shared<bool>();  // Shared by those under way.
   std::set<std::pair<Vproc*, Debt>> waiters_;

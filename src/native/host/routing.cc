@@ -120,8 +120,22 @@ void route_messages(Services& services) {
       services.lifetime.guard([&services](JobId job, int descriptor, const StreamHooks::PipeUsers& found) {
         const auto agent = services.jobs.find(job);
         if (agent == services.jobs.end()) return found(false, false);
-        agent->second->find_pipe_users(descriptor, found);
+        agent->second->find_pipe_users({.descriptor = descriptor}, [found](const b::PipeUsers& users) {
+          found(users.has_reader, users.has_writer);
+        });
       });
+  services.streams.hooks().if_leavers_have_ended =
+      services.lifetime.guard([&services](JobId job, const std::function<void()>& then) {
+        const auto agent = services.jobs.find(job);
+        if (agent == services.jobs.end()) return then();
+        agent->second->find_pipe_users({.is_about_leavers = true}, [then](const b::PipeUsers& users) {
+          if (!users.has_leavers) then();
+        });
+      });
+  services.streams.hooks().doubt_pipe = services.lifetime.guard([&services](JobId job, int descriptor) {
+    const auto agent = services.jobs.find(job);
+    if (agent != services.jobs.end()) agent->second->link().send(b::DoubtPipe{descriptor});
+  });
   services.streams.hooks().watch_offsets =
       [ask = services.lifetime.guard(
            [&services](JobId job, const std::vector<int>& descriptors, bool* has_agent) {

@@ -65,6 +65,10 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
     const auto process = processes.find(find(answer.process));
     if (process != processes.end()) process->second->on_compared(answer.is_alike);
   });
+  channel.on_urgent<bridge::DoubtPipe>([this](const bridge::DoubtPipe& doubt) {
+    pipes_in_doubt.add({doubt.descriptor});
+    turn_soon();
+  });
   channel.on<bridge::FindPipeUsers>(std::bind_front(&Services::find_users, this));
   channel.on<bridge::WantChunk>([this](const bridge::WantChunk& want) {
     RemoteVproc* process = find(want.process);
@@ -122,7 +126,10 @@ void Services::find_users(const bridge::FindPipeUsers& question) {
     if (!pipe || process->is_starting()) ends = {Direction::in, Direction::out};
     for (int look = 0; look < 2 && ends.size() < 2; ++look) ends.merge(process->ends_held_of(*pipe));
   }
-  daemon.tell(bridge::PipeUsers{question.id, ends.contains(Direction::in), ends.contains(Direction::out)});
+  const bool has_leavers = question.is_about_leavers && pipes_in_doubt.has_leavers();
+  if (question.is_about_leavers) proxies.drop_closed_files();
+  daemon.tell(bridge::PipeUsers{question.id, ends.contains(Direction::in), ends.contains(Direction::out),
+                                has_leavers});
 }
 
 RemoteVproc& Services::add_child() {
@@ -133,6 +140,8 @@ RemoteVproc& Services::add_child() {
 void Services::forget(bridge::Key process) {
   file_comparisons.forget(process);
   pid_files.forget_holder(process);
+  if (const auto real = processes.find(find(process)); real != processes.end())
+    pipes_in_doubt.note_leaver(*real->second);
   vprocs_.erase(process);
 }
 

@@ -17,6 +17,7 @@
 #include "native/process/outflow.h"
 #include "native/process/own_terminals.h"
 #include "native/process/pid_files.h"
+#include "native/process/pipes_in_doubt.h"
 #include "native/process/proxies.h"
 #include "native/process/removed_files.h"
 #include "native/process/shared_watches.h"
@@ -77,7 +78,6 @@ struct Services {
   std::map<procfs::Inode, std::optional<Instant>> lent_locks;
   std::set<procfs::Inode> once_locked;          // By flock, or by an open file's record lock.
   std::set<procfs::Inode> locked_shared_files;  // By a program, at any time.
-  std::set<procfs::Inode> pipes_in_doubt;       // As the daemon last said: see calls/direct.cc.
   std::set<procfs::Inode> far_logs;  // Kept elsewhere, though a program here has been left a real descriptor.
   std::set<procfs::Inode>
       given_to_strangers;  // Through a socket. We cannot see whether they still have them.
@@ -92,6 +92,7 @@ struct Services {
   Adjustments adjustments{*this};
   RemovedFiles removed_files{*this};
   SharedWatches shared_watches{*this};
+  PipesInDoubt pipes_in_doubt{*this};
   FileComparisons file_comparisons{*this};
 
  private:

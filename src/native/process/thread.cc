@@ -86,10 +86,14 @@ void Thread::end_call() {
     if (tracee.is_interrupted()) tracee.interrupt();
     return resume();
   }
-  const bool is_unwatched = !is_watched_ && process_.signals().keeps_back();
+  const bool is_unwatched = !is_watched_ && must_be_watched();
   if (process_.is_held() || is_restart(result.value_or(0)) || is_unwatched || shows_next_call)
     tracee.interrupt();
   tracee.answer(result);
+}
+
+bool Thread::must_be_watched() const {
+  return process_.signals().keeps_back() || !process_.services().pipes_in_doubt.empty();
 }
 
 void Thread::hold() const {
@@ -168,7 +172,8 @@ void Thread::on_boundary(Stop::Kind kind) {
   const bool is_entry = registers.call() != Registers::no_call && registers.result() == -ENOSYS;
   if (is_entry && std::exchange(shows_next_call, false))
     calls::note_call_after_action(process_, tracee, registers);
-  if (is_entry && !is_watched_) return on_trap(false);
+  if (is_entry && (!is_watched_ || calls::writes_to_pipe_in_doubt(process_, tracee.tid(), registers)))
+    return on_trap(false);
   // A watched thread parks after each call, since this stop may have used up an interruption.
   if (is_watched_ && !is_entry) park_after_call();
   resume();
@@ -267,7 +272,7 @@ void Thread::resume(int signal) {
   }
   if (process_.is_held()) tracee.interrupt();
   const bool needs_trap = is_wound_back() || progress.needs_trap();
-  is_watched_ = !needs_trap && (is_watched_ || shows_next_call || process_.signals().keeps_back());
+  is_watched_ = !needs_trap && (is_watched_ || shows_next_call || must_be_watched());
   if (needs_trap || is_watched_) {
     tracee.resume_to_call_boundary(signal);
   } else {

@@ -101,6 +101,7 @@ class Thread {
   void park_after_call();
   void note_news();
   bool awaits_signal();
+  bool must_be_watched() const;  // A signal is being kept back, or a pipe is in doubt.
   void on_signal(int signal);
   bool is_raised_by_write(int signal) const;
   void hide_interruption();
@@ -112,7 +113,7 @@ class Thread {
   Process& process_;
   std::optional<Stop> unhandled_;
   bool parked_ = false;
-  bool is_watched_ = false;                    // It stops at each call, since a signal is being kept back.
+  bool is_watched_ = false;                    // It stops at each call.
   bool has_news_ = false;                      // Its last call's result may be an effect of that signal.
   std::vector<std::shared_ptr<void>> tokens_;  // Until its next stop.
   std::optional<SignalMask> own_mask_;         // While we block every signal, since it is wound back.

@@ -98,6 +98,15 @@ std::optional<JobId> Holdings::exporter_of(const End& end) const {
   return holding->reference.job;
 }
 
+absl::btree_set<JobId> Holdings::exporters_of_read_ends() const {
+  absl::btree_set<JobId> jobs;
+  for (const auto& [end, holding] : holdings_) {
+    if (holding->has_been_exported && !holding->reference.is_file && end.side == Direction::in)
+      jobs.insert(holding->reference.job);
+  }
+  return jobs;
+}
+
 Stream Holdings::add(Reference reference) {
   reference.address = {roster_.self()};
   return std::make_shared<Holding>(*this, reference);

@@ -110,6 +110,8 @@ class Holdings {
   bool was_just_answered(const Holding& holding) const;
 
   std::optional<JobId> exporter_of(const End& end) const;  // If the end has been in an image made here.
+  absl::btree_set<JobId> exporters_of_read_ends() const;   // Of pipes.
+  bool holds(const End& end) const { return find(end) != nullptr; }
 
   std::size_t size() const { return holdings_.size(); }
   std::size_t unanswered() const { return requests_.size() + holds_.size(); }

@@ -117,6 +117,8 @@ struct Home {
   // Holders that have died, with the views of their verdicts. Each stands for the processes that it sent
   // away.
   absl::btree_map<Incarnation, ViewNumber> ghosts;
+  // A pipe's: the last views in which each holder was asked whether it has a reader, and showed that it had.
+  absl::btree_map<Incarnation, ViewNumber> readers_asked, readers_seen;
   BySide<LastServed> claims;   // The latest by which an arbiter has named each holder.
   ViewNumber ruled_up_to = 0;  // An arbiter has named every node that was a holder in this view.
   absl::btree_set<Incarnation> former_homes;  // An heir's has `unknown_holder` for them all.

@@ -85,20 +85,17 @@ Homes::Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier, std::
     pipe->account.creditors.erase(from);
     recall_credit(*pipe);
   });
-  roster.on_change([this](const ViewChange&) { on_view_change(); });
-  // Departures to the dead have ended by now, and with them any doubt about this node's own holds.
-  barrier.add_participant([this](const Barrier::Done& done) {
-    for (const StreamId& id : std::exchange(perhaps_broken_, {})) {
-      if (const auto pipe = find(id)) wake_all(*pipe, Direction::out);
-    }
-    done();
+  post.on<StillReading>([this](Incarnation from, StillReading message) {
+    if (const auto pipe = find(message.stream)) note_reader(*pipe, from, message.view);
   });
+  roster.on_change([this](const ViewChange&) { on_view_change(); });
 }
 
 void Homes::on_view_change() {
   bool needs_muster = false;
   for (const auto& [id, home] : homes_) {
     note_ghosts(*home);
+    review_readers(*home);
     needs_muster |= home->moves == 0 && !home->ghosts.empty();
     // The view cannot settle while a close waits for a dead node's credit.
     if (!home->open && !home->unanswered_closes.empty()) recall_credit(*home);
@@ -266,8 +263,7 @@ void Homes::serve_pipe(const std::shared_ptr<Home>& pipe, Incarnation from, Requ
   if (is_for_intake(request) && !admit_intake(*pipe, from, request)) return;
   if (side == Direction::in && waits_for_loan(*pipe, from, request)) return;
   if (std::holds_alternative<Write>(request.operation) && may_be_broken(*pipe)) {
-    // No release may follow, if the doubt is about this node's own hold.
-    if (pipe->holders.in.contains(roster_.self())) perhaps_broken_.insert(pipe->id);
+    review_readers(*pipe);
     add_watcher(*pipe, side, from);
     return reply(from, request.token, Answer::held_up());
   }
@@ -344,14 +340,6 @@ bool Homes::is_read_only_here(const Home& home) const {
   if (home.open)
     return home.has_regular_file() && !home.open->record.is_lent && home.open->copies.deputies.empty();
   return !home.in_kernel || !home.in_kernel->has_real_reader;
-}
-
-bool Homes::may_be_broken(const Home& home) const {
-  const auto has_reader = [&](Incarnation node) {
-    if (node != roster_.self()) return roster_.is_alive(node);
-    return !is_own_hold_in_doubt({home.id, Direction::in});
-  };
-  return !home.open && !home.is_closed(Direction::in) && std::ranges::none_of(home.holders.in, has_reader);
 }
 
 bool Homes::is_used_only_here(const Home& home) const {
@@ -607,7 +595,10 @@ void Homes::hold(Incarnation from, const Hold& message) {
     deputies_.appoint(home);
     if (home->open->record.is_lent) deputies_.refresh(home);
   }
-  if (home != nullptr && message.end.side == Direction::in) exposure_.assure(*home, from);
+  if (home != nullptr && message.end.side == Direction::in) {
+    exposure_.assure(*home, from);
+    if (from != roster_.self()) note_reader(*home, from, roster_.view().number);
+  }
   const auto confirm = [this, from, token = message.token] { post_.send(from, Held{token}); };
   if (home == nullptr || !home->open) return confirm();
   deputies_.await_first_record(home, confirm);
@@ -625,6 +616,10 @@ void Homes::release(Incarnation from, const Release& message) {
   if (claim == home->claims[end.side].end() || claim->second < message.next_token)
     home->holders[end.side].erase(from);
   if (end.side == Direction::out) home->account.creditors.erase(from);
+  if (!home->holders.in.contains(from)) {
+    home->readers_asked.erase(from);
+    home->readers_seen.erase(from);
+  }
   if (message.token != 0) home->unanswered_closes.push_back({from, message.token});
   std::erase(home->watchers[end.side].queue, from);
   after_release(*home);
@@ -654,6 +649,7 @@ void Homes::after_release(Home& home) {
   if (home.open && home.open->file && !home.unanswered_closes.empty() && home.is_closed(Direction::in) &&
       home.is_closed(Direction::out))
     answer_once_closed(home);
+  review_readers(home);
   recall_credit(home);
   if (home.in_kernel && home.is_broken()) buffered_ -= std::exchange(home.in_kernel->inflow, {}).size();
   const bool has_inflow = home.in_kernel && !home.in_kernel->inflow.empty();

@@ -56,7 +56,7 @@ class Homes {
   bool is_used_only_here(const Home& home) const;
   Backlogs::Standing debt_standing(const Home& home) const;
   bool is_in_debt(const Home& home) const { return debt_standing(home) != Backlogs::Standing::safe; }
-  // Whether all of a pipe's known readers have gone. Only a settled view can show whether there is another.
+  // Whether a pipe has holders of its read end, and none is known to have a reader: see readers_in_doubt.cc.
   bool may_be_broken(const Home& home) const;
   bool is_here(const Address& address) const { return address.home == roster_.self(); }
   ReadAhead& read_ahead() { return read_ahead_; }
@@ -151,6 +151,10 @@ class Homes {
   bool could_show_debt(const Home& home, const Operation& operation) const;
   void await_debt(const std::shared_ptr<Home>& home, Incarnation from, const Request& request);
 
+  // readers_in_doubt.cc
+  void review_readers(Home& pipe);
+  void note_reader(Home& pipe, Incarnation node, ViewNumber view);
+
   // behind.cc
   void deliver_to_pipe(Home& pipe, Incarnation from, const Request& request);
   void deliver_to_file(const std::shared_ptr<Home>& home, Incarnation from, const Deliver& delivery,
@@ -185,8 +189,6 @@ class Homes {
   };
   absl::btree_map<RequestName, FarWrite> far_writes_;  // Other nodes' to our files, until they are answered.
   absl::btree_set<StreamId> short_of_room_;  // Files whose writers have been told to wait for those.
-  absl::btree_set<StreamId>
-      perhaps_broken_;  // Pipes whose writers wait until departures to the dead have ended.
   ViewNumber mustered_for_ = 0;
 
   absl::btree_set<StreamId> turns_taken_;  // Pipes whose watchers are being woken one at a time.

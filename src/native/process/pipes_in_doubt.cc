@@ -1,0 +1,67 @@
+#include "native/process/pipes_in_doubt.h"
+
+#include <algorithm>
+
+#include "native/process/process.h"
+
+namespace vproc::native {
+namespace {
+
+constexpr Duration review_interval = 20ms;
+constexpr std::size_t most_unchecked = 64;
+
+}  // namespace
+
+PipesInDoubt::PipesInDoubt(Services& services)
+    : services_(services), timer_(services.timers, [this] { review(); }) {}
+
+void PipesInDoubt::add(const std::vector<int>& descriptors) {
+  const bool was_empty = empty();
+  for (const int end : descriptors) {
+    if (const auto pipe = procfs::inode_behind(procfs::self, end)) pipes_[*pipe] = true;
+  }
+  if (empty()) return;
+  timer_.set_within(review_interval);
+  if (!was_empty) return;
+  for (const auto& [self, process] : services_.processes) {
+    if (process->is_starting()) continue;
+    for (const auto& thread : process->threads()) {
+      if (!thread->is_in_hand()) thread->hold();
+    }
+  }
+}
+
+bool PipesInDoubt::has(pid_t tid, int fd) const {
+  const auto file = empty() ? std::nullopt : procfs::inode_behind(tid, fd);
+  return file && pipes_.contains(*file);
+}
+
+// The daemon's answer may overtake its order to close our end, so a doubt ends only at the next review.
+void PipesInDoubt::review() {
+  if (!has_leavers()) std::erase_if(pipes_, [](const auto& entry) { return !entry.second; });
+  if (empty()) return;
+  for (auto& [pipe, is_named] : pipes_) is_named = false;
+  add(services_.daemon.ask(bridge::ListHomes{.only_in_doubt = true}));
+}
+
+void PipesInDoubt::note_leaver(const Process& process) {
+  if (leaving_threads_.size() >= most_unchecked) forget_ended_leavers();
+  for (const auto& thread : process.threads()) leaving_threads_.push_back(thread->tracee.tid());
+}
+
+// One that is frozen may be about to become one.
+bool PipesInDoubt::has_leavers() {
+  forget_ended_leavers();
+  return !leaving_threads_.empty() || std::ranges::any_of(services_.processes, [](const auto& entry) {
+    return entry.second->is_freezing();
+  });
+}
+
+void PipesInDoubt::forget_ended_leavers() {
+  std::erase_if(leaving_threads_, [](pid_t tid) {
+    const char state = procfs::status(tid).state;
+    return state == 'Z' || state == 'X';
+  });
+}
+
+}  // namespace vproc::native
