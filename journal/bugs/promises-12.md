@@ -17,7 +17,7 @@ The cases are `write-after-wait-finds-its-lost-reader-gone`, `write-after-wait-f
 Cost: such a write waits until the view has settled, even if it is non-blocking. A program that has added the filter, and its descendants, keep it. Each close of a read end whose home is elsewhere is answered,
 and the exits of the job's programs on that node wait for the answer. The agent's question `ListHomes` has a new field.
 
-**Still open.** Only the program that collects the child adds the filter. Another at the home, whose writes are not trapped and which hears of the death from that one, still writes to the kernel's pipe until the view has settled.
+**Open at 5541b557.** Only the program that collects the child adds the filter. Another at the home, whose writes are not trapped and which hears of the death from that one, still writes to the kernel's pipe until the view has settled.
 The case is `write-of-a-sibling-after-wait-finds-its-lost-reader-gone`. By reading, so do a program with a seccomp filter of its own, and a write by `splice`. To mend it, every such writer would have to be interrupted before the `wait` returns, which has not been tried.
 
 The collecting program's own write can succeed too, if the reader is lost as it moves. The promise check saw that answer once in 729, in seed 740101.
@@ -28,4 +28,15 @@ The case is `write-after-wait-finds-a-reader-gone-that-was-lost-as-it-moved`. By
 
 **Weighed, and not built.** The agent could hold every program that has the write end, as it does for a move, until the doubt ends. But a held program runs no handler, so a Ctrl-C's grace could pass meanwhile.
 
-A user sees: just after a program has collected a pipe's last reader, which node failure killed, another program's write to that pipe can succeed, and only a later one brings SIGPIPE; so can its own, if the reader was lost as it moved, and was a real program or did not leave from the pipe's node.
+**Mended,** in three parts.
+
+- The home tells the job's agent of the doubt as it begins, ahead of any news of the reader's end. All of the job's programs there then stop at each call, as they do while a signal is kept back, and a write to that pipe waits.
+  That needs no filter, so it holds for `splice` and under a program's own filter, handlers still run, and nothing is left afterwards.
+- After a death, a node counts as a reader only once it has said that it has one. A move's source does not say so while it keeps a lost copy, or while that copy's real process has yet to end (`streams/holder/lost_copies.h`).
+  The case is `write-after-wait-finds-a-program-gone-that-was-lost-between-other-nodes`.
+- An independent test found a cause that needs no failure. A reader that had just moved could be reported before its source had released the end. Such an exit now waits for the source's word (`streams/holder/left_copies.h`), and so does a lock holder's.
+  The case is `write-after-wait-finds-a-reader-gone-that-had-just-left-a-slow-node`.
+
+**Rejected.** To fill the kernel's pipe would stop every writer at once, but a reader that was overlooked would take the filling for data. To break the pipe at the verdict would kill a reader that had just left the dead node.
+
+**Cost.** A move or placement with a pipe's read end or a lock takes two more messages, which only an exit waits for.

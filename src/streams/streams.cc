@@ -6,6 +6,7 @@
 #include "base/invariant.h"
 #include "streams/holder/calls.h"
 #include "streams/holder/intakes.h"
+#include "streams/holder/left_copies.h"
 #include "streams/holder/locked_logs.h"
 #include "streams/holder/lost_copies.h"
 #include "streams/holder/strays.h"
@@ -49,6 +50,7 @@ struct Streams::Parts {
         locked_logs(timers, files, homes, logs, holdings, descriptions,
                     [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }),
         strays(timers, core, holdings, clients),
+        left_copies(roster, timers, post, hooks, holdings, queues),
         lost_copies(roster, timers, post, core, hooks, homes, holdings),
         unlocks(timers, core, holdings),
         spare_outputs(timers, post, files,
@@ -165,6 +167,7 @@ struct Streams::Parts {
   Calls calls;
   LockedLogs locked_logs;
   Strays strays;
+  LeftCopies left_copies;
   LostCopies lost_copies;
   Unlocks unlocks;
   SpareOutputs spare_outputs;
@@ -177,6 +180,7 @@ Streams::Streams(Roster& roster, Timers& timers, Post& post, Barrier& barrier, K
     : parts_(std::make_unique<Parts>(roster, timers, post, barrier, kernel, files)) {
   kernel.hooks().watch_holdings = std::bind_front(&Holdings::watch, &parts_->holdings);
   kernel.hooks().unconfirmed_holdings = std::bind_front(&Holdings::unconfirmed, &parts_->holdings);
+  kernel.hooks().landing = std::bind_front(&LeftCopies::on_landing, &parts_->left_copies);
   kernel.hooks().backlogs = &parts_->queues;
   kernel.hooks().last_debt = std::bind_front(&Parts::last_debt, parts_.get());
   kernel.hooks().debt_of_act = [&parts = *parts_](Vproc& actor) {
@@ -419,7 +423,7 @@ bool Streams::is_on_this_machine(const Stream& stream) const {
 void Streams::save(Writer& image, const Stream& stream) const {
   if (stream != nullptr && as_plain(*stream) == nullptr)
     parts_->loans.share(std::static_pointer_cast<Holding>(stream));
-  Descriptions::save(image, stream);
+  Descriptions::save(image, stream, {parts_->roster.self(), parts_->holdings.next_token()});
 }
 
 Stream Streams::restore_stream(Reader& image) { return parts_->descriptions.restore(image); }
@@ -529,7 +533,7 @@ std::map<std::string, std::size_t> Streams::census() const {
       {"pipe writers", parts_->homes.exposure().size()},
       {"file records", parts_->homes.deputies().size() + parts_->logs.size()},
       {"stream cases", parts_->arbiter.size()},
-      {"stream holdings", parts_->holdings.size() + parts_->lost_copies.size()},
+      {"stream holdings", parts_->holdings.size() + parts_->left_copies.size() + parts_->lost_copies.size()},
       {"stream requests", parts_->holdings.unanswered() + parts_->hang_ups.size() + parts_->stops.size() +
                               parts_->strays.size() + parts_->locked_logs.size() + parts_->unlocks.size()},
       {"backlogs", parts_->queues.size() + parts_->loans.size() + parts_->intakes.size()},

@@ -84,6 +84,11 @@ struct KernelHooks {
   };
   // The same for all that the job's processes hold here now. None of them leaves before that.
   std::function<Confirm(JobId)> unconfirmed_holdings = [](JobId) { return Confirm(); };
+  // Processes of the job have come from `source`, and the results of `watch_holdings` for them still live.
+  // Unless it is null, the result is called once the source has been told to let go of its copies.
+  std::function<std::function<void()>(Incarnation source, JobId)> landing = [](Incarnation, JobId) {
+    return nullptr;
+  };
   Backlogs* backlogs = nullptr;  // That layer's too.
   // Called, perhaps many times, for a process that is about to end or to leave this node. Gives a debt that
   // it incurs by doing so, or 0.

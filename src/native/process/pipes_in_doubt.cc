@@ -49,11 +49,10 @@ void PipesInDoubt::note_leaver(const Process& process) {
   for (const auto& thread : process.threads()) leaving_threads_.push_back(thread->tracee.tid());
 }
 
-// One that is frozen may be about to become one.
 bool PipesInDoubt::has_leavers() {
   forget_ended_leavers();
   return !leaving_threads_.empty() || std::ranges::any_of(services_.processes, [](const auto& entry) {
-    return entry.second->is_freezing();
+    return entry.second->self().is_to_be_forgotten();
   });
 }
 

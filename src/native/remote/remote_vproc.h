@@ -50,6 +50,7 @@ class RemoteVproc final : public Vproc {
   const Job& job() const override;
   NodeId node() const override { return node_; }
   void wake() override;
+  bool is_to_be_forgotten() const { return order_ == bridge::Order::forget; }
   bool must_yield() const override { return must_yield_ || has_exited_; }
   Result<Vproc*> fork(std::unique_ptr<Pproc> child, const ForkOptions& options,
                       bool signals_deferred) override;

@@ -192,10 +192,12 @@ bool Descriptions::has_exact_offset(const Description& stream) const {
   return ReadAhead::is_exact(*home) && !home->open->is_fetching;
 }
 
-void Descriptions::save(Writer& image, const Stream& stream) {
+void Descriptions::save(Writer& image, const Stream& stream, RequestName sent) {
   if (stream == nullptr) return image(Saved{});
-  const Plain* plain = as_plain(*stream);
-  image(plain != nullptr ? Saved{plain->fields} : Saved{reference_of(*stream)});
+  if (const Plain* plain = as_plain(*stream)) return image(Saved{plain->fields});
+  Reference reference = reference_of(*stream);
+  reference.sent = reference.is_close_awaited() ? sent : RequestName{};
+  image(Saved{std::move(reference)});
 }
 
 Stream Descriptions::restore(Reader& image) {

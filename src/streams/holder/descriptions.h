@@ -51,7 +51,7 @@ class Descriptions {
 
   bool has_exact_offset(const Description& stream) const;
 
-  static void save(Writer& image, const Stream& stream);
+  static void save(Writer& image, const Stream& stream, RequestName sent = {});  // See Reference::sent.
   Stream restore(Reader& image);
 
  private:

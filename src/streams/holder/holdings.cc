@@ -73,7 +73,7 @@ Holdings::Holdings(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
   barrier.add_participant([this](Barrier::Done done) {
     const auto noted = after_all(holds_.size() + 1, std::move(done));
     for (auto& [token, hold] : holds_) {
-      if (hold.unlock == OpenHold::Unlock::slow) {
+      if (hold.unlock == OpenHold::Unlock::slow || hold.is_let_go) {
         noted();
       } else {
         hold.on_noted = noted;
@@ -125,6 +125,7 @@ Stream Holdings::share(const Reference& reference) {
     send_hold(holding->hold, *holding);
   }
   if (watched_ && holds_.contains(holding->hold)) watched_->push_back(holding->hold);
+  if (watched_ && reference.sent.token != 0) watched_arrivals_.push_back(on_arrival(reference));
   return holding;
 }
 
@@ -180,9 +181,12 @@ void Holdings::close_after(Debt debt, std::shared_ptr<Holding> holding, std::sha
   closed(end);
 }
 
-// Whoever has waited for a pipe's last reader, and then writes, must get SIGPIPE. Whoever has waited for
-// a lock's last holder must find it free.
 void Holdings::close(const Reference& reference) {
+  if (watched_ && reference.is_close_awaited()) {
+    for (const auto& [token, hold] : holds_) {
+      if (hold.is_let_go && hold.unlocks_for == reference.job) watched_->push_back(token);
+    }
+  }
   const Incarnation home = reference.address.home;
   const bool ends_lock = reference.is_still_locked && reference.failure != damaged_file;
   if (ends_lock && !roster_.is_alive(home)) on_damaged(reference.job);
@@ -268,9 +272,9 @@ KernelHooks::Confirm Holdings::watch(const std::function<void()>& action) {
 
 KernelHooks::Confirm Holdings::take_watched() {
   std::vector<Token> tokens = std::exchange(*watched_, {});
-  if (tokens.empty() && watched_closes_.empty()) return nullptr;
-  return [this, tokens = std::move(tokens),
-          closes = std::exchange(watched_closes_, {})](std::function<void()> done) {
+  if (tokens.empty() && watched_closes_.empty() && watched_arrivals_.empty()) return nullptr;
+  return [this, tokens = std::move(tokens), closes = std::exchange(watched_closes_, {}),
+          arrivals = std::exchange(watched_arrivals_, {})](std::function<void()> done) {
     const auto one_less = after_all(closes.size() + 1, std::move(done));
     for (const std::shared_ptr<LateClose>& close : closes) {
       close->done = one_less;
@@ -314,6 +318,19 @@ void Holdings::on_slow_close(Token token) {
   hold.unlock = OpenHold::Unlock::slow;
   hold.ends_lock = false;
   if (hold.on_noted) std::exchange(hold.on_noted, nullptr)();
+}
+
+Token Holdings::await_let_go(JobId job, Incarnation source) {
+  holds_[next_token_] = {.home = source, .unlocks_for = job, .is_let_go = true};
+  return next_token_++;
+}
+
+bool Holdings::has_unanswered(JobId job, Token closed_before, Token arrived_before) const {
+  return std::ranges::any_of(holds_, [&](const auto& entry) {
+    const auto& [token, hold] = entry;
+    return hold.unlocks_for == job && hold.unlock != OpenHold::Unlock::slow &&
+           token < (hold.is_let_go ? arrived_before : closed_before);
+  });
 }
 
 bool Holdings::has_slow_unlock(JobId job) const {

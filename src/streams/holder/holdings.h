@@ -27,7 +27,12 @@ struct Reference {
   bool is_still_locked = false;
   bool is_in_mid_write = false;  // The last read may have taken only part of a write that must stay whole.
   bool is_jobs_log = false;
+  RequestName
+      sent;  // In an image, if `is_close_awaited`: its maker, and that node's next token. See LeftCopies.
 
+  // Whoever has waited for a pipe's last reader, and then writes, must get SIGPIPE. Whoever has waited for a
+  // lock's last holder must find it free.
+  bool is_close_awaited() const { return is_locked || (type == S_IFIFO && readable); }
   void note_lock(bool is_held) {
     is_locked |= is_held;
     is_still_locked = is_held;
@@ -96,6 +101,15 @@ class Holdings {
   // is watched, if a lock's file is among it, and otherwise gives null.
   void watch_unlocks(JobId job);
   KernelHooks::Confirm take_watched_unlocks();
+  // For LeftCopies. Until the token is answered with Held, the job's exits here that close such an end wait.
+  Token await_let_go(JobId job, Incarnation source);
+  // Of the job's closes before the first token, and of the sources that it awaited before the second.
+  bool has_unanswered(JobId job, Token closed_before, Token arrived_before) const;
+  Token next_token() const { return next_token_; }
+  // Called for each such end in an image that is being restored. The result lives as long as that of `watch`.
+  std::function<std::shared_ptr<void>(const Reference&)> on_arrival = [](const Reference&) {
+    return nullptr;
+  };
   bool has_slow_unlock(JobId job) const;
   void give_up_slow_unlocks(JobId job);
 
@@ -140,6 +154,7 @@ class Holdings {
       asked,
       slow
     } unlock = Unlock::none;  // No view waits for a slow one.
+    bool is_let_go = false;   // Nor for this: see `await_let_go`.
 
     bool is_slow_unlock_of(JobId job) const { return unlock == Unlock::slow && unlocks_for == job; }
   };
@@ -188,6 +203,7 @@ class Holdings {
   absl::btree_map<Token, OpenHold> holds_;
   std::optional<std::vector<Token>> watched_;  // The holds that the action under way relies on.
   std::vector<std::shared_ptr<LateClose>> watched_closes_;
+  std::vector<std::shared_ptr<void>> watched_arrivals_;
   Token overdue_ = 0;  // When the timer next rings, the requests before this one have taken too long.
   Timer count_timer_;
 };

@@ -205,15 +205,21 @@ void Arrivals::on(Incarnation from, move::Commit&& commit) {
     active_waves_.age_marks_later();
   }
 
-  land_when_confirmed(from, commit.token, std::move(pids), origins, unconfirmed);
+  std::vector<std::function<void()>> once_landed;
+  for (const auto& [id, job] : commit.jobs) {
+    if (auto then = hooks_.landing(from, id)) once_landed.push_back(std::move(then));
+  }
+  land_when_confirmed(from, commit.token, std::move(pids), origins, unconfirmed, std::move(once_landed));
 }
 
 // The source lets go of its claims and descriptors when it hears this, and the processes may move on.
 void Arrivals::land_when_confirmed(Incarnation source, std::uint64_t token, std::vector<Pid> pids,
-                                   const NodeSet& origins, const std::vector<KernelHooks::Confirm>& others) {
+                                   const NodeSet& origins, const std::vector<KernelHooks::Confirm>& others,
+                                   std::vector<std::function<void()>> once_landed) {
   std::vector<std::pair<NodeId, Claims::Sequence>> claimed;
   for (const NodeId origin : nodes_in(origins)) claimed.emplace_back(origin, claims_.sequence(origin));
-  const WaitGroup confirmed([this, source, token, pids = std::move(pids), claimed = std::move(claimed)] {
+  const WaitGroup confirmed([this, source, token, pids = std::move(pids), claimed = std::move(claimed),
+                             once_landed = std::move(once_landed)] {
     for (const auto& [origin, sequence] : claimed) {
       INVARIANT(claims_.is_confirmed(origin, sequence),
                 "a move lands before the tracker of origin {} has our claims", number_of(origin));
@@ -225,6 +231,7 @@ void Arrivals::land_when_confirmed(Incarnation source, std::uint64_t token, std:
       process->unlisted_up_to = active_waves_.latest();
     }
     post_.send(source, move::Landed{token});
+    for (const auto& then : once_landed) then();
   });
   for (const auto& confirm : others) confirm(confirmed.add());
   claims_.confirm(origins, confirmed.add());

@@ -63,7 +63,8 @@ class Arrivals {
   std::unique_ptr<Resident> copy_for(Incarnation from, const move::Commit& commit, const move::Parcel& parcel,
                                      Reader& images, KernelHooks::Confirm& holdings);
   void land_when_confirmed(Incarnation source, std::uint64_t token, std::vector<Pid> pids,
-                           const NodeSet& origins, const std::vector<KernelHooks::Confirm>& others);
+                           const NodeSet& origins, const std::vector<KernelHooks::Confirm>& others,
+                           std::vector<std::function<void()>> once_landed);
   void unpack(Resident& process, move::Parcel& parcel, const move::Commit& commit);
   NodeSet origins_to_confirm(const Resident& process, NodeId source) const;
 
