@@ -13,6 +13,6 @@ Test: `question-is-not-answered-by-the-rest-of-a-paste`. It costs nothing.
 An independent attack found that Ctrl-Z then discarded the paste under `stty noflsh` too. That is mended: `paste-outlasts-ctrl-z-under-noflsh`.
 That mend at first asked any stdin for its modes at every signal, so Ctrl-C hung if stdin was a file on a stalled server. `ctrl-c-works-while-the-clients-input-file-stalls` caught it, and now only a terminal is asked.
 
-**Still open.** Ctrl-C discards it under `noflsh`, as it did before this fix. No fix was built. The case is `paste-outlasts-ctrl-c-under-noflsh`.
+**Open at 5541b557.** Ctrl-C discards it under `noflsh`, as it did before this fix. No fix was built. The case is `paste-outlasts-ctrl-c-under-noflsh`.
 
-A user sees: after `stty noflsh`, Ctrl-C in `vp shell` still discards the rest of a paste.
+**Mended.** All three keys now ask the same question of the terminal.

@@ -404,13 +404,15 @@ SignalRelay::Handover Foreground::handover() const {
 std::optional<Pgid> Foreground::offer_to_foreground(int signal) {
   const auto group = group_for_keys();
   if (group && signal == SIGWINCH) devices_.resize();
-  if (group && signal != SIGWINCH) streams_.discard_input();
+  if (!group || signal == SIGWINCH) return group;
   // A file would be asked too, and its server may have stalled.
-  if (group && (signal == SIGTSTP || signal == SIGQUIT) && devices_.is_terminal(Channel::input)) {
-    termios modes{};
-    if (tcgetattr(STDIN_FILENO, &modes) != 0 || (modes.c_lflag & NOFLSH) == 0) devices_.discard_lines_ahead();
-  }
-  if (group && signal == SIGINT) devices_.cancel_line();
+  termios modes{};
+  const bool keeps_input = devices_.is_terminal(Channel::input) && tcgetattr(STDIN_FILENO, &modes) == 0 &&
+                           (modes.c_lflag & NOFLSH) != 0;
+  if (!keeps_input) streams_.discard_input();
+  if (!keeps_input && (signal == SIGINT || signal == SIGTSTP || signal == SIGQUIT))
+    devices_.discard_lines_ahead();
+  if (signal == SIGINT) devices_.cancel_line();
   return group;
 }
 

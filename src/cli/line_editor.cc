@@ -211,7 +211,6 @@ void LineEditor::enter(std::string line) {
 
 void LineEditor::cancel_line() {
   line_.clear();
-  ahead_.clear();
   undecoded_.clear();
   state_ = state_ == State::editing || state_ == State::cancelled ? State::cancelled : State::idle;
 }
@@ -223,7 +222,10 @@ void LineEditor::resize() {
 // One byte at a time, so that what follows the line is left for whoever reads next.
 std::optional<wchar_t> LineEditor::await_key() {
   for (may_have_key_ = true;;) {
-    if (!hooks_.shell_is_reading()) cancel_line();
+    if (!hooks_.shell_is_reading()) {
+      discard_lines_ahead();
+      cancel_line();
+    }
     if (state_ != State::editing) return std::nullopt;
     if (const auto key = decode_key()) return key;
     if (!may_have_key_) {
