@@ -18,7 +18,7 @@ PipesInDoubt::PipesInDoubt(Services& services)
 void PipesInDoubt::add(const std::vector<int>& descriptors) {
   const bool was_empty = empty();
   for (const int end : descriptors) {
-    if (const auto pipe = procfs::inode_behind(procfs::self, end)) pipes_[*pipe] = true;
+    if (const auto pipe = procfs::inode_behind(procfs::self, end)) pipes_[*pipe] = {end};
   }
   if (empty()) return;
   timer_.set_within(review_interval);
@@ -38,9 +38,15 @@ bool PipesInDoubt::has(pid_t tid, int fd) const {
 
 // The daemon's answer may overtake its order to close our end, so a doubt ends only at the next review.
 void PipesInDoubt::review() {
-  if (!has_leavers()) std::erase_if(pipes_, [](const auto& entry) { return !entry.second; });
+  const auto is_over = [this](const auto& entry) {
+    const auto& [pipe, doubt] = entry;
+    const bool is_being_closed =
+        !services_.serves(doubt.descriptor) && procfs::inode_behind(procfs::self, doubt.descriptor) == pipe;
+    return !doubt.is_named && !is_being_closed;
+  };
+  if (!has_leavers()) std::erase_if(pipes_, is_over);
   if (empty()) return;
-  for (auto& [pipe, is_named] : pipes_) is_named = false;
+  for (auto& [pipe, doubt] : pipes_) doubt.is_named = false;
   add(services_.daemon.ask(bridge::ListHomes{.only_in_doubt = true}));
 }
 

@@ -33,7 +33,11 @@ class PipesInDoubt {
   void forget_ended_leavers();
 
   Services& services_;
-  std::map<procfs::Inode, bool> pipes_;  // Whether the daemon named each at the last review.
+  struct Doubt {
+    int descriptor = -1;
+    bool is_named = true;  // By the daemon, at the last review.
+  };
+  std::map<procfs::Inode, Doubt> pipes_;
   std::vector<pid_t> leaving_threads_;
   Timer timer_;
 };

@@ -51,6 +51,7 @@ struct Services {
   const std::shared_ptr<files::SharedPaths>& shared_paths() const { return files_.shared_paths(); }
   // Whether that is a FIFO whose other end may be on another node of this machine.
   bool is_fifo_to_neighbour(pid_t tid, int fd) const;
+  bool serves(int fd) const { return std::ranges::count(files_.descriptors(), fd) != 0; }  // For the daemon.
   std::set<procfs::Inode> open_files() const;  // The agent's and its programs'.
 
   RemoteVproc& add_child();
