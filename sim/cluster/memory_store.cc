@@ -55,7 +55,7 @@ std::unique_ptr<Store> MemoryStore::connect(NodeId node, Deliver deliver) {
 
 void MemoryStore::when_running(std::function<void()> action) {
   const Duration stall = std::max(stalled_until_ - agenda_.now(), Duration::zero());
-  agenda_.after(stall + 200us + random_.any_scale(20ms, 6), std::move(action));
+  agenda_.after(stall + 200us + random_.any_scale(network_.weather().store_jitter, 6), std::move(action));
 }
 
 Store::Page MemoryStore::read(const Store::Range& range) {

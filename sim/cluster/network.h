@@ -22,7 +22,8 @@ struct Weather {
   // Each wire is always slower by an amount of its own, up to this. So news can go round a slow wire in many
   // hops.
   Duration skew{};
-  Duration between_machines{};  // More, for data that leaves its machine.
+  Duration between_machines{};   // More, for data that leaves its machine.
+  Duration store_jitter = 20ms;  // Each way.
 };
 
 class Network {
@@ -39,6 +40,7 @@ class Network {
   // The same for the data path, which may fail while datagrams pass.
   void carry_data(NodeId from, NodeId to, std::size_t size, std::function<void()> arrive);
 
+  const Weather& weather() const { return weather_; }
   void set_weather(const Weather& weather) { weather_ = weather; }
   // These act on one direction, until `mend` or `heal`.
   void cut(NodeId from, NodeId to) { wires_[{from, to}].cut = true; }

@@ -60,10 +60,11 @@ class ShotCrossings : public testing::Test {
   }
 
   std::mt19937_64 random{7};
-  ServedCluster cluster{{.nodes = machines * nodes_each,
-                         .nodes_per_machine = nodes_each,
-                         .weather = {.latency = 1us, .jitter = 0us, .between_machines = crossing},
-                         .balancing = false}};
+  ServedCluster cluster{
+      {.nodes = machines * nodes_each,
+       .nodes_per_machine = nodes_each,
+       .weather = {.latency = 1us, .jitter = 0us, .between_machines = crossing, .store_jitter = 200us},
+       .balancing = false}};
 };
 
 TEST_F(ShotCrossings, AreElevenWithOneMoreForMovedWorkersAndTwoForAMovedRoot) {
