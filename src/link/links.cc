@@ -68,6 +68,10 @@ struct Links::Peer {
 Links::Links(Roster& roster, Timers& timers, Post& post, const LinkOptions& options, LinkHooks hooks)
     : roster_(roster), timers_(timers), post_(post), options_(options), hooks_(std::move(hooks)) {
   roster.on_change([this](const ViewChange& change) { forget_the_dead(change); });
+  post.check_acknowledgements_by([this](NodeId node) {
+    const std::size_t index = number_of(node);
+    return index < peers_.size() && peers_[index] != nullptr && peers_[index]->queue.empty();
+  });
 }
 
 void Links::forget_the_dead(const ViewChange& change) {

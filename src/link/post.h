@@ -87,6 +87,14 @@ class Post {
     observer_ = std::move(observer);
   }
 
+  // True only if that node will handle all that has been sent to it before anything else. It costs no
+  // message.
+  bool has_all_arrived(NodeId to) const {
+    return !outboxes_.contains(to) && is_acknowledged_ && is_acknowledged_(to);
+  }
+  // For Links, which knows whether all the batches that it was handed are acknowledged.
+  void check_acknowledgements_by(std::function<bool(NodeId)> check) { is_acknowledged_ = std::move(check); }
+
   Recorder& recorder() { return recorder_; }
 
   // Handles each message of a peer's batch. False if it was damaged; the rest of it is then dropped.
@@ -122,6 +130,7 @@ class Post {
 
   Roster& roster_;
   std::function<bool()> must_pause_;
+  std::function<bool(NodeId)> is_acknowledged_;
   std::list<Unfinished> unfinished_;
   absl::flat_hash_map<std::uint16_t, Handler> handlers_;
   absl::flat_hash_map<NodeId, Outbox> outboxes_;

@@ -29,7 +29,7 @@ Claims::Claims(const Roster& roster, Post& post, Barrier& barrier, Tracker& trac
     if (view >= tracker_.term_of(origin)) on_confirmed(origin, sequence);
   });
 
-  barrier.add_participant([this](Barrier::Done done) { confirm(NodeSet().set(), std::move(done)); });
+  barrier.add_participant([this](Barrier::Done done) { await_receipt(std::move(done)); });
 }
 
 void Claims::hold(const Claim& claim) {
@@ -83,6 +83,17 @@ void Claims::confirm(const NodeSet& origins, std::function<void()> done) {
 
 void Claims::confirm(NodeId origin, std::function<void()> done) {
   confirm(NodeSet().set(number_of(origin)), std::move(done));
+}
+
+// Most claims are never confirmed, and to ask about them all at each view would cost a large farm a million
+// messages. An origin that is up keeps every claim that reaches it, so the link's acknowledgement will do.
+void Claims::await_receipt(std::function<void()> done) {
+  NodeSet doubtful;
+  for (const auto& [origin, account] : accounts_) {
+    if (account.confirmed != account.claimed)
+      doubtful[number_of(origin)] = !roster_.is_up(origin) || !post_.has_all_arrived(origin);
+  }
+  confirm(doubtful, std::move(done));
 }
 
 void Claims::ask(NodeId origin, Account& account) {

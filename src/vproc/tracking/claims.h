@@ -33,6 +33,9 @@ class Claims {
   // Calls `done`, perhaps at once, when the trackers of these origins have all the claims made so far.
   void confirm(const NodeSet& origins, std::function<void()> done);
   void confirm(NodeId origin, std::function<void()> done);
+  // The same for all origins, but it promises only that the trackers have them. So unlike a confirmation, it
+  // may come before whatever a tracker has sent us in return.
+  void await_receipt(std::function<void()> done);
 
   void on_view();
 
