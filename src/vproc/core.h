@@ -9,6 +9,7 @@
 #include "vproc/calls/forks.h"
 #include "vproc/calls/job_ends.h"
 #include "vproc/calls/kills.h"
+#include "vproc/calls/pid_supply.h"
 #include "vproc/calls/roll_calls.h"
 #include "vproc/calls/slices.h"
 #include "vproc/calls/system_calls.h"
@@ -138,7 +139,9 @@ struct Core {
 
   // calls/
   Kills kills{timers, users, presences, residents, courier, resolver, signals, active_waves, wave_sender};
-  Forks forks{roster, hooks, tracker, users, presences, residents, child_tables, groups, newborns};
+  PidSupply pid_supply{roster, timers, post, tracker, residents, courier, options.serials};
+  Forks forks{roster,    hooks,        tracker, users,    presences,
+              residents, child_tables, groups,  newborns, pid_supply};
   Calls calls{roster,   scheduler,       residents, child_tables, debts, courier,
               resolver, orphaned_groups, parents,   groups,       kills};
   JobEnds job_ends{roster, post, tracker, presences};

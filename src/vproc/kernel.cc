@@ -67,9 +67,7 @@ void Kernel::reserve(JobId job) { core_->claims.hold({leader_of(job), Role::list
 
 void Kernel::unreserve(JobId job) { core_->claims.release({leader_of(job), Role::listed}); }
 
-void Kernel::await_claims(std::function<void()> done) {
-  core_->claims.confirm(NodeSet().set(), std::move(done));
-}
+void Kernel::await_claims(std::function<void()> done) { core_->claims.await_receipt(std::move(done)); }
 
 void Kernel::await_job_end(JobId job, bool leader_gone, std::function<void()> done) {
   core_->job_ends.await(job, leader_gone, std::move(done));
@@ -305,6 +303,7 @@ std::map<std::string, std::size_t> Kernel::census() const {
           {"newborns", core.newborns.size()},
           {"orphaned_groups", core.orphaned_groups.size()},
           {"parents", core.parent_links.size() + core.parents.size()},
+          {"pid_supply", core.pid_supply.size()},
           {"presences", core.presences.all().size()},
           {"records", core.tracker.size()},
           {"residents", core.residents.size()},

@@ -230,13 +230,14 @@ Flow fork_site(Process& process, const ForkSite& site, bool tested) {
     return Flow::again;
   }
   State& state = process.state;
-  // Each keeps its PID from our other children, as a zombie would, and a node has few more.
-  constexpr std::size_t many_unwaited = 225'000, most_unwaited = 250'000, shed_at_once = 16;
-  static_assert(most_unwaited < 1U << serial_bits);
+  // Each keeps its PID from our other children, as a zombie would. A node has few more than `many_unwaited`,
+  // and beyond its last the shell is moved to another.
+  constexpr std::size_t many_unwaited = 225'000, most_unwaited = 1'000'000, shed_at_once = 16;
+  static_assert(many_unwaited < 1U << serial_bits);
   if (state.jobs != nullptr && state.jobs->remembered() >= many_unwaited) {
     for (std::size_t i = 0; i < shed_at_once; ++i) state.jobs->shed_oldest();
     if (site.kind == Kind::background && state.jobs->remembered() >= most_unwaited)
-      raise_error("Cannot fork: the PIDs of 250,000 children that have not been waited for are in use");
+      raise_error("Cannot fork: the PIDs of a million children that have not been waited for are in use");
   }
   ShellJob job{.command = site.command, .pipefail = process.has(Option::pipefail)};
   fork_stages(process, site, tested, job);

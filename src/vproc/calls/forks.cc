@@ -5,7 +5,7 @@ namespace vproc {
 
 Forks::Forks(const Roster& roster, const KernelHooks& hooks, Tracker& tracker, Users& users,
              const Presences& presences, Residents& residents, ChildTables& child_tables, Groups& groups,
-             Newborns& newborns)
+             Newborns& newborns, PidSupply& pid_supply)
     : roster_(roster),
       hooks_(hooks),
       tracker_(tracker),
@@ -14,7 +14,8 @@ Forks::Forks(const Roster& roster, const KernelHooks& hooks, Tracker& tracker, U
       residents_(residents),
       child_tables_(child_tables),
       groups_(groups),
-      newborns_(newborns) {}
+      newborns_(newborns),
+      pid_supply_(pid_supply) {}
 
 Result<Vproc*> Forks::start_job(Job job, std::unique_ptr<Pproc> leader) {
   if (const auto refusal = users_.refusal(users_.of(job.uid), residents_.size())) return fail(*refusal);
@@ -67,10 +68,13 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
   const Presence& job = *caller.presence[Resident::in_job];
   if (job.full || job.members() >= caller.job().max_processes) return fail(Error::limit_reached);
   if (const auto refusal = users_.refusal(*job.user, residents_.size())) return fail(*refusal);
+  if (pid_supply_.holds_up(caller.pv.pid)) return fail(Error::unavailable);
   if (!tracker_.can_allocate()) tracker_.recover();
   const Result<Pid> pid = tracker_.allocate(
       caller.job().uid, [&](std::uint32_t number) { return caller.pproc->remembers_child(number); });
   if (!tracker_.can_allocate()) awaiting_pids_.insert(caller.pv.pid);
+  if (!pid && pid.error() == Error::limit_reached && pid_supply_.seek_elsewhere(caller))
+    return fail(Error::unavailable);
   if (!pid) return fail(pid.error());
   check_is_free(*pid);
   const Result<Pgid> pgid = group_for(caller, *pid, options);
@@ -125,6 +129,7 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
   } else if (options.place) {
     newborns_.add(child, caller, options);
   }
+  pid_supply_.on_forked(caller);
   return &child;
 }
 

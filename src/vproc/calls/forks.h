@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_set.h>
 #include "link/roster.h"
+#include "vproc/calls/pid_supply.h"
 #include "vproc/kernel.h"
 #include "vproc/moves/newborns.h"
 #include "vproc/process/child_tables.h"
@@ -19,7 +20,7 @@ class Forks {
  public:
   Forks(const Roster& roster, const KernelHooks& hooks, Tracker& tracker, Users& users,
         const Presences& presences, Residents& residents, ChildTables& child_tables, Groups& groups,
-        Newborns& newborns);
+        Newborns& newborns, PidSupply& pid_supply);
 
   Result<Vproc*> start_job(Job job, std::unique_ptr<Pproc> leader);
   Result<Vproc*> fork(Resident& caller, std::unique_ptr<Pproc> pproc, const ForkOptions& options);
@@ -40,6 +41,7 @@ class Forks {
   ChildTables& child_tables_;
   Groups& groups_;
   Newborns& newborns_;
+  PidSupply& pid_supply_;
   std::uint64_t last_birth_ = 0;        // See Kernel::birth_order_of.
   absl::btree_set<Pid> awaiting_pids_;  // They tried to fork before this node had its records back.
 };

@@ -65,12 +65,20 @@ ViewNumber Tracker::term_of(NodeId origin) const {
   return member != nullptr ? member->since : roster_.view().number;
 }
 
+// While half are free, anybody may have one. After that a user has less than nine times as many as are free.
+std::uint32_t Tracker::pids_left_for(Uid user) const {
+  constexpr std::uint32_t anybody_may_have = 64;
+  const auto beyond = [](std::uint32_t more, std::uint32_t less) { return more - std::min(more, less); };
+  const std::uint32_t free = beyond(serials_, given_);
+  const auto own = given_to_.find(user);
+  const std::uint32_t given = own != given_to_.end() ? own->second : 0;
+  return std::max(
+      {beyond(free + 1, serials_ / 2), (beyond(9 * free, given) + 9) / 10, beyond(anybody_may_have, given)});
+}
+
 Result<Pid> Tracker::allocate(Uid user, const std::function<bool(std::uint32_t)>& avoids) {
   if (!recovered_) return fail(Error::unavailable);
-  constexpr std::uint32_t anybody_may_have = 64;
-  const std::uint32_t free = serials_ - std::min(given_, serials_);
-  if (free < serials_ / 2 && given_to_[user] >= std::max(9 * free, anybody_may_have))
-    return fail(Error::limit_reached);
+  if (pids_left_for(user) == 0) return fail(Error::limit_reached);
   for (std::uint32_t tried = 0; tried < serials_; ++tried) {
     if (++next_serial_ >= serials_) {
       RARE("PIDs wrap around");

@@ -39,6 +39,7 @@ class Tracker {
   // Next-fit. The caller must claim the PID before allocating another. A user may take nine tenths of the
   // PIDs that the others leave, wherever its processes have gone.
   Result<Pid> allocate(Uid user, const std::function<bool(std::uint32_t)>& avoids = {});
+  std::uint32_t pids_left_for(Uid user) const;  // By that rule.
 
   void apply(NodeId from, const ClaimChange& change);
 
