@@ -42,7 +42,7 @@ OrphanWatch::OrphanWatch(Context& context, Submitter& submitter, const RecordTab
   });
   context.post.on<Noted>([this](Incarnation from, Noted noted) {
     if (noted.telling != last_telling_ || std::ranges::count(context_.coordinators(), from.node) == 0) return;
-    noted_.set(number_of(from.node));
+    noted_.set(context_.seat_of(from.node));
     if (context_.is_majority(noted_)) release_waiters();
   });
 }

@@ -53,7 +53,7 @@ class OrphanWatch {
   std::set<JobId> here_;
   std::set<NodeId> told_;  // Those that were last told of some.
   std::uint64_t last_telling_ = 0;
-  NodeSet noted_;         // The coordinators that have the last telling.
+  Seats noted_;           // The coordinators that have the last telling.
   bool is_known_ = true;  // A majority has heard of all of `here_`.
   std::vector<std::function<void()>> waiters_;
   Timer timer_;

@@ -15,6 +15,9 @@
 
 namespace vproc::ledger {
 
+// Some of a term's coordinators, by Context::seat_of.
+using Seats = std::bitset<8>;
+
 struct Context {
   Roster& roster;
   Timers& timers;
@@ -30,8 +33,11 @@ struct Context {
   const std::vector<NodeId>& coordinators() const { return roster.view().coordinators; }
   bool has_seat(NodeId node) const { return std::ranges::count(coordinators(), node) != 0; }
   bool is_first() const { return !coordinators().empty() && coordinators().front() == roster.here(); }
-  bool is_majority(const NodeSet& nodes) const { return nodes.count() > coordinators().size() / 2; }
-  bool is_everyone(const NodeSet& nodes) const { return nodes.count() == coordinators().size(); }
+  std::size_t seat_of(NodeId node) const {
+    return std::ranges::find(coordinators(), node) - coordinators().begin();
+  }
+  bool is_majority(const Seats& nodes) const { return nodes.count() > coordinators().size() / 2; }
+  bool is_everyone(const Seats& nodes) const { return nodes.count() == coordinators().size(); }
 
   template <class M>
   void tell_coordinators(const M& message, Urgency urgency = Urgency::prompt) {

@@ -118,9 +118,9 @@ void QuerySender::on_reply(NodeId from, const Reply& reply) {
   Inquiry& inquiry = found->second;
   const bool is_list = inquiry.question.kind == Question::Kind::list;
   const bool is_answer = is_list || !reply.page.records.empty();
-  inquiry.heard_more[number_of(from)] = reply.has_heard_more;
-  inquiry.denied[number_of(from)] = !is_answer && !reply.has_heard_more;
-  if (is_answer) inquiry.answered.set(number_of(from));
+  inquiry.heard_more[context_.seat_of(from)] = reply.has_heard_more;
+  inquiry.denied[context_.seat_of(from)] = !is_answer && !reply.has_heard_more;
+  if (is_answer) inquiry.answered.set(context_.seat_of(from));
   for (const JobRecord& record : reply.page.records)
     inquiry.records.try_emplace(record.id, JobRecord{.id = record.id}).first->second.merge(record);
   if (const auto next = reply.page.next) inquiry.next = std::min(*next, inquiry.next.value_or(*next));

@@ -27,8 +27,8 @@ class QuerySender {
     Question question{};
     Done done;
     Urgency urgency = Urgency::prompt;
-    NodeSet answered, denied;
-    NodeSet heard_more;  // As they last said.
+    Seats answered, denied;
+    Seats heard_more;  // As they last said.
     std::map<JobId, JobRecord> records;
     std::optional<JobId> next;  // Every reply is complete up to here.
     std::optional<Timer> patience;

@@ -22,7 +22,7 @@ Reservations::Reservations(Context& context, const std::function<void(std::funct
     await_load([this, answer] { context_.kernel.await_claims(answer); });
   });
   context.on<InForce>([this](NodeId from, InForce) {
-    if (context_.is_everyone(in_force_.set(number_of(from)))) release_some();
+    if (context_.is_everyone(in_force_.set(context_.seat_of(from)))) release_some();
   });
 }
 

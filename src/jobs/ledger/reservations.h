@@ -22,7 +22,7 @@ class Reservations {
 
   Context& context_;
   std::vector<JobId> kept_;
-  NodeSet in_force_;
+  Seats in_force_;
   Timer timer_;
 };
 

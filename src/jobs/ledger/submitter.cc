@@ -53,8 +53,8 @@ void Submitter::on_heard(NodeId from, std::uint64_t submission, bool is_stored) 
   const auto found = pending_.find(submission);
   if (found == pending_.end()) return;
   Pending& pending = found->second;
-  pending.heard.set(number_of(from));
-  if (is_stored) pending.held.set(number_of(from));
+  pending.heard.set(context_.seat_of(from));
+  if (is_stored) pending.held.set(context_.seat_of(from));
   if (pending.held.none() || !context_.is_majority(pending.heard)) return;
   pending.is_safe = true;
   if (const std::function<void()> on_safe = std::exchange(pending.on_safe, nullptr)) on_safe();
@@ -63,7 +63,7 @@ void Submitter::on_heard(NodeId from, std::uint64_t submission, bool is_stored) 
 void Submitter::on_filed(NodeId from, std::uint64_t submission) {
   const auto found = pending_.find(submission);
   if (found == pending_.end()) return;
-  if (!context_.is_everyone(found->second.filed.set(number_of(from)))) return;
+  if (!context_.is_everyone(found->second.filed.set(context_.seat_of(from)))) return;
   if (found->second.record.is_opened()) context_.kernel.unreserve(found->second.record.id);
   pending_.erase(found);
 }

@@ -24,7 +24,7 @@ class Submitter {
     JobRecord record;
     ViewNumber made_in = 0;
     std::function<void()> on_safe;
-    NodeSet heard, held, filed;
+    Seats heard, held, filed;
     bool is_safe = false;
   };
   void on_heard(NodeId from, std::uint64_t submission, bool is_stored);
