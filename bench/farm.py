@@ -76,7 +76,7 @@ class Farm:
         return self.jobs[-1]
 
     def other_shots(self):
-        sizes = zipf(self.rng, self.options.others, 39, 0.5) if self.options.others else []
+        sizes = zipf(self.rng, self.options.others, self.options.artists - 1, 0.5) if self.options.others else []
         others = [self.shot(workers, max(1, workers // 67), is_managed=True) for workers in sizes]
         for shot in others:
             shot.launched()

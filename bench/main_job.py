@@ -3,6 +3,7 @@
 
   main_job.py --vp build/bin/vp                    on a running cluster, at full size
   main_job.py --vp build/bin/vp --nodes 1000       on a cluster that is started for the run
+  main_job.py ... --nodes 4000 --artists 160       3.2 million processes, and 12,000 moves a minute
   main_job.py --linux --others 0 --trials 5        the same script on this machine's bash
   main_job.py ... --worker PATH                    most workers are that real program, such as native/worker.c
 
@@ -35,8 +36,9 @@ def parse_options():
     parser.add_argument("--transport", help="passed to vp cluster up, such as 'tls'")
     parser.add_argument("--workers", type=int, default=20000)
     parser.add_argument("--groups", type=int, default=300)
-    parser.add_argument("--others", type=int, default=780000, help="workers in the 39 other shots, in all")
-    parser.add_argument("--moves", type=int, default=3000, help="a minute")
+    parser.add_argument("--artists", type=int, default=40, help="each has a shot, and one is timed")
+    parser.add_argument("--others", type=int, help="workers in the other shots, in all; by default 20,000 for each")
+    parser.add_argument("--moves", type=int, help="a minute; by default 75 for each artist")
     parser.add_argument("--trials", type=int, default=300)
     parser.add_argument("--place", help="passed to vp run, such as 'random'")
     parser.add_argument("--worker", help="a real program for most of the timed shot's workers, at one path on every machine")
@@ -54,6 +56,12 @@ def parse_options():
     options = parser.parse_args()
     if options.linux and (options.mode != "main" or options.nodes):
         parser.error("--linux runs only the main mode, and has no nodes")
+    if options.artists < 2:
+        parser.error("for a single artist, use --others 0")
+    if options.others is None:
+        options.others = 20000 * (options.artists - 1)
+    if options.moves is None:
+        options.moves = 75 * options.artists
     return options
 
 

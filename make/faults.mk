@@ -2,7 +2,9 @@
 
 # For example: make faults FAULTS='--seed 7 --transport tls'. See docs/checks.md.
 faults: SIZE = default
-faults-farm: SIZE = farm
+# make faults-farm FARM=largest has 4,000 nodes, and FARM=farm 1,000.
+FARM ?= farm
+faults-farm: SIZE = $(FARM)
 faults-soak: SIZE = soak
 faults faults-farm faults-soak: faults-programs
 	VP=$(abspath $(BUILD))/bin/vp python3 -B tests/faults/campaign.py run $(SIZE) --folder $(BUILD)/$@ $(FAULTS)

@@ -1,5 +1,5 @@
 """Each mode takes a Farm and the options, checks every answer, and returns its figures."""
-from modes import capacity, faults, moves, shapes, signals, stopping, turnover, waiting
+from modes import capacity, faults, moves, shapes, signals, stopping, turnover, views, waiting
 
 MODES = {
     "main": stopping.main,
@@ -8,6 +8,7 @@ MODES = {
     "fault": faults.fault,
     "turnover": turnover.turnover,
     "mass-failure": turnover.mass_failure,
+    "views": views.views,
     "big-group": signals.big_group,
     "small-signals": signals.small_signals,
     "flood": signals.flood,

@@ -48,7 +48,7 @@ def waiting(farm, options):
     await_count(lambda: sum(row["cores_held"] or 0 for row in cluster.ask("nodes")), cores, "cores held")
     empty = daemons.private_kib()
 
-    sizes = zipf(farm.rng, options.others, 39, 0.5) if options.others else []
+    sizes = zipf(farm.rng, options.others, options.artists - 1, 0.5) if options.others else []
     others = [WaitingShot(farm, workers, max(1, workers // 67)) for workers in sizes]
     others.append(WaitingShot(farm, options.workers, options.groups))
     for shot in others:

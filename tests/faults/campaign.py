@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs clients against a cluster while it fails, records what they see, and holds the record to the promises.
 
-  campaign.py run short|default|farm|soak     on a local cluster of its own
+  campaign.py run short|default|farm|largest|soak
+                                              on a local cluster of its own
   campaign.py load FOLDER --home NODE         only the clients, on the running cluster that VP_CLUSTER names
   campaign.py harass FOLDER                   only crashes and pauses, of this machine's daemons of that cluster
   campaign.py check FOLDER...                 judges the records in these folders together
@@ -43,17 +44,19 @@ class Size:
     seconds: int
     clients: int  # Running small jobs, one after another.
     workers: int  # In the shot that is stopped again and again.
-    others: int  # In the 39 shots beside it.
+    others: int  # In the shots beside it.
     moves: int  # A minute.
     spared: int = 1  # Nodes that no fault strikes. A leak shows only in a daemon that lives long.
     calm: int = 5  # Seconds of load before the first fault, at least.
     neighbours: int = 1  # Hostile users. They need root.
+    artists: int = 40  # Each has a shot.
 
 
 SIZES = {
     "short": Size(nodes=10, faults=20, seconds=60, clients=4, workers=200, others=0, moves=600, neighbours=0),
     "default": Size(nodes=40, faults=120, seconds=180, clients=12, workers=2000, others=8000, moves=3000),
     "farm": Size(nodes=1000, faults=500, seconds=600, clients=12, workers=20000, others=780000, moves=3000, calm=20),
+    "largest": Size(nodes=4000, faults=500, seconds=600, clients=12, workers=20000, others=3180000, moves=12000, calm=20, artists=160),
     "soak": Size(nodes=30, faults=600, seconds=1800, clients=8, workers=1000, others=0, moves=3000, spared=10, calm=60),
 }
 
@@ -104,7 +107,7 @@ class Load:
         self.clients.deadline = float("inf")
         self.mover = Mover(self.clients, random.Random(self.rng.random()), size.moves, self.offer)
         self._repeat(self._note_coordinators)
-        for workers in uneven(self.rng, size.others, 39, 0.5) if size.others else []:
+        for workers in uneven(self.rng, size.others, size.artists - 1, 0.5) if size.others else []:
             self._repeat(lambda jobs, n=max(4, workers): jobs.shot(n, hold=jobs.rng.uniform(60, 300), moved=False))
         self._take_turns(["shot"], size.workers)
         self._take_turns(["pinned_crowd"], self.home)
