@@ -1,6 +1,7 @@
 #include "sim/cluster/machine.h"
 
 #include <fmt/format.h>
+#include "room/matcher.h"
 
 #include "base/callbacks.h"
 #include "node/turn_store.h"
@@ -60,6 +61,7 @@ MembershipHooks Machine::membership_hooks() {
     if (node_ == nullptr) return Load{};
     return node_->heartbeat(cluster_.options().balancing ? membership_->load_hints() : LoadHints{});
   };
+  hooks.is_in_demand = [this] { return node_ != nullptr && node_->room().matcher().size() != 0; };
   hooks.will_changed = [this](std::string_view obituary, const std::vector<std::string>& addresses) {
     will_.clear();
     for (const std::string& address : addresses) {

@@ -72,11 +72,11 @@ Placer::Placer(Roster& roster, const Timers& timers, std::uint64_t seed)
       timers_(timers),
       random_((seed + number_of(roster.here())) * 0x9e3779b97f4a7c15U >> 33) {
   own_tour_ = new_tour();
-  list_open_nodes();
-  roster.on_change([this](const ViewChange&) { list_open_nodes(); });
 }
 
+// Only when it is needed, since most nodes place nothing in most views.
 void Placer::list_open_nodes() {
+  if (std::exchange(listed_in_, roster_.view().number) == roster_.view().number) return;
   open_peers_.clear();
   most_cores_ = 1;
   for (const Member& member : roster_.view().members) {
@@ -84,9 +84,11 @@ void Placer::list_open_nodes() {
     open_peers_.push_back(member.node);
     most_cores_ = std::max(most_cores_, member.capacity.cores);
   }
-  std::ranges::stable_sort(open_peers_, {}, [this](NodeId node) { return roster_.machines().of(node); });
+  const auto machine_of = [this](NodeId node) { return roster_.machines().of(node); };
+  if (!std::ranges::is_sorted(open_peers_, {}, machine_of))
+    std::ranges::stable_sort(open_peers_, {}, machine_of);
   strides_.clear();
-  partners_ = partners_of(roster_.here(), roster_.view());
+  partners_.reset();
 }
 
 Placer::Tour Placer::new_tour() {
@@ -113,10 +115,14 @@ NodeId Placer::advance(Tour& tour) {
   return fallback;
 }
 
-NodeId Placer::next_peer() { return advance(own_tour_); }
+NodeId Placer::next_peer() {
+  list_open_nodes();
+  return advance(own_tour_);
+}
 
 NodeId Placer::place(PlacePolicy policy, const Birth& birth) {
   NodeId node = no_node;
+  if (policy != PlacePolicy::here) list_open_nodes();
   if (policy == PlacePolicy::automatic)
     node = birth.is_program ? place_program(birth) : place_automatically(birth);
   if (policy == PlacePolicy::random) {
@@ -142,9 +148,10 @@ bool Placer::is_churning(Run& run, const Birth& birth) {
   return run.hurried == short_lives_to_churn;
 }
 
-NodeId Placer::partner_for(Pid parent) const {
+NodeId Placer::partner_for(Pid parent) {
+  if (!partners_) partners_ = partners_of(roster_.here(), roster_.view());
   const std::size_t first = parent.number * 2654435761U >> 31;
-  for (const NodeId partner : {partners_[first], partners_[1 - first]}) {
+  for (const NodeId partner : {(*partners_)[first], (*partners_)[1 - first]}) {
     if (has_room(partner)) return partner;
   }
   return no_node;

@@ -16,6 +16,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <optional>
 #include <random>
 #include <vector>
 
@@ -61,7 +62,7 @@ class Placer {
   NodeId place_automatically(const Birth& birth);
   NodeId place_program(const Birth& birth);
   bool is_churning(Run& run, const Birth& birth);
-  NodeId partner_for(Pid parent) const;
+  NodeId partner_for(Pid parent);
   bool has_room(NodeId node) const { return roster_.accepts_work(node) && !crowded_.test(number_of(node)); }
   void list_open_nodes();
 
@@ -71,7 +72,8 @@ class Placer {
   std::vector<NodeId> open_peers_;      // Other members that are open to work, machine by machine.
   std::vector<std::uint32_t> strides_;  // By which a tour may step through them. Chosen at its first step.
   std::uint32_t most_cores_ = 1;        // That any of them has.
-  std::array<NodeId, 2> partners_{};
+  std::optional<std::array<NodeId, 2>> partners_;
+  ViewNumber listed_in_ = 0;
   NodeSet crowded_;
   Tour own_tour_;
   // A cache by parent: one that is forgotten only starts a new run.

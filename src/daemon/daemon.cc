@@ -16,6 +16,7 @@
 #include "daemon/turn_record.h"
 #include "link/gateways.h"
 #include "os/coverage.h"
+#include "room/matcher.h"
 #include "spawner/farm_tmp.h"
 
 namespace vproc {
@@ -194,6 +195,7 @@ MembershipHooks Daemon::membership_hooks() {
     if (services_) services_->node().roster().set_suspects(suspects);
   };
   hooks.load = [this] { return heartbeat(); };
+  hooks.is_in_demand = [this] { return services_ && services_->node().room().matcher().size() != 0; };
   hooks.log = [](std::string_view line) { spdlog::info("{}", line); };
   hooks.will_changed = [this](std::string_view obituary, std::vector<std::string> addresses) {
     obituary_ = obituary;
@@ -348,8 +350,12 @@ void Daemon::begin_life(Incarnation self) {
   services_ = std::make_unique<Services>(loop_, self, std::move(driver), *membership_, *store_, random_seed(),
                                          config_, watcher_.lifeline());
   services_->farm().show_credentials([this] { return credentials_.checksum(); });
-  services_->node().barrier().on_settled(
-      [this] { membership_->note_settled(services_->node().roster().view().number); });
+  services_->node().barrier().on_settled([this] {
+    const View& view = services_->node().roster().view();
+    membership_->note_settled(view.number);
+    if (std::ranges::count(view.coordinators, config_.node) != 0)
+      spdlog::info("view {} has settled", view.number);
+  });
   add_listener(services_->node().kernel().hooks().ready, [this, self] { membership_->note_ready(self); });
   turn_watch_.watch(services_->node(), net::now);
   services_->extend_lease(membership_->lease_end());
@@ -454,7 +460,8 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, const n
 
 bool Daemon::has_other_machines() const {
   const auto is_remote = [this](const Member& member) { return member.machine != config_.machine; };
-  return std::ranges::any_of(services_->node().roster().view().members, is_remote);
+  const Roster& roster = services_->node().roster();
+  return roster.machines().count() > 1 && std::ranges::any_of(roster.view().members, is_remote);
 }
 
 net::Passport Daemon::passport_for(net::Identity identity) const {
@@ -468,7 +475,7 @@ net::Passport Daemon::passport_for(net::Identity identity) const {
 // A client needs its ticket when this node has died, which may be after it has expired or been revoked, the
 // secret has changed, or other nodes have joined.
 void Daemon::renew_passports() {
-  if (!services_) return;
+  if (!services_ || services_->sessions().all().empty()) return;
   services_->node().submit([this] {
     const bool is_needed = has_other_machines();
     for (const auto& session : services_->sessions().all()) {

@@ -1,7 +1,5 @@
 #include "membership/charter.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 namespace vproc::membership {
@@ -20,6 +18,16 @@ const Enrolment* Charter::find_alive(NodeId node) const {
 }
 
 bool Charter::is_coordinator(NodeId node) const { return std::ranges::count(coordinators, node) != 0; }
+
+std::vector<NodeId> Charter::coordinators_in_order() const {
+  std::vector<NodeId> ordered = coordinators;
+  std::ranges::stable_partition(ordered, [this](NodeId node) { return node == nearest_to_store; });
+  return ordered;
+}
+
+NodeId Charter::steady_coordinator() const {
+  return is_coordinator(steady_seat) ? steady_seat : coordinators_in_order().back();
+}
 
 NodeSet Charter::cut_off() const {
   NodeSet set;
@@ -77,12 +85,12 @@ bool Charter::has_working_member() const {
 }
 
 ViewNews Charter::news_of(const NodeSet& changed) const {
-  ViewNews news{.view = {.number = number, .coordinators = coordinators}};
+  ViewNews news{.view = {.number = number, .coordinators = coordinators_in_order()}};
   View& view = news.view;
   for (const auto& [key, setting] : settings) {
     if (key != last_removal) view.settings.emplace(key, setting.value);
   }
-  std::ranges::stable_partition(view.coordinators, [this](NodeId node) { return node == nearest_to_store; });
+  if (is_coordinator(steady_seat)) view.steady_seat = steady_seat;
   view.seated_in = term;
   for (const NodeId node : coordinators) view.seated_in = std::max(view.seated_in, nodes.at(node).changed);
   for (const NodeId node : nodes_in(changed)) {
@@ -121,8 +129,8 @@ bool Charter::can_take(const Charter& changes) const {
 }
 
 Charter Charter::changes_since(ViewNumber base) const {
-  Charter changes{protocol, cluster,          number,   term, coordinators, former, lease,
-                  sound,    nearest_to_store, settings, {}};
+  Charter changes{protocol, cluster,          number,      term,     coordinators, former, lease,
+                  sound,    nearest_to_store, steady_seat, whole_in, settings,     {}};
   for (const auto& entry : nodes) {
     if (entry.second.changed > base) changes.nodes.insert(changes.nodes.end(), entry);
   }
@@ -192,6 +200,7 @@ void Charter::appoint(std::vector<NodeId> successors) {
   if (successors == coordinators) return;
   end_term();
   coordinators = std::move(successors);
+  if (!is_coordinator(steady_seat)) steady_seat = no_node;
 }
 
 void Charter::end_term() {

@@ -50,11 +50,15 @@ struct Charter {
   // The coordinator that last found the store's leader on its own machine. Views name it first, so it writes
   // the jobs' records, and a commit crosses the network twice less.
   NodeId nearest_to_store = no_node;
+  NodeId steady_seat = no_node;  // As in a View.
+  ViewNumber whole_in = 0;  // The last view that the store has whole. It has later ones as changes since.
   std::map<std::string, Setting> settings;
   boost::container::flat_map<NodeId, Enrolment> nodes;
 
   const Enrolment* find_alive(NodeId node) const;
   bool is_coordinator(NodeId node) const;
+  std::vector<NodeId> coordinators_in_order() const;  // As a View names them.
+  NodeId steady_coordinator() const;                  // There must be one.
   NodeSet cut_off() const;
   // Whether this node too may be removed for having no data path. One failure, which lasts until a view is
   // sound, may cost one node or a tenth of them. While it is confined to one machine, nodes that hold

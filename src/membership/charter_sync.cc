@@ -7,10 +7,12 @@
 namespace vproc::membership {
 namespace {
 
-constexpr const char* record_key = "view/record";
 constexpr std::size_t piece_size = 1050;  // Leaves room for the longest address.
 // More than a node is likely to have missed.
 constexpr ViewNumber leap = 5000;
+// The square root of the largest cluster's size. An asker who is still asking after some referrals is
+// answered.
+constexpr std::size_t most_helpers = 64, most_referrals = 3;
 constexpr Duration prompt_answer = 1s;
 constexpr Duration retry_delay = 250ms;
 
@@ -30,8 +32,19 @@ void CharterSync::read_store() {
   const Store::Entry fence = view_fence(context_.charter.number);
   context_.store.read(fence.key, lifetime_.guard([this, fence](const Result<Store::Entries>& entries) {
     const bool unchanged = entries && entries->contains(fence.key) && entries->at(fence.key) == fence.value;
-    if (entries && !unchanged) return read_record();
-    end_reading(entries.has_value());
+    if (!entries || unchanged) return end_reading(entries.has_value());
+    if (is_stored_in_parts(context_.charter)) return read_changes();
+    read_record();
+  }));
+}
+
+void CharterSync::read_changes() {
+  context_.store.read(changes_key, lifetime_.guard([this](const Result<Store::Entries>& entries) {
+    if (!entries) return end_reading(false);
+    std::optional<Charter> changes = changes_in(*entries, context_.charter);
+    if (!changes) return read_record();
+    end_reading(true);
+    take_changes(std::move(*changes));
   }));
 }
 
@@ -75,9 +88,8 @@ bool CharterSync::may_use(const Charter& charter) {
 }
 
 void CharterSync::take_record(const Store::Entries& entries) {
-  const auto found = entries.find(record_key);
-  std::optional<Charter> stored = found == entries.end() ? Charter{} : decode_stored_charter(found->second);
-  if (!stored || !stored->is_well_formed()) return context_.log("the store's {} is damaged", record_key);
+  std::optional<Charter> stored = charter_in(entries);
+  if (!stored) return context_.log("the store's {} is damaged", record_key);
   if (!may_use(*stored)) return;
   if (context_.charter.number != 0 && stored->cluster != context_.charter.cluster) {
     return context_.log("the store has lost this cluster's record: stop every daemon, then start them");
@@ -93,8 +105,7 @@ void CharterSync::disown(ViewNumber stored) {
   Charter fresh = context_.charter;
   fresh.cluster = context_.random();
   fresh.number += leap;
-  Store::Transaction swap{.expected = {view_fence(stored)},
-                          .writes = {view_fence(fresh.number), {record_key, encode_stored_charter(fresh)}}};
+  Store::Transaction swap{.expected = {view_fence(stored)}, .writes = writes_of_whole(fresh)};
   context_.store.commit(std::move(swap), lifetime_.guard([this, stored](Result<bool> made) {
     if (made && *made)
       context_.log("the store has gone back from view {} to {}", context_.charter.number, stored);
@@ -105,9 +116,11 @@ void CharterSync::commit(Charter next) {
   INVARIANT(!committing_ && next.number == context_.charter.number + 1, "view {} is out of turn",
             next.number);
   committing_ = true;
-  next.protocol = context_.options.protocol;
+  // Another version must find our protocol in the only record that it may know of.
+  const bool is_upgrade =
+      std::exchange(next.protocol, context_.options.protocol) != context_.options.protocol;
   Store::Transaction swap{.expected = {view_fence(context_.charter.number)},
-                          .writes = {view_fence(next.number), {record_key, encode_stored_charter(next)}}};
+                          .writes = is_upgrade ? writes_of_whole(next) : writes_of_successor(next)};
   context_.store.commit(std::move(swap), lifetime_.guard([this, next = std::move(next)](Result<bool> made) {
     committing_ = false;
     if (next.number <= context_.charter.number) return;
@@ -125,7 +138,7 @@ void CharterSync::commit(Charter next) {
 // The dead are told too: it is how a node that is only deaf, or leaving, learns soonest.
 void CharterSync::announce() {
   const Charter& charter = context_.charter;
-  const std::vector<Piece> pieces = pieces_since(charter.number - 1);
+  const std::vector<Piece>& pieces = pieces_since(charter.number - 1);
   const Body news = pieces.size() == 1 ? Body(pieces.front()) : Notice{};
   for (const auto& [node, enrolment] : charter.nodes) {
     if (node != context_.here() && (enrolment.alive || enrolment.changed == charter.number)) {
@@ -148,9 +161,25 @@ void CharterSync::learn_of(ViewNumber number, const Peer& peer) {
   context_.send(peer, Fetch{});
 }
 
+// When a thousand nodes have joined, thousands ask for dozens of pieces each. Sending them all would keep a
+// coordinator from its heartbeats, so the first to ask serve the rest.
 void CharterSync::on(const Fetch&, ViewNumber base, const Peer& from) {
   if (base >= context_.charter.number) return;
-  for (Piece& piece : pieces_since(base)) context_.send(from, std::move(piece));
+  if (pieces_since(base).size() > 1 && serving_.referrals[from.node] < most_referrals) {
+    if (serving_.helpers.size() == most_helpers) {
+      RARE("a fetch is passed on");
+      ++serving_.referrals[from.node];
+      return context_.send(serving_.helpers[serving_.turn++ % most_helpers], Referral{from, base});
+    }
+    serving_.helpers.push_back(from);
+    serving_.referrals[from.node] = most_referrals;
+  }
+  on(Referral{from, base});
+}
+
+void CharterSync::on(const Referral& referral) {
+  if (referral.base >= context_.charter.number || !is_valid(referral.asker.node)) return;
+  for (const Piece& piece : pieces_since(referral.base)) context_.send(referral.asker, piece);
 }
 
 void CharterSync::on(Piece piece, ViewNumber number, const Peer& from) {
@@ -163,16 +192,24 @@ void CharterSync::on(Piece piece, ViewNumber number, const Peer& from) {
   std::string bytes;
   for (const auto& [index, part] : std::exchange(assembly_.pieces, {})) bytes += part;
   std::optional<Charter> changes = decode<Charter>(bytes);
-  if (!changes || changes->number != number || !context_.charter.can_take(*changes)) return;
-  const NodeSet changed = changes->changed_since(context_.charter.number);
-  context_.charter.take(std::move(*changes));
+  if (changes && changes->number == number && context_.charter.can_take(*changes))
+    take_changes(std::move(*changes));
+}
+
+void CharterSync::take_changes(Charter changes) {
+  const NodeSet changed = changes.changed_since(context_.charter.number);
+  context_.charter.take(std::move(changes));
   advanced_(changed);
 }
 
-std::vector<Piece> CharterSync::pieces_since(ViewNumber base) const {
+const std::vector<Piece>& CharterSync::pieces_since(ViewNumber base) {
+  constexpr std::size_t most_kept = 8;
+  if (serving_.number != context_.charter.number) serving_ = {context_.charter.number};
+  if (const auto kept = serving_.pieces.find(base); kept != serving_.pieces.end()) return kept->second;
+  if (serving_.pieces.size() == most_kept) serving_.pieces.erase(serving_.pieces.begin());
   const std::string bytes = encode(context_.charter.changes_since(base));
   const auto count = static_cast<std::uint16_t>((bytes.size() + piece_size - 1) / piece_size);
-  std::vector<Piece> pieces;
+  std::vector<Piece>& pieces = serving_.pieces[base];
   pieces.reserve(count);
   for (std::uint16_t index = 0; index < count; ++index) {
     pieces.push_back({base, index, count, bytes.substr(index * piece_size, piece_size)});

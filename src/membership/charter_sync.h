@@ -22,6 +22,7 @@ class CharterSync {
   // A peer has shown that it has view `number`.
   void learn_of(ViewNumber number, const Peer& peer);
   void on(const Fetch&, ViewNumber base, const Peer& from);
+  void on(const Referral& referral);
   void on(Piece piece, ViewNumber number, const Peer& from);
 
  private:
@@ -31,6 +32,16 @@ class CharterSync {
     std::map<std::uint16_t, std::string> pieces;
   };
 
+  // What we have for those who fetch one view.
+  struct Serving {
+    ViewNumber number = 0;
+    std::map<ViewNumber, std::vector<Piece>> pieces;  // By base.
+    std::vector<Peer> helpers;
+    std::size_t turn = 0;
+    std::map<NodeId, std::size_t> referrals;  // By asker.
+  };
+
+  void read_changes();
   void read_record();
   void end_reading(bool is_answered);
   void miss_store();
@@ -39,7 +50,8 @@ class CharterSync {
   void disown(ViewNumber stored);
   void announce();
   void adopt(Charter charter);
-  std::vector<Piece> pieces_since(ViewNumber base) const;
+  void take_changes(Charter changes);
+  const std::vector<Piece>& pieces_since(ViewNumber base);
 
   Context& context_;
   std::function<void(const NodeSet& changed)> advanced_;
@@ -49,6 +61,7 @@ class CharterSync {
   std::optional<std::uint32_t> refused_protocol_;  // Logged once.
   EarlierFarm earlier_farm_{context_};
   Assembly assembly_;
+  Serving serving_;
   ViewNumber fetched_from_ = 0;  // Our view when we last fetched,
   Instant fetch_again_{};        // and when to give up on that.
   Timer overdue_;

@@ -9,6 +9,7 @@ namespace {
 
 constexpr int ticks_per_heartbeat = 5;
 constexpr int size_that_gathers_for_a_beat = 1020;
+constexpr std::size_t most_joiners_in_a_view = 1024;  // So that its pieces fit in a socket's buffer.
 constexpr Duration store_check_interval = 2s;
 // After an outage of the store, one coordinator may be answered a few seconds later than another.
 constexpr Duration longest_without_store = 4s;
@@ -49,6 +50,7 @@ void Coordinator::on_new_charter() {
   }
   watch_.on_new_charter();
   former_terms_.on_new_charter();
+  steady_seat_.on_new_charter();
   mandate_.renew();
   ticker_.set_within(0s);
 }
@@ -111,6 +113,11 @@ void Coordinator::on(const Obituary& obituary, NodeId node) {
   propose();
 }
 
+void Coordinator::on(const Misgiving& misgiving, NodeId from) {
+  steady_seat_.on(misgiving, from);
+  if (steady_seat_.faltering() != no_node) propose();
+}
+
 void Coordinator::tick() {
   const Duration period = context_.timing().heartbeat / ticks_per_heartbeat;
   ticker_.set(period);
@@ -128,6 +135,7 @@ void Coordinator::tick() {
   mandate_.renew();
   takeover_.advance(ran, mandate_.remaining() > context_.timing().mandate / 2);
   pleas_.advance();
+  steady_seat_.advance(ran);
   if (watch_.votes().any()) {
     const Votes votes{PackedNodes(watch_.votes())};
     for (const NodeId coordinator : context_.charter.coordinators) context_.send(coordinator, votes);
@@ -175,7 +183,8 @@ void Coordinator::propose() {
 // Any coordinator may commit, but each gives those ahead of it time to, so that they seldom collide.
 Duration Coordinator::deference() const {
   return context_.timing().heartbeat * std::ranges::count_if(context_.charter.coordinators, [&](NodeId node) {
-           return node < context_.here() && !watch_.avoided().test(number_of(node));
+           return node < context_.here() && node != steady_seat_.faltering() &&
+                  !watch_.avoided().test(number_of(node));
          });
 }
 
@@ -186,6 +195,7 @@ std::optional<Charter> Coordinator::next_charter() {
   bool wanted = watch_.regrets().any() || !mandate_.is_steady();
   wanted |= apply_verdicts(next);
   wanted |= apply_wishes(next);
+  wanted |= steady_seat_.hand_on(next, watch_.avoided() | watch_.lossy());
   const bool awaits_heir = lacks_heir(next);
   if (!awaits_heir) wanted |= apply_own_leave(next);
   if (is_beside_stores_leader_ && std::exchange(next.nearest_to_store, context_.here()) != context_.here()) {
@@ -324,9 +334,9 @@ bool Coordinator::is_admissible(NodeId node, const Applicant& applicant) const {
 }
 
 bool Coordinator::apply_joins(Charter& next) const {
-  bool changed = false;
+  std::size_t admitted = 0;
   for (const auto& [node, applicant] : applicants_) {
-    if (!is_admissible(node, applicant)) continue;
+    if (admitted == most_joiners_in_a_view || !is_admissible(node, applicant)) continue;
     const Join& join = applicant.join;
     const Member member{.node = node,
                         .draining = join.draining,
@@ -335,9 +345,9 @@ bool Coordinator::apply_joins(Charter& next) const {
                         .address = applicant.address,
                         .capacity = join.capacity};
     next.admit(member, join.nonce, join.lease).is_beside_store = join.is_beside_store;
-    changed = true;
+    ++admitted;
   }
-  return changed;
+  return admitted != 0;
 }
 
 // A new coordinator must watch a silent node from the start before it can vote, so changes that can wait do.
@@ -393,6 +403,15 @@ NodeSet Coordinator::stranded_coordinators(const Charter& next, const NodeSet& c
   return stranded.count() <= heirs ? stranded : NodeSet();
 }
 
+// Another bad link may not have been found yet. So those that have lately lost heartbeats are passed over, if
+// enough others remain.
+NodeSet Coordinator::without_the_doubtful(const Charter& next, const NodeSet& candidates) const {
+  const NodeSet clean = candidates & ~watch_.doubtful();
+  const auto is_open = [&](NodeId node) { return next.nodes.at(node).member.is_open(); };
+  return std::cmp_less(std::ranges::count_if(nodes_in(clean), is_open), most_coordinators) ? candidates
+                                                                                           : clean;
+}
+
 void Coordinator::apply_succession(Charter& next) const {
   const NodeSet unwell = watch_.avoided() | watch_.lossy();
   NodeSet candidates;
@@ -416,7 +435,9 @@ void Coordinator::apply_succession(Charter& next) const {
     RARE("a coordinator took over from a lost majority");
     unfit |= suspects_to_unseat();
   }
-  if (watch_.hears_coordinators()) unfit |= stranded_coordinators(next, candidates);
+  const NodeSet stranded = watch_.hears_coordinators() ? stranded_coordinators(next, candidates) : NodeSet();
+  unfit |= stranded;
+  if (stranded.any()) candidates = without_the_doubtful(next, candidates);
   // Nobody votes on itself, so of fewer than three, one that is to be removed must first give up its seat.
   if (next.coordinators.size() < most_coordinators) unfit |= next.cut_off();
   std::vector<NodeId> chosen = choose_coordinators(next, unfit, candidates, !may_change_seats_by_choice());

@@ -5,6 +5,7 @@
 #include "membership/former_terms.h"
 #include "membership/mandate.h"
 #include "membership/pleas.h"
+#include "membership/steady_seat.h"
 #include "membership/takeover.h"
 #include "membership/watch.h"
 
@@ -23,6 +24,8 @@ class Coordinator {
   void on(const Acknowledgement& ack, NodeId from) { mandate_.on(ack, from); }
   void on(const Votes& votes, ViewNumber view, NodeId from);
   void on(const Obituary& obituary, NodeId node);
+  void on(const Pulse& pulse, NodeId from) { steady_seat_.on(pulse, from); }
+  void on(const Misgiving& misgiving, NodeId from);
 
   const Watch& watch() const { return watch_; }
   // For a node that is not a member: whether it would not yet have a verdict for silence if it were one.
@@ -48,6 +51,7 @@ class Coordinator {
   bool apply_joins(Charter& next) const;
   NodeSet suspects_to_unseat() const;
   NodeSet stranded_coordinators(const Charter& next, const NodeSet& candidates) const;
+  NodeSet without_the_doubtful(const Charter& next, const NodeSet& candidates) const;
   void apply_succession(Charter& next) const;
   bool is_condemned(NodeId node) const;
   bool is_admissible(NodeId node, const Applicant& applicant) const;
@@ -61,6 +65,7 @@ class Coordinator {
   FormerTerms former_terms_;
   Takeover takeover_;
   Pleas pleas_;
+  SteadySeat steady_seat_{context_};
   std::map<NodeId, NodeSet> ballots_;  // Every coordinator's votes in this view.
   std::map<NodeId, Applicant> applicants_;
   std::map<NodeId, Instant> knocked_;  // When each last asked for an invitation, or left the view.

@@ -73,6 +73,16 @@ struct Votes {
   PackedNodes dead;
 };
 
+// At each tick of the coordinator in the steady seat, to the other two. See SteadySeat.
+struct Pulse {
+  std::uint8_t serial = 0;
+  bool goes_on = false;  // More will come.
+};
+// From one of those two to the other: it misses the pulses.
+struct Misgiving {
+  NodeId holder{};
+};
+
 struct Notice {};  // Of the sender's view, which every datagram carries.
 struct Fetch {};   // The changes since the sender's view.
 // Part of the changes from view `base` to the datagram's. Every sender would send the same bytes.
@@ -123,8 +133,15 @@ struct Peer {
   std::string address;
 };
 
-using Body = std::variant<Join, Invitation, Heartbeat, Acknowledgement, Votes, Notice, Fetch, Piece,
-                          Complaint, Probe, ProbeAnswer, ProbeRequest, ProbeReport, Obituary>;
+// A Fetch that the sender has passed on, to a node to which it has already sent its view.
+struct Referral {
+  Peer asker;
+  ViewNumber base = 0;
+};
+
+using Body =
+    std::variant<Join, Invitation, Heartbeat, Acknowledgement, Votes, Notice, Fetch, Piece, Complaint, Probe,
+                 ProbeAnswer, ProbeRequest, ProbeReport, Obituary, Referral, Pulse, Misgiving>;
 struct Datagram {
   std::uint64_t cluster = 0;
   ViewNumber view = 0;

@@ -125,6 +125,13 @@ void Membership::Agent::receive(std::string_view bytes) {
                  },
                  [](const Notice&) {}, [&](const Fetch& fetch) { charter_sync_.on(fetch, view, from); },
                  [&](Piece& piece) { charter_sync_.on(std::move(piece), view, from); },
+                 [&](const Referral& referral) { charter_sync_.on(referral); },
+                 [&](const Pulse& pulse) {
+                   if (coordinator) coordinator->on(pulse, from.node);
+                 },
+                 [&](const Misgiving& misgiving) {
+                   if (coordinator) coordinator->on(misgiving, from.node);
+                 },
                  [&](const Obituary& obituary) {
                    if (coordinator) coordinator->on(obituary, from.node);
                  },

@@ -1,5 +1,6 @@
 #include "membership/stored_charter.h"
 
+#include "membership/view_fence.h"
 #include "stored/earlier_layouts.h"
 #include "stored/format.h"
 
@@ -38,7 +39,8 @@ constexpr auto fields<Charter> = std::tuple{
     Field{1, &Charter::cluster},      Field{2, &Charter::number},           Field{3, &Charter::term},
     Field{4, &Charter::coordinators}, Field{5, &Charter::former},           Field{6, &Charter::lease},
     Field{7, &Charter::sound},        Field{8, &Charter::nearest_to_store}, Field{9, &Charter::settings},
-    Field{10, &Charter::nodes},       NotStored{11, &Charter::protocol},
+    Field{10, &Charter::nodes},       NotStored{11, &Charter::protocol},    Field{12, &Charter::steady_seat},
+    Field{13, &Charter::whole_in},
 };
 
 }  // namespace vproc::stored
@@ -55,6 +57,43 @@ std::optional<Charter> decode_stored_charter(std::string_view record) {
   std::optional<Charter> charter = stored::read<Charter>(stored::upgrade_charter(protocol, in.rest()));
   if (charter) charter->protocol = protocol;
   return charter;
+}
+
+std::vector<Store::Entry> writes_of_whole(Charter& charter) {
+  charter.whole_in = charter.number;
+  return {view_fence(charter.number), {record_key, encode_stored_charter(charter)}, {changes_key}};
+}
+
+// The changes grow with each view, and the whole is written once they are a sixteenth of it.
+std::vector<Store::Entry> writes_of_successor(Charter& next) {
+  if (!is_stored_in_parts(next)) return writes_of_whole(next);
+  const Charter changes = next.changes_since(next.whole_in);
+  if (changes.nodes.size() * 16 > next.nodes.size()) return writes_of_whole(next);
+  return {view_fence(next.number), {changes_key, encode_stored_charter(changes)}};
+}
+
+bool is_stored_in_parts(const Charter& charter) { return charter.nodes.size() > 64; }
+
+std::optional<Charter> charter_in(const Store::Entries& entries) {
+  const auto whole = entries.find(record_key);
+  if (whole == entries.end()) return Charter{};
+  std::optional<Charter> charter = decode_stored_charter(whole->second);
+  if (!charter || !charter->is_well_formed()) return std::nullopt;
+  if (!entries.contains(changes_key)) return charter;
+  std::optional<Charter> changes = changes_in(entries, *charter);
+  if (!changes) return std::nullopt;
+  charter->take(std::move(*changes));
+  return charter;
+}
+
+std::optional<Charter> changes_in(const Store::Entries& entries, const Charter& earlier) {
+  const auto found = entries.find(changes_key);
+  std::optional<Charter> changes =
+      found != entries.end() ? decode_stored_charter(found->second) : std::nullopt;
+  const bool follows = changes && changes->cluster == earlier.cluster &&
+                       changes->protocol == earlier.protocol && changes->whole_in <= earlier.number &&
+                       changes->number > earlier.number;
+  return follows && earlier.can_take(*changes) ? std::move(changes) : std::nullopt;
 }
 
 }  // namespace vproc::membership

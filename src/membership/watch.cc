@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/invariant.h"
+#include "membership/membership.h"
 
 namespace vproc::membership {
 
@@ -85,8 +86,11 @@ void Watch::list_lossy(Duration ran) {
   std::ranges::nth_element(all, median);
   most_losses_ = 2 * (price_of_a_loss() + *median);
   lossy_.reset();
-  for (const auto& [node, watched] : members_)
+  doubtful_.reset();
+  for (const auto& [node, watched] : members_) {
     lossy_[number_of(node)] = finds_lossy(node) || (watched.latest && watched.latest->is_lossy);
+    doubtful_[number_of(node)] = watched.losses > *median;
+  }
 }
 
 bool Watch::hear(NodeId node, const Heartbeat& heartbeat) {
@@ -195,7 +199,11 @@ void Watch::survey_loads() {
 
 LoadHints Watch::sample_hints() {
   constexpr std::size_t samples = 4;
+  // A grant must fit a datagram. Its other fields and the samples take less than this.
+  constexpr std::size_t rest_of_a_grant = 220;
+  const std::size_t sets = encode(packed_avoided_).size() + encode(survey_.crowded).size();
   LoadHints hints = survey_;
+  if (sets + context_.options.address.size() + rest_of_a_grant > Membership::max_datagram) hints.crowded = {};
   for (std::size_t i = 0; i < std::min(samples, light_.size()); ++i) {
     std::swap(light_[i], light_[i + context_.random() % (light_.size() - i)]);
     hints.light.push_back(light_[i]);

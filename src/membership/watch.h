@@ -56,6 +56,7 @@ class Watch {
   bool finds_lossy(NodeId node) const { return members_.at(node).losses > most_losses_; }
   // The nodes that we or another coordinator find so. They stay members, but get no seat and few processes.
   const NodeSet& lossy() const { return lossy_; }
+  const NodeSet& doubtful() const { return doubtful_; }  // They have lost more than most, if not yet so many.
   const NodeSet& votes() const { return votes_; }
   // Nodes that we voted on and then heard. They get no lease from us until a new view voids the vote.
   const NodeSet& regrets() const { return regrets_; }
@@ -73,7 +74,7 @@ class Watch {
   Context& context_;
   const ViewNumber first_view_;
   std::map<NodeId, Watched> members_;
-  NodeSet suspects_, avoided_, lossy_, votes_, regrets_;
+  NodeSet suspects_, avoided_, lossy_, doubtful_, votes_, regrets_;
   Duration most_losses_{};
   PackedNodes packed_avoided_;
   LoadHints survey_;  // All but the sample.

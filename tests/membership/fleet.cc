@@ -85,6 +85,7 @@ MembershipHooks Fleet::hooks_for(Daemon& daemon) {
       on(to, [bytes](Membership& membership) { membership.receive(bytes); });
     });
   };
+  hooks.is_in_demand = [this] { return options_.is_in_demand; };
   hooks.admitted = [&daemon](Incarnation self) { daemon.since = self.since; };
   // There is no barrier here.
   const auto settle = [&daemon] {

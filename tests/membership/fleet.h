@@ -19,6 +19,7 @@ struct FleetOptions {
   Duration lease = MembershipTiming().lease;
   NodeId no_work = no_node;      // This one only serves clients.
   bool is_beside_store = false;  // The first machine is, and has the store's leader.
+  bool is_in_demand = false;     // Whoever has the steady seat.
   bool trace = false;
 };
 

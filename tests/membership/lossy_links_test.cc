@@ -38,6 +38,54 @@ TEST(LossyLinks, ACoordinatorWhoseLinkFlapsHasNoSeatUntilItIsWell) {
   });
 }
 
+TEST(LossyLinks, TheSeatOfALossyCoordinatorGoesToNoOtherLossyNode) {
+  for_each_seed(Seeds::fixed(20), [](std::uint64_t seed, bool) {
+    Fleet fleet({.nodes = 8, .seed = seed});
+    form(fleet);
+    const NodeId sick = fleet.view().coordinators.back();
+    NodeId next_in_line{8};
+    while (has_seat(fleet, next_in_line)) next_in_line = static_cast<NodeId>(number_of(next_in_line) - 1);
+    const auto is_sick = [&](NodeId node) { return node == sick || node == next_in_line; };
+    fleet.set_tap([&](NodeId from, NodeId to, std::string_view) {
+      return (!is_sick(from) && !is_sick(to)) || fleet.random().percent(50);
+    });
+    ASSERT_TRUE(fleet.run_until([&] { return !has_seat(fleet, sick); }, 30s));
+    EXPECT_FALSE(has_seat(fleet, next_in_line));
+  });
+}
+
+// `passes` decides on each datagram of the last coordinator, or else of the one before it.
+std::optional<Duration> time_to_hand_on(std::uint64_t seed, bool is_holder, bool is_in_demand,
+                                        const std::function<bool(Fleet&)>& passes) {
+  Fleet fleet({.nodes = 8, .seed = seed, .is_in_demand = is_in_demand});
+  form(fleet);
+  const NodeId sick = fleet.view().coordinators.at(is_holder ? 2 : 1);
+  const Duration began = fleet.now();
+  fleet.set_tap([&](NodeId from, NodeId to, std::string_view) {
+    return (from != sick && to != sick) || passes(fleet);
+  });
+  if (!fleet.run_until([&] { return fleet.view().steady_seat != no_node; }, 3s)) return std::nullopt;
+  EXPECT_NE(fleet.view().steady_seat, sick);
+  return fleet.now() - began;
+}
+
+TEST(LossyLinks, TheSteadySeatLeavesItsHolderAtOnceButOnlyForItsOwnFaultAndInDemand) {
+  const auto none = [](Fleet&) { return false; };
+  const auto half = [](Fleet& fleet) { return fleet.random().percent(50); };
+  std::vector<Duration> times;
+  for_each_seed(Seeds::fixed(20), [&](std::uint64_t seed, bool) {
+    EXPECT_LT(time_to_hand_on(seed, true, true, none).value_or(1h), 700ms);
+    times.push_back(time_to_hand_on(seed, true, true, half).value_or(1h));
+    EXPECT_EQ(time_to_hand_on(seed, false, true, half), std::nullopt);
+    EXPECT_EQ(time_to_hand_on(seed, true, false, none), std::nullopt);
+    EXPECT_EQ(time_to_hand_on(seed, true, true, [](Fleet& fleet) { return fleet.random().percent(98); }),
+              std::nullopt);
+  });
+  std::ranges::sort(times);
+  EXPECT_LT(times[times.size() / 2], 1s);
+  EXPECT_LT(times.back(), 2s);
+}
+
 TEST(LossyLinks, ACoordinatorThatOnlyStallsKeepsItsSeat) {
   Fleet fleet({.nodes = 8});
   form(fleet);

@@ -25,6 +25,7 @@ using Files = std::map<std::string, std::string>;
 
 constexpr std::string_view no_work_setting = "takes_work = false\n";
 constexpr std::uint16_t local_ports = 21000;  // Below the range from which the kernel picks.
+static_assert(local_ports + max_node < 32768);
 
 Outcome<> write_all(const Folder& folder, const Files& files) {
   for (const auto& [name, contents] : files) {
@@ -302,6 +303,9 @@ Outcome<> write_plan(const Folder& folder, const LocalPlan& plan) {
 Outcome<> write_plan(const fs::path& parent, const FarmPlan& plan) {
   if (plan.machines.size() * plan.nodes_each > max_node)
     return failure(fmt::format("a cluster can have {} nodes at most", max_node));
+  if (const std::size_t ports = 2 + plan.nodes_each; plan.first_port + ports > 1 << 16)
+    return failure(
+        fmt::format("each machine needs {} ports, so --port can be {} at most", ports, (1 << 16) - ports));
   const auto own = own_settings(plan.no_work, plan.room, plan.machines, plan.nodes_each);
   if (!own) return failure(own.error());
   if (std::error_code ignored; exists(parent, ignored) && !is_empty(parent, ignored))

@@ -10,6 +10,19 @@ wait
 END
 	start shot on 4 vp run --place here shot
 	await said shot .
+	start ends bash -c 'tail -n 0 -f shot.out | while read -r node; do echo "$node $EPOCHREALTIME"; done'
+	await said ends .
+	began=$EPOCHREALTIME
+}
+
+# were_busy_at_first MACHINE...: frames filled nine tenths of those machines in the 10 s after busy_farm, which ended 12 s ago or more.
+were_busy_at_first() {
+	local percent
+	percent=$(grep "^[$*] " ends.out | awk -v began="$began" -v cores=$(($# * 4)) '
+		{ to = $2 - began; from = to - 2; if (from < 0) from = 0; if (to > 10) to = 10; if (to > from) busy += to - from }
+		END { print int(busy * 10 / cores) }')
+	echo "$percent% busy in the first 10 s" >&2
+	((percent >= 90)) || fail "the healthy machines were $percent% busy in the first 10 s"
 }
 
 # stay_busy MACHINE...: frames fill nine tenths of those machines for the next 20 s.
