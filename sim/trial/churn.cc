@@ -25,11 +25,18 @@ void Churn::adapt(ClusterOptions& options) {
   options.node.kernel.serials = KernelOptions().serials;
 }
 
+std::vector<NodeId> Churn::sound_nodes_of(const Cluster& cluster) {
+  std::vector<NodeId> sound = cluster.view().coordinators;
+  for (const NodeId node : cluster.nodes()) {
+    if (sound.size() < sound_nodes && std::ranges::count(sound, node) == 0) sound.push_back(node);
+  }
+  return sound;
+}
+
 Churn::Churn(Testbed& testbed, Clients& clients, Improviser& improviser)
-    : testbed_(testbed), clients_(clients), improviser_(improviser), sound_(cluster_.view().coordinators) {
+    : testbed_(testbed), clients_(clients), improviser_(improviser), sound_(sound_nodes_of(cluster_)) {
   for (const NodeId node : cluster_.nodes()) {
-    if (std::ranges::count(sound_, node) == 0)
-      (sound_.size() < sound_nodes ? sound_ : frail_).push_back(node);
+    if (std::ranges::count(sound_, node) == 0) frail_.push_back(node);
   }
 }
 

@@ -15,6 +15,7 @@ namespace vproc::sim {
 class Churn {
  public:
   static void adapt(ClusterOptions& options);
+  static std::vector<NodeId> sound_nodes_of(const Cluster& cluster);  // Those that will not fail.
 
   Churn(Testbed& testbed, Clients& clients, Improviser& improviser);
   void run(Duration before_demands);

@@ -70,7 +70,8 @@ void Improviser::burst() {
   const std::vector<Process*> processes = living();
   for (const Process* process : processes) testbed_->wake(*process);
   if (processes.size() < 2 || random().percent(15)) {
-    clients_->start_job(no_node, random().percent(80) ? artist : rival, [this](const Process& leader) {
+    const NodeId via = birthplaces_.empty() ? no_node : random().pick(birthplaces_);
+    clients_->start_job(via, random().percent(80) ? artist : rival, [this](const Process& leader) {
       if (random().percent(50)) clients_->await_job_end(no_node, leader.job);
     });
   }
@@ -121,6 +122,8 @@ Action Improviser::sleep(const Process&) { return act::Sleep{random().any_scale(
 
 Action Improviser::fork(const Process& process) {
   if (living().size() >= population_) return random().percent(30) ? exit(process) : sleep(process);
+  if (!birthplaces_.empty() && std::ranges::count(birthplaces_, process.home.node) == 0)
+    return act::Move{0, random().pick(birthplaces_)};
   act::Fork fork{.options = {.place = random().percent(60), .node = testbed_->cluster().any_node()}};
   if (random().percent(25)) {
     fork.options.group = ForkOptions::Group::lead;

@@ -14,6 +14,8 @@ class Improviser final : public Director {
 
   // Has deep families fork, move and exit below subreapers. Nobody is stopped.
   void dwell_on_subreapers();
+  // Jobs begin and processes fork only there, so no other node tracks an ID.
+  void keep_births_on(std::vector<NodeId> nodes) { birthplaces_ = std::move(nodes); }
 
   void burst();
   void fall_silent();
@@ -66,6 +68,7 @@ class Improviser final : public Director {
   int subreapers_left_ = 0;
   bool burst_is_due_ = false, silent_ = false, winding_down_ = false;
   absl::flat_hash_set<Pid> quizzed_, childless_;
+  std::vector<NodeId> birthplaces_;  // None: any node.
 };
 
 }  // namespace vproc::sim

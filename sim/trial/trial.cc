@@ -67,6 +67,9 @@ class RandomTrial {
     if (has_subreapers(seed)) improviser_.dwell_on_subreapers();
     if (climate_ == Climate::churn && seed % 4 == 1) improviser_.dwell_on_job_control();
     if (climate_ == Climate::churn && seed % 4 == 2) improviser_.dwell_on_subreapers();
+    // Then all trackers stay, and nothing excuses a wait of over five verdicts.
+    if (climate_ == Climate::churn && seed / 4 % 2 == 1)
+      improviser_.keep_births_on(Churn::sound_nodes_of(cluster_));
     const Duration span = random_.one_of<Duration>({20ms, 300ms, 3s, 10s});
     improviser_.burst();
     for (int bursts = random_.between(1, 6); bursts > 0; --bursts) {
