@@ -63,7 +63,7 @@ Whether a node takes work is fixed when it joins. So one that can at last mount 
 
 ## What is left
 
-- Sockets and folders' locks are listed by path, so one that is renamed or linked is missed.
+- A renamed folder's lock is missed if its holder has moved to another node of the same machine. So is any renamed socket or folder between a file server's own machine and the others ([more](settling.md#sockets-and-folder-locks)).
 - Removing a file from `local_places` ties nobody.
 - A program that passes a stream to its server, as `tmux` does, is refused if it reaches the socket from another node without going there. Rigs whose machines share one mount show that.
 - Nothing notices a `single_machine` that is left set when a second machine joins.

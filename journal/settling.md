@@ -83,6 +83,10 @@ Registrars emptied their tables in every view, and waited for it to settle. So u
 and only a new registrar needs it. Keeping the table brought two races that emptying it had hidden or made rare. A grant that a view had dropped could be withdrawn after its repeat had been granted, so each repeat has a new number.
 And an answer from the last registrar was believed, so answers now carry their view.
 
+Both were also listed by path alone. A folder that was renamed could be locked twice, and a socket that was published by a rename, as ssh does, refused its callers. Each is now listed by its mount and inode too.
+The number cannot replace the path: a file server's own machine has another mount, and some file systems number inodes on each machine. The inode alone would make the tops of two mounts one lock.
+So a first lock costs two round trips. A WAL database is still listed by path, as SQLite itself finds its log.
+
 Nothing else in `src/` waits for a settled view but the rule that removes nodes with no data path, which counts a failure as over only then.
 
 ## Streams

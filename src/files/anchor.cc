@@ -187,6 +187,11 @@ LogName name_log(std::string_view path, std::uint64_t inode, const Identity& ide
   return {inode, digest(path.substr(0, longest)), birth};
 }
 
+// With a final slash, the top of a mount counts as on that mount.
+FileNumber number_file(const std::string& path, std::uint64_t inode) {
+  return {name_log(path + "/", inode, {}).mount, inode};
+}
+
 WorkingFolder::Identity identity_of_file(int fd) { return identity_of_folder(fd); }
 std::uint64_t birth_of(int fd) { return identity_of(fd).birth; }
 

@@ -16,6 +16,7 @@ WorkingFolder::Identity identity_of_file(int fd);
 std::uint64_t birth_of(int fd);  // That part of it.
 // `path` has no links in it.
 LogName name_log(std::string_view path, std::uint64_t inode, const WorkingFolder::Identity& identity);
+FileNumber number_file(const std::string& path, std::uint64_t inode);
 
 // Several threads may use one.
 class Anchor {

@@ -137,6 +137,10 @@ Outcome carry_out(const local::TestLock& test) {
   if (std::ranges::count(std::array{ENOENT, ENOTDIR, ELOOP, EACCES, EWOULDBLOCK}, file.error()) != 0)
     return {};
   if (file.error() != 0) return failure(file.error());
+  if (test.inode != 0) {
+    const auto found = status_of(file);
+    if (!found || found->stx_ino != test.inode) return {};
+  }
   struct flock record {};
   record.l_type = test.only_for_writing ? F_RDLCK : F_WRLCK;
   if (test.is_of_records && fcntl(file.fd(), F_OFD_GETLK, &record) != 0) return failure();

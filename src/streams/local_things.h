@@ -24,12 +24,13 @@ struct Follow {
   std::vector<std::string> paths;
 };
 
-// Gives Reply::exist: whether a process has a lock on the file.
+// Gives Reply::exist: whether a process has a lock on the file. It is empty if the file is not there.
 struct TestLock {
   std::string path;
   bool only_for_writing = false;
   bool is_of_records = false;    // And not by flock.
   bool asks_only_agent = false;  // Whether its job may have such a lock. No file system is asked.
+  std::uint64_t inode = 0;       // If not 0, the path must lead to it, and the agent goes by it alone.
 };
 
 // A new folder that only the user may enter. Gives Reply::inode.

@@ -77,6 +77,8 @@ Listeners::Listeners(Roster& roster, Timers& timers, Post& post, Barrier& barrie
 }
 
 Listeners::Key Listeners::key_of(JobId job, const Thing& address) const {
+  if (address.is_numbered_socket())
+    return {Registrars::farm, {address.kind, address.name.substr(0, address.name.find(' '))}};
   const bool is_farms =
       address.kind == Thing::Kind::socket && address.name.starts_with('/') && !places_.is_local(address.name);
   return {is_farms ? Registrars::farm : job, address};

@@ -260,7 +260,7 @@ bool Locality::place_late(const Vproc& process) {
 
 void Locality::seek(Vproc& process, const Sought& sought, OnSought done) {
   if (sought.thing.name.size() > longest_name) return done({});
-  if (sought.aim == Sought::Aim::connect) return connect(process, sought.thing, done);
+  if (sought.aim == Sought::Aim::connect) return connect(process, sought, done);
   if (sought.aim == Sought::Aim::map) return join_mappers(process, sought, done);
   if (sought.aim != Sought::Aim::listen) return claim_lock(process, sought, done);
   on(process, Made{sought.thing});
@@ -268,11 +268,19 @@ void Locality::seek(Vproc& process, const Sought& sought, OnSought done) {
   listeners_.announce(process, sought.thing, [done = std::move(done)] { done({}); });
 }
 
+void Locality::find_listener(JobId job, const Sought& sought, const std::function<void(NodeId)>& done) {
+  listeners_.find(job, sought.thing, [=, this, file = sought.file](NodeId listener) {
+    if (listener != no_node || !file) return done(listener);
+    listeners_.find(job, {Kind::socket, file->name()}, done);
+  });
+}
+
 // A port is no name of the job's own: the caller may well mean some service of its machine.
-void Locality::connect(const Vproc& process, const Thing& address, const OnSought& done) {
+void Locality::connect(const Vproc& process, const Sought& sought, const OnSought& done) {
+  const Thing address = sought.thing;
   if (const auto trip = trips_.find(process.pid()); trip != trips_.end() && !trip->second.refusal)
     return done(Error::interrupted);
-  listeners_.find(process.job().id, address, [=, this, pid = process.pid()](NodeId listener) {
+  find_listener(process.job().id, sought, [=, this, pid = process.pid()](NodeId listener) {
     Vproc* caller = kernel_.find(pid);
     if (caller == nullptr || !roster_.is_up(listener)) return done({});
     const std::string& machine = roster_.find(listener)->machine;

@@ -18,6 +18,11 @@ bool clash(Locks::Mode one, Locks::Mode other) {
   return one == Locks::Mode::write || other == Locks::Mode::write;
 }
 
+local::TestLock for_agent(local::TestLock test) {
+  test.asks_only_agent = true;
+  return test;
+}
+
 bool shows_lock(const OrErrno<local::Reply>& test) {
   return !test || std::ranges::count(test->exist, 1) != 0;
 }
@@ -120,15 +125,31 @@ Locks::Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kerne
   });
 }
 
-NodeId Locks::registrar_for(const Key& key) const { return registrars_.of_path(key.path); }
+NodeId Locks::registrar_for(const Key& key) const { return registrars_.of_path(key.name); }
 
 void Locks::claim(const Vproc& process, const Sought& sought, Mode mode, Done done) {
-  const Key key{sought.thing.name, mode, process.job().id};
+  const Key by_path{sought.thing.name, mode, process.job().id};
+  if (!sought.file) return claim_key(process, by_path, sought, std::move(done));
+  const auto claim_number = [=, this, pid = process.pid()](NodeId holder) {
+    const Vproc* caller = kernel_.find(pid);
+    if (holder != no_node || caller == nullptr) return done(holder);
+    claim_key(*caller, {sought.file->name(), mode, by_path.job}, sought, [=, this](NodeId other) {
+      if (other != no_node && !sought.only_asks) drop_taker(by_path, pid);
+      done(other);
+    });
+  };
+  claim_key(process, by_path, sought, claim_number);
+}
+
+void Locks::claim_key(const Vproc& process, const Key& key, const Sought& sought, Done done) {
   if (sought.waits_its_turn && must_give_way(key)) return done(roster_.here());
   // A user with no memory left waits for idle claims to be swept.
   if (process.memory().is_full() && ours_.size() > most_idle_claims && !ours_.contains(key))
     return done(roster_.here());
-  requests_[++last_token_] = {key, process.pid(), sought.only_asks, sought.waits_its_turn, std::move(done)};
+  const local::TestLock folder{.path = sought.thing.name,
+                               .inode = key.name != sought.thing.name ? sought.file->inode : 0};
+  requests_[++last_token_] = {
+      key, folder, process.pid(), sought.only_asks, sought.waits_its_turn, std::move(done)};
   take(last_token_);
 }
 
@@ -142,6 +163,7 @@ void Locks::take(std::uint64_t token) {
     claim->second.after_test.emplace_back([this, token](bool) { take(token); });
     return;
   }
+  claim->second.folder = request->second.folder;
   if (!request->second.only_asks) {
     claim->second.takers.insert(request->second.process);
     claim->second.use = ++last_token_;
@@ -149,11 +171,17 @@ void Locks::take(std::uint64_t token) {
   requests_.extract(request).mapped().done(no_node);
 }
 
-void Locks::tried(const Vproc& process, const std::string& path) {
+void Locks::tried(const Vproc& process, const TriedLock& lock) {
   for (const Mode mode : {Mode::read, Mode::write, Mode::database}) {
-    const auto claim = ours_.find(Key{path, mode, process.job().id});
-    if (claim != ours_.end() && claim->second.takers.extract(process.pid())) return;
+    if (!drop_taker({lock.path, mode, process.job().id}, process.pid())) continue;
+    if (lock.file) drop_taker({lock.file->name(), mode, process.job().id}, process.pid());
+    return;
   }
+}
+
+bool Locks::drop_taker(const Key& key, Pid taker) {
+  const auto claim = ours_.find(key);
+  return claim != ours_.end() && !claim->second.takers.extract(taker).empty();
 }
 
 void Locks::ask(std::uint64_t token) {
@@ -175,7 +203,7 @@ void Locks::on(NodeId asker, const Ask& ask) {
 
 // Recalls one claim with that mode, if another machine has one in the way.
 bool Locks::recall_for(NodeId asker, const Ask& ask, Mode mode) {
-  const Key first{ask.key.path, mode, {}};
+  const Key first{ask.key.name, mode, {}};
   for (auto entry = table_.lower_bound(first); entry != table_.end() && entry->first.of_no_job() == first;
        ++entry) {
     for (const auto& [node, grant] : entry->second) {
@@ -205,7 +233,8 @@ void Locks::keep_grant(const Answer& answer, const Vproc* process) {
   const auto [claim, is_new] = ours_.try_emplace(key);
   if (is_new) {
     claim->second.job = process->job();
-    claim->second.charge = Charge(&process->memory(), bytes_per_claim + 2 * key.path.size());
+    claim->second.folder = requests_.at(answer.ask.token).folder;
+    claim->second.charge = Charge(&process->memory(), bytes_per_claim + 2 * key.name.size());
   }
   claim->second.grant = answer.ask.grant;
   sweep_timer_.set_within(sweep_interval);
@@ -239,8 +268,7 @@ void Locks::give_up_unless_agent_holds(const Key& key, std::function<void()> the
       give_up(key);
     then();
   };
-  files_.tend(claim.job, local::TestLock{.path = key.path, .asks_only_agent = true},
-              lifetime_.guard(answered));
+  files_.tend(claim.job, for_agent(claim.folder), lifetime_.guard(answered));
 }
 
 // A grant comes before its recall, so a claim that is unknown here has been given up.
@@ -302,8 +330,21 @@ void Locks::give_up_unless_held(const Key& key, std::function<void(bool is_held)
     found->second.test = 0;
     for (const auto& waiter : std::exchange(found->second.after_test, {})) waiter(true);
   };
-  files_.tend(claim.job, local::TestLock{key.path, key.mode == Mode::write, key.mode == Mode::database},
-              lifetime_.guard(tested));
+  test_kernel(key, lifetime_.guard(tested));
+}
+
+// A folder that is no longer at its path can only be found among its job's descriptors.
+void Locks::test_kernel(const Key& key, FileCallback<local::Reply> done) {
+  const Claim& claim = ours_.at(key);
+  local::TestLock test = claim.folder;
+  test.only_for_writing = key.mode == Mode::write;
+  test.is_of_records = key.mode == Mode::database;
+  const auto tested = [this, test, job = claim.job,
+                       done = std::move(done)](const OrErrno<local::Reply>& reply) {
+    if (test.inode == 0 || !reply || !reply->exist.empty()) return done(reply);
+    files_.tend(job, for_agent(test), done);
+  };
+  files_.tend(claim.job, test, lifetime_.guard(tested));
 }
 
 void Locks::give_up(const Key& key) {

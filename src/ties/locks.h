@@ -9,6 +9,8 @@
 // A machine whose processes pass a lock among themselves would keep it for ever. So once another machine has
 // waited for a while, new waiters there *give way*: they are told that the lock is elsewhere.
 //
+// A folder is claimed by its path and then by its number, so that it stays locked through a rename.
+//
 // A lock's holder may go on to another node of the machine. So a claim stays while its job is on the machine.
 #pragma once
 
@@ -34,21 +36,22 @@ class Locks {
   // Gives a node of another machine where the lock is held. After no_node, the process counts as holding it
   // until it has `tried`, or has left this node, unless it `only_asks`.
   void claim(const Vproc& process, const Sought& sought, Mode mode, Done done);
-  void tried(const Vproc& process, const std::string& path);
+  void tried(const Vproc& process, const TriedLock& lock);
 
   std::size_t size() const { return ours_.size() + table_.size() + requests_.size() + searches_.size(); }
 
  private:
   struct Key {
-    std::string path;
+    std::string name;  // A path, or the name of a FileNumber.
     Mode mode;
     JobId job;
     auto operator<=>(const Key&) const = default;
 
-    Key of_no_job() const { return {path, mode, {}}; }
+    Key of_no_job() const { return {name, mode, {}}; }
   };
   struct Claim {
     Job job;
+    local::TestLock folder;   // Where its latest taker found it.
     std::uint64_t grant = 0;  // The number of the latest. A withdrawal that has crossed one is void.
     std::multiset<Pid> takers;
     std::uint64_t use = 0;   // A token that changes with each taker.
@@ -58,6 +61,7 @@ class Locks {
   };
   struct Request {
     Key key;
+    local::TestLock folder;
     Pid process;
     bool only_asks = false, waits_its_turn = false;
     Done done;
@@ -82,6 +86,9 @@ class Locks {
   struct Restated;
 
   NodeId registrar_for(const Key& key) const;
+  void claim_key(const Vproc& process, const Key& key, const Sought& sought, Done done);
+  bool drop_taker(const Key& key, Pid taker);
+  void test_kernel(const Key& key, FileCallback<local::Reply> done);
   void ask(std::uint64_t token);
   void on(NodeId asker, const Ask& ask);
   void on(const Answer& answer);

@@ -17,7 +17,14 @@ Thing Thing::at(std::string path) {
   return {path.starts_with("/dev/shm/sem.") ? Kind::semaphore : Kind::file, std::move(path)};
 }
 
+std::string FileNumber::name() const { return fmt::format("{}{}:{}", sigil, mount, inode); }
+
+Thing Thing::bound_socket(FileNumber file, std::uint64_t socket_inode) {
+  return {Kind::socket, fmt::format("{} {}", file.name(), socket_inode)};
+}
+
 std::string Thing::describe() const {
+  if (is_numbered_socket()) return "a socket that has been renamed or removed";
   switch (kind) {
     case Kind::fifo: return "the FIFO " + name;
     case Kind::semaphore: return "the semaphore " + name;

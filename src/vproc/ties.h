@@ -18,13 +18,24 @@
 
 namespace vproc {
 
+// What every machine calls a shared folder or socket after a rename. It serves beside the path, and not in
+// its place: a file server's own machine has another mount, and some file systems number inodes on each
+// machine.
+struct FileNumber {
+  static constexpr char sigil = '~';
+  std::uint64_t mount = 0;  // As in LogName.
+  std::uint64_t inode = 0;
+
+  std::string name() const;  // The sigil, and no space.
+};
+
 // Something that exists, or works, on one machine only.
 struct Thing {
   enum class Kind : std::uint8_t {
     file,  // A file, folder or link. This kind and the next three are named by their paths.
     fifo,
     semaphore,  // Of POSIX.
-    socket,     // An abstract name begins with '@'.
+    socket,     // An abstract name begins with '@'. See also bound_socket.
     port,       // A TCP port that is listened on. This kind and the next three are named by their numbers.
     sysv_memory,
     sysv_semaphores,
@@ -36,6 +47,10 @@ struct Thing {
   std::string name;
 
   static Thing at(std::string path);  // A file, or a semaphore.
+  // It lasts while the kernel has the socket with that inode, whatever becomes of its path. Its name is the
+  // file's, a space, and that inode.
+  static Thing bound_socket(FileNumber file, std::uint64_t socket_inode);
+  bool is_numbered_socket() const { return kind == Kind::socket && name.starts_with(FileNumber::sigil); }
   std::string describe() const;
   auto operator<=>(const Thing&) const = default;
 };
@@ -84,6 +99,7 @@ struct OpeningFifo {
 // The process has had its answer from the kernel, for a lock that it had claimed.
 struct TriedLock {
   std::string path;
+  std::optional<FileNumber> file;
 };
 struct Executed {
   std::vector<std::string> arguments, environment;
@@ -106,9 +122,10 @@ struct Sought {
   };
   Aim aim = Aim::listen;
   Thing thing;
-  bool cannot_move = false;     // For a mapping of a file that it has locked.
-  bool only_asks = false;       // The caller is not to be moved for the answer, or taken to hold the lock.
-  bool waits_its_turn = false;  // For a lock, of which it holds none in that file.
+  bool cannot_move = false;        // For a mapping of a file that it has locked.
+  bool only_asks = false;          // The caller is not to be moved for the answer, or taken to hold the lock.
+  bool waits_its_turn = false;     // For a lock, of which it holds none in that file.
+  std::optional<FileNumber> file;  // For a folder, or for a connection to a socket on a shared path.
 };
 
 class Ties {

@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include "files/anchor.h"
 #include "native/calls/calls.h"
 #include "native/process/process.h"
 #include "native/trace/filter.h"
@@ -308,6 +309,7 @@ Task join_mappers(Syscall& call, std::string path, bool is_locked, bool is_outpu
 struct Locked {
   std::string path;
   bool is_folder = false;
+  std::uint64_t inode = 0;
 };
 
 Task identify(Syscall& call, Locked& file) {
@@ -316,19 +318,20 @@ Task identify(Syscall& call, Locked& file) {
   if (const auto proxy = file_proxy_in(call)) {
     std::optional<OpenFileStatus> found;
     co_await describe(call, proxy->stream(), found);
-    if (found) file = {found->path, S_ISDIR(found->file.mode)};
+    if (found) file = {found->path, S_ISDIR(found->file.mode), found->file.inode};
   } else if (const auto inode = procfs::inode_behind(call.tracee.tid(), call.int_arg(0))) {
-    file = {name_of(call, call.int_arg(0)), inode->type == S_IFDIR};
+    file = {name_of(call, call.int_arg(0)), inode->type == S_IFDIR, inode->number};
   }
   if (places->is_local(file.path)) file = {};
 }
 
 // Takes the lock once no other machine has one in the way.
-Task lock_folder(Syscall& call, std::string path) {
+Task lock_folder(Syscall& call, Locked folder) {
   const bool waits = (call.int_arg(1) & LOCK_NB) == 0;
   const Sought lock{.aim = (call.int_arg(1) & LOCK_EX) != 0 ? Aim::write_lock : Aim::read_lock,
-                    .thing = Thing::at(path),
-                    .waits_its_turn = waits && !may_have_lock(call)};
+                    .thing = Thing::at(folder.path),
+                    .waits_its_turn = waits && !may_have_lock(call),
+                    .file = files::number_file(folder.path, folder.inode)};
   // The kernel of the node that opened the folder takes the lock, so the claim must be made there.
   if (const auto proxy = file_proxy_in(call)) {
     co_await go_home(call, proxy->stream(), ENOLCK, "lock a folder");
@@ -338,7 +341,7 @@ Task lock_folder(Syscall& call, std::string path) {
   co_await seek(call, lock, held);
   if (held && !waits) co_return call.fail(EWOULDBLOCK);
   if (held) co_return co_await await_other_machine(call, lock);
-  call.thread.claimed_lock = TriedLock{path};
+  call.thread.claimed_lock = TriedLock{folder.path, lock.file};
   co_await flock_here(call);
   if (!call.is_answered()) co_await call.run();
   if (call.thread.claimed_lock) call.self.note(*std::exchange(call.thread.claimed_lock, std::nullopt));
@@ -351,7 +354,7 @@ Task flock(Syscall& call) {
   Locked file;
   if (how == LOCK_EX || how == LOCK_SH) co_await identify(call, file);
   if (call.is_answered()) co_return;
-  if (file.is_folder && !file.path.empty()) co_return co_await lock_folder(call, file.path);
+  if (file.is_folder && !file.path.empty()) co_return co_await lock_folder(call, file);
   co_await flock_here(call);
 }
 

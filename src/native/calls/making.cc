@@ -9,7 +9,9 @@
 
 #include <cstring>
 
+#include "files/anchor.h"
 #include "native/calls/calls.h"
+#include "native/calls/on_worker.h"
 #include "native/process/process.h"
 #include "native/trace/filter.h"
 #include "native/trace/name_calls.h"
@@ -188,12 +190,32 @@ bool is_loopback(const SocketAddress& address) {
   return address.any.ss_family == AF_INET && ntohl(address.v4.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;
 }
 
+// Leaves `file` empty unless it is a socket on a shared path.
+Task number_socket(Syscall& call, Thing socket, std::optional<FileNumber>& file) {
+  if (socket.kind != Kind::socket || !socket.name.starts_with('/') || places_of(call).is_local(socket.name))
+    co_return;
+  const auto look = [path = socket.name]() -> std::optional<FileNumber> {
+    struct stat found {};
+    if (stat(path.c_str(), &found) != 0 || !S_ISSOCK(found.st_mode)) return std::nullopt;
+    return files::number_file(path, found.st_ino);
+  };
+  co_await on_worker(call, socket.name, look, file);
+}
+
+// Servers bind a socket under one name, and publish it under another by a rename or a link.
 Task bind(Syscall& call) {
   const std::optional<Thing> socket = socket_named_by(call);
   if (!socket) co_return;
   co_await call.run();
-  const Sought sought{Sought::Aim::listen, *socket};
-  if (call.result() == 0) co_await seek(call, sought);
+  if (call.result() != 0) co_return;
+  std::optional<FileNumber> file;
+  co_await number_socket(call, *socket, file);
+  const Sought by_path{Sought::Aim::listen, *socket};
+  co_await seek(call, by_path);
+  const auto bound = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
+  if (!file || !bound || call.result() != 0) co_return;
+  const Sought by_number{Sought::Aim::listen, Thing::bound_socket(*file, bound->number)};
+  co_await seek(call, by_number);
 }
 
 Task listen(Syscall& call) {
@@ -229,7 +251,8 @@ Task connect(Syscall& call) {
   const bool may_be_elsewhere = call.result() == -ENOENT && places_of(call).is_local(wanted->name);
   if (!may_be_elsewhere && !was_refused(call)) co_return;
   if (wanted->kind == Kind::socket) call.process.connecting_socket = call.int_arg(0);
-  const Sought sought{Sought::Aim::connect, *wanted};
+  Sought sought{Sought::Aim::connect, *wanted};
+  co_await number_socket(call, *wanted, sought.file);
   co_await seek(call, sought);
   if (!is_restart(call.result())) call.process.connecting_socket.reset();
 }

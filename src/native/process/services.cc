@@ -36,7 +36,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
     if (shared_paths() != nullptr && file) locked_shared_files.insert(*file);
   });
   files.may_hold = [this](const local::TestLock& test) {
-    return may_have_flock(test.path) || may_have_flock(test.path);  // One look can miss it.
+    return may_have_flock(test) || may_have_flock(test);  // One look can miss it.
   };
   files.after_sweep = [this](Sweep sweep, int pipe, std::function<void()> then) {
     if (shared_paths() == nullptr || processes.empty()) return then();
@@ -177,11 +177,13 @@ std::set<procfs::Inode> Services::open_files() const {
 
 // One look can miss a descriptor that is getting another number. A name may have " (deleted)" after it
 // although the file server still has that file.
-bool Services::may_have_flock(const std::string& path) const {
+bool Services::may_have_flock(const local::TestLock& test) const {
   bool may_have = false;
   const auto look = [&](pid_t tid, int fd) {
-    if (may_have || !procfs::read_link(tid, fmt::format("fd/{}", fd)).starts_with(path)) return;
+    if (may_have) return;
+    if (test.inode == 0 && !procfs::read_link(tid, fmt::format("fd/{}", fd)).starts_with(test.path)) return;
     const auto file = procfs::inode_behind(tid, fd);
+    if (test.inode != 0 && (!file || file->number != test.inode)) return;
     may_have = !file || unlisted_locks.has(*file, UnlistedLocks::open_file) ||
                procfs::read(tid, fmt::format("fdinfo/{}", fd)).find(" FLOCK ") != std::string::npos;
   };

@@ -102,7 +102,7 @@ struct Services {
   auto to_process();
   void find_users(const bridge::FindPipeUsers& question);
   bool may_be_shared(std::string_view path) const;
-  bool may_have_flock(const std::string& path) const;
+  bool may_have_flock(const local::TestLock& test) const;
   void turn_soon();
   void turn();
   void set_alarm();
