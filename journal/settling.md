@@ -65,7 +65,7 @@ An origin that is away for 2 s after its verdict, and then back for 3, never has
 | Keep a returning node from tracking, or from joining, until a surrogate has rebuilt | By reasoning, each absence then takes up to five verdicts, and a listing needs three in a row |
 | A second, steady tracker for the PIDs of dead incarnations | It would bound exits and moves too. Every claim and the gate would have two trackers, and a listing would still need two absences in a row. Not built |
 | Let the listing judge those who were on a node when its wave came, and ask trackers about the rest | Built first. The wave took 3 to 12 s, but 2.7% of listings still took over 22 s, and one in 8,000 over 90. All that time went on processes that were born or had moved during the listing |
-| **List only those born ahead of the wave** | Chosen. None of 2,400 took over 22 s |
+| **List only those born ahead of the wave** | Chosen. One of 20,000 took over 22 s |
 
 The wave goes ahead of every message, so it cuts history in two, as in Chandy and Lamport's snapshot. Each node knows who was there at the cut, and a commit names those of its processes that were not.
 The ancestors of a listed process are all older than the cut. The listing misses no such process that lives (`listing` in `models/settle.pml`), so one with no row is dead. The rest follows on the lister's node, with no message, and is not in the model.
@@ -74,7 +74,7 @@ The ancestors of a listed process are all older than the cut. The listing misses
 - A dead child, or a deposit whose parent is dead, is a zombie. So no exit or adoption that has outlasted a verdict is waited for. Such a zombie can be listed just before `wait` would return it, as a traced one can on Linux.
 - A subreaper's own search for strays must not end before the statuses have come, so it is no census.
 
-Two mistakes came out in the first 10,000 schedules. A dying subreaper takes no withdrawals, so its deposits brought back a child that had been waited for. And a deposit can lag behind a parent's `setpgid`,
+Three mistakes came out in the first 50,000 schedules. A zombie had the group that its deposit named, though its own node knew a later one, so nodes now tell of the exits that they have in flight. A dying subreaper takes no withdrawals, so its deposits brought back a child that had been waited for. And a deposit can lag behind a parent's `setpgid`,
 which the checker allowed only once the zombie had been adopted ([the change](retired/settling.md)).
 
 ## Sockets and folder locks

@@ -14,12 +14,15 @@ void check_row(World& world, const Scope& scope, Stamp call, const ProcessRow& r
   };
   right(world.maybe_member(process, scope, call), "row");
   right(row.job == process.job.number && row.uid == process.uid, "job or user");
-  // A census shows the zombie that a subreaper is about to adopt, in the group that Adoptions then allows.
-  const bool awaits_adoption = !world.is_calm() && row.state == RunState::zombie &&
-                               process.parent != nullptr && row.ppid != process.parent->pid.number;
-  const Stamp in_group_since = awaits_adoption && process.was_regrouped_by_parent ? 0 : call;
-  right(world.maybe_member(process, Scope::of(Pgid{row.pgid, 0}), in_group_since), "group");
-  right(world.maybe_member(process, Scope::of(Sid{row.sid, 0}), call), "session");
+  // A census can show a zombie before it has been reported or adopted, and then in the groups that
+  // World::maybe_member and Adoptions::adopt allow afterwards.
+  const bool is_early = !world.is_calm() && row.state == RunState::zombie;
+  const bool lost_a_change = is_early && world.is_at_risk(process) && process.group.last_answer() >= call;
+  const bool awaits_adoption =
+      is_early && process.parent != nullptr && row.ppid != process.parent->pid.number;
+  const bool may_be_stale = lost_a_change || (awaits_adoption && process.was_regrouped_by_parent);
+  right(world.maybe_member(process, Scope::of(Pgid{row.pgid, 0}), may_be_stale ? 0 : call), "group");
+  right(world.maybe_member(process, Scope::of(Sid{row.sid, 0}), lost_a_change ? 0 : call), "session");
   if (row.ppid != init_pid.number) {
     right(process.may_be_child_of(row.ppid, call, view), "parent");
   } else if (process.parent != nullptr) {

@@ -104,8 +104,8 @@ struct Core {
   Signals signals{timers, options, hooks, scheduler, residents, exits, stops};
 
   // waves/
-  ActiveWaves active_waves{roster,    timers,    post, tracker, claims,  presences, scheduler,
-                           residents, kept_jobs, rows, parents, signals, users};
+  ActiveWaves active_waves{roster,    timers,    post,      tracker, claims,  presences, scheduler,
+                           residents, in_flight, kept_jobs, rows,    parents, signals,   users};
   WaveTree wave_tree{roster, timers, post, options, in_flight, active_waves};
   RowGate row_gate{roster, post, active_waves};
   Listings listings{courier, parents};

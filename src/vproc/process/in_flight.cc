@@ -65,6 +65,13 @@ void InFlight::await(const Awaited& what, std::function<void()> done) {
   waits_.push_back({what, last_order_, std::move(done)});
 }
 
+std::vector<const Resident*> InFlight::exiting() const {
+  std::vector<const Resident*> ended;
+  for (const auto& [order, item] : items_.at(static_cast<std::size_t>(Kind::exit)))
+    ended.push_back(item.withdrawn);
+  return ended;
+}
+
 void InFlight::on_verdict() {
   last_before_verdict_ = last_order_;
   if (!waits_.empty()) waker_.set_within(0ms);

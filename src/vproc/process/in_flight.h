@@ -67,6 +67,7 @@ class InFlight {
   // Calls `done`, perhaps at once, when none of what is awaited is in flight.
   void await(const Awaited& what, std::function<void()> done);
 
+  std::vector<const Resident*> exiting() const;  // Those whose parents have not acknowledged their ends.
   void on_verdict();
 
   std::size_t size() const;

@@ -63,8 +63,8 @@ struct ActiveWaves::KeepOutcome {
 
 ActiveWaves::ActiveWaves(const Roster& roster, Timers& timers, Post& post, const Tracker& tracker,
                          const Claims& claims, const Presences& presences, Scheduler& scheduler,
-                         const Residents& residents, KeptJobs& kept_jobs, const Rows& rows,
-                         const Parents& parents, Signals& signals, Users& users)
+                         const Residents& residents, const InFlight& in_flight, KeptJobs& kept_jobs,
+                         const Rows& rows, const Parents& parents, Signals& signals, Users& users)
     : roster_(roster),
       timers_(timers),
       post_(post),
@@ -73,6 +73,7 @@ ActiveWaves::ActiveWaves(const Roster& roster, Timers& timers, Post& post, const
       presences_(presences),
       scheduler_(scheduler),
       residents_(residents),
+      in_flight_(in_flight),
       kept_jobs_(kept_jobs),
       rows_(rows),
       parents_(parents),
@@ -226,6 +227,8 @@ void ActiveWaves::list_members(Active& active, const Presence* presence) {
     if (active.wave.is_census()) for_each_named(*process, [&](Pid pid) { active.cohort.insert(pid); });
     sightings.add(*process);
   }
+  if (!active.wave.is_census()) return;
+  for (const Resident* ended : in_flight_.exiting()) sightings.add_ended(*ended);
 }
 
 Sightings ActiveWaves::sightings_for(const Active& active, ListFindings& found) const {

@@ -13,6 +13,7 @@
 #include "base/timers.h"
 #include "link/post.h"
 #include "link/roster.h"
+#include "vproc/process/in_flight.h"
 #include "vproc/process/kept_jobs.h"
 #include "vproc/process/presences.h"
 #include "vproc/process/resident.h"
@@ -41,7 +42,8 @@ class ActiveWaves {
  public:
   ActiveWaves(const Roster& roster, Timers& timers, Post& post, const Tracker& tracker, const Claims& claims,
               const Presences& presences, Scheduler& scheduler, const Residents& residents,
-              KeptJobs& kept_jobs, const Rows& rows, const Parents& parents, Signals& signals, Users& users);
+              const InFlight& in_flight, KeptJobs& kept_jobs, const Rows& rows, const Parents& parents,
+              Signals& signals, Users& users);
 
   // Does nothing if it is active already, or has been retired.
   void activate(const Wave& wave);
@@ -161,6 +163,7 @@ class ActiveWaves {
   const Presences& presences_;
   Scheduler& scheduler_;
   const Residents& residents_;
+  const InFlight& in_flight_;
   KeptJobs& kept_jobs_;
   const Rows& rows_;
   const Parents& parents_;

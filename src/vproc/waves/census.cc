@@ -11,11 +11,13 @@ namespace vproc {
 namespace {
 
 using Succession = std::vector<Pid>;
+using Ward = ListFindings::Wards::Ward;
 
 class Census {
  public:
   Census(ListFindings& found, bool has_seen_loss) : found_(found), has_seen_loss_(has_seen_loss) {
     std::ranges::sort(found_.finished);
+    std::ranges::sort(found_.ended, {}, &Ward::pid);
   }
 
   void find_new_parents();
@@ -24,6 +26,7 @@ class Census {
  private:
   bool keeps_children(Pid pid) const;
   Pid heir_in(const Succession& succession) const;
+  const Ward& latest_of(const Ward& ward) const;
 
   ListFindings& found_;
   bool has_seen_loss_;
@@ -36,6 +39,11 @@ bool Census::keeps_children(Pid pid) const {
 Pid Census::heir_in(const Succession& succession) const {
   const auto heir = std::ranges::find_if(succession, [this](Pid pid) { return keeps_children(pid); });
   return heir == succession.end() ? init_pid : *heir;
+}
+
+const Ward& Census::latest_of(const Ward& ward) const {
+  const auto ended = std::ranges::lower_bound(found_.ended, ward.pid, {}, &Ward::pid);
+  return ended != found_.ended.end() && ended->pid == ward.pid ? *ended : ward;
 }
 
 // While a process keeps its parent, its succession only grows. RowGate has brought the last of it.
@@ -65,8 +73,9 @@ void Census::add_zombies() {
     if (is_deposit && (keeps_children(succession.front()) || !(is_in_doubt || has_seen_loss_))) continue;
     const ProcessRow* parent = found_.row_of(is_deposit ? heir_in(succession) : succession.front());
     if (parent == nullptr) continue;
-    for (const auto& ward : members) {
-      if (found_.has_row_for(ward.pid.number)) continue;
+    for (const Ward& member : members) {
+      if (found_.has_row_for(member.pid.number)) continue;
+      const Ward& ward = latest_of(member);
       RARE("a census finds a zombie before its parent has heard");
       zombies.try_emplace(ward.pid.number, ProcessRow{ward.pid,
                                                       parent->pid.number,

@@ -32,6 +32,7 @@ void ListFindings::merge(ListFindings&& other) {
   std::ranges::move(other.rows, std::back_inserter(rows));
   std::ranges::move(other.siblings, std::back_inserter(siblings));
   std::ranges::move(other.wards, std::back_inserter(wards));
+  std::ranges::copy(other.ended, std::back_inserter(ended));
   std::ranges::copy(other.finished, std::back_inserter(finished));
 }
 

@@ -55,7 +55,8 @@ struct ListFindings {
   std::vector<ProcessRow> rows;
   std::vector<Siblings> siblings;
   std::vector<Wards> wards;
-  std::vector<Pid> finished;  // These have a row, but keep no children any more.
+  std::vector<Wards::Ward> ended;  // As their own nodes know them, which their keepers may not yet.
+  std::vector<Pid> finished;       // These have a row, but keep no children any more.
 
   void merge(ListFindings&& other);
   // Leaves one row for each number. A process that moved or exited meanwhile was seen more than once.

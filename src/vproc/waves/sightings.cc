@@ -42,6 +42,12 @@ void Sightings::add(const Resident& parent, const Child& child) {
            {child.pid, child.pgid.number, child.sid.number, parent.user_ids_of(child).real, child.born});
 }
 
+void Sightings::add_ended(const Resident& ended) {
+  const Pvproc& pv = ended.pv;
+  if (ended.is_in(scope_))
+    found_.ended.push_back({pv.pid, pv.pgid.number, pv.sid.number, ended.user_ids().real, pv.born});
+}
+
 void Sightings::add_deposit(const Resident& keeper, Pid pid, const Deposit& deposit) {
   if (!scope_.includes(pid, deposit.pgid, deposit.sid, keeper.pv.job)) return;
   std::vector<Pid> succession = deposit.nearer;

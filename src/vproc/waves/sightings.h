@@ -24,6 +24,7 @@ class Sightings {
 
   void add(const Resident& process);
   void add(const Resident& parent, const Child& child);
+  void add_ended(const Resident& ended);  // Its status is on its way to its parent.
 
  private:
   bool counts(Pid pid) const { return cohort_ == nullptr || cohort_->contains(pid); }
