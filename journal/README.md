@@ -58,6 +58,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 
 - [Users' work: separate processes, or threads in the daemon?](agents.md)
 - [Signals to real programs, and freezing them](native-signals.md)
+- [Moving a renderer that holds a licence connection](licence-connections.md)
 - [How a real program reaches a stream on another node](native-streams.md)
 - [What a trapped read costs](native-traps.md)
 - [Leaving a shell's pipe to the kernel](native-pipes.md)

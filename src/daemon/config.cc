@@ -200,6 +200,18 @@ Capacity read_capacity(Section& top) {
   return capacity;
 }
 
+std::vector<HostPort> read_servers(Section& top, std::string_view key) {
+  std::vector<HostPort> servers;
+  for (const std::string& text : top.has(key) ? top.texts(key, true) : std::vector<std::string>{}) {
+    if (const auto server = HostPort::parse(text)) {
+      servers.push_back(*server);
+    } else {
+      top.complain(key, fmt::format("has '{}', which is not HOST:PORT, such as lic1:5053", text));
+    }
+  }
+  return servers;
+}
+
 ProgramNeeds read_needs(Section& top) {
   const auto needs =
       room::parse_program_needs(top.has("needs") ? top.texts("needs", true) : std::vector<std::string>{});
@@ -224,13 +236,13 @@ std::optional<std::set<std::uint32_t>> read_ids(Section& top, std::string_view k
 
 Config read_config(Section top) {
   top.expect({"node", "address", "credentials", "etcd"},
-             {"machine",          "transport",      "folder",           "faults",         "log_level",
-              "log_format",       "stop_timeout",   "takes_work",       "lease_ms",       "client_timeout",
-              "cgroup",           "user_agents",    "user_files",       "user_processes", "user_memory_mib",
-              "user_connections", "scratch",        "local_places",     "untied_names",   "cores",
-              "memory",           "tags",           "nodes_on_machine", "needs",          "copy_ahead",
-              "allow_users",      "allow_groups",   "root_squash",      "exact",          "refreshable",
-              "unchanging",       "single_machine", "uncompared",       "transient"});
+             {"machine",          "transport",    "folder",           "faults",         "log_level",
+              "log_format",       "stop_timeout", "takes_work",       "lease_ms",       "client_timeout",
+              "cgroup",           "user_agents",  "user_files",       "user_processes", "user_memory_mib",
+              "user_connections", "scratch",      "local_places",     "untied_names",   "cores",
+              "memory",           "tags",         "nodes_on_machine", "needs",          "copy_ahead",
+              "reconnects",       "allow_users",  "allow_groups",     "root_squash",    "exact",
+              "refreshable",      "unchanging",   "single_machine",   "uncompared",     "transient"});
   Config config;
   config.node = static_cast<NodeId>(top.integer("node", 1, max_node).value_or(0));
   config.address = read_address(top);
@@ -255,6 +267,7 @@ Config read_config(Section top) {
                    .squashes_root = top.flag("root_squash").value_or(!config.takes_work)};
   config.capacity = read_capacity(top);
   config.needs = read_needs(top);
+  config.reconnects = read_servers(top, "reconnects");
   UserLimits& limits = config.user_limits;
   limits = UserLimits::of_this_machine();
   limits.memory = top.integer("user_memory_mib", 16, 1 << 24).value_or(limits.memory >> 20) << 20;

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <string>
 
+#include "base/host_port.h"
 #include "daemon/admission.h"
 #include "daemon/user_limits.h"
 #include "etcd/etcd_store.h"
@@ -48,6 +49,10 @@ struct Config {
   // second, or by files in /dev/shm (docs/progress.md). It is off here because a subtree must be delegated,
   // which the packaged service does (journal/bugs/room-73.md).
   std::filesystem::path cgroup;
+  // Licence servers whose connections a drain may cut, so that their clients can move. It is empty because a
+  // client might exit or watermark its frame. List a server once its clients have been seen to connect again
+  // (journal/licence-connections.md).
+  std::vector<HostPort> reconnects;
   Duration client_timeout = 110s;  // Of silence from a client's machine, before its job is hung up.
   Duration lease = MembershipTiming().lease;
   // `takes_work = false`, or `--no-work`: the node only serves clients, so its machine can be switched off

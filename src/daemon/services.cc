@@ -67,6 +67,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
       link.send(files::ShareMounts{declared, nodes_here > 1});
     });
   programs_.hooks().likeness = &likeness_;
+  programs_.allow_cutting(config.reconnects);
   if (config.farm_tmp) {
     agents_.give_farm_tmp(config.farm_tmp->space.get(), config.name_of_cluster);
     own_folders_ = std::make_unique<OwnFolders>(node_.timers(), ledger_, config.name_of_cluster);

@@ -22,6 +22,8 @@ NativeHost::~NativeHost() = default;
 
 ProgramHooks& NativeHost::hooks() { return services_->hooks; }
 
+void NativeHost::allow_cutting(std::vector<HostPort> servers) { services_->reconnects = std::move(servers); }
+
 bool NativeHost::can_copy_ahead() { return native::WriteTracker::is_supported(); }
 
 OrErrno<std::unique_ptr<Pproc>> NativeHost::launch(Program program) {

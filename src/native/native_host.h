@@ -5,8 +5,10 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "agent/agents.h"
+#include "base/host_port.h"
 #include "files/real_files.h"
 #include "node/node.h"
 #include "streams/launcher.h"
@@ -45,6 +47,8 @@ class NativeHost final : public Host, public Launcher {
   ~NativeHost() override;
 
   ProgramHooks& hooks();
+  // A drain, or a move by force, may cut programs' connections to these.
+  void allow_cutting(std::vector<HostPort> servers);
 
   static bool can_copy_ahead();  // Whether this kernel has the means, and lets us use them.
 

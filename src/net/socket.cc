@@ -11,7 +11,7 @@
 #include <array>
 #include <cstring>
 
-#include "base/numbers.h"
+#include "base/host_port.h"
 #include "os/impatience.h"
 
 namespace vproc::net {
@@ -81,12 +81,10 @@ std::optional<std::uint64_t> capabilities_of(pid_t pid) {
 }  // namespace
 
 Outcome<Address> Address::look_up(std::string_view text, int flags) {
-  const std::size_t colon = text.rfind(':');
-  const std::string port(colon == std::string_view::npos ? "" : text.substr(colon + 1));
-  if (parse_number<std::uint16_t>(port).value_or(0) == 0)
-    return failure(fmt::format("'{}' is not HOST:PORT", text));
-  std::string host(text.substr(0, colon));
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  const std::optional<HostPort> server = HostPort::parse(text);
+  if (!server) return failure(fmt::format("'{}' is not HOST:PORT", text));
+  const std::string& host = server->host;
+  const std::string port = std::to_string(server->port);
 
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;

@@ -92,6 +92,8 @@ class Pproc {
   // reached its streams' homes: only then is the exit reported.
   virtual bool finish() { return true; }
 
+  // A move of the process has been proposed. It may never come to a freeze.
+  virtual void expect_move(bool /*is_forced*/) {}
   // A move, at the source: `freeze` until it is frozen, `save` once, and then either `thaw`, or destruction
   // when the copy has landed. Whatever a host posts to `to` before `save` returns arrives before the image.
   struct Freeze {

@@ -9,6 +9,7 @@
 
 #include <csignal>
 
+#include "base/host_port.h"
 #include "cli/cluster/access.h"
 #include "cli/cluster/lifecycle.h"
 #include "cli/cluster/network.h"
@@ -137,6 +138,12 @@ void add_room_options(CLI::App& app, RoomOptions& options) {
                  "As for 'vp run', for every job that says nothing else. May be repeated")
       ->allow_extra_args(false)
       ->check([](const std::string& text) { return objection_of(room::parse_program_needs({text})); });
+  app.add_option("--reconnects", options.reconnects,
+                 "HOST:PORT of a licence server whose connections a drain may cut. May be repeated")
+      ->allow_extra_args(false)
+      ->check([](const std::string& text) {
+        return HostPort::parse(text) ? "" : "write HOST:PORT, such as lic1:5053";
+      });
 }
 
 Action up(CLI::App& app) {

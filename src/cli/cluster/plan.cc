@@ -111,6 +111,7 @@ std::string settings_for(const RoomOptions& room, Server node, std::size_t nodes
   if (!room.memory.empty())
     lines += fmt::format("memory = {}\n", Json(room.memory[index % room.memory.size()]).dump());
   if (!room.needs.empty()) lines += fmt::format("needs = {}\n", Json(room.needs).dump());
+  if (!room.reconnects.empty()) lines += fmt::format("reconnects = {}\n", Json(room.reconnects).dump());
   return lines;
 }
 

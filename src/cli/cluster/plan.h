@@ -23,11 +23,12 @@ struct RoomOptions {
   std::vector<std::uint32_t> cores;
   std::vector<std::string> memory;
   std::vector<std::pair<std::string, std::string>> tags;  // A list of nodes or machines, and a tag for them.
-  std::vector<std::string> needs;
+  std::vector<std::string> needs, reconnects;
   std::string transient;  // A list of nodes or machines.
 
   bool empty() const {
-    return cores.empty() && memory.empty() && tags.empty() && needs.empty() && transient.empty();
+    return cores.empty() && memory.empty() && tags.empty() && needs.empty() && reconnects.empty() &&
+           transient.empty();
   }
 };
 

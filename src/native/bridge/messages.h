@@ -11,6 +11,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/host_port.h"
 #include "base/timers.h"
 #include "files/protocol.h"
 #include "likeness/file_use.h"
@@ -291,7 +292,8 @@ struct State {
   Order order = Order::run;
   std::uint64_t freezes = 0;  // So far. A new number, like another order, thaws the process.
   NodeId destination = no_node;
-  std::uint64_t copying = 0;  // The freeze at which a copy ahead began, until the move is given up.
+  std::vector<HostPort> cuttable;  // This move may cut connections to these.
+  std::uint64_t copying = 0;       // The freeze at which a copy ahead began, until the move is given up.
   bool must_yield = false;
   // Signals stay in the core's queue until they are taken, so those that are left move with the process.
   std::optional<NextSignal> next_signal;

@@ -34,6 +34,7 @@ struct Services {
   std::optional<ties::Places> places;
   ProgramHooks hooks;
   bool may_copy_ahead = false;
+  std::vector<HostPort> reconnects;
   ChunkQueues chunks;
 
   absl::flat_hash_map<JobId, JobAgent*> jobs;           // Those whose agents are not lost.

@@ -405,6 +405,8 @@ Pproc::Freeze StandIn::freeze(NodeId to) {
     announce_leaving();
     state_.order = Order::freeze;
     state_.destination = to;
+    const Roster& roster = services_->node.roster();
+    if (is_move_forced_ || roster.is_draining(roster.here())) state_.cuttable = services_->reconnects;
     ++state_.freezes;
     await_move_step();
     boost_.emplace();
@@ -437,6 +439,7 @@ void StandIn::thaw() {
 void StandIn::run_again() {
   if (state_.order == Order::run || is_unstarted()) return;
   state_.order = Order::run;
+  state_.cuttable.clear();
   refusal_.reset();
   is_ready_ = false;
   unanswered_.clear();

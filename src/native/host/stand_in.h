@@ -32,6 +32,7 @@ class StandIn final : public Pproc {
   std::optional<Weight> weight() const override { return weight_; }
   std::uint64_t anonymous_memory() const override { return anonymous_memory_; }
   bool finish() override;
+  void expect_move(bool is_forced) override { is_move_forced_ = is_forced; }
   Freeze freeze(NodeId to) override;
   void save(Writer& image, NodeId to) override;
   void thaw() override;
@@ -176,7 +177,8 @@ class StandIn final : public Pproc {
   };
   std::shared_ptr<Visit> visit_;
   std::optional<Instant> awaits_drain_until_;  // Of the node that it must visit.
-  std::string obstacle_, last_refusal_;        // For listings.
+  bool is_move_forced_ = false;
+  std::string obstacle_, last_refusal_;  // For listings.
   bool has_last_debt_ = false;
   std::function<void()> once_stopped_;
   bool awaits_halted_ = false;

@@ -31,6 +31,7 @@ struct Held {
   bool closes_on_exec = false;
   bool is_seen = false;  // Otherwise the look failed, and the rest means nothing.
   bool may_go_along = false;
+  bool may_be_cut = false;
   Stream stream;  // Whose home is here, and shares it.
 
   int fd() const { return numbers.front(); }
@@ -125,7 +126,7 @@ std::string obstacle_in(const Held& held) {
 bool may_go_along(const Process& process, const Held& held) {
   const pid_t pid = process.real_pid();
   if (held.is_locked || (held.flags & (O_ASYNC | O_PATH)) != 0) return false;
-  if (held.inode.type == S_IFSOCK) return is_end_of_pair(RealFd::borrow(pid, held.fd()));
+  if (held.inode.type == S_IFSOCK) return held.may_be_cut || is_end_of_pair(RealFd::borrow(pid, held.fd()));
   return EventFile::is_named(held.name) ||
          is_nameless(pid, held.fd(), held.name, process.services().local_places());
 }
@@ -154,12 +155,15 @@ class Capture {
     for (const int fd : *numbers) list(fd);
   }
 
-  DescriptorImage take(const Identifier& files, std::vector<Stream>& streams) {
+  DescriptorImage take(const std::set<int>& cuttable, const Identifier& files, std::vector<Stream>& streams) {
     if (std::ranges::count_if(held_, [](const Held& held) { return held.inode.type == S_IFSOCK; }) >
         most_sockets)
       throw Refusal(fmt::format("it holds more than {} sockets", most_sockets));
     // A program that has only just been executed is started afresh, with none of a copy's making.
-    for (Held& held : held_) held.may_go_along = !has_just_executed_ && may_go_along(process_, held);
+    for (Held& held : held_) {
+      held.may_be_cut = cuttable.contains(held.fd());
+      held.may_go_along = !has_just_executed_ && may_go_along(process_, held);
+    }
     find_homes();
     find_sharers();
     for (const Held& held : held_) {
@@ -362,11 +366,18 @@ class Capture {
 
   // Empty for a nameless file that another process has, which may still become a stream.
   std::optional<Source> taken_along(const Held& held) {
-    if (held.inode.type == S_IFSOCK) return socket_end(held);
+    if (held.inode.type == S_IFSOCK) return held.may_be_cut ? cut_socket(held) : socket_end(held);
     if (!EventFile::is_named(held.name)) return nameless_opening(held);
     if (held.is_shared)
       throw Refusal(fmt::format("it shares {} (descriptor {}) with another process", held.name, held.fd()));
     return EventFile::of(pid_, held.fd(), held.name, held.flags, process_.traits.may_have_semaphore);
+  }
+
+  Source cut_socket(const Held& held) const {
+    if (held.is_shared)
+      throw Refusal(
+          fmt::format("it shares its licence connection (descriptor {}) with another process", held.fd()));
+    return process_.cut_connections.describe(RealFd::borrow(pid_, held.fd()), held.flags);
   }
 
   Source socket_end(const Held& held) {
@@ -540,7 +551,10 @@ class Capture {
 
 DescriptorImage capture_descriptors(const Process& process, bool has_just_executed, const Identifier& files,
                                     std::vector<Stream>& streams) {
-  return Capture(process, has_just_executed).take(files, streams);
+  // This may wait for a name server, during which the job's other processes run on. So it comes first.
+  const std::set<int> cuttable =
+      process.cut_connections.find(process.real_pid(), process.self().cuttable(), process.self().strand());
+  return Capture(process, has_just_executed).take(cuttable, files, streams);
 }
 
 std::string obstacle_among_descriptors(const Process& process) {

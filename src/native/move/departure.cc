@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -121,6 +122,7 @@ bool is_still_in_a_move(const DescriptorImage& descriptors, int fd) {
     const auto* file = std::get_if<EventFile>(&open.source);
     const bool is_still = std::holds_alternative<DescriptorImage::PipeEnd>(open.source) ||
                           std::holds_alternative<DescriptorImage::SocketEnd>(open.source) ||
+                          std::holds_alternative<CutSocket>(open.source) ||
                           (file != nullptr && std::holds_alternative<EventCounter>(file->state));
     return is_still && std::ranges::count(open.numbers, fd) != 0;
   });
@@ -141,6 +143,14 @@ Departure::Departure(Process& process, bool has_just_executed)
       turn_timer_(process.services().timers, [this] { next_turn_.notify(); }),
       task_(capture(has_just_executed)) {
   task_->start();
+}
+
+void Departure::hang_up() const {
+  if (is_working() || !refusal_.empty() || leader_.is_reaped()) return;
+  for (const DescriptorImage::Open& open : blueprint_.descriptors.opens) {
+    if (std::holds_alternative<CutSocket>(open.source))
+      shutdown(RealFd::borrow(leader_.tid(), open.numbers.front()).get(), SHUT_RDWR);
+  }
 }
 
 void Departure::cancel() {

@@ -17,6 +17,9 @@ class Departure {
   const std::string& refusal() const { return refusal_; }
   bool may_refusal_pass() const { return may_pass_; }
   const Blueprint& blueprint() const { return blueprint_; }
+  // The original is about to be killed. The kernel would close its cut connections only after freeing all its
+  // memory, by when the copy may have asked for their seats.
+  void hang_up() const;
   void cancel();  // The process has been killed.
 
  private:

@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "native/move/cut_connections.h"
 #include "native/move/event_files.h"
 #include "native/move/file_identity.h"
 #include "native/move/nameless_files.h"
@@ -58,7 +59,8 @@ struct DescriptorImage {
     int flags = 0;
   };
   struct Open {
-    std::variant<FileAtPath, PipeEnd, StreamEnd, NewSocket, SocketEnd, EventFile, NamelessOpening, PidOpening>
+    std::variant<FileAtPath, PipeEnd, StreamEnd, NewSocket, SocketEnd, EventFile, NamelessOpening, PidOpening,
+                 CutSocket>
         source;
     std::vector<int> numbers;
     std::optional<FileIdentity> identity;  // Of a file or folder that is opened again by its path.
@@ -98,6 +100,6 @@ std::string obstacle_among_descriptors(const Process& process);
 Descriptors adopt_descriptors(const Process& process);
 
 // Fills in `request`'s descriptors, and raises its trap level to suit them. Throws Refusal.
-void open_descriptors(const Process& process, const Blueprint& blueprint, SpawnRequest& request);
+void open_descriptors(Process& process, const Blueprint& blueprint, SpawnRequest& request);
 
 }  // namespace vproc::native

@@ -6,7 +6,7 @@
 #include "base/callbacks.h"
 #include "base/invariant.h"
 #include "native/move/blueprint.h"
-#include "native/process/services.h"
+#include "native/process/process.h"
 
 namespace vproc::native {
 namespace {
@@ -102,7 +102,7 @@ DescriptorImage describe(const Descriptors& descriptors, std::vector<Stream>& st
   return image;
 }
 
-void open_descriptors(const Process& process, const Blueprint& blueprint, SpawnRequest& request) {
+void open_descriptors(Process& process, const Blueprint& blueprint, SpawnRequest& request) {
   Services& services = process.services();
   const DescriptorImage& image = blueprint.descriptors;
   // A write that was set aside alone knows how far it has got, and must be taken up on its stream.
@@ -150,16 +150,18 @@ void open_descriptors(const Process& process, const Blueprint& blueprint, SpawnR
     const auto open_pid_file = [&](const DescriptorImage::PidOpening& opening) -> Source {
       return checked(services.pid_files.open(opening.file, process.self().key(), opening.flags & O_NONBLOCK));
     };
-    const Overloaded open_any{open_pid_file,
-                              open_file,
-                              open_end,
-                              open_stream,
-                              open_socket_end,
-                              [](const DescriptorImage::NewSocket& socket) { return open_socket(socket); },
-                              [](const EventFile& file) -> Source { return checked(file.make()); },
-                              [&](const DescriptorImage::NamelessOpening& opening) {
-                                return open_nameless(item(nameless, opening.file), opening);
-                              }};
+    const Overloaded open_any{
+        open_pid_file,
+        open_file,
+        open_end,
+        open_stream,
+        open_socket_end,
+        [](const DescriptorImage::NewSocket& socket) { return open_socket(socket); },
+        [&](const CutSocket& socket) -> Source { return process.cut_connections.make(socket); },
+        [](const EventFile& file) -> Source { return checked(file.make()); },
+        [&](const DescriptorImage::NamelessOpening& opening) {
+          return open_nameless(item(nameless, opening.file), opening);
+        }};
     request.opens.push_back({std::visit(open_any, open.source), open.numbers});
   }
   // Whatever is read from a signalfd must be seen, under any number.

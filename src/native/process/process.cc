@@ -41,11 +41,15 @@ std::string_view objection_to_program(const Tracee& tracee) {
 }  // namespace
 
 Process::Process(Services& services, std::unique_ptr<Blueprint> blueprint)
-    : services_(&services), wake_timer_(services.timers, [this] { self_->wake(); }), signals_(*this) {
+    : cut_connections(services.timers),
+      services_(&services),
+      wake_timer_(services.timers, [this] { self_->wake(); }),
+      signals_(*this) {
   if (blueprint) startup_ = std::make_unique<Startup>(*this, std::move(blueprint));
 }
 
 Process::~Process() {
+  if (departure_ && freezing_ && is_running()) departure_->hang_up();
   kill_real();
   for (const auto& thread : threads_) services_->directory.remove_thread(thread->tracee.tid());
   services_->processes.erase(self_);
@@ -174,6 +178,7 @@ bool Process::take_over_from_startup() {
   if (startup_->blueprint().stage == Blueprint::Stage::unstarted) check_program();
   startup_.reset();
   open_files.note_start();
+  if (cut_connections.reset_soon()) complain("has been moved, and must connect to its licence server again");
   if (has_shortcut(Direction::out)) services_->outflow.forget_sole_writer();
   set_child_handling(traits.children);
   return true;

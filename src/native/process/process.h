@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "native/move/cut_connections.h"
 #include "native/process/device_numbers.h"
 #include "native/process/open_files.h"
 #include "native/process/outside_stop.h"
@@ -193,6 +194,7 @@ class Process final : public Pproc {
   std::map<int, Duration> timers_told_until;
   Seats seats{*this};
   OutsideStop outside_stop{*this};
+  CutConnections cut_connections;
   OpenFiles open_files{*this};
   Circle circle = Circle::none;
   int clones_under_way =

@@ -33,6 +33,7 @@ class RemoteVproc final : public Vproc {
   bool is_frozen_for(std::uint64_t freeze) const {
     return frozen_for_ == freeze && freezes_ == freeze && order_ == bridge::Order::freeze;
   }
+  const std::vector<HostPort>& cuttable() const { return cuttable_; }  // See bridge::State.
   // The destination has started a copy from an outline, and the sender is filling it.
   bool is_copying_ahead() const { return sender && sender->transfer() == copying_; }
   // Of its memory, during a move. A sender is dropped when the daemon gives the move up.
@@ -132,6 +133,7 @@ class RemoteVproc final : public Vproc {
   bridge::Order order_ = bridge::Order::run;
   std::uint64_t freezes_ = 0, copying_ = 0;
   NodeId destination_ = no_node;
+  std::vector<HostPort> cuttable_;
   bool must_yield_ = false;
   SignalMask pending_ = 0;  // The core may have had more since, and may have fewer left.
   std::optional<NextSignal> next_signal_;

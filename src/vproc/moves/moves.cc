@@ -109,6 +109,7 @@ void Moves::begin(Resident& process, const request::Move& request, ReturnAddress
   const bool checks_ties = heeds_ties && hooks_.ties->may_keep(process);
   moves_[pv.pid].heeds_ties = heeds_ties;
   moves_[pv.pid].purpose = request.purpose;
+  process.pproc->expect_move(request.force);
   if (checks_ties) ++moves_[pv.pid].consents_left;
   post_.send(request.to, move::Propose{pv.pid, attempt});
   parents_.report(process, consented);
