@@ -14,11 +14,15 @@ Tests: `two-shells-on-a-machine-have-different-pids` and `lone-shell-knows-the-m
 once a real program has taken the script's place. It then stops or kills the script alone, and the children go on. To trace the first process would need no look, but nobody could then run `strace` on `vsh`.
 Tests: `lone-shell-takes-sigstop-and-sigkill-as-sh-does` and `lone-shell-goes-on-after-sigcont-and-ends-at-sigkill`.
 
-**`$$` and `$!` as PIDs of the machine's: impossible while a standalone `vsh` is a cluster of one node.**
+**`$!` cannot be a PID of the machine's.** An outsider's `kill` goes to the kernel, which knows only its own processes. A subshell or a `sleep` is managed, and has none. That `kill` fails with `ESRCH`, and never hits a stranger.
+The PID that the caller knows takes every signal. `lone-shell-is-known-outside-by-its-callers-pid` asserts that much.
 
-- An outsider's `kill` goes to the kernel, which knows only its own processes. A subshell or a `sleep` is managed, and has no process of the kernel's. So no value of `$!` could work.
-- The first process does have one. But a PID must name its origin node, and must never be one that the kernel could give, or it could be taken for a stranger's. The caller's PID is neither.
-  To expand `$$` as that PID all the same would give the process two names. A child's `getppid`, a signal's sender, the group, the session and `getpid` after `exec` would show the other, unless over 60 places translated. That would trade one wrong answer for several.
-- It cannot fail aloud in `vsh`, which does not make the call, and cannot tell what `echo $$ >file` is for. The outsider's `kill` does fail, with `ESRCH`, and never hits a stranger. On Linux, a shell in a PID namespace is no better off.
+**Still open: `$$`.** The first process does have a real PID, so this is costly and not impossible. An argument that it was impossible did not pass an independent reading. A check for a stale lock file takes a living script for dead.
 
-The PID that the caller knows takes every signal. `lone-shell-is-known-outside-by-its-callers-pid` asserts that much. A script whose lock file is probed from outside needs a real `sh`.
+- `vsh` cannot fail aloud, since it does not make the call, and cannot tell what `echo $$ >file` is for.
+- To expand `$$` as the real PID would give the process two names. A child's `getppid`, a signal's sender, the group, the session and `getpid` after `exec` would show the other, unless over 60 places translated. Half a translation only trades one wrong answer for several.
+- Not tried, and probably best: let the lone node's tracker give its first process the real PID as its number, so that nothing is translated. `Id::origin` would have to know that one number, and so would the dozen places that take any number below `lowest_pid` for the machine's or for a thread's. `/proc/$$` would then be the relaying process.
+
+Test: `lone-shell-can-be-probed-by-its-pid`.
+
+A user sees: outside a cluster, other programs cannot signal or probe a `vsh` by its `$$`.
