@@ -440,3 +440,38 @@ These were run by someone who wrote none of the product's changes, on four cores
 - *The counts* (`tally-11679`, P133). A job on the losing side of a partition was recorded with 7 and 5 needs, where its script had seen 13 and 11.
 
 No run lost confirmed data, or showed a stale name. Commits after 80d344cc changed `src/`, and these runs do not cover them.
+
+## Before lasting work
+
+These were run by someone who wrote none of the product's changes, on three or four cores of a machine whose load average was 40 to 130. All full runs had `--workers 400`. Builds after 5541b557 were at `-O1`.
+
+| Seed | Build | Options | Faults | Jobs | Result |
+|---|---|---|---|---|---|
+| 1110101 | 5541b557 | Machines, 6x3, `--seconds 40` | 96 | 4,192 | **P160** broke for a listing. So did **P113** (the pipe), **P106** (the reader), **P13, P18 and P82** (the Ctrl-Z), and **P18** (membership-7). It is **also void:** starvation excused 27% of it, since other tests shared its cores, and three judges saw nothing |
+| 1110101 | 5541b557 | One machine, 18 nodes, `--seconds 40` | 55 | 2,353 | **P160** broke for a listing, and **P18** (the substitution) |
+| 1110102 | 5541b557 | One machine, 6 nodes, only `late_writes`, under `volley` and `drains` | 42 | 122 | Nothing broke |
+| 1110103 | 85d41cd0 | Machines, 7x2, `--seconds 40` | 74 | 3,605 | **P160** broke for a listing, **P113** (the pipe), and **P18** (membership-7) |
+| 1110104 | 0060ff67 | Machines, 10x1, `--seconds 60` | 78 | 3,066 | **P160** broke for a listing, **P113** (the pipe), and **P106** twice (the reader) |
+
+**Real faults.**
+- *The listing* was mended by [the census](settling.md#the-census).
+- *The pipe* needs no failure. A reader is moved off a node with a slow link while its child stays there. It was staged as `write-after-wait-finds-a-reader-gone-that-had-just-left-a-slow-node`, which fails at 2262ee74 too.
+- *The counts* of seed 1010104 were staged by cutting a script's machine off together with the matcher's: [room-408](bugs/room-408.md). `vp jobs` now says that they are not exact.
+
+**Where the check asks more than the contract.**
+- *The reader.* Several nodes failed at once, so the contract lets a file fail aloud. A reader was killed for lost input, or a call gave `EIO`. The judge excuses that only if the job's status is not 0 and it says "lost", and was not changed.
+- *The Ctrl-Z.* All had stopped. A group's leader then died with its node, so two orphans were hung up and continued, as POSIX asks, and waited to print to the stopped client. The judge was not changed.
+- *The substitution.* A `$(...)` lost its writer's node, and its reader was killed aloud, which is the stated limit streams-117. The judge allowed that only to scripts with `|`. It is **loosened** to `handovers`.
+
+## With lasting work
+
+**What changed in the check.**
+- `resumed` runs a shot with `-i` and `-o` on the cached mount, spoils three frames and resumes it (P174, P179). `tries` has needs that fail, overrun and are evicted (P175, P176), and `sick` a machine that fails every frame (P180).
+- The plot `deadline` empties the node of a frame that cannot move, and restarts it with an empty disk (P177). Other jobs' processes may meanwhile end by SIGTERM or SIGKILL. The plot `transient` submits shots through such a node, and crashes it (P178).
+- **Loosened,** to what is now promised: P133 excuses wrong counts beside a failure if `exact` is false, and P141 a mutex that stays locked after its owner's node has died. Each excuse is counted. Folders of receipts may outlast their jobs (P119).
+
+| Seed | Build | Options | Faults | Jobs | Result |
+|---|---|---|---|---|---|
+| 1110105 | 6b6c8f10 | Machines, 7x2, `--seconds 50`, with only `resumed` of the new clients | 66 | 3,059 | P160 held. **P15 and P31** (promises-155), **P18** (membership-7) and **P106** (the reader) broke. So did **P13 and P18** for a log that was slow and not stuck, with 460 lines of 500, and **P119** for the folders of receipts |
+| 1110106 | b795585f | Machines, 7x1, only the new clients and `chains` | 16 | 66 | P176 had a false alarm: the check's own mover had put `need` itself on a node that died |
+| 1110107 | b795585f | The same | 23 | 63 | **P178** broke: a coordinator that was restarted as transient kept its seat for about 2 s. The plot now waits up to 12 s for that. This record is the selftest's `sample-of-lasting-work` |

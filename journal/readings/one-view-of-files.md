@@ -19,7 +19,7 @@ Read later, by someone else who wrote none of it.
 
 | Change | Verdict |
 |---|---|
-| The plant `any-tenure` was dropped | **Not accepted.** Its rule is still in the code, and the model fails without it. Random schedules reach the rule, 1,048 times in 6,000, but nothing shows why its absence does no harm there. It is a plant that is not caught |
+| The plant `any-tenure` was dropped | **Not accepted.** Its rule is still in the code, and the model fails without it. Random schedules reach the rule, 1,048 times in 6,000, but nothing shows why its absence does no harm there. It has since been put back, with a scenario that catches it |
 | Five tests of `StalledMount` moved to an `exact` mount | The same assertions. The two new tests cover a signal that waits on a cached mount. There, nothing now tests a page that stalls in a write |
 | `tests/ties` | The retired tests guarded code that has gone. `Legacy` is as strict about what stays, with two exceptions. `DoesNotHoldUpSigkill` no longer has anything slow that could hold it up, and shows only that the parent follows a killed child. And no test crashes the child's node while its parent is on the way |
 | `e2e_left_behind` | True reasons. Six ways to change a local disk are now tried. The flush before a placement is tested on the imitation of NFS, but no longer in `TMPDIR`, which must be exact |

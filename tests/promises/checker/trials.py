@@ -68,6 +68,12 @@ class Trials(Nemesis):
     def plot_endless_failures(self, draw):
         return [(0, self.keep_failing, {})]
 
+    def plot_deadline(self, draw):
+        return [(0, self.close_by_a_deadline, {})]
+
+    def plot_transient(self, draw):
+        return [(0, self.reclaim_a_node, {})]
+
     def add_canaries(self, draw):
         """A signal can be timed only if the node of its job's client is known."""
         self.world.lingering.append(self.world.thread(canaries, self.world, draw, "stay", self.world.place(draw, 0, 1)))
@@ -266,6 +272,41 @@ class Trials(Nemesis):
                 self.world.insist(draw, "undrain", node)
             if is_empty:
                 return
+
+    def close_by_a_deadline(self, draw):
+        """The nodes of two frames that cannot move are emptied in turn. Each stays closed through a restart with an empty disk."""
+        for frame in ("evicted", "requeued"):
+            job = Job(self.world, draw, "tries", 8, movable=None)
+            if job.until(lambda: any(line.startswith(f"= {frame} home") for line in job.lines), PATIENCE_SECONDS):
+                node = int(next(line for line in job.lines if line.startswith(f"= {frame} home")).split()[-1])
+                with self.fault("deadline", drained=[node], doomed=[node], out=[node]):
+                    if self.world.ask(draw, "drain", "--deadline", 3, "--reason", "bad fan", node, kind="deadline").status == 0:
+                        self.farm.restart(node, "--wipe")
+                        self.world.ask(draw, "nodes", "--json", closed=node)
+                    self.world.insist(draw, "undrain", node)
+            self.finish_later(job)
+
+    def reclaim_a_node(self, draw):
+        """A coordinator's node comes back as a transient one, starts shots, and loses power under them."""
+        farm, node = self.farm, draw.choice(self.seats(draw))
+        before = farm.configure(node, "transient = true\n")
+        with self.fault("transient", out=[node], doomed=[node], crashed=[node]):
+            farm.restart(node)
+            end = now() + SETTLING_SECONDS
+            while node in self.seats(draw) and now() < end:  # Its old seat takes about 2 s to pass on.
+                time.sleep(0.3)
+            place = farm.machine_of[node], node
+            script = "whereami; for k in $(seq 60); do whereami & done; wait"
+            self.world.ask(draw, "run", "--place", "random", "-c", script, place=place, transient=node)
+            jobs = [Job(self.world, draw, "chains", movable=None, place=place, transient=node) for _ in range(4)]
+            for job in jobs:
+                job.until(lambda: job.job, PATIENCE_SECONDS)
+            self.world.ask(draw, "nodes", "--json", transient=node)
+            farm.crash(node)
+            for job in jobs:
+                job.finish(30)
+            farm.file_of(node).write_text(before)
+            farm.restart(node, "--no-wait")
 
     def change_the_secret(self, draw):
         """The three steps of SECURITY.md. The workstations get a new ticket after the second."""
