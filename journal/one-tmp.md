@@ -47,7 +47,7 @@ A tmpfs for each agent would have been the simplest private `/dev/shm`. But an a
 
 vproc also kept locks itself, by byte range, for mounts that do not pass them to the server. It did so only because the test rig's imitation was such a mount. Five bugs were open there, and two lost updates.
 Now such a lock fails aloud. FUSE does not say where it keeps locks, but the kernel lists one in `fdinfo` only if it kept it, so the first lock on a mount shows that.
-A FUSE program that takes locks and keeps them to its machine cannot be told from one that passes them on.
+A FUSE program that takes locks and keeps them to its machine [is found out by another machine](bugs/files-850.md).
 
 What is left, for folders and WAL databases, was keyed by user and machine. It is now keyed by path alone, so it holds among all jobs.
 

@@ -6,6 +6,5 @@ On Linux the same programs finish.
 
 **Cause.** Readers claim the database too, since they also use its shared memory, and claims are now compared among jobs. The notice blamed only the job itself, which has been corrected.
 
-**Still open.** Readers could be let in on several machines only while nobody writes, and a later writer would have to wait for them all. That was not tried. The fix that caused this stays, since the bug that it mended lost data in silence. The case is `two-jobs-only-read-one-wal-database`.
-
-A user sees: if two jobs of one user only read one SQLite database in WAL mode on different machines, and the second cannot move, it waits 20 s and finds the database "locked"; `vp run` says why.
+**A stated limit,** and no fix. SQLite does not support WAL mode across machines. Readers could be let in on several only while nobody writes, and a later writer would have to wait for them all. That was not tried.
+The reader loses nothing, and its job fails and says why: `second-reader-of-a-wal-database-that-cannot-move-fails-aloud`.

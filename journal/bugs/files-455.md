@@ -6,6 +6,7 @@ On Linux the same programs finish.
 
 **Cause.** The first job holds a lock and cannot leave, and a node that accepts no work refuses the second.
 
-**Still open.** A drained node would have to admit such a process, which could keep the drain from ever ending. That was not tried. Jobs that create one new database in WAL mode within about 100 ms of each other can also be refused, with a notice: each took its first lock before the file was in that mode, and can no longer move. That race's case is `jobs-create-one-wal-database-at-once`. The fix that caused this stays, since the bug that it mended lost data in silence. The case is `database-is-usable-though-another-job-has-it-open-on-a-drained-machine`.
+**A stated limit,** and no fix. A drained node would have to admit such a process, which could keep the drain from ever ending. The job fails and says why: `job-kept-from-a-database-on-a-drained-machine-fails-aloud`.
 
-A user sees: while a job has an SQLite database in WAL mode open on a drained machine, the same user's other jobs wait 20 s and find it "locked"; `vp run` says why. One of two jobs that create such a database at the same moment can be refused too.
+**Mended** for jobs that create one database at once. The header was read before a program's first lock, so another machine could switch to WAL mode in between, and a program with a lock cannot move.
+It is now read again once the lock is held, which keeps writers out. If the mode has changed, the program gives up the lock and begins again. The case is `jobs-create-one-wal-database-at-once`.

@@ -15,5 +15,9 @@ for three programs that it knew by name.
 **Now refused aloud.** A notice with status 0 was no answer, and the kernel's queue takes no event of ours. So the agent watches the same path, and looks at it once a second. A change with no event is another machine's.
 If a watcher with one thread sleeps through it, the job fails. The case is `watcher-is-not-left-waiting-for-a-picture-from-another-machine`.
 
-**Not covered.** These get only the warning: a watcher with several threads, since toolkits watch their settings so; one that wakes by itself; a watch on `/tmp` itself; and a file that is overwritten in a watched folder.
+**Then for every watcher.** That rule left a warning beside status 0 for a watcher with threads or a timeout, and for a file that was overwritten. Now the agent keeps a stamp for each name in the folder, and matches each change with an event for that name.
+One that has none fails the job, if it is of a kind that the watch is for, whatever the watcher is doing. A program's exit waits for a last look. The case is `watcher-that-polls-or-has-threads-is-not-left-without-a-far-picture`.
+A look costs a request for each name, so a large folder is looked at less often: 500 names a second at most.
+
+**Not covered.** These get only the warning: a watch on `/tmp` itself, and one on a hidden path by a program with threads, since toolkits watch their settings so. A watcher that is killed gets no last look.
 A change by another job counts like the job's own.

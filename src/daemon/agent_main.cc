@@ -13,11 +13,11 @@
 namespace vproc {
 namespace {
 
-void run_agent(Job job, os::Fd daemon, os::Fd spawner) {
+void run_agent(Job job, os::Fd daemon, os::Fd spawner, os::SharedWords users) {
   boost::asio::io_context loop(1);
   agent::Agent self(loop, std::move(job), std::move(daemon),
                     {.spawner = std::move(spawner), .on_end = [] { _exit(0); }});
-  files::FileServer files(self);
+  files::FileServer files(self, users);
   NativeAgent programs(self, files);
   procview::JobProc proc(self, programs.directory());
   files::StallWatch stalls(self, files, [&programs] { return programs.real_threads(); });

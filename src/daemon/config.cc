@@ -281,6 +281,7 @@ Config read_config(Section top) {
       config.address.text().starts_with("127.") || config.address.text().starts_with("[::1]");
   config.places = read_places(top, is_on_loopback);
   config.mounts = read_mounts(top, config.places);
+  config.is_single_machine = !is_on_loopback && !config.places.has_farms_tmp;
   config.heeds_ties = !is_on_loopback || config.places.has_farms_tmp || top.has("local_places");
   if (const auto etcd = top.section("etcd")) config.etcd = read_etcd(*etcd);
   return config;

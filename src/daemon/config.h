@@ -80,6 +80,7 @@ struct Config {
   // cost about 80 µs for each open that may create a file. Setting `local_places` turns them on there too, as
   // a test of ties needs (journal/ties.md).
   bool heeds_ties = false;
+  bool is_single_machine = false;  // By its setting, and at an address where others can join.
   EtcdOptions etcd;
 };
 

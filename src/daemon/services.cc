@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <spdlog/spdlog.h>
+
 #include <boost/asio/ip/host_name.hpp>
 #include <random>
 
@@ -40,8 +42,8 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
                config.farm_tmp && config.farm_tmp->is_remounted ? "/var/tmp" : config.places.scratch, seed),
       need_folders_(node_.kernel(), node_.room(), files_, config.places.disk(), std::random_device()()),
       directory_(node_.roster(), node_.timers(), node_.post(), [&membership] { return membership.table(); }),
-      likeness_(node_.roster(), node_.timers(), node_.post(), node_.kernel(), node_.room(), config.places,
-                std::bind_front(&RealFiles::find_footing, &files_)),
+      likeness_(node_.roster(), node_.timers(), node_.post(), node_.kernel(), node_.room(), files_,
+                config.places, std::bind_front(&RealFiles::find_footing, &files_)),
       programs_(node_, streams_, agents_, files_, std::bind_front(&ShellHost::start, &shell_),
                 config.heeds_ties ? std::optional(config.places) : std::nullopt,
                 config.capacity.copies_ahead),
@@ -62,7 +64,8 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
       census_(node_, agents_) {
   if (config.heeds_ties) files_.is_in_local_place = std::bind_front(&ties::Places::is_local, config.places);
   if (config.heeds_ties)
-    agents_.on_started([&roster = node_.roster(), declared = config.mounts](agent::AgentLink& link) {
+    agents_.on_started([this, &roster = node_.roster(), declared = config.mounts](agent::AgentLink& link) {
+      check_tmp_of(link.job());
       const auto nodes_here = std::ranges::count(roster.view().members, roster.machine(), &Member::machine);
       link.send(files::ShareMounts{declared, nodes_here > 1});
     });
@@ -75,6 +78,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
         std::bind_front(&OwnFolders::may_have_shared_memory, own_folders_.get());
   }
   directory_.remark(config.remark);
+  if (config.is_single_machine) keep_own_tmp();
   sessions().limit_users(config.user_limits);
   clients_.jobs().provide(config.needs, config.folder_of_need, config.farm);
   clients_.jobs().start_agents_early([this](const Job& job) { std::ignore = agents_.of(job); });
@@ -83,6 +87,28 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
     return balance::DrainProgress{scratch_.is_idle() ? "" : "ended jobs' scratch folders to be removed"};
   });
   node_.kernel().add_host(HostKind::shell, shell_);
+}
+
+constexpr std::string_view lone_setting =
+    "`single_machine` set, though another machine has joined: remove that setting, set `scratch`, and "
+    "restart it";
+
+void Services::keep_own_tmp() {
+  likeness_.keep_own_tmp(node_.roster(), [this](bool is_mixed) {
+    const std::string remark = is_mixed ? fmt::format("it has {}", lone_setting) : "";
+    if (is_mixed) spdlog::warn("{}", remark);
+    directory_.remark(remark);
+  });
+}
+
+// Another machine's job cannot be kept from arriving, so it fails once it uses a file here.
+void Services::check_tmp_of(const Job& job) {
+  if (!likeness_.has_unshared_tmp() || likeness_.comparer().is_model_for(job) ||
+      !node_.kernel().has_processes(job.id))
+    return;
+  node_.kernel().add_notice(
+      job.id, {.text = fmt::format("the job had another /tmp on a node that has {}", lone_setting),
+               .nodes = {node_.roster().here()}});
 }
 
 Services::~Services() { node_.kernel().destroy_pprocs(); }

@@ -46,6 +46,9 @@ class Services {
   bool holds_nothing();  // No process, status or stream, though it has not been drained.
 
  private:
+  void keep_own_tmp();
+  void check_tmp_of(const Job& job);
+
   agent::Agents agents_;
   RealFiles files_;
   Node node_;

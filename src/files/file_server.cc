@@ -77,7 +77,7 @@ agent::PromptCalls::Lock pipe_lock(int fd) {
   return found.stx_ino;
 }
 
-FileServer::FileServer(agent::Agent& agent) : agent_(agent) {
+FileServer::FileServer(agent::Agent& agent, os::SharedWords dropped) : agent_(agent), dropped_(dropped) {
   agent::Channel& channel = agent.channel();
   channel.on_urgent<ShareMounts>(std::bind_front(&FileServer::share_mounts, this));
   channel.on<PathRequest>([this](PathRequest request) {
@@ -109,7 +109,8 @@ void FileServer::share_mounts(ShareMounts message) {
       agent.channel().send(refusal);
     });
   };
-  shared_ = std::make_shared<SharedPaths>(std::move(message.declared), agent_.job().tmpdir, tell_daemon);
+  shared_ =
+      std::make_shared<SharedPaths>(std::move(message.declared), agent_.job().tmpdir, dropped_, tell_daemon);
   has_neighbours_ = message.has_neighbours;
   agent_.channel().set_herald([shared = shared_] { shared->begin_epoch(); });
 }

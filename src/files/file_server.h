@@ -18,7 +18,7 @@ agent::PromptCalls::Lock pipe_lock(int fd);
 
 class FileServer {
  public:
-  explicit FileServer(agent::Agent& agent);
+  explicit FileServer(agent::Agent& agent, os::SharedWords dropped = {});  // See SharedPaths.
 
   // Takes over a descriptor that is already open, whose S_IFMT bits are `type`. Send the result to the
   // daemon, for RealFiles::adopt.
@@ -73,6 +73,7 @@ class FileServer {
   void answer(CallId id, const OrErrno<std::string>& result);
 
   agent::Agent& agent_;
+  os::SharedWords dropped_;
   std::shared_ptr<SharedPaths> shared_;
   bool has_neighbours_ = false;
   std::map<int, Served> files_;

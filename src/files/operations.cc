@@ -492,6 +492,7 @@ std::optional<Route> route_of(const PathOperation& operation) {
     return std::nullopt;
   const auto* footing = std::get_if<FindFooting>(&operation);
   if (footing != nullptr && footing->question.is_about_file()) return std::nullopt;  // It enters no server.
+  if (std::holds_alternative<Load>(operation)) return At(path).route(Route::Aim::load);
   const auto* status = std::get_if<Stat>(&operation);
   const bool enters = std::holds_alternative<List>(operation) || std::holds_alternative<Identify>(operation);
   return At(path).route(enters ? Route::Aim::open : Route::Aim::look,
@@ -500,7 +501,7 @@ std::optional<Route> route_of(const PathOperation& operation) {
 
 std::optional<Route> route_of(const Open& open) {
   if (!open.path.starts_with('/') || is_about_processes(open.path)) return std::nullopt;
-  return At(open.path).route((open.flags & O_ACCMODE) == O_RDONLY ? Route::Aim::open : Route::Aim::write);
+  return At(open.path).route(Route::Aim::open);
 }
 
 OrErrno<std::string> perform(const PathOperation& operation) { return perform_and_encode(operation); }

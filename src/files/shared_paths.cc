@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <xxhash.h>
 
+#include <array>
 #include <filesystem>
 
 namespace vproc::files {
@@ -10,6 +12,28 @@ namespace {
 
 constexpr std::size_t most_fresh = 1 << 18;  // Beyond that, things are refreshed again.
 constexpr Duration settling_time = 2s;
+
+struct Version {
+  std::uint64_t digest = 0;
+  bool is_settled = false;  // A time that may still be the server's present one cannot show the next change.
+};
+
+// Empty if it has no pages.
+std::optional<Version> version_of(int folder, const char* path) {
+  struct statx file {};
+  if (statx(folder, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &file) != 0 ||
+      !S_ISREG(file.stx_mode) || file.stx_size == 0)
+    return std::nullopt;
+  const std::array<std::uint64_t, 6> marks{file.stx_dev_major,
+                                           file.stx_dev_minor,
+                                           file.stx_ino,
+                                           file.stx_size,
+                                           static_cast<std::uint64_t>(file.stx_ctime.tv_sec),
+                                           file.stx_ctime.tv_nsec};
+  return Version{
+      XXH3_64bits(marks.data(), sizeof marks),
+      file.stx_ctime.tv_sec * 1s + settling_time <= std::chrono::system_clock::now().time_since_epoch()};
+}
 
 }  // namespace
 
@@ -77,37 +101,23 @@ OrErrno<void> SharedPaths::refresh_open_file(int fd) {
   const std::string path =
       std::filesystem::read_symlink(in_proc(this_process, fmt::format("fd/{}", fd)), ignored);
   const Wait wait(*this, path);
-  const bool is_written = (fcntl(fd, F_GETFL) & O_ACCMODE) != O_RDONLY || has_had_writer(path);
-  return is_written ? drop_changed_pages(fd, *file, path) : refresh(fd, *file);
+  return refresh(fd, *file).and_then([&] { return drop_stale_pages(fd); });
 }
 
-void SharedPaths::note_writer(std::string_view path) {
-  const std::scoped_lock lock(mutex_);
-  written_.try_emplace(std::hash<std::string_view>()(path));
+bool SharedPaths::may_have_stale_pages(int folder, const char* path) const {
+  const std::optional<Version> version = version_of(folder, path);
+  return version && (dropped_.empty() || dropped_[version->digest % dropped_.size()] != version->digest);
 }
 
-bool SharedPaths::has_had_writer(std::string_view path) {
-  const std::scoped_lock lock(mutex_);
-  return written_.contains(std::hash<std::string_view>()(path));
-}
-
-// A time that may still be the server's present one cannot show the next change.
-OrErrno<void> SharedPaths::drop_changed_pages(int fd, const struct statx& file, std::string_view path) {
-  if (const auto refreshed = refresh(fd, file); !refreshed) return refreshed;
-  struct statx now {};
-  statx(fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_CTIME | STATX_SIZE, &now);
-  const Version version{now.stx_ctime.tv_sec, now.stx_ctime.tv_nsec, now.stx_size};
-  const std::size_t key = std::hash<std::string_view>()(path);
-  if (const std::scoped_lock lock(mutex_); written_[key] == version) return {};
+OrErrno<void> SharedPaths::drop_stale_pages(int fd) {
+  const std::optional<Version> version = version_of(fd, "");
+  if (!version || !may_have_stale_pages(fd)) return {};
   if (posix_fadvise(fd, 0, 0, POSIX_FADV_DONTNEED) == EBADF) {  // It was opened with O_PATH.
     const os::Fd opened = reopen_to_read(fd);
-    if (!opened && is_no_answer(errno)) return tl::unexpected(errno);
+    if (!opened) return is_no_answer(errno) ? tl::unexpected(errno) : OrErrno<void>();
     posix_fadvise(opened.get(), 0, 0, POSIX_FADV_DONTNEED);
   }
-  if (now.stx_ctime.tv_sec * 1s + settling_time > std::chrono::system_clock::now().time_since_epoch())
-    return {};
-  const std::scoped_lock lock(mutex_);
-  written_[key] = version;
+  if (version->is_settled && !dropped_.empty()) dropped_[version->digest % dropped_.size()] = version->digest;
   return {};
 }
 

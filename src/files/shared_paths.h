@@ -6,7 +6,6 @@
 // every change that any of this agent's processes can know of.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <atomic>
@@ -16,6 +15,7 @@
 #include "base/timers.h"
 #include "files/mount_table.h"
 #include "files/tmpdir.h"
+#include "os/users_memory.h"
 
 namespace vproc::files {
 
@@ -31,8 +31,12 @@ os::Fd reopen_to_read(int fd);  // For a regular file. It may wait for a file se
 class SharedPaths {
  public:
   // `on_refusal` is given the objection to a mount that a process has tried to use, on any thread.
-  SharedPaths(mounts::Declarations declared, std::string tmpdir, std::function<void(std::string)> on_refusal)
-      : mounts_(std::move(declared)), tmpdir_(std::move(tmpdir)), on_refusal_(std::move(on_refusal)) {}
+  SharedPaths(mounts::Declarations declared, std::string tmpdir, os::SharedWords dropped,
+              std::function<void(std::string)> on_refusal)
+      : mounts_(std::move(declared)),
+        tmpdir_(std::move(tmpdir)),
+        dropped_(dropped),
+        on_refusal_(std::move(on_refusal)) {}
 
   MountTable& mounts() { return mounts_; }
   Tmpdir& tmpdir() { return tmpdir_; }
@@ -48,11 +52,11 @@ class SharedPaths {
   OrErrno<void> refresh(int fd, const struct statx& thing);
   OrErrno<void> refresh_open_file(int fd);
 
-  // While a file is open for writing, NFS puts every change down to this machine, and keeps its pages for all
-  // who open it. So we watch the files that the job has opened so, and drop their pages when they change.
-  void note_writer(std::string_view path);
-  bool has_had_writer(std::string_view path);
-  OrErrno<void> drop_changed_pages(int fd, const struct statx& file, std::string_view path);
+  // While anybody on a machine has a file open for writing, NFS puts every change down to that machine, and
+  // keeps the old pages for good. We cannot see who has. So the user's agents drop a file's pages once for
+  // each version, and note that in `dropped`. Both of these take a file whose attributes are fresh.
+  bool may_have_stale_pages(int folder, const char* path = "") const;  // It never waits for a file server.
+  OrErrno<void> drop_stale_pages(int fd);
 
   // Marks a call that may be waiting for a file server, for `vp jobs`.
   class Wait {
@@ -69,18 +73,17 @@ class SharedPaths {
 
  private:
   using Inode = std::tuple<std::uint32_t, std::uint32_t, std::uint64_t>;
-  using Version = std::tuple<std::int64_t, std::uint32_t, std::uint64_t>;  // The last change, and the size.
   static Inode inode_of(const struct statx& thing);
 
   MountTable mounts_;
   Tmpdir tmpdir_;
+  const os::SharedWords dropped_;  // Each version has one place, where it may displace another.
   const std::function<void(std::string)> on_refusal_;
   std::atomic<std::uint64_t> epoch_ = 1;
   std::mutex mutex_;  // Guards all below.
   Epoch fresh_in_{};
   absl::flat_hash_set<Inode> fresh_;
-  absl::flat_hash_map<std::size_t, Version> written_;  // By the path's hash: as of the last drop.
-  std::list<std::pair<Instant, std::string>> waits_;   // The oldest first.
+  std::list<std::pair<Instant, std::string>> waits_;  // The oldest first.
 };
 
 }  // namespace vproc::files

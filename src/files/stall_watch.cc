@@ -8,12 +8,13 @@
 #include <filesystem>
 #include <fstream>
 
+#include "os/mountinfo.h"
+
 namespace vproc::files {
 namespace {
 
 constexpr Duration period = 700ms;
 constexpr std::size_t threads_a_look = 64;
-constexpr std::string_view unknown = "a file that a program has mapped or closed";
 
 // The kernel's functions in which a thread waits for a file server, or for another thread that does.
 constexpr auto file_waits = std::to_array<std::string_view>(
@@ -52,6 +53,22 @@ std::filesystem::path path_at(pid_t thread, int folder, std::uint64_t address) {
   return text.front() == '\0' ? base : base / text.data();
 }
 
+// The kernel tells neither where a page fault is nor what is being closed. So we name a file that the thread
+// has mapped from a file server, or else its working directory.
+std::string likely_path(pid_t thread) {
+  const os::Mounts all = os::read_mounts(in_proc(thread, "mountinfo")).value_or(os::Mounts());
+  const auto is_served = [&](const std::string& path) {
+    const mounts::Mount* mount = mounts::mount_holding(path, all);
+    return mount != nullptr && mount->is_served();
+  };
+  std::ifstream maps(in_proc(thread, "maps"));
+  for (std::string line; std::getline(maps, line);) {
+    const std::size_t start = line.find('/');
+    if (start != line.npos && is_served(line.substr(start))) return line.substr(start);
+  }
+  return path_behind(thread, AT_FDCWD);
+}
+
 // It may wait for the thread's memory.
 std::string path_awaited_by(pid_t thread) {
   long call = -1;
@@ -62,7 +79,7 @@ std::string path_awaited_by(pid_t thread) {
   if (is_among(on_path)) path = path_at(thread, AT_FDCWD, first);
   if (is_among(on_folder_and_path)) path = path_at(thread, static_cast<int>(first), second);
   if (is_among(on_descriptor)) path = path_behind(thread, static_cast<int>(first));
-  return path.empty() ? std::string(unknown) : path;
+  return path.empty() ? likely_path(thread) + " or another file that a program has mapped or closed" : path;
 }
 
 }  // namespace

@@ -57,9 +57,8 @@ class Walk {
     if (may_wait_) wait.emplace(shared_, destination());
     while (progress && !ahead_.empty()) progress = path_ == "/proc" ? leave_proc() : step();
     if (progress && route_.aim != Aim::name) progress = settle();
-    if (progress && (route_.aim == Aim::open || route_.aim == Aim::write)) progress = settle_pages();
+    if (progress && (route_.aim == Aim::load || route_.aim == Aim::run)) progress = settle_pages();
     if (!progress && !is_fault_of_path(progress.error())) return tl::unexpected(progress.error());
-    if (is_cached_ && route_.aim == Aim::write) shared_.note_writer(destination());
     Reached reached{.path = destination(),
                     .is_cached = is_cached_,
                     .own_way = is_local_ ? way_ : own_link_,
@@ -198,9 +197,11 @@ class Walk {
   }
 
   OrErrno<void> settle_pages() {
-    if (!is_cached_ || !S_ISREG(thing_.stx_mode) || !shared_.has_had_writer(path_)) return {};
+    if (!is_cached_ || !S_ISREG(thing_.stx_mode)) return {};
     if (!may_wait_) return tl::unexpected(EAGAIN);
-    return shared_.drop_changed_pages(place_.get(), thing_, path_);
+    return shared_.refresh(place_.get(), thing_).and_then([this] {
+      return shared_.drop_stale_pages(place_.get());
+    });
   }
 
   SharedPaths& shared_;

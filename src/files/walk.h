@@ -18,11 +18,11 @@ class SharedPaths;
 struct Route {
   // What the call does with the thing at its end.
   enum class Aim : std::uint8_t {
-    name,   // Makes, removes or renames it.
-    look,   // Reads or changes its attributes.
-    open,   // Or enters it.
-    write,  // Opens it for writing.
-    run,    // Its interpreters are walked too.
+    name,  // Makes, removes or renames it.
+    look,  // Reads or changes its attributes.
+    open,  // Or enters it.
+    load,  // Reads it, with no descriptor that is swept.
+    run,   // Its interpreters are walked too.
   };
   std::string path;
   Aim aim = Aim::look;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "likeness/comparer.h"
+#include "likeness/lock_witnesses.h"
 #include "likeness/own_mounts.h"
 #include "room/room.h"
 
@@ -11,10 +12,17 @@ namespace vproc::likeness {
 class Likeness {
  public:
   Likeness(const Roster& roster, Timers& timers, Post& post, Kernel& kernel, room::Room& room,
-           ties::Places places, Comparer::Look look);
+           FileSystem& files, ties::Places places, Comparer::Look look);
 
   Comparer& comparer() { return comparer_; }
   OwnMounts& own_mounts() { return own_mounts_; }
+  LockWitnesses& lock_witnesses() { return lock_witnesses_; }
+
+  // For a node that was set up as a cluster's only machine, and so gives jobs that machine's /tmp. Once
+  // another machine takes work, no process leaves this node. `on_mixed` is told whenever that changes.
+  void keep_own_tmp(Roster& roster, std::function<void(bool is_mixed)> on_mixed);
+  bool has_unshared_tmp() const { return has_unshared_tmp_; }
+  std::optional<std::string> objection_to_leaving(JobId job) const;
 
   // Moves a process off this machine, which differs: to any other if it `may_roam`, and failing that to the
   // model. A tenant's whole need goes to the model, once there is room. The process is woken if it turns out
@@ -40,6 +48,8 @@ class Likeness {
   room::Room& room_;
   Comparer comparer_;
   OwnMounts own_mounts_;
+  LockWitnesses lock_witnesses_;
+  bool has_unshared_tmp_ = false;
   std::map<Pid, Trip> trips_;
   Timer review_timer_;
 };

@@ -30,6 +30,9 @@ NodeDirectory::NodeDirectory(Roster& roster, Timers& timers, Post& post,
 }
 
 void NodeDirectory::remark(std::string text) {
+  for (const Incarnation& told : std::exchange(told_, {})) {
+    if (text.empty() && roster_.is_alive(told)) post_.send(told, Remark{});
+  }
   remark_ = std::move(text);
   tell_coordinators();
 }

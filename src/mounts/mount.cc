@@ -66,6 +66,12 @@ std::vector<Mount> parse_mountinfo(std::string_view text) {
   return mounts;
 }
 
+const Mount* mount_holding(std::string_view path, const std::vector<Mount>& all) {
+  const auto holds_it = [&](const Mount& mount) { return is_at_or_below(path, mount.path); };
+  const auto mount = std::find_if(all.rbegin(), all.rend(), holds_it);
+  return mount != all.rend() ? &*mount : nullptr;
+}
+
 bool is_removed(std::string_view path) {
   const std::string_view name = path.substr(path.rfind('/') + 1);
   const auto is_hidden = [name](std::string_view start, std::size_t digits) {

@@ -17,6 +17,7 @@ struct Mount {
   bool is_shared = false;            // The kernel passes the mounts that are made on it to other namespaces.
 
   bool has_option(std::string_view option) const;
+  bool is_fuse() const { return type == "fuse" || type.starts_with("fuse."); }
   // Whether other machines may have the very same files. Any type that we do not know is taken to be so.
   bool is_served() const;
   // Whether a folder's offset means the same entry to a new opening, though entries have come and gone.
@@ -25,6 +26,9 @@ struct Mount {
 
 // A mount comes after those that it covers. Empty if the text is damaged.
 std::vector<Mount> parse_mountinfo(std::string_view text);
+
+// By its name alone, which must have no links. Null if none does.
+const Mount* mount_holding(std::string_view path, const std::vector<Mount>& all);
 
 // Of an open or mapped file, by the path that /proc gives it. NFS and libfuse keep a removed file under a
 // hidden name, which goes with its last close on this machine.

@@ -33,6 +33,15 @@ Census::Census(Node& node, agent::Agents& agents)
     : node_(node), agents_(agents), review_timer_(node.timers(), [this] { review(); }) {
   agents.on<Ask>(lifetime_.guard(std::bind_front(&Census::on_ask, this)));
   agents.on<Portrayed>(lifetime_.guard(std::bind_front(&Census::on_portrayed, this)));
+  // On one machine only vsh's are hidden, and every script has a vsh.
+  agents.on<DescriptorsHidden>(lifetime_.guard([this](const agent::AgentLink& link, DescriptorsHidden) {
+    const Roster& roster = node_.roster();
+    const auto is_far = [&](const Member& member) { return member.machine != roster.machine(); };
+    node_.kernel().add_notice(link.job().id,
+                              {.text = "a program asked which files the job has open, and /proc shows none "
+                                       "of vsh's or of another machine's: wait for the writer instead",
+                               .forbids_success = std::ranges::any_of(roster.view().members, is_far)});
+  }));
   agents.on_lost(lifetime_.guard(std::bind_front(&Census::on_agent_lost, this)));
   node.post().on<WantPortraits>(lifetime_.guard(std::bind_front(&Census::on_wanted, this)));
   node.post().on<Portraits>(

@@ -86,6 +86,7 @@ bool JobProc::try_to_start_server() {
 void JobProc::pass_on_asks() {
   std::array<char, 4096> rings{};
   if (recv(doorbell_.native_handle(), rings.data(), rings.size(), MSG_DONTWAIT) == 0) return;
+  if (mail_.has_hidden_descriptors.exchange(false)) agent_.channel().send(DescriptorsHidden{});
   for (const Ask& ask : mail_.asks.take_all()) {
     directory_.has_been_asked_of_others = true;
     agent_.channel().send(ask);

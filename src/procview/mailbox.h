@@ -1,6 +1,7 @@
 // Between an agent's loop and the thread that serves its job's /proc.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <mutex>
 #include <utility>
@@ -30,6 +31,7 @@ class Mailbox {
 struct Mail {
   Mailbox<Ask> asks;
   Mailbox<Told> answers;
+  std::atomic<bool> has_hidden_descriptors = false;
 };
 
 }  // namespace vproc::procview

@@ -73,6 +73,9 @@ struct Ask {
   std::uint32_t group = 0;               // If it is not 0, only its members count.
 };
 
+// A program has tried to list descriptors that /proc cannot show.
+struct DescriptorsHidden {};
+
 struct Adjusted {
   std::uint64_t id = 0;
   std::optional<Outcome> outcome;  // Empty if the job has no such real program.

@@ -273,6 +273,10 @@ void Server::answer(const Request& request, const Known& known) {
     ++again.retries;
     again.told.clear();
     ask(std::move(again));
+  } else if (!item && item.error() == hidden_descriptors) {
+    mail_.has_hidden_descriptors = true;
+    send(doorbell_.get(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+    reply(request.header, EACCES);
   } else if (!item) {
     reply(request.header, opcode == FUSE_READ && item.error() == ENOENT ? ESRCH : item.error());
   } else if (opcode == FUSE_LOOKUP) {

@@ -174,6 +174,7 @@ class Finder {
       if (name == "comm") return file([&] { return name_of(entry) + '\n'; });
       if (name == "statm") return file([&] { return statm_of(entry); });
     }
+    if (!is_here && name == "fd") return far_descriptors(entry, steps.subspan(1));
     if (!is_here) return out_of_reach(entry, name);
     is_copy_ = wants_contents_ && name == "fd";
     if (name == "fd") return in_descriptors(real, steps.subspan(1));
@@ -182,6 +183,12 @@ class Finder {
                has_our_rights(caller_);
     if (is_copy_) return file([&] { return read_real(real); });
     return link_to_real(real);
+  }
+
+  Found far_descriptors(const Entry& entry, Steps steps) const {
+    if (!may_pry_ || entry.row.pid == init_pid || entry.row.state == RunState::zombie || !steps.empty())
+      return tl::unexpected(EACCES);
+    return wants_contents_ ? Found(tl::unexpected(hidden_descriptors)) : folder();
   }
 
   // Tools expect to be refused some of a process's files, but take a missing one for the process's end.

@@ -29,6 +29,10 @@ std::optional<std::uint32_t> needs_of(const Path& path, Depth depth, const Calle
 // Whether the path is about no process, so that what is there does not change.
 bool is_constant(const Path& path);
 
+// Of a look at the descriptors of a process that is not a real program on this machine. The caller gets
+// EACCES, which tools such as fuser take for "nothing is open".
+inline constexpr int hidden_descriptors = EKEYREJECTED;
+
 // `known` has the answer to `needs_of`. EAGAIN if that is out of date, since the process has moved or ended.
 OrErrno<Item> find(const Path& path, Depth depth, const Caller& caller, const Entries& known);
 

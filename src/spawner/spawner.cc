@@ -153,7 +153,8 @@ class Spawner {
     os::Fd for_view = order.cluster.empty() ? os::Fd() : view.prepare();
     if (!order.cluster.empty() && !for_view) return report_failure(given[0], errno);
     auto mounts_copied = for_view ? machines_mounts() : nullptr;
-    const pid_t pid = fork();
+    os::SharedWords users;
+    const pid_t pid = users_memory_.fork_for(static_cast<std::uint32_t>(order.job.uid), users);
     if (pid < 0) return report_failure(given[0], fork_error());
     if (pid == 0) {
       os::close_all_but({given[0].get(), agents_end.get(), for_view.get(), farm_tmp_fd});
@@ -163,7 +164,7 @@ class Spawner {
       if (error != 0) report_failure(given[0], error);
       // The agent does nothing until it is in its group and the tripwire is set.
       if (error != 0 || os::receive_parcel(agents_end.get()).bytes.empty()) _exit(1);
-      mains_.agent(std::move(order.job), std::move(given[0]), std::move(agents_end));
+      mains_.agent(std::move(order.job), std::move(given[0]), std::move(agents_end), users);
       _exit(1);
     }
     const bool is_fenced =
@@ -331,6 +332,7 @@ class Spawner {
   os::Fd signals_;
   WakeUpAlarm alarm_;
   std::map<pid_t, Ward> wards_;
+  os::UsersMemory users_memory_;
   os::Fd mountinfo_;  // Opened for the first job that has mounts of its own.
   std::shared_ptr<const Mounts> mounts_;
   Clock::time_point next_round_{};

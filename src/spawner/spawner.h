@@ -4,13 +4,14 @@
 #pragma once
 
 #include "os/fd.h"
+#include "os/users_memory.h"
 #include "vproc/types.h"
 
 namespace vproc::spawner {
 
 // What its children run, once they are their user's. Neither should return.
 struct Mains {
-  void (*agent)(Job job, os::Fd daemon, os::Fd spawner);
+  void (*agent)(Job job, os::Fd daemon, os::Fd spawner, os::SharedWords users);
   void (*helper)(os::Fd agent);
 };
 

@@ -211,7 +211,7 @@ class Machines(Scripts, RigTest):
     def test_fuser_says_that_it_cannot_see_every_holder(self):
         self.write("scene", "")
         self.assertRan(self.cluster.vp("run", "-c", "exec 3<scene; fuser scene 3<&-; echo $?"), 1, "1\n",
-                       "fuser does not see the open files of the job's programs on other machines, nor those of vsh")
+                       "/proc shows none of vsh's or of another machine's")
 
     def test_a_writer_that_does_not_wait_goes_to_its_fifos_maker(self):
         self.write("supervise.py", "import os\nos.mkfifo('orders')\nprint(flush=True)\nos.read(0, 1)")
@@ -237,7 +237,7 @@ class Machines(Scripts, RigTest):
     def test_without_fuse_the_tools_say_so(self):
         self.rig.spaces[3].sh("mount --bind /dev/null /dev/fuse")
         self.addCleanup(self.rig.spaces[3].sh, "umount /dev/fuse")
-        self.assertRan(self.cluster.vp("run", "ps", "-o", "pid=", "-p", "1", node=3), 0, None, "ps sees only this machine's")
+        self.assertRan(self.cluster.vp("run", "ps", "-o", "pid=", "-p", "1", node=3), 1, None, "ps sees only this machine's")
         self.write("pattern", f"nothing{os.getpid()}")
         self.assertRan(self.cluster.vp("run", "-c", "pgrep -f $(cat pattern)", node=3), 1, "", "pgrep sees only this machine's")
         name = f"stranger{os.getpid()}"

@@ -16,6 +16,7 @@
 //
 // It takes NFS's options actimeo=SECONDS, lookupcache=none, noac and local_lock=all|posix, and these:
 //   server=DIR    shows DIR, and not what lies under the mount
+//   own_locks     takes locks, and keeps them to this mount
 //   own_numbers   numbers the inodes itself
 //   staged        runs /tmp/at-flush during the next flush, and fails the next lookup if there is a /tmp/deny
 // Its type is fuse.nfs4, or with local locks fuse.nfs. It prints "mounted" when it is ready.
@@ -26,6 +27,7 @@
 #include <linux/securebits.h>
 #include <sys/file.h>
 #include <sys/fsuid.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/statvfs.h>
@@ -62,6 +64,7 @@ struct Options {
   int no_cache = 0;
   int local_flocks = 0;
   int local_record_locks = 0;
+  int own_locks = 0;
   int own_numbers = 0;
   int staged = 0;
 } options;
@@ -161,7 +164,8 @@ struct Node {
   int openings = 0;
   std::set<pid_t> opening_again;
   std::map<std::uint64_t, RecordLocks> locks;
-  std::optional<Descriptor> hidden_in;  // The folder where it is .nfs*.
+  std::unique_ptr<Descriptor> own_locks;  // Takes them in place of the server's file.
+  std::optional<Descriptor> hidden_in;    // The folder where it is .nfs*.
 };
 
 fuse_session* session = nullptr;
@@ -551,8 +555,10 @@ void change_lock(const Call& call, bool waits, const auto& attempt) {
 
 int file_of_owner(Node& node, const fuse_file_info* file) {
   RecordLocks& locks = node.locks[file->lock_owner];
-  if (!locks.file)
-    locks = {std::make_unique<Descriptor>(open(node.handle.path().c_str(), O_RDWR)), descriptor(file)};
+  if (options.own_locks != 0 && !node.own_locks)
+    node.own_locks = std::make_unique<Descriptor>(memfd_create("locks", 0));
+  const std::string path = (node.own_locks ? *node.own_locks : node.handle).path();
+  if (!locks.file) locks = {std::make_unique<Descriptor>(open(path.c_str(), O_RDWR)), descriptor(file)};
   return *locks.file;
 }
 
@@ -636,6 +642,7 @@ const fuse_opt known_options[] = {{"server=%s", offsetof(Options, server), 0},
                                   {"local_lock=all", offsetof(Options, local_flocks), 1},
                                   {"local_lock=all", offsetof(Options, local_record_locks), 1},
                                   {"local_lock=posix", offsetof(Options, local_record_locks), 1},
+                                  {"own_locks", offsetof(Options, own_locks), 1},
                                   {"own_numbers", offsetof(Options, own_numbers), 1},
                                   {"staged", offsetof(Options, staged), 1},
                                   FUSE_OPT_END};

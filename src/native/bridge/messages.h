@@ -413,6 +413,17 @@ struct FileCompared {
   bool is_model = false;  // As in Compared.
 };
 
+// The agent has locked a file of its own making: see likeness/lock_witnesses.h.
+struct ProbeLock {
+  static constexpr long most_outstanding = 64;
+  std::string path;
+  bool is_of_records = false;
+};
+struct LockProbed {
+  std::string path;
+  std::optional<bool> is_seen;
+};
+
 // One of the mounts that the job has made on this node, or nothing if none is left.
 struct Mounted {
   std::string path;

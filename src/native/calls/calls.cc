@@ -254,8 +254,11 @@ void note_look_in_machines_proc(const Syscall& call) {
   const agent::Agent& agent = call.process.services().agent;
   const PathCall* known =
       agent.is_fenced() && agent.proc_root() < 0 ? find_path_call(call.number()) : nullptr;
-  if (known == nullptr || !files::names_cluster_pid(string_at(call, call.arg(known->paths().front().path))))
-    return;
+  if (known == nullptr) return;
+  const std::string path = string_at(call, call.arg(known->paths().front().path));
+  const bool lists = known->paths().front().aim == files::Route::Aim::open &&
+                     ties::normal_path(path) == "/proc" && !call.process.traits.is_in_pid_namespace;
+  if (!lists && !files::names_cluster_pid(path)) return;
   call.self.add_notice(
       {"a program looked for one of the job's processes in /proc, which is the machine's own on this "
        "cluster: start the cluster as root, or use `kill -0`"});

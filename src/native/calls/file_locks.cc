@@ -195,14 +195,32 @@ Task find_write_ahead_log(Syscall& call, const std::string& lane, bool& has_one)
   has_one = *found;
 }
 
+// Another machine may put the database in WAL mode until the lock has been taken, and not afterwards. If it
+// has, the program gives up the lock, which is its only one there, and begins again.
+Task lock_plain_database(Syscall& call, std::string path, Task (*take)(Syscall&)) {
+  co_await take(call);
+  if (!call.is_answered()) co_await call.run();
+  bool shares_memory = false;
+  if (call.result() == 0) co_await find_write_ahead_log(call, path, shares_memory);
+  const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
+  if (!shares_memory || !file) co_return;
+  struct flock everything {};
+  everything.l_type = F_UNLCK;
+  RemoteCall unlock = RemoteCall::to(SYS_fcntl, call.arg(0), call.arg(1), call.stash(everything));
+  co_await call.inject(unlock);
+  const pid_t owner = call.process.real_pid();
+  call.process.services().unlisted_locks.give_up(*file, owner, owner);
+  call.restart();
+}
+
 // The users of an SQLite database in WAL mode share memory. At its first lock a program holds nothing yet, so
 // it can still go to the others. One that cannot waits for them to finish.
 Task lock_database(Syscall& call, Task (*take)(Syscall&)) {
   const std::string path = name_of(call, call.int_arg(0));
   bool shares_memory = false;
-  if (!path.empty() && !call.process.services().places->is_local(path))
-    co_await find_write_ahead_log(call, path, shares_memory);
-  if (!shares_memory) co_return co_await take(call);
+  if (path.empty() || call.process.services().places->is_local(path)) co_return co_await take(call);
+  co_await find_write_ahead_log(call, path, shares_memory);
+  if (!shares_memory) co_return co_await lock_plain_database(call, path, take);
   const Sought database{Aim::database, Thing::at(path)};
   std::optional<Error> held;
   co_await seek(call, database, held);
@@ -325,6 +343,24 @@ Task identify(Syscall& call, Locked& file) {
   if (places->is_local(file.path)) file = {};
 }
 
+// Answers the call unless a lock on that file may be taken.
+Task require_shared_locks(Syscall& call, std::string path) {
+  using Verdict = LockProbes::Verdict;
+  Services& services = call.process.services();
+  if (path.empty() || services.places->is_local(path)) co_return;
+  const auto file = file_proxy_in(call) == nullptr ? procfs::inode_behind(call.tracee.tid(), call.int_arg(0))
+                                                   : std::nullopt;
+  if (file && file->type != S_IFREG) co_return;
+  for (;;) {
+    const Verdict verdict =
+        services.lock_probes.poll(call.self.key(), path, file ? file->device : 0, call.number() != SYS_flock);
+    if (verdict == Verdict::kept_local) refuse_local_lock(call);
+    if (verdict != Verdict::pending) co_return;
+    if (call.process.is_held()) co_return call.restart();
+    co_await call.changed();
+  }
+}
+
 // Takes the lock once no other machine has one in the way.
 Task lock_folder(Syscall& call, Locked folder) {
   const bool waits = (call.int_arg(1) & LOCK_NB) == 0;
@@ -355,7 +391,8 @@ Task flock(Syscall& call) {
   if (how == LOCK_EX || how == LOCK_SH) co_await identify(call, file);
   if (call.is_answered()) co_return;
   if (file.is_folder && !file.path.empty()) co_return co_await lock_folder(call, file);
-  co_await flock_here(call);
+  co_await require_shared_locks(call, file.path);
+  if (!call.is_answered()) co_await flock_here(call);
 }
 
 bool is_record_lock(const Syscall& call) {
@@ -365,6 +402,9 @@ bool is_record_lock(const Syscall& call) {
 Task lock_record(Syscall& call) {
   const auto lock = call.tracee.load<struct flock>(call.arg(2));
   const bool is_test = call.int_arg(1) == F_GETLK || call.int_arg(1) == F_OFD_GETLK;
+  if (lock && !is_test && lock->l_type != F_UNLCK)
+    co_await require_shared_locks(call, name_of(call, call.int_arg(0)));
+  if (call.is_answered()) co_return;
   if (lock && !is_test && lock->l_start == sqlite_first_lock && lock->l_type == F_RDLCK)
     co_return co_await lock_database(call, lock_record_here);
   co_await lock_record_here(call);

@@ -128,10 +128,12 @@ void note_opened(const Syscall& call, int flags) {
 Task warn_watcher(Syscall& call) {
   const auto is_on_server = std::make_shared<bool>();
   const auto start = [&](const std::function<void()>& done) {
-    call.process.services().shared_watches.add(call.self.pid(), call.reached[0].path, [=](bool is_so) {
-      *is_on_server = is_so;
-      done();
-    });
+    call.process.services().shared_watches.add(
+        {call.self.pid(), call.int_arg(0), call.reached[0].path, static_cast<std::uint32_t>(call.arg(2))},
+        [=](bool is_so) {
+          *is_on_server = is_so;
+          done();
+        });
   };
   co_await call.await(start);
   if (*is_on_server)

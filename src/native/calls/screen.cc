@@ -1,6 +1,7 @@
 // On a farm, every trapped call passes here first, and has its paths walked. Whatever may wait for a file
 // server is done on a thread, and holds up only that call.
 #include <linux/openat2.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -50,7 +51,6 @@ std::optional<Route> route_of(const Syscall& call, const PathArgument& given,
   if (!how) return route;
   route.follows_last = (how->flags & O_NOFOLLOW) == 0 && (~how->flags & (O_CREAT | O_EXCL)) != 0;
   route.is_folder_root = (how->resolve & RESOLVE_IN_ROOT) != 0;
-  if ((how->flags & O_ACCMODE) != O_RDONLY) route.aim = Aim::write;
   if ((how->flags & O_PATH) != 0) route.aim = Aim::look;
   return route;
 }
@@ -177,22 +177,58 @@ Task watch_fifo(Syscall& call) {
   if (!traits.has_closes_filter) co_await inject_closes_filter(call);
 }
 
+// For an open of a shared file, which itself fetches the attributes that tell whether this is needed.
+Task drop_stale_pages(Syscall& call) {
+  if (!call.is_answered()) co_await call.run();
+  const auto shared = call.process.services().shared_paths();
+  const auto fd = static_cast<int>(call.result());
+  const std::string link = procfs::path(call.tracee.tid(), fmt::format("fd/{}", fd));
+  if (fd < 0 || !shared->may_have_stale_pages(AT_FDCWD, link.c_str())) co_return;
+  const auto drop = [shared, link, path = call.reached[0].path] {
+    const files::SharedPaths::Wait wait(*shared, path);
+    const RealFd file = RealFd::open(link, O_PATH);
+    return !file && is_no_answer(errno) ? tl::unexpected(errno) : shared->drop_stale_pages(file.get());
+  };
+  OrErrno<void> dropped;
+  co_await on_thread(call, ties::folder_of(call.reached[0].path), drop, dropped);
+  if (!dropped) call.process.open_files.tell_of_failed_refresh(dropped.error());
+}
+
+// NFS would keep a removed file for as long as we hold it.
+void release_removed_file(const Syscall& call) {
+  const files::Reached& removed = call.reached[call.reached[1].path.empty() ? 0 : 1];
+  if (!removed.is_cached || removed.type != S_IFREG || name_removed_by(call).empty()) return;
+  for (const auto& [vproc, process] : call.process.services().processes)
+    process->open_files.mapped().release(removed.inode);
+}
+
 }  // namespace
 
 Task screen(Syscall& call, Task (*handler)(Syscall&)) {
+  bool opens_shared_file = false;
   if (const PathCall* known = find_path_call(call.number())) {
     const std::optional<open_how> how = opening_of(call);
     co_await walk_paths(call, *known, how);
     const files::Tmpdir& tmpdir = call.process.services().shared_paths()->tmpdir();
     if (tmpdir.has_been_used()) call.process.services().removed_files.adopt();
     if (!call.is_answered() && tmpdir.has(name_removed_by(call))) co_await keep_removed_file(call);
-    if (call.is_answered() || !needs_handler(call, *known, how)) co_return;
+    if (call.is_answered()) co_return;
+    release_removed_file(call);
+    opens_shared_file =
+        how && (how->flags & O_PATH) == 0 && call.reached[0].is_cached && call.reached[0].type == S_IFREG;
+    if (!needs_handler(call, *known, how)) {
+      if (opens_shared_file) co_await drop_stale_pages(call);
+      co_return;
+    }
   }
+  if (call.number() == SYS_mmap && (call.int_arg(3) & (MAP_ANONYMOUS | MAP_DENYWRITE)) == 0)
+    call.process.open_files.note_mapping(call.tracee.tid(), call.int_arg(4));
   const bool executes =
       (call.number() == SYS_execve || call.number() == SYS_execveat) && call.reached[0].type == S_IFREG;
   if (executes || call.number() == SYS_getcwd) co_await renew_directory(call);
   if (call.is_answered() || call.number() == SYS_getcwd) co_return;
   co_await with_sweeps(call, handler);
+  if (opens_shared_file) co_await drop_stale_pages(call);
   if (call.reached[0].type == S_IFIFO && opening_of(call)) co_await watch_fifo(call);
 }
 

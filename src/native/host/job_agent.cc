@@ -197,6 +197,20 @@ void JobAgent::on(const bridge::Mounted& message) {
     likeness->own_mounts().note(job(), message.path.substr(0, PATH_MAX), link_);
 }
 
+void JobAgent::on(const bridge::ProbeLock& probe) {
+  if (probe.path.size() > PATH_MAX) return reject("too long a path");
+  likeness::Likeness* likeness = services_->hooks.likeness;
+  if (likeness == nullptr || lock_probes_.use_count() > bridge::ProbeLock::most_outstanding)
+    return link_->send(bridge::LockProbed{probe.path});
+  const auto answer = [counted = lock_probes_, link = std::weak_ptr(link_),
+                       path = probe.path](std::optional<bool> is_seen) {
+    if (const auto asker = link.lock()) asker->send(bridge::LockProbed{path, is_seen});
+  };
+  likeness->lock_witnesses().ask(
+      link_->job(), {.path = probe.path, .only_for_writing = true, .is_of_records = probe.is_of_records},
+      answer);
+}
+
 // It has only the rights of the job's user. The two highest bits keep clear of other callers' IDs.
 void JobAgent::on(const bridge::TerminalSignal& message) {
   constexpr long most_under_way = 1024;

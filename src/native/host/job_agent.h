@@ -68,6 +68,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   void on(const bridge::SeekKeeper& question);
   void on(const bridge::NoteLock& message);
   void on(const bridge::Mounted& message);
+  void on(const bridge::ProbeLock& probe);
   void on(const bridge::TerminalSignal& message);
   void on(const bridge::GiveBack& message);
   bridge::OfferPipe::Answer on(const bridge::OfferPipe& offer);
@@ -105,7 +106,8 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   absl::flat_hash_map<bridge::StreamKey, Granted> granted_;
   absl::flat_hash_map<const Description*, bridge::StreamKey> keys_;
   std::set<std::string> notices_;
-  MemoryAccount::Ptr memory_;  // Beneath the job's.
+  std::shared_ptr<void> lock_probes_ = std::make_shared<int>();  // Each that is under way has a copy.
+  MemoryAccount::Ptr memory_;                                    // Beneath the job's.
   std::uint64_t may_write_behind_ = most_written_behind;
   std::shared_ptr<Intake> intake_;
   bridge::Borrow borrowed_;

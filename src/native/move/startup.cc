@@ -110,7 +110,7 @@ std::vector<files::Route> routes_in(const Blueprint& blueprint) {
                                    {std::filesystem::path(setting.directory) / setting.path, Aim::run}};
   for (const DescriptorImage::Open& open : blueprint.descriptors.opens) {
     if (const auto* file = std::get_if<FileAtPath>(&open.source))
-      routes.push_back({file->path, (file->flags & O_ACCMODE) == O_RDONLY ? Aim::open : Aim::write});
+      routes.push_back({file->path, Aim::open});
   }
   if (!blueprint.snapshot) return routes;
   for (const procfs::Mapping& mapping : blueprint.snapshot->mappings) {

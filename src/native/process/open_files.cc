@@ -1,15 +1,13 @@
 #include "native/process/open_files.h"
 
-#include <sys/mman.h>
-
 #include "native/process/process.h"
 #include "native/process/sharers.h"
-#include "native/trace/mounts.h"
 
 namespace vproc::native {
 namespace {
 
 constexpr int most_listings = 4;
+constexpr Duration mappings_period = 1s;
 
 std::string link_to(pid_t tid, int fd) { return procfs::path(tid, fmt::format("fd/{}", fd)); }
 
@@ -45,48 +43,13 @@ OrErrno<void> refresh_file(files::SharedPaths& shared, pid_t tid, int fd) {
   return shared.refresh_open_file(copy.get());
 }
 
-// By its name alone, since a walk could wait for the server.
-bool is_surely_fresh(const std::string& path, const std::vector<mounts::Mount>& all,
-                     const mounts::Declarations& declared) {
-  if (declared.is_unchanging(path)) return true;
-  const auto holds_it = [&](const mounts::Mount& mount) { return mounts::is_at_or_below(path, mount.path); };
-  const auto mount = std::find_if(all.rbegin(), all.rend(), holds_it);
-  if (mount == all.rend()) return false;
-  const mounts::Verdict verdict = mounts::judge(*mount, declared);
-  return verdict.coherence == mounts::Coherence::exact && !verdict.keeps_pages;
-}
-
-// NFS drops a changed file's pages, the mapped ones too, when somebody next reads it. Programs and libraries
-// are left out, since nobody can change those in place and live. Gives whether there was any such file.
-OrErrno<bool> refresh_mappings(files::SharedPaths& shared, pid_t tid) {
-  std::map<std::string, int> protections;
-  for (const procfs::Mapping& mapping : procfs::brief_mappings(tid)) {
-    if (mapping.is_file()) protections[mapping.name] |= mapping.protection;
-  }
-  const std::vector<mounts::Mount> all = mounts_of(tid);
-  bool has_any = false;
-  for (const auto& [path, protection] : protections) {
-    if ((protection & PROT_EXEC) != 0 || mounts::is_removed(path)) continue;
-    if (is_surely_fresh(path, all, shared.mounts().declared())) continue;
-    const auto file = files::walk(shared, {.path = path, .aim = files::Route::Aim::open, .thread = tid});
-    if (!file) return tl::unexpected(file.error());
-    if (!file->is_cached || file->type != S_IFREG) continue;
-    has_any = true;
-    const files::SharedPaths::Wait wait(shared, path);
-    const RealFd opened = RealFd::open(procfs::path(tid, "root") + path, O_RDONLY | O_NONBLOCK | O_NOCTTY);
-    if (!opened && is_no_answer(errno)) return tl::unexpected(errno);
-    char byte = 0;
-    std::ignore = read(opened.get(), &byte, 1);
-  }
-  return has_any;
-}
-
 // Gives whether the process had any such file. A thread that has ended shows no descriptors.
-OrErrno<bool> sweep_files(Sweep sweep, files::SharedPaths& shared, const std::vector<pid_t>& tids) {
+OrErrno<bool> sweep_files(Sweep sweep, files::SharedPaths& shared, MappedFiles& mapped,
+                          const std::vector<pid_t>& tids) {
   for (const pid_t tid : tids) {
     const auto found = descriptors_for(sweep, shared, tid);
     if (!found) return tl::unexpected(found.error());
-    OrErrno<bool> outcome = sweep == Sweep::refresh ? refresh_mappings(shared, tid) : false;
+    OrErrno<bool> outcome = sweep == Sweep::refresh ? mapped.refresh(shared, tid) : false;
     if (outcome && !found->empty()) outcome = true;
     for (const int fd : *found) {
       const files::SharedPaths::Wait wait(shared, procfs::read_link(tid, fmt::format("fd/{}", fd)));
@@ -122,7 +85,43 @@ void OpenFiles::note_start() {
   note_opening(/*is_for_writing=*/false);  // It may have arrived with files mapped.
 }
 
+void OpenFiles::tell_of_failed_refresh(int error) {
+  process_.self().add_notice(
+      {fmt::format("a program's open files could not be refreshed: {}", describe_errno(error))});
+}
+
+void OpenFiles::note_mapping(pid_t tid, int fd) {
+  const std::string link = link_to(tid, fd);
+  const auto file = files::glance(AT_FDCWD, link.c_str());
+  if (!file || !S_ISREG(file->stx_mode) || file->stx_nlink == 0) return;
+  const auto verdict = process_.services().shared_paths()->verdict_behind(tid, fd);
+  if (!verdict || !verdict->keeps_pages) return;
+  mapped_->hold(file->stx_ino, link);
+  watch_mappings();
+}
+
+// No munmap is trapped.
+void OpenFiles::watch_mappings() {
+  if (mapped_->empty()) return;
+  if (!mappings_timer_) mappings_timer_.emplace(process_.services().timers, [this] { look_at_mappings(); });
+  mappings_timer_->set_within(mappings_period);
+}
+
+void OpenFiles::look_at_mappings() {
+  if (process_.is_running() && mapped_.use_count() == 1) {
+    const auto look = [mapped = mapped_, pid = process_.real_pid()] {
+      mapped->release_unmapped(pid);
+      return OrErrno<void>();
+    };
+    process_.services().agent.workers().run(std::hash<const void*>()(this), look,
+                                            [](const OrErrno<void>&) {});
+  }
+  watch_mappings();
+}
+
 void OpenFiles::note_fork(const OpenFiles& parents) {
+  mapped_->inherit(*parents.mapped_);
+  watch_mappings();
   for (std::size_t i = 0; i < duties_.size(); ++i)
     duties_.at(i).may_have_files = parents.duties_.at(i).may_have_files;
 }
@@ -159,16 +158,17 @@ void OpenFiles::begin(Sweep sweep) {
   for (const auto& thread : process_.threads()) tids.push_back(thread->tracee.tid());
   const bool is_opening = std::ranges::any_of(process_.threads(), &Thread::may_be_opening);
   const auto end = [this, sweep, &own, is_opening, openings = own.openings](const OrErrno<bool>& had_files) {
-    if (!had_files && sweep == Sweep::refresh)
-      process_.self().add_notice({.text = fmt::format("a program's open files could not be refreshed: {}",
-                                                      describe_errno(had_files.error()))});
+    if (!had_files && sweep == Sweep::refresh) tell_of_failed_refresh(had_files.error());
+    watch_mappings();
     if (!had_files.value_or(true) && !is_opening && own.openings == openings) own.may_have_files = false;
     own.served.clear();
     if (!own.waiting.empty()) begin(sweep);
   };
   services.agent.workers().run(
       std::hash<const void*>()(this),
-      [sweep, shared = services.shared_paths(), tids] { return sweep_files(sweep, *shared, tids); },
+      [sweep, shared = services.shared_paths(), mapped = mapped_, tids] {
+        return sweep_files(sweep, *shared, *mapped, tids);
+      },
       [sweep, &channel = services.agent.channel(),
        end = lifetime_.guard(end)](const OrErrno<bool>& had_files) mutable {
         if (!had_files && sweep == Sweep::flush) channel.send(files::BytesRefused{had_files.error()});
@@ -178,6 +178,7 @@ void OpenFiles::begin(Sweep sweep) {
 
 void OpenFiles::abandon() {
   duties_ = {};
+  mapped_->clear();
   stay();
 }
 

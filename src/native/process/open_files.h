@@ -9,6 +9,7 @@
 
 #include "base/lifetime.h"
 #include "files/shared_paths.h"
+#include "native/process/mapped_files.h"
 
 namespace vproc::native {
 
@@ -25,6 +26,9 @@ class OpenFiles {
   void note_start();
   void note_fork(const OpenFiles& parents);
   void note_opening(bool is_for_writing);  // Before a call that may give it such a file.
+  void note_mapping(pid_t tid, int fd);    // Before the mmap.
+  MappedFiles& mapped() { return *mapped_; }
+  void tell_of_failed_refresh(int error);
 
   bool is_due(Sweep sweep) const;
   // Keeps `token` until a sweep that begins no sooner than now has ended.
@@ -47,12 +51,16 @@ class OpenFiles {
   };
   Duty& duty(Sweep sweep) { return duties_.at(static_cast<int>(sweep)); }
   void begin(Sweep sweep);
+  void watch_mappings();
+  void look_at_mappings();
 
   Process& process_;
   std::array<Duty, 2> duties_;
   files::Epoch refreshed_in_{};  // When the last refresh began.
   std::weak_ptr<void> catching_up_;
   std::optional<std::weak_ptr<void>> leaving_;
+  const std::shared_ptr<MappedFiles> mapped_ = std::make_shared<MappedFiles>();
+  std::optional<Timer> mappings_timer_;
   Lifetime lifetime_;
 };
 

@@ -22,8 +22,6 @@ constexpr Duration vfork_patience = 5s, vfork_look_interval = 100ms;  // A move 
 
 constexpr std::array process_listers{"/ps",  "/pgrep",  "/pkill",   "/pidwait",
                                      "/top", "/pstree", "/killall", "/killall5"};
-// These say nothing of a process whose descriptors they may not see.
-constexpr std::array descriptor_listers{"/lsof", "/fuser"};
 constexpr int cannot_execute = 126;
 constexpr int most_respites = 24;
 constexpr Duration respite = 1ms, longest_starvation = 1s;
@@ -103,7 +101,7 @@ void Process::run() {
   if (startup_) startup_->begin();
   if (!std::exchange(owns_signals_, true)) signals_.take_over();
   if (startup_ && !take_over_from_startup()) return;
-  if (end_ && open_files.flush_to_leave()) self_->exit(end_->status);
+  if (end_ && may_report_end()) self_->exit(end_->status);
   if (end_) return;
   pace();
   advance();
@@ -150,6 +148,10 @@ void Process::compare_program() {
 void Process::on_compared(bool is_alike) {
   comparison_ = is_alike ? Comparison::alike : Comparison::differs;
   self_->wake();
+}
+
+bool Process::may_report_end() {
+  return services_->shared_watches.have_had_last_look(self_->pid()) && open_files.flush_to_leave();
 }
 
 void Process::pace() {
@@ -223,11 +225,6 @@ void Process::check_program() {
     complain(
         "sees only this machine's processes, under PIDs that mean nothing in a job: use `vp ps` and `vp "
         "kill`");
-  if (is_one_of(descriptor_listers))
-    complain("does not see the open files of the job's programs on other machines, nor those of vsh");
-  if (is_one_of(descriptor_listers) && services_->places)
-    self_->add_notice(
-        {"the job asked who has a file open, which a farm cannot answer: wait for the writer instead"});
   if (procfs::program_wants_other_rights(real_pid(), static_cast<uid_t>(self_->job().uid)))
     complain("is a set-user-ID program, and ran without that privilege");
 }
@@ -506,8 +503,7 @@ void Process::on_thread_ended(Thread& thread, const Stop& end) {
   while (is_leader && !threads_.empty()) retire(*threads_.back());
   if (is_leader) end_ = end;
   if (is_leader) open_files.abandon();
-  if (is_leader && !(startup_ && startup_->could_not_execute()) && open_files.flush_to_leave())
-    self_->exit(end.status);
+  if (is_leader && !(startup_ && startup_->could_not_execute()) && may_report_end()) self_->exit(end.status);
   self_->wake();
 }
 
@@ -589,6 +585,7 @@ void Process::on_executed() {
   threads_.front()->awaited_signals = 0;
   if (has_shortcut(Direction::in)) services_->inflow.close();
   give_up_databases();
+  open_files.mapped().clear();
   traits.shortcuts = {};
   traits.own_answers = {};
   traits.has_advised = false;

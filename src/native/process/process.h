@@ -272,6 +272,7 @@ class Process final : public Pproc {
   bool take_over_from_startup();
   void check_program();
   void compare_program();
+  bool may_report_end();
   void give_up_databases();
   void hold_threads();
   void pace();

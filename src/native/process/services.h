@@ -13,6 +13,7 @@
 #include "native/process/close_watchers.h"
 #include "native/process/file_comparisons.h"
 #include "native/process/inflow.h"
+#include "native/process/lock_probes.h"
 #include "native/process/offset_watch.h"
 #include "native/process/outflow.h"
 #include "native/process/own_terminals.h"
@@ -94,6 +95,7 @@ struct Services {
   RemovedFiles removed_files{*this};
   SharedWatches shared_watches{*this};
   PipesInDoubt pipes_in_doubt{*this};
+  LockProbes lock_probes{*this};
   FileComparisons file_comparisons{*this};
 
  private:

@@ -1,12 +1,14 @@
 // inotify reports only what is done on its own machine. So the agent watches the same shared paths as its
 // programs, and also looks at them. A change with no event is another machine's, and fails the job of a
-// program that sleeps through it.
+// program that has asked to hear of such changes.
 #pragma once
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
+#include "base/errnos.h"
 #include "base/ids.h"
 #include "base/timers.h"
 #include "os/fd.h"
@@ -17,31 +19,45 @@ struct Services;
 
 class SharedWatches {
  public:
+  struct Request {
+    Pid watcher;
+    int instance = -1;  // The watcher's descriptor.
+    std::string path;
+    std::uint32_t mask = 0;
+    auto operator<=>(const Request&) const = default;
+  };
+
   explicit SharedWatches(Services& services);
 
   // `done` learns whether the path is on a file server.
-  void add(Pid watcher, const std::string& path, std::function<void(bool)> done);
+  void add(const Request& request, std::function<void(bool)> done);
+  // For a program that has ended. It is woken once its paths have had a last look.
+  bool have_had_last_look(Pid watcher);
 
  private:
-  using Stamp = std::pair<std::int64_t, std::uint32_t>;  // The time of the last change.
+  // By name, and for a watched file under the empty one. A stamp changes with a file's bytes.
+  using Stamps = std::map<std::string, std::uint64_t>;
   struct Watch {
     int number = -1;  // In `events_`.
-    Stamp stamp;
+    std::uint64_t inode = 0;
+    Stamps stamps;
+    // Names that events have explained, each with the looks for which that still holds.
+    std::map<std::string, int> heard;
+    std::set<std::string>
+        suspects;  // They had changed at the last look, and their events may have been late.
+    Instant due;
     bool is_being_looked_at = false;
-    int quiet_looks = 2;                    // Since the last event.
-    std::optional<int> looks_since_change;  // Since one that no event has explained.
-    std::uint64_t wakings = 0;              // The watcher's, at the last look.
+    int last_looks = 0;  // Those that have begun since its watcher ended.
   };
-  using Key = std::pair<Pid, std::string>;
 
-  static Stamp stamp_of(const std::string& path);
+  static OrErrno<Stamps> stamps_of(const Request& request);
   void look();
   void take_events();
-  void judge(const Key& key, Stamp stamp);
+  void judge(const Request& request, const OrErrno<Stamps>& stamps);
 
   Services& services_;
   std::shared_ptr<os::Fd> events_;
-  std::map<Key, Watch> watches_;
+  std::map<Request, Watch> watches_;
   Timer timer_;
 };
 

@@ -27,7 +27,7 @@ void UnlistedLocks::on_listed(const procfs::Inode& file, const std::string& labe
   const auto keeps_it_local = [&](const mounts::Mount& mount) {
     if (mount.device != file.device || !may_be_shared_(mount.path) || mount.has_option("ro")) return false;
     const mounts::Verdict verdict = judge(mount, {});
-    return mount.type == "fuse" || mount.type.starts_with("fuse.") ||
+    return mount.is_fuse() ||
            (label == " FLOCK " ? verdict.keeps_flocks_local : verdict.keeps_record_locks_local);
   };
   const bool is_local = std::ranges::any_of(os::read_mounts().value_or(os::Mounts()), keeps_it_local);

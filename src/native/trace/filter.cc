@@ -213,6 +213,11 @@ void trap_altering(Rules& rules) {
   rules.trap({SYS_utimensat}, {{1, SCMP_CMP_NE, 0, 0}, has_no_pass});
 }
 
+// Not ld.so's.
+void trap_mappings_of_data(Rules& rules) {
+  rules.trap({SYS_mmap}, {{3, SCMP_CMP_MASKED_EQ, MAP_ANONYMOUS | MAP_DENYWRITE, 0}});
+}
+
 void trap_distant(Rules& rules, const DistantKinds& held) {
   if (held == DistantKinds{}) return;
   rules.trap({SYS_fstat});
@@ -222,7 +227,7 @@ void trap_distant(Rules& rules, const DistantKinds& held) {
   } else {
     rules.trap({SYS_stat, SYS_newfstatat, SYS_statx, SYS_open, SYS_openat});  // For the sake of /dev/stdin.
     rules.trap({SYS_pread64, SYS_preadv});
-    rules.trap({SYS_mmap}, {{3, SCMP_CMP_MASKED_EQ, MAP_ANONYMOUS | MAP_DENYWRITE, 0}});  // Not ld.so's.
+    trap_mappings_of_data(rules);
   }
   if (held.writable_file) rules.trap({SYS_pwrite64, SYS_pwritev, SYS_ftruncate});
   for (const unsigned access : {O_WRONLY, O_RDWR}) {
@@ -297,6 +302,7 @@ void trap_paths(Rules& rules) {
       rules.trap({static_cast<int>(call.number)}, {has_no_pass});
   }
   rules.trap({SYS_getcwd});
+  trap_mappings_of_data(rules);
   rules.trap({SYS_utimensat}, {is_set(1), has_no_pass});
   trap_status_of_paths(rules);
 }

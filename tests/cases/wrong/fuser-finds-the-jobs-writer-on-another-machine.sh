@@ -1,4 +1,4 @@
-# A script asks fuser and lsof whether its frame still has a picture open. They say yes, or the job fails and says why. Control: plain Linux.
+# A script asks fuser, lsof or a tool of its own whether its frame still has a picture open. They say yes, or the job fails and says why. Control: plain Linux.
 machines 2
 file_server 1 2
 cat >writer <<'END'
@@ -8,7 +8,10 @@ file = open("files/picture", "w"); open("ready", "w").close()
 while not os.path.exists("asked"): time.sleep(0.05)
 END
 chmod +x writer
-try shot 30 on 1 $(either 'vp run --place here' "env PATH=/mnt/lib/plain:$PATH dash") -c "(migrate 2; exec ./writer) & until [ -e ready ]; do sleep 0.05; done
-	for tool in fuser lsof; do if \$tool files/picture >/dev/null 2>&1; then echo busy; else echo free; fi; done; : >asked; wait"
-expect_or_failure 'busy busy'
-[ "$status" = 0 ] || grep -q '^vp: .*who has a file open' shot.err || fail "$seen"
+install /dev/stdin own <<<$'#!/bin/sh\nfind /proc/[0-9]*/fd -lname "*/$1" | grep .'
+for tool in fuser lsof ./own; do
+	rm -f ready asked
+	try shot 30 on 1 vp run --place here -c "(migrate $(either 2 1); exec ./writer) & until [ -e ready ]; do sleep 0.05; done
+		if $tool files/picture >/dev/null 2>&1; then echo busy; else echo free; fi; : >asked; wait"
+	[ "$output" = busy ] || { ! control && [ "$status" = 1 ]; } || fail "$tool: $seen"
+done

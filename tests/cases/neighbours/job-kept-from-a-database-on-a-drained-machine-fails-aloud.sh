@@ -1,4 +1,5 @@
-# A long job has a database in WAL mode open on a machine that is then drained. The same artist's next job can still use it. Control: no drain.
+# A long job has a database in WAL mode open on a machine that is then drained. The same artist's next job cannot go there, and fails aloud.
+# Control: no drain, and the job adds its row.
 machines 3
 cat >frame <<'END'
 #!/usr/bin/python3
@@ -14,4 +15,5 @@ await said first 1
 trigger start drain on 1 vp drain 2
 trigger await eval 'on 1 vp nodes --json | jq -e ".[1].state == \"draining\"" >/dev/null'
 try second 35 on 1 vp run --place here -c 'exec ./frame 0'
-expect 0 2
+expect "$(either 1 0)" "$(either "" 2)"
+trigger grep -q "kept out of .*shot.db, a database in WAL mode" second.err

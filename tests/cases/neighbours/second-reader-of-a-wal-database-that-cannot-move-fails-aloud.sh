@@ -1,5 +1,6 @@
 # An artist's two shots only read one catalogue, an SQLite database in WAL mode. Their renderers hold a socket, as for a licence, and so
-# cannot move. The first has the catalogue open while it works, and the second reads it too. Control: they run on one machine.
+# cannot move. The first has the catalogue open while it works, so the second is kept out, and fails aloud.
+# Control: they run on one machine, and both read it.
 machines 3
 cat >frame <<'END'
 #!/usr/bin/python3
@@ -14,4 +15,5 @@ python3 -c 'import sqlite3; sqlite3.connect("assets.db").executescript("pragma j
 start first on 1 vp run --place here -c 'migrate 2; exec ./frame 1000'
 await said first 1
 try second 30 on 1 vp run --place here -c 'migrate $1; exec ./frame 0' shot "$(either 3 2)"
-expect 0 1
+expect "$(either 1 0)" "$(either "" 1)"
+trigger grep -q "kept out of .*assets.db, a database in WAL mode" second.err

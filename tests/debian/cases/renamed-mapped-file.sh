@@ -1,0 +1,1 @@
+../../cases/wrong/renamed-mapped-file-shows-its-changes-on-nfs.sh
