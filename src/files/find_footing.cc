@@ -4,11 +4,11 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
-#include <xxhash.h>
 
 #include <filesystem>
 
 #include "base/first_line.h"
+#include "files/digests.h"
 #include "files/operations.h"
 #include "files/sight.h"
 #include "os/mountinfo.h"
@@ -69,11 +69,13 @@ OrErrno<likeness::Footing> FindFooting::perform() const {
   while (!next.empty() && !is_kernels_file(next.native()) && footing.programs.size() <= most_interpreters) {
     std::optional<Stamp> program = stamp_of(next, S_IFREG, all);
     if (!program) break;
-    const bool is_digested = !program->is_served && program->size <= largest_digested;
-    const OrErrno<std::string> bytes =
-        Load{next, is_digested ? largest_digested : longest_first_line}.perform();
+    const bool is_digested =
+        !program->is_served && (program->size <= largest_digested || question.reads_large_files);
+    const OrErrno<std::uint64_t> digest = is_digested ? digest_of_file(next) : 0;
+    if (!digest) return tl::unexpected(digest.error());
+    program->digest = *digest;
+    const OrErrno<std::string> bytes = Load{next, longest_first_line}.perform();
     if (!bytes && is_no_answer(bytes.error())) return tl::unexpected(bytes.error());
-    if (bytes && is_digested) program->digest = XXH3_64bits(bytes->data(), bytes->size());
     footing.programs.push_back(std::move(*program));
     if (!bytes || !bytes->starts_with("#!")) break;
     const std::vector<std::string> words = interpreter_and_options(*bytes);

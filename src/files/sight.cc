@@ -10,6 +10,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "files/digests.h"
 #include "files/mount_table.h"
 #include "os/mountinfo.h"
 
@@ -84,7 +85,7 @@ class Sight {
       return true;
     const statx_timestamp made = (found.stx_mask & STATX_BTIME) != 0 ? found.stx_btime : found.stx_ctime;
     seen_.has_filled_folder =
-        nanoseconds(made) < question_.job_began_ns && !likeness::is_kept_by_each_machine(entry.native());
+        nanoseconds(made) < question_.job_began_ns && !likeness::may_be_lacking(entry.native());
     return !seen_.has_filled_folder;
   }
 
@@ -109,16 +110,18 @@ class Sight {
     if (seen_.type == S_IFLNK) last.digest = digest_of(fs::read_symlink(way, gone).native());
     if (seen_.type != S_IFREG) return {};
     seen_.is_runnable = (thing_.stx_mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
-    if (question_.file.kind == FileUse::Kind::change || last.size > largest_digested) return {};
+    if (question_.file.kind == FileUse::Kind::change) return {};
+    if (last.size > largest_digested && !question_.reads_large_files) return {};
     return digest_of_file(way).map([&](std::uint64_t digest) { last.digest = digest; });
   }
 
   OrErrno<void> describe_folder(const std::string& way) {
     const bool is_listed = question_.file.kind == FileUse::Kind::list && seen_.names_left == 0;
-    seen_.is_bare = (thing_.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 && access(way.c_str(), R_OK) == 0;
+    seen_.is_mount_top = (thing_.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+    seen_.is_bare = !seen_.is_mount_top && access(way.c_str(), R_OK) == 0;
     return visit_entries(way, [&](const fs::path& entry) {
       seen_.is_bare = false;
-      if (is_listed && !likeness::is_kept_by_each_machine(entry.native()))
+      if (is_listed && !likeness::may_be_lacking(entry.native()))
         seen_.last.digest += digest_of(entry.filename().native());
       return is_listed;
     });
@@ -153,15 +156,6 @@ OrErrno<Sighting> sight(const likeness::Question& question) {
   OrErrno<Sighting> seen = attempt();
   for (int made = 1; made < most_attempts && !seen && seen.error() == EAGAIN; ++made) seen = attempt();
   return seen;
-}
-
-OrErrno<std::uint64_t> digest_of_file(const std::string& path) {
-  const os::Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  struct stat status {};
-  if (!file && is_no_answer(errno)) return tl::unexpected(errno);
-  if (!file || fstat(file.get(), &status) != 0) return 0;
-  std::string bytes(std::min<std::size_t>(status.st_size, largest_digested), '\0');
-  return read(file.get(), bytes.data(), bytes.size()) == std::ssize(bytes) ? digest_of(bytes) : 0;
 }
 
 }  // namespace vproc::files

@@ -5,7 +5,7 @@
 namespace vproc::likeness {
 namespace {
 
-constexpr Duration verdicts_life = 5s, review_period = 100ms, idle_review_period = 5s;
+constexpr Duration verdicts_life = 5s, answers_life = 1s, review_period = 100ms, idle_review_period = 5s;
 
 std::optional<std::string> difference(const Question& question, const Footing& here, const Footing& model) {
   return question.is_about_file() ? difference(question.file, here.file, model.file)
@@ -18,7 +18,9 @@ struct Comparer::Ask {
   static constexpr std::string_view name = "AskFooting";
   Job job;
   Question question;
+  // In place of the question's own, which is the asker's key.
   std::uint32_t bare_folder = 0;
+  bool reads_large_files = false;
 };
 
 struct Comparer::Told {
@@ -44,22 +46,33 @@ Comparer::Comparer(const Roster& roster, Timers& timers, Post& post, Kernel& ker
       kernel_(kernel),
       places_(std::move(places)),
       look_(std::move(look)) {
-  post.on<Ask>([this](Incarnation from, const Ask& ask) {
-    const auto answer = [this, from, ask](OrErrno<Footing> found) {
-      Told told{ask.job.id, ask.question};
-      if (found)
-        told.footing =
-            is_model_for(ask.job) ? *found : known_.as_on_model(ask.job.id, ask.question.file, *found);
-      post_.send(from, told);
-    };
-    Question question = ask.question;
-    question.bare_folder = ask.bare_folder;
-    find(ask.job, std::move(question), answer);
-  });
+  post.on<Ask>([this](Incarnation from, const Ask& ask) { on(from, ask); });
   post.on<Told>([this](Incarnation from, const Told& told) { on(from.node, told); });
   post.on<Remember>([this](Incarnation, const Remember& news) {
     known_.note(news.job, news.file, news.footing);
     review_timer_.set_within(idle_review_period);
+  });
+}
+
+void Comparer::on(Incarnation from, const Ask& ask) {
+  Question question = ask.question;
+  question.bare_folder = ask.bare_folder;
+  question.reads_large_files = ask.reads_large_files;
+  const Key key{ask.job.id, encode(question)};
+  const auto [answer, is_new] = answers_.try_emplace(key);
+  if (answer->second.footing) return post_.send(from, Told{ask.job.id, ask.question, answer->second.footing});
+  answer->second.askers.push_back(from);
+  if (!is_new) return;
+  find(ask.job, std::move(question), [this, key, ask](const OrErrno<Footing>& found) {
+    Told told{ask.job.id, ask.question};
+    if (found)
+      told.footing =
+          is_model_for(ask.job) ? *found : known_.as_on_model(ask.job.id, ask.question.file, *found);
+    const auto awaited = answers_.extract(key);
+    for (const Incarnation asker : awaited.mapped().askers) post_.send(asker, told);
+    if (!found || !ask.question.is_about_file()) return;
+    answers_[key] = {std::move(told.footing), timers_.now() + answers_life};
+    review_timer_.set_within(review_period);
   });
 }
 
@@ -158,7 +171,7 @@ void Comparer::ask_model(const Key& key) {
   inquiry.asked = roster_.incarnation_of(model->node);
   const Sighting& seen = inquiry.here->file;
   const auto bare_folder = static_cast<std::uint32_t>(seen.is_bare ? seen.inodes.size() - 1 : 0);
-  post_.send(*inquiry.asked, Ask{inquiry.job, inquiry.question, bare_folder});
+  post_.send(*inquiry.asked, Ask{inquiry.job, inquiry.question, bare_folder, inquiry.reads_large_files});
 }
 
 void Comparer::on(NodeId from, const Told& told) {
@@ -177,9 +190,16 @@ void Comparer::on(NodeId from, const Told& told) {
 }
 
 void Comparer::judge(const Key& key, const Footing& model, NodeId its_node) {
-  const Inquiry& inquiry = inquiries_.at(key);
+  Inquiry& inquiry = inquiries_.at(key);
   const std::optional<std::string> lack = difference(inquiry.question, *inquiry.here, model);
   if (!lack) return conclude(key, {});
+  if (needs_digests(*inquiry.here, model) && !std::exchange(inquiry.reads_large_files, true)) {
+    Question question = inquiry.question;
+    question.reads_large_files = true;
+    inquiry.here.reset();
+    inquiry.asked.reset();
+    return find(inquiry.job, std::move(question), std::bind_front(&Comparer::on_looked, this, key));
+  }
   const std::string& name = its_node != no_node ? roster_.find(its_node)->machine : inquiry.job.home;
   kernel_.add_notice(key.first,
                      {.text = fmt::format("a machine was passed over: unlike machine {}, it {}", name, *lack),
@@ -210,6 +230,7 @@ void Comparer::conclude(const Key& key, const Verdict& verdict) {
 void Comparer::review() {
   std::erase_if(findings_, [this](const auto& entry) { return entry.second.until <= timers_.now(); });
   std::erase_if(served_, [this](const auto& entry) { return entry.second <= timers_.now(); });
+  std::erase_if(answers_, [this](const auto& entry) { return entry.second.until <= timers_.now(); });
   known_.keep_only(std::bind_front(&Kernel::has_processes, &kernel_));
   std::vector<Key> unanswered;
   for (const auto& [key, inquiry] : inquiries_) {
@@ -223,7 +244,7 @@ void Comparer::review() {
     }
   }
   if (!known_.empty()) review_timer_.set(idle_review_period);
-  if (!findings_.empty() || !inquiries_.empty()) review_timer_.set(review_period);
+  if (!findings_.empty() || !answers_.empty() || !inquiries_.empty()) review_timer_.set(review_period);
 }
 
 }  // namespace vproc::likeness

@@ -43,6 +43,7 @@ class Comparer {
     NodeId ancestors = no_node;
     std::optional<Footing> here;
     bool is_folder_sure = false;
+    bool reads_large_files = false;
     std::optional<Incarnation> asked;
     std::vector<Done> callbacks;
     std::set<Pid> pollers;
@@ -52,6 +53,14 @@ class Comparer {
     Instant until;
   };
 
+  // What this node tells others of a file. A shot's machines all ask the same at its start.
+  struct Answer {
+    std::optional<Footing> footing;
+    Instant until = Instant::max();
+    std::vector<Incarnation> askers;  // Until it has been found.
+  };
+
+  void on(Incarnation from, const Ask& ask);
   bool is_needless(const Job& job, const Question& question) const;
   void find(const Job& job, Question question, std::function<void(OrErrno<Footing>)> done);
   const Member* choose_model(const Inquiry& inquiry) const;
@@ -73,6 +82,7 @@ class Comparer {
   std::map<Key, Finding> findings_;
   // Folders on file servers, each with the time until which nothing below it need be compared.
   std::map<std::pair<JobId, std::string>, Instant> served_;
+  std::map<Key, Answer> answers_;
   KnownPrograms known_;
   Timer review_timer_{timers_, [this] { review(); }};
   Lifetime lifetime_;

@@ -44,6 +44,17 @@ bool has_taken_other_link(const Footing& here, const Footing& model) {
          !(model.folder && model.folder->is_served);
 }
 
+bool needs_digests(const Footing& here, const Footing& model) {
+  const auto is_undecided = [](const Stamp& ours, const Stamp& theirs) {
+    return ours.size == theirs.size && ours.modified_ns != theirs.modified_ns &&
+           (ours.digest == 0 || theirs.digest == 0);
+  };
+  for (std::size_t i = 0; i < std::min(here.programs.size(), model.programs.size()); ++i) {
+    if (is_undecided(here.programs[i], model.programs[i])) return true;
+  }
+  return is_undecided(here.file.last, model.file.last);
+}
+
 std::optional<std::string> difference(const Footing& here, const Footing& model) {
   if (has_taken_other_link(here, model))
     return fmt::format("has a link to {}, and not to {}", here.entered, model.entered);

@@ -19,6 +19,7 @@ struct Question {
   std::int64_t job_began_ns = 0;
   // For the model: the asker has an empty folder after so many names, unless this is 0.
   std::uint32_t bare_folder = 0;
+  bool reads_large_files = false;
 
   bool is_about_file() const { return !file.path.empty(); }
   static Question about(FileUse file);
@@ -38,6 +39,8 @@ bool has_sure_folder(const Footing& here);
 // Whether the folder was entered through a link that leads elsewhere on the model. To move would not mend
 // that.
 bool has_taken_other_link(const Footing& here, const Footing& model);
+// Whether some file differs only in its time, so that its bytes must be read.
+bool needs_digests(const Footing& here, const Footing& model);
 // How a machine fails to give what `model` does: the end of a sentence that begins with its name.
 std::optional<std::string> difference(const Footing& here, const Footing& model);
 

@@ -39,7 +39,17 @@ bool lacks_thing(const FileUse& use, const Sighting& here, const Sighting& model
 
 // The distribution's folders list all its packages, most of which no frame uses.
 bool is_listing_compared(std::string_view path) {
-  return path != "/" && !mounts::is_at_or_below(path, "/usr") && !mounts::is_at_or_below(path, "/etc");
+  return path != "/" && !may_be_lacking(path) && !mounts::is_at_or_below(path, "/usr") &&
+         !mounts::is_at_or_below(path, "/etc");
+}
+
+// A file that an upgrade has removed from a folder that both have. A program or a whole folder that the model
+// lacks may be for a kind of machine that it is not.
+bool has_leftover(const Sighting& here, const Sighting& model) {
+  const bool is_softwares_folder =
+      model.inodes.size() > 2 && !model.is_mount_top && is_listing_compared(model.last.path);
+  return here.names_left == 0 && model.names_left == 1 && here.type == S_IFREG && !here.is_runnable &&
+         is_softwares_folder && !model.is_recent && !may_be_lacking(here.last.path);
 }
 
 Difference difference_in_thing(const FileUse& use, const Sighting& here, const Sighting& model) {
@@ -68,12 +78,32 @@ bool is_compared(std::string_view path, const ties::Places& places) {
 }
 
 bool is_kept_by_each_machine(std::string_view path) {
-  static const std::vector<std::string> patterns{
-      "*cache*",        "*Cache*",     "/var",       "/etc/host*",     "/etc/machine-*",     "/etc/resolv*",
-      "/etc/nsswitch*", "/etc/passwd", "/etc/group", "/etc/*shadow",   "/etc/localtime",     "/etc/timezone",
-      "/etc/adjtime",   "/etc/fstab",  "/etc/mtab",  "/etc/*-release", "/etc/*_version",     "/etc/ssh",
-      "/etc/ssl",       "/etc/pki",    "/etc/krb5*", "/etc/vproc",     "/usr/lib/os-release"};
-  return ties::matches_any(path, patterns);
+  static const std::vector<std::string> made{"*.cache",
+                                             "__pycache__",
+                                             "*.pyc",
+                                             ".nv",
+                                             ".fontconfig",
+                                             ".thumbnails",
+                                             ".Xauthority",
+                                             "/var",
+                                             "/usr/lib/locale",
+                                             "/usr/share/mime",
+                                             "/usr/share/applications",
+                                             "/usr/share/glib-2.0"};
+  static const std::vector<std::string> identity{
+      "/etc/host*", "/etc/machine-*", "/etc/resolv*",   "/etc/nsswitch*", "/etc/passwd",
+      "/etc/group", "/etc/*shadow",   "/etc/localtime", "/etc/timezone",  "/etc/adjtime",
+      "/etc/fstab", "/etc/mtab",      "/etc/*-release", "/etc/*_version", "/etc/ssh",
+      "/etc/ssl",   "/etc/pki",       "/etc/krb5*",     "/etc/vproc",     "/usr/lib/os-release"};
+  static const std::vector<std::string> settings{".config", ".local"},
+      code{"bin", "*.py", "*.sh", "*.so", "*.so.*"};
+  return ties::matches_any(path, made) || ties::matches_any(path, identity) ||
+         (ties::matches_any(path, settings) && !ties::matches_any(path, code));
+}
+
+bool may_be_lacking(std::string_view path) {
+  static const std::vector<std::string> caches{"*cache*", "*Cache*"};
+  return ties::matches_any(path, caches) || is_kept_by_each_machine(path);
 }
 
 bool is_plainly_served(const FileUse& use, const Sighting& here) {
@@ -86,14 +116,15 @@ Difference difference(const FileUse& use, const Sighting& here, const Sighting& 
   if (here.inodes.empty() || model.inodes.empty() || here.last.is_own || model.last.is_own)
     return std::nullopt;
   if (model.last.is_served) return difference_from_mount(use, here, model);
-  if (here.last.is_served || here.place == model.place || here.is_recent ||
-      is_kept_by_each_machine(here.last.path))
-    return std::nullopt;
+  if (here.last.is_served || here.place == model.place || here.is_recent) return std::nullopt;
   const bool enters = here.names_left != 0 || use.kind == Kind::list;
   if (here.is_bare && model.has_filled_folder && enters && is_listing_compared(here.last.path))
     return fmt::format("has nothing in {}", here.last.path);
-  if (is_kept_by_each_machine(ties::normal_path(use.path))) return std::nullopt;
-  if (lacks_thing(use, here, model)) return fmt::format("lacks {}", use.path.substr(0, model.length));
+  const std::string path = ties::normal_path(use.path);
+  if (lacks_thing(use, here, model) && !may_be_lacking(path) && !may_be_lacking(model.last.path))
+    return fmt::format("lacks {}", use.path.substr(0, model.length));
+  if (is_kept_by_each_machine(path) || is_kept_by_each_machine(here.last.path)) return std::nullopt;
+  if (use.kind != Kind::change && has_leftover(here, model)) return fmt::format("has {}", here.last.path);
   if (use.kind == Kind::change || here.names_left != 0 || model.names_left != 0) return std::nullopt;
   return difference_in_thing(use, here, model);
 }

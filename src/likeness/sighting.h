@@ -17,8 +17,7 @@ struct Stamp {
   std::uint64_t inode = 0;
   std::uint64_t size = 0;  // Of a folder that is not served: 0 if it is empty.
   std::int64_t modified_ns = 0;
-  std::uint64_t digest =
-      0;  // Of a small file's bytes, a link's text or a listed folder's names. Otherwise 0.
+  std::uint64_t digest = 0;  // Of a file's bytes, a link's text or a listed folder's names. Otherwise 0.
 };
 
 // A path is followed name by name, until one is missing or leads to a file server.
@@ -30,7 +29,8 @@ struct Sighting {
   std::uint32_t type = 0;  // Its S_IFMT bits.
   bool is_runnable = false;
   bool is_recent = false;  // It has changed since the job began.
-  bool is_bare = false;    // An empty folder with nothing mounted on it.
+  bool is_mount_top = false;
+  bool is_bare = false;  // An empty folder with nothing mounted on it.
   // The folder that was asked about has an entry from before the job: see Question::bare_folder.
   bool has_filled_folder = false;
   std::uint64_t place = 0;  // The same only for machines that share one kernel and one copy of the file.
@@ -40,8 +40,10 @@ bool has_same_bytes(const Stamp& here, const Stamp& model);
 
 // False for the kernel's files, and for the places that are declared to be each machine's own.
 bool is_compared(std::string_view path, const ties::Places& places);
-// A cache, a machine's state or its identity. Only a mount that is missing there counts as a difference.
+// What a machine makes for itself, its settings and its identity. Only a missing mount there is a difference.
 bool is_kept_by_each_machine(std::string_view path);
+// The same, or what may be a cache. One machine may lack that, but may not have other bytes in it.
+bool may_be_lacking(std::string_view path);
 // Whether it is on a file server whatever another machine has.
 bool is_plainly_served(const FileUse& use, const Sighting& here);
 // How a machine fails to give what `model` does: the end of a sentence that begins with its name.

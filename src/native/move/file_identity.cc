@@ -8,7 +8,7 @@
 #include <cstring>
 #include <filesystem>
 
-#include "files/sight.h"
+#include "files/digests.h"
 #include "native/move/platform.h"
 
 namespace vproc::native {
@@ -40,12 +40,11 @@ bool FileIdentity::is_like(const FileIdentity& other) const {
       boot == other.boot && device == other.device && mounted_folder == other.mounted_folder;
   if (is_served || other.is_served || is_on_same_disk || owner != other.owner) return false;
   if (S_ISDIR(mode)) return S_ISDIR(other.mode) && (!is_empty_folder || other.is_empty_folder);
-  return mode == other.mode &&
-         (digest != 0 && other.digest != 0 ? digest == other.digest : has_version_of(other));
+  return mode == other.mode && has_version_of(other);
 }
 
 bool FileIdentity::has_version_of(const FileIdentity& other) const {
-  return size == other.size && modified == other.modified;
+  return size == other.size && (modified == other.modified || (digest != 0 && digest == other.digest));
 }
 
 struct statx Identifier::look(std::string_view link) const {
@@ -77,16 +76,14 @@ FileIdentity Identifier::of(const struct statx& found) const {
           .owner = found.stx_uid,
           .size = found.stx_size,
           .modified = time_of(found.stx_mtime),
-          .born = (found.stx_mask & STATX_BTIME) != 0 ? time_of(found.stx_btime) : 0ns};
+          .born = (found.stx_mask & STATX_BTIME) != 0 ? time_of(found.stx_btime) : 0ns,
+          .digest = files::known_digest(found)};
 }
 
 FileIdentity Identifier::behind(std::string_view link) const {
   FileIdentity found = of(look(link));
   if (std::error_code unread; S_ISDIR(found.mode) && !found.is_served)
     found.is_empty_folder = std::filesystem::is_empty(procfs::path(pid_, link), unread);
-  if (S_ISREG(found.mode) && !found.is_served && found.size <= files::largest_digested &&
-      link.starts_with("fd/"))
-    found.digest = files::digest_of_file(procfs::path(pid_, link)).value_or(0);
   return found;
 }
 

@@ -22,7 +22,7 @@ struct FileIdentity {
   std::uint64_t size = 0;
   Duration modified{}, born{};   // The latter is zero if the file system does not tell.
   bool is_empty_folder = false;  // Of a machine's own, as where a mount is missing.
-  std::uint64_t digest = 0;      // Of a small file of a machine's own that is open. Otherwise 0.
+  std::uint64_t digest = 0;  // If it is known, as it is of a file whose time differs from the job's model's.
 
   // The very same file or folder.
   bool is(const FileIdentity& other) const;

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <filesystem>
 
+#include "files/digests.h"
 #include "native/calls/calls.h"
 #include "native/move/restore.h"
 
@@ -109,14 +110,39 @@ std::vector<files::Route> routes_in(const Blueprint& blueprint) {
   std::vector<files::Route> routes{{setting.directory, Aim::open},
                                    {std::filesystem::path(setting.directory) / setting.path, Aim::run}};
   for (const DescriptorImage::Open& open : blueprint.descriptors.opens) {
-    if (const auto* file = std::get_if<FileAtPath>(&open.source))
-      routes.push_back({file->path, Aim::open});
+    if (const auto* file = std::get_if<FileAtPath>(&open.source)) routes.push_back({file->path, Aim::open});
   }
   if (!blueprint.snapshot) return routes;
   for (const procfs::Mapping& mapping : blueprint.snapshot->mappings) {
     if (mapping.is_file() && mapping.name != routes.back().path) routes.push_back({mapping.name, Aim::open});
   }
   return routes;
+}
+
+// Those of the original's files that may be known by their bytes, by their sizes.
+std::multimap<std::uint64_t, Duration> digested_in(const Blueprint& blueprint) {
+  std::multimap<std::uint64_t, Duration> times;
+  const auto add = [&](const FileIdentity& file) {
+    if (file.digest != 0) times.emplace(file.size, file.modified);
+  };
+  add(blueprint.program);
+  for (const DescriptorImage::Open& open : blueprint.descriptors.opens)
+    add(open.identity.value_or(FileIdentity{}));
+  if (!blueprint.snapshot) return times;
+  for (const auto& [mapped, file] : blueprint.snapshot->mapped_files) add(file);
+  return times;
+}
+
+// For Identifier, which reads nothing. Each machine may have installed the same bytes at another time.
+void learn_digest(const files::Reached& file, const std::multimap<std::uint64_t, Duration>& originals) {
+  struct stat ours {};
+  if (originals.empty() || file.type != S_IFREG || !file.ends_on_own_disk ||
+      stat(file.path.c_str(), &ours) != 0)
+    return;
+  const Duration modified = ours.st_mtim.tv_sec * 1s + ours.st_mtim.tv_nsec * 1ns;
+  const auto [first, last] = originals.equal_range(ours.st_size);
+  if (std::any_of(first, last, [&](const auto& original) { return original.second != modified; }))
+    std::ignore = files::digest_of_file(file.path);
 }
 
 }  // namespace
@@ -136,9 +162,12 @@ void Startup::begin() {
 Task Startup::walk_paths() {
   const auto shared = process_.services().shared_paths();
   if (shared == nullptr) co_return;
-  const auto work = [shared, routes = routes_in(*blueprint_)]() -> OrErrno<void> {
+  const auto work = [shared, routes = routes_in(*blueprint_),
+                     originals = digested_in(*blueprint_)]() -> OrErrno<void> {
     for (const files::Route& route : routes) {
-      if (const auto reached = files::walk(*shared, route); !reached) return tl::unexpected(reached.error());
+      const auto reached = files::walk(*shared, route);
+      if (!reached) return tl::unexpected(reached.error());
+      learn_digest(*reached, originals);
     }
     return {};
   };

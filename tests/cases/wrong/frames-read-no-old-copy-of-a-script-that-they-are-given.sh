@@ -1,5 +1,6 @@
 # One machine has missed an upgrade: of a script that frames source or give to an interpreter, a module, a library, a link to the
-# present version, and a folder of plug-ins. No frame uses what is old there. Control: every machine has the new ones.
+# present version, a folder of plug-ins, and an override that was removed.
+# No frame uses what is old there. Control: every machine has the new ones.
 plan='--cores 2' machines 2
 for version in old new; do echo "const char *version = \"$version\";" | gcc -shared -o $version.so -x c -; done
 echo 'extern char *version; int puts(), usleep(); int main() { usleep(300000); puts(version); }' |
@@ -12,9 +13,10 @@ for n in 1 2; do
 		echo "sleep 0.3; echo new" >render; echo ". /opt/render" >wrapper; echo "print(\"new\")" >module.py'
 done
 trigger on 2 sh -ec 'cd /opt; sed -i s/new/old/ render module.py; cp /mnt/gone/old.so new.so; ln -sfn /mnt/files/old current
-	mv plugins/new plugins/old'
+	mv plugins/new plugins/old; echo old >plugins/override'
 for frame in 'need sh /opt/render' 'need sh /opt/wrapper' '. /opt/render' 'need ./linked' 'need /opt/current/render' \
 	'need timeout 9 /opt/current/render' 'need sh -c "sleep 0.3; ls /opt/plugins"' \
+	'need sh -c "sleep 0.3; cat /opt/plugins/override 2>/dev/null || echo new"' \
 	'need env PYTHONPATH=/opt python3 -SBc "import time; time.sleep(0.3); import module"'; do
 	try job 30 on 1 vp run -c "for f in 1 2 3 4; do $frame & done | uniq -c | xargs"
 	seen="$frame: $seen"

@@ -2,10 +2,10 @@
 # for a file that the operator lets differ. A frame that cannot leave a machine for any other file fails the job, and prints nothing.
 plan='--cores 1 --tag 3=gpu --uncompared /opt/banner' machines 3
 for n in 1 2 3; do
-	on $n sh -ec "mount -t tmpfs tmpfs /opt; cd /opt; mkdir cache tiles; echo $n | tee cache/index banner name >scene; mount --bind name /etc/hosts"
+	on $n sh -ec "mount -t tmpfs tmpfs /opt; cd /opt; mkdir cache tiles; echo $n | tee cache/$n banner name >scene; mount --bind name /etc/hosts"
 done
 cat >frame <<'END'
-cat /etc/hosts /opt/banner /opt/cache/index >/dev/null
+cat /etc/hosts /opt/banner /opt/cache/* /opt/cache/1 >/dev/null 2>&1
 [ -e /opt/tiles/1 ] || hostname >/opt/tiles/1
 sleep 0.5; cat /opt/tiles/1
 END
