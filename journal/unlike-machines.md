@@ -46,6 +46,24 @@ Any other difference passes the machine over, aloud, which costs time and no fra
 A program that has begun is moved, and makes its call again. Its open scripts are then compared by their bytes, as wrappers are. A child of `vfork` cannot move, and that is how Python, dash and make start programs.
 If it executes a file that only the model has, it is given `/bin/sh` instead, which is turned into a managed shell before its first instruction.
 
+The first version took any name with `cache` in it for a machine's own, and an old `geo_cache` was rendered. Such a path may now be absent, but not different. It also compared large files by their times, which differ wherever each machine runs `pip` or `cp`.
+They are now read when only the time differs, and a move uses the digests that the comparisons have left.
+
+**What it costs.** One question for each path was too slow, since each passes through two agents and two daemons. So from the third name in a folder, the names, sizes and times of the whole folder are compared at once.
+Where those differ, each path is still asked about. These are three runs of one frame on the namespace rig, at -O1. The host's load was 80 to 140 on 32 cores, so a question took 1 ms at best and 16 to 32 ms at the median: trust the counts, and not the times.
+
+| | Python, six imports | Blender's start | `find /usr/share/perl` |
+|---|--:|--:|--:|
+| Packets to the model: programs only | 27 to 35 | 43 to 65 | 31 to 44 |
+| each path | 424 to 454 | 1,404 to 1,480 | 2,150 to 2,599 |
+| folders at once | 187 to 197 | 348 to 366 | 699 to 739 |
+| Seconds: programs only (-O2) | 0.3 | 1.0 to 2.4 | 0.3 to 0.6 |
+| each path | 1.4 to 2.3 | 11 to 20 | 45 to 61 |
+| folders at once | 1.7 to 2.1 | 3.3 to 4.7 | 3.0 to 7.9 |
+
+A question cost the model's daemon 0.2 ms, with the look by its agent. It keeps each answer for a second, so that a farm's machines share one look. So 1,000 machines that start Blender at once cost it 70 s of processor time at most, and less by what they share.
+That was not run. Each program has one question under way at a time, so the starts would be slow, and no queue could grow without bound. If it matters, let nodes that have an answer pass it on.
+
 ## A job's mounts
 
 Only root's jobs can mount in the usual namespace. Comparing lists of mounts would take an automounter's or a login's for the job's, so the three calls are trapped. To copy a mount to another machine is not possible in general, so the job stays.

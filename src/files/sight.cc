@@ -7,6 +7,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <filesystem>
 #include <fstream>
 
@@ -115,7 +116,34 @@ class Sight {
     return digest_of_file(way).map([&](std::uint64_t digest) { last.digest = digest; });
   }
 
+  // It goes by sizes and times, and leaves the digest 0 if it could not see every entry.
+  void survey(const std::string& way) {
+    constexpr std::size_t most_entries = 8192;
+    const os::Fd folder(open(way.c_str(), O_PATH | O_CLOEXEC));
+    std::uint64_t digest = 1;
+    std::size_t entries = 0;
+    std::error_code error;
+    for (fs::directory_iterator entry(way, error); !error && entry != fs::end(entry);
+         entry.increment(error)) {
+      const std::string name = entry->path().filename();
+      struct statx found {};
+      if (++entries > most_entries ||
+          statx(folder.get(), name.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC,
+                wanted, &found) != 0)
+        return;
+      std::array<std::uint64_t, 4> marks{digest_of(name), found.stx_mode};
+      if (S_ISREG(found.stx_mode))
+        marks = {marks[0], marks[1], found.stx_size,
+                 static_cast<std::uint64_t>(nanoseconds(found.stx_mtime))};
+      if (std::error_code gone; S_ISLNK(found.stx_mode))
+        marks[2] = digest_of(fs::read_symlink(entry->path(), gone).native());
+      digest += XXH3_64bits(marks.data(), sizeof marks);
+    }
+    if (!error) seen_.last.digest = digest;
+  }
+
   OrErrno<void> describe_folder(const std::string& way) {
+    if (question_.file.kind == FileUse::Kind::survey && seen_.names_left == 0) survey(way);
     const bool is_listed = question_.file.kind == FileUse::Kind::list && seen_.names_left == 0;
     seen_.is_mount_top = (thing_.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
     seen_.is_bare = !seen_.is_mount_top && access(way.c_str(), R_OK) == 0;

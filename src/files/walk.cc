@@ -61,8 +61,14 @@ class Walk {
     if (!progress && !is_fault_of_path(progress.error())) return tl::unexpected(progress.error());
     Reached reached{.path = destination(),
                     .is_cached = is_cached_,
-                    .own_way = is_local_ ? way_ : own_link_,
+
                     .ends_on_own_disk = is_local_};
+    if (!is_local_ && !own_links_.empty()) reached.own_way = own_links_.back();
+    if (is_local_) {
+      reached.own_way = way_;
+      reached.own_steps = std::move(own_links_);
+      reached.own_steps.push_back(ahead_.empty() ? path_ : path_ + '/' + ahead_.back());
+    }
     if (!progress) return reached;
     reached.type = thing_.stx_mode & std::uint32_t{S_IFMT};
     reached.device = makedev(thing_.stx_dev_major, thing_.stx_dev_minor);
@@ -167,7 +173,7 @@ class Walk {
     if (!may_wait_ && !is_local_) return tl::unexpected(EAGAIN);
     if (++links_ > most_links) return tl::unexpected(ELOOP);
     return read_link(link.get(), "").and_then([this](const std::string& target) {
-      if (is_local_) own_link_ = fmt::format("{}/{}", path_, ahead_.back());
+      if (is_local_) own_links_.push_back(path_ + '/' + ahead_.back());
       ahead_.pop_back();
       return take_up(target).map([this] {
         if (!is_local_) way_ = way_ahead();
@@ -212,8 +218,9 @@ class Walk {
   // Where we are.
   os::Fd place_;
   struct statx thing_ {};
-  std::string path_;            // Empty for the root.
-  std::string way_, own_link_;  // See Reached::own_way.
+  std::string path_;  // Empty for the root.
+  std::string way_;   // See Reached::own_way.
+  std::vector<std::string> own_links_;
   bool has_come_by_name_ = false, is_local_ = true, is_cached_ = false;
 };
 

@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/errnos.h"
 #include "files/acting_as.h"
@@ -42,6 +43,8 @@ struct Reached {
   // disk, or else the last link there on its way.
   std::string own_way;
   bool ends_on_own_disk = false;
+  // If so, the names there that decided where: each link, and then the last that was looked up.
+  std::vector<std::string> own_steps;
   bool lacks_interpreter = false;
 };
 

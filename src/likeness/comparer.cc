@@ -193,6 +193,7 @@ void Comparer::judge(const Key& key, const Footing& model, NodeId its_node) {
   Inquiry& inquiry = inquiries_.at(key);
   const std::optional<std::string> lack = difference(inquiry.question, *inquiry.here, model);
   if (!lack) return conclude(key, {});
+  if (inquiry.question.file.kind == FileUse::Kind::survey) return conclude(key, {Verdict::Kind::differs});
   if (needs_digests(*inquiry.here, model) && !std::exchange(inquiry.reads_large_files, true)) {
     Question question = inquiry.question;
     question.reads_large_files = true;

@@ -8,8 +8,15 @@
 namespace vproc::likeness {
 
 struct FileUse {
-  enum class Kind : std::uint8_t { read, list, change, run };  // To test a name is to read it.
-  std::string path;                                            // Absolute, and with its links still in it.
+  enum class Kind : std::uint8_t {
+    read,  // Or test.
+    list,
+    change,
+    run,
+    survey,  // No use, but a short cut: if the folder is alike, so is each name in it. Otherwise nothing
+             // follows.
+  };
+  std::string path;  // Absolute, and with its links still in it.
   Kind kind = Kind::read;
   bool follows_last = true;
 

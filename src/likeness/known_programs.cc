@@ -33,6 +33,8 @@ Footing KnownPrograms::as_on_model(JobId job, const FileUse& file, Footing footi
     footing.file.last.modified_ns = models->second.modified_ns;
     footing.file.last.digest = models->second.digest;
   }
+  // A stand-in's own folder must not hide a file that the model is known to have had otherwise.
+  if (file.kind == FileUse::Kind::survey) footing.file.last.digest = 0;
   if (const auto models = files.find(file); models != files.end()) footing.file = models->second;
   return footing;
 }

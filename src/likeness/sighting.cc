@@ -64,20 +64,7 @@ Difference difference_in_thing(const FileUse& use, const Sighting& here, const S
   return std::nullopt;
 }
 
-}  // namespace
-
-bool has_same_bytes(const Stamp& here, const Stamp& model) {
-  if (here.size != model.size) return false;
-  if (here.digest != 0 && model.digest != 0) return here.digest == model.digest;
-  return here.modified_ns == model.modified_ns;
-}
-
-bool is_compared(std::string_view path, const ties::Places& places) {
-  return path.starts_with('/') && !mounts::is_kernels(path) && !ties::is_replaced(path) &&
-         !places.is_local(path) && !ties::matches_any(path, places.uncompared);
-}
-
-bool is_kept_by_each_machine(std::string_view path) {
+bool is_machines_own(std::string_view path) {
   static const std::vector<std::string> made{"*.cache",
                                              "__pycache__",
                                              "*.pyc",
@@ -95,10 +82,33 @@ bool is_kept_by_each_machine(std::string_view path) {
       "/etc/group", "/etc/*shadow",   "/etc/localtime", "/etc/timezone",  "/etc/adjtime",
       "/etc/fstab", "/etc/mtab",      "/etc/*-release", "/etc/*_version", "/etc/ssh",
       "/etc/ssl",   "/etc/pki",       "/etc/krb5*",     "/etc/vproc",     "/usr/lib/os-release"};
+  return ties::matches_any(path, made) || ties::matches_any(path, identity);
+}
+
+bool passes_survey(const Sighting& here, const Sighting& model) {
+  if (here.inodes.empty() || model.inodes.empty() || here.last.is_served || model.last.is_served)
+    return false;
+  if (is_machines_own(here.last.path)) return !here.is_bare;
+  return here.last.path == model.last.path && here.last.digest != 0 && here.last.digest == model.last.digest;
+}
+
+}  // namespace
+
+bool has_same_bytes(const Stamp& here, const Stamp& model) {
+  if (here.size != model.size) return false;
+  if (here.digest != 0 && model.digest != 0) return here.digest == model.digest;
+  return here.modified_ns == model.modified_ns;
+}
+
+bool is_compared(std::string_view path, const ties::Places& places) {
+  return path.starts_with('/') && !mounts::is_kernels(path) && !ties::is_replaced(path) &&
+         !places.is_local(path) && !ties::matches_any(path, places.uncompared);
+}
+
+bool is_kept_by_each_machine(std::string_view path) {
   static const std::vector<std::string> settings{".config", ".local"},
       code{"bin", "*.py", "*.sh", "*.so", "*.so.*"};
-  return ties::matches_any(path, made) || ties::matches_any(path, identity) ||
-         (ties::matches_any(path, settings) && !ties::matches_any(path, code));
+  return is_machines_own(path) || (ties::matches_any(path, settings) && !ties::matches_any(path, code));
 }
 
 bool may_be_lacking(std::string_view path) {
@@ -113,6 +123,7 @@ bool is_plainly_served(const FileUse& use, const Sighting& here) {
 // What has changed here since the job began may be the job's own doing, which it must go on seeing. An
 // upgrade at that time would reach a job on one machine too.
 Difference difference(const FileUse& use, const Sighting& here, const Sighting& model) {
+  if (use.kind == Kind::survey) return passes_survey(here, model) ? std::nullopt : Difference("may differ");
   if (here.inodes.empty() || model.inodes.empty() || here.last.is_own || model.last.is_own)
     return std::nullopt;
   if (model.last.is_served) return difference_from_mount(use, here, model);

@@ -3,6 +3,7 @@
 #include <paths.h>
 
 #include <climits>
+#include <ranges>
 
 #include "likeness/sighting.h"
 #include "native/calls/calls.h"
@@ -17,14 +18,36 @@ using Outcome = FileComparisons::Outcome;
 
 constexpr Duration signals_patience = 100ms;  // The call is then made again, which lets a handler run.
 
+// The outcome is unknown if the call is to be made again, as it is while the process is being sent away.
 Task await_outcome(Syscall& call, bridge::CompareFile question, Outcome& outcome) {
   Services& services = call.process.services();
-  for (const Instant until = services.timers.now() + signals_patience;;) {
-    const std::optional<Outcome> known = services.file_comparisons.poll(question);
-    outcome = known.value_or(Outcome::unknown);
-    if (known || call.process.is_held() || services.timers.now() >= until) co_return;
+  FileComparisons& comparisons = services.file_comparisons;
+  outcome = comparisons.poll(question).value_or(Outcome::unknown);
+  if (outcome != Outcome::unknown) co_return;
+  for (const Instant until = services.timers.now() + signals_patience; comparisons.is_awaited(question);) {
+    if (call.process.is_held() || services.timers.now() >= until) co_return;
     call.process.wake_within(until - services.timers.now());
     co_await call.changed();
+  }
+  outcome = comparisons.known(question.use);
+}
+
+// A program's start uses thousands of names in a few folders. Gives `differs` if the path must be compared
+// itself.
+Task survey_folders(Syscall& call, const std::vector<std::string>& steps, Outcome& outcome) {
+  FileComparisons& comparisons = call.process.services().file_comparisons;
+  for (const std::string& step : std::views::reverse(steps)) {
+    const std::string_view above = ties::folder_of(step);
+    const bridge::CompareFile folder{
+        call.self.key(), {std::string(above.empty() ? "/" : above), Kind::survey}, false};
+    const bridge::CompareFile link{call.self.key(), {step, Kind::read, /*follows_last=*/false}, false};
+    outcome = Outcome::differs;
+    const bool is_link = &step != &steps.back();
+    if (is_link ? comparisons.known(folder.use) == Outcome::alike
+                : comparisons.is_worth_surveying(folder.use.path))
+      co_await await_outcome(call, folder, outcome);
+    if (is_link && outcome == Outcome::differs) co_await await_outcome(call, link, outcome);
+    if (outcome != Outcome::alike) co_return;
   }
 }
 
@@ -48,15 +71,20 @@ Task compare_file(Syscall& call, files::Route route, std::size_t index, Kind kin
   if (reached.ends_on_own_disk) use = {reached.own_way, runs ? Kind::run : kind, route.follows_last};
   if (reached.lacks_interpreter) use = {reached.path, Kind::run};
   use.path.resize(std::min<std::size_t>(use.path.size(), PATH_MAX));
-  if (services.file_comparisons.is_alike(use) ||
+  if (services.file_comparisons.known(use) == Outcome::alike ||
       !likeness::is_compared(ties::normal_path(use.path), *services.places) ||
       call.process.traits.is_in_pid_namespace || !has_jobs_mounts(call.process, call.tracee.tid()))
     co_return;
   // Otherwise the model may lack it too, and a search of the PATH must go on.
   const bool starts_anew = call.number() == SYS_execve && (use.kind == Kind::run || is_found);
   const bridge::CompareFile question{call.self.key(), std::move(use), !starts_anew};
-  Outcome outcome{};
-  co_await await_outcome(call, question, outcome);
+  Outcome outcome = Outcome::differs;
+  const bool fits =
+      std::ranges::all_of(reached.own_steps, [](const std::string& step) { return step.size() <= PATH_MAX; });
+  if (reached.ends_on_own_disk && fits &&
+      (question.use.kind == Kind::read || question.use.kind == Kind::change))
+    co_await survey_folders(call, reached.own_steps, outcome);
+  if (outcome == Outcome::differs) co_await await_outcome(call, question, outcome);
   if (outcome == Outcome::alike) co_return;
   if (outcome == Outcome::differs && starts_anew) co_return execute_placeholder(call, route.path);
   co_await await_departure(call);

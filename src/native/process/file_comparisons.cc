@@ -6,6 +6,7 @@ namespace vproc::native {
 namespace {
 
 constexpr Duration verdicts_life = 5s, expiry_period = 1s;
+constexpr std::size_t most_folders = 1 << 16;
 
 }  // namespace
 
@@ -14,35 +15,40 @@ FileComparisons::FileComparisons(Services& services)
   services.agent.channel().on<bridge::FileCompared>(std::bind_front(&FileComparisons::on, this));
 }
 
+FileComparisons::Outcome FileComparisons::known(const likeness::FileUse& use) const {
+  if (services_.is_on_jobs_model) return Outcome::alike;
+  const auto verdict = verdicts_.find(use);
+  return verdict != verdicts_.end() ? verdict->second.outcome : Outcome::unknown;
+}
+
+// A process that may leave must ask for itself.
 std::optional<FileComparisons::Outcome> FileComparisons::poll(const bridge::CompareFile& question) {
-  if (services_.is_on_jobs_model || is_alike(question.use)) return Outcome::alike;
-  auto& asked = questions_[question.process];
-  const auto [entry, is_new] = asked.try_emplace(question.use);
-  if (is_new) services_.daemon.tell(question);
-  const std::optional<Outcome> outcome = entry->second;
-  if (outcome) asked.erase(entry);
-  return outcome;
+  const Outcome outcome = known(question.use);
+  if (outcome == Outcome::alike || (outcome == Outcome::differs && !question.may_leave)) return outcome;
+  if (questions_[question.process].insert(question.use).second) services_.daemon.tell(question);
+  return std::nullopt;
 }
 
 void FileComparisons::on(const bridge::FileCompared& answer) {
   services_.is_on_jobs_model = answer.is_model;
-  if (answer.outcome == Outcome::alike) {
-    alike_[answer.use] = services_.timers.now() + verdicts_life;
-    expiry_timer_.set_within(expiry_period);
-  }
-  const auto asked = questions_.find(answer.process);
-  if (asked == questions_.end()) return;
-  if (answer.outcome == Outcome::alike) {
+  if (answer.outcome != Outcome::unknown)
+    verdicts_[answer.use] = {answer.outcome, services_.timers.now() + verdicts_life};
+  expiry_timer_.set_within(expiry_period);
+  if (const auto asked = questions_.find(answer.process); asked != questions_.end())
     asked->second.erase(answer.use);
-  } else {
-    asked->second[answer.use] = answer.outcome;
-  }
   services_.wake(answer.process);
 }
 
 void FileComparisons::forget_old_verdicts() {
-  std::erase_if(alike_, [this](const auto& entry) { return entry.second <= services_.timers.now(); });
-  if (!alike_.empty()) expiry_timer_.set(expiry_period);
+  std::erase_if(verdicts_,
+                [this](const auto& entry) { return entry.second.until <= services_.timers.now(); });
+  if (verdicts_.empty() || uses_.size() > most_folders) uses_.clear();
+  if (!verdicts_.empty()) expiry_timer_.set(expiry_period);
+}
+
+bool FileComparisons::is_awaited(const bridge::CompareFile& question) const {
+  const auto asked = questions_.find(question.process);
+  return asked != questions_.end() && asked->second.contains(question.use);
 }
 
 }  // namespace vproc::native

@@ -14,7 +14,8 @@ for n in 1 2; do
 done
 trigger on 2 sh -ec 'cd /opt; sed -i s/new/old/ render module.py; cp /mnt/gone/old.so new.so; ln -sfn /mnt/files/old current
 	mv plugins/new plugins/old; echo old >plugins/override'
-for frame in 'need sh /opt/render' 'need sh /opt/wrapper' '. /opt/render' 'need ./linked' 'need /opt/current/render' \
+for frame in 'need sh /opt/render' 'need sh /opt/wrapper' 'need sh -c "for n in 1 2 3 4 5; do test -e /opt/\$n; done; . /opt/render"' \
+	 '. /opt/render' 'need ./linked' 'need /opt/current/render' \
 	'need timeout 9 /opt/current/render' 'need sh -c "sleep 0.3; ls /opt/plugins"' \
 	'need sh -c "sleep 0.3; cat /opt/plugins/override 2>/dev/null || echo new"' \
 	'need env PYTHONPATH=/opt python3 -SBc "import time; time.sleep(0.3); import module"'; do

@@ -1,5 +1,6 @@
 # What exactness costs the file server: the requests of a frame whose machine has run the same frame before.
 # Each limit is 1.5 times, or 50 more than, what one refresh of each inode takes without vproc.
+# The third run is judged. In the second, the kernel fetches each file's attributes once more, with or without vproc.
 # NFS 3 needs lookupcache=none, which asks for every name. It has no limit here.
 declare -A limits=([/v4 imports]=354 [/v4 textures]=56)
 
