@@ -10,5 +10,5 @@ No fix was tried. The descriptors of other machines' processes would have to be 
 
 A user saw: `fuser` and `lsof` say that nobody has a shared file open while the job's frame on another machine has; `vp run` warns of it, and exits 0.
 
-**Ended: refused aloud.** On a farm, a job that runs `fuser` or `lsof` cannot end with status 0. At first they were known by name. Now the job's `/proc` reports any attempt to list descriptors that it cannot show.
+**Ended: refused aloud.** On a farm, a job that runs `fuser` or `lsof` cannot end with status 0. At first they were known by name. Now the job's `/proc` reports when a program that is going through all processes is refused one's descriptors. A look at one process gets only `EACCES`: to report that too failed psutil's `as_dict`.
 On a single machine only `vsh`'s are hidden, and that is still a warning.

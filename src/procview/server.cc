@@ -274,7 +274,9 @@ void Server::answer(const Request& request, const Known& known) {
     again.told.clear();
     ask(std::move(again));
   } else if (!item && item.error() == hidden_descriptors) {
-    mail_.has_hidden_descriptors = true;
+    // A search of all processes passes over those that refuse it. Whoever asks about one is told by the
+    // error.
+    if (scans_.contains(request.caller.thread)) mail_.has_hidden_descriptors = true;
     send(doorbell_.get(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
     reply(request.header, EACCES);
   } else if (!item) {

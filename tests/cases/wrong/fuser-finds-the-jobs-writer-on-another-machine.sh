@@ -1,4 +1,4 @@
-# A script asks fuser, lsof or a tool of its own whether its frame still has a picture open. They say yes, or the job fails and says why. Control: plain Linux.
+# A script asks fuser, lsof or such a tool under another name whether its frame still has a picture open. They say yes, or the job fails and says why. Control: plain Linux.
 machines 2
 file_server 1 2
 cat >writer <<'END'
@@ -8,7 +8,7 @@ file = open("files/picture", "w"); open("ready", "w").close()
 while not os.path.exists("asked"): time.sleep(0.05)
 END
 chmod +x writer
-install /dev/stdin own <<<$'#!/bin/sh\nfind /proc/[0-9]*/fd -lname "*/$1" | grep .'
+cp "$(command -v fuser)" own
 for tool in fuser lsof ./own; do
 	rm -f ready asked
 	try shot 30 on 1 vp run --place here -c "(migrate $(either 2 1); exec ./writer) & until [ -e ready ]; do sleep 0.05; done
