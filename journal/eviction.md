@@ -28,6 +28,7 @@ An earlier trial with POV-Ray's own checkpoints gave identical pixels after a re
 
 - Time was first counted on one clock tick for each node, of 100 ms. Each move lost part of a tick, and 16 moves made a timeout of 10 s last 10.9 s. Each hold now has its own count, and the tick is 10 ms during a move.
 - An attempt that failed in the middle of a move asked the other node whether anything was left, heard that nothing was, and asked again for ever.
+- 1,000 inner needs with timeouts took 2.05 s of processor time in 10 s, since each searched all the processes. One pass takes 0.07 s, against 0.01 s with no timeouts.
 
 `EndingsUnderFaults` has frames that fail, hang, exit with 0 at any signal and leave helpers, under faults, moves and deadlines. It checks after every event that no two attempts of a frame are alive, and at the end that every frame was made.
 
@@ -40,3 +41,8 @@ All of a need's helpers change at once, when nothing is left in the session. Unt
 
 A transient node is not *open*, which is what placement, streams, trackers and seats already ask. Only the matcher asks the wider question, whether it takes needs.
 A drain's reason is in the node's record in the charter, which the next incarnation inherits. A file on the node would not outlast an empty disk, and the farm's settings have only 500 bytes.
+
+## A stop must be no worse than a crash
+
+At first a deadline's SIGTERM ended a tied script with 143. Its `--retry` job was then not run again, though it would have been after a power cut. Such a first process still gets the signal, but counts as lost with its node however it ends.
+Any other process outside a need may answer SIGTERM with 0, so its job cannot give 0. A need cannot, since its status is 143.

@@ -37,3 +37,9 @@ They succeeded, which cleared the record, and the shot lost 13 frames where 7 ar
 Retries used to follow only a node's death, so whatever a dead node had done to a stream was the attempt's doing. A failed attempt may have run on the node that opened its files, where a real program is lent the kernel's descriptor and nothing is counted.
 `need --retry 2 --on fail frame >out` then left all three attempts' output in `out`, with status 0. To refuse such retries would have made them depend on where the frame happened to run.
 So an attempt's programs are not lent the streams that may have to be put back, and use them as they would on any other node. A call that needs the real descriptor still gets it, and then there is no retry.
+Loans of a pipe during an attempt are therefore to others, and do not count. While they did, `make -j` lost retries to the dead pipe that it gives all its recipes as stdin.
+
+## Cost
+
+Processor time of the whole simulator, once each, on a busy host. With 20 nodes, 400 frames took 0.02 s whether they all failed or not. With 400 nodes, 8,000 frames took 0.8 s if they succeeded and 1.8 s if they all failed,
+since each sick node caused a search of the farm. With one search a round for each demand, both take 0.86 s.

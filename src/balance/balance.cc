@@ -87,6 +87,8 @@ std::vector<Resident> Balance::describe(const std::vector<Vproc*>& processes) co
 void Balance::move(Pid pid, NodeId to, std::function<void(MoveResult)> done) {
   Vproc* process = kernel_.find(pid);
   if (process == nullptr) return done(tl::unexpected(MoveError{Error::no_such_process}));
+  if (deadline_.has_signalled(pid))
+    return done(tl::unexpected(MoveError{Error::refused, "it has been told to end"}));
   if (Kernel::tenancy_of(*process) != nullptr) return room_.move_away(*process, std::move(done));
   if (kernel_.pproc_of(*process).waits_for()) {
     const NodeId home = kernel_.node_of_parent(*process);

@@ -12,11 +12,12 @@ constexpr Duration pace = 100ms;
 constexpr Duration longest_margin = 1s;  // For the last exits to be reported.
 constexpr Duration longest_grace = 10s;  // After SIGTERM.
 
-void announce(Vproc& process, std::string_view what) {
-  process.add_notice(
-      {.text = std::string(what) + " was ended, since it could not leave a node that had to be empty",
-       .forbids_success = false,
-       .nodes = {process.node()}});
+// A need's parent is told by its status. Any other process may answer SIGTERM by exiting with 0.
+void announce(Vproc& process, bool is_need) {
+  process.add_notice({.text = std::string(is_need ? "a need" : "a process") +
+                              " was ended, since it could not leave a node that had to be empty",
+                      .forbids_success = !is_need,
+                      .nodes = {process.node()}});
 }
 
 }  // namespace
@@ -24,7 +25,17 @@ void announce(Vproc& process, std::string_view what) {
 Deadline::Deadline(const Roster& roster, Timers& timers, Kernel& kernel, room::Room& room, const Drain& drain)
     : roster_(roster), timers_(timers), kernel_(kernel), room_(room), drain_(drain), timer_(timers, [this] {
         step();
-      }) {}
+      }) {
+  // A stop with notice must be no worse than a crash, after which the job would be run again.
+  kernel.hooks().leader_dying = [this](const Vproc& leader, Status status) {
+    const bool is_lost = struck_.erase(leader.job().id) != 0 && !Kernel::is_interrupted(leader);
+    return is_lost ? Status::node_failure() : status;
+  };
+}
+
+void Deadline::strike(const Job& job) {
+  if (job.attempt != 0 && kernel_.find(leader_of(job.id)) != nullptr) struck_.insert(job.id);
+}
 
 void Deadline::set(Duration left) {
   const Instant end = timers_.now() + left;
@@ -42,6 +53,7 @@ void Deadline::set_for_stop(Duration left) {
 void Deadline::cancel() {
   if (is_stopping_) return;
   times_.reset();
+  std::erase_if(struck_, [this](JobId job) { return kernel_.find(leader_of(job)) == nullptr; });
   terminated_.clear();
   timer_.cancel();
 }
@@ -63,7 +75,8 @@ void Deadline::step() {
 void Deadline::press_need(HoldId id, const room::Hold& hold, const Lease& lease) {
   const Instant now = timers_.now();
   if (now >= times_->terminate) {
-    if (!lease.fate && !lease.is_attempt) announce(*kernel_.find(*hold.tenants.begin()), "a need");
+    if (!lease.fate && !lease.is_attempt) announce(*kernel_.find(*hold.tenants.begin()), true);
+    strike(kernel_.find(*hold.tenants.begin())->job());
     const Duration grace = std::max(times_->kill - now, Duration());
     return room_.leases().end(id, lease.holder, {Status::evicted(), SIGTERM, grace});
   }
@@ -82,7 +95,8 @@ void Deadline::press_process(Vproc& process) {
   if (!is_slow && !drain_.is_stuck(process.pid())) return;
   const Uid user = process.job().uid;
   if (terminated_.insert(process.pid()).second) {
-    announce(process, "a process");
+    announce(process, false);
+    strike(process.job());
     process.raise({.signal = SIGTERM, .uid = user});
     if (Kernel::is_stopped(process)) process.raise({.signal = SIGCONT, .uid = user});
   } else if (timers_.now() >= times_->kill && !is_stopping_) {

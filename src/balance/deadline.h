@@ -12,15 +12,17 @@ namespace vproc::balance {
 
 class Deadline {
  public:
+  // Takes KernelHooks::leader_dying for itself.
   Deadline(const Roster& roster, Timers& timers, Kernel& kernel, room::Room& room, const Drain& drain);
 
   // An earlier deadline stands, so that an order may be repeated.
   void set(Duration left);
   // The same, for a node that is about to stop. What is under no need and outlives SIGTERM then dies with the
-  // node, so that `vp run --retry` covers it.
+  // node.
   void set_for_stop(Duration left);
   void cancel();
   bool is_set() const { return times_.has_value(); }
+  bool has_signalled(Pid pid) const { return terminated_.contains(pid); }
 
  private:
   struct Times {
@@ -30,6 +32,7 @@ class Deadline {
   };
 
   void step();
+  void strike(const Job& job);
   void press_need(HoldId id, const room::Hold& hold, const Lease& lease);
   void press_process(Vproc& process);
 
@@ -41,6 +44,7 @@ class Deadline {
   std::optional<Times> times_;
   bool is_stopping_ = false;
   std::set<Pid> terminated_;  // Of those that are under no need.
+  std::set<JobId> struck_;    // Those with attempts that have had SIGTERM here.
   Timer timer_;
 };
 

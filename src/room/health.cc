@@ -44,7 +44,11 @@ bool Health::is_passed_over(const Demand& demand, const Member& node) const {
   const Flaws flaws = flaws_of(node, true);
   if (flaws == Flaws()) return false;
   const bool is_node_sick = std::get<0>(flaws);
-  if (is_node_sick && do_others_better(demand, record->second)) return true;
+  if (is_node_sick) {
+    const auto [verdict, is_new] = verdicts_.try_emplace(demand);
+    if (is_new) verdict->second = do_others_better(demand, record->second);
+    if (verdict->second) return true;
+  }
   const Flaws other_flaws = flaws_of(node, false);
   return other_flaws != Flaws() && std::ranges::any_of(books_.nodes(), [&](const auto& entry) {
            const Member& other = entry.second.member;

@@ -22,6 +22,9 @@ class Health {
   void forget(JobId job) { jobs_.erase(job); }
   void forget(const std::string& machine);
   void clear() { jobs_.clear(); }
+  // Whether others do better is found out once in each round for each demand, since it takes a search of the
+  // farm.
+  void begin_round() { verdicts_.clear(); }
 
   // Whether the demand is to wait for a better node than this one.
   bool is_passed_over(const Demand& demand, const Member& node) const;
@@ -42,6 +45,7 @@ class Health {
   Books& books_;
   std::map<JobId, Record> jobs_;  // Only those that have had a failure.
   NodeSet lossy_;
+  mutable std::map<Demand, bool> verdicts_;
 };
 
 }  // namespace vproc::room

@@ -207,22 +207,28 @@ void Leases::tick() {
 bool Leases::pass_time(HoldId id, Duration span) {
   const Hold* hold = holds_.find(id);
   if (hold == nullptr) return false;
-  const auto urgency = [](const Lease& lease) { return std::pair(!lease.fate, *lease.time_left); };
-  std::map<Pid, Lease> timed;
-  for (const Pid tenant : hold->tenants) {
-    for (const Lease& lease : Kernel::tenancy_of(*kernel_.find(tenant))->leases) {
-      if (!lease.time_left) continue;
-      Lease& known = timed.try_emplace(lease.holder, lease).first->second;
-      if (urgency(lease) < urgency(known)) known = lease;
+  const auto urgency = [](const Lease& lease) {
+    return std::pair(!lease.fate, lease.time_left.value_or(Duration::max()));
+  };
+  std::map<Pid, std::pair<Lease, std::vector<Vproc*>>> leases;  // By holder, each with its tenants.
+  for (const Pid pid : hold->tenants) {
+    Vproc* tenant = kernel_.find(pid);
+    for (const Lease& lease : Kernel::tenancy_of(*tenant)->leases) {
+      auto& [known, tenants] = leases[lease.holder];
+      if (tenants.empty() || urgency(lease) < urgency(known)) known = lease;
+      tenants.push_back(tenant);
     }
   }
-  for (auto& [holder, lease] : timed) {
-    const std::vector<Vproc*> tenants = tenants_under(id, holder);
+  std::erase_if(leases, [](const auto& entry) { return !entry.second.first.time_left; });
+  for (auto& [holder, entry] : leases) {
+    auto& [lease, tenants] = entry;
     if (lease.fate || !are_stopped(tenants, holder)) *lease.time_left -= std::min(*lease.time_left, span);
     for (Vproc* tenant : tenants) replace(*tenant, lease);
-    if (lease.time_left == 0s) expire(id, lease);
   }
-  return !timed.empty();
+  for (const auto& [holder, entry] : leases) {
+    if (entry.first.time_left == 0s) expire(id, entry.first);
+  }
+  return !leases.empty();
 }
 
 // If the holder has moved ahead, its node decides. It would otherwise see a child die, and might exit with 0.

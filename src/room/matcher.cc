@@ -252,6 +252,7 @@ void Matcher::match() {
     for (const auto& [asker, round] : std::exchange(askers_, {}))
       post_.send(asker, TellOccupancy{round, occupancy});
   }
+  health_.begin_round();
   has_all_changed_ |= health_.set_lossy(lossy());
   grant_wishes();
 

@@ -43,7 +43,8 @@ std::optional<std::uint64_t> bytes_to_undo(const Streams& streams, const Stream&
   const Streams::UseBetween use = streams.use_between(mark.use, now.data, mark.attempt);
   const bool is_file = streams.type_of(stream) == S_IFREG, is_read = is_input(mark.fd, stream);
   const std::uint64_t used = mark.has_attempt_moved || !mark.was_attempt_lost ? use.by_all : use.by_dead;
-  if (!mark.was_attempt_lost && use.is_blind) return std::nullopt;
+  // An attempt is lent no pipe on the node where it began, so until it moves such loans are to others.
+  if (use.is_blind && (is_file ? !mark.was_attempt_lost : mark.has_attempt_moved)) return std::nullopt;
   if (mark.has_attempt_moved) {
     if (!is_file) return nothing_if(used == 0);
     if (now.count == mark.offset && (is_read || used == 0)) return nothing;

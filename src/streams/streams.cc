@@ -329,9 +329,10 @@ Streams::UseBetween Streams::use_between(std::string_view earlier, std::string_v
   std::uint64_t all = 0;
   for (const auto& [node, count] : after.by_node) {
     if (count <= before[node]) continue;
-    all += count - before[node];
     use.is_blind |= node == unknown_holder;
-    if (node != parts_->roster.self() && node != unknown_holder)
+    if (node == unknown_holder) continue;
+    all += count - before[node];
+    if (node != parts_->roster.self())
       (parts_->roster.is_alive(node) ? use.by_living : use.by_dead) += count - before[node];
   }
   use.by_all = all;

@@ -48,6 +48,8 @@ Exits::Exits(const Roster& roster, const KernelHooks& hooks, Claims& claims, con
 void Exits::begin(Resident& process, Status status) {
   if (process.state.has_died() || !process.state.is_resident()) return;
   if (process.is_tenant() && hooks_.room != nullptr) status = hooks_.room->on_dying(process, status);
+  if (process.pv.pid == leader_of(process.pv.job) && hooks_.leader_dying)
+    status = hooks_.leader_dying(process, status);
   const Stage before = process.state.stage();
   process.state.die(status, process.pv.pid);
   died(process, before);
