@@ -131,7 +131,7 @@ class BadInput(ClusterTest):
         self.assertNotEqual((next_frame(door) or b"\0\0")[1], REPLY)
 
     def test_a_request_cut_short_at_any_byte_does_nothing(self):
-        whole = encode(self.version, 1, b"drain", encode(TARGET, 1))
+        whole = encode(self.version, 1, b"drain", encode(TARGET, 1, 0, 0))
         for length in range(len(whole)):
             for data in (frame(whole)[:4 + length], frame(whole[:length])):
                 with self.greet() as door:
@@ -203,7 +203,7 @@ class BadInput(ClusterTest):
     def test_a_caller_cannot_claim_to_be_root_or_a_node(self):
         expiry = 2 * (int(time.time()) + 1000)
         door = self.greet(0, 1, 0, 0, 0, expiry, 1, 0, 0)  # A client, with root's claims.
-        door.sendall(self.request(1, b"drain", encode(TARGET, 1)))
+        door.sendall(self.request(1, b"drain", encode(TARGET, 1, 0, 0)))
         self.assertRegex(next_frame(door), rb"(?s)\A\x01\x02.*only root")
         self.assertIsNone(self.greet(1, 1, TARGET, 0))  # Node 1.
         self.assertEqual({row["state"] for row in self.cluster.ask("nodes")}, {"up"})

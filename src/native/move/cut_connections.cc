@@ -1,5 +1,6 @@
 #include "native/move/cut_connections.h"
 
+#include <arpa/inet.h>
 #include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/in.h>
@@ -107,7 +108,7 @@ std::optional<std::pair<RealFd, RealFd>> connect_on_loopback(bool is_ipv6) {
       getsockname(door.get(), name, &size) != 0)
     return std::nullopt;
   sockaddr_in6 mapped{.sin6_family = AF_INET6, .sin6_port = door_name.sin_port};
-  std::memcpy(&mapped.sin6_addr, endpoint_in(name).address.data(), sizeof mapped.sin6_addr);
+  inet_pton(AF_INET6, "::ffff:127.0.0.1", &mapped.sin6_addr);
 
   RealFd own(socket(is_ipv6 ? AF_INET6 : AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const int off = 0;
