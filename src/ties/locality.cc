@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/invariant.h"
+#include "base/wait_group.h"
 
 namespace vproc::ties {
 namespace {
@@ -265,7 +266,10 @@ void Locality::seek(Vproc& process, const Sought& sought, OnSought done) {
   if (sought.aim != Sought::Aim::listen) return claim_lock(process, sought, done);
   on(process, Made{sought.thing});
   if (!is_tied_to(process, sought.thing)) return done({});
-  listeners_.announce(process, sought.thing, [done = std::move(done)] { done({}); });
+  const WaitGroup listed([done = std::move(done)] { done({}); });
+  listeners_.announce(process, sought.thing, listed.add());
+  if (sought.file) listeners_.announce(process, {Kind::socket, sought.file->name()}, listed.add());
+  listed.close();
 }
 
 void Locality::find_listener(JobId job, const Sought& sought, const std::function<void(NodeId)>& done) {

@@ -118,7 +118,6 @@ Locks::Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kerne
     if (answer.is_present) search->second.fruitless = 0;
   });
   roster.on_change([this](const ViewChange& change) { start_view(change); });
-  find_neighbours();
   barrier.add_participant([this](Barrier::Done done) {
     on_recovered_ = std::move(done);
     finish_recovery();
@@ -355,7 +354,9 @@ void Locks::give_up(const Key& key) {
   for (const auto& waiter : waiters) waiter(false);
 }
 
+// Only when they are needed, since it takes a walk over all members.
 void Locks::find_neighbours() {
+  if (std::exchange(neighbours_found_in_, roster_.view().number) == roster_.view().number) return;
   const std::vector<Incarnation> before = std::exchange(neighbours_, {});
   for (const Member& member : roster_.view().members) {
     if (member.machine == roster_.machine() && member.node != roster_.here())
@@ -368,6 +369,7 @@ void Locks::find_neighbours() {
 
 bool Locks::has_left_machine(JobId job) {
   if (kernel_.has_processes(job)) return false;
+  find_neighbours();
   if (neighbours_.empty()) return true;
   Search& search = searches_[job];
   search.is_wanted = true;
@@ -375,6 +377,7 @@ bool Locks::has_left_machine(JobId job) {
 }
 
 void Locks::search_again() {
+  if (!searches_.empty()) find_neighbours();
   for (auto entry = searches_.begin(); entry != searches_.end();) {
     auto& [job, search] = *entry;
     if (search.unanswered == 0 && !std::exchange(search.is_wanted, false)) {
@@ -391,7 +394,6 @@ void Locks::search_again() {
 }
 
 void Locks::start_view(const ViewChange& change) {
-  find_neighbours();
   if (registrars_.has_new_tenure_for(Registrars::farm)) table_.clear();
   for (auto& [key, claimants] : table_)
     std::erase_if(claimants, [&](const auto& claimant) { return change.has_died(claimant.first); });

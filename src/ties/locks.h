@@ -128,7 +128,7 @@ class Locks {
   Key last_swept_{};
   std::map<JobId, Search> searches_;
   std::vector<Incarnation> neighbours_;  // The other nodes of this machine.
-  ViewNumber neighbours_since_ = 0;
+  ViewNumber neighbours_since_ = 0, neighbours_found_in_ = 0;
 
   std::map<Key, std::map<NodeId, std::uint64_t>> table_;  // As a registrar: each claimant's grant.
   Lifetime lifetime_;

@@ -210,14 +210,11 @@ Task bind(Syscall& call) {
   if (!socket) co_return;
   co_await call.run();
   if (call.result() != 0) co_return;
-  std::optional<FileNumber> file;
-  co_await number_socket(call, *socket, file);
-  const Sought by_path{Sought::Aim::listen, *socket};
-  co_await seek(call, by_path);
-  const auto bound = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
-  if (!file || !bound || call.result() != 0) co_return;
-  const Sought by_number{Sought::Aim::listen, Thing::bound_socket(*file, bound->number)};
-  co_await seek(call, by_number);
+  Sought sought{Sought::Aim::listen, *socket};
+  co_await number_socket(call, *socket, sought.file);
+  const auto bound = sought.file ? procfs::inode_behind(call.tracee.tid(), call.int_arg(0)) : std::nullopt;
+  if (bound) call.self.note(Made{Thing::bound_socket(*sought.file, bound->number)});
+  co_await seek(call, sought);
 }
 
 Task listen(Syscall& call) {
