@@ -48,22 +48,24 @@ bool has_queue(const std::string& name) {
   return true;
 }
 
-// The seventh field of a line is the inode.
-bool is_open(const Thing& numbered_socket) {
-  const std::string inode = numbered_socket.name.substr(numbered_socket.name.find(' ') + 1);
-  return has_line("/proc/net/unix", true, [&](std::string_view line) {
-    const std::vector<absl::string_view> fields =
-        absl::StrSplit(absl::string_view(line.data(), line.size()), ' ', absl::SkipEmpty());
-    return fields.size() > 6 && fields[6] == inode;
-  });
-}
-
 bool is_bound(std::string_view socket) {
   const std::string ending = fmt::format(" {}", socket);
   return has_line("/proc/net/unix", true, [&](std::string_view line) { return line.ends_with(ending); });
 }
 
 }  // namespace
+
+// The seventh field of a line is the inode.
+bool OpenSockets::has(const Thing& numbered_socket) {
+  const auto note = [this](std::string_view line) {
+    const std::vector<absl::string_view> fields =
+        absl::StrSplit(absl::string_view(line.data(), line.size()), ' ', absl::SkipEmpty());
+    if (fields.size() > 6) inodes_.emplace(fields[6]);
+    return false;
+  };
+  if (!is_unreadable_) is_unreadable_ = has_line("/proc/net/unix", true, note);
+  return *is_unreadable_ || inodes_.contains(numbered_socket.name.substr(numbered_socket.name.find(' ') + 1));
+}
 
 // No listener notices a datagram socket's connect, and only a name that nobody has bound refuses it.
 bool may_be_bound_here(const std::string& path) {
@@ -80,7 +82,7 @@ bool exists_in_kernel(const Thing& thing) {
   shmid_ds memory{};
   msqid_ds queue{};
   switch (thing.kind) {
-    case Thing::Kind::socket: return thing.is_numbered_socket() ? is_open(thing) : is_bound(thing.name);
+    case Thing::Kind::socket: return is_bound(thing.name);
     case Thing::Kind::port: return is_listened_on(number);
     case Thing::Kind::sysv_memory:
       return was_found(shmctl(number, IPC_STAT, &memory)) && (memory.shm_perm.mode & SHM_DEST) == 0;

@@ -72,7 +72,8 @@ bool is_mount_point(const struct statx& status) {
   return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
 }
 
-bool exists(const Thing& thing) {
+bool exists(const Thing& thing, OpenSockets& sockets) {
+  if (thing.is_numbered_socket()) return sockets.has(thing);
   if (thing.kind > Thing::Kind::socket || !thing.name.starts_with('/')) return exists_in_kernel(thing);
   if (thing.kind == Thing::Kind::socket && !may_be_bound_here(thing.name)) return false;
   struct stat found {};
@@ -91,8 +92,9 @@ int flush(const std::string& path) {
 
 Outcome carry_out(const local::Look& look) {
   Reply reply;
+  OpenSockets sockets;
   for (const Thing& thing : look.things) {
-    reply.exist.push_back(exists(thing) ? 1 : 0);
+    reply.exist.push_back(exists(thing, sockets) ? 1 : 0);
     if (reply.exist.back() != 0 && look.stops_at_first) return reply;
   }
   for (const std::string& path : look.flush) {
