@@ -166,7 +166,8 @@ void OrphanWatch::on_loaded(std::function<void()> done) {
 void OrphanWatch::on_view_change(const ViewChange& change, bool is_new_term) {
   if (is_new_term) term_.reset();
   testify();
-  if (!here_.empty()) tell(here_);
+  const auto has_new_witness = [&](JobId job) { return change.joined.test(number_of(job.origin())); };
+  if (!here_.empty() && (is_new_term || std::ranges::any_of(here_, has_new_witness))) tell(here_);
   mourn();
   if (!term_) return;
   mourn_inherited();
