@@ -15,7 +15,7 @@ Cells give the healthy machines' finished frames, in percent of what fits, for e
 | Machines 3 and 8 lose half | 80, 0, 20, 0, 0, 0 | 100, 40, 36, 80, 40, 0 | 60, then 100 |
 | Machine 3 is down 2 s in 3 | 60, 71, 48, 57, 51, 57 | 54, 60, 51, 60, 40, 51 | 51, then 100 |
 
-So lossy workers had done their harm through views, which did not settle. A lossy matcher still costs the farm about half of the first 10 s.
+So lossy workers had done their harm through views, which did not settle. A lossy matcher still cost the farm about half of the first 10 s, until [it was handed on sooner](#the-first-ten-seconds).
 Six later runs aimed each of the last two faults at each of the three coordinators. They had 65 to 100 in the first 10 s, and 100 from then on.
 
 ## How a lossy node is known
@@ -37,3 +37,32 @@ and the node repeats it to all coordinators for 10 s. A mark in the charter woul
 
 That would have been one line. But the matcher serves no queue on a suspect, and moves to one wait. A script on a lossy machine would starve, where now it is only slow.
 Needs are still granted on a lossy node, which keeps its cores in use and risks those frames. We have not measured that trade.
+
+## The first ten seconds
+
+Three runs of lost heartbeats take about 8 s to show, and to be 90% busy the farm can lose only 1 s.
+
+| Option | Why, or why not |
+|---|---|
+| Unseat at the first sign | A new term reloads the ledger and delays verdicts, so a wrong guess is dear. Not built |
+| Grant room ahead, so that nodes ride out a pause | It would give away room before fair shares are known. Not built |
+| Reorder the coordinators, since the last is the matcher | The order is part of the ledger's term. Not built |
+| **A field of the view names the matcher's coordinator, and pulses between the coordinators move it** | A wrong guess costs one view, a call to each node, and the memory of past use |
+
+Both other coordinators must miss the pulses, since one with a bad link misses everybody's. Pulses are sent only while the matcher has work, so a farm with no needs gets no new views.
+
+Busy time is now summed from when each frame ended, since frames that run in step make a count jump by a fifth. The fault began 0.3, 0.9, 1.5 and 1.9 s after a wave of frames.
+Each figure is one run on a very busy host, in percent. Which machine had etcd's leader was left to chance.
+
+| First 10 s | 5541b557 | With pulses | Again, on a later build | With the order mended |
+|---|---|---|---|---|
+| Down 2 s in 3 | 68, 67, 40, 71 | 92, 99, 99, 98 | 99, 95, 96, **72** | 97, 99, 98, 99 |
+| Machines 3 and 8 lose half | 99, 79, 64, 61 | 99, 99, 92, 95 | 99, 99, 99, 98 | 99, 99, 98, 96 |
+
+By the times of its views, the run of 72 had etcd's leader on the bad machine. When the leader moved, another coordinator was named first, which made the bad one last, and so the matcher. A change of order now never does that.
+
+**The chance failure.** `lossy-coordinator-gives-up-its-seat` once had 204 frames of 240, after machine 3 had lost its seat. Seats go to high numbers first, and the logs of one of our first four runs showed it going to machine 8,
+which was as lossy but not yet found. That made it the matcher for some seconds more. The failed run's logs are gone, so this cause is inferred. A lossy coordinator's heir is now one that has lost no more heartbeats than most.
+
+**A mark after the weather had cleared.** A fresh seed of the random faults (3666939246) changed a seat 20.3 s after the network had healed. The limit is twice the median, so it fell faster than the worst nodes' losses,
+and three nodes were first found lossy 9 s after their last loss. A finding now needs a loss in the last 5 s.

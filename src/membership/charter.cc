@@ -203,6 +203,16 @@ void Charter::appoint(std::vector<NodeId> successors) {
   if (!is_coordinator(steady_seat)) steady_seat = no_node;
 }
 
+// The store's leader often moves because its machine has a bad link. That machine must not get the steady
+// seat merely by coming last in the new order.
+void Charter::name_nearest_to_store(NodeId coordinator) {
+  const NodeId former = std::exchange(nearest_to_store, coordinator);
+  amend(coordinator);  // For View::seated_in.
+  if (coordinators.size() == most_coordinators && !is_coordinator(steady_seat) &&
+      steady_coordinator() == former)
+    steady_seat = coordinators_in_order()[1];
+}
+
 void Charter::end_term() {
   if (term == number) return;
   if (!coordinators.empty()) former.push_back({number, coordinators, lease});

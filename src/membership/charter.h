@@ -92,6 +92,7 @@ struct Charter {
   void set(const std::string& key, const std::string& value);  // An empty value removes it.
   Enrolment& amend(NodeId node);
   void appoint(std::vector<NodeId> successors);
+  void name_nearest_to_store(NodeId coordinator);
   void end_term();
 };
 

@@ -198,8 +198,8 @@ std::optional<Charter> Coordinator::next_charter() {
   wanted |= steady_seat_.hand_on(next, watch_.avoided() | watch_.lossy());
   const bool awaits_heir = lacks_heir(next);
   if (!awaits_heir) wanted |= apply_own_leave(next);
-  if (is_beside_stores_leader_ && std::exchange(next.nearest_to_store, context_.here()) != context_.here()) {
-    next.amend(context_.here());  // For View::seated_in.
+  if (is_beside_stores_leader_ && next.nearest_to_store != context_.here()) {
+    next.name_nearest_to_store(context_.here());
     wanted = true;
   }
   // Every view makes every node pass a barrier, so joiners gather for longer the larger the cluster is.

@@ -75,6 +75,13 @@ void Watch::advance(Duration ran, Duration lease) {
 // So losses add up only on a link that loses more than one heartbeat in twenty.
 Duration Watch::price_of_a_loss() const { return 20 * context_.timing().heartbeat; }
 
+// The limit falls faster than any node's losses, so old losses alone would mark nodes when bad weather is
+// over.
+bool Watch::finds_lossy(NodeId node) const {
+  const Watched& watched = members_.at(node);
+  return watched.losses > most_losses_ && context_.now() - price_of_a_loss() / 2 < watched.lost_at;
+}
+
 void Watch::list_lossy(Duration ran) {
   std::vector<Duration> all;
   all.reserve(members_.size());
@@ -102,8 +109,10 @@ bool Watch::hear(NodeId node, const Heartbeat& heartbeat) {
   // Two that were sent together may only have passed each other.
   const bool is_late =
       watched.latest && heartbeat.sent - watched.latest->sent > context_.timing().heartbeat * 3 / 2;
-  if (is_late && heartbeat.serial != static_cast<std::uint8_t>(watched.latest->serial + 1))
+  if (is_late && heartbeat.serial != static_cast<std::uint8_t>(watched.latest->serial + 1)) {
     watched.losses += price_of_a_loss();
+    watched.lost_at = context_.now();
+  }
   watched.latest = heartbeat;
   // A node that we hear but cannot reach would have neither a lease nor a verdict, so it counts as silent.
   if (heartbeat.deaf) return false;

@@ -16,10 +16,11 @@ class Watch {
     Instant granted_at;                    // Or when the watch began, since an earlier one may have granted.
     Instant granted_until = Instant::min();  // The latest end of a lease that we have sent it.
     Instant answered_at = Instant::min();
-    Duration silence{};        // Counts only while this node runs,
-    Duration held_against{};   // and this only while it also hears a majority of the coordinators.
-    Duration without_store{};  // By its own account, while we had the store.
-    Duration losses{};         // Each run of lost heartbeats adds to it, and time wears it away.
+    Duration silence{};                // Counts only while this node runs,
+    Duration held_against{};           // and this only while it also hears a majority of the coordinators.
+    Duration without_store{};          // By its own account, while we had the store.
+    Duration losses{};                 // Each run of lost heartbeats adds to it, and time wears it away.
+    Instant lost_at = Instant::min();  // When the last run showed.
 
     bool is_leaving() const { return latest && latest->leaving; }
   };
@@ -53,7 +54,7 @@ class Watch {
   const NodeSet& avoided() const { return avoided_; }
   const PackedNodes& packed_avoided() const { return packed_avoided_; }
   // Whether its heartbeats are lost much more often than most members'. If all are, the fault is ours.
-  bool finds_lossy(NodeId node) const { return members_.at(node).losses > most_losses_; }
+  bool finds_lossy(NodeId node) const;
   // The nodes that we or another coordinator find so. They stay members, but get no seat and few processes.
   const NodeSet& lossy() const { return lossy_; }
   const NodeSet& doubtful() const { return doubtful_; }  // They have lost more than most, if not yet so many.

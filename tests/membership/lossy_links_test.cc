@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "fleet.h"
+#include "membership/watch.h"
 #include "support/seeds.h"
 
 namespace vproc::sim {
@@ -84,6 +85,40 @@ TEST(LossyLinks, TheSteadySeatLeavesItsHolderAtOnceButOnlyForItsOwnFaultAndInDem
   std::ranges::sort(times);
   EXPECT_LT(times[times.size() / 2], 1s);
   EXPECT_LT(times.back(), 2s);
+}
+
+TEST(LossyLinks, TheMachineThatHasLostTheStoresLeaderDoesNotGetTheSteadySeat) {
+  for (const NodeId successor : {NodeId{1}, NodeId{2}}) {
+    membership::Charter charter{.number = 1, .coordinators = {NodeId{1}, NodeId{2}, NodeId{3}}};
+    for (const NodeId node : charter.coordinators) charter.admit({.node = node}, 1, 3500ms);
+    charter.name_nearest_to_store(NodeId{3});
+    EXPECT_EQ(charter.steady_coordinator(), NodeId{2});
+    charter.name_nearest_to_store(successor);
+    EXPECT_EQ(number_of(charter.view().steady_seat), 3 - number_of(successor));
+  }
+}
+
+TEST(LossyLinks, NoNodeIsFoundLossyLongAfterBadWeatherHasEnded) {
+  Fleet fleet({.nodes = 1});
+  const auto store = fleet.store().connect(NodeId{1}, [](auto) {});
+  Timers timers;
+  membership::Context context({.node = NodeId{1}}, timers, *store, {}, {});
+  context.charter = {.number = 1, .coordinators = {NodeId{1}}, .lease = 3500ms};
+  for (const NodeId node : {NodeId{1}, NodeId{2}, NodeId{3}})
+    context.charter.admit({.node = node}, 1, 3500ms);
+  membership::Watch watch(context);
+  watch.on_new_charter();
+  const auto lose_runs = [&](NodeId node, int runs) {
+    for (int run = 0; run <= runs; ++run)
+      watch.hear(node, {.sent = run * 1s, .serial = static_cast<std::uint8_t>(2 * run)});
+  };
+  lose_runs(NodeId{2}, 1);
+  lose_runs(NodeId{3}, 4);
+  for (Duration calm = 100ms; calm < 30s; calm += 100ms) {
+    timers.set_now(timers.now() + 100ms);
+    watch.advance(100ms, 3500ms);
+    ASSERT_FALSE(calm > 5s && watch.finds_lossy(NodeId{3})) << calm / 1ms;
+  }
 }
 
 TEST(LossyLinks, ACoordinatorThatOnlyStallsKeepsItsSeat) {
