@@ -12,7 +12,7 @@ Test: `shell-remembers-a-status-through-a-million-forks`.
 At first a shell that remembered a million children let its forks reuse their PIDs, and `wait` gave a later child's status. A node has few more PIDs
 than that, so the next `&` was made to fail. Test: `shell-gives-no-child-the-pid-of-one-that-was-not-waited-for`.
 
-That ended a script that never waits. Now, beyond 900,000, the children that ended first give up their PIDs and keep only their statuses, in 8 bytes each. That is done only for
+That ended a script that never waits. Now, beyond 900,000 (225,000 since [a node has fewer PIDs](../four-thousand-nodes.md)), the children that ended first give up their PIDs and keep only their statuses, in 8 bytes each. That is done only for
 those whose `$!` the script never expanded, which POSIX would even let it forget. `wait -n` still returns each, and so does `wait PID` until a later child has that PID.
 Test: `shell-goes-on-past-a-million-unwaited-children`. The shell's image has one more list.
 

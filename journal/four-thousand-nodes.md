@@ -1,0 +1,55 @@
+# Four thousand nodes
+
+## The problem
+
+A PID had 10 bits of origin, which allowed 1,020 nodes, and the largest studios have 4,000. An experiment with the cap lifted ([its patch](paths/scale-spike.patch)) showed what else would break.
+On one machine of 32 cores a join settled in 581 ms and a death in 1,095, and with the default lease six kills led to 1,072 verdicts. With views changed in place and no sweep, it was 173 and 192 ms.
+
+## The PID
+
+A mutex has room for an owner of 30 bits.
+
+| Split | Nodes | PIDs of an origin | |
+|---|---|---|---|
+| 10 + 20 | 1,020 | 1,048,576 | As it was |
+| **12 + 18** | **4,080** | **262,144** | One user gets 235,929 of them, which is enough for a job of 200,000 |
+| 13 + 17 | 8,160 | 131,072 | Tried: a parent failed at 117,964 children |
+| 14 + 16, with blocks lent by the charter | 8,160 | Any number | Reasoned only. The origin becomes a look-up, and a fork may need etcd |
+
+Ten bits were also hidden in waves' IDs, pipes' numbers, the prime by which detours step, the byte that an etcd member locks, and the time for which joiners gather. We missed the last at first, and it became four times shorter.
+A birth overflowed after 524,288 views. It now wraps round, which is safe since nothing orders births and a number in use is never given out.
+
+A stored job keeps its ID, which now reads as another origin's, often one that is no member. That origin's surrogate holds the reservation, as for any node that is down (`number-of-an-old-job-is-not-given-out-again`).
+
+**A parent leaves a node that is running out** (`PidSupply`). To move it while it forks on would be a race, since a process runs until its destination has agreed, and load must fail no call. So its forks wait.
+A parent of 64 or more leaves when a tenth is left, and any other only when none is. To choose the destination by the heartbeats' loads was rejected: they count residents, and a node's PIDs mostly live elsewhere. So it asks.
+A shell that remembers more statuses than a node has PIDs moves in the same way, but never to a node whose numbers it remembers, or it would go to and fro for ever.
+
+## What a view costs
+
+| Cost at 4,000 nodes | Change | Now |
+|---|---|---|
+| Each node copied all members several times, and sorted them for the placer | Membership hands on only what changed, and the placer lists its peers when it next places | A few passes over two bytes a node. Closing the gap among the members, and the locks' list of neighbours, still touch them |
+| The whole charter went to etcd | The store has a whole one and the changes since, until those are a sixteenth of it | Under a twenty-fifth of the bytes, over 300 deaths |
+| Every node fetched a large change from its coordinator | The first 64 serve the rest, and a view admits at most 1,024 | With 1,000 joiners, simulated, the busiest node sends 8,159 of 263,934 datagrams |
+| A grant carried two bitmaps of 511 bytes | Runs, or a bitmap if that is shorter. The crowded nodes are left out if it still would not fit | A few bytes for each suspect |
+
+A key for each node would write least, but a transaction has at most 100 writes, and a view may change thousands. A joiner still reads the whole charter once, since it needs every member.
+
+## What a death costs
+
+`NODES=4000 client_test --gtest_filter='LargeFarm*'` simulates one node a machine with 160 shots, in 7 minutes and 13 GB. The usual run has 1,100 nodes and holds the same limits for each node.
+
+| Messages | First death | Second | Third | A join |
+|---|---|---|---|---|
+| The barrier confirms every claim | 1,371,577 | | | |
+| It takes the link's acknowledgement for a living origin | 27,383 | 27,416 | 29,807 | 14,553 |
+| And orphans are told again only to new coordinators or witnesses | 26,708 | 25,629 | 25,867 | 10,101 |
+
+We had believed that a death cost 27,000 once the sweep was gone. But that was measured on a third view, when the first had already confirmed every claim that the launches left. On a working farm every view is a first.
+To confirm claims at leisure after a launch would only have moved the messages there. A claim that is known to have arrived is not marked as confirmed, since a confirmation also brings the waves that its tracker has in progress.
+
+No muster was needed. Of the rest, 12,000 tell the coordinators that a node has no last words, and 8,000 are the barrier. Each dead origin whose PIDs live on adds several hundred claims to every later view, since its surrogate's term is the view.
+So by extrapolation the limit of 30,000 is passed after about ten such deaths. Surrogates that are recorded in the charter would mend that, and are not built.
+
+The test of crossings failed twice on the way, with 15. The second time we traced it: the simulated store's random delay was as long as two crossings. That delay is now a setting.
