@@ -19,4 +19,7 @@ Two other ways were considered, and not built. Keeping every written file open a
 **Mended.** Unless the job was root's, the agent could not see another user's watches. The search is now made by a child of the spawner, as root, which tells the agent only the inodes' numbers:
 `hot-folder-of-another-user-hears-of-a-picture-only-when-it-is-whole`.
 
-**Stated limits.** A watch that is newer than the last search is missed, and so is another user's on a cluster that was started without root. A drain that gives the stream another home closes the file once too.
+**Stated limits.** A watch that is newer than the last search is missed, and so is another user's on a cluster that was started without root.
+
+**A drain** gave such a file another home, and so closed it once. An independent test showed that to be neither loud nor late. The drain now asks the agent first, and names a watched file that does not append instead of moving it:
+`hot-folder-hears-of-a-picture-only-when-it-is-whole-though-its-node-is-drained`.

@@ -223,6 +223,13 @@ void FileServer::serve_waiting(int fd) {
       serve_pipe(file.descriptor, std::move(request));
       continue;
     }
+    if (const auto* apply = std::get_if<Apply>(&request.operation);
+        apply != nullptr && apply->call.kind == FileCall::Kind::may_close_unseen) {
+      find_watcher(fd, [this, id = request.id](bool is_watched) {
+        answer(id, is_watched ? tl::unexpected(close_is_watched) : OrErrno<std::string>());
+      });
+      continue;
+    }
     file.is_busy = true;
     std::optional<Lock> lock;
     if (const auto* asked = std::get_if<Lock>(&request.operation)) lock = *asked;

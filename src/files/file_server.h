@@ -40,6 +40,9 @@ class FileServer {
   std::function<void(int fd, int how, int& error)> on_lock = [](int, int, int&) {};
   // Whether the job may have such a lock on this node. It must not wait for a file server.
   std::function<bool(const local::TestLock&)> may_hold = [](const local::TestLock&) { return true; };
+  // Finds out whether some process on this machine waits for the close of that file.
+  std::function<void(int fd, std::function<void(bool)> done)> find_watcher =
+      [](int, const std::function<void(bool)>& done) { done(false); };
   // Calls `then` once the files of the real programs at that pipe have been swept.
   std::function<void(Sweep, int pipe, std::function<void()> then)> after_sweep =
       [](Sweep, int, const std::function<void()>& then) { then(); };

@@ -414,6 +414,7 @@ OrErrno<std::string> Apply::perform(Descriptor& file) const {
     case FileCall::Kind::alter: return alter(fd, call);
     case FileCall::Kind::claim: return claim(fd, call.size);
     case FileCall::Kind::open_anew: break;
+    case FileCall::Kind::may_close_unseen:
     case FileCall::Kind::take_appends: return "";
     case FileCall::Kind::sync:
       if (fsync(fd) != 0) return last_error();

@@ -76,6 +76,8 @@ struct RestOfWrite {
 };
 inline constexpr int rest_is_missing = ENOMSG;  // Nothing was written, and it must all be sent again.
 
+inline constexpr int close_is_watched = ETXTBSY;
+
 // A call on an open file. Only `take_back` and `claim` use or change its offset.
 struct FileCall {
   enum class Kind : std::uint8_t {
@@ -94,6 +96,7 @@ struct FileCall {
     open_anew,  // With the flags in `size`. Gives a stream.
     // For a SharedLog: whoever has this opening, the client or a keeper, is to make all the job's appends.
     take_appends,
+    may_close_unseen,  // Gives `close_is_watched`, if a watcher would take that for the end of its writing.
   };
   // With these answers, `take_back` has left the file as it was.
   static constexpr std::string_view has_more_in_it = "more";  // Its offset is beyond `size`.

@@ -1,7 +1,10 @@
 #include "native/process/close_watchers.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <sys/stat.h>
+
+#include <boost/asio/steady_timer.hpp>
 
 #include "native/process/surroundings.h"
 #include "native/trace/procfs.h"
@@ -14,6 +17,7 @@ constexpr Duration shortest_life = 250ms;  // Of what a search has found.
 constexpr int life_in_searches = 50;       // So that they take little of a processor.
 // A process that waits for a file server inside execve holds up a search, which must not hold up a move.
 constexpr Duration longest_wait = 500ms;
+constexpr Duration look_interval = 5ms;
 constexpr agent::Workers::Lane lane = ~agent::Workers::Lane{0};
 constexpr agent::PromptCalls::Lock lock_of_folders = ~agent::PromptCalls::Lock{1};
 
@@ -32,16 +36,31 @@ bool writes_a_file(pid_t pid) {
 
 }  // namespace
 
+bool CloseWatchers::are_known(Instant now) const {
+  return now < stale_at_ || (searching_since_ && now - *searching_since_ >= longest_wait);
+}
+
 bool CloseWatchers::are_known_for(pid_t pid) {
-  const Instant now = timers_.now();
-  if (now < stale_at_ || (searching_since_ && now - *searching_since_ >= longest_wait) || !writes_a_file(pid))
-    return true;
+  if (are_known(timers_.now()) || !writes_a_file(pid)) return true;
   if (!searching_since_) search();
   return false;
 }
 
+void CloseWatchers::find_for(int fd, const std::function<void(bool)>& done) {
+  const int flags = fcntl(fd, F_GETFL);
+  const auto file = procfs::inode_behind(procfs::self, fd);
+  if (!file || file->type != S_IFREG || (flags & O_ACCMODE) == O_RDONLY || (flags & O_APPEND) != 0)
+    return done(false);
+  if (are_known(std::chrono::steady_clock::now()))
+    return done(may_watch(procfs::read_link(procfs::self, fmt::format("fd/{}", fd)), file->number));
+  if (!searching_since_) search();
+  const auto pause = std::make_shared<boost::asio::steady_timer>(agent_.loop(), look_interval);
+  pause->async_wait(
+      lifetime_.guard([this, pause, fd, done](const boost::system::error_code&) { find_for(fd, done); }));
+}
+
 void CloseWatchers::search() {
-  searching_since_ = timers_.now();
+  searching_since_ = std::chrono::steady_clock::now();
   const auto roots = std::make_shared<os::Fd>();
   if (agent_.is_fenced())
     *roots = agent_.start_search_for_close_watches().value_or(agent::Agent::Helper{}).socket;

@@ -18,9 +18,12 @@ class CloseWatchers {
   // False while a thread is searching for the sake of that process, which has a file open for writing.
   bool are_known_for(pid_t pid);
   bool may_watch(const std::string& path, std::uint64_t inode) const;
+  // For a descriptor of ours. A log is never watched so, since it has many closes.
+  void find_for(int fd, const std::function<void(bool is_watched)>& done);
 
  private:
   using Inodes = std::set<std::uint64_t>;
+  bool are_known(Instant now) const;
   void search();
 
   agent::Agent& agent_;

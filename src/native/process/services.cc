@@ -38,6 +38,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
   files.may_hold = [this](const local::TestLock& test) {
     return may_have_flock(test) || may_have_flock(test);  // One look can miss it.
   };
+  files.find_watcher = std::bind_front(&CloseWatchers::find_for, &close_watchers);
   files.after_sweep = [this](Sweep sweep, int pipe, std::function<void()> then) {
     if (shared_paths() == nullptr || processes.empty()) return then();
     circles.after(sweep, procfs::inode_behind(procfs::self, pipe).value_or(procfs::Inode{}), std::move(then));

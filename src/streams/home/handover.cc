@@ -118,8 +118,28 @@ void Handover::evacuate(const std::function<NodeId()>& choose, const absl::btree
     const Member* to = suitable_holder(*home, Direction::in);
     if (to == nullptr) to = suitable_holder(*home, Direction::out);
     if (to == nullptr) to = suitable(choose());
-    if (to != nullptr) offer(home, *to);
+    if (to != nullptr && may_close_unseen(home)) offer(home, *to);
   }
+}
+
+// A hot folder would take a file that we close for a finished one. Each answer serves one offer.
+bool Handover::may_close_unseen(const std::shared_ptr<Home>& home) {
+  using enum OpenFile::Watchers;
+  if (!home->has_regular_file()) return true;
+  if (home->open->watchers == unknown) {
+    home->open->watchers = sought;
+    home->open->file->call({FileCall::Kind::may_close_unseen},
+                           [weak = std::weak_ptr(home)](const OrErrno<std::string>& answer) {
+                             const auto still_open = weak.lock();
+                             if (still_open == nullptr) return;
+                             const bool is_watched = !answer && answer.error() == close_is_watched;
+                             still_open->open->watchers = is_watched ? unknown : none;
+                             if (is_watched) still_open->open->immovable = close_is_watched;
+                           });
+  }
+  if (home->open->watchers != none) return false;
+  home->open->watchers = unknown;
+  return true;
 }
 
 bool Handover::send_file(const std::shared_ptr<Home>& home, NodeId to, std::function<void()> done) {
@@ -287,6 +307,8 @@ std::vector<std::string> Handover::homes_here() const {
         home->open ? fmt::format("{} of job {}", home->open->path, home->open->job.id.number) : "a pipe";
     if (home->is_held_by(roster_.self())) {
       name += ", open in a process that is still here";
+    } else if (home->open && home->open->immovable == close_is_watched) {
+      name += ", whose close a watcher would take for the end of its writing";
     } else if (home->open && home->open->immovable != 0) {
       name += ", which cannot be opened on another node: " +
               std::generic_category().message(home->open->immovable);

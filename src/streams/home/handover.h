@@ -36,6 +36,7 @@ class Handover {
   const Member* suitable_holder(const Home& home, Direction side) const;
   void follow_readers();
   bool has_warned_readers(const std::shared_ptr<Home>& pipe, const Member& to);
+  static bool may_close_unseen(const std::shared_ptr<Home>& home);
   void offer(const std::shared_ptr<Home>& home, const Member& to);
   void send_offer(Home& home, const OrErrno<FilePlace>& place);
   void adopt(Incarnation from, Adopt offer);

@@ -67,6 +67,7 @@ struct OpenFile {
   bool is_locked = false;         // The kernel does not list the locks of every file system.
   std::uint32_t reads_ahead = 0;  // Blocks that are not yet used up or put back: see ReadAhead.
   bool is_fetching = false;       // A call of several steps is under way, so the offset is not the true one.
+  enum class Watchers : std::uint8_t { unknown, sought, none } watchers = Watchers::unknown;  // Of its close.
   FileRecord record;
   RecordCopies copies;
   bool seeks_keeper = false;  // It is a log, and nothing is written until Logs has found its place.
