@@ -132,15 +132,17 @@ Task turn_socket_round(Syscall& call) {
 }
 
 // A file gives a short count only at its end, and programs rely on that.
-Task read_range(Syscall& call, Stream file, Buffers buffers, Claimed range) {
+Task read_range(Syscall& call, Stream file, Buffers buffers, Claimed range, bool is_claimed = false) {
   std::uint64_t count = 0;
   IoResult result;
   while (count < range.size) {
     const FileCall rest{FileCall::Kind::read, range.offset + count, range.size - count};
     co_await on_file(call, file, rest, result);
     // Nobody else would read what we have claimed.
-    if (result.error == EINTR && !call.may_set_aside) continue;
+    if (result.error == EINTR && (is_claimed || !call.may_set_aside) && !call.thread.unanswered) continue;
     if (result.error == EINTR) {
+      if (is_claimed) call.thread.progress.claimed = range;
+      call.thread.wants_trap |= is_claimed;
       call.thread.unanswered = {};  // It can be made again from its start.
       co_return call.answer(restart_always);
     }
@@ -158,11 +160,10 @@ Task read_much(Syscall& call, Stream file, Buffers buffers) {
   IoResult result;
   const FileCall claim{.kind = FileCall::Kind::claim, .size = buffers.size()};
   co_await on_file(call, file, claim, result);
-  call.may_set_aside = false;  // The call would begin again with its claim.
   if (result.error != 0 && result.error != ESPIPE) co_return call.answer(failure(result.error, file));
   Claimed range = decode<Claimed>(result.data).value_or(Claimed{});
   range.size = std::min(range.size, buffers.size());
-  if (range.size != 0) co_await read_range(call, file, buffers, range);
+  if (range.size != 0) co_await read_range(call, file, buffers, range, /*is_claimed=*/true);
 }
 
 WriteTerms terms_of(const Syscall& call) { return {file_size_limit(call), maker_of(call)}; }
@@ -170,9 +171,10 @@ WriteTerms terms_of(const Syscall& call) { return {file_size_limit(call), maker_
 // The file's home makes it with one call, so that it is never torn. All but its first piece is sent ahead.
 Task write_much(Syscall& call, Stream file, Buffers buffers) {
   if (call.was_asked()) co_return trap_instead(call);
-  const std::size_t piece_size =
-      file->kind() == Description::Kind::client ? largest_request : largest_piece_of_file;
-  call.may_set_aside = false;  // Only this handler knows how far the write has got.
+  const bool is_clients = file->kind() == Description::Kind::client;
+  const std::size_t piece_size = is_clients ? largest_request : largest_piece_of_file;
+  call.may_set_aside =
+      is_clients;  // `write` takes the last request up again, but not that of `append_at_keeper`.
   const auto piece_from = [&](std::uint64_t from) {
     std::string piece(std::min(buffers.size() - from, piece_size), '\0');
     return buffers.gather(from, piece) ? piece : "";
@@ -185,6 +187,7 @@ Task write_much(Syscall& call, Stream file, Buffers buffers) {
     if (ahead.data.empty()) break;  // The count is short, as for a bad address on Linux.
     rest.size += ahead.data.size();
     co_await on_file(call, file, ahead, result);
+    call.thread.unanswered = {};  // The pieces can be sent again from the first.
     if (result.error != 0) co_return call.answer(result.error == EINTR ? restart_always : -result.error);
   }
   std::string first = piece_from(0);
@@ -239,6 +242,7 @@ void refuse_for_size(Syscall& call) {
 }
 
 Task read(Syscall& call) {
+  const Claimed claimed = std::exchange(call.thread.progress.claimed, {});
   if (is_on_signalfd(call)) co_return co_await read_signals(call);
   if (is_on_own_terminal(call)) co_return co_await read_own_terminal(call);
   const auto proxy = proxy_in(call);
@@ -248,6 +252,7 @@ Task read(Syscall& call) {
   const Buffers buffers(call.tracee, call.entry);
   if (!buffers.is_valid() || buffers.size() == 0) co_return;
   const Stream& stream = proxy->stream();
+  if (claimed.size != 0) co_return co_await read_range(call, stream, buffers, claimed, /*is_claimed=*/true);
   Inflow& inflow = call.process.services().inflow;
   inflow.close(*proxy);
   if (!call.thread.io && inflow.note_read(stream, 0)) co_await count_needless_trap(call);
@@ -281,7 +286,10 @@ Task write(Syscall& call) {
   if (proxy == nullptr) co_return co_await count_needless_trap(call);
   if (call.number() == SYS_pwritev2 && (call.int_arg(5) & RWF_APPEND) != 0 && file_proxy_in(call) != nullptr)
     co_return co_await go_home(call, proxy->stream(), EOPNOTSUPP, "use RWF_APPEND on a file");
-  if (has_offset(call)) co_return co_await write_at(call);
+  if (has_offset(call)) {
+    call.thread.progress.written = written;
+    co_return co_await write_at(call);
+  }
   call.process.services().proxies.send_strays(*proxy);
   if (!proxy->stream()->is_writable() && is_socket(*proxy)) co_return co_await turn_socket_round(call);
   const Buffers buffers(call.tracee, call.entry);
@@ -315,7 +323,7 @@ Task write(Syscall& call) {
     if (result.count < size) break;
   }
   call.process.services().outflow.note_end_of_write(stream);
-  if (call.thread.unanswered) {
+  if (call.thread.unanswered || (result.error == rest_is_missing && written == 0)) {
     call.thread.progress.written = written;
     co_return call.restart();
   }
@@ -353,7 +361,7 @@ Task write_file_at(Syscall& call, Stream file, Registers asked) {
   const std::uint64_t limit = file_size_limit(call).value_or(UINT64_MAX);
   if (asked.arg(3) >= limit && buffers.size() != 0) co_return refuse_for_size(call);
   const std::uint64_t size = std::min(buffers.size(), limit - asked.arg(3));
-  std::uint64_t count = 0;
+  std::uint64_t count = std::exchange(call.thread.progress.written, 0);
   IoResult result;
   while (count < size && result.error == 0) {
     FileCall piece{.kind = FileCall::Kind::write, .offset = asked.arg(3) + count, .maker = maker_of(call)};
@@ -361,6 +369,10 @@ Task write_file_at(Syscall& call, Stream file, Registers asked) {
     if (!buffers.gather(count, piece.data)) co_return call.fail(EFAULT);
     co_await on_file(call, file, piece, result);
     if (result.error == 0) count += piece.data.size();
+  }
+  if (call.thread.unanswered) {
+    call.thread.progress.written = count;
+    co_return call.restart();
   }
   call.answer(count > 0 ? static_cast<long>(count) : failure(result.error, file));
 }
