@@ -6,7 +6,7 @@ The promise check has seen handlers wait 5 s behind a later write, whose keeper 
 
 **Found by** [an independent attack on the fix of promises-40](../readings/logs-and-older-files.md).
 
-**Still open.** The `open` has been made by then, and could be made again only if its descriptor were closed by a call that the filter may punish. No fix was built.
+**Open at 5541b557.** The `open` has been made by then, and could be made again only if its descriptor were closed by a call that the filter may punish. No fix was built.
 The case is `signal-reaches-a-filtered-frame-that-opens-a-log-while-a-coordinator-is-silent`. Registrars are coordinators now, so `signal-reaches-a-filtered-frame-that-opens-a-log-while-its-origin-is-silent` passes.
 
-A user sees: a program that appends to a shared log may run no signal handler while the log's keeper, or a coordinator, is silent and not yet declared dead.
+**Now a stated limit,** which is no fix. It is merely late, as a handler is behind a hard NFS mount. `signal-reaches-a-filtered-frame-that-opens-a-log-once-a-silent-coordinator-is-dead` asserts what is promised, in place of the first of those cases.

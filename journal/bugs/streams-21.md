@@ -18,4 +18,11 @@ The cases are `blocking-mode-of-a-higher-descriptor-survives-a-move`, `forked-wo
 **Still open.** The flag is not shared between nodes. It would have to be kept at the pipe's home, and be asked for by every read and every `fcntl`. The case is `blocking-mode-is-shared-between-nodes`.
 So a parent or sibling that relies on the flag without setting it finds the pipe blocking once the setter has moved. And a program that sets it on a higher descriptor, starts a child and then moves cannot clear it.
 
+**Weighed, and not built.** No refusal will do: Node.js, `ssh` and `make` set the flag on pipes that other frames hold, and those frames do not rely on it. An exact design needs all of these:
+- The flag at the pipe's home and at the client, with `F_GETFL` and every `F_SETFL` on a proxy trapped, and the flag in each answer that says to wait. It must move with the home, and outlast its death.
+- One description for all the programs at a pipe's home, which today each get their own.
+- A mark that tells those descriptions from one that a program has opened anew, as by `/dev/stdin`.
+
+It would also bring Linux's harm to the farm: one frame that sets the flag on the job's stdout would give `EAGAIN` to all the others, for good if it were lost with its node.
+
 A user sees: when a program makes a shared pipe non-blocking, the processes that hold the same end on other nodes do not find it so.

@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the differences from Linux that the documents admitted.
 
-**Still open.** A client's stream is only a channel number, and its holders are not counted, so nobody knows when the last has closed it. To count them would add a message to the client's node for each node that a job reaches,
+**Open at 5541b557.** A client's stream is only a channel number, and its holders are not counted, so nobody knows when the last has closed it. To count them would add a message to the client's node for each node that a job reaches,
 and a close that came too early would lose output. That was not built. The case is `reader-sees-the-end-when-the-job-closes-its-output`.
 
-A user sees: a job that closes its stdout gives its reader no end of file until `vp run` exits, so one that then waits for that reader hangs.
+**Now a stated limit,** which is no fix. The end is merely late, and no byte is. `reader-sees-the-end-of-closed-output-when-vp-run-exits` asserts what is promised, in place of that case.

@@ -1,6 +1,5 @@
 # A frame with a seccomp filter of its own opens shared logs for appending while a coordinator is silent. A signal
-# reaches its handler at once, and not only after that node's verdict, which is half a minute away. Control: it does not append.
-vp() { if [ "$2" = plan ]; then command vp "$@" --lease-ms 30000; else command vp "$@"; fi; }
+# reaches its handler by that node's verdict. Control: it does not append.
 machines 6
 origin=$(plain_worker)
 build frame <<'END'
