@@ -35,6 +35,8 @@ Only the last of these was built. The others were reasoned.
 
 A file server and its clients share nothing of a file's identity but its inode and its last change. So the client compares those, and if it has written meanwhile, the job's view is taken again and must lie between two of its own.
 
+One run on a busy host, at -O1: 2,000 `echo` by name took 3.9 s through the client, against 3.0 s through a keeper on another machine. 50 MB in writes of 1 MB took 3.6 s against 1.1, since a client takes 64 KiB at a time.
+
 ## Times
 
 Milliseconds for the whole `vp run`, on three machines in namespaces that shared three cores, on a host with a load of about 90. The builds took turns, three times each. These are medians, with the range.

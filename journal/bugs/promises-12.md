@@ -40,3 +40,6 @@ The case is `write-after-wait-finds-a-reader-gone-that-was-lost-as-it-moved`. By
 **Rejected.** To fill the kernel's pipe would stop every writer at once, but a reader that was overlooked would take the filling for data. To break the pipe at the verdict would kill a reader that had just left the dead node.
 
 **Cost.** A move or placement with a pipe's read end or a lock takes two more messages, which only an exit waits for.
+In one run each on a busy host, 500 such shells took 0.5 s against 0.7 before, and 100 such programs 1.3 s against 1.0. The new build was at -O1, and the old at -O2.
+
+**Not shown.** By reading, a process that has just moved could close its own read end, collect the last reader from its old node and write, all before that node has let go of its copy. A staging over a slow link, with seven timings, did not show it.
