@@ -183,9 +183,9 @@ const Tenancy* Kernel::tenancy_of(const Vproc& resident) {
 }
 
 void Kernel::pledge(Vproc& resident, std::string pledge) {
-  Errand& errand = static_cast<Resident&>(resident).ensure_extras().errand.ensure();
-  errand.runner = resident.pid();
-  errand.pledges.push_back(std::move(pledge));
+  Undertaking& undertaking = static_cast<Resident&>(resident).ensure_extras().undertaking.ensure();
+  undertaking.runner = resident.pid();
+  undertaking.pledges.push_back(std::move(pledge));
 }
 
 const Vproc* Kernel::awaiting_receipt(Pid runner) const {

@@ -97,7 +97,7 @@ struct KernelHooks {
   std::function<Debt(Vproc& leaving)> last_debt;
   // The same, for one that is about to be seen elsewhere: by a signal, a move or its placement.
   std::function<Debt(Vproc& actor)> debt_of_act;
-  // An errand's runner has exited with 0, undisturbed. Its exit is reported once `done` has been called.
+  // An undertaking's runner has exited with 0, undisturbed. Its exit is reported once `done` has been called.
   std::function<void(const Vproc& runner, std::vector<std::string> pledges, std::function<void()> done)>
       record_success;
   // In a job that may be run again, a running attempt of `need --retry` has lost that process, perhaps to
@@ -205,7 +205,7 @@ class Kernel {
   static std::optional<SignalInfo::Audience> sigstop_of(const Vproc& resident);
   static const Tenancy* tenancy_of(const Vproc& resident);  // Null for most processes.
   static void set_tenancy(Vproc& resident, std::optional<Tenancy> tenancy);
-  // Makes it the runner of an errand. See errand.h.
+  // Makes it the runner of an undertaking. See undertaking.h.
   static void pledge(Vproc& resident, std::string pledge);
   const Vproc* awaiting_receipt(Pid runner) const;  // Null once its exit waits no longer.
   // It gets SIGKILL when its parent ends, which Vproc::set_parent_death_signal cannot undo.

@@ -47,7 +47,7 @@ class Vproc {
   // Instead, for a host that resets the signals itself. After either, its parent's setpgid is `refused`.
   virtual void note_exec() = 0;
   // It has had a signal that only its host knows to have mattered, such as one from its machine. See
-  // errand.h.
+  // undertaking.h.
   virtual void note_disturbance() = 0;
   // The first cause of death wins. The pproc is not run again, only finished.
   virtual void exit(Status status) = 0;

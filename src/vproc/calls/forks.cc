@@ -117,7 +117,8 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
     subreapers.insert(subreapers.begin(), caller.pv.pid);
     if (subreapers.size() > PvprocExtras::most_subreapers) subreapers.pop_back();
   }
-  if (caller.errand() != nullptr) child.ensure_extras().errand = Errand{caller.errand()->runner};
+  if (caller.undertaking() != nullptr)
+    child.ensure_extras().undertaking = Undertaking{caller.undertaking()->runner};
   child.debt = caller.debt;
   if (presences_.unconfirmed_origins(child.presence).any()) child.unlisted_up_to = UINT64_MAX;
   if (options.group == ForkOptions::Group::join || options.as_sibling) groups_.on_forked_into_group(child);

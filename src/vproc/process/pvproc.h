@@ -6,9 +6,9 @@
 #include <variant>
 
 #include "base/box.h"
-#include "vproc/errand.h"
 #include "vproc/process/marks.h"
 #include "vproc/tenancy.h"
+#include "vproc/undertaking.h"
 #include "vproc/vproc.h"
 
 namespace vproc {
@@ -140,7 +140,7 @@ struct PvprocExtras {
   std::map<Pid, Deposit> deposits;   // For a subreaper.
   std::vector<Pid> ended_children;   // A subreaper's latest, so that it adopts none of them again.
   Box<Tenancy> tenancy;
-  Box<Errand> errand;
+  Box<Undertaking> undertaking;
   std::optional<UserIds> user;                    // If they are not the job's.
   std::map<std::uint32_t, UserIds> zombie_users;  // Of its zombies, likewise, by their numbers.
   Ties ties;

@@ -36,7 +36,7 @@ bool Resident::is_in_running_need() const {
 }
 
 void Resident::note_disturbance() {
-  if (errand() != nullptr) errand()->is_disturbed = true;
+  if (undertaking() != nullptr) undertaking()->is_disturbed = true;
 }
 
 void Resident::add_usage(const Usage& usage) { ensure_extras().usage.add(usage); }

@@ -46,7 +46,7 @@ class Resident : public Vproc, public Runnable {
   PvprocExtras& ensure_extras();
   bool is_tenant() const { return extras && extras->tenancy; }
   bool is_in_running_need() const;
-  Errand* errand() const { return extras && extras->errand ? &*extras->errand : nullptr; }
+  Undertaking* undertaking() const { return extras && extras->undertaking ? &*extras->undertaking : nullptr; }
   ChildTable& child_table();
   bool has_children() const { return children && !children->entries().empty(); }
   bool is_orphan() const { return pv.parent.pid == init_pid && pv.pid != leader_of(pv.job); }

@@ -13,9 +13,9 @@ bool may_leave_things(const Resident& process) {
 
 // A SIGKILL that the core has not delivered came from the process's machine, as when that is out of memory.
 bool was_disturbed(const Resident& process) {
-  if (process.errand() == nullptr) return false;
+  if (process.undertaking() == nullptr) return false;
   const Status death = *process.state.death();
-  if (process.errand()->is_disturbed) return true;
+  if (process.undertaking()->is_disturbed) return true;
   if (death == Status::killed(SIGKILL)) return !process.has_had_sigkill;
   return death.kind != Status::Kind::exited && death.kind != Status::Kind::killed &&
          death.kind != Status::Kind::dumped_core;
@@ -136,19 +136,19 @@ void Exits::conclude(Resident& process, const KernelHooks::Confirm& closes) {
 
 // Invariant: a success that has been reported has its receipt, unless SIGKILL would not wait for that.
 bool Exits::awaits_receipt(Resident& process) {
-  Errand* errand = process.errand();
-  if (errand == nullptr || errand->pledges.empty() || process.has_had_sigkill) return false;
-  if (errand->is_being_recorded) return true;
-  if (errand->is_disturbed || process.state.death() != Status::exited(0) || !hooks_.record_success)
+  Undertaking* undertaking = process.undertaking();
+  if (undertaking == nullptr || undertaking->pledges.empty() || process.has_had_sigkill) return false;
+  if (undertaking->is_being_recorded) return true;
+  if (undertaking->is_disturbed || process.state.death() != Status::exited(0) || !hooks_.record_success)
     return false;
-  errand->is_being_recorded = true;
-  hooks_.record_success(process, errand->pledges, [this, pid = process.pv.pid] {
+  undertaking->is_being_recorded = true;
+  hooks_.record_success(process, undertaking->pledges, [this, pid = process.pv.pid] {
     Resident* recorded = residents_.find(pid);
     if (recorded == nullptr) return;
-    recorded->errand()->pledges.clear();
+    recorded->undertaking()->pledges.clear();
     scheduler_.wake(*recorded);
   });
-  return !errand->pledges.empty();
+  return !undertaking->pledges.empty();
 }
 
 // A drain cannot move a process that is dying, and does not wait for a silent client.

@@ -26,7 +26,7 @@ struct Report {
   Duration born{};
   bool leaves_its_room = false;  // It is a need whose command has begun, and is about to move.
   bool shares_stop = false;      // See Waited.
-  bool was_disturbed = false;    // At its exit. See Errand.
+  bool was_disturbed = false;    // At its exit. See Undertaking.
 };
 
 // Siblings that ended on one node in one round. A group signal makes most of them end so.

@@ -89,7 +89,7 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
   if (hooks_.signalled) hooks_.signalled(target, info);
   if (info.signal == SIGKILL) exits_.on_sigkill(target);
   if (target.state.has_died()) return;
-  if (target.errand() != nullptr && disturbs(target, info)) target.note_disturbance();
+  if (target.undertaking() != nullptr && disturbs(target, info)) target.note_disturbance();
 
   if (default_action(info.signal) == DefaultAction::stop) {
     if (target.signals) target.signals->discard(bit_of(SIGCONT));
@@ -118,10 +118,10 @@ bool Signals::disturbs(const Resident& target, const SignalInfo& info) const {
   const bool is_taken =
       (target.pv.caught & bit_of(info.signal)) != 0 && target.pproc->kind() != HostKind::native;
   if (info.child || (!is_taken && default_action(info.signal) != DefaultAction::terminate)) return false;
-  const Pid runner = target.errand()->runner;
+  const Pid runner = target.undertaking()->runner;
   const Resident* sender = info.sender != 0 ? residents_.find(Pid{info.sender}) : nullptr;
   const bool is_from_inside =
-      sender != nullptr && sender->errand() != nullptr && sender->errand()->runner == runner;
+      sender != nullptr && sender->undertaking() != nullptr && sender->undertaking()->runner == runner;
   return !is_from_inside || target.pv.pid == runner;
 }
 
