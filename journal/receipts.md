@@ -26,7 +26,8 @@ A receipt is an empty file. Its name has digests of the command, of the inputs' 
 | One file for each output, with the stamps inside | It can be torn, and a dead node's late write replaces a newer one. The model has that history |
 | A parent in the room that waits and then records | It changes the command's PID, and cannot see a signal that is sent to the renderer itself |
 | Recording by `need --retry`, beside the script | Frames that outlive their script would get none |
-| Status 2 for a stdin that is a pipe or a file | `make -j` gives all recipes but one a broken pipe, and `while read ...; done <list` is the usual loop. Stdin is replaced instead, so `need -o out filter <in` reads nothing |
+| Status 2 for any stdin that is a pipe or a file | `make -j` gives all recipes but one a broken pipe, and `while read ...; done <list` is the usual loop |
+| Replacing any stdin by `/dev/null` | Our first rule. `need -o out filter <in` wrote an empty file, with status 0 and a receipt. Now `vsh` refuses the need's own redirection or pipe, and any other becomes a `/dev/null` that cannot be read. A program that ignores that error still gets a receipt |
 | Status 2 for a shell function | All the shell's variables and functions go into the digest instead |
 
 ## The rules
@@ -40,10 +41,12 @@ These were not in the prototype.
   Stop and continue count only if a handler runs, or pausing a job would void every running frame. Our first rule asked the core whether the signal was caught, and was wrong for real programs, whose host catches them all.
 - **One tick of the file's clock passes** after the stamps are taken, 11 ms or for times in whole seconds 2 s. Otherwise `need -o f render; echo >f` could leave the stamp as it was.
 - **Inputs are stamped when the need has its room,** and not when it is queued. An edit meanwhile would make a good frame run again.
+- **The digest leaves out what the layer adds to `PATH`,** and bash's `_`. We had missed that. Where `vsh`'s folder is read-only, each machine has its own folder for `need`, and an attempt that began on another rendered everything again. It showed only as a slow figure.
 
 ## Limits
 
 - An input that is not listed is the user's risk, and so is a program that writes to the outputs from outside the need while it runs.
-- A descendant that is signalled after its parent has ended marks nobody.
+- Success is the command's own. A wrapper that returns while its renderer still writes gets a receipt for the files as they are then, which the next write voids.
+  Refusing one whenever a descendant lives would refuse `tee` in a process substitution, and Python's resource tracker. A descendant that is signalled after its parent has ended marks nobody.
 - The tick is not waited for if a file seems over ten minutes old, so a server whose clock is that far behind has the window again.
 - Each coordinator removes the folder as the last record expires. If all are lost at that moment, or the cluster is taken down for good, it stays.

@@ -296,7 +296,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   room::Parsed<ProgramNeeds> needs = room::parse_program_needs(request.needs);
   if (!needs) return failure(Error::invalid, needs.error());
   needs->insert(plan.usual_needs.begin(), plan.usual_needs.end());
-  add_to_path(request.launch.environment, folder_of_need_);
+  const bool has_added_to_path = add_to_path(request.launch.environment, folder_of_need_);
   net::name_farm_in(request.launch.environment, farm_);
   const bool has_default_output = request.output.empty();
   if (!earlier_output.empty()) request.output = earlier_output;
@@ -315,7 +315,8 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                   .tmpdir = scratch_.choose(),
                   .clients_files = request.layout.output_files,
                   .attempt = job.attempt,
-                  .receipts = plan.receipts};
+                  .receipts = plan.receipts,
+                  .added_to_path = has_added_to_path ? folder_of_need_ : ""};
   std::vector<std::string>& environment = request.launch.environment;
   if (!owner.tmpdir.empty() || host_.places.has_farms_tmp)
     std::erase_if(environment, [](const std::string& variable) { return variable.starts_with("TMPDIR="); });

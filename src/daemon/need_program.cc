@@ -31,13 +31,17 @@ std::string provide_need(const fs::path& cluster_folder) {
   return {};
 }
 
-void add_to_path(std::vector<std::string>& environment, const std::string& folder) {
+bool add_to_path(std::vector<std::string>& environment, const std::string& folder) {
   constexpr std::string_view prefix = "PATH=";
+  bool has_added = false;
   for (std::string& entry : environment) {
     if (folder.empty() || !entry.starts_with(prefix)) continue;
     const std::string between_colons = ":" + entry.substr(prefix.size()) + ":";
-    if (between_colons.find(":" + folder + ":") == std::string::npos) entry += ":" + folder;
+    if (between_colons.find(":" + folder + ":") != std::string::npos) continue;
+    entry += ":" + folder;
+    has_added = true;
   }
+  return has_added;
 }
 
 }  // namespace vproc

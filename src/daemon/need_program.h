@@ -10,7 +10,7 @@ namespace vproc {
 // Gives the folder that has it: that of vpd and vsh if the link is or can be there, since it is the likeliest
 // to be the same on every machine, and otherwise `bin` in the cluster's folder. Empty if there is no vsh.
 std::string provide_need(const std::filesystem::path& cluster_folder);
-// Adds the folder to the end of PATH, if that is set and lacks it.
-void add_to_path(std::vector<std::string>& environment, const std::string& folder);
+// Adds the folder to the end of PATH, if that is set and lacks it. True if it did.
+bool add_to_path(std::vector<std::string>& environment, const std::string& folder);
 
 }  // namespace vproc

@@ -1,5 +1,6 @@
 #include "shell/deed.h"
 
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
@@ -18,9 +19,16 @@ namespace {
 using Purpose = local::Stamp::Purpose;
 using Subject = DeedChecks::Subject;
 
-// The layer itself gives these another value in each attempt.
-constexpr auto varying = std::to_array<std::string_view>({"VP_ATTEMPT", "VP_RESUME", "TMPDIR", "PPID"});
+// The layer itself gives these another value in each attempt. bash sets `_` to the path of `need`.
+constexpr auto varying = std::to_array<std::string_view>({"VP_ATTEMPT", "VP_RESUME", "TMPDIR", "PPID", "_"});
 constexpr std::string_view no_stamps = "-";  // In place of a digest.
+
+// Attempts begin on different nodes, and each adds its own folder of `need` to the PATH.
+std::vector<std::string> users_folders(std::string_view path, const Job& job) {
+  std::vector<std::string> folders = absl::StrSplit(std::string(path), ':');
+  if (!job.added_to_path.empty()) std::erase(folders, job.added_to_path);
+  return folders;
+}
 
 std::string stem_of(const Subject& need, const Deed& deed) {
   return fmt::format("{}/{}", need.self.job().receipts, deed.digest);
@@ -32,10 +40,45 @@ bool is_users(const FileStatus& file, Uid user) {
   return Uid{file.uid} == user || (user == root_uid && file.uid == nobody);
 }
 
+bool has_other_input(const State& state) {
+  const Stream& input = state.descriptors.get(STDIN_FILENO);
+  return input != nullptr && input->kind() != Description::Kind::null && !Streams::is_jobs_own(input);
+}
+
+// Whether the command that is about to be called is the first of a pipeline's later stage.
+bool is_piped_into(const Position& at) {
+  const auto begins_here = [&at](std::uint32_t next) {
+    while (next < at.next) {
+      const Instruction& step = at.code->instructions[next];
+      const bool is_substitution =
+          step.op == Op::fork && at.code->forks[step.a].kind == ForkSite::Kind::substitution;
+      if (!is_substitution && step.op >= Op::call && step.op != Op::check) return false;
+      next = is_substitution ? step.b : next + 1;
+    }
+    return next == at.next;
+  };
+  return at.code != nullptr && std::ranges::any_of(at.code->forks, [&](const ForkSite& site) {
+           return !site.stages.empty() &&
+                  std::any_of(site.stages.begin() + 1, site.stages.end(), begins_here);
+         });
+}
+
 }  // namespace
 
+bool is_given_input(const State& parent) {
+  if (!has_other_input(parent)) return false;
+  const Scope* scope = parent.frames.empty() ? nullptr : std::get_if<Scope>(&parent.frames.back());
+  const bool is_redirected =
+      scope != nullptr && scope->of_simple_command &&
+      std::ranges::count(scope->descriptors, STDIN_FILENO, &Scope::Replaced::descriptor) != 0;
+  return is_redirected || is_piped_into(parent.at);
+}
+
+// A file or pipe may be a loop's list, or make's, or meant for the command. As under nohup, a read then
+// fails.
 Deed describe_deed(Process& parent, State& state, bool is_own) {
-  state.descriptors.set_like_siblings(STDIN_FILENO, parent.services.streams.null(O_RDONLY));
+  state.descriptors.set_like_siblings(
+      STDIN_FILENO, parent.services.streams.null(has_other_input(state) ? O_WRONLY : O_RDONLY));
   if (parent.self.job().receipts.empty()) return {};
   std::string text;
   Writer out(text);
@@ -43,8 +86,13 @@ Deed describe_deed(Process& parent, State& state, bool is_own) {
   for (const Text& word : state.arguments.list()) out(word.view());
   const auto attribute = is_own ? &Variable::is_set : &Variable::exported;
   for (const Variable* variable : state.variables.sorted(attribute, parent.effort)) {
-    if (variable->is_set && std::ranges::count(varying, variable->name.view()) == 0)
-      out(variable->name.view(), variable->value.view());
+    const std::string_view name = variable->name.view();
+    if (!variable->is_set || std::ranges::count(varying, name) != 0) continue;
+    if (name == "PATH") {
+      out(name, users_folders(variable->value.view(), parent.self.job()));
+    } else {
+      out(name, variable->value.view());
+    }
   }
   if (is_own) {
     for (const auto& [name, function] : state.functions->table())

@@ -16,6 +16,8 @@ struct Deed {
   std::string inputs;     // Their stamps from when it had room, once they have been taken.
 };
 
+// Whether the command that `parent` is calling has a redirection or a pipe of its own as stdin.
+bool is_given_input(const State& parent);
 // `state` is about to run the command, and is given /dev/null as its stdin. A function or a builtin, which
 // `is_own`, also depends on the shell's other variables and on its functions.
 Deed describe_deed(Process& parent, State& state, bool is_own);

@@ -85,6 +85,13 @@ std::unique_ptr<Pproc> start_need(Process& process, std::span<const Text> operan
         fmt::format("need: {}\n{}", options ? "no command is given" : options.error(), usage);
     return speaker(process.services, std::move(state), message, usage_error);
   }
+  if (!options->files.outputs.empty() && is_given_input(process.state)) {
+    return speaker(
+        process.services, std::move(state),
+        "need: under -o stdin is /dev/null: name the file with -i, and redirect inside the need, as in "
+        "sh -c 'render <scene'",
+        usage_error);
+  }
   const std::span<const Text> command = operands.subspan(options->length);
   const bool is_program = last_component(state.settings->name) == "need";  // A real program has executed it.
   const bool is_own =

@@ -45,6 +45,7 @@ struct Job {
   std::array<std::uint64_t, 2> clients_files{};
   std::uint32_t attempt = 0;  // From 1 under `vp run --retry`, and otherwise 0.
   std::string receipts;       // If it has attempts: the folder that they share for `need -o`.
+  std::string added_to_path;  // The folder of `need`, if the node that began it has put that on its PATH.
 };
 
 constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }

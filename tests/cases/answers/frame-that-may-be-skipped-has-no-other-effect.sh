@@ -1,4 +1,4 @@
-# Under `need -o`, stdin is /dev/null, and output that a skipped command would leave out of a file or a pipe is refused at once.
+# Under `need -o`, a file or pipe is never taken for empty input, and output that a skipped command would leave out of one is refused.
 # Control: no -o.
 cat >uses <<'END'
 said() { printf '%s=%s ' "$1" "$2" >>results; }
@@ -12,11 +12,26 @@ need --retry 1 $1 sh -c 'echo file' >file; said retried-file $?
 $run 'echo file' 2>file; said stderr $?
 text=$($run 'echo text'); said substitution $?
 { $run 'echo pipe'; said pipe $?; } | cat >/dev/null
-echo input | $run 'cat >taken'; said input "$(cat taken)"
+$run 'cat' </dev/null; said no-input $?
+$run 'cat' >/dev/null; said jobs-input $?
+echo x | xargs need $1 sh -c cat; said under-xargs $?
+echo input >scene
+$run 'cat >taken' <scene; said scene $?
+cat scene | $run "cat >$(echo taken)" 2>&2; said piped-scene $?
+printf '1\n2\n' >list
+while read -r n; do $run true; said loop $?; done <list
+cat list | while read -r n; do $run true; said piped-loop $?; done
+{ $run 'cat >taken'; said reader $?; } <scene
 END
 refused=$(either 2 0)
-wanted="own=0 null=0 log=0 retried-log=0 file=$refused retried-file=$refused stderr=$refused substitution=$refused pipe=$refused input=$(either '' input) "
-check() { [ "$(cat results)" = "$wanted" ] || fail "$1: $(cat results)"; rm results; }
+wanted="own=0 null=0 log=0 retried-log=0 file=$refused retried-file=$refused stderr=$refused substitution=$refused pipe=$refused no-input=0 jobs-input=0 under-xargs=0"
+# Only vsh can see whose redirection it is. Otherwise the command's read fails.
+inputs() {
+	local own
+	own=$(either "$([ "$shell" = vsh ] && echo 2 || echo 1)" 0)
+	echo "scene=$own piped-scene=$own loop=0 loop=0 piped-loop=0 piped-loop=0 reader=$(either 1 0) "
+}
+check() { [ "$(cat results)" = "$wanted $(inputs)" ] || fail "$1: $(cat results)"; rm results; }
 machines 3
 for shell in vsh bash; do
 	words=("$shell" uses "$(either '-o out' '')")

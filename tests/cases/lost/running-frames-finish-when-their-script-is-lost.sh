@@ -1,8 +1,9 @@
-# The node of a `--retry` job's script is lost. Frames that run elsewhere finish, also under `need --retry`, and all else is ended.
-# Only then does the next attempt begin, and it renders only the rest. Control: the node lives.
+# The node of a `--retry` job's script is lost. Frames that run elsewhere finish, also under `need --retry`, and all else is ended,
+# with the helpers that they leave. Only then does the next attempt begin, and it renders only the rest. Control: the node lives.
 install /dev/stdin render <<'END'
 #!/bin/bash
 echo "$1" >>began
+if [ ! -e go ] && [ -z "$CONTROL" ]; then setsid sleep 1000 & fi
 until [ -e go ]; do sleep 0.05; done
 echo "$1" >"out.$1"
 END
