@@ -6,10 +6,23 @@
 
 | Option | Verdict |
 |---|---|
-| Kill them, and begin the next attempt at once | Built, and measured below |
+| Kill them, and begin the next attempt at once | Built, and measured below. [The patch](paths/kill-running-frames.patch) |
 | **Let them finish, and then begin** | Chosen |
 | Begin at once, beside them | Not built. `models/receipts.py` finds a wrong frame: the new attempt's `rm -rf out` runs beside a frame that opens its output again, and half a picture gets a receipt |
 | A replicated shell | Not built. It would bring back a process that was reported dead, and do nothing for bash, make or Python |
+
+Both ran `bench/night.py --mishaps script --frame 8 --seconds 40 --need '--retry 8'` side by side, on seeds 11 to 15: eight machines of four cores, and one loss of the largest shot's script, 4 to 12 s in.
+Both had receipts. The frames sleep, and the host was busy with builds. *Wasted* leaves out the frames of the lost machine, about 1% of the work for both.
+
+| Shots on the farm | | Work wasted, by seed | Seconds to the last job's end, by seed | Mean |
+|---|---|---|---|---|
+| 1 | Kill | 14.7, 10.2, 11.9, 14.2, 11.0% | 68.3, 62.7, 53.3, 56.4, 55.3 | 59.2 |
+| 1 | Finish | 0 in all | 80.1, 63.8, 55.0, 53.1, 59.2 | 62.2 |
+| 6 | Kill | 1.7, 0, 3.9, 3.0, 1.6% | 64.2, 57.6, 64.8, 53.2, 54.8 | 58.9 |
+| 6 | Finish | 0 in all | 63.1, 60.9, 60.7, 53.7, 55.6 | 58.8 |
+
+So the trade is real. A shot that has the farm to itself ends 5% later on average, and 17% at worst, since machines idle while its longest frame finishes. An earlier simulation of a 13-hour shot said the same: 2.0 hours lost, against 1.6.
+With other work waiting, those machines are used, and no time is lost. Killing always throws work away, which is paid for in licences and power, and it also kills frames with no `-o` that a script would have found finished.
 
 The first coordinator sends the job a SIGKILL that passes over the processes of running needs. It repeats that each second until the job has ended, since a helper that a frame leaves behind stops being part of its need.
 So no node keeps any state, and a new coordinator just begins again.

@@ -1,4 +1,4 @@
-.PHONY: faults faults-farm faults-soak faults-rig faults-work faults-silent-origin faults-scripts faults-programs
+.PHONY: faults faults-farm faults-soak faults-rig faults-work faults-silent-origin faults-scripts faults-programs night
 
 # For example: make faults FAULTS='--seed 7 --transport tls'. See docs/checks.md.
 faults: SIZE = default
@@ -13,6 +13,10 @@ faults faults-farm faults-soak: faults-programs
 RIG ?= default
 faults-rig: faults-programs
 	VP=$(abspath $(BUILD))/bin/vp python3 -B tests/faults/on_rig.py $(RIG) --folder $(BUILD)/$@ $(FAULTS)
+
+# For example: make night NIGHT='1 2 3 --machines 12'.
+night: faults-programs
+	VP=$(abspath $(BUILD))/bin/vp python3 -B bench/night.py $(NIGHT)
 
 faults-work: faults-programs
 	VP=$(abspath $(BUILD))/bin/vp python3 -B tests/faults/farm_work.py $(BUILD)/$@ $(FAULTS)
