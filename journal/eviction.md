@@ -31,6 +31,7 @@ An earlier trial with POV-Ray's own checkpoints gave identical pixels after a re
 - 1,000 inner needs with timeouts took 2.05 s of processor time in 10 s, since each searched all the processes. One pass takes 0.07 s, against 0.01 s with no timeouts.
 
 `EndingsUnderFaults` has frames that fail, hang, exit with 0 at any signal and leave helpers, under faults, moves and deadlines. It checks after every event that no two attempts of a frame are alive, and at the end that every frame was made.
+It passed 2,400 seeds. It fails at once if the fate does not replace the status, or if a failed attempt's exit does not wait for what it has left.
 
 ## What a finished frame leaves
 
