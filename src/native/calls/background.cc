@@ -14,6 +14,9 @@
 namespace vproc::native::calls {
 namespace {
 
+using Shell = BackgroundShell::Kind;
+using LikeSystem = InterruptHistory::LikeSystem;
+
 constexpr std::size_t largest_dash = 1 << 20, largest_bash = 16 << 20;
 constexpr std::size_t branch_size = 5;
 // rt_sigaction for the function's argument, with an action that no program could mean and that the kernel
@@ -136,7 +139,7 @@ Address entry_point_of(pid_t tid) {
 // A bash that began with SIGINT ignored makes no call for a trap on it, and keeps no note of one. So it is
 // made to make one. Its forks inherit the change, and a move carries it like any other to its memory.
 bool watch_for_trap(const Syscall& call) {
-  bool& reports_traps = call.process.traits.reports_traps;
+  bool& reports_traps = call.process.traits.background_shell.reports_traps;
   if (reports_traps) return true;
   const Patches patches = find_patches(call);
   const Address entry = entry_point_of(call.tracee.tid());
@@ -196,10 +199,10 @@ void follow_bash(const Syscall& call, bool ignores) {
   Process& process = call.process;
   const Lineage& lineage = process.lineage;
   // Every subshell sets an action before it runs any of the script, and only `&` makes it this one.
-  const bool has_begun = lineage.is_forked ? !lineage.has_set_interrupts && lineage.began_to_ignore_interrupts
+  const bool has_begun = lineage.is_forked ? !lineage.interrupts.has_set && lineage.interrupts.began_to_ignore
                                            : is_in_background(process);
-  if (has_begun) process.traits.is_background_bash = watch_for_trap(call);
-  set_in_background(process, ignores && process.traits.is_background_bash);
+  if (has_begun) process.traits.background_shell.kind = watch_for_trap(call) ? Shell::bash : Shell::none;
+  set_in_background(process, ignores && process.traits.background_shell.is_bash());
 }
 
 // bash, `system` and perl change the action only until their wait for a child is over.
@@ -207,38 +210,39 @@ bool awaits_child(const procfs::ThreadStatus& status) { return (status.blocked &
 
 void follow_interrupts(const Syscall& call, Address handler, const procfs::ThreadStatus& before) {
   const bool is_bash = runs(call, "/bash"), ignores = handler == ignoring_handler;
-  if (is_bash && awaits_child(before) && !(ignores && call.process.traits.is_background_bash)) return;
+  if (is_bash && awaits_child(before) && !(ignores && call.process.traits.background_shell.is_bash())) return;
 
   Lineage& lineage = call.process.lineage;
   // For `&`, both shells ask for the old action. dash's `trap` does not.
-  lineage.began_to_ignore_interrupts = ignores && (before.ignored & bit_of(SIGINT)) == 0 && call.arg(2) != 0;
+  lineage.interrupts.began_to_ignore = ignores && (before.ignored & bit_of(SIGINT)) == 0 && call.arg(2) != 0;
   if (is_bash) {
     follow_bash(call, ignores);
   } else if (!ignores) {
-    lineage.ignores_interrupts_again = call.process.traits.is_background_dash = false;
+    lineage.interrupts.ignores_again = false;
+    call.process.traits.background_shell.kind = Shell::none;
     set_in_background(call.process, false);
   } else if (is_in_background(call.process) &&
              (!awaits_child(before) || (before.blocked & bit_of(SIGINT)) != 0)) {
-    lineage.ignores_interrupts_again = call.arg(2) != 0;
+    lineage.interrupts.ignores_again = call.arg(2) != 0;
     set_in_background(call.process, false);
   } else {
-    lineage.ignores_interrupts_again = false;  // An earlier call was its own choice, whatever this one is.
+    lineage.interrupts.ignores_again = false;  // An earlier call was its own choice, whatever this one is.
   }
-  lineage.has_set_interrupts |= handler != default_handler;
+  lineage.interrupts.has_set |= handler != default_handler;
 }
 
 // The program's own call to ignore SIGINT has turned out to be no choice of its own.
 void take_back(Process& process) {
-  if (std::exchange(process.lineage.ignores_interrupts_again, false)) set_in_background(process, true);
+  if (std::exchange(process.lineage.interrupts.ignores_again, false)) set_in_background(process, true);
 }
 
 // Only dash's table can tell what it is owed. So it is sent SIGINT, and the table is read then.
 void follow_dash(const Syscall& call, int signal, Address handler) {
   Process& process = call.process;
   const bool is_new = signal == SIGQUIT && handler == ignoring_handler && process.lineage.is_forked &&
-                      process.lineage.began_to_ignore_interrupts;
+                      process.lineage.interrupts.began_to_ignore;
   if ((!is_new && !is_in_background(process)) || !runs(call, "/dash")) return;
-  process.traits.is_background_dash = true;
+  process.traits.background_shell.kind = Shell::dash;
   set_in_background(process, false);
 }
 
@@ -252,8 +256,9 @@ Task follow_action(Syscall& call, int signal, Address handler) {
     const Traits& traits = call.process.traits;
     const procfs::ThreadStatus before = procfs::status(call.tracee.tid());
     const bool is_bashs_habit =
-        traits.is_background_bash && (handler == ignoring_handler || awaits_child(before));
-    const bool may_leave = (is_in_background(call.process) || traits.is_background_dash) && !is_bashs_habit;
+        traits.background_shell.is_bash() && (handler == ignoring_handler || awaits_child(before));
+    const bool may_leave =
+        (is_in_background(call.process) || traits.background_shell.is_dash()) && !is_bashs_habit;
     if (may_leave && call.was_asked()) {
       call.thread.wants_trap = true;
       co_return call.restart();
@@ -262,7 +267,7 @@ Task follow_action(Syscall& call, int signal, Address handler) {
     follow_interrupts(call, handler, before);
     if (may_leave) call.self.confirm_handling();
   }
-  auto& last_ignored = call.process.lineage.last_ignored;
+  auto& last_ignored = call.process.lineage.interrupts.last_ignored;
   // `if (signal(s, SIG_IGN) != SIG_IGN) signal(s, handler)` only asks what the action is.
   if (handler > ignoring_handler && last_ignored[1] == signal) take_back(call.process);
   const bool is_asking = handler == ignoring_handler && call.arg(2) != 0;
@@ -271,28 +276,29 @@ Task follow_action(Syscall& call, int signal, Address handler) {
 
 bool take_report_of_trap(Syscall& call) {
   Process& process = call.process;
-  if (!process.traits.reports_traps || call.arg(1) != action_of_report) return false;
+  if (!process.traits.background_shell.reports_traps || call.arg(1) != action_of_report) return false;
   call.answer(0);
   if (call.int_arg(0) != SIGINT) return true;
-  process.traits.is_background_bash = false;
-  process.lineage.began_to_ignore_interrupts = false;
+  process.traits.background_shell.kind = Shell::none;
+  process.lineage.interrupts.began_to_ignore = false;
   set_in_background(process, false);
   process.self().confirm_handling();
   return true;
 }
 
 // Those of `system` have no flags, whereas those of `signal` have.
-void note_action(Process& process, bool has_flags) {
-  Lineage& lineage = process.lineage;
+void note_action(const Syscall& call, bool has_flags) {
+  Lineage& lineage = call.process.lineage;
   const bool may_be_system =
-      lineage.ignores_interrupts_again && lineage.last_ignored == as_for_a_child && !has_flags;
-  lineage.like_system = may_be_system ? Lineage::LikeSystem::has_ignored : Lineage::LikeSystem::no;
+      lineage.interrupts.ignores_again && lineage.interrupts.last_ignored == as_for_a_child && !has_flags;
+  lineage.interrupts.like_system = may_be_system ? LikeSystem::has_ignored : LikeSystem::no;
+  call.thread.shows_next_call = may_be_system;
 }
 
 void note_call_after_action(Process& process, const Tracee& tracee, const Registers& entry) {
   const bool blocks_children = entry.call() == SYS_rt_sigprocmask && entry.int_arg(0) == SIG_BLOCK &&
                                tracee.load<SignalMask>(entry.arg(1)) == bit_of(SIGCHLD);
-  process.lineage.like_system = blocks_children ? Lineage::LikeSystem::has_blocked : Lineage::LikeSystem::no;
+  process.lineage.interrupts.like_system = blocks_children ? LikeSystem::has_blocked : LikeSystem::no;
 }
 
 // Ctrl-C's SIGINT may have been ignored before we knew why.
@@ -300,7 +306,7 @@ void make_up_for_interrupt(Process& process) {
   if (!process.accounts.has_unseen_interrupt || process.is_freezing() || !process.is_running() ||
       process.signals().state().sent == SIGINT)
     return;
-  const bool is_dash = process.traits.is_background_dash;
+  const bool is_dash = process.traits.background_shell.is_dash();
   const bool may_have_lost_table =
       process.may_be_executing() || process.threads().front()->has_just_executed();
   if (is_dash ? may_have_lost_table : !is_in_background(process)) return;
@@ -312,25 +318,23 @@ void make_up_for_interrupt(Process& process) {
 
 // `system` uses `clone`, whereas Python uses `vfork`.
 void note_spawn(const Syscall& call) {
-  if (call.number() != SYS_vfork && call.process.lineage.like_system == Lineage::LikeSystem::has_blocked)
+  if (call.number() != SYS_vfork && call.process.lineage.interrupts.like_system == LikeSystem::has_blocked)
     take_back(call.process);
 }
 
 void note_execve(const Syscall& call) {
   Lineage& lineage = call.process.lineage;
-  lineage.has_trapped_interrupts =
-      call.process.traits.is_background_dash && has_trap_in_table(call.tracee).value_or(false);
+  lineage.interrupts.has_trapped =
+      call.process.traits.background_shell.is_dash() && has_trap_in_table(call.tracee).value_or(false);
 }
 
 // A real shell starts a command with `&` by ignoring both signals between its fork and its exec.
 void settle_interrupts(Process& process, const Lineage& before) {
-  process.traits.is_background_bash = false;
-  process.traits.reports_traps = false;
-  const bool was_dash = std::exchange(process.traits.is_background_dash, false);
-  const bool is_new = before.began_to_ignore_interrupts &&
+  const bool was_dash = std::exchange(process.traits.background_shell, {}).is_dash();
+  const bool is_new = before.interrupts.began_to_ignore &&
                       (procfs::status(process.real_pid()).ignored & bit_of(SIGQUIT)) != 0;
-  const bool is_again = before.ignores_interrupts_again && before.last_ignored == as_for_a_child;
-  if (before.has_trapped_interrupts) {
+  const bool is_again = before.interrupts.ignores_again && before.interrupts.last_ignored == as_for_a_child;
+  if (before.interrupts.has_trapped) {
     set_in_background(process, false);
   } else if (was_dash || (before.is_forked && (is_new || is_again))) {
     set_in_background(process, true);

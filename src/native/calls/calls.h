@@ -108,8 +108,8 @@ Task sigreturn(Syscall& call);
 
 // background.cc
 Task follow_action(Syscall& call, int signal, Address handler);  // As the program sets one.
-bool take_report_of_trap(Syscall& call);             // False if the sigaction is the program's own.
-void note_action(Process& process, bool has_flags);  // After `follow_action`.
+bool take_report_of_trap(Syscall& call);                // False if the sigaction is the program's own.
+void note_action(const Syscall& call, bool has_flags);  // After `follow_action`.
 void note_call_after_action(Process& process, const Tracee& tracee, const Registers& entry);
 void make_up_for_interrupt(Process& process);
 void note_spawn(const Syscall& call);

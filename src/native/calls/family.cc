@@ -45,7 +45,7 @@ long adopt_child(Syscall& call, const clone_args& asked, const Thread::Birth& bi
   const bool is_sibling = (flags & CLONE_PARENT) != 0;
   // A vfork's child is about to execute a program, which resets its signal.
   const std::uint8_t signal = (flags & CLONE_VFORK) != 0 ? SIGCHLD : (flags & CSIGNAL) | asked.exit_signal;
-  process.accounts.is_known_as_clone = signal != SIGCHLD && !is_sibling;
+  if (signal != SIGCHLD && !is_sibling) process.accounts.known_as = Accounts::KnownAs::clone;
   if (call.process.traits.is_in_pid_namespace) call.process.set_child_handling(call.process.traits.children);
   const Result<Vproc*> forked =
       call.self.fork(std::move(child), {.as_sibling = is_sibling, .exit_signal = signal}, deferred);

@@ -266,7 +266,7 @@ bool is_in_glibc(const Syscall& call) {
 
 bool may_know_itself(const Syscall& call) {
   const Process& process = call.process;
-  return !process.lineage.shares_state && !process.lineage.borrows_memory && process.clones_under_way == 0 &&
+  return !process.lineage.shares_state && !process.lineage.loan && process.clones_under_way == 0 &&
          !process.traits.has_own_filter;
 }
 

@@ -162,8 +162,7 @@ Task sigaction(Syscall& call) {
   co_await follow_action(call, signal, action->handler);
   if (call.result() != 0) co_return;
   constexpr Address has_restorer = 0x04000000;  // SA_RESTORER, which the C library adds to every action.
-  note_action(call.process, (action->flags & ~has_restorer) != 0);
-  call.thread.shows_next_call = call.process.lineage.like_system == Lineage::LikeSystem::has_ignored;
+  note_action(call, (action->flags & ~has_restorer) != 0);
   const auto note = [&](SignalMask& signals, Address flag) {
     signals = (signals & ~bit_of(signal)) | ((action->flags & flag) != 0 ? bit_of(signal) : 0);
   };

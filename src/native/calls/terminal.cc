@@ -160,7 +160,7 @@ bool changes_terminal(unsigned request) {
 }
 
 Task give_to_session(Syscall& call, const RealFd& slave) {
-  call.process.traits.had_own_terminal = true;
+  call.process.traits.terminals.had_own = true;
   OwnTerminals& terminals = call.process.services().own_terminals;
   const std::string path = procfs::read_link(procfs::self, fmt::format("fd/{}", slave.get()));
   co_await call.await([&](std::function<void()> done) {
@@ -245,7 +245,7 @@ bool is_own_pseudo_terminal(const Syscall& call, int fd) {
 
 // A session's leader that has no terminal gets the first one that it opens for reading, as screen expects.
 Task open_slave(Syscall& call, int flags) {
-  if (!call.process.traits.may_open_terminal || call.self.sid().number != call.self.pid().number) co_return;
+  if (!call.process.traits.terminals.may_open || call.self.sid().number != call.self.pid().number) co_return;
   if ((flags & (O_NOCTTY | O_PATH)) != 0 || (flags & O_ACCMODE) == O_WRONLY) co_return;
   if (call.process.services().own_terminals.of_session(call.self.sid().number) != nullptr) co_return;
   co_await trap_reads(call);
@@ -261,10 +261,10 @@ Task open_slave(Syscall& call, int flags) {
 
 // The job's own session has the client's terminal, or none.
 Task note_new_terminal(Syscall& call) {
-  call.process.traits.has_made_terminal = true;
+  call.process.traits.terminals.has_made = true;
   const std::uint32_t session = call.self.sid().number;
   if (session != call.self.pid().number || session == call.self.job().id.number) co_return;
-  call.process.traits.may_open_terminal = true;
+  call.process.traits.terminals.may_open = true;
   co_await trap_opens(call);
 }
 
@@ -275,10 +275,10 @@ Task note_new_terminal(Syscall& call) {
 Task prepare_for_session(Syscall& call) {
   if (call.self.pgid().number == call.self.pid().number) co_return;  // Its setsid will fail.
   const std::vector<int> descriptors = procfs::numbers_in(call.tracee.tid(), "fd");
-  call.process.traits.may_open_terminal =
-      call.process.traits.has_made_terminal ||
+  call.process.traits.terminals.may_open =
+      call.process.traits.terminals.has_made ||
       std::ranges::any_of(descriptors, [&](int fd) { return is_own_pseudo_terminal(call, fd); });
-  if (call.process.traits.may_open_terminal) co_await trap_opens(call);
+  if (call.process.traits.terminals.may_open) co_await trap_opens(call);
 }
 
 Task ioctl(Syscall& call) {
@@ -308,7 +308,7 @@ Task ioctl(Syscall& call) {
 }
 
 bool is_on_own_terminal(const Syscall& call) {
-  if (!call.process.traits.had_own_terminal) return false;
+  if (!call.process.traits.terminals.had_own) return false;
   const auto inode = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
   if (!inode || inode->type != S_IFCHR) return false;
   const auto* own = call.process.services().own_terminals.of_session(call.self.sid().number);

@@ -61,7 +61,7 @@ void Process::bind(Vproc& self) {
 
 bool Process::is_memory_contended() const {
   if (startup_ || departure_ || is_killed_) return false;
-  return threads_.size() > 1 || lineage.shares_state || lineage.lender_has_threads;
+  return threads_.size() > 1 || lineage.shares_state || (lineage.loan && lineage.loan->is_contended);
 }
 
 void Process::take_signals_while_waiting() {
@@ -107,11 +107,11 @@ void Process::run() {
   advance();
   if (!is_killed_) outside_stop.on_run();
   hurry(false);
-  if (accounts.uncompared && !placing_ && !stopped_ && !departure_ && !is_killed_ && can_ask())
+  if (accounts.uncompared && !is_placing() && !stopped_ && !departure_ && !is_killed_ && can_ask())
     return compare_program();
-  if (accounts.owes_report_of_exec && !stopped_ && !departure_ && can_ask()) {
-    accounts.owes_report_of_exec = false;
-    is_reporting_exec_ = true;
+  if (accounts.known_as == Accounts::KnownAs::executed_clone && !stopped_ && !departure_ && can_ask()) {
+    accounts.known_as = Accounts::KnownAs::child;
+    errand_ = Errand::reporting_exec;
     ask([this] { self_->report_exec(); });
   }
   if (traits.is_to_be_managed && !stopped_ && !departure_ && can_ask() && open_files.flush_to_leave()) {
@@ -235,8 +235,7 @@ void Process::advance() {
 
   if (awaited_reply_ && (*awaited_reply_ = self_->take_result())) {
     awaited_reply_.reset();
-    placing_ = false;
-    is_reporting_exec_ = false;
+    errand_ = Errand::none;
   }
   signals_.deliver();
   if (!is_killed_) calls::make_up_for_interrupt(*this);
@@ -351,34 +350,34 @@ Pproc::Freeze Process::freeze(NodeId /*to*/) {
   if (is_stuck_before_exec()) return {Freeze::State::refused, "it is held up between vfork and exec"};
   if (lends_to_stuck_child())
     return {Freeze::State::refused, "it waits in vfork for a child that has not executed a program"};
-  if (lineage.borrows_memory || clones_under_way != 0) wake_within(vfork_look_interval);
+  if (lineage.loan || clones_under_way != 0) wake_within(vfork_look_interval);
 
   if (!freezing_) {
     throttle_ = {};
     advance();
     // The last attempt may still be putting things back, and a vfork's child is about to execute a program.
-    if (departure_ || lineage.borrows_memory || is_killed_ || is_in_respite()) return {not_yet};
+    if (departure_ || lineage.loan || is_killed_ || is_in_respite()) return {not_yet};
     if (is_running() && !may_be_executing() && !services_->close_watchers.are_known_for(real_pid())) {
       wake_within(respite);
       return {not_yet};
     }
     freezing_ = true;
     if (has_shortcut(Direction::in)) services_->inflow.close();
-    hurry(!placing_);
+    hurry(!is_placing());
     hold_threads();
   }
   if (!departure_) {
     advance();
-    if (!std::ranges::all_of(threads_, &Thread::is_parked) || (awaited_reply_ && !placing_))
+    if (!std::ranges::all_of(threads_, &Thread::is_parked) || (awaited_reply_ && !is_placing()))
       return await_parking();
     if (!open_files.flush_to_leave()) return {not_yet};
     look_around();
-    departure_ = std::make_unique<Departure>(*this, placing_);
+    departure_ = std::make_unique<Departure>(*this, is_placing());
   }
   if (departure_->is_working() ||
       std::ranges::any_of(threads_, [](const auto& thread) { return thread->unanswered.holds_up(); }))
     return {not_yet};
-  if (departure_->may_refusal_pass() && !placing_ && !stopped_ && respites_.given < most_respites)
+  if (departure_->may_refusal_pass() && !is_placing() && !stopped_ && respites_.given < most_respites)
     return give_respite();
   if (!departure_->refusal().empty()) return {Freeze::State::refused, departure_->refusal()};
   take_nonblocking_along();
@@ -388,13 +387,12 @@ Pproc::Freeze Process::freeze(NodeId /*to*/) {
 // Only `run` ends a stop, and that is not called until a freeze is over. A child may also block, as in
 // opening a FIFO.
 bool Process::is_stuck_before_exec() const {
-  return lineage.borrows_memory &&
-         (stopped_ || services_->timers.now() - lineage.borrowed_at > vfork_patience);
+  return lineage.loan && (stopped_ || services_->timers.now() - lineage.loan->since > vfork_patience);
 }
 
 bool Process::lends_to_stuck_child() const {
   return clones_under_way != 0 && std::ranges::any_of(services_->processes, [this](const auto& entry) {
-           return entry.second->lineage.lender == self_->pid() && entry.second->is_stuck_before_exec();
+           return entry.second->is_stuck_before_exec() && entry.second->lineage.loan->lender == self_->pid();
          });
 }
 
@@ -473,7 +471,7 @@ Pproc::Freeze Process::prepare() {
 bool Process::is_settled() const { return is_running() && !departure_ && (!startup_ || startup_->is_done()); }
 
 bool Process::has_own_terminal() const {
-  return traits.had_own_terminal && services_->own_terminals.of_session(self_->sid().number) != nullptr;
+  return traits.terminals.had_own && services_->own_terminals.of_session(self_->sid().number) != nullptr;
 }
 
 std::uint32_t Process::own_pid() const {
@@ -561,12 +559,10 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   traits.nonblocking_pipes.clear();  // The child may rely on their mode.
   Lineage& born = child->lineage;
   born.is_forked = true;
-  born.borrows_memory = (clone_flags & CLONE_VFORK) != 0;
-  born.lender = self_->pid();
-  born.borrowed_at = services_->timers.now();
-  born.lender_has_threads = born.borrows_memory && is_memory_contended();
-  born.shares_state = (clone_flags & (CLONE_FILES | CLONE_FS)) != 0 ||
-                      ((clone_flags & CLONE_VM) != 0 && !born.borrows_memory);
+  if ((clone_flags & CLONE_VFORK) != 0)
+    born.loan = {self_->pid(), services_->timers.now(), is_memory_contended()};
+  born.shares_state =
+      (clone_flags & (CLONE_FILES | CLONE_FS)) != 0 || ((clone_flags & CLONE_VM) != 0 && !born.loan);
   lineage.shares_state |= born.shares_state;
   seats.before_fork();
   if (services_->places) {
@@ -598,7 +594,7 @@ void Process::on_executed() {
   const bool waits_for_room = is_need(*this) || !under_job_need(*this).empty();
   traits.is_to_be_managed = waits_for_room || runs_vsh(*this);
   self_->note_exec();
-  accounts.owes_report_of_exec = std::exchange(accounts.is_known_as_clone, false);
+  if (accounts.known_as == Accounts::KnownAs::clone) accounts.known_as = Accounts::KnownAs::executed_clone;
   if (traits.has_changed_user) self_->set_user(procfs::user_ids(real_pid()));  // The saved one has changed.
   signals_.reset();
   calls::forget_posix_timers(*this);
@@ -620,7 +616,7 @@ void Process::on_executed() {
   const bool is_tied = services_->places && note_program(before, seat != self_->node());
   if (is_tied || seat == self_->node() || stopped_ || freezing_ || !can_ask()) return;
   if (waits_for_room) return;  // It waits beside its parent.
-  placing_ = true;
+  errand_ = Errand::placing;
   ask([&] { self_->migrate(0, seat); });
 }
 

@@ -8,6 +8,7 @@
 
 #include "native/move/cut_connections.h"
 #include "native/process/device_numbers.h"
+#include "native/process/interrupt_state.h"
 #include "native/process/open_files.h"
 #include "native/process/outside_stop.h"
 #include "native/process/seats.h"
@@ -56,6 +57,13 @@ struct OwnAnswers {
   bool has_signalled = false, has_tried_restorer = false;
 };
 
+// Those of the job's own making. Only calls/terminal.cc changes this.
+struct PseudoTerminals {
+  bool has_made = false;  // Or its ancestor has.
+  bool may_open = false;  // It leads a session, and has held or made one.
+  bool had_own = false;   // Its session, or an ancestor's, has taken one.
+};
+
 // What a child inherits.
 struct Traits {
   TrapLevel traps = TrapLevel::processes;
@@ -75,17 +83,13 @@ struct Traits {
   bool has_bare_filter = false;         // Beneath its real one, since its memory was copied ahead.
   bool has_opens_filter = false;        // Above its real one, since its session may have its own terminal.
   bool has_closes_filter = false;       // Above its real one, since it has locked a shared file.
-  bool may_open_terminal = false;       // It leads a session, and has held or made a pseudo-terminal.
-  bool has_made_terminal = false;       // A pseudo-terminal. Or its ancestor has.
-  bool had_own_terminal = false;        // Its session, or an ancestor's, has taken one.
+  PseudoTerminals terminals;
   DistantKinds log_filters;        // Above its real one, since it has opened a log that is kept elsewhere.
   std::uint8_t added_filters = 0;  // For those.
   Untrapped untrapped = Untrapped::all;
   OwnAnswers own_answers;
   SignalMask unmasked_handlers = 0, handlers_on_own_stack = 0;  // SA_NODEFER and SA_ONSTACK.
-  // A shell that ignores SIGINT for `&`, and is not known to have said `trap '' INT` since.
-  bool is_background_bash = false, is_background_dash = false;
-  bool reports_traps = false;  // It is a bash whose code has been given a detour: see calls/background.cc.
+  BackgroundShell background_shell;
   std::array<bool, 3> has_set_nonblocking{};  // By descriptor: this very process, and on one that was not.
   // The same for higher descriptors of pipes, each with its inode, while no other process is known to rely on
   // it.
@@ -124,10 +128,9 @@ struct Accounts {
   Usage before_moves, children;
   int parent_death_signal = 0;
   bool is_subreaper = false;
-  // Its parent takes it for a child that ends with another signal than SIGCHLD. An exec makes that untrue,
+  // Its parent may take it for a child that ends with another signal than SIGCHLD. An exec makes that untrue,
   // and the new program does not begin until the parent knows.
-  bool is_known_as_clone = false;
-  bool owes_report_of_exec = false;
+  enum class KnownAs : std::uint8_t { child, clone, executed_clone } known_as = KnownAs::child;
   std::optional<Execution> uncompared;  // With that of the job's model, on whichever machine it is to begin.
   bool has_seen_child_stop = false;
   bool is_handing_over = false;  // It has given the terminal to a group that it may be about to continue.
@@ -143,23 +146,20 @@ struct Accounts {
   int trips_to_map = 0;                        // To where its job maps a file, since it last mapped one.
 };
 
+// After vfork, a child runs in its parent's memory.
+struct MemoryLoan {
+  Pid lender;
+  Instant since;
+  bool is_contended = false;  // Other threads may be running in it.
+};
+
 // What matters between a fork and the exec that may follow it.
 struct Lineage {
   std::string parents_binary;   // Only where there are several machines.
   std::string missing_program;  // What the execve under way was given: see Execution::is_missing.
   bool is_forked = false;
-  bool has_set_interrupts = false;  // To other than the default.
-  bool began_to_ignore_interrupts = false;
-  bool has_trapped_interrupts = false;  // It is a dash that has said `trap '' INT`.
-  // It ignored SIGINT only for `&`, and has ignored it again itself, asking for the old action.
-  bool ignores_interrupts_again = false;
-  std::array<std::uint8_t, 2> last_ignored{};  // By its last two changes of an action, if they were such.
-  // How far it has followed `system`, which ignores SIGINT and SIGQUIT, blocks SIGCHLD, and then spawns.
-  enum class LikeSystem : std::uint8_t { no, has_ignored, has_blocked } like_system = LikeSystem::no;
-  bool borrows_memory = false;  // After vfork.
-  Pid lender;
-  Instant borrowed_at;
-  bool lender_has_threads = false;
+  InterruptHistory interrupts;
+  std::optional<MemoryLoan> loan;
   std::optional<bool> holds_kernel_pipe;  // Known since its last fork.
   bool shares_state = false;              // After a clone that shares memory or tables with another process.
 };
@@ -230,8 +230,9 @@ class Process final : public Pproc {
   bool is_freezing() const { return freezing_; }
   // While held, a thread parks as soon as it can, and starts no trapped call.
   bool is_held() const {
-    return stopped_ || freezing_ || placing_ || traits.is_to_be_managed || throttle_.is_paused() ||
-           accounts.owes_report_of_exec || is_reporting_exec_ || accounts.uncompared || solitary_calls != 0;
+    return stopped_ || freezing_ || errand_ != Errand::none || traits.is_to_be_managed ||
+           throttle_.is_paused() || accounts.known_as == Accounts::KnownAs::executed_clone ||
+           accounts.uncompared || solitary_calls != 0;
   }
 
   // Or may do: what it does can then reach other processes unseen. A pipe that it makes later counts only
@@ -267,6 +268,7 @@ class Process final : public Pproc {
   std::optional<IoResult> poll_terminal(Thread& thread);
 
  private:
+  bool is_placing() const { return errand_ == Errand::placing; }
   void advance();
   bool note_program(const Lineage& before, bool may_leave);
   bool take_over_from_startup();
@@ -312,8 +314,8 @@ class Process final : public Pproc {
   bool is_sent_kill_ = false;
   bool stopped_ = false;
   bool freezing_ = false;
-  bool is_reporting_exec_ = false;  // See Accounts::is_known_as_clone.
-  bool placing_ = false;            // Has executed a program, which has not begun, and has asked to move.
+  // Why `awaited_reply_` was asked for, if a program that has just been executed must not begin without it.
+  enum class Errand : std::uint8_t { none, placing, reporting_exec } errand_ = Errand::none;
   bool owns_signals_ = false;
 };
 

@@ -106,7 +106,7 @@ bool SignalGate::is_shut() const {
 // A child that stopped before its exec would keep its parent in vfork, where that cannot stop, and so Ctrl-Z
 // would bring no prompt. Linux has the same race, but a far shorter gap.
 bool SignalGate::keeps_stop_for_exec() const {
-  return process_.lineage.borrows_memory && process_.self().pending() == bit_of(SIGTSTP) &&
+  return process_.lineage.loan && process_.self().pending() == bit_of(SIGTSTP) &&
          !process_.is_stuck_before_exec();
 }
 
@@ -129,7 +129,7 @@ void SignalGate::deliver() {
 
 bool SignalGate::could_be_noticed(int signal) const {
   if ((process_.self().pending() & bit_of(signal)) != 0) return false;  // It waits behind another.
-  if (signal == SIGINT && process_.traits.is_background_dash) return true;
+  if (signal == SIGINT && process_.traits.background_shell.is_dash()) return true;
   // This one is likely to end the program, so /proc is read only once, when its threads have been caught.
   if (default_action(signal) == DefaultAction::terminate && (maybe_ignored & bit_of(signal)) == 0)
     return true;

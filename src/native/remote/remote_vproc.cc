@@ -237,7 +237,7 @@ void RemoteVproc::send_footprint() {
   services_.daemon.tell(bridge::Metered{key_,
                                         {cpu_us, meter_.resident_bytes()},
                                         move_cost,
-                                        process_->lineage.borrows_memory ? 0 : meter_.anonymous_bytes()});
+                                        process_->lineage.loan ? 0 : meter_.anonymous_bytes()});
   send_obstacle();
 }
 
@@ -258,7 +258,7 @@ void RemoteVproc::send_weight() {
     services_.daemon.tell(bridge::Weighed{key_, weight});
     wake();
   };
-  if (process_ == nullptr || !process_->is_running() || process_->lineage.borrows_memory) return send({});
+  if (process_ == nullptr || !process_->is_running() || process_->lineage.loan) return send({});
   meter_.weigh(process_->real_pid(), process_->traits.given_files, send);
 }
 
