@@ -39,3 +39,14 @@ The prototype reset the copy's socket at once, and left the original to be close
 But the copy runs before the source hears that it has landed, and a dying process frees its memory before it closes its sockets. A client that waits on its socket would ask for a seat while it still held one, and a farm mostly uses all its seats.
 
 So the source's agent shuts the connection down before it kills the original, and the copy's socket is silent for a second before it is reset. That is a delay and no proof: a source that is slower than that, or a server that is slow to free a seat, leaves the client to ask again.
+
+With both measures taken out, the mock denied a frame of 300 MiB its seat at the first drain, which is what `drain-moves-a-frame-that-holds-the-last-licence` shows. Neither was tried alone.
+
+## Time
+
+Three drains each, between machines that were namespaces on three cores of a loaded host, with a build at -O1:
+
+| The frame's memory | `vp drain` returns | The frame has its seat again |
+|---|---|---|
+| 1 MiB | 1.2 to 1.3 s | At most 0.1 s later |
+| 1,000 MiB | 3.6 to 4.4 s | At most 0.8 s later |
