@@ -50,3 +50,5 @@ Three drains each, between machines that were namespaces on three cores of a loa
 |---|---|---|
 | 1 MiB | 1.2 to 1.3 s | At most 0.1 s later |
 | 1,000 MiB | 3.6 to 4.4 s | At most 0.8 s later |
+
+In one more run, eight frames held all eight seats. Four times a node was drained, and it or the destination was killed 0.05 to 0.7 s later. With `--retry`, all eight gave 0, and the server denied no seat.

@@ -377,7 +377,7 @@ class Capture {
     if (held.is_shared)
       throw Refusal(
           fmt::format("it shares its licence connection (descriptor {}) with another process", held.fd()));
-    return process_.cut_connections.describe(RealFd::borrow(pid_, held.fd()), held.flags);
+    return CutConnections::describe(RealFd::borrow(pid_, held.fd()), held.flags);
   }
 
   Source socket_end(const Held& held) {

@@ -36,6 +36,12 @@ struct Endpoint {
   bool operator==(const Endpoint&) const = default;
 };
 
+struct Connection {
+  int fd = 0;
+  Endpoint peer;
+  bool is_in_exchange = false;
+};
+
 Endpoint endpoint_in(const sockaddr* name) {
   Endpoint found;
   if (name->sa_family == AF_INET6) {
@@ -134,39 +140,45 @@ std::uint64_t cookie_of(const RealFd& socket) {
 
 }  // namespace
 
-bool CutConnections::was_made_here(const RealFd& socket) const { return made_.contains(cookie_of(socket)); }
-
 std::set<int> CutConnections::find(pid_t pid, const std::vector<HostPort>& servers, Strand& strand) const {
   std::set<int> found;
   if (servers.empty() && made_.empty()) return found;
-  std::map<const HostPort*, std::vector<Endpoint>> looked_up;
+  // All are looked at before any name is looked up, since a frozen process seems quiet.
+  std::vector<Connection> connections;
   for (const int fd : procfs::numbers_in(pid, "fd")) {
     if (procfs::inode_behind(pid, fd).value_or(procfs::Inode{}).type != S_IFSOCK) continue;
     const RealFd socket = RealFd::borrow(pid, fd);
-    const std::optional<Endpoint> peer = server_of(socket);
+    if (made_.contains(cookie_of(socket))) {
+      found.insert(fd);
+    } else if (const std::optional<Endpoint> peer = server_of(socket)) {
+      connections.push_back({fd, *peer, is_in_exchange(socket)});
+    }
+  }
+  std::map<const HostPort*, std::vector<Endpoint>> looked_up;
+  for (const Connection& connection : connections) {
     const HostPort* unknown = nullptr;
     const auto is_its_server = [&](const HostPort& server) {
-      if (!peer || server.port != peer->port) return false;
+      if (server.port != connection.peer.port) return false;
       const auto [entry, is_new] = looked_up.try_emplace(&server);
       if (is_new) entry->second = look_up(server, strand);
       if (entry->second.empty()) unknown = &server;
-      return std::ranges::count(entry->second, *peer) != 0;
+      return std::ranges::count(entry->second, connection.peer) != 0;
     };
-    if (was_made_here(socket) || std::ranges::any_of(servers, is_its_server)) {
-      found.insert(fd);
+    if (std::ranges::any_of(servers, is_its_server)) {
+      if (connection.is_in_exchange) throw PassingRefusal("it has just been talking to its licence server");
+      found.insert(connection.fd);
     } else if (unknown != nullptr) {
       throw Refusal(
-          fmt::format("it holds a socket (descriptor {}), and '{}' of `reconnects` cannot be looked up", fd,
-                      unknown->host));
+          fmt::format("it holds a socket (descriptor {}), and '{}' of `reconnects` cannot be looked up",
+                      connection.fd, unknown->host));
     }
   }
   return found;
 }
 
-CutSocket CutConnections::describe(const RealFd& socket, int flags) const {
+CutSocket CutConnections::describe(const RealFd& socket, int flags) {
   const int unread = count(socket, SIOCINQ);
-  if (unread > most_unread || (!was_made_here(socket) && is_in_exchange(socket)))
-    throw PassingRefusal("it has just been talking to its licence server");
+  if (unread > most_unread) throw PassingRefusal("it has much to read from its licence server");
   CutSocket image{option_of<int>(socket, SOL_SOCKET, SO_DOMAIN) == AF_INET6, flags, std::string(unread, '\0'),
                   options_of(socket)};
   // A peek that found nothing would take the socket's pending error, and one with an offset would move that.

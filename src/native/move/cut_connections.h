@@ -30,15 +30,13 @@ class CutConnections {
   // At the source, of a frozen process. These two throw Refusal.
   // The descriptors of its connections to `servers`, and of those that an earlier move has cut.
   std::set<int> find(pid_t pid, const std::vector<HostPort>& servers, Strand& strand) const;
-  CutSocket describe(const RealFd& socket, int flags) const;
+  static CutSocket describe(const RealFd& socket, int flags);
 
   // At the destination.
   RealFd make(const CutSocket& image);  // Throws Refusal.
   bool reset_soon();                    // Once the copy runs. False if it has none.
 
  private:
-  bool was_made_here(const RealFd& socket) const;
-
   std::set<std::uint64_t> made_;  // The sockets' cookies, which the kernel never gives twice.
   std::vector<RealFd> peers_;     // To close one resets its connection.
   Timer reset_timer_;

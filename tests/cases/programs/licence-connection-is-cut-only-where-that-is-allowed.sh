@@ -14,6 +14,8 @@ def beat():
     server.sendall(b"beat\n")
     assert server.recv(99) == b"beat\n"
 time.sleep(1.1)
+if how == "talking":
+    beat()
 print(os.getpid(), flush=True)
 while not os.path.exists("go"):
     time.sleep(0.05)
