@@ -77,6 +77,11 @@ The ancestors of a listed process are all older than the cut. The listing misses
 Three mistakes came out in the first 50,000 schedules. A zombie had the group that its deposit named, though its own node knew a later one, so nodes now tell of the exits that they have in flight. A dying subreaper takes no withdrawals, so its deposits brought back a child that had been waited for. And a deposit can lag behind a parent's `setpgid`,
 which the checker allowed only once the zombie had been adopted ([the change](retired/settling.md)).
 
+The next million found three older bugs. A process that turned its subreaping off and on again could refuse an orphan and then take its deposit, which nobody withdrew. After any later failure it was told that this
+stranger had been killed by node failure. The orphan now withdraws it (`refused-then-deposited`).
+SIGCONT waited for every stop that was being decided, later ones too, and so took over five verdicts twice in about 10,000 schedules whose trackers all stayed (`continued-before-a-stop`).
+And a signal that ended a move released a deposit's claim, on which the tracker started a waiting wave inside the first, and the node crashed. Such answers now wait for a timer. That one has no scenario: one schedule found it.
+
 ## Sockets and folder locks
 
 Registrars emptied their tables in every view, and waited for it to settle. So under churn every first `flock` of a folder hung, and so did every refused `connect`. Entries never pass between nodes, so one muster rebuilds a table,
@@ -114,7 +119,7 @@ If the child's tracker reports a ghost of its parent's claim, that misses a pare
 
 ## The plants
 
-Eleven plants had escaped, and a twelfth had been dropped since nothing caught it. None was harmless. Each now names a scenario, and `make plants` fails if that scenario stops catching it.
+Eleven plants had escaped, and a twelfth had been dropped since nothing caught it. None was harmless. Each now names a scenario, as do two that random schedules have since stopped finding, and `make plants` fails if that scenario stops catching it.
 Four had been hidden by the new rules, which give most news a second way to travel:
 
 | Plant | What hid it | What the scenario does |

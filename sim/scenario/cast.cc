@@ -135,6 +135,7 @@ Action Cast::take_deed(Role& role, Words& words) {
   if (words.skip("setsid")) return act::NewSession{};
   if (words.skip("orphaned")) return act::AskIfOrphaned{};
   if (words.skip("subreap")) return act::Subreap{};
+  if (words.skip("unsubreap")) return act::Subreap{false};
   if (words.skip("watch-parent")) return act::WatchParent{};
   if (words.skip("getppid")) return act::GetPpid{};
   if (words.skip("getpgid")) return act::Inspect{take_process(words).pid.number};

@@ -37,6 +37,10 @@ InFlight::Token InFlight::begin_fate(Pid parent) { return begin(Kind::fate, {.pi
 
 InFlight::Token InFlight::begin_stop(Pid process) { return begin(Kind::stop, {.pinned = process}); }
 
+InFlight::Token InFlight::begin_resumption(Pid process) {
+  return begin(Kind::resumption, {.pinned = process});
+}
+
 InFlight::Token InFlight::begin_adoption(JobId job) {
   return begin(Kind::adoption, {.scopes = {Scope::of(job), Scope::cluster()}});
 }
@@ -117,6 +121,7 @@ bool InFlight::holds_up(const Awaited& what, std::uint64_t up_to_order) const {
   if (what.adoptions && any_of(Kind::adoption, up_to_order, is_member, excused)) return true;
   if (what.fates && any_of(Kind::fate, last_order_, [&](const Item& item) { return concerns(item, job); }))
     return true;
+  if (what.resumptions && any_of(Kind::resumption, up_to_order, is_concerned)) return true;
   return what.stops && any_of(Kind::stop, last_order_, is_concerned);
 }
 

@@ -19,15 +19,16 @@ namespace vproc {
 class InFlight {
  public:
   enum class Kind : std::uint8_t {
-    departure,  // A process has been sent to another node, which has not said that it has landed.
-    exit,       // A process has ended, and its parent has not acknowledged its status.
-    zombie,     // Its parent has ended, and no subreaper has acknowledged it.
-    join,       // A process has entered a group, and its parent's node may not be in the group's node set.
-    fate,       // One end of a child's move has died, and the other has not said what became of the child.
-    stop,       // A stop has not been decided, or a parent has not heard that its child was continued.
-    adoption,   // A process may have been lost, and a subreaper may be about to get its status.
+    departure,   // A process has been sent to another node, which has not said that it has landed.
+    exit,        // A process has ended, and its parent has not acknowledged its status.
+    zombie,      // Its parent has ended, and no subreaper has acknowledged it.
+    join,        // A process has entered a group, and its parent's node may not be in the group's node set.
+    fate,        // One end of a child's move has died, and the other has not said what became of the child.
+    stop,        // A stop has not been decided, or a parent has not heard that its child was continued.
+    resumption,  // The second of those alone.
+    adoption,    // A process may have been lost, and a subreaper may be about to get its status.
   };
-  static constexpr std::size_t kinds = 7;
+  static constexpr std::size_t kinds = 8;
   struct Token {
     Kind kind = Kind::departure;
     std::uint64_t order = 0;
@@ -42,6 +43,7 @@ class InFlight {
     bool joins = false;
     bool fates = false;  // Of any child in the scope's job.
     bool stops = false;
+    bool resumptions = false;
     bool adoptions = false;  // Only for a job or the cluster. The tracker has those of the narrower scopes.
     // An exit or adoption that has outlasted a verdict may be waiting for a new tracker, and does not count.
     bool until_a_verdict = false;
@@ -56,6 +58,7 @@ class InFlight {
   Token begin_join(Pgid group);
   Token begin_fate(Pid parent);
   Token begin_stop(Pid process);
+  Token begin_resumption(Pid process);
   Token begin_adoption(JobId job);
   // The process of a stop is leaving a group or a session, whose signal may be what it is acting on.
   void add_scope(Token stop, Scope left);

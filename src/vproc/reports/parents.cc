@@ -127,12 +127,21 @@ void Parents::ask_for_adoption(Resident& child) {
     if (orphan == nullptr || orphan->ppid() != subreaper) return;
     const ParentInfo* info = std::get_if<ParentInfo>(&answer.detail);
     if (answer.error == Error::refused) orphan->extras->passed_over.push_back(subreaper);
+    withdraw_if_passed_over(pid, subreaper);
     if (info == nullptr || info->pid != subreaper) return find_new_parent(*orphan);
     parent_links_.saw(subreaper, {from, view});
     if (info->version >= orphan->pv.parent.version) orphan->pv.parent = *info;
     end_adoption(*orphan);
   };
   courier_.send(child.ppid(), request::Adopt{describe(child)}, answered);
+}
+
+// One that has refused the child may be a subreaper again when a deposit comes. No later parent would
+// withdraw that, so the child does, on whichever of the two answers is the last.
+void Parents::withdraw_if_passed_over(Pid child, Pid keeper) {
+  const Resident* process = residents_.find(child);
+  if (process != nullptr && process->extras && std::ranges::count(process->extras->passed_over, keeper) != 0)
+    courier_.send(keeper, request::Withdraw{child}, [](const request::Answer&, NodeId) {});
 }
 
 // One of those who wait may be the child's exit, which ends it.
@@ -202,8 +211,13 @@ void Parents::deposit(const Resident& child, const request::Report& report, View
   Deposit deposit{report.pgid,         report.sid, report.status, report.usage, report.user, report.born,
                   child.pv.has_execed, {},         seen_in};
   for (const Pid keeper : succession_of(child)) {
-    if (keeper != child.ppid() || child.awaits_adoption)
-      courier_.send(keeper, request::Entrust{report.child, deposit}, stored.add());
+    if (keeper != child.ppid() || child.awaits_adoption) {
+      courier_.send(keeper, request::Entrust{report.child, deposit},
+                    [this, pid = report.child, keeper, kept = stored.add()](const request::Answer&, NodeId) {
+                      withdraw_if_passed_over(pid, keeper);
+                      kept();
+                    });
+    }
     deposit.nearer.push_back(keeper);
   }
   stored.close();

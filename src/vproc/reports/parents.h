@@ -75,6 +75,7 @@ class Parents {
   void find_new_parent(Resident& child);
   void ask_for_adoption(Resident& child);
   void end_adoption(Resident& child);
+  void withdraw_if_passed_over(Pid child, Pid keeper);
   void review_roles(Resident& child);
   void check_some();
   void vouch(Incarnation tracker, const review::Vouch& request);

@@ -128,16 +128,19 @@ void Stops::resume(Resident& process) {
   if (!was_stopped) return;
   if (std::exchange(process.pv.is_suspended, false)) return;
   ++process.pv.changes;
-  ++change_of(process.pv.pid).reports;
+  if (Change& change = change_of(pid); change.reports++ == 0)
+    change.resumption = in_flight_.begin_resumption(pid);
   parents_.report(process, [this, pid] {
-    --changes_.at(pid).reports;
+    if (Change& change = changes_.at(pid); --change.reports == 0) in_flight_.end(change.resumption);
     end_if_done(pid);
   });
 }
 
 void Stops::on_leaving(const Resident& process, Scope scope) {
   const auto change = changes_.find(process.pv.pid);
-  if (change != changes_.end()) in_flight_.add_scope(change->second.token, scope);
+  if (change == changes_.end()) return;
+  in_flight_.add_scope(change->second.token, scope);
+  if (change->second.reports != 0) in_flight_.add_scope(change->second.resumption, scope);
 }
 
 void Stops::drop_question(Pid pid) {

@@ -43,8 +43,8 @@ class Stops {
     bool unconditional = false;
     bool is_suspension = false;
     bool sent_while_anchored = false;
-    InFlight::Token token;
-    unsigned reports = 0;  // Unacknowledged, that it has been continued.
+    InFlight::Token token, resumption;  // The second only while there are reports.
+    unsigned reports = 0;               // Unacknowledged, that it has been continued.
     std::vector<std::function<void()>> waiters;
   };
 

@@ -147,8 +147,10 @@ void Tracker::drop(NodeId from, const Claim& claim, bool reaped) {
   if (!was_last) return muster_if_deserted(claim);
   if (role > Role::parent) emptied(claim);
   if (role != Role::deposit) return;
-  if (const auto waiting = awaiting_adoption_.extract(id)) {
-    for (const auto& answer : waiting.mapped()) answer();
+  if (auto waiting = awaiting_adoption_.extract(id)) {
+    // Not at once: an answer can start a wave, and a claim can go while another wave is signalling.
+    std::ranges::move(waiting.mapped(), std::back_inserter(deferred_));
+    reconsider_timer_.set_within(0ms);
   }
 }
 

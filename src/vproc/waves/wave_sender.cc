@@ -289,7 +289,9 @@ void WaveSender::on(const Nodes& answer) {
     case Stage::catch_up: return visit(answer.key, sending, Round::deliver, newcomers);
     case Stage::flush: return visit(answer.key, sending, Round::flush, sending.targets);
     case Stage::collect: return visit(answer.key, sending, Round::collect, sending.targets);
-    case Stage::linger: return visit(answer.key, sending, Round::linger, sending.targets);
+    case Stage::linger:
+      return visit(answer.key, sending,
+                   sending.wave.sender().signal == SIGCONT ? Round::resume : Round::linger, sending.targets);
     case Stage::check: return conclude(answer.key, sending);
   }
 }

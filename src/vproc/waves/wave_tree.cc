@@ -18,6 +18,7 @@ InFlight::Awaited awaited_in(WaveTree::Round round, Scope scope, std::optional<p
           .joins = round == deliver,
           .fates = round != deliver,
           .stops = round == linger,
+          .resumptions = round == resume,
           .adoptions = listing && round == flush,
           .until_a_verdict = listing && listing->is_census};
 }

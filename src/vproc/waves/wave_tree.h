@@ -26,7 +26,8 @@ class WaveTree {
     deliver,  // Wait for members in flight.
     flush,    // And for zombies in flight: afterwards, every member has been seen. Brings back rows.
     collect,  // Wait only for children in doubt, and bring back the rows found since.
-    linger,   // After SIGSTOP or SIGCONT: wait until it has taken effect. See Stops.
+    linger,   // After SIGSTOP: wait until it has taken effect. See Stops.
+    resume,   // The same after SIGCONT, which does not wait for the stops that have followed it.
     glance,   // As collect, for a partial listing: bring back all the rows.
   };
   using Token = std::uint64_t;
