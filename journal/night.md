@@ -8,6 +8,18 @@ In a random order, two scripts' machines, a coordinator's and one other lose pow
 A frame is a real program that sleeps, for 6 s at the median. It notes each tenth of a second in a file of its own, outside the shared mount's caches, and its parent notes there when it has seen it succeed.
 At a signal it keeps half a picture and exits with 0. The judge reads those files and the pictures. Only the jobs' statuses come from vproc.
 
+## Ten new seeds
+
+Seeds 9101 to 9110 ran five at a time on three cores of a busy host. They had 3,481 frames, 53 evictions and 204 failures on sick machines, and each took 113 to 139 s.
+
+| Target | Result |
+|---|---|
+| Every frame is delivered, and every job gives 0 | Met on all ten |
+| No reported frame is rendered again, and no two runs overlap | Met on all ten |
+| Under 1% of the work is wasted, beyond what died with its machine | **Missed on one: 1.04%,** seed 9107. Three others had 0.13 to 0.28%, and six none. The mean is 0.17% |
+
+Another 5.6 to 9.8% died with machines that went without warning, since these frames save nothing unless they are told to.
+
 ## What we got wrong
 
 - **Frames of 3 s, with 4 s of notice.** Three nights passed, with one eviction among them: the others had finished or moved by then. Real frames are far longer than any notice.
@@ -16,7 +28,8 @@ At a signal it keeps half a picture and exits with 0. The judge reads those file
 
 ## What is still wasted
 
-`VP_RESUME` belongs to one `need`. If the script is lost while an evicted frame waits in the queue, the job's next attempt starts that frame afresh. That was all of the waste in the nights that we looked into.
+`VP_RESUME` belongs to one `need`. If the script is lost before an evicted frame has finished, the job's next attempt starts that frame afresh. That caused the miss, and all the other waste but one frame's.
+That frame had done its last step just as another machine went, and ended with no word, probably because its line for the job's log could not be written.
 To carry it over, the inputs' first stamps would have to be kept beside the receipts, with the word that no attempt has failed since. That has not been built.
 
 ## What it does not show

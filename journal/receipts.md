@@ -43,6 +43,11 @@ These were not in the prototype.
 - **Inputs are stamped when the need has its room,** and not when it is queued. An edit meanwhile would make a good frame run again.
 - **The digest leaves out what the layer adds to `PATH`,** and bash's `_`. We had missed that. Where `vsh`'s folder is read-only, each machine has its own folder for `need`, and an attempt that began on another rendered everything again. It showed only as a slow figure.
 
+## The cost
+
+On three machines that shared three busy cores, 2,000 frames that do nothing took 4.6 s without `-o` and 5.8 s with it, in one run each. A later attempt skipped them all in 0.10 to 0.14 s.
+A job whose one frame has a folder of 20,000 files as its input took under 1 s.
+
 ## Limits
 
 - An input that is not listed is the user's risk, and so is a program that writes to the outputs from outside the need while it runs.
