@@ -2,5 +2,6 @@
 
 A cluster that was planned for one machine gives jobs that machine's `/tmp`. A second machine is added with a copy of its settings. Frames there found another `/tmp`, with status 0.
 
-**Mended.** While another machine takes work, no process leaves a node that has the setting, and `vp nodes` says what to do. A job that arrives from a machine without the setting fails once it uses a file there.
+**Mended.** On a node that has the setting, `/tmp` counts as [a difference](../unlike-machines.md), so a process that uses it goes to its job's model. `vp nodes` says what to do.
+A first fix let no process leave such a node, which broke growing a farm as the manual says. If only the new machine is given `scratch`, the old one's jobs still find the farm's `/tmp` there, and only `vp nodes` tells.
 The case is `job-keeps-one-tmp-though-a-second-machine-joins-a-lone-one`.

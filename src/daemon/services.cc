@@ -3,8 +3,6 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include <spdlog/spdlog.h>
-
 #include <boost/asio/ip/host_name.hpp>
 #include <random>
 
@@ -64,8 +62,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
       census_(node_, agents_) {
   if (config.heeds_ties) files_.is_in_local_place = std::bind_front(&ties::Places::is_local, config.places);
   if (config.heeds_ties)
-    agents_.on_started([this, &roster = node_.roster(), declared = config.mounts](agent::AgentLink& link) {
-      check_tmp_of(link.job());
+    agents_.on_started([&roster = node_.roster(), declared = config.mounts](agent::AgentLink& link) {
       const auto nodes_here = std::ranges::count(roster.view().members, roster.machine(), &Member::machine);
       link.send(files::ShareMounts{declared, nodes_here > 1});
     });
@@ -89,26 +86,22 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
   node_.kernel().add_host(HostKind::shell, shell_);
 }
 
-constexpr std::string_view lone_setting =
-    "`single_machine` set, though another machine has joined: remove that setting, set `scratch`, and "
-    "restart it";
-
 void Services::keep_own_tmp() {
-  likeness_.keep_own_tmp(node_.roster(), [this](bool is_mixed) {
-    const std::string remark = is_mixed ? fmt::format("it has {}", lone_setting) : "";
+  likeness_.comparer().keep_own_tmp();
+  const auto look = [this, was_mixed = std::make_shared<bool>()] {
+    const Roster& roster = node_.roster();
+    const bool is_mixed = std::ranges::any_of(roster.view().members, [&](const Member& member) {
+      return member.takes_work && member.machine != roster.machine();
+    });
+    if (std::exchange(*was_mixed, is_mixed) == is_mixed) return;
+    const std::string remark =
+        "it has `single_machine` set, though the farm has several: remove that setting, set `scratch`, and "
+        "restart it";
     if (is_mixed) spdlog::warn("{}", remark);
-    directory_.remark(remark);
-  });
-}
-
-// Another machine's job cannot be kept from arriving, so it fails once it uses a file here.
-void Services::check_tmp_of(const Job& job) {
-  if (!likeness_.has_unshared_tmp() || likeness_.comparer().is_model_for(job) ||
-      !node_.kernel().has_processes(job.id))
-    return;
-  node_.kernel().add_notice(
-      job.id, {.text = fmt::format("the job had another /tmp on a node that has {}", lone_setting),
-               .nodes = {node_.roster().here()}});
+    directory_.remark(is_mixed ? remark : "");
+  };
+  node_.roster().on_change([look](const ViewChange&) { look(); });
+  look();
 }
 
 Services::~Services() { node_.kernel().destroy_pprocs(); }

@@ -47,7 +47,6 @@ class Services {
 
  private:
   void keep_own_tmp();
-  void check_tmp_of(const Job& job);
 
   agent::Agents agents_;
   RealFiles files_;

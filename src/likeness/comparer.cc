@@ -76,9 +76,14 @@ void Comparer::on(Incarnation from, const Ask& ask) {
   });
 }
 
+bool Comparer::is_in_own_tmp(const Question& question) const {
+  const std::string path = ties::normal_path(question.file.path);
+  return keeps_own_tmp_ && ties::is_replaced(path) && !path.starts_with(ties::shared_memory);
+}
+
 bool Comparer::is_needless(const Job& job, const Question& question) const {
   if (is_model_for(job)) return true;
-  if (!question.is_about_file()) return false;
+  if (!question.is_about_file() || is_in_own_tmp(question)) return false;
   const std::string path = ties::normal_path(question.file.path);
   if (!is_compared(path, places_)) return true;
   for (std::string_view folder = path; !folder.empty(); folder = ties::folder_of(folder)) {
@@ -154,7 +159,7 @@ void Comparer::on_looked(const Key& key, OrErrno<Footing> here) {
                            ? here->file.last.is_own || is_plainly_served(question.file, here->file)
                            : inquiry.is_folder_sure && question.command.empty();
   inquiry.here = std::move(*here);
-  if (is_sure) return conclude(key, {});
+  if (is_sure && !is_in_own_tmp(question)) return conclude(key, {});
   ask_model(key);
 }
 
@@ -191,7 +196,9 @@ void Comparer::on(NodeId from, const Told& told) {
 
 void Comparer::judge(const Key& key, const Footing& model, NodeId its_node) {
   Inquiry& inquiry = inquiries_.at(key);
-  const std::optional<std::string> lack = difference(inquiry.question, *inquiry.here, model);
+  std::optional<std::string> lack = difference(inquiry.question, *inquiry.here, model);
+  if (is_in_own_tmp(inquiry.question) && its_node != no_node)
+    lack = "has a /tmp of its own, since `single_machine` is set";
   if (!lack) return conclude(key, {});
   if (inquiry.question.file.kind == FileUse::Kind::survey) return conclude(key, {Verdict::Kind::differs});
   if (needs_digests(*inquiry.here, model) && !std::exchange(inquiry.reads_large_files, true)) {

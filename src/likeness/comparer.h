@@ -27,6 +27,8 @@ class Comparer {
   Comparer(const Roster& roster, Timers& timers, Post& post, Kernel& kernel, ties::Places places, Look look);
 
   bool is_model_for(const Job& job) const { return job.home.empty() || job.home == roster_.machine(); }
+  // For a node that was set up as a cluster's only machine. Its /tmp then differs from every other machine's.
+  void keep_own_tmp() { keeps_own_tmp_ = true; }
   // `done` may be called at once. A verdict is reused for a few seconds.
   void compare(const Vproc& process, const Question& question, Done done);
   // The same for a process that asks again when it is woken.
@@ -61,6 +63,7 @@ class Comparer {
   };
 
   void on(Incarnation from, const Ask& ask);
+  bool is_in_own_tmp(const Question& question) const;
   bool is_needless(const Job& job, const Question& question) const;
   void find(const Job& job, Question question, std::function<void(OrErrno<Footing>)> done);
   const Member* choose_model(const Inquiry& inquiry) const;
@@ -78,6 +81,7 @@ class Comparer {
   Kernel& kernel_;
   const ties::Places places_;
   Look look_;
+  bool keeps_own_tmp_ = false;
   std::map<Key, Inquiry> inquiries_;
   std::map<Key, Finding> findings_;
   // Folders on file servers, each with the time until which nothing below it need be compared.

@@ -19,22 +19,6 @@ Likeness::Likeness(const Roster& roster, Timers& timers, Post& post, Kernel& ker
       lock_witnesses_(roster, timers, post, files),
       review_timer_(timers, [this] { review(); }) {}
 
-void Likeness::keep_own_tmp(Roster& roster, std::function<void(bool is_mixed)> on_mixed) {
-  const auto look = [this, on_mixed = std::move(on_mixed)] {
-    const bool is_mixed = std::ranges::any_of(roster_.view().members, [this](const Member& member) {
-      return member.takes_work && member.machine != roster_.machine();
-    });
-    if (std::exchange(has_unshared_tmp_, is_mixed) != is_mixed) on_mixed(is_mixed);
-  };
-  roster.on_change([look](const ViewChange&) { look(); });
-  look();
-}
-
-std::optional<std::string> Likeness::objection_to_leaving(JobId job) const {
-  if (has_unshared_tmp_) return "its node has `single_machine` set, so no other machine has its /tmp";
-  return own_mounts_.objection_to_leaving(job);
-}
-
 std::optional<std::string> Likeness::send_away(Vproc& process, const Verdict& verdict, bool may_roam) {
   if (is_leaving(process.pid())) return std::nullopt;
   const auto last_trip = trips_.extract(process.pid());

@@ -18,12 +18,6 @@ class Likeness {
   OwnMounts& own_mounts() { return own_mounts_; }
   LockWitnesses& lock_witnesses() { return lock_witnesses_; }
 
-  // For a node that was set up as a cluster's only machine, and so gives jobs that machine's /tmp. Once
-  // another machine takes work, no process leaves this node. `on_mixed` is told whenever that changes.
-  void keep_own_tmp(Roster& roster, std::function<void(bool is_mixed)> on_mixed);
-  bool has_unshared_tmp() const { return has_unshared_tmp_; }
-  std::optional<std::string> objection_to_leaving(JobId job) const;
-
   // Moves a process off this machine, which differs: to any other if it `may_roam`, and failing that to the
   // model. A tenant's whole need goes to the model, once there is room. The process is woken if it turns out
   // to be stuck. Its next call then gives the reason and fails the job, and the process must not go on.
@@ -49,7 +43,6 @@ class Likeness {
   Comparer comparer_;
   OwnMounts own_mounts_;
   LockWitnesses lock_witnesses_;
-  bool has_unshared_tmp_ = false;
   std::map<Pid, Trip> trips_;
   Timer review_timer_;
 };

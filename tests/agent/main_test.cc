@@ -30,7 +30,7 @@ void wake_often() {
   timer_settime(timer, 0, &often, nullptr);
 }
 
-void run_agent(Job job, os::Fd daemon, os::Fd spawner) {
+void run_agent(Job job, os::Fd daemon, os::Fd spawner, os::SharedWords /*users*/) {
   boost::asio::io_context loop(1);
   const int socket = daemon.get();
   agent::Agent self(loop, std::move(job), std::move(daemon),

@@ -51,6 +51,11 @@ Task survey_folders(Syscall& call, const std::vector<std::string>& steps, Outcom
   }
 }
 
+// Only the daemon knows whether the machine's own /tmp is a difference.
+bool may_differ(std::string_view path, const ties::Places& places) {
+  return likeness::is_compared(path, places) || (!places.has_farms_tmp && ties::is_replaced(path));
+}
+
 // A child of vfork cannot move. So it executes any file, and is then made to execute the right one elsewhere.
 void execute_placeholder(Syscall& call, const std::string& wanted) {
   call.process.lineage.missing_program = wanted.find('/') == wanted.npos ? "./" + wanted : wanted;
@@ -72,8 +77,8 @@ Task compare_file(Syscall& call, files::Route route, std::size_t index, Kind kin
   if (reached.lacks_interpreter) use = {reached.path, Kind::run};
   use.path.resize(std::min<std::size_t>(use.path.size(), PATH_MAX));
   if (services.file_comparisons.known(use) == Outcome::alike ||
-      !likeness::is_compared(ties::normal_path(use.path), *services.places) ||
-      call.process.traits.is_in_pid_namespace || !has_jobs_mounts(call.process, call.tracee.tid()))
+      !may_differ(ties::normal_path(use.path), *services.places) || call.process.traits.is_in_pid_namespace ||
+      !has_jobs_mounts(call.process, call.tracee.tid()))
     co_return;
   // Otherwise the model may lack it too, and a search of the PATH must go on.
   const bool starts_anew = call.number() == SYS_execve && (use.kind == Kind::run || is_found);

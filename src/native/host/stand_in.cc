@@ -391,7 +391,7 @@ Pproc::Freeze StandIn::freeze_state() const {
 
 std::optional<std::string> StandIn::objection_to_leaving() const {
   likeness::Likeness* likeness = services_->hooks.likeness;
-  return likeness != nullptr ? likeness->objection_to_leaving(self_->job().id) : std::nullopt;
+  return likeness != nullptr ? likeness->own_mounts().objection_to_leaving(self_->job().id) : std::nullopt;
 }
 
 Pproc::Freeze StandIn::freeze(NodeId to) {

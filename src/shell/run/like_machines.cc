@@ -56,7 +56,7 @@ void require_like_file(Process& process, likeness::FileUse use) {
 
 std::optional<std::string> objection_to_leaving(const Services& services, const Vproc& self) {
   likeness::Likeness* likeness = services.options.likeness;
-  return likeness != nullptr ? likeness->objection_to_leaving(self.job().id) : std::nullopt;
+  return likeness != nullptr ? likeness->own_mounts().objection_to_leaving(self.job().id) : std::nullopt;
 }
 
 }  // namespace vproc::shell
