@@ -49,6 +49,8 @@ If it executes a file that only the model has, it is given `/bin/sh` instead, wh
 The first version took any name with `cache` in it for a machine's own, and an old `geo_cache` was rendered. Such a path may now be absent, but not different. It also compared large files by their times, which differ wherever each machine runs `pip` or `cp`.
 They are now read when only the time differs, and a move uses the digests that the comparisons have left.
 
+A program that uses a new path on its machine's own disk waits for a silent model's verdict. It does not if the two machines are known to share that very folder, as containers on one host may.
+
 **What it costs.** One question for each path was too slow, since each passes through two agents and two daemons. So from the third name in a folder, the names, sizes and times of the whole folder are compared at once.
 Where those differ, each path is still asked about. These are three runs of one frame on the namespace rig, at -O1. The host's load was 80 to 140 on 32 cores, so a question took 1 ms at best and 16 to 32 ms at the median: trust the counts, and not the times.
 

@@ -1,11 +1,21 @@
 #include "likeness/comparer.h"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 namespace vproc::likeness {
 namespace {
 
 constexpr Duration verdicts_life = 5s, answers_life = 1s, review_period = 100ms, idle_review_period = 5s;
+
+// Empty unless the path leads straight to a plain file, or to a missing name, on the machine's own disk.
+std::string folder_holding(const FileUse& use, const Sighting& seen) {
+  const std::string path = ties::normal_path(use.path);
+  const std::string folder(ties::folder_of(path));
+  const bool is_plain =
+      seen.names_left == 1 ? seen.last.path == folder : seen.last.path == path && S_ISREG(seen.type);
+  return is_plain && seen.place != 0 ? folder : "";
+}
 
 std::optional<std::string> difference(const Question& question, const Footing& here, const Footing& model) {
   return question.is_about_file() ? difference(question.file, here.file, model.file)
@@ -171,7 +181,8 @@ void Comparer::ask_model(const Key& key) {
   if (model == nullptr) return judge(key, as_known, no_node);
   const bool was_alike = inquiry.is_folder_sure && known_.has_all_of(key.first, file, *inquiry.here) &&
                          !difference(inquiry.question, *inquiry.here, as_known);
-  if (was_alike && roster_.is_suspect(model->node)) return conclude(key, {});
+  const bool is_common = common_folders_.contains({key.first, folder_holding(file, inquiry.here->file)});
+  if ((was_alike || is_common) && roster_.is_suspect(model->node)) return conclude(key, {});
   if (inquiry.asked && roster_.is_alive(*inquiry.asked)) return;
   inquiry.asked = roster_.incarnation_of(model->node);
   const Sighting& seen = inquiry.here->file;
@@ -187,6 +198,9 @@ void Comparer::on(NodeId from, const Told& told) {
   inquiry.asked.reset();
   if (!told.footing) return;  // It is asked again.
   if (roster_.find(from)->machine == inquiry.job.home) {
+    const std::string folder = folder_holding(told.question.file, inquiry.here->file);
+    if (!folder.empty() && inquiry.here->file.place == told.footing->file.place)
+      common_folders_.emplace(told.job, folder);
     known_.note(told.job, told.question.file, *told.footing);
     if (roster_.is_up(inquiry.ancestors) && inquiry.ancestors != from)
       post_.send(inquiry.ancestors, Remember{told.job, told.question.file, *told.footing});
@@ -239,6 +253,7 @@ void Comparer::review() {
   std::erase_if(findings_, [this](const auto& entry) { return entry.second.until <= timers_.now(); });
   std::erase_if(served_, [this](const auto& entry) { return entry.second <= timers_.now(); });
   std::erase_if(answers_, [this](const auto& entry) { return entry.second.until <= timers_.now(); });
+  std::erase_if(common_folders_, [this](const auto& entry) { return !kernel_.has_processes(entry.first); });
   known_.keep_only(std::bind_front(&Kernel::has_processes, &kernel_));
   std::vector<Key> unanswered;
   for (const auto& [key, inquiry] : inquiries_) {

@@ -86,6 +86,8 @@ class Comparer {
   std::map<Key, Finding> findings_;
   // Folders on file servers, each with the time until which nothing below it need be compared.
   std::map<std::pair<JobId, std::string>, Instant> served_;
+  // Folders of which this machine and the model have had one and the same copy, as containers on a host may.
+  std::set<std::pair<JobId, std::string>> common_folders_;
   std::map<Key, Answer> answers_;
   KnownPrograms known_;
   Timer review_timer_{timers_, [this] { review(); }};
