@@ -475,3 +475,6 @@ These were run by someone who wrote none of the product's changes, on three or f
 | 1110105 | 6b6c8f10 | Machines, 7x2, `--seconds 50`, with only `resumed` of the new clients | 66 | 3,059 | P160 held. **P15 and P31** (promises-155), **P18** (membership-7) and **P106** (the reader) broke. So did **P13 and P18** for a log that was slow and not stuck, with 460 lines of 500, and **P119** for the folders of receipts |
 | 1110106 | b795585f | Machines, 7x1, only the new clients and `chains` | 16 | 66 | P176 had a false alarm: the check's own mover had put `need` itself on a node that died |
 | 1110107 | b795585f | The same | 23 | 63 | **P178** broke: a coordinator that was restarted as transient kept its seat for about 2 s. The plot now waits up to 12 s for that. This record is the selftest's `sample-of-lasting-work` |
+| 1110108 | b795585f | Machines, 7x2, `--seconds 40` | 76 | 3,249 | It is valid. **P15 and P31** (promises-155) and **P18** (membership-7) broke. Both are now stated limits, whose judges were not loosened |
+| 1110109 | fb21df72 | Machines, 10x1, `--seconds 40` | 68 | 2,997 | It is valid, and nothing broke |
+| 1110109 | d4ae3310 | One machine, 14 nodes, `--seconds 50` | 61 | 2,671 | It is valid, and nothing broke |

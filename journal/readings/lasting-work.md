@@ -17,3 +17,21 @@ Read by someone who wrote none of them. The verdicts are model-labelled, and com
 | The two cases of robust mutexes, `need-without-a-cgroup-...`, `Progress.CountsThatDiffer...` | Weaker on purpose. Each still fails on a silent wrong answer |
 | Two tests in `e2e_vsh` | They relied on the bug. Their replacements ask what `sh` does |
 | `program-of-a-stopped-node-writes-nothing-after-its-death` | Its writer ignores SIGTERM so as to reach the same question |
+| `ShotCrossings`, with less jitter in the store | Its premise is that other delays are far below a crossing. The limits are the same |
+| Three cases that fork 275,000 times and not a million | As far beyond a node's PIDs as before |
+| The two cases of WAL databases, and that of promises-155 | Weaker on purpose, as stated limits. The first two demand status 1 and the reason |
+| `reader-sees-the-end-of-closed-output-when-vp-run-exits` | Sound for the stated limit. But streams-231 is **not merely late**: a job that waits for its reader still hangs, with no word |
+| The compressed night's Makefile, with its rules written out | The loss that it met was told, as promised |
+
+## What was tried against the new work
+
+| Feature | Tried | Found |
+|---|---|---|
+| `need -i -o`, `vp resume` | 39 scripts and changes, and five losses of the script's machine | A redirected stdin was dropped, which gave an empty picture with status 0. Mended |
+| `--on`, `--timeout`, `--evict`, deadlines, `transient` | About 25 scripts, with bad options | One recipe of `make -j` was not retried, and a `--retry` job was not run again after a deadline. Both are mended |
+| Machines that differ | 25 ways to use an old file, and eight of a machine's own | Any name with `cache` in it went uncompared. Mended. Two files above 1 MiB with the same size and time still count as the same, and a file that only the frame's machine has is used |
+| Appends to the client's own file | 13 scripts, and five faults | Nothing |
+| `reconnects` | A drain beside a lost machine, an `undrain` and a Ctrl-C | Nothing |
+| 4,080 nodes | Nodes 1024, 2049, 4079 and 4080 among twelve. Three jobs of 150,000 from one node, as a node dies. A count of 3 while each coordinator is paused and cut off | Nothing |
+
+Of [the earlier finds](mended-bugs-of-wrong-answers.md), those of moves-8 and files-85 are mended, and that of limits-6 but for `pidof`.

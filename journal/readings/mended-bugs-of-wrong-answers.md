@@ -23,7 +23,7 @@ Made on 5541b557 by someone who wrote none of those fixes, with scripts that dif
 | programs-72 | Two moves, and a fork after them | Refused aloud |
 | programs-76 | Eight and nine nested subreapers with orphans on two nodes, and twelve pairs side by side | Held, and the ninth is refused aloud |
 | core-609 | 6,000 new schedules with `--subreapers --from 1110000000` | Held |
-| core-61, room-408 | The plots `all_who_know` and `former_coordinators` of the promise check | See [its runs](../promise-runs.md#before-lasting-work) |
+| core-61, room-408 | A script's machine is cut off with the matcher's. Also the plots `all_who_know` and `former_coordinators` of the promise check | **The counts were short, with no notice.** See [its runs](../promise-runs.md#before-lasting-work) |
 
 ## Cases that accept a failure
 
