@@ -35,10 +35,19 @@ The machines have no udev. With it, each answered every device's events, and ins
 
 On 80d344cc, with NFS 4.2 and default options, 33 of the guest's 34 cases passed, each run once. Three guests took 13 minutes on eight cores.
 
-- **`stalled-server` failed,** since `vp jobs` named no stalled path. It did name one on d03b73f8, and in a shortened run on 80d344cc. The cause is not known, and one try on the imitation did not repeat it.
+- **`stalled-server` failed,** since `vp jobs` named no stalled path. It did name one on d03b73f8, and in a shortened run on 80d344cc. [The cause](#later) was found afterwards.
 - A Blender shot went through a drain, and gave the pictures of one machine.
 - NFS 3 with default options is refused. With `lookupcache=none`, 18 of the cases were run, and all passed but that same check.
 - The third run of a frame made 254 requests for its imports and 24 for its textures, where 354 and 56 are allowed. The second runs made 454 and 524. Without vproc, a fourth made 54 and 1.
+
+## Later
+
+On d4ae3310, built at -O1, 31 of the guest's 38 cases were run once on NFS 4.2, and all passed, with the Blender shot and `stalled-server`. Three guests shared four cores of a loaded host, and one never saw its four nodes come up in 120 s.
+Not run on that commit: `requests`, `pages-of-a-changed-file-are-dropped`, `open-files-are-exact-after-any-news`, and the changes after a lock, move, pipe and signal. Nor was NFS 3, but for its refusal.
+
+- **The stalled path.** `vp jobs` shows a job's latest report, and that of a thread in a page fault had no path. With such a frame alone, ten listings of ten named none. It now names a file that the program has mapped from a server, as `stalled-page-fault` shows.
+- **The second run's requests** are the kernel's. By `mountstats`, it makes one `GETATTR` for each file, and makes them without vproc too: 501 for the 500 textures, against 522 with it. The third run makes 1 and 22.
+  We take it that the first read marks the file's time of access as stale. The limits are for the third run, which made 258 and 28 requests once [pages were dropped by version](bugs/files-700.md).
 
 ## The imitation
 
