@@ -77,7 +77,7 @@ The ancestors of a listed process are all older than the cut. The listing misses
 Three mistakes came out in the first 50,000 schedules. A zombie had the group that its deposit named, though its own node knew a later one, so nodes now tell of the exits that they have in flight. A dying subreaper takes no withdrawals, so its deposits brought back a child that had been waited for. And a deposit can lag behind a parent's `setpgid`,
 which the checker allowed only once the zombie had been adopted ([the change](retired/settling.md)).
 
-The next million found three older bugs. A process that turned its subreaping off and on again could refuse an orphan and then take its deposit, which nobody withdrew. After any later failure it was told that this
+The next 740,000 found three older bugs. A process that turned its subreaping off and on again could refuse an orphan and then take its deposit, which nobody withdrew. After any later failure it was told that this
 stranger had been killed by node failure. The orphan now withdraws it (`refused-then-deposited`).
 SIGCONT waited for every stop that was being decided, later ones too, and so took over five verdicts twice in about 10,000 schedules whose trackers all stayed (`continued-before-a-stop`).
 And a signal that ended a move released a deposit's claim, on which the tracker started a waiting wave inside the first, and the node crashed. Such answers now wait for a timer. That one has no scenario: one schedule found it.
@@ -116,6 +116,11 @@ Another child may so not know that it is an orphan, and if its own node dies, no
 
 Two other ways were thought through and dropped. If the source announces the move, announcements can pass the commit, and exits bounce in the main job.
 If the child's tracker reports a ghost of its parent's claim, that misses a parent that exits as its node dies, and a tracker that changes meanwhile.
+
+## What a campaign costs
+
+At -O2 one core runs 74 schedules a second of each of the first three workloads, 65 of `--sick-node` and 15 of `--churn`. The checkers are not among the costs: 82% is the nodes' own turns, much of it heartbeats,
+and no function has over 10%. The agenda was the largest, and now keeps its actions out of its heap. We did not time that by itself. Preloading jemalloc gained 11%, which is not worth a dependency.
 
 ## The plants
 
