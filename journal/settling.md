@@ -82,7 +82,7 @@ stranger had been killed by node failure. The orphan now withdraws it (`refused-
 SIGCONT waited for every stop that was being decided, later ones too, and so took over five verdicts twice in about 10,000 schedules whose trackers all stayed (`continued-before-a-stop`).
 And a signal that ended a move released a deposit's claim, on which the tracker started a waiting wave inside the first, and the node crashed. Such answers now wait for a timer. That one has no scenario: one schedule found it.
 
-**Still failing.** At 160394c5, seed 4000590989132343 has a signal to a job, probably SIGCONT, that takes over five verdicts though all trackers stay. It was one of 8,000 `--churn` schedules, so `make sim-campaign` fails.
+**Still failing.** At 160394c5, seed 4000590989132343 has a SIGCONT to a job that takes over five verdicts though all trackers stay. It was one of 8,000 `--churn` schedules, so `make sim-campaign` fails.
 The cause has not been found. SIGCONT adds a pass in which each parent must acknowledge, and the model of the bounds has no such pass.
 
 ## Sockets and folder locks
