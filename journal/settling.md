@@ -83,7 +83,7 @@ SIGCONT waited for every stop that was being decided, later ones too, and so too
 And a signal that ended a move released a deposit's claim, on which the tracker started a waiting wave inside the first, and the node crashed. Such answers now wait for a timer. That one has no scenario: one schedule found it.
 
 **Still failing.** At 160394c5, seed 4000590989132343 has a SIGCONT to a job that takes over five verdicts though all trackers stay. It was one of 8,000 `--churn` schedules, so `make sim-campaign` fails.
-The cause has not been found. SIGCONT adds a pass in which each parent must acknowledge, and the model of the bounds has no such pass.
+It reached no process. We suspect the proof of absence, which `WaveSender::on_view` starts again in every view, and have not shown it.
 
 ## Sockets and folder locks
 
