@@ -478,3 +478,7 @@ These were run by someone who wrote none of the product's changes, on three or f
 | 1110108 | b795585f | Machines, 7x2, `--seconds 40` | 76 | 3,249 | It is valid. **P15 and P31** (promises-155) and **P18** (membership-7) broke. Both are now stated limits, whose judges were not loosened |
 | 1110109 | fb21df72 | Machines, 10x1, `--seconds 40` | 68 | 2,997 | It is valid, and nothing broke |
 | 1110109 | d4ae3310 | One machine, 14 nodes, `--seconds 50` | 61 | 2,671 | It is valid, and nothing broke |
+| 1110110 | 23859e1d | One machine, 14 nodes, `--seconds 40` | 52 | 2,384 | It is valid, and nothing broke |
+| 1110110 | 23859e1d | Machines, 7x2, `--seconds 40`, under a load average of 180 | 74 | 4,545 | **P13 and P18** broke for a slow log, with 3,740 lines of 4,000, and for the torrent below. So did **P18** (membership-7). P67 had a false alarm: the plot `transient` called its node crashed while that was up, and no longer does. It is **also void,** since `jobs_end_through_a_stall` saw nothing |
+
+**Not settled.** `torrent-13095` of seed 1110110 had not ended 32 s after the machine of its `cat` got its TCP back. The run's other torrents took 11 to 45 s, so it may only have been slow. It prints no progress.

@@ -35,3 +35,5 @@ Read by someone who wrote none of them. The verdicts are model-labelled, and com
 | 4,080 nodes | Nodes 1024, 2049, 4079 and 4080 among twelve. Three jobs of 150,000 from one node, as a node dies. A count of 3 while each coordinator is paused and cut off | Nothing |
 
 Of [the earlier finds](mended-bugs-of-wrong-answers.md), those of moves-8 and files-85 are mended, and that of limits-6 but for `pidof`.
+
+The simulator's later [excuse for a zombie that was lost in the middle of a change](../retired/settling.md#with-the-census) was read too. It allows only what is allowed a moment later.

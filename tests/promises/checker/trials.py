@@ -290,7 +290,7 @@ class Trials(Nemesis):
         """A coordinator's node comes back as a transient one, starts shots, and loses power under them."""
         farm, node = self.farm, draw.choice(self.seats(draw))
         before = farm.configure(node, "transient = true\n")
-        with self.fault("transient", out=[node], doomed=[node], crashed=[node]):
+        with self.fault("transient", out=[node], doomed=[node]):
             farm.restart(node)
             end = now() + SETTLING_SECONDS
             while node in self.seats(draw) and now() < end:  # Its old seat takes about 2 s to pass on.
