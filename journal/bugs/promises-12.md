@@ -43,3 +43,5 @@ The case is `write-after-wait-finds-a-reader-gone-that-was-lost-as-it-moved`. By
 In one run each on a busy host, 500 such shells took 0.5 s against 0.7 before, and 100 such programs 1.3 s against 1.0. The new build was at -O1, and the old at -O2.
 
 **Not shown.** By reading, a process that has just moved could close its own read end, collect the last reader from its old node and write, all before that node has let go of its copy. A staging over a slow link, with seven timings, did not show it.
+
+**Seen again** after these fixes, once in 612, beside a paused node: [seed 1110111](../promise-runs.md#with-lasting-work). It has no case.
