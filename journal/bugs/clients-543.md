@@ -25,3 +25,6 @@ With two writers at once, of 300 lines each, the log had 589 lines of 600, since
 
 **Mended.** The client then makes the job's appends by name too, so one kernel makes them all: [the design](../redirected-files.md#a-log-that-the-client-writes).
 That case no longer accepts a failure, and `clients-file-is-appended-to-by-busy-frames` has writers that do not take turns. Another job's appends are [streams-600](streams-600.md).
+
+**A likeness by chance.** The client first knew its file by inode and last change alone. A log elsewhere with the same number, written in the same tick, lost a line to it, once in a loaded run.
+The size must now agree too: `log-with-the-number-and-time-of-the-clients-file-gets-its-own-lines`. Two files that agree in all three are still taken for one.

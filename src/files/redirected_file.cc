@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/callbacks.h"
 #include "files/acting_as.h"
 #include "files/operations.h"
@@ -34,6 +36,12 @@ Answer perform_on(Descriptor& file, const streams::Operation& operation) {
       },
       [](const auto&) { return Answer{.error = ENOTTY}; }};
   return std::visit(make, operation);
+}
+
+bool falls_between(const FileStatus& found, const FileStatus& before, const FileStatus& after) {
+  const auto [least, most] = std::minmax(before.size, after.size);
+  return found.inode == after.inode && before.modified_ns <= found.modified_ns &&
+         found.modified_ns <= after.modified_ns && least <= found.size && found.size <= most;
 }
 
 os::Fd reopen(const Descriptor& file, int flags) {
@@ -74,18 +82,17 @@ Answer RedirectedFile::perform(const streams::ClientRequest& request) {
   return answer;
 }
 
-// A file server and its clients agree only on a file's inode and last change. If we have written since the
-// job's status was taken, that is asked for again, and must fall between two of our own.
+// A file server and its clients agree only on a file's inode, size and last change, and two files that are
+// written in one tick have the same last change. If we have written since the job's status was taken, that is
+// asked for again, and must fall between two of our own.
 Answer RedirectedFile::append(const streams::NamedLog& log, const streams::Write& write) {
   if (is_offered_) return {.error = streams::not_clients_log};
   refresh(*given_);
   const OrErrno<OpenFileStatus> own = describe(*given_);
   if (!own) return {.error = own.error()};
-  if (!own->is_same_file(log.status)) {
-    const std::int64_t theirs = log.status.file.modified_ns, ours = own->file.modified_ns;
-    if (!log.earlier_change) return {streams::maybe_clients_log, static_cast<std::uint64_t>(ours)};
-    if (own->file.inode != log.status.file.inode || theirs < *log.earlier_change || theirs > ours)
-      return {.error = streams::not_clients_log};
+  if (!own->is_same_file(log.status) || own->file.size != log.status.file.size) {
+    if (!log.earlier) return {.error = streams::maybe_clients_log, .data = encode(own->file)};
+    if (!falls_between(log.status.file, *log.earlier, own->file)) return {.error = streams::not_clients_log};
   }
   if ((own->flags & O_APPEND) != 0) return perform_on(*given_, write);
   os::Fd anew = reopen(*given_, O_WRONLY | O_APPEND);

@@ -30,7 +30,7 @@ inline constexpr int out_of_turn = -4;
 // From a client that has done nothing, since the caller may have ended while the request waited.
 inline constexpr int ask_again = -5;
 // For an append that has not been made: see holder/clients_logs.h. With the first, a home gives the client's
-// descriptor and the file's status, and a client gives its own file's last change.
+// descriptor and the file's status, and a client gives its own file's.
 inline constexpr int maybe_clients_log = -6, not_clients_log = -7;
 
 enum class ClientsLog : std::uint8_t { unknown, is_not, has_appended };  // What a holder has found out.
@@ -38,7 +38,7 @@ enum class ClientsLog : std::uint8_t { unknown, is_not, has_appended };  // What
 // A log that the job has opened by its name, for a client to compare with its own file.
 struct NamedLog {
   OpenFileStatus status;
-  std::optional<std::int64_t> earlier_change;  // That of the client's file, at some time before `status`.
+  std::optional<FileStatus> earlier;  // Of the client's file, at some time before `status`.
 };
 
 // As the `whence` of a Seek, it changes nothing, and gives a file's offset and the stream's encoded Use.

@@ -24,7 +24,7 @@ bool go_on(Call& call, Step step) {
 bool follow_client(Call& call, const Answer& answer) {
   if (answer.error == not_clients_log) return go_on(call, Step::refused);
   if (answer.error == maybe_clients_log) {
-    call.task.detour->log.earlier_change = static_cast<std::int64_t>(answer.count);
+    call.task.detour->log.earlier = decode<FileStatus>(answer.data).value_or(FileStatus{});
     return go_on(call, Step::to_home);
   }
   if (answer.error != 0 || !call.unsent_rest().empty()) return false;
