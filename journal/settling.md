@@ -136,3 +136,8 @@ Four had been hidden by the new rules, which give most news a second way to trav
 | `refuser-leaves` | The destination tells the tracker of the refusal, ahead of its answer to the muster | Lets the view settle first, by another way |
 | `joiner-founds` | A group is founded in its tracker's tenure, and no longer in the view | Changes the tracker between a client's attempts |
 | `any-tenure` | Any message of the sender, a seeker or the ledger spreads the wave | Follows the model's trail, with the sender mute and no ledger |
+
+## Subreapers in a long campaign
+
+792,000 schedules ran on 160394c5, and four failed. One is the late signal above. The other three are of the workload with subreapers, and are open:
+seeds 2003798504999725 and 2004080632928496 (a process has the wrong parent), and 2003590810745403 (a living parent's child was given to a subreaper).
