@@ -94,3 +94,15 @@ We compared 0.2.0 (f0d7619) with 9100a0c in the same way. Every status was right
 
 In the first five rows the two builds' ranges overlap. The last two are the cost of [clients-262](bugs/clients-262.md): each write of a real program to the client's file now waits for that file's answer.
 From a workstation each such write also takes a round trip of the network. Output to a pipe or a terminal is still written behind, and a detached job writes its file itself.
+
+## With 4,080 nodes and lasting work
+
+2262ee74 against 2fb3e1ed, alternately, on a quiet machine of 32 cores: `bench/main_job.py --nodes 1000 --trials 40`. Every status was right.
+
+| Medians, in ms | 2262ee74 | 2fb3e1ed | Ratio of the medians |
+|---|---|---|---|
+| Ctrl-C to prompt | 21.4, 21.6, 21.8 | 22.4, 22.4, 22.0 | 1.04 |
+| Launch | 65.1, 67.5, 66.5 | 73.0, 71.6, 67.7 | 1.08 |
+| Ctrl-C in mid-launch, 13 trials | 36.2, 38.2, 36.8 | 38.7, 38.0, 42.0 | 1.05 |
+
+The first two rows are slower, and their ranges do not overlap. We have not profiled it. A set of nodes is now four times as large, and a job and an exit's report have more fields.

@@ -53,3 +53,14 @@ No muster was needed. Of the rest, 12,000 tell the coordinators that a node has 
 So by extrapolation the limit of 30,000 is passed after about ten such deaths. Surrogates that are recorded in the charter would mend that, and are not built.
 
 The test of crossings failed twice on the way, with 15. The second time we traced it: the simulated store's random delay was as long as two crossings. That delay is now a setting.
+
+## On real daemons
+
+`bench/main_job.py --nodes 4000 --artists 160 --mode views` at 2fb3e1ed, on a quiet machine of 32 cores, beside 3,180,000 processes.
+
+| Run | Start | 1,000 nodes join at once | A join's view, in ms | A death's view, in ms |
+|---|---|---|---|---|
+| 1 | 13.3 s | 4.2 s | 108 to 142 | 178 to 188 |
+| 2 | 12.1 s | 2.9 s | 98 to 120 | 150 to 205 |
+
+Two deaths of ten took over the target of 200 ms. A third run had not ended when our limit of 130 s stopped it, and we do not know why. Three runs of the main job at that size, of 40 trials each, had not ended after 180 s.
