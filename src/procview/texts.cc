@@ -37,12 +37,14 @@ std::string_view state_of(const Subject& subject) {
 
 // Each move shifts the caller's time of boot a little, so the job's own is used where the two agree. A start
 // that is later than now, as by another machine's clock, would make `ps` show an age of centuries.
+// But a start that is cut short so depends on when it is read, and psutil knows a process by its start. So
+// every start is told early, by the tick that the limit keeps from now and one more for the shift.
 std::int64_t start_of(const Subject& subject) {
-  constexpr Duration tolerance = 100ms;
+  constexpr Duration tolerance = 100ms, early = 2 * tick;
   const Duration exact = boot_time_for(subject.caller.thread), jobs = subject.caller.jobs_boot_time;
   const Duration boot = std::chrono::abs(exact - jobs) < tolerance ? jobs : exact;
   const Duration uptime = std::chrono::system_clock::now().time_since_epoch() - exact;
-  return std::max<std::int64_t>(std::min(subject.entry.row.born - boot, uptime - tick) / tick, 0);
+  return std::max<std::int64_t>(std::min(subject.entry.row.born - early - boot, uptime - tick) / tick, 0);
 }
 
 // What the real kernel says, or would if it knew the process.
