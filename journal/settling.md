@@ -141,3 +141,7 @@ Four had been hidden by the new rules, which give most news a second way to trav
 
 792,000 schedules ran on 160394c5, and four failed. One is the late signal above. The other three are of the workload with subreapers, and are open:
 seeds 2003798504999725 and 2004080632928496 (a process has the wrong parent), and 2003590810745403 (a living parent's child was given to a subreaper).
+
+We read their traces, and have tried no fix. A trace shows no payloads, so the requests are inferred.
+- In the first two, a `NewSubreaper` that was delayed or sent again puts a dead former parent back among a process's subreapers, and `find_new_parent` picks it. `Parents::add_subreaper` could skip those that precede the present parent.
+- In the third, two nested subreapers adopt one lost process, after a cut and a crash. One holds a stale deposit that omits the nearer, and `Children::on_offer` adopts without looking again. A second look alone may still race, so the nearer should be offered it first.
