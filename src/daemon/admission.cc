@@ -27,6 +27,11 @@ std::optional<pid_t> parent_in(std::string_view status) {
   return parse_number<pid_t>(status.substr(0, status.find('\n')));
 }
 
+bool is_in_any(const net::Identity& caller, const std::set<std::uint32_t>& groups) {
+  const auto is_listed = [&](std::uint32_t group) { return groups.contains(group); };
+  return is_listed(caller.gid) || std::ranges::any_of(caller.groups, is_listed);
+}
+
 }  // namespace
 
 net::Identity AccessRules::identity_of_local(net::Identity caller) const {
@@ -39,13 +44,14 @@ net::Identity AccessRules::identity_of_local(net::Identity caller) const {
   return caller;
 }
 
+bool AccessRules::is_operator(const net::Identity& caller) const {
+  return caller.uid == root_uid || caller.uid == Uid{::geteuid()} || is_in_any(caller, operator_groups);
+}
+
 std::optional<std::string> AccessRules::ban_on(const net::Identity& caller) const {
   if ((!users && !groups) || caller.uid == root_uid || caller.uid == Uid{::geteuid()}) return std::nullopt;
   const auto user = static_cast<std::uint32_t>(caller.uid);
-  const auto is_listed = [this](std::uint32_t group) { return groups && groups->contains(group); };
-  if ((users && users->contains(user)) || is_listed(caller.gid) ||
-      std::ranges::any_of(caller.groups, is_listed))
-    return std::nullopt;
+  if ((users && users->contains(user)) || (groups && is_in_any(caller, *groups))) return std::nullopt;
   return fmt::format("user {} may not run jobs here; the operator can add it to allow_users or allow_groups",
                      user);
 }

@@ -22,8 +22,13 @@ struct AccessRules {
   // work, since root there is the operator, who must drain and kill. Turn it on for a working node whose root
   // is not the operator (journal/access.md, "Root").
   bool squashes_root = false;
+  // `operator_groups`: their members may steer the farm, as root and the daemon's own user may. It is empty
+  // because only the studio knows who its wranglers are. Set it so that they need no root
+  // (journal/steering.md).
+  std::set<std::uint32_t> operator_groups;
 
   net::Identity identity_of_local(net::Identity caller) const;
+  bool is_operator(const net::Identity& caller) const;
   // Why that user may not start a job, if there is a reason.
   std::optional<std::string> ban_on(const net::Identity& caller) const;
 };

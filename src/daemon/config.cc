@@ -242,7 +242,8 @@ Config read_config(Section top) {
               "user_connections", "scratch",      "local_places",     "untied_names",   "cores",
               "memory",           "tags",         "nodes_on_machine", "needs",          "copy_ahead",
               "reconnects",       "allow_users",  "allow_groups",     "root_squash",    "exact",
-              "refreshable",      "unchanging",   "single_machine",   "uncompared",     "transient"});
+              "refreshable",      "unchanging",   "single_machine",   "uncompared",     "transient",
+              "operator_groups"});
   Config config;
   config.node = static_cast<NodeId>(top.integer("node", 1, max_node).value_or(0));
   config.address = read_address(top);
@@ -264,7 +265,9 @@ Config read_config(Section top) {
   config.takes_work = top.flag("takes_work").value_or(true);
   config.access = {.users = read_ids(top, "allow_users", os::user_named),
                    .groups = read_ids(top, "allow_groups", os::group_named),
-                   .squashes_root = top.flag("root_squash").value_or(!config.takes_work)};
+                   .squashes_root = top.flag("root_squash").value_or(!config.takes_work),
+                   .operator_groups =
+                       read_ids(top, "operator_groups", os::group_named).value_or(std::set<std::uint32_t>())};
   config.capacity = read_capacity(top);
   config.needs = read_needs(top);
   config.reconnects = read_servers(top, "reconnects");

@@ -407,7 +407,8 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, const n
   const net::Identity identity =
       client.is_local() ? config_.access.identity_of_local(client.identity) : client.identity;
   if (services_->sessions().is_swamped_by(identity.uid)) return refuse("has too many connections of yours");
-  Restrictions restrictions{.ban = [this, identity] { return config_.access.ban_on(identity); }};
+  Restrictions restrictions{.ban = [this, identity] { return config_.access.ban_on(identity); },
+                            .is_operator = [this, identity] { return config_.access.is_operator(identity); }};
   if (client.ticket) {
     restrictions.lapse = [this, &view, ticket = *client.ticket] {
       return lapse_of(ticket, credentials_, view);

@@ -18,7 +18,8 @@ using client::WatchEvents;
 constexpr std::size_t most_watchers_per_user = 16, most_censuses_per_user = 64;
 constexpr std::size_t most_unread_events = 1 << 20;  // Bytes.
 constexpr std::size_t room_for_counts = 440;         // Bytes of the 500 that the settings may have.
-constexpr const char* administrators_only = "only root, or the user who runs the cluster, may do that";
+constexpr const char* operators_only =
+    "only root, the user who runs the cluster, or a member of its operator_groups may do that";
 
 bool would_fit(Counts totals, const std::string& label, std::uint32_t wanted) {
   totals[label] = wanted;
@@ -30,31 +31,29 @@ bool would_fit(Counts totals, const std::string& label, std::uint32_t wanted) {
 
 }  // namespace
 
-FarmService::FarmService(Sessions& sessions, Uid owner, SetSetting set_setting)
+FarmService::FarmService(Sessions& sessions, SetSetting set_setting)
     : sessions_(sessions),
       node_(sessions.node()),
-      owner_(owner),
       set_setting_(std::move(set_setting)),
       events_(node_.roster(), node_.timers(), node_.post(), node_.kernel()),
       survey_(node_.roster(), node_.timers(), node_.post(), node_.kernel(), [this] { return measure(); }),
       recordings_(node_.roster(), node_.timers(), node_.post()) {
   node_.roster().on_change([this](const ViewChange&) { follow_settings(); });
   sessions.on<DrainNode>(
-      [this](Session& session, auto request, auto call) { drain(session.caller(), request, call); });
+      [this](Session& session, auto request, auto call) { drain(session, request, call); });
   sessions.on<AdjustBalance>(
-      [this](Session& session, auto request, auto call) { adjust(session.caller(), request, call); });
+      [this](Session& session, auto request, auto call) { adjust(session, request, call); });
   sessions.on<AdjustCount>(
-      [this](Session& session, auto request, auto call) { count(session.caller(), request, call); });
+      [this](Session& session, auto request, auto call) { count(session, request, call); });
   sessions.on<RevokeTickets>(
-      [this](Session& session, auto request, auto call) { revoke(session.caller(), request, call); });
+      [this](Session& session, auto request, auto call) { revoke(session, request, call); });
   sessions.on<WatchEvents>([this](Session& session, auto, auto call) { watch(session.restrictions, call); },
                            1);
   sessions.limit_each_user<WatchEvents>(most_watchers_per_user);
   sessions.on<ReadRecorders>(
       [this](Session& session, auto request, auto call) {
         // It shows everybody's work, and makes every node send all that it has recorded.
-        if (!session.caller().may_control(owner_))
-          return call.fail(Error::not_permitted, administrators_only);
+        if (!session.is_operator()) return call.fail(Error::not_permitted, operators_only);
         recordings_.gather(
             request.wanted, [call](const observe::Recording& recording) { call.send(recording); },
             [call](const std::vector<NodeId>& gaps) { call.reply(gaps); });
@@ -76,8 +75,8 @@ void FarmService::follow_settings() {
 
 bool FarmService::are_settings_everywhere() { return settings_muster_.is_over(node_.barrier().musters()); }
 
-void FarmService::drain(const Caller& caller, DrainNode request, const ClientCall<DrainNode>& call) {
-  if (!caller.may_control(owner_)) return call.fail(Error::not_permitted, administrators_only);
+void FarmService::drain(const Session& session, DrainNode request, const ClientCall<DrainNode>& call) {
+  if (!session.is_operator()) return call.fail(Error::not_permitted, operators_only);
   const Duration deadline = request.wish.deadline.value_or(0s);
   if (request.wish.reason.size() > balance::DrainWish::longest_reason || deadline < 0s ||
       deadline > balance::DrainWish::longest_deadline)
@@ -89,12 +88,13 @@ void FarmService::drain(const Caller& caller, DrainNode request, const ClientCal
   });
 }
 
-void FarmService::adjust(const Caller& caller, AdjustBalance request, const ClientCall<AdjustBalance>& call) {
+void FarmService::adjust(const Session& session, AdjustBalance request,
+                         const ClientCall<AdjustBalance>& call) {
   const auto present = balance::Settings::in(node_.roster().view());
   const balance::Settings wanted{request.enabled.value_or(present.enabled),
                                  request.moves_per_minute.value_or(present.moves_per_minute)};
-  const bool may_set = caller.may_control(owner_);
-  if (wanted != present && !may_set) return call.fail(Error::not_permitted, administrators_only);
+  const bool may_set = session.is_operator();
+  if (wanted != present && !may_set) return call.fail(Error::not_permitted, operators_only);
   const bool sets = may_set && (request.enabled || request.moves_per_minute);
   const bool is_set = !sets || set(balance::Settings::key, wanted.as_stored());
   call.reply({present, is_set && wanted == present && are_settings_everywhere()});
@@ -105,14 +105,14 @@ bool FarmService::set(std::string key, std::string value) const {
   return set_setting_(std::move(key), std::move(value), node_.roster().view().number);
 }
 
-void FarmService::count(const Caller& caller, const AdjustCount& request,
+void FarmService::count(const Session& session, const AdjustCount& request,
                         const ClientCall<AdjustCount>& call) {
   const Counts totals = room::counts_in(node_.roster().view());
   if (request.total || request.removes) {
     const auto present = totals.find(request.label);
     const bool is_so = present == totals.end() ? request.removes : present->second == request.total;
-    const bool may_set = caller.may_control(owner_);
-    if (!is_so && !may_set) return call.fail(Error::not_permitted, administrators_only);
+    const bool may_set = session.is_operator();
+    if (!is_so && !may_set) return call.fail(Error::not_permitted, operators_only);
     if (const auto label = room::parse_label(request.label); !label)
       return call.fail(Error::invalid, label.error());
     if (!is_so && request.total && !would_fit(totals, request.label, *request.total))
@@ -129,8 +129,9 @@ void FarmService::count(const Caller& caller, const AdjustCount& request,
   });
 }
 
-void FarmService::revoke(const Caller& caller, RevokeTickets request, const ClientCall<RevokeTickets>& call) {
-  if (!caller.may_control(owner_)) return call.fail(Error::not_permitted, administrators_only);
+void FarmService::revoke(const Session& session, RevokeTickets request,
+                         const ClientCall<RevokeTickets>& call) {
+  if (!session.is_operator()) return call.fail(Error::not_permitted, operators_only);
   const View& view = node_.roster().view();
   const bool is_on_record = latest_revocation(view, request.user).asked_in >= request.up_to;
   if (!is_on_record && request.up_to <= view.number)

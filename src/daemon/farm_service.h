@@ -16,8 +16,8 @@ class FarmService {
   // As Membership::set_setting.
   using SetSetting = std::function<bool(std::string key, std::string value, ViewNumber seen)>;
 
-  // Only root and `owner`, who runs the daemon, may change the farm.
-  FarmService(Sessions& sessions, Uid owner, SetSetting set_setting);
+  // Only operators may change the farm.
+  FarmService(Sessions& sessions, SetSetting set_setting);
 
   // A census gives this for each node, so that the operator can tell who has reloaded.
   void show_credentials(std::function<std::uint64_t()> checksum) {
@@ -25,12 +25,12 @@ class FarmService {
   }
 
  private:
-  void drain(const Caller& caller, client::DrainNode request, const ClientCall<client::DrainNode>& call);
-  void adjust(const Caller& caller, client::AdjustBalance request,
+  void drain(const Session& session, client::DrainNode request, const ClientCall<client::DrainNode>& call);
+  void adjust(const Session& session, client::AdjustBalance request,
               const ClientCall<client::AdjustBalance>& call);
-  void count(const Caller& caller, const client::AdjustCount& request,
+  void count(const Session& session, const client::AdjustCount& request,
              const ClientCall<client::AdjustCount>& call);
-  void revoke(const Caller& caller, client::RevokeTickets request,
+  void revoke(const Session& session, client::RevokeTickets request,
               const ClientCall<client::RevokeTickets>& call);
   void follow_settings();
   bool are_settings_everywhere();
@@ -40,7 +40,6 @@ class FarmService {
 
   Sessions& sessions_;
   Node& node_;
-  Uid owner_;
   SetSetting set_setting_;
   ViewNumber last_view_ = 0;
   std::map<std::string, std::string> settings_;  // In that view.

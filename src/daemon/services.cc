@@ -1,7 +1,6 @@
 #include "daemon/services.h"
 
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <boost/asio/ip/host_name.hpp>
 #include <random>
@@ -57,7 +56,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
               .local_tmp = std::bind_front(&NeedFolders::provide, &need_folders_)}),
       clients_(node_, store_, ledger_, streams_, directory_, shell_, scratch_,
                {boost::asio::ip::host_name(), config.places, config.farm_tmp != nullptr}),
-      farm_(clients_.sessions(), Uid{::geteuid()}, std::bind_front(&Membership::set_setting, &membership)),
+      farm_(clients_.sessions(), std::bind_front(&Membership::set_setting, &membership)),
       agent_reports_(node_, agents_, files_, clients_.jobs().stalls()),
       census_(node_, agents_) {
   if (config.heeds_ties) files_.is_in_local_place = std::bind_front(&ties::Places::is_local, config.places);

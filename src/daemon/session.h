@@ -27,13 +27,14 @@ struct Caller {
   bool may_control(Uid owner) const { return vproc::may_control(uid, owner); }
 };
 
-// Each says why the client may not do something, if it may not now. Either may be null.
 struct Restrictions {
+  // These two say why the client may not do something, if it may not now. Either may be null.
   std::function<std::optional<std::string>()> lapse;  // Anything but to see its own job to the end.
   std::function<std::optional<std::string>()> ban;    // To start a job.
   // Of a client that came with a job's ticket: the job that it may resume in spite of the lapse, and its
   // token.
   std::optional<std::pair<JobId, std::uint64_t>> resumable;
+  std::function<bool()> is_operator;  // By the node's rules as they are now. If it is null, only root is.
 };
 
 // The way back to the client. Destroying it closes the connection. No method may call into the session.
@@ -71,6 +72,9 @@ class Session : public std::enable_shared_from_this<Session> {
 
   // The rest is for handlers, which run inside a turn.
   const Caller& caller() const { return caller_; }
+  bool is_operator() const {
+    return restrictions.is_operator ? restrictions.is_operator() : caller_.uid == root_uid;
+  }
   std::size_t backlog() const;
   bool is_remote() const { return line_ && line_->is_remote(); }
   Duration silence() const { return line_ ? line_->silence() : Duration(); }

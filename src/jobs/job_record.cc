@@ -55,7 +55,9 @@ void JobRecord::merge(const JobRecord& other) {
     name = other.name;
     retries = other.retries;
     attempt = other.attempt;
+    account = other.account;
   }
+  settings.merge(other.settings);
   if (other.is_opened()) retries = std::min(retries, other.retries);
   if (other.successor) successor = std::min(*other.successor, successor.value_or(*other.successor));
   if (plan.empty()) plan = other.plan;

@@ -11,6 +11,7 @@
 #include "base/box.h"
 #include "base/ids.h"
 #include "jobs/progress.h"
+#include "room/job_settings.h"
 #include "vproc/notice.h"
 #include "vproc/signal.h"
 #include "vproc/types.h"
@@ -96,6 +97,8 @@ struct JobRecord {
   std::uint32_t resumes = 0;  // How often `vp resume` has asked for a successor, or that has been called off.
   // The `sequence` and `session` of the first client that may have given it input, if it has retries.
   std::optional<std::pair<std::uint32_t, std::uint64_t>> first_input_from;
+  std::string account;  // As in Job.
+  room::JobSettings settings;
 
   static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 1 << 20;
   bool is_lost_with_retries() const {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/box.h"
 #include "base/ids.h"
 #include "link/machines.h"
 #include "link/node_set.h"
@@ -16,12 +17,14 @@ namespace vproc {
 
 // What a node has to give to processes that ask for room.
 struct Capacity {
-  static constexpr std::size_t most_tags = 12;  // So that a request to join fits a datagram.
+  static constexpr std::size_t most_tags = 12,
+                               most_kinds_of_device = 4;  // So that a request to join fits a datagram.
   std::uint32_t cores = 1;
   std::uint64_t memory = std::uint64_t{1} << 30;
   boost::container::flat_set<std::string> tags;
   bool copies_ahead = false;  // Otherwise a real program is frozen for the whole of a move from it.
   bool is_transient = false;  // Its machine may be reclaimed, so it is given nothing but needs.
+  Box<std::map<std::string, std::uint32_t>> devices;  // How many of each kind, if it has any.
   bool operator==(const Capacity&) const = default;
 };
 

@@ -11,7 +11,7 @@ using namespace membership;
 template <>
 constexpr auto fields<Capacity> = std::tuple{
     Field{1, &Capacity::cores},        Field{2, &Capacity::memory},       Field{3, &Capacity::tags},
-    Field{4, &Capacity::copies_ahead}, Field{5, &Capacity::is_transient},
+    Field{4, &Capacity::copies_ahead}, Field{5, &Capacity::is_transient}, Field{6, &Capacity::devices},
 };
 template <>
 constexpr auto fields<Member> = std::tuple{

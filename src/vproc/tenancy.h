@@ -22,11 +22,14 @@ struct HoldId {
 };
 
 using Counts = std::map<std::string, std::uint32_t>;  // Of things that the farm counts, by name.
+// The names of devices on one node, by kind.
+using Devices = std::map<std::string, std::vector<std::string>>;
 
-// The counts that an inner `need` has taken from those of the need around it.
+// The counts and devices that an inner `need` has taken from those of the need around it.
 struct Loan {
   Pid borrower;
   Counts counts;
+  Devices devices;
 };
 
 // The pipes that were a need's standard input and output when it asked, by Streams::pipe_number.

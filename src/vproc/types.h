@@ -46,6 +46,7 @@ struct Job {
   std::uint32_t attempt = 0;  // From 1 under `vp run --retry`, and otherwise 0.
   std::string receipts;       // If it has attempts: the folder that they share for `need -o`.
   std::string added_to_path;  // The folder of `need`, if the node that began it has put that on its PATH.
+  std::string account;        // Whose share of the farm its needs use. Empty for the default one.
 };
 
 constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }

@@ -69,6 +69,15 @@ class Rules(AccessTest):
         self.assertRan(self.from_workstation({**tickets[CAROL], "VP_NODE": "1"}, "run", "-c", "echo ran"), 1, "", "may not run jobs")
         self.assertRan(self.from_workstation({**tickets[ALICE], "VP_NODE": "1"}, "run", "-c", "echo ran"), 0, "ran\n")
 
+    def test_members_of_the_operator_groups_steer_the_farm_and_signal_nobody_else(self):
+        victim = self.job("read line", user=ALICE)
+        self.assertRan(self.rig.vp("count", "nuke", 3, user=BOB, node=1), 1, "", "only root")
+        self.configure(1, f'operator_groups = ["{BOB}"]')
+        self.rig.must("count", "nuke", 3, user=BOB, node=1)
+        self.assertRan(self.rig.vp("count", "nuke", "--remove", user=CAROL, node=1), 1, "", "only root")
+        self.assertRan(self.from_workstation({**self.ticket(BOB), "VP_NODE": "1"}, "count", "nuke", "--remove"), 0, "")
+        self.assertRan(self.rig.vp("kill", "--job", victim.job, user=BOB, node=1), 1, "", "not permitted")
+
     def test_a_bad_configuration_changes_nothing(self):
         self.configure(1, 'allow_users = ["no such user"]')
         self.assertRan(self.rig.vp("run", "-c", "echo ran", user=CAROL, node=1), 0, "ran\n")

@@ -51,6 +51,15 @@ constexpr auto fields<Progress> = std::tuple{
     Field{3, &Progress::failures},
     Field{4, &Progress::is_in_doubt},
 };
+template <class T>
+constexpr auto fields<room::Revised<T>> =
+    std::tuple{Field{1, &room::Revised<T>::revision}, Field{2, &room::Revised<T>::value}};
+template <>
+constexpr auto fields<room::JobSettings> = std::tuple{
+    Field{1, &room::JobSettings::priority},
+    Field{2, &room::JobSettings::cores},
+    Field{3, &room::JobSettings::memory},
+};
 template <>
 constexpr auto fields<JobRecord> = std::tuple{
     Field{1, &JobRecord::id},
@@ -81,6 +90,8 @@ constexpr auto fields<JobRecord> = std::tuple{
     Field{41, &JobRecord::receipts},
     Field{42, &JobRecord::resumes},
     Field{43, &JobRecord::first_input_from},
+    Field{60, &JobRecord::account},
+    Field{61, &JobRecord::settings},
 };
 
 }  // namespace vproc::stored
