@@ -1,4 +1,4 @@
-.PHONY: bench-native bench-make
+.PHONY: bench-native bench-make bench-tax
 
 # For example: make bench-native BENCH='--nodes 20 --workers 1000'.
 bench-native: all
@@ -7,3 +7,7 @@ bench-native: all
 # For example: make bench-make BENCH='--machines 4 --cores 2'.
 bench-make: all
 	VP=$(abspath $(BUILD))/bin/vp python3 -B bench/native/parallel_make.py $(BENCH)
+
+# For example: make bench-tax BENCH='--only make find'. It needs root.
+bench-tax: all
+	bench/tax/run --bin $(BUILD)/bin $(BENCH)
