@@ -42,6 +42,7 @@ Balance::Balance(Roster& roster, Timers& timers, Post& post, Barrier& barrier, K
     const Settings settings = Settings::in(roster_.view());
     balancer_.configure(settings);
     room_.matcher().allow_moves(settings.enabled);
+    if (!roster_.is_draining(roster_.here())) refuges_.clear();
   });
   drain_.add_duty([this] {
     // A process that is still here at this stage has been named as stuck.
@@ -73,7 +74,7 @@ std::vector<Resident> Balance::describe(const std::vector<Vproc*>& processes) co
   residents.reserve(processes.size());
   for (Vproc* process : processes) {
     const bool leads = process->pgid() == group_led_by(process->pid());
-    const bool pinned = process->job().place == PlacePolicy::here;
+    const bool pinned = process->job().place == PlacePolicy::here || Kernel::waits_for_need(*process);
     const bool is_tenant = Kernel::tenancy_of(*process) != nullptr;
     residents.push_back({.pid = process->pid(),
                          .pinned = pinned || (!is_tenant && room_.queue().has_any_of(process->job().id)),
@@ -90,12 +91,27 @@ void Balance::move(Pid pid, NodeId to, std::function<void(MoveResult)> done) {
   if (deadline_.has_signalled(pid))
     return done(tl::unexpected(MoveError{Error::refused, "it has been told to end"}));
   if (Kernel::tenancy_of(*process) != nullptr) return room_.move_away(*process, std::move(done));
-  if (kernel_.pproc_of(*process).waits_for()) {
+  const bool is_queued = kernel_.pproc_of(*process).waits_for().has_value();
+  if (is_queued || Kernel::waits_for_need(*process)) {
+    // The balancer may have chosen it before it began to wait.
+    if (!roster_.is_draining(roster_.here()))
+      return done(tl::unexpected(MoveError{Error::refused, "it stays with its script"}));
+    to = refuge_for(*process, to);
+  }
+  if (is_queued) {
     const NodeId home = kernel_.node_of_parent(*process);
     return kernel_.migrate(pid, {roster_.accepts_work(home) ? home : to}, MovePurpose::to_parent, false,
                            std::move(done));
   }
   kernel_.migrate(root_uid, pid, to, std::move(done));
+}
+
+// A script and all that waits with it go to one node, or the loss of any of several would end its frames.
+NodeId Balance::refuge_for(const Vproc& process, NodeId offered) {
+  if (drain_.was_refused(process.pid())) return offered;
+  NodeId& refuge = refuges_.try_emplace(process.job().id, offered).first->second;
+  if (!roster_.accepts_work(refuge) || roster_.is_suspect(refuge)) refuge = offered;
+  return refuge;
 }
 
 void Balance::order_drain(NodeId node, const DrainWish& wish, Progress done) {

@@ -53,6 +53,7 @@ class Balance final : private Residents {
   void move(Pid pid, NodeId to, std::function<void(MoveResult)> done) override;
   std::vector<Resident> describe(const std::vector<Vproc*>& processes) const;
 
+  NodeId refuge_for(const Vproc& process, NodeId offered);
   DrainProgress obey(const DrainWish& wish);
   void finish(std::uint64_t order, Result<DrainProgress> progress);
 
@@ -67,6 +68,7 @@ class Balance final : private Residents {
   Balancer balancer_;
   Drain drain_;
   Deadline deadline_;
+  std::map<JobId, NodeId> refuges_;  // During a drain.
   std::map<std::uint64_t, Order> orders_;
   std::uint64_t last_order_ = 0;
 };

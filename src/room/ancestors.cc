@@ -1,10 +1,12 @@
 #include "room/ancestors.h"
 
+#include "base/callbacks.h"
+
 namespace vproc::room {
 namespace {
 
 constexpr Duration review_period = 1s;  // Nothing announces that a drain has parted a family.
-constexpr int reviews_after_refusal = 5;
+constexpr Duration review_after_arrival = 100ms, rest_after_refusal = 5s;
 // 20,000 real wrappers would take all the memory or PIDs of the script's machine.
 constexpr std::size_t most_programs_taken = 2048;
 
@@ -23,23 +25,31 @@ struct Ancestors::Outcome {
 };
 
 Ancestors::Ancestors(const Roster& roster, Timers& timers, Post& post, Kernel& kernel)
-    : roster_(roster), post_(post), kernel_(kernel), review_timer_(timers, [this] { review(); }) {
+    : roster_(roster), timers_(timers), post_(post), kernel_(kernel), review_timer_(timers, [this] {
+        review();
+      }) {
   post.on<Offer>([this](Incarnation from, const Offer& offer) { on(from, offer); });
   post.on<Outcome>([this](Incarnation, const Outcome& outcome) { on(outcome); });
+  add_listener(kernel.hooks().moved, [this](const Vproc& process, NodeId) {
+    if (!Kernel::waits_for_need(process)) return;
+    kernel_.note_need(process);
+    waiting_.insert(process.pid());
+    review_timer_.set_within(review_after_arrival);
+  });
 }
 
 void Ancestors::gather_for(const Vproc& need) {
+  kernel_.note_need(need);
   const Pid parent = need.ppid();
-  if (need.job().place == PlacePolicy::here || parent == leader_of(need.job().id) ||
-      kernel_.find(parent) == nullptr)
-    return;
-  if (latest_needs_.insert_or_assign(parent, need.pid()).second) look_at(parent);
+  if (parent == leader_of(need.job().id) || kernel_.find(parent) == nullptr) return;
+  if (waiting_.insert(parent).second) look_at(parent);
   review_timer_.set_within(review_period);
 }
 
 void Ancestors::look_at(Pid parent) {
   const Vproc* resident = kernel_.find(parent);
-  if (resident == nullptr) return;
+  if (resident == nullptr || resident->job().place == PlacePolicy::here) return;
+  if (Kernel::waits_for_need(*resident)) kernel_.note_need(*resident);  // Its parent may have come after it.
   const Vproc& eldest = kernel_.eldest_ancestor_here(*resident);
   const NodeId to = kernel_.node_of_parent(eldest);
   if (to == roster_.here() || !roster_.accepts_work(to) || Kernel::is_interrupted(eldest)) return;
@@ -66,7 +76,7 @@ void Ancestors::on(Incarnation from, const Offer& offer) {
 void Ancestors::on(const Outcome& outcome) {
   const auto errand = errands_.find(outcome.process);
   if (errand == errands_.end()) return;
-  errand->second.reviews_until_retry = reviews_after_refusal;
+  errand->second.retry_at = timers_.now() + rest_after_refusal;
   if (!outcome.has_moved) return;
   const auto done = errands_.extract(errand);
   for (const Pid parent : done.mapped().parents) look_at(parent);
@@ -74,19 +84,15 @@ void Ancestors::on(const Outcome& outcome) {
 
 void Ancestors::review() {
   std::erase_if(programs_taken_, [this](Pid program) { return kernel_.find(program) == nullptr; });
-  for (auto& [ancestor, errand] : errands_) {
-    if (errand.reviews_until_retry) --*errand.reviews_until_retry;
-  }
   std::erase_if(errands_, [this](const auto& entry) {
-    return entry.second.reviews_until_retry == 0 || !roster_.is_alive(entry.second.to);
+    return entry.second.retry_at <= timers_.now() || !roster_.is_alive(entry.second.to);
   });
-  std::erase_if(latest_needs_, [this](const auto& entry) {
-    const Vproc* need = kernel_.find(entry.second);
-    return need == nullptr || Kernel::tenancy_of(*need) != nullptr;
+  std::erase_if(waiting_, [this](Pid pid) {
+    const Vproc* process = kernel_.find(pid);
+    return process == nullptr || !Kernel::waits_for_need(*process);
   });
-  for (const auto& [parent, need] : latest_needs_) look_at(parent);
-  if (!latest_needs_.empty() || !errands_.empty() || !programs_taken_.empty())
-    review_timer_.set(review_period);
+  for (const Pid parent : waiting_) look_at(parent);
+  if (!waiting_.empty() || !errands_.empty() || !programs_taken_.empty()) review_timer_.set(review_period);
 }
 
 }  // namespace vproc::room

@@ -14,7 +14,7 @@ class Ancestors {
  public:
   Ancestors(const Roster& roster, Timers& timers, Post& post, Kernel& kernel);
 
-  // Goes on for as long as that process is here, and holds no room.
+  // For a process that holds no room. It goes on for as long as any process here waits for a need.
   void gather_for(const Vproc& need);
 
  private:
@@ -22,8 +22,8 @@ class Ancestors {
   struct Outcome;
   struct Errand {
     Incarnation to;
-    std::set<Pid> parents;                   // That are to be looked at again after it.
-    std::optional<int> reviews_until_retry;  // Once it has been refused.
+    std::set<Pid> parents;              // That are to be looked at again after it.
+    Instant retry_at = Instant::max();  // Once it has been refused.
   };
 
   void look_at(Pid parent);
@@ -32,10 +32,11 @@ class Ancestors {
   void review();
 
   const Roster& roster_;
+  const Timers& timers_;
   Post& post_;
   Kernel& kernel_;
-  std::map<Pid, Pid> latest_needs_;  // By their parents.
-  std::map<Pid, Errand> errands_;    // By the ancestor that is to leave.
+  std::set<Pid> waiting_;
+  std::map<Pid, Errand> errands_;  // By the ancestor that is to leave.
   std::set<Pid> programs_taken_;
   std::size_t programs_coming_ = 0;
   Timer review_timer_;

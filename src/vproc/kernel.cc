@@ -219,6 +219,19 @@ bool Kernel::has_living_children(const Vproc& resident) {
   return process.children && std::ranges::any_of(process.children->entries(), is_alive);
 }
 
+void Kernel::note_need(const Vproc& resident) {
+  for (const Vproc* child = &resident; Resident* parent = core_->residents.find(child->ppid());
+       child = parent) {
+    if (auto* entry = core_->child_tables.entry_of(*parent, child->pid().number))
+      parent->children->note_need(*entry);
+  }
+}
+
+bool Kernel::waits_for_need(const Vproc& resident) {
+  const auto& process = static_cast<const Resident&>(resident);
+  return process.children && process.children->leads_to_need() && !process.is_tenant();
+}
+
 bool Kernel::has_lost_copy(JobId job) const { return core_->departures.has_lost_copy(job); }
 
 bool Kernel::has_processes(JobId job) const {

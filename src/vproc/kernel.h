@@ -217,6 +217,9 @@ class Kernel {
   const Vproc& eldest_ancestor_here(
       const Vproc& resident) const;  // Itself, if its parent is not on this node.
   static bool has_living_children(const Vproc& resident);
+  // The process waits for room, or for a need. Each ancestor here then does, until it collects that child.
+  void note_need(const Vproc& resident);
+  static bool waits_for_need(const Vproc& resident);
   std::size_t resident_count() const;
   std::size_t residents_of(Uid user) const;
   bool has_processes(JobId job) const;          // On this node.

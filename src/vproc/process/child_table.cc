@@ -1,6 +1,7 @@
 #include "vproc/process/child_table.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace vproc {
 namespace {
@@ -29,11 +30,17 @@ ChildTable::~ChildTable() {
 ChildTable::Entry& ChildTable::add(const Entry& entry) {
   entries_.push_back(*new Entry(entry));
   if (entry.child.news) with_news_[kind_of(*entry.child.news)].push_back(entries_.back());
+  if (entry.child.leads_to_need) ++leading_to_needs_;
   return entries_.back();
+}
+
+void ChildTable::note_need(Entry& entry) {
+  if (!std::exchange(entry.child.leads_to_need, true)) ++leading_to_needs_;
 }
 
 void ChildTable::remove(Entry& entry) {
   set_news(entry, std::nullopt);
+  if (entry.child.leads_to_need) --leading_to_needs_;
   if (!usage.empty()) usage.erase(entry.child.pid.number);
   entries_.erase_and_dispose(entries_.iterator_to(entry), std::default_delete<Entry>());
 }

@@ -30,6 +30,7 @@ struct Child {
   Duration born{};
   bool has_deposits = false;  // As a zombie: some subreaper may still have one.
   bool may_have_changed_room = false;
+  bool leads_to_need = false;  // It has asked for room, or has waited for a process that did.
 
   bool is_clone() const { return exit_signal != SIGCHLD && !has_execed; }  // An exec resets the signal.
   bool is_zombie() const { return news && news->is_final(); }
@@ -54,6 +55,8 @@ class ChildTable {
   void set_news(Entry& entry, std::optional<Status> news);
   // After adding entries that came with news.
   void sort_news();
+  void note_need(Entry& entry);
+  bool leads_to_need() const { return leading_to_needs_ != 0; }
 
   // The child with news that `what` asks for: the oldest, or `named` if it asks for one by number. Null if
   // none has any; an error if none fits.
@@ -73,6 +76,7 @@ class ChildTable {
   List<&Entry::sibling> entries_;  // Owns them.
   // Exits, stops and continues, so that a wait passes over no news of a kind that it does not want.
   std::array<List<&Entry::with_news>, 3> with_news_;
+  std::uint32_t leading_to_needs_ = 0;
 };
 
 }  // namespace vproc
