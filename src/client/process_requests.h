@@ -48,4 +48,11 @@ struct Migrate {
   bool force = false;  // Even off a machine that it is tied to.
 };
 
+// Ends an attempt of `need --retry`, which then queues another at no cost.
+struct Requeue {
+  static constexpr std::string_view name = "requeue";
+  using Reply = Done;
+  Pid pid;  // Of any process of the attempt, or of its `need`.
+};
+
 }  // namespace vproc::client

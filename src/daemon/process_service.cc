@@ -12,6 +12,7 @@ namespace {
 
 using client::ListProcesses;
 using client::Migrate;
+using client::Requeue;
 using client::Resolve;
 using client::SendSignal;
 
@@ -151,6 +152,15 @@ void kill(Kernel& kernel, Reruns& reruns, KillTargets& targets, const Session& s
       {{session.caller().uid, id.caller, target.birth}, [call] { return call.is_open(); }, on_verdict});
 }
 
+void requeue(Kernel& kernel, const Session& session, const Requeue& request,
+             const ClientCall<Requeue>& call) {
+  const Uid caller = session.is_operator() ? root_uid : session.caller().uid;
+  kernel.requeue(caller, request.pid, [call](const MoveResult& result) {
+    if (!result) return call.fail(result.error().error, result.error().reason);
+    call.reply();
+  });
+}
+
 // A dying process turns a move away, but its end may yet wait a long time, for its last output say. The
 // client is told that it has gone only when a listing agrees.
 class Migrations {
@@ -226,6 +236,9 @@ void serve_processes(Sessions& sessions, Reruns& reruns, Store& store) {
   sessions.on<Migrate>([migrations](Session& session, auto request,
                                     auto call) { migrations->start(session.caller().uid, request, call); },
                        client::max_calls_at_once);
+  sessions.on<Requeue>(
+      [&](Session& session, auto request, auto call) { requeue(kernel, session, request, call); },
+      client::max_calls_at_once);
 }
 
 }  // namespace vproc

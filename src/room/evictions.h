@@ -1,7 +1,9 @@
-// Evicts the needs that allow it. The `need` that would queue the next attempt is asked first, since an
-// attempt whose streams cannot be put back must be left to run.
+// Ends attempts that are to be queued again: to make room, or because somebody asks. The `need` that would
+// queue the next attempt is asked first, since an attempt whose streams cannot be put back must be left to
+// run.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "room/leases.h"
@@ -10,6 +12,8 @@ namespace vproc::room {
 
 class Evictions {
  public:
+  using Done = std::function<void(std::optional<MoveResult>)>;  // As for RoomKeeper::requeue.
+
   Evictions(Timers& timers, Post& post, Kernel& kernel, const Holds& holds, Leases& leases);
 
   // The lease of a hold's outermost need, or null if it has not begun or has only strays.
@@ -17,23 +21,29 @@ class Evictions {
   // Begins to evict the need, if it allows that, so that it is gone by `latest`. Nothing may come of it, so
   // it is to be called again every so often.
   void evict(HoldId id, Instant latest);
+  bool is_leaving(HoldId id) const;  // Its room is about to come free.
+  void requeue(Vproc& process, Done done);
 
   // For `need --retry`, which is woken when it is asked whether its attempt could be run again.
   bool is_asked(Pid retrier) const { return questions_.contains(retrier); }
   void answer(Pid retrier, bool could);
 
-  std::size_t size() const { return questions_.size(); }
+  std::size_t size() const { return questions_.size() + requeues_.size(); }
+
+  std::function<void(HoldId)> on_refused = [](HoldId) {};  // The need that was to be evicted must run on.
 
  private:
   struct Question {
     static constexpr std::string_view name = "CouldAttemptBeRepeated";
-    HoldId hold;
-    Pid retrier;
-    Duration latest;  // On the asker's clock.
+    Pid attempt, retrier;
+    std::optional<Duration> latest;  // For an eviction, on the asker's clock.
   };
-  struct Consent;
+  struct Reply;
 
-  void on(const Consent& consent);
+  void ask(const Vproc& attempt, std::optional<Duration> latest);
+  void on(const Reply& reply);
+  void end(const Vproc& attempt, Duration most_grace);
+  void answer_requeues(Pid attempt, const std::optional<MoveResult>& result);
 
   Timers& timers_;
   Post& post_;
@@ -41,7 +51,8 @@ class Evictions {
   const Holds& holds_;
   Leases& leases_;
   std::map<Pid, std::pair<Incarnation, Question>> questions_;
-  Timer sweep_timer_;
+  std::multimap<Pid, Done> requeues_;  // By attempt.
+  Timer sweep_timer_, requeue_timer_;
 };
 
 }  // namespace vproc::room

@@ -25,14 +25,6 @@ void replace(Vproc& tenant, const Lease& lease) {
   Kernel::set_tenancy(tenant, std::move(tenancy));
 }
 
-// That of the outermost need around it that has been told to end.
-std::optional<Status> fate_of(const Vproc& tenant) {
-  for (const Lease& lease : Kernel::tenancy_of(tenant)->leases) {
-    if (lease.fate) return lease.fate;
-  }
-  return std::nullopt;
-}
-
 // A helper in a session of its own is out of reach of most ways to stop a need.
 bool are_stopped(const std::vector<Vproc*>& tenants, Pid holder) {
   const auto found = std::ranges::find(tenants, holder, &Vproc::pid);
@@ -42,6 +34,13 @@ bool are_stopped(const std::vector<Vproc*>& tenants, Pid holder) {
 }
 
 }  // namespace
+
+std::optional<Status> fate_of(const Vproc& tenant) {
+  for (const Lease& lease : Kernel::tenancy_of(tenant)->leases) {
+    if (lease.fate) return lease.fate;
+  }
+  return std::nullopt;
+}
 
 // To the other node of a need that is moving. It answers once it has none of the lease's processes.
 struct Leases::End {

@@ -15,6 +15,9 @@
 
 namespace vproc::room {
 
+// That of the outermost need around the tenant that has been told to end.
+std::optional<Status> fate_of(const Vproc& tenant);
+
 class Leases {
  public:
   Leases(const Roster& roster, Timers& timers, Post& post, Kernel& kernel, const Holds& holds);

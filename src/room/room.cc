@@ -339,6 +339,8 @@ void Room::move_to_machine(Vproc& tenant, const std::string& machine, Mover::Don
   mover_.move_to_machine(Kernel::tenancy_of(tenant)->hold, machine, tenant.pid(), std::move(done));
 }
 
+void Room::requeue(Vproc& process, Mover::Done done) { evictions_->requeue(process, std::move(done)); }
+
 void Room::move_away(Vproc& tenant, std::function<void(MoveResult)> done) {
   move(tenant, no_node, false, [done = std::move(done)](const std::optional<MoveResult>& result) {
     done(result.value_or(tl::unexpected(MoveError{Error::unavailable, "its need is moving already"})));

@@ -107,6 +107,7 @@ class Room final : private RoomKeeper {
   void on_child_lost(Vproc& tenant) override;
   void move(Vproc& tenant, NodeId to, bool force, Mover::Done done) override;
   void move_to_machine(Vproc& tenant, const std::string& machine, Mover::Done done) override;
+  void requeue(Vproc& process, Mover::Done done) override;
 
   void leave_hold(Vproc& process);
   void wake_sleepers();

@@ -67,11 +67,10 @@ void Retrier::on_attempt_ended(const Waited& attempt) {
   wish_.may_resume =
       status == Status::node_failure() || status == Status::evicted() || status == Status::timed_out();
 
-  // An inner need is evicted only with the need around it, and has no room of its own to change.
-  const bool is_inner = room::room_of(*self_).has_value();
+  const bool is_inner = room::room_of(*self_).has_value();  // It has no room of its own to change.
   const bool is_fault = wish_.terms.retry_on.include(status);
   if (status == Status::evicted()) {
-    wish_.is_to_repeat = !is_inner;
+    wish_.is_to_repeat = !is_inner || !room::fate_of(*self_);
   } else {
     wish_.is_to_repeat =
         (is_fault || status == Status::node_failure()) && wish_.retries_used < *wish_.retries;

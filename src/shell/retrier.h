@@ -14,6 +14,7 @@ class Retrier final : public Waiter {
 
   std::string command() const override { return "need --retry " + command_words(); }
   std::optional<std::string> waits_for() const override { return std::nullopt; }
+  std::uint32_t attempt() const override { return wish_.attempt; }
   void run() override;
   bool is_passing_on_signals() const override;
   bool take_refusal(std::uint32_t sender, int signal) override;

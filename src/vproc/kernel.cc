@@ -95,6 +95,12 @@ void Kernel::migrate(Pid pid, Incarnation to, MovePurpose purpose, bool force,
   core_->calls.migrate(pid, {root_uid, to.node, force, purpose, to.since}, std::move(done));
 }
 
+void Kernel::requeue(Uid caller, Pid pid, std::function<void(MoveResult)> done) {
+  core_->courier.send(
+      pid, request::Requeue{caller},
+      [done = std::move(done)](const request::Answer& answer, NodeId) { done(answer.with_reason()); });
+}
+
 std::function<void()> Kernel::expect_notice(JobId job) { return core_->job_notices.expect(job); }
 
 void Kernel::bequeath(Pid parent, Bequest bequest, std::function<void(Result<NodeId>)> done) {
@@ -167,6 +173,10 @@ bool Kernel::is_running(const Vproc& resident) {
 
 bool Kernel::is_stopped(const Vproc& resident) {
   return static_cast<const Resident&>(resident).pv.stopped_by != 0;
+}
+
+bool Kernel::has_died(const Vproc& resident) {
+  return static_cast<const Resident&>(resident).state.has_died();
 }
 
 std::optional<SignalInfo::Audience> Kernel::sigstop_of(const Vproc& resident) {

@@ -175,6 +175,7 @@ class Kernel {
   // As the keeper of room does. With `since` 0, any incarnation of the node will do.
   void migrate(Pid pid, Incarnation to, MovePurpose purpose, bool force,
                std::function<void(MoveResult)> done);
+  void requeue(Uid caller, Pid pid, std::function<void(MoveResult)> done);  // See RoomKeeper.
   // Gives `no_such_process` if the parent has ended, and otherwise its node.
   void bequeath(Pid parent, Bequest bequest, std::function<void(Result<NodeId>)> done);
   // After `patience` it gives `unavailable`, or with `partial` a list with named gaps.
@@ -201,6 +202,7 @@ class Kernel {
   static std::uint64_t birth_order_of(const Vproc& resident);
   static bool is_running(const Vproc& resident);
   static bool is_stopped(const Vproc& resident);
+  static bool has_died(const Vproc& resident);
   // To whom the SIGSTOP that holds the process was sent, if one does.
   static std::optional<SignalInfo::Audience> sigstop_of(const Vproc& resident);
   static const Tenancy* tenancy_of(const Vproc& resident);  // Null for most processes.

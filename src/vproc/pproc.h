@@ -52,6 +52,8 @@ class Pproc {
   virtual bool takes_long_steps() const { return false; }
   // The room that it is queued for, if it is.
   virtual std::optional<std::string> waits_for() const { return std::nullopt; }
+  // The child that it runs as an attempt, or 0.
+  virtual std::uint32_t attempt() const { return 0; }
   // Its parent has been seen on another node. It must change nothing in the core, but may wake.
   virtual void on_parent_moved() {}
   // True while a signal handler is running, or could start now. A fatal signal queues behind it.

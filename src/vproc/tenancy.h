@@ -108,6 +108,8 @@ class RoomKeeper {
   // The same, for a tenant that must reach something on `machine`. It waits for room there.
   virtual void move_to_machine(Vproc& tenant, const std::string& machine,
                                std::function<void(std::optional<MoveResult>)> done) = 0;
+  // Somebody asks for the attempt that the process belongs to, or runs, to be ended and queued again.
+  virtual void requeue(Vproc& process, std::function<void(std::optional<MoveResult>)> done) = 0;
 
  protected:
   ~RoomKeeper() = default;

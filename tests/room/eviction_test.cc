@@ -90,6 +90,47 @@ TEST(Deadline, WaitsForARendererWhoseWrapperTheSignalKilled) {
   EXPECT_EQ(night.attempts.size(), 2U);
 }
 
+TEST(Requeue, EndsTheAttemptThatAnyOfItsProcessesNamesAndCostsNoRetry) {
+  Night night({.nodes = 4});
+  const JobId job = night.ready().start(R"sh(
+      frame() { [ $VP_ATTEMPT = 4 ] && exit 7; trap 'exit 0' TERM; sleep 999 & wait; }
+      need --retry 0 frame; exit $?)sh");
+  for (const std::size_t attempt : {0, 1, 2}) {
+    night.await_attempts(attempt + 1);
+    night.cluster.run_for(1s);
+    const Pid named = std::array{night.attempts.back().pid, night.processes("sleep").at(0)->pid(),
+                                 night.processes("need --retry").at(0)->pid()}
+                          .at(attempt);
+    EXPECT_EQ(night.requeue(named, 2).error().error, Error::not_permitted);
+    EXPECT_TRUE(night.requeue(named));
+  }
+  EXPECT_EQ(night.finish(job), 7);
+  EXPECT_EQ(night.attempts.at(2).status, Status::evicted());
+  EXPECT_EQ(night.requeue(night.attempts.at(0).pid).error().error, Error::no_such_process);
+  night.expect_empty_tables();
+}
+
+TEST(Requeue, RepeatsAnInnerNeedAlone) {
+  Night night({.nodes = 4});
+  const JobId job = night.ready().start(R"sh(
+      inner() { [ $VP_ATTEMPT = 2 ] || sleep 999; }
+      outer() { need --retry 0 inner && exit $VP_ATTEMPT; }
+      need --retry 0 outer)sh");
+  night.cluster.run_for(2s);
+  EXPECT_TRUE(night.requeue(night.processes("sleep").at(0)->pid()));
+  EXPECT_EQ(night.finish(job), 1);
+}
+
+TEST(Requeue, LeavesAloneWhatCouldNotRunAgain) {
+  for (const char* script : {"need sleep 9", "sleep 9", "echo a | need --retry 1 vsh -c 'read x; sleep 9'"}) {
+    Night night({.nodes = 4});
+    const JobId job = night.ready().start(script);
+    night.cluster.run_for(2s);
+    EXPECT_EQ(night.requeue(night.processes("sleep").at(0)->pid()).error().error, Error::refused) << script;
+    EXPECT_EQ(night.finish(job), 0) << script;
+  }
+}
+
 TEST(LastingDrain, OutlastsRestartsUntilItIsUndone) {
   Night night({.nodes = 4, .capacity = one_gpu});
   night.ready().drain(gpu, {.reason = "bad fan"});

@@ -69,6 +69,14 @@ class Night {
       });
     });
   }
+  MoveResult requeue(Pid pid, int user = 1) {
+    std::optional<MoveResult> result;
+    cluster.on(NodeId{2}, [&](Node& node) {
+      node.kernel().requeue(Uid(user), pid, [&](const MoveResult& answer) { result = answer; });
+    });
+    EXPECT_TRUE(cluster.run_until([&] { return result.has_value(); }, 60s));
+    return result.value();
+  }
   room::Occupancy survey() {
     std::optional<room::Occupancy> found;
     cluster.on(NodeId{1}, [&](Node& node) {

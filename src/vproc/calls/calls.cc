@@ -249,10 +249,7 @@ void Calls::signal_each(const Resident& caller, RequestId id, const Call::Signal
 
 void Calls::migrate(Pid process, const request::Move& move, std::function<void(MoveResult)> done) {
   courier_.send(process, move, [done = std::move(done)](const request::Answer& answer, NodeId) {
-    if (!answer.error) return done({});
-    const auto* reason = std::get_if<std::string>(&answer.detail);
-    done(tl::unexpected(
-        MoveError{*answer.error, reason != nullptr ? *reason : std::string(describe(*answer.error))}));
+    done(answer.with_reason());
   });
 }
 

@@ -120,11 +120,7 @@ void Moves::begin(Resident& process, const request::Move& request, ReturnAddress
 void Moves::move_with_need(Resident& tenant, const request::Move& request, ReturnAddress back) {
   if (request.purpose != MovePurpose::asked || hooks_.room == nullptr)
     return courier_.answer(back, {Error::refused, "it has been granted room"});
-  hooks_.room->move(tenant, request.to, request.force, [this, back](const std::optional<MoveResult>& result) {
-    if (!result) return courier_.bounce(back);
-    if (*result) return courier_.answer(back, {});
-    courier_.answer(back, {result->error().error, result->error().reason});
-  });
+  hooks_.room->move(tenant, request.to, request.force, courier_.answerer(back));
 }
 
 TieKeeper::OnChecked Moves::unless_tied(Pid pid, std::function<void(Resident&)> go_on) {

@@ -201,6 +201,14 @@ void Courier::answer(ReturnAddress to, const request::Answer& answer, Urgency ur
   post_.send(to.asker, Answered{to.token, answer}, urgency, bearing);
 }
 
+std::function<void(std::optional<MoveResult>)> Courier::answerer(ReturnAddress to) {
+  return [this, to](const std::optional<MoveResult>& result) {
+    if (!result) return bounce(to);
+    if (*result) return answer(to, {});
+    answer(to, {result->error().error, result->error().reason});
+  };
+}
+
 void Courier::bounce(ReturnAddress to, NodeId hint) { post_.send(to.asker, NotHere{to.token, hint}); }
 
 void Courier::on(Incarnation from, const NotHere& reply) {

@@ -42,6 +42,8 @@ class Courier {
               Bearing bearing = {});
   // "Not here", or with no hint also "not now". The asker tries again.
   void bounce(ReturnAddress to, NodeId hint = no_node);
+  // Gives a function that answers with its argument, or bounces if that is empty.
+  std::function<void(std::optional<MoveResult>)> answerer(ReturnAddress to);
 
   // The nodes that have been asked about that process, and have not replied.
   std::vector<NodeId> awaited_for(Pid target) const;

@@ -85,6 +85,11 @@ struct Move {
       0;  // If not 0, only that incarnation of the node will do: its successor has no room booked.
 };
 
+// See RoomKeeper::requeue.
+struct Requeue {
+  Uid caller{};
+};
+
 struct SetGroup {
   Pid parent;
   std::uint64_t call = 0;  // The parent's.
@@ -105,7 +110,7 @@ struct CallReturns {
 };
 
 using Any = std::variant<Report, Signal, Reparent, Move, SetGroup, Inspect, AskParent, CallReturns, Exited,
-                         Bequest, Adopt, NewSubreaper, Entrust, Withdraw, Offer>;
+                         Bequest, Adopt, NewSubreaper, Entrust, Withdraw, Offer, Requeue>;
 
 inline bool is_from_child(const Any& request) {
   return std::holds_alternative<Report>(request) || std::holds_alternative<Exited>(request);
@@ -118,6 +123,12 @@ struct Answer {
   std::optional<Error> error;
   // A move's reason, the answer to Inspect, or the answer to AskParent, Adopt and a living child's Report.
   std::variant<std::monostate, std::string, ProcessRow, ParentInfo, LeftWithSignal> detail;
+
+  MoveResult with_reason() const {
+    if (!error) return {};
+    const auto* reason = std::get_if<std::string>(&detail);
+    return tl::unexpected(MoveError{*error, reason != nullptr ? *reason : std::string(describe(*error))});
+  }
 };
 
 }  // namespace vproc::request
