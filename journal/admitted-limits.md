@@ -68,7 +68,7 @@ To admit a limit does not mend it, so this page says what became of each.
 | K55 | Shares were not equal. | The user with no licences was **no bug**, but a wrong measure ([room-55](bugs/room-55.md)). Starved needs are **mended** in [room-74](bugs/room-74.md) and [room-75](bugs/room-75.md). In one run of 70 s on eight real nodes, of which one was killed, three users with unlike frames finished 648, 664 and 672 core-seconds. The [simulator's spreads](../docs/room.md#a-farms-day) of up to 47% over a short day remain, and a whole real day was **not staged**. |
 | K56 | Memory limits were soft. | **Mended** for a memfd in [limits-15](bugs/limits-15.md): `need-is-held-to-its-memory-in-a-memfd`. Named files in `/dev/shm` are the **known issue** [room-73](bugs/room-73.md). A brief program, memory from before the cgroup, cgroup v2 and a daemon without `CAP_SYS_NICE` were **not staged**. |
 | K57 | `vp jobs` missed some deadlocks of needs. | **Mended** in [limits-16](bugs/limits-16.md) and [room-71](bugs/room-71.md): `stuck-pipeline-of-needs-says-what-it-waits-for` and `needs-that-meet-at-a-fifo-say-what-they-wait-for`. A holder that polls is still not named, which was **not staged**. |
-| K58 | Without root, `/proc` is the machine's. | `vsh` now fails aloud, and a real program's look is the **known issue** [limits-6](bugs/limits-6.md). An autofs mount that is not shared was **not staged**. |
+| K58 | Without root, `/proc` is the machine's. | `vsh` now fails aloud, and a real program's look fails the job too: [limits-6](bugs/limits-6.md). An autofs mount that is not shared was **not staged**. |
 | K59 | `kill(-1)` signalled its caller, and a lock outlasted its holder. | **Mended** in [programs-30](bugs/programs-30.md): `kill-of-all-spares-its-caller` and `lock-is-free-for-a-stranger-once-its-holders-exit-is-reported`. The second **still shows** if the file server takes over a second to close the file, which is the **known issue** [files-236](bugs/files-236.md). |
 | K60 | A new farm had one coordinator at first. | **Mended** in [membership-50](bugs/membership-50.md): `NoViewOfANewClusterHasThreeMembersAndFewerCoordinators`. Real farms of three also ran a job each time that we killed their first node as soon as they were up. |
 

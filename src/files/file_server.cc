@@ -8,6 +8,7 @@
 #include "base/callbacks.h"
 #include "files/folder_name.h"
 #include "files/receipts.h"
+#include "ties/places.h"
 
 namespace vproc::files {
 namespace {
@@ -35,6 +36,9 @@ OrErrno<std::string> perform_unwalked(SharedPaths* shared, const PathOperation& 
   if (stamp == nullptr) return perform(operation);
   return take_stamps(*stamp, shared).map([](const local::Reply& reply) { return encode(reply); });
 }
+
+bool is_listing(const Open& /*open*/) { return false; }
+bool is_listing(const PathOperation& operation) { return std::holds_alternative<List>(operation); }
 
 bool gives_path(const Open& /*open*/) { return false; }
 bool gives_path(const PathOperation& operation) {
@@ -156,7 +160,12 @@ void FileServer::run_on_path(CallId id, std::string_view path, const std::option
   if (is_about_processes(path)) {
     const OrErrno<void> mounted = agent_.mount_proc();
     if (!mounted) return answer(id, tl::unexpected(mounted.error()));
-    if (agent_.proc_root() < 0 && names_cluster_pid(path)) return answer(id, tl::unexpected(no_jobs_proc));
+    const bool lists_all = is_listing(operation) && agent_.is_fenced() && ties::normal_path(path) == "/proc";
+    if (agent_.proc_root() < 0 && (lists_all || names_cluster_pid(path))) {
+      // The error may end only a subshell, which its script takes for a "no".
+      if (agent_.is_fenced()) agent_.channel().send(MountRefused{std::string(describe_errno(no_jobs_proc))});
+      return answer(id, tl::unexpected(no_jobs_proc));
+    }
     use_jobs_proc(agent_.proc_root());
   }
   const auto is_wanted = std::make_shared<std::atomic<bool>>(true);

@@ -22,6 +22,7 @@
 #include "files/present_path.h"
 #include "mounts/mount.h"
 #include "os/fd.h"
+#include "ties/places.h"
 
 namespace vproc::files {
 namespace {
@@ -39,8 +40,12 @@ std::optional<std::string> below_proc(std::string_view path) {
   if (path != "proc" && !path.starts_with("proc/")) return std::nullopt;
   path.remove_prefix(std::string_view("proc").size());
   skip_dots();
-  if (!path.empty() && std::isdigit(static_cast<unsigned char>(path.front())) == 0) return std::nullopt;
-  return fmt::format("./{}", path);
+  if (path.empty() || std::isdigit(static_cast<unsigned char>(path.front())) != 0)
+    return fmt::format("./{}", path);
+  // It may come back up from one of the kernel's folders. Those of `self` have links that lead anywhere.
+  if (path.find("self") != path.npos) return std::nullopt;
+  const std::string given = fmt::format("/proc/{}", path), normal = ties::normal_path(given);
+  return normal != given ? below_proc(normal) : std::nullopt;
 }
 
 // The first two arguments of a call such as openat.

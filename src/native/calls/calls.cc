@@ -255,9 +255,17 @@ void note_look_in_machines_proc(const Syscall& call) {
   const PathCall* known =
       agent.is_fenced() && agent.proc_root() < 0 ? find_path_call(call.number()) : nullptr;
   if (known == nullptr) return;
-  const std::string path = string_at(call, call.arg(known->paths().front().path));
-  const bool lists = known->paths().front().aim == files::Route::Aim::open &&
-                     ties::normal_path(path) == "/proc" && !call.process.traits.is_in_pid_namespace;
+  const PathArgument& given = known->paths().front();
+  std::string path = string_at(call, call.arg(given.path));
+  if (path.empty()) return;
+  if (!path.starts_with('/')) {
+    const int folder = given.folder == no_argument ? AT_FDCWD : call.int_arg(given.folder);
+    const std::string link = folder == AT_FDCWD ? "cwd" : fmt::format("fd/{}", folder);
+    path = fmt::format("{}/{}", procfs::read_link(call.tracee.tid(), link), path);
+  }
+  path = ties::normal_path(path);
+  const bool lists = given.aim == files::Route::Aim::open && call.number() != SYS_chdir && path == "/proc" &&
+                     !call.process.traits.is_in_pid_namespace;
   if (!lists && !files::names_cluster_pid(path)) return;
   call.self.add_notice(
       {"a program looked for one of the job's processes in /proc, which is the machine's own on this "

@@ -290,7 +290,8 @@ void trap_status_of_paths(Rules& rules) {
 }
 
 void trap_looks(Rules& rules) {
-  rules.trap({SYS_stat, SYS_lstat, SYS_access, SYS_faccessat, SYS_faccessat2, SYS_open, SYS_openat},
+  rules.trap({SYS_stat, SYS_lstat, SYS_access, SYS_faccessat, SYS_faccessat2, SYS_open, SYS_openat,
+              SYS_readlink, SYS_readlinkat, SYS_chdir},
              {has_no_pass});
   trap_status_of_paths(rules);
 }
