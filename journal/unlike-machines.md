@@ -66,6 +66,24 @@ Where those differ, each path is still asked about. These are three runs of one 
 A question cost the model's daemon 0.2 ms, with the look by its agent. It keeps each answer for a second, so that a farm's machines share one look. So 1,000 machines that start Blender at once cost it 70 s of processor time at most, and less by what they share.
 That was not run. Each program has one question under way at a time, so the starts would be slow, and no queue could grow without bound. If it matters, let nodes that have an answer pass it on.
 
+## What the model lacks
+
+At first that bound nobody, for the sake of `need -t gpu gpu-render`. So a frame ran an old renderer that only its machine had, and a model without a mount wrote under the mount point.
+
+| Option | Why not, or why |
+|---|---|
+| Count leftovers only in folders that look like software | It was built, and was a guess. It missed programs, whole folders, `/usr` and `/etc` |
+| Let a machine with a tag that the model lacks have anything | A frame that asked for no tag would still use it |
+| Make a machine with the need's tags the model for everything | The only GPU machine's old wrapper would pass, though the model has the new one |
+| Have the model ask some other machine about each path | It costs every program at home what it costs far away, and the other may lack the mount too |
+| **Compare both ways, and ask a second machine where the model cannot speak for the farm** | Built |
+
+The second machine is the first that has the need's tags, or one that has the mount. To know of mounts, each node reports its shared ones to a coordinator, which tells all when the farm's list changes.
+A model that lacks none of them compares nothing, as before. One that does looks at each path, and asks only about those in such a mount, since it may be the server. News of a mount takes a heartbeat to spread.
+
+A process on a model without the mount is ended, and not moved. The machine that has the mount may differ from the model in the program, and the two would send it back and forth.
+If tagged machines differ in what the model lacks, nothing says which is right. The first one's version is used by every frame, and `vp run` names the others.
+
 ## A job's mounts
 
 Only root's jobs can mount in the usual namespace. Comparing lists of mounts would take an automounter's or a login's for the job's, so the three calls are trapped. To copy a mount to another machine is not possible in general, so the job stays.

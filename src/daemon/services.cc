@@ -14,7 +14,8 @@ namespace vproc {
 
 Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
                    Store& store, std::uint64_t seed, const Config& config, int lifeline)
-    : agents_(loop, std::bind_front(&Node::submit, &node_), config.user_limits.in_agents, lifeline),
+    : config_(config),
+      agents_(loop, std::bind_front(&Node::submit, &node_), config.user_limits.in_agents, lifeline),
       files_(loop, std::bind_front(&Node::submit, &node_), agents_),
       node_(self,
             {.kernel = {.serial_offset = std::random_device()(),
@@ -110,7 +111,21 @@ void Services::extend_lease(Instant end) {
   agents_.renew_lease(end.time_since_epoch());
 }
 
+void Services::look_at_mounts() {
+  if (!config_.heeds_ties || !mount_changes_.take()) return;
+  OrErrno<os::Mounts> all = os::read_mounts();
+  if (!all) {
+    mount_changes_ = {};  // So that it is tried again.
+    return;
+  }
+  node_.submit([this, all = std::move(*all)] {
+    likeness_.farms_mounts().note_own(all,
+                                      likeness::shared_mount_points(all, config_.mounts, config_.places));
+  });
+}
+
 Load Services::heartbeat(const LoadHints& hints) {
+  look_at_mounts();
   constexpr unsigned heartbeats_between_idle_looks = 8;
   if (heartbeats_++ % heartbeats_between_idle_looks == 0 || node_.memory_watch().has_anything_at_stake()) {
     const os::MemoryNow memory = os::memory_now();

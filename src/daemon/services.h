@@ -20,6 +20,7 @@
 #include "native/native_host.h"
 #include "node/node.h"
 #include "node/turn_store.h"
+#include "os/mountinfo.h"
 #include "procview/census.h"
 #include "shell/host.h"
 #include "streams/streams.h"
@@ -47,7 +48,9 @@ class Services {
 
  private:
   void keep_own_tmp();
+  void look_at_mounts();
 
+  const Config& config_;
   agent::Agents agents_;
   RealFiles files_;
   Node node_;
@@ -69,6 +72,7 @@ class Services {
   FarmService farm_;
   AgentReports agent_reports_;
   procview::Census census_;
+  os::MountChanges mount_changes_;
   unsigned heartbeats_ = 0;
 };
 

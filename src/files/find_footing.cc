@@ -22,7 +22,8 @@ using os::Mounts;
 
 constexpr std::size_t longest_first_line = 256, most_interpreters = 5;  // As in Linux.
 
-std::optional<Stamp> stamp_of(const fs::path& path, mode_t type, const Mounts& all) {
+std::optional<Stamp> stamp_of(const fs::path& path, mode_t type, const Mounts& all,
+                              std::int64_t job_began_ns) {
   struct statx found {};
   if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_BASIC_STATS | STATX_MNT_ID, &found) != 0 ||
       (found.stx_mode & S_IFMT) != type || !Access{path, X_OK}.perform())
@@ -32,14 +33,15 @@ std::optional<Stamp> stamp_of(const fs::path& path, mode_t type, const Mounts& a
                .is_served = mount != all.end() && mount->is_served(),
                .inode = found.stx_ino,
                .size = found.stx_size,
-               .modified_ns = found.stx_mtime.tv_sec * 1'000'000'000 + found.stx_mtime.tv_nsec};
+               .modified_ns = found.stx_mtime.tv_sec * 1'000'000'000 + found.stx_mtime.tv_nsec,
+               .is_recent = found.stx_ctime.tv_sec * 1'000'000'000 + found.stx_ctime.tv_nsec >= job_began_ns};
 }
 
 fs::path search(const fs::path& folder, const std::string& name, const std::string& search_path) {
   if (name.find('/') != name.npos) return folder / name;
   for (const auto entry : absl::StrSplit(search_path, ':')) {
     fs::path candidate = folder / std::string(entry) / name;
-    if (stamp_of(candidate, S_IFREG, {})) return candidate;
+    if (stamp_of(candidate, S_IFREG, {}, 0)) return candidate;
   }
   return {};
 }
@@ -54,7 +56,7 @@ OrErrno<likeness::Footing> FindFooting::perform() const {
   if (!present) return tl::unexpected(present.error());
   const fs::path folder = *present;
   const Mounts all = os::read_mounts().value_or(Mounts());
-  likeness::Footing footing{stamp_of(folder, S_IFDIR, all)};
+  likeness::Footing footing{stamp_of(folder, S_IFDIR, all, question.job_began_ns)};
   if (!footing.folder) return footing;
   std::error_code leads_nowhere;
   if (question.entered_by != question.folder.path)
@@ -67,7 +69,7 @@ OrErrno<likeness::Footing> FindFooting::perform() const {
 
   fs::path next = question.command.empty() ? "" : search(folder, question.command, question.search_path);
   while (!next.empty() && !is_kernels_file(next.native()) && footing.programs.size() <= most_interpreters) {
-    std::optional<Stamp> program = stamp_of(next, S_IFREG, all);
+    std::optional<Stamp> program = stamp_of(next, S_IFREG, all, question.job_began_ns);
     if (!program) break;
     const bool is_digested =
         !program->is_served && (program->size <= largest_digested || question.reads_large_files);
@@ -77,7 +79,8 @@ OrErrno<likeness::Footing> FindFooting::perform() const {
     const OrErrno<std::string> bytes = Load{next, longest_first_line}.perform();
     if (!bytes && is_no_answer(bytes.error())) return tl::unexpected(bytes.error());
     footing.programs.push_back(std::move(*program));
-    if (!bytes || !bytes->starts_with("#!")) break;
+    footing.lacks_interpreter = bytes && bytes->starts_with("#!");
+    if (!footing.lacks_interpreter) break;
     const std::vector<std::string> words = interpreter_and_options(*bytes);
     next = words.empty() ? "" : search(folder, words.front(), question.search_path);
   }

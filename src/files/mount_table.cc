@@ -1,8 +1,6 @@
 #include "files/mount_table.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
-#include <poll.h>
 #include <sys/sysmacros.h>
 
 #include <algorithm>
@@ -18,10 +16,7 @@ std::string in_proc(pid_t thread, std::string_view name) {
 
 void MountTable::forget_if_changed() {
   const std::scoped_lock lock(mutex_);
-  pollfd news{.fd = changes_.get(), .events = POLLPRI};
-  if (changes_ && poll(&news, 1, 0) == 0) return;
-  if (!changes_) changes_ = os::Fd(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
-  by_id_.clear();
+  if (changes_.take()) by_id_.clear();
 }
 
 OrErrno<mounts::Verdict> MountTable::verdict_on(const struct statx& thing, pid_t viewer) {

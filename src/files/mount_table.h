@@ -9,7 +9,7 @@
 
 #include "base/errnos.h"
 #include "mounts/verdict.h"
-#include "os/fd.h"
+#include "os/mountinfo.h"
 
 namespace vproc::files {
 
@@ -31,7 +31,7 @@ class MountTable {
 
   const mounts::Declarations declared_;
   std::mutex mutex_;  // Guards all below.
-  os::Fd changes_;    // Our mountinfo, which poll finds urgent after each change.
+  os::MountChanges changes_;
   std::map<std::uint64_t, mounts::Verdict> by_id_;
 };
 

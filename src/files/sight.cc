@@ -100,7 +100,7 @@ class Sight {
     last.path = fs::read_symlink(in_proc(this_process, fmt::format("fd/{}", held.get())), gone);
     last.is_own = mount_->type == "autofs" && seen_.names_left == 0;  // Nobody has entered it yet.
     if (last.is_served || !last.path.starts_with('/') || mounts::is_kernels(last.path)) return {};
-    seen_.is_recent = nanoseconds(thing_.stx_ctime) >= question_.job_began_ns;
+    last.is_recent = nanoseconds(thing_.stx_ctime) >= question_.job_began_ns;
     const std::string inside = last.path.substr(std::min(mount_->path.size(), last.path.size()));
     seen_.place = digest_of(fmt::format(
         "{} {} {}", boot_id(), mount_->device,
@@ -149,8 +149,10 @@ class Sight {
     seen_.is_bare = !seen_.is_mount_top && access(way.c_str(), R_OK) == 0;
     return visit_entries(way, [&](const fs::path& entry) {
       seen_.is_bare = false;
-      if (is_listed && !likeness::may_be_lacking(entry.native()))
+      if (is_listed && !likeness::may_be_lacking(entry.native())) {
         seen_.last.digest += digest_of(entry.filename().native());
+        ++seen_.entries;
+      }
       return is_listed;
     });
   }

@@ -17,11 +17,6 @@ std::string folder_holding(const FileUse& use, const Sighting& seen) {
   return is_plain && seen.place != 0 ? folder : "";
 }
 
-std::optional<std::string> difference(const Question& question, const Footing& here, const Footing& model) {
-  return question.is_about_file() ? difference(question.file, here.file, model.file)
-                                  : difference(here, model);
-}
-
 }  // namespace
 
 struct Comparer::Ask {
@@ -31,6 +26,7 @@ struct Comparer::Ask {
   // In place of the question's own, which is the asker's key.
   std::uint32_t bare_folder = 0;
   bool reads_large_files = false;
+  bool is_for_model = true;  // So a stand-in gives what it knows of that.
 };
 
 struct Comparer::Told {
@@ -48,14 +44,16 @@ struct Comparer::Remember {
   Footing footing;
 };
 
-Comparer::Comparer(const Roster& roster, Timers& timers, Post& post, Kernel& kernel, ties::Places places,
-                   Look look)
+Comparer::Comparer(const Roster& roster, Timers& timers, Post& post, Kernel& kernel,
+                   const FarmsMounts& mounts, ties::Places places, Look look, TagsOf tags_of)
     : roster_(roster),
       timers_(timers),
       post_(post),
       kernel_(kernel),
+      mounts_(mounts),
       places_(std::move(places)),
-      look_(std::move(look)) {
+      look_(std::move(look)),
+      tags_of_(std::move(tags_of)) {
   post.on<Ask>([this](Incarnation from, const Ask& ask) { on(from, ask); });
   post.on<Told>([this](Incarnation from, const Told& told) { on(from.node, told); });
   post.on<Remember>([this](Incarnation, const Remember& news) {
@@ -76,8 +74,9 @@ void Comparer::on(Incarnation from, const Ask& ask) {
   find(ask.job, std::move(question), [this, key, ask](const OrErrno<Footing>& found) {
     Told told{ask.job.id, ask.question};
     if (found)
-      told.footing =
-          is_model_for(ask.job) ? *found : known_.as_on_model(ask.job.id, ask.question.file, *found);
+      told.footing = is_model_for(ask.job) || !ask.is_for_model
+                         ? *found
+                         : known_.as_on_model(ask.job.id, ask.question.file, *found);
     const auto awaited = answers_.extract(key);
     for (const Incarnation asker : awaited.mapped().askers) post_.send(asker, told);
     if (!found || !ask.question.is_about_file()) return;
@@ -92,7 +91,7 @@ bool Comparer::is_in_own_tmp(const Question& question) const {
 }
 
 bool Comparer::is_needless(const Job& job, const Question& question) const {
-  if (is_model_for(job)) return true;
+  if (is_beyond_doubt(job)) return true;
   if (!question.is_about_file() || is_in_own_tmp(question)) return false;
   const std::string path = ties::normal_path(question.file.path);
   if (!is_compared(path, places_)) return true;
@@ -113,20 +112,30 @@ void Comparer::find(const Job& job, Question question, std::function<void(OrErrn
   }));
 }
 
+Tags Comparer::tags_that_count(const Vproc& process) const {
+  Tags tags = tags_of_(process);
+  const auto is_model_with_them = [&](const Member& member) {
+    return member.machine == process.job().home && member.is_open() &&
+           std::ranges::includes(member.capacity.tags, tags);
+  };
+  if (!tags.empty() && std::ranges::any_of(roster_.view().members, is_model_with_them)) tags.clear();
+  return tags;
+}
+
 void Comparer::compare(const Vproc& process, const Question& question, Done done) {
   if (is_needless(process.job(), question)) return done({});
-  const Key key{process.job().id, encode(question)};
-  if (Inquiry* inquiry = inquire(key, process, question))
-    return inquiry->callbacks.push_back(std::move(done));
+  const Key key = inquire(process, question);
+  if (const auto inquiry = inquiries_.find(key); inquiry != inquiries_.end())
+    return inquiry->second.callbacks.push_back(std::move(done));
   done(findings_.at(key).verdict);
 }
 
 std::optional<Verdict> Comparer::poll(Vproc& process, const Question& question) {
   if (is_needless(process.job(), question)) return Verdict{};
-  const Key key{process.job().id, encode(question)};
-  Inquiry* inquiry = inquire(key, process, question);
-  if (inquiry == nullptr) return findings_.at(key).verdict;
-  inquiry->pollers.insert(process.pid());
+  const Key key = inquire(process, question);
+  const auto inquiry = inquiries_.find(key);
+  if (inquiry == inquiries_.end()) return findings_.at(key).verdict;
+  inquiry->second.pollers.insert(process.pid());
   return std::nullopt;
 }
 
@@ -141,16 +150,32 @@ const Member* Comparer::choose_model(const Inquiry& inquiry) const {
   return roster_.is_on_this_machine(inquiry.ancestors) ? nullptr : roster_.find(inquiry.ancestors);
 }
 
-// Null if there is a finding.
-Comparer::Inquiry* Comparer::inquire(const Key& key, const Vproc& process, const Question& question) {
+const Member* Comparer::first_with(const Tags& tags) const {
+  const std::vector<Member>& members = roster_.view().members;
+  const auto first = std::ranges::find_if(members, [&](const Member& member) {
+    return member.takes_needs() && std::ranges::includes(member.capacity.tags, tags);
+  });
+  return first != members.end() ? &*first : nullptr;
+}
+
+NodeId Comparer::holder_of_lacked_mount(const Inquiry& inquiry) const {
+  for (const auto& [mount, holder] : mounts_.lacked()) {
+    if (depends_on_mount(inquiry.question, *inquiry.here, mount)) return holder;
+  }
+  return no_node;
+}
+
+// The key is then that of a finding or of an inquiry.
+Comparer::Key Comparer::inquire(const Vproc& process, Question question) {
+  question.tags = tags_that_count(process);
+  Key key{process.job().id, encode(question)};
   if (!findings_.contains(key) && !inquiries_.contains(key)) {
     inquiries_[key] = {process.job(), question,
                        kernel_.node_of_parent(kernel_.eldest_ancestor_here(process))};
     review_timer_.set_within(review_period);
     find(process.job(), question, std::bind_front(&Comparer::on_looked, this, key));
   }
-  const auto inquiry = inquiries_.find(key);
-  return inquiry != inquiries_.end() ? &inquiry->second : nullptr;
+  return key;
 }
 
 void Comparer::on_looked(const Key& key, OrErrno<Footing> here) {
@@ -170,7 +195,23 @@ void Comparer::on_looked(const Key& key, OrErrno<Footing> here) {
                            : inquiry.is_folder_sure && question.command.empty();
   inquiry.here = std::move(*here);
   if (is_sure && !is_in_own_tmp(question)) return conclude(key, {});
-  ask_model(key);
+  if (is_model_for(inquiry.job)) inquiry.source = Source::holder_of_mount;
+  ask(key);
+}
+
+void Comparer::turn_to(const Key& key, Source source) {
+  Inquiry& inquiry = inquiries_.at(key);
+  inquiry.source = source;
+  inquiry.asked.reset();
+  ask(key);
+}
+
+void Comparer::ask(const Key& key) {
+  switch (inquiries_.at(key).source) {
+    case Source::model: return ask_model(key);
+    case Source::first_with_tags: return ask_first_with_tags(key);
+    case Source::holder_of_mount: return ask_holder_of_mount(key);
+  }
 }
 
 void Comparer::ask_model(const Key& key) {
@@ -182,12 +223,35 @@ void Comparer::ask_model(const Key& key) {
   const bool was_alike = inquiry.is_folder_sure && known_.has_all_of(key.first, file, *inquiry.here) &&
                          !difference(inquiry.question, *inquiry.here, as_known);
   const bool is_common = common_folders_.contains({key.first, folder_holding(file, inquiry.here->file)});
-  if ((was_alike || is_common) && roster_.is_suspect(model->node)) return conclude(key, {});
+  if ((was_alike || is_common) && roster_.is_suspect(model->node))
+    return turn_to(key, Source::holder_of_mount);
+  send_question(inquiry, model->node);
+}
+
+void Comparer::ask_first_with_tags(const Key& key) {
+  Inquiry& inquiry = inquiries_.at(key);
+  const Member* first = first_with(inquiry.question.tags);
+  if (first == nullptr || first->machine == roster_.machine()) return turn_to(key, Source::holder_of_mount);
+  send_question(inquiry, first->node);
+}
+
+// If the holder has died or lost the mount, the next list will name another.
+void Comparer::ask_holder_of_mount(const Key& key) {
+  Inquiry& inquiry = inquiries_.at(key);
+  const NodeId holder = holder_of_lacked_mount(inquiry);
+  if (holder == no_node) return conclude(key, {});
+  if (inquiry.question.file.kind == FileUse::Kind::survey) return conclude(key, {Verdict::Kind::differs});
+  inquiry.here->is_very_folder = false;  // The job may have been submitted in the bare folder.
+  if (roster_.is_up(holder) && !roster_.is_on_this_machine(holder)) send_question(inquiry, holder);
+}
+
+void Comparer::send_question(Inquiry& inquiry, NodeId to) {
   if (inquiry.asked && roster_.is_alive(*inquiry.asked)) return;
-  inquiry.asked = roster_.incarnation_of(model->node);
+  inquiry.asked = roster_.incarnation_of(to);
   const Sighting& seen = inquiry.here->file;
   const auto bare_folder = static_cast<std::uint32_t>(seen.is_bare ? seen.inodes.size() - 1 : 0);
-  post_.send(*inquiry.asked, Ask{inquiry.job, inquiry.question, bare_folder, inquiry.reads_large_files});
+  post_.send(*inquiry.asked, Ask{inquiry.job, inquiry.question, bare_folder, inquiry.reads_large_files,
+                                 inquiry.source == Source::model});
 }
 
 void Comparer::on(NodeId from, const Told& told) {
@@ -197,6 +261,8 @@ void Comparer::on(NodeId from, const Told& told) {
   Inquiry& inquiry = found->second;
   inquiry.asked.reset();
   if (!told.footing) return;  // It is asked again.
+  if (inquiry.source == Source::holder_of_mount)
+    return judge(key, served_part(*told.footing, *inquiry.here), from);
   if (roster_.find(from)->machine == inquiry.job.home) {
     const std::string folder = folder_holding(told.question.file, inquiry.here->file);
     if (!folder.empty() && inquiry.here->file.place == told.footing->file.place)
@@ -213,6 +279,10 @@ void Comparer::judge(const Key& key, const Footing& model, NodeId its_node) {
   std::optional<std::string> lack = difference(inquiry.question, *inquiry.here, model);
   if (is_in_own_tmp(inquiry.question) && its_node != no_node)
     lack = "has a /tmp of its own, since `single_machine` is set";
+  if (inquiry.source == Source::model && !is_in_own_tmp(inquiry.question) &&
+      is_matter_of_tags(inquiry.question, *inquiry.here, model))
+    return turn_to(key, Source::first_with_tags);
+  if (!lack && inquiry.source != Source::holder_of_mount) return turn_to(key, Source::holder_of_mount);
   if (!lack) return conclude(key, {});
   if (inquiry.question.file.kind == FileUse::Kind::survey) return conclude(key, {Verdict::Kind::differs});
   if (needs_digests(*inquiry.here, model) && !std::exchange(inquiry.reads_large_files, true)) {
@@ -223,6 +293,12 @@ void Comparer::judge(const Key& key, const Footing& model, NodeId its_node) {
     return find(inquiry.job, std::move(question), std::bind_front(&Comparer::on_looked, this, key));
   }
   const std::string& name = its_node != no_node ? roster_.find(its_node)->machine : inquiry.job.home;
+  if (inquiry.source == Source::holder_of_mount) {
+    return conclude(key,
+                    {.kind = Verdict::Kind::differs,
+                     .why = fmt::format("machine {}, unlike machine {}, {}", roster_.machine(), name, *lack),
+                     .is_model_no_better = true});
+  }
   kernel_.add_notice(key.first,
                      {.text = fmt::format("a machine was passed over: unlike machine {}, it {}", name, *lack),
                       .forbids_success = false,
@@ -261,7 +337,7 @@ void Comparer::review() {
   }
   for (const Key& key : unanswered) {
     if (kernel_.has_processes(key.first)) {
-      ask_model(key);
+      ask(key);
     } else {
       inquiries_.erase(key);
     }

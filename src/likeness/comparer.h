@@ -1,10 +1,15 @@
 // Tells whether this machine gives a command the same footing as its job's *model* does. That is the machine
 // where the job was submitted, and it is waited for until its verdict. Once it is dead or takes no work, the
 // node of the process's nearest distant ancestor stands in, or else this one, with what it knew of the model.
+//
+// Where the model cannot speak for the farm, a second machine is asked: for a mount that this one lacks too,
+// one that has it, and for whatever else the model lacks under a need that it could not meet, the first that
+// could.
 #pragma once
 
 #include "base/errnos.h"
 #include "base/lifetime.h"
+#include "likeness/farms_mounts.h"
 #include "likeness/known_programs.h"
 #include "vproc/kernel.h"
 
@@ -16,6 +21,7 @@ struct Verdict {
   int error = 0;                    // If it is unknown: how the job's agent here has failed.
   NodeId model = no_node;           // If it differs: a node of that machine, unless none is left.
   bool is_in_wrong_folder = false;  // See has_taken_other_link.
+  bool is_model_no_better = false;  // It lacks the same mount.
 };
 
 class Comparer {
@@ -23,10 +29,15 @@ class Comparer {
   // Has the job's agent on this node find the footing.
   using Look = std::function<void(const Job&, const Question&, std::function<void(OrErrno<Footing>)>)>;
   using Done = std::function<void(const Verdict&)>;
+  using TagsOf = std::function<Tags(const Vproc&)>;  // Those that its needs have asked for.
 
-  Comparer(const Roster& roster, Timers& timers, Post& post, Kernel& kernel, ties::Places places, Look look);
+  Comparer(const Roster& roster, Timers& timers, Post& post, Kernel& kernel, const FarmsMounts& mounts,
+           ties::Places places, Look look, TagsOf tags_of);
 
-  bool is_model_for(const Job& job) const { return job.home.empty() || job.home == roster_.machine(); }
+  // Whether nothing on this machine need be compared.
+  bool is_beyond_doubt(const Job& job) const { return is_model_for(job) && mounts_.lacked().empty(); }
+  // Processes of a job get the same verdicts if this is the same: see Question::tags.
+  Tags tags_that_count(const Vproc& process) const;
   // For a node that was set up as a cluster's only machine. Its /tmp then differs from every other machine's.
   void keep_own_tmp() { keeps_own_tmp_ = true; }
   // `done` may be called at once. A verdict is reused for a few seconds.
@@ -38,12 +49,14 @@ class Comparer {
   struct Ask;
   struct Told;
   struct Remember;
-  using Key = std::pair<JobId, std::string>;  // With the encoded question.
+  using Key = std::pair<JobId, std::string>;                                     // With the encoded question.
+  enum class Source : std::uint8_t { model, first_with_tags, holder_of_mount };  // In the order of asking.
   struct Inquiry {
     Job job;
     Question question;
     NodeId ancestors = no_node;
     std::optional<Footing> here;
+    Source source = Source::model;
     bool is_folder_sure = false;
     bool reads_large_files = false;
     std::optional<Incarnation> asked;
@@ -63,13 +76,21 @@ class Comparer {
   };
 
   void on(Incarnation from, const Ask& ask);
+  bool is_model_for(const Job& job) const { return job.home.empty() || job.home == roster_.machine(); }
   bool is_in_own_tmp(const Question& question) const;
   bool is_needless(const Job& job, const Question& question) const;
   void find(const Job& job, Question question, std::function<void(OrErrno<Footing>)> done);
   const Member* choose_model(const Inquiry& inquiry) const;
-  Inquiry* inquire(const Key& key, const Vproc& process, const Question& question);
+  const Member* first_with(const Tags& tags) const;
+  NodeId holder_of_lacked_mount(const Inquiry& inquiry) const;
+  Key inquire(const Vproc& process, Question question);
   void on_looked(const Key& key, OrErrno<Footing> here);
+  void ask(const Key& key);
   void ask_model(const Key& key);
+  void ask_first_with_tags(const Key& key);
+  void ask_holder_of_mount(const Key& key);
+  void send_question(Inquiry& inquiry, NodeId to);
+  void turn_to(const Key& key, Source source);
   void on(NodeId from, const Told& told);
   void judge(const Key& key, const Footing& model, NodeId its_node);
   void conclude(const Key& key, const Verdict& verdict);
@@ -79,8 +100,10 @@ class Comparer {
   Timers& timers_;
   Post& post_;
   Kernel& kernel_;
+  const FarmsMounts& mounts_;
   const ties::Places places_;
   Look look_;
+  TagsOf tags_of_;
   bool keeps_own_tmp_ = false;
   std::map<Key, Inquiry> inquiries_;
   std::map<Key, Finding> findings_;

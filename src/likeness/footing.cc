@@ -1,8 +1,12 @@
 #include "likeness/footing.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <climits>
+
+#include "mounts/mount.h"
 
 namespace vproc::likeness {
 namespace {
@@ -16,6 +20,11 @@ bool is_same_folder(const Stamp& here, const Stamp& model) {
 // A file server's attributes may be cached, and so tell nothing.
 bool is_same_program(const Stamp& here, const Stamp& model) {
   return (here.is_served && model.is_served) || has_same_bytes(here, model);
+}
+
+// Of something that the model lacks.
+bool counts_as_extra(const Stamp& here) {
+  return !here.is_own && !here.is_served && !here.is_recent && !may_be_lacking(here.path);
 }
 
 }  // namespace
@@ -55,19 +64,74 @@ bool needs_digests(const Footing& here, const Footing& model) {
   return is_undecided(here.file.last, model.file.last);
 }
 
+bool is_matter_of_tags(const Question& question, const Footing& here, const Footing& model) {
+  if (question.tags.empty()) return false;
+  if (question.is_about_file()) {
+    if (model.file.last.is_served || here.file.place == model.file.place) return false;
+    if (model.file.names_left != 0) return true;
+    // A folder that both have may hold more on a machine with those tags.
+    if (question.file.kind == FileUse::Kind::survey) return !difference(question, here, model);
+    return question.file.kind == FileUse::Kind::list && here.file.last.path == model.file.last.path &&
+           here.file.entries > model.file.entries;
+  }
+  if (!model.folder) return true;
+  Footing common = here;
+  common.programs.resize(std::min(here.programs.size(), model.programs.size()));
+  const bool lacks_program = model.lacks_interpreter || (!question.command.empty() && model.programs.empty());
+  return lacks_program && !difference(common, model);
+}
+
+bool depends_on_mount(const Question& question, const Footing& here, std::string_view mount) {
+  const auto is_inside = [mount](std::string_view path) {
+    return mounts::is_at_or_below(ties::normal_path(path), mount);
+  };
+  if (question.is_about_file()) {
+    const Stamp& found = here.file.last;
+    const bool is_above =
+        question.file.kind == FileUse::Kind::survey && mounts::is_at_or_below(mount, found.path);
+    return !found.is_served &&
+           (is_above || is_inside(found.path + '/' + question.file.path.substr(here.file.length)));
+  }
+  if (!has_sure_folder(here) && is_inside(question.folder.path)) return true;
+  if (question.command.find('/') != std::string::npos) return is_inside(question.command);
+  const std::vector<std::string> searched = absl::StrSplit(question.search_path, ':');
+  return std::ranges::any_of(searched, is_inside);
+}
+
+Footing served_part(Footing holder, const Footing& here) {
+  Footing part = here;
+  if (holder.file.last.is_served) part.file = std::move(holder.file);
+  if (holder.folder && holder.folder->is_served) part.folder = std::move(holder.folder);
+  if (!holder.programs.empty() && holder.programs.front().is_served) {
+    part.programs.resize(std::max<std::size_t>(part.programs.size(), 1));
+    part.programs.front() = std::move(holder.programs.front());
+  }
+  return part;
+}
+
 std::optional<std::string> difference(const Footing& here, const Footing& model) {
   if (has_taken_other_link(here, model))
     return fmt::format("has a link to {}, and not to {}", here.entered, model.entered);
+  if (!model.folder && here.folder && counts_as_extra(*here.folder))
+    return fmt::format("has the folder {}", here.folder->path);
   if (!model.folder) return std::nullopt;
   if (!here.folder || (!here.is_very_folder && !is_same_folder(*here.folder, *model.folder)))
     return fmt::format("lacks the folder {}", model.folder->path);
   for (std::size_t i = 0; i < model.programs.size(); ++i) {
     const Stamp& wanted = model.programs[i];
     if (i == here.programs.size()) return fmt::format("lacks {}", wanted.path);
-    if (here.programs[i].is_own) break;
+    if (here.programs[i].is_own) return std::nullopt;
     if (!is_same_program(here.programs[i], wanted)) return fmt::format("has another {}", wanted.path);
   }
+  if (const std::size_t next = model.programs.size();
+      next < here.programs.size() && counts_as_extra(here.programs[next]))
+    return fmt::format("has {}", here.programs[next].path);
   return std::nullopt;
+}
+
+std::optional<std::string> difference(const Question& question, const Footing& here, const Footing& model) {
+  return question.is_about_file() ? difference(question.file, here.file, model.file)
+                                  : difference(here, model);
 }
 
 }  // namespace vproc::likeness

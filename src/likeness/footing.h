@@ -2,12 +2,15 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "likeness/sighting.h"
 #include "streams/folder.h"
 
 namespace vproc::likeness {
+
+using Tags = std::set<std::string>;
 
 struct Question {
   WorkingFolder folder;
@@ -20,6 +23,7 @@ struct Question {
   // For the model: the asker has an empty folder after so many names, unless this is 0.
   std::uint32_t bare_folder = 0;
   bool reads_large_files = false;
+  Tags tags;  // Those of the asker's need, if the model lacks any.
 
   bool is_about_file() const { return !file.path.empty(); }
   static Question about(FileUse file);
@@ -32,6 +36,7 @@ struct Footing {
   std::string entered;          // Where Question::entered_by leads, unless that is the folder's own path.
   bool is_very_folder = false;  // Its identity shows it to be the one that was asked about.
   Sighting file;
+  bool lacks_interpreter = false;  // That of the last of `programs`.
 };
 
 // Whether no other machine's folder could differ from this one.
@@ -41,7 +46,15 @@ bool has_sure_folder(const Footing& here);
 bool has_taken_other_link(const Footing& here, const Footing& model);
 // Whether some file differs only in its time, so that its bytes must be read.
 bool needs_digests(const Footing& here, const Footing& model);
+// Whether the answer rests on something that the model lacks, and that machines with the asker's tags may
+// have.
+bool is_matter_of_tags(const Question& question, const Footing& here, const Footing& model);
+// Whether a mount at that path would change what this machine has found on its own disk.
+bool depends_on_mount(const Question& question, const Footing& here, std::string_view mount);
+// What `holder` has on file servers, and for the rest what is `here`.
+Footing served_part(Footing holder, const Footing& here);
 // How a machine fails to give what `model` does: the end of a sentence that begins with its name.
 std::optional<std::string> difference(const Footing& here, const Footing& model);
+std::optional<std::string> difference(const Question& question, const Footing& here, const Footing& model);
 
 }  // namespace vproc::likeness

@@ -9,18 +9,34 @@ constexpr Duration review_period = 100ms;
 
 }  // namespace
 
-Likeness::Likeness(const Roster& roster, Timers& timers, Post& post, Kernel& kernel, room::Room& room,
+Likeness::Likeness(Roster& roster, Timers& timers, Post& post, Kernel& kernel, room::Room& room,
                    FileSystem& files, ties::Places places, Comparer::Look look)
     : roster_(roster),
       kernel_(kernel),
       room_(room),
-      comparer_(roster, timers, post, kernel, std::move(places), std::move(look)),
+      farms_mounts_(roster, timers, post),
+      comparer_(roster, timers, post, kernel, farms_mounts_, std::move(places), std::move(look),
+                std::bind_front(&Likeness::tags_of, this)),
       own_mounts_(timers, kernel),
       lock_witnesses_(roster, timers, post, files),
       review_timer_(timers, [this] { review(); }) {}
 
+Tags Likeness::tags_of(const Vproc& process) const {
+  const Tenancy* tenancy = Kernel::tenancy_of(process);
+  if (tenancy == nullptr) return {};
+  Tags tags = tenancy->tags;
+  if (const auto* hold = room_.holds().find(tenancy->hold))
+    tags.insert(hold->demand.need.tags.begin(), hold->demand.need.tags.end());
+  return tags;
+}
+
 std::optional<std::string> Likeness::send_away(Vproc& process, const Verdict& verdict, bool may_roam) {
   if (is_leaving(process.pid())) return std::nullopt;
+  if (verdict.is_model_no_better) {
+    std::string message = verdict.why + ": mount it there, or submit the job on a machine that has it";
+    process.add_notice({message});
+    return message;
+  }
   const auto last_trip = trips_.extract(process.pid());
   if (!last_trip && !verdict.is_in_wrong_folder) {
     set_out(process, verdict.model, may_roam);

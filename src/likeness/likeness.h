@@ -11,10 +11,11 @@ namespace vproc::likeness {
 
 class Likeness {
  public:
-  Likeness(const Roster& roster, Timers& timers, Post& post, Kernel& kernel, room::Room& room,
-           FileSystem& files, ties::Places places, Comparer::Look look);
+  Likeness(Roster& roster, Timers& timers, Post& post, Kernel& kernel, room::Room& room, FileSystem& files,
+           ties::Places places, Comparer::Look look);
 
   Comparer& comparer() { return comparer_; }
+  FarmsMounts& farms_mounts() { return farms_mounts_; }
   OwnMounts& own_mounts() { return own_mounts_; }
   LockWitnesses& lock_witnesses() { return lock_witnesses_; }
 
@@ -32,6 +33,7 @@ class Likeness {
     std::optional<std::string> refusal;
   };
 
+  Tags tags_of(const Vproc& process) const;
   void set_out(Vproc& process, NodeId model, bool may_roam);
   void go_to_model(Pid process);
   void on_answer(Pid process, const std::optional<MoveResult>& result);
@@ -40,6 +42,7 @@ class Likeness {
   const Roster& roster_;
   Kernel& kernel_;
   room::Room& room_;
+  FarmsMounts farms_mounts_;
   Comparer comparer_;
   OwnMounts own_mounts_;
   LockWitnesses lock_witnesses_;

@@ -30,11 +30,12 @@ Difference difference_from_mount(const FileUse& use, const Sighting& here, const
   return fmt::format("lacks the mount {}", use.path.substr(0, model.length));
 }
 
-// What has appeared on the model since the job began is a cache's entry, since results go to shared paths or
+// What has appeared on a machine since the job began is a cache's entry, since results go to shared paths or
 // local places.
-bool lacks_thing(const FileUse& use, const Sighting& here, const Sighting& model) {
-  if (model.inodes.size() <= here.inodes.size() || model.is_recent) return false;
-  return use.kind == Kind::change ? model.type == S_IFDIR : model.names_left == 0;
+bool has_more(const FileUse& use, const Sighting& one, const Sighting& other) {
+  if (one.inodes.size() <= other.inodes.size() || one.last.is_recent) return false;
+  const bool decides_call = use.kind == Kind::change ? one.type == S_IFDIR : one.names_left == 0;
+  return decides_call && !may_be_lacking(ties::normal_path(use.path)) && !may_be_lacking(one.last.path);
 }
 
 // The distribution's folders list all its packages, most of which no frame uses.
@@ -43,22 +44,13 @@ bool is_listing_compared(std::string_view path) {
          !mounts::is_at_or_below(path, "/etc");
 }
 
-// A file that an upgrade has removed from a folder that both have. A program or a whole folder that the model
-// lacks may be for a kind of machine that it is not.
-bool has_leftover(const Sighting& here, const Sighting& model) {
-  const bool is_softwares_folder =
-      model.inodes.size() > 2 && !model.is_mount_top && is_listing_compared(model.last.path);
-  return here.names_left == 0 && model.names_left == 1 && here.type == S_IFREG && !here.is_runnable &&
-         is_softwares_folder && !model.is_recent && !may_be_lacking(here.last.path);
-}
-
 Difference difference_in_thing(const FileUse& use, const Sighting& here, const Sighting& model) {
   if (here.last.path != model.last.path) return other_link(here, model);
   const bool has_bytes = here.type == S_IFREG || here.type == S_IFLNK;
   if (here.type != model.type || here.is_runnable != model.is_runnable ||
       (has_bytes && !has_same_bytes(here.last, model.last)))
     return fmt::format("has another {}", here.last.path);
-  if (here.type == S_IFDIR && use.kind == Kind::list && !model.is_recent &&
+  if (here.type == S_IFDIR && use.kind == Kind::list && !model.last.is_recent &&
       is_listing_compared(here.last.path) && here.last.digest != model.last.digest)
     return fmt::format("has other names in {}", here.last.path);
   return std::nullopt;
@@ -127,15 +119,14 @@ Difference difference(const FileUse& use, const Sighting& here, const Sighting& 
   if (here.inodes.empty() || model.inodes.empty() || here.last.is_own || model.last.is_own)
     return std::nullopt;
   if (model.last.is_served) return difference_from_mount(use, here, model);
-  if (here.last.is_served || here.place == model.place || here.is_recent) return std::nullopt;
+  if (here.last.is_served || here.place == model.place || here.last.is_recent) return std::nullopt;
   const bool enters = here.names_left != 0 || use.kind == Kind::list;
   if (here.is_bare && model.has_filled_folder && enters && is_listing_compared(here.last.path))
     return fmt::format("has nothing in {}", here.last.path);
-  const std::string path = ties::normal_path(use.path);
-  if (lacks_thing(use, here, model) && !may_be_lacking(path) && !may_be_lacking(model.last.path))
-    return fmt::format("lacks {}", use.path.substr(0, model.length));
-  if (is_kept_by_each_machine(path) || is_kept_by_each_machine(here.last.path)) return std::nullopt;
-  if (use.kind != Kind::change && has_leftover(here, model)) return fmt::format("has {}", here.last.path);
+  if (has_more(use, model, here)) return fmt::format("lacks {}", use.path.substr(0, model.length));
+  if (has_more(use, here, model)) return fmt::format("has {}", use.path.substr(0, here.length));
+  if (is_kept_by_each_machine(ties::normal_path(use.path)) || is_kept_by_each_machine(here.last.path))
+    return std::nullopt;
   if (use.kind == Kind::change || here.names_left != 0 || model.names_left != 0) return std::nullopt;
   return difference_in_thing(use, here, model);
 }

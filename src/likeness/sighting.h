@@ -18,6 +18,7 @@ struct Stamp {
   std::uint64_t size = 0;  // Of a folder that is not served: 0 if it is empty.
   std::int64_t modified_ns = 0;
   std::uint64_t digest = 0;  // Of a file's bytes, a link's text or a listed folder's names. Otherwise 0.
+  bool is_recent = false;    // It has changed since the job began.
 };
 
 // A path is followed name by name, until one is missing or leads to a file server.
@@ -25,10 +26,10 @@ struct Sighting {
   std::vector<std::uint64_t> inodes;  // Of the root, and of each name that was found.
   std::uint32_t length = 0;           // Of the start of the path that was found.
   std::uint32_t names_left = 0;
-  Stamp last;              // Its path has no links.
-  std::uint32_t type = 0;  // Its S_IFMT bits.
+  Stamp last;                 // Its path has no links.
+  std::uint32_t type = 0;     // Its S_IFMT bits.
+  std::uint32_t entries = 0;  // Of a folder that is listed.
   bool is_runnable = false;
-  bool is_recent = false;  // It has changed since the job began.
   bool is_mount_top = false;
   bool is_bare = false;  // An empty folder with nothing mounted on it.
   // The folder that was asked about has an entry from before the job: see Question::bare_folder.

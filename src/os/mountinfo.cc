@@ -1,6 +1,7 @@
 #include "os/mountinfo.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <array>
@@ -22,6 +23,13 @@ OrErrno<Mounts> read_mounts(const std::string& mountinfo) {
   const Fd list(open(mountinfo.c_str(), O_RDONLY | O_CLOEXEC));
   if (!list) return tl::unexpected(errno);
   return read_mounts(list);
+}
+
+bool MountChanges::take() {
+  pollfd news{.fd = mountinfo_.get(), .events = POLLPRI};
+  if (mountinfo_) return poll(&news, 1, 0) != 0;
+  mountinfo_ = Fd(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
+  return true;
 }
 
 }  // namespace vproc::os

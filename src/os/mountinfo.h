@@ -12,4 +12,13 @@ using Mounts = std::vector<mounts::Mount>;  // A mount comes after those that it
 OrErrno<Mounts> read_mounts(const Fd& mountinfo);  // From its start.
 OrErrno<Mounts> read_mounts(const std::string& mountinfo = "/proc/self/mountinfo");
 
+class MountChanges {
+ public:
+  // Whether this process's mounts may have changed since the last call. The first call gives true.
+  bool take();
+
+ private:
+  Fd mountinfo_;  // poll finds it urgent after each change.
+};
+
 }  // namespace vproc::os

@@ -38,8 +38,17 @@ TEST(Footing, ASmallProgramIsKnownByItsBytesAndALargeOneByItsTime) {
   EXPECT_EQ(difference({served_folder, {wrapper}}, model), "lacks /usr/bin/python3");
 }
 
-TEST(Footing, WhatTheModelLacksOrEachMachineHasForItselfBindsNobody) {
-  EXPECT_FALSE(difference({served_folder, {wrapper}}, {served_folder}));
+TEST(Footing, WhatTheModelLacksIsADifferenceUnlessItLacksTheTagsToo) {
+  const Footing with{served_folder, {wrapper}}, without{served_folder};
+  EXPECT_EQ(difference(with, without), "has /opt/render");
+  Question question{.command = "render"};
+  EXPECT_FALSE(is_matter_of_tags(question, with, without));
+  question.tags = {"gpu"};
+  EXPECT_TRUE(is_matter_of_tags(question, with, without));
+  EXPECT_FALSE(is_matter_of_tags(question, without, with));
+}
+
+TEST(Footing, WhatEachMachineHasForItselfBindsNobody) {
   EXPECT_FALSE(difference({}, {}));
   const Stamp own = changed(changed(wrapper, &Stamp::size, 41), &Stamp::is_own, true);
   EXPECT_FALSE(difference({served_folder, {own}}, {served_folder, {wrapper}}));

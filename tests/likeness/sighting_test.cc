@@ -33,23 +33,24 @@ TEST(Sighting, AMissingMountCountsEvenForACache) {
   EXPECT_FALSE(difference(use, here, mount));
 }
 
-TEST(Sighting, OnlyWhatTheModelHadBeforeTheJobCanBeLacking) {
+TEST(Sighting, OnlyWhatAMachineHadBeforeTheJobCanBeLacking) {
   const FileUse use{"/opt/render.py"};
   const Sighting without = seen(use.path, "/opt", S_IFDIR);
   Sighting with = seen(use.path, use.path, S_IFREG, 1);
   EXPECT_EQ(difference(use, without, with), "lacks /opt/render.py");
-  EXPECT_FALSE(difference(use, with, without));
+  EXPECT_EQ(difference(use, with, without), "has /opt/render.py");
   EXPECT_FALSE(difference({use.path, Kind::change}, without, with));
-  with.is_recent = true;
+  with.last.is_recent = true;
   EXPECT_FALSE(difference(use, without, with));
+  EXPECT_FALSE(difference(use, with, without));
 }
 
 TEST(Sighting, AnUpgradeOfTheModelBindsAJobThatIsUnderWay) {
   const FileUse use{"/opt/render.py"};
   Sighting here = seen(use.path, use.path, S_IFREG, 1), model = seen(use.path, use.path, S_IFREG, 2);
-  model.is_recent = true;
+  model.last.is_recent = true;
   EXPECT_EQ(difference(use, here, model), "has another /opt/render.py");
-  here.is_recent = true;
+  here.last.is_recent = true;
   EXPECT_FALSE(difference(use, here, model));
 }
 

@@ -395,7 +395,7 @@ struct Compare {
 struct Compared {
   Key process = 0;
   bool is_alike = true;
-  bool is_model = false;  // This machine is the job's, so the agent need not ask again.
+  bool is_model = false;  // This machine is the job's and lacks no mount, so the agent need not ask again.
 };
 
 // The process is about to use that path. If this machine differs there, the daemon sends it away if it
@@ -410,7 +410,8 @@ struct FileCompared {
   Key process = 0;
   likeness::FileUse use;
   Outcome outcome = Outcome::alike;
-  bool is_model = false;  // As in Compared.
+  bool is_model = false;       // As in Compared.
+  std::set<std::string> tags;  // The outcome holds for all processes that are given the same.
 };
 
 // The agent has locked a file of its own making: see likeness/lock_witnesses.h.

@@ -59,6 +59,7 @@ long adopt_child(Syscall& call, const clone_args& asked, const Thread::Birth& bi
                                                                                         : -EAGAIN;
   }
   whole = (*forked)->pid();
+  call.process.services().file_comparisons.note_fork(call.self.key(), process.self().key());
   const std::vector<pid_t> inner_ids = procfs::inner_ids(tid);
   process.traits.is_in_pid_namespace = !inner_ids.empty();
   process.add_thread(inner_ids.empty() ? whole.number : inner_ids.back(), tid).birth = birth;

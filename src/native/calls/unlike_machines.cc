@@ -29,7 +29,7 @@ Task await_outcome(Syscall& call, bridge::CompareFile question, Outcome& outcome
     call.process.wake_within(until - services.timers.now());
     co_await call.changed();
   }
-  outcome = comparisons.known(question.use);
+  outcome = comparisons.known(question.process, question.use);
 }
 
 // A program's start uses thousands of names in a few folders. Gives `differs` if the path must be compared
@@ -43,7 +43,7 @@ Task survey_folders(Syscall& call, const std::vector<std::string>& steps, Outcom
     const bridge::CompareFile link{call.self.key(), {step, Kind::read, /*follows_last=*/false}, false};
     outcome = Outcome::differs;
     const bool is_link = &step != &steps.back();
-    if (is_link ? comparisons.known(folder.use) == Outcome::alike
+    if (is_link ? comparisons.known(folder.process, folder.use) == Outcome::alike
                 : comparisons.is_worth_surveying(folder.use.path))
       co_await await_outcome(call, folder, outcome);
     if (is_link && outcome == Outcome::differs) co_await await_outcome(call, link, outcome);
@@ -76,7 +76,7 @@ Task compare_file(Syscall& call, files::Route route, std::size_t index, Kind kin
   if (reached.ends_on_own_disk) use = {reached.own_way, runs ? Kind::run : kind, route.follows_last};
   if (reached.lacks_interpreter) use = {reached.path, Kind::run};
   use.path.resize(std::min<std::size_t>(use.path.size(), PATH_MAX));
-  if (services.file_comparisons.known(use) == Outcome::alike ||
+  if (services.file_comparisons.known(call.self.key(), use) == Outcome::alike ||
       !may_differ(ties::normal_path(use.path), *services.places) || call.process.traits.is_in_pid_namespace ||
       !has_jobs_mounts(call.process, call.tracee.tid()))
     co_return;

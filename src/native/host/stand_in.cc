@@ -522,7 +522,7 @@ void StandIn::on(bridge::Note note) {
 
 void StandIn::on(const bridge::Compare& question) {
   likeness::Likeness* likeness = services_->hooks.likeness;
-  if (likeness == nullptr || likeness->comparer().is_model_for(self_->job()))
+  if (likeness == nullptr || likeness->comparer().is_beyond_doubt(self_->job()))
     return agent_->link().send(bridge::Compared{.process = question.process, .is_model = true});
   if (!comparison_.expired()) return agent_->reject("questions without awaiting the answers");
   const auto asker = std::make_shared<std::weak_ptr<agent::AgentLink>>(agent_->link().weak_from_this());
@@ -547,10 +547,11 @@ void StandIn::on(const bridge::CompareFile& question) {
   using Kind = likeness::Verdict::Kind;
   constexpr long most_under_way = 1 << 16;  // One for each thread.
   likeness::Likeness* likeness = services_->hooks.likeness;
-  if (likeness == nullptr || likeness->comparer().is_model_for(self_->job()))
+  if (likeness == nullptr || likeness->comparer().is_beyond_doubt(self_->job()))
     return agent_->link().send(bridge::FileCompared{question.process, question.use, Outcome::alike, true});
   if (file_comparisons_.use_count() > most_under_way || question.use.path.size() > PATH_MAX)
     return agent_->reject("too many questions about files");
+  const likeness::Tags tags = likeness->comparer().tags_that_count(*self_);
   const auto answer = [=, counted = file_comparisons_, asker = agent_->link().weak_from_this(),
                        pid = self_->pid(),
                        &kernel = services_->node.kernel()](const likeness::Verdict& verdict) {
@@ -562,7 +563,7 @@ void StandIn::on(const bridge::CompareFile& question) {
     const Outcome outcome = verdict.kind == Kind::alike     ? Outcome::alike
                             : verdict.kind == Kind::differs ? Outcome::differs
                                                             : Outcome::unknown;
-    link->send(bridge::FileCompared{question.process, question.use, outcome});
+    link->send(bridge::FileCompared{question.process, question.use, outcome, false, tags});
   };
   likeness->comparer().compare(*self_, likeness::Question::about(question.use), answer);
 }

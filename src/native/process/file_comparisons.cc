@@ -15,15 +15,17 @@ FileComparisons::FileComparisons(Services& services)
   services.agent.channel().on<bridge::FileCompared>(std::bind_front(&FileComparisons::on, this));
 }
 
-FileComparisons::Outcome FileComparisons::known(const likeness::FileUse& use) const {
+FileComparisons::Outcome FileComparisons::known(bridge::Key process, const likeness::FileUse& use) const {
   if (services_.is_on_jobs_model) return Outcome::alike;
-  const auto verdict = verdicts_.find(use);
-  return verdict != verdicts_.end() ? verdict->second.outcome : Outcome::unknown;
+  const auto its = verdicts_for_.find(process);
+  if (its == verdicts_for_.end()) return Outcome::unknown;
+  const auto verdict = its->second->find(use);
+  return verdict != its->second->end() ? verdict->second.outcome : Outcome::unknown;
 }
 
 // A process that may leave must ask for itself.
 std::optional<FileComparisons::Outcome> FileComparisons::poll(const bridge::CompareFile& question) {
-  const Outcome outcome = known(question.use);
+  const Outcome outcome = known(question.process, question.use);
   if (outcome == Outcome::alike || (outcome == Outcome::differs && !question.may_leave)) return outcome;
   if (questions_[question.process].insert(question.use).second) services_.daemon.tell(question);
   return std::nullopt;
@@ -31,19 +33,36 @@ std::optional<FileComparisons::Outcome> FileComparisons::poll(const bridge::Comp
 
 void FileComparisons::on(const bridge::FileCompared& answer) {
   services_.is_on_jobs_model = answer.is_model;
+  Verdicts& verdicts = verdicts_[answer.tags];
   if (answer.outcome != Outcome::unknown)
-    verdicts_[answer.use] = {answer.outcome, services_.timers.now() + verdicts_life};
+    verdicts[answer.use] = {answer.outcome, services_.timers.now() + verdicts_life};
   expiry_timer_.set_within(expiry_period);
-  if (const auto asked = questions_.find(answer.process); asked != questions_.end())
+  if (const auto asked = questions_.find(answer.process); asked != questions_.end()) {
     asked->second.erase(answer.use);
+    verdicts_for_[answer.process] = &verdicts;
+  }
   services_.wake(answer.process);
 }
 
+void FileComparisons::note_fork(bridge::Key parent, bridge::Key child) {
+  if (const auto its = verdicts_for_.find(parent); its != verdicts_for_.end())
+    verdicts_for_[child] = its->second;
+}
+
+void FileComparisons::forget(bridge::Key process) {
+  questions_.erase(process);
+  verdicts_for_.erase(process);
+}
+
 void FileComparisons::forget_old_verdicts() {
-  std::erase_if(verdicts_,
-                [this](const auto& entry) { return entry.second.until <= services_.timers.now(); });
-  if (verdicts_.empty() || uses_.size() > most_folders) uses_.clear();
-  if (!verdicts_.empty()) expiry_timer_.set(expiry_period);
+  std::size_t left = 0;
+  for (auto& [tags, verdicts] : verdicts_) {
+    std::erase_if(verdicts,
+                  [this](const auto& entry) { return entry.second.until <= services_.timers.now(); });
+    left += verdicts.size();
+  }
+  if (left == 0 || uses_.size() > most_folders) uses_.clear();
+  if (left != 0) expiry_timer_.set(expiry_period);
 }
 
 bool FileComparisons::is_awaited(const bridge::CompareFile& question) const {

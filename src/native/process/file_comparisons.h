@@ -18,13 +18,14 @@ class FileComparisons {
 
   explicit FileComparisons(Services& services);
 
-  Outcome known(const likeness::FileUse& use) const;
+  Outcome known(bridge::Key process, const likeness::FileUse& use) const;
   // Counts a use of a name in that folder. A survey costs more than one question.
   bool is_worth_surveying(const std::string& folder) { return ++uses_[folder] > uses_before_survey; }
   // Empty if it has had to ask the daemon. The process is woken once that is no longer awaited.
   std::optional<Outcome> poll(const bridge::CompareFile& question);
   bool is_awaited(const bridge::CompareFile& question) const;
-  void forget(bridge::Key process) { questions_.erase(process); }
+  void note_fork(bridge::Key parent, bridge::Key child);
+  void forget(bridge::Key process);
 
  private:
   static constexpr int uses_before_survey = 2;
@@ -33,11 +34,14 @@ class FileComparisons {
     Instant until;
   };
 
+  using Verdicts = std::map<likeness::FileUse, Verdict>;
+
   void on(const bridge::FileCompared& answer);
   void forget_old_verdicts();
 
   Services& services_;
-  std::map<likeness::FileUse, Verdict> verdicts_;
+  std::map<std::set<std::string>, Verdicts> verdicts_;   // By FileCompared::tags.
+  std::map<bridge::Key, const Verdicts*> verdicts_for_;  // Once the process has had an answer.
   std::map<std::string, int> uses_;
   std::map<bridge::Key, std::set<likeness::FileUse>> questions_;
   Timer expiry_timer_;

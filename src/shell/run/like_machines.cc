@@ -9,7 +9,8 @@ constexpr std::uint8_t most_machines_passed = 3;  // Then it goes to the model.
 
 likeness::Likeness* likeness_for(const Process& process) {
   likeness::Likeness* likeness = process.services.options.likeness;
-  return likeness != nullptr && !likeness->comparer().is_model_for(process.self.job()) ? likeness : nullptr;
+  return likeness != nullptr && !likeness->comparer().is_beyond_doubt(process.self.job()) ? likeness
+                                                                                          : nullptr;
 }
 
 void require_like(Process& process, likeness::Likeness& likeness, const likeness::Question& question,

@@ -1,0 +1,51 @@
+// Which shared mounts other machines have and this one lacks. A job's model cannot tell that, if it lacks
+// them too. Each node tells the first coordinator of its own, and that tells all nodes when the farm's list
+// changes.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "link/post.h"
+#include "mounts/verdict.h"
+#include "ties/places.h"
+
+namespace vproc::likeness {
+
+// The paths of those that jobs may use. An automounter's folder stands for all that come and go below it.
+std::set<std::string> shared_mount_points(const std::vector<mounts::Mount>& all,
+                                          const mounts::Declarations& declared, const ties::Places& places);
+
+class FarmsMounts {
+ public:
+  FarmsMounts(Roster& roster, Timers& timers, Post& post);
+
+  // Whenever this machine's mounts have changed. Until the first call, this node takes no part.
+  void note_own(std::vector<mounts::Mount> all, std::set<std::string> shared);
+  // Each with a node that has it. They are only grounds for asking, since this machine may be the server.
+  const std::map<std::string, NodeId>& lacked() const { return lacked_; }
+
+ private:
+  struct Report;
+  struct List;
+
+  void report();
+  void on(Incarnation from, const List& list);
+  void find_lacked();
+  void announce();
+
+  const Roster& roster_;
+  Post& post_;
+  std::vector<mounts::Mount> own_;
+  std::optional<std::set<std::string>> shared_;
+  Incarnation told_, heard_;  // The keeper that has `shared_`, and the one that last sent a list.
+  std::map<std::string, NodeId> farms_, lacked_;
+
+  // As the keeper.
+  std::map<Incarnation, std::set<std::string>> reports_;
+  std::map<std::string, NodeId> announced_;
+  std::set<Incarnation> untold_;
+  Timer announcement_timer_;
+};
+
+}  // namespace vproc::likeness

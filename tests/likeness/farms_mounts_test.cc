@@ -1,0 +1,20 @@
+#include "likeness/farms_mounts.h"
+
+#include <gtest/gtest.h>
+
+namespace vproc::likeness {
+namespace {
+
+TEST(FarmsMounts, OnlyMountsThatJobsMayShareAreReported) {
+  const std::vector<mounts::Mount> all{
+      {.path = "/", .type = "ext4"},        {.path = "/shows", .type = "nfs4"},
+      {.path = "/home", .type = "autofs"},  {.path = "/home/ann", .type = "nfs4"},
+      {.path = "/efi", .type = "autofs"},   {.path = "/media/x", .type = "fuse.sshfs"},
+      {.path = "/run/x", .type = "nfs4"},   {.path = "/tools", .type = "fuse.cvmfs"},
+      {.path = "/covered", .type = "nfs4"}, {.path = "/covered", .type = "tmpfs"}};
+  EXPECT_EQ(shared_mount_points(all, {.unchanging = {"/tools"}}, ties::Places::of_farm()),
+            (std::set<std::string>{"/home", "/shows", "/tools"}));
+}
+
+}  // namespace
+}  // namespace vproc::likeness
