@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <optional>
 #include <utility>
 
 namespace vproc {
@@ -33,6 +34,14 @@ constexpr std::uint32_t first_pid_of(NodeId node) {
 }
 static_assert(first_pid_of(NodeId{max_node + 1}) == highest_pid + 1);
 
+// The one exception. A standalone shell's first process goes by the real PID that its caller knows, so that
+// other programs can probe and signal its `$$`. Only vsh sets this, before it has a node or a thread.
+inline std::optional<std::uint32_t> borrowed_pid;
+inline constexpr NodeId lone_node{1};
+
+// False for init, and for the IDs of the machine's processes and of programs' later threads.
+inline bool is_cluster_pid(std::int64_t number) { return number >= lowest_pid || borrowed_pid == number; }
+
 // `number` is what users see: its origin's first PID plus a serial. `birth` tells apart the successive
 // owners of one number, so that a late message cannot hit a successor. An ID typed by a user is bare: birth 0
 // matches whoever owns the number now.
@@ -41,8 +50,8 @@ struct Id {
   std::uint32_t number = 0;
   std::uint32_t birth = 0;
 
-  constexpr NodeId origin() const {
-    if (number < lowest_pid || number > highest_pid) return no_node;
+  NodeId origin() const {
+    if (number < lowest_pid || number > highest_pid) return borrowed_pid == number ? lone_node : no_node;
     return static_cast<NodeId>(((number - lowest_pid) >> serial_bits) + 1);
   }
   constexpr bool is_bare() const { return birth == 0; }

@@ -242,7 +242,7 @@ bool is_about_processes(std::string_view path) { return below_proc(path).has_val
 
 bool names_cluster_pid(std::string_view path) {
   const std::string rest = below_proc(path).value_or("./");
-  return std::strtoull(&rest[2], nullptr, 10) >= lowest_pid;
+  return is_cluster_pid(std::strtoll(&rest[2], nullptr, 10));
 }
 
 void use_jobs_proc(int root) { jobs_proc = root; }

@@ -258,7 +258,7 @@ std::optional<std::uint32_t> needs_of(const Path& path, Depth depth, const Calle
   const bool wants_contents = depth == Depth::contents;
   if (wants_contents && (path.empty() || path.back() == "children")) return 0;
   const std::uint32_t pid = path.empty() ? 0 : number_in(path.front());
-  if (pid < lowest_pid) return std::nullopt;
+  if (!is_cluster_pid(pid)) return std::nullopt;
   const bool names_relatives = wants_contents && (path.back() == "stat" || path.back() == "status");
   if (caller.is(pid) && !names_relatives) return std::nullopt;
   return pid;

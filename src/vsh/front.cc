@@ -12,6 +12,7 @@
 #include <cstdio>
 #include <string>
 #include <string_view>
+#include <tuple>
 
 namespace vproc::vsh {
 namespace {
@@ -52,6 +53,8 @@ void take_default_action(int number) {
 
 [[noreturn]] void run_front(pid_t back) {
   close_range(0, ~0U, 0);  // So that the script can close them.
+  // An empty folder, so that /proc/$$/cwd never leads to one that the script has left.
+  std::ignore = chdir("/proc/self/fd");
   const sigset_t wanted = relayed_signals();
   for (;;) {
     siginfo_t info{};

@@ -11,12 +11,11 @@ namespace vproc::vsh {
 namespace {
 
 constexpr Duration look_interval = 20ms;
-constexpr Incarnation only_node{NodeId{1}, 1};
+constexpr Incarnation only_node{lone_node, 1};
 constexpr std::uint64_t signal_caller = std::uint64_t{1} << 63;
 
-// Scripts name their files after $$, so the shells of one machine must each have their own. An odd factor
-// keeps different PIDs different, and this one sets neighbours far apart, which leaves room for their
-// children.
+// Scripts name their files after their PIDs, so the children of one machine's shells must each have their
+// own. An odd factor keeps different PIDs different, and this one sets neighbours far apart.
 std::uint32_t own_serial_offset() { return static_cast<std::uint32_t>(getpid()) * 648'055U; }
 
 std::shared_ptr<void> make_agent_parts(agent::Agent& agent) {

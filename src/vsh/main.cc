@@ -6,6 +6,7 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "base/ids.h"
 #include "os/self.h"
 #include "shell/signature.h"
 #include "vsh/lone_node.h"
@@ -26,6 +27,8 @@ struct SignatureNote {
 int main(int /*count*/, char** arguments) {
   using namespace vproc::vsh;
   const auto parent = static_cast<std::uint32_t>(getppid());
+  // In a container our PID may be 1, which is the node's init.
+  if (getpid() != vproc::init_pid.number) vproc::borrowed_pid = getpid();
   const Front front = Front::start();
   Inheritance inheritance = take_inheritance(arguments);
   LoneNode node(front,

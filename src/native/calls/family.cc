@@ -74,7 +74,8 @@ long adopt_thread(Syscall& call, const Thread::Birth& birth) {
   const auto inner_ids =
       call.process.traits.is_in_pid_namespace ? procfs::inner_ids(tid) : std::vector<pid_t>();
   std::uint32_t id = inner_ids.empty() ? tid : inner_ids.back();
-  while (id <= init_pid.number || call.process.find_thread(id) != nullptr) id = (id + 1) % lowest_pid;
+  while (id <= init_pid.number || is_cluster_pid(id) || call.process.find_thread(id) != nullptr)
+    id = (id + 1) % lowest_pid;
   call.process.add_thread(id, tid).birth = birth;
   return id;
 }

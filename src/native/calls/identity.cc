@@ -90,7 +90,7 @@ Task adjust_one(Syscall& call, procview::Adjustment adjustment, int pid,
 // An agent makes the call even for a process on this node, which might begin to move before the caller ran.
 Task adjust(Syscall& call, const CallShape* shape, int pid) {
   procview::Adjustment adjustment;
-  if (std::cmp_greater(pid, init_pid.number) && std::cmp_less(pid, lowest_pid)) {
+  if (std::cmp_greater(pid, init_pid.number) && !is_cluster_pid(pid)) {
     adjustment.thread = pid;
     co_await find_owner_of_thread(call, pid, pid);
     if (call.is_answered()) co_return;
@@ -351,7 +351,7 @@ Task with_cpu_clock(Syscall& call) {
   constexpr std::uint32_t pids_in_clock = 1U << (32 - clock_kind_bits);
   for (std::uint32_t pid = ~clock >> clock_kind_bits; may_be_elsewhere && pid <= highest_pid;
        pid += pids_in_clock) {
-    if (pid < lowest_pid) continue;
+    if (!is_cluster_pid(pid)) continue;
     co_await adjust(call, CallShape::of(call.number()), static_cast<int>(pid));
     if (call.result() != -ESRCH) co_return;
   }

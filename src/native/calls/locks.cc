@@ -162,7 +162,7 @@ bool runs_here(const Syscall& call, std::uint32_t pid) {
 // a first thread has its real ID, and the kernel looks after it.
 Task await_owner(Syscall& call) {
   const std::uint32_t owner = call.int_arg(2) & FUTEX_TID_MASK;
-  if (owner < lowest_pid || !RobustList::is_taking(call.tracee, call.arg(0))) co_return;
+  if (!is_cluster_pid(owner) || !RobustList::is_taking(call.tracee, call.arg(0))) co_return;
   if (!has_routine(call)) co_return co_await map_routine(call);
   const Timers& timers = call.process.services().timers;
   const Instant until = timers.now() + owner_patience;

@@ -35,7 +35,7 @@ Task pidfd_open(Syscall& call) {
   using State = bridge::Probed::State;
   const int number = call.int_arg(0), flags = call.int_arg(1);
   if (number <= 0 || (flags & ~O_NONBLOCK) != 0) co_return call.fail(EINVAL);
-  if (number != init_pid.number && std::cmp_less(number, lowest_pid))
+  if (number != init_pid.number && !is_cluster_pid(number))
     co_return call.fail(call.process.find_thread(number) != nullptr ? EINVAL : ESRCH);
   PidFiles& files = call.process.services().pid_files;
   while (!files.has_room()) {

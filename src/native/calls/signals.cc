@@ -24,7 +24,7 @@ OrErrno<std::uint64_t> value_in(const Syscall& call, Address info, int target) {
 }
 
 bool is_machines_pid(const Syscall& call, std::int64_t pid) {
-  return pid > init_pid.number && pid < lowest_pid && call.process.find_thread(pid) == nullptr &&
+  return pid > init_pid.number && !is_cluster_pid(pid) && call.process.find_thread(pid) == nullptr &&
          procfs::status(static_cast<pid_t>(pid)).state != 'X';
 }
 
@@ -32,7 +32,7 @@ bool is_machines_pid(const Syscall& call, std::int64_t pid) {
 Pid process_of_folder(const Syscall& call, int fd) {
   const std::string name = procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", fd));
   const auto number = static_cast<std::uint32_t>(procfs::field(name, "/proc/"));
-  return {number >= lowest_pid && name == fmt::format("/proc/{}", number) ? number : 0};
+  return {is_cluster_pid(number) && name == fmt::format("/proc/{}", number) ? number : 0};
 }
 
 // The daemon hands back a signal that waits for a silent client when its sender is to be moved.
@@ -127,7 +127,7 @@ Task kill_thread(Syscall& call) {
   const bool is_own = call.number() == SYS_tkill || std::cmp_equal(pid, call.process.own_pid());
   const Thread* thread = is_own ? call.process.find_thread(id) : nullptr;
   const bool is_for_all = signal == SIGKILL || signal == SIGSTOP || signal == SIGCONT;
-  const bool is_later = std::cmp_greater(id, init_pid.number) && std::cmp_less(id, lowest_pid);
+  const bool is_later = std::cmp_greater(id, init_pid.number) && !is_cluster_pid(id);
   if (thread == nullptr && is_later && call.number() == SYS_tkill) {
     co_await find_owner_of_thread(call, id, pid);
     if (call.is_answered()) co_return;

@@ -132,7 +132,7 @@ std::vector<std::uint32_t> leading_pids(const Process& process, std::span<const 
   absl::flat_hash_set<std::uint32_t> seen{0, process.self.pid().number};
   for (const Text& operand : operands.first(std::min(operands.size(), most_at_once))) {
     const auto pid = static_cast<std::uint32_t>(parse_count(operand).value_or(0));
-    if (pid < lowest_pid || !seen.insert(pid).second) break;
+    if (!is_cluster_pid(pid) || !seen.insert(pid).second) break;
     pids.push_back(pid);
   }
   return pids;
@@ -184,7 +184,7 @@ bool kill_outside(Invocation& call, std::string_view operand, int signal) {
   const bool is_group = operand.starts_with('-');
   const int number = parse_count(operand.substr(is_group ? 1 : 0)).value_or(0);
   const auto send = call.process.services.options.kill_outside;
-  if (send == nullptr || number <= 1 || std::cmp_greater_equal(number, lowest_pid)) return false;
+  if (send == nullptr || number <= 1 || is_cluster_pid(number)) return false;
   if (const int error = send(is_group ? -number : number, signal))
     complain_of(call, operand, error == ESRCH ? Error::no_such_process : Error::not_permitted);
   return true;

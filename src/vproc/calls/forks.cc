@@ -19,7 +19,7 @@ Forks::Forks(const Roster& roster, const KernelHooks& hooks, Tracker& tracker, U
 
 Result<Vproc*> Forks::start_job(Job job, std::unique_ptr<Pproc> leader) {
   if (const auto refusal = users_.refusal(users_.of(job.uid), residents_.size())) return fail(*refusal);
-  const Result<Pid> pid = tracker_.allocate(job.uid);
+  const Result<Pid> pid = borrowed_pid ? Pid{*borrowed_pid, 1} : tracker_.allocate(job.uid);
   if (!pid) return fail(pid.error());
   check_is_free(*pid);
   job.id = job_led_by(*pid);
