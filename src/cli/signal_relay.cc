@@ -219,16 +219,18 @@ void SignalRelay::interrupt(int signal) {
     stage_ = Stage::interrupting;
     const client::InterruptJob request{fresh_request(), job_->job, static_cast<std::uint8_t>(signal),
                                        job_->grace};
-    cluster_.start(request, [this](const client::Answer<client::Done>& answer) {
+    const auto on_answer = [this](const client::Answer<client::Done>& answer) {
       if (stage_ == Stage::interrupting) stage_ = Stage::in_grace;
       complain_unless_ended(answer);
-    });
+    };
+    cluster_.start(request, on_answer, client::IfLost::repeat_early);
   } else if (signal == SIGHUP) {
     return;  // A closing terminal sends it twice: once from the kernel, and once from the shell.
   } else if (stage_ != Stage::killing) {
     stage_ = Stage::killing;
     killed_at_ = std::chrono::steady_clock::now();
-    cluster_.start(client::SendSignal{fresh_request(), Scope::of(job_->job), SIGKILL}, complain_unless_ended);
+    cluster_.start(client::SendSignal{fresh_request(), Scope::of(job_->job), SIGKILL}, complain_unless_ended,
+                   client::IfLost::repeat_early);
     if (cluster_.is_out_of_touch()) on_out_of_touch();
   } else if (std::chrono::steady_clock::now() - killed_at_ > kill_patience) {
     hooks_.exasperated();
@@ -339,13 +341,14 @@ void SignalRelay::send_in_turn(Scope target, int signal, std::function<void()> d
 }
 
 void SignalRelay::send_next() {
-  client::send_signal(cluster_, queue_.front().request, [this](const client::Answer<client::Done>& answer) {
+  const auto on_answer = [this](const client::Answer<client::Done>& answer) {
     complain_unless_ended(answer);
     const Queued done = std::move(queue_.front());
     queue_.pop_front();
     if (!queue_.empty()) send_next();
     if (done.delivered) done.delivered();
-  });
+  };
+  client::send_signal(cluster_, queue_.front().request, on_answer, nullptr, client::IfLost::repeat_early);
   if (queue_.front().sent) queue_.front().sent();
 }
 

@@ -11,8 +11,12 @@
 namespace vproc::client {
 namespace {
 
+bool is_freely_repeated(IfLost if_lost) {
+  return if_lost == IfLost::repeat || if_lost == IfLost::repeat_early;
+}
+
 bool is_repeated(IfLost if_lost) {
-  return if_lost == IfLost::repeat || if_lost == IfLost::repeat_after_verdict;
+  return is_freely_repeated(if_lost) || if_lost == IfLost::repeat_after_verdict;
 }
 
 }  // namespace
@@ -27,6 +31,7 @@ Client::Client(const ClientOptions& options)
     : uplink_(std::make_unique<Uplink>(
           options, Uplink::Listener{.on_frame = [this](std::string_view frame) { handle(frame); },
                                     .needs_verdict = [this] { return needs_verdict(); },
+                                    .urgent_frames = [this] { return urgent_frames(); },
                                     .on_reconnect = [this] { reconnected(); },
                                     .on_out_of_touch = [this] { on_out_of_touch_(); },
                                     .on_search_failed = std::bind_front(&Client::on_search_failed, this)})) {}
@@ -47,6 +52,15 @@ bool Client::move_to(NodeId node) { return uplink_->move_to(node); }
 bool Client::is_out_of_touch() const { return uplink_->is_out_of_touch(); }
 void Client::yield_to(int fd) { uplink_->yield_to(fd); }
 bool Client::send(std::string_view frame) { return uplink_->send(frame); }
+void Client::hurry(std::string_view frame) { uplink_->hurry(frame); }
+
+std::vector<std::string_view> Client::urgent_frames() const {
+  std::vector<std::string_view> frames;
+  for (const auto& [id, call] : pending_) {
+    if (call.if_lost == IfLost::repeat_early) frames.emplace_back(call.frame);
+  }
+  return frames;
+}
 
 // A client that must outlive its node needs the addresses of those that have joined since its ticket was
 // saved.
@@ -87,7 +101,7 @@ void Client::handle(std::string_view frame) {
 
 bool Client::repeat_with_new_ticket(CallId id) {
   const auto call = pending_.find(id);
-  return call != pending_.end() && call->second.if_lost == IfLost::repeat && !needs_verdict() &&
+  return call != pending_.end() && is_freely_repeated(call->second.if_lost) && !needs_verdict() &&
          uplink_->go_home_for_ticket();
 }
 

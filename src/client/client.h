@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/timers.h"
@@ -36,10 +37,12 @@ struct ClientOptions {
 
 class Uplink;
 
-// What becomes of a call whose node is lost. For the middle two, a node that is merely silent may yet do the
-// work, so until the call has had an item we leave it only once another node says that it is down.
+// What becomes of a call whose node is lost. For `repeat_after_verdict` and `fail`, a node that is merely
+// silent may yet do the work, so until the call has had an item we leave it only once another node says that
+// it is down.
 enum class IfLost : std::uint8_t {
   repeat,                // It is sent again, so its items start again: see Client::on_reconnect.
+  repeat_early,          // Likewise, and a second node gets it too as soon as ours is slow to answer a ping.
   repeat_after_verdict,  // If no node is found, and none ever had it, it fails with `unavailable`.
   fail,                  // With `outcome_unknown`.
   forget,                // It fails likewise, but means nothing beyond its connection.
@@ -145,6 +148,7 @@ class Client {
     const CallId id = ++last_call_;
     pending.frame = request_frame(id, request);
     pending.was_sent = send(pending.frame);
+    if (pending.if_lost == IfLost::repeat_early) hurry(pending.frame);
     pending_.emplace(id, std::move(pending));
     return id;
   }
@@ -152,6 +156,8 @@ class Client {
 
   bool send(std::string_view frame);
   void keep_frame_elsewhere(const std::string& frame);
+  void hurry(std::string_view frame);
+  std::vector<std::string_view> urgent_frames() const;
   void handle(std::string_view frame);
   bool repeat_with_new_ticket(CallId id);  // False if the call's refusal stands.
   bool needs_verdict() const;

@@ -17,7 +17,8 @@ using boost::asio::posix::stream_descriptor;
 
 constexpr Duration tick_period = 250ms;
 constexpr Duration ping_after = 2 * tick_period;
-constexpr Duration dial_timeout = 750ms;  // Dialing blocks, so this bounds how long a signal may wait.
+constexpr Duration urgent_period = 125ms;  // Until the ping for a hurried request, and then for its answer.
+constexpr Duration dial_timeout = 750ms;   // Dialing blocks, so this bounds how long a signal may wait.
 constexpr Duration longest_silence = 30s;
 constexpr Duration link_persistence = 5min;  // Longer than the cluster keeps a job for a client.
 constexpr std::size_t max_former = 16;
@@ -122,12 +123,11 @@ void Uplink::adopt(net::Dialed dialed) {
   if (line_) former_.push_back({node_, std::move(line_->channel)});
   if (former_.size() > max_former) former_.pop_front();
   node_ = dialed.node;
-  is_out_of_touch_ = found_nobody_ = false;
   // Were our kernel to give the line up, it would later reset it, and the node take that for our exit. Its
   // probes also tell the node that this machine lives, while we are stopped.
   net::make_patient(dialed.channel->fd());
   line_ = std::make_shared<Line>(loop_, std::move(dialed.channel));
-  silent_for_ = {};
+  note_sign_of_life();
   await_input();
 }
 
@@ -156,11 +156,17 @@ void Uplink::keep_elsewhere(const std::string& frame) {
   if (dialer_.passport() && !has_neighbour) standby_.emplace(dialer_, node_, frame);
 }
 
+void Uplink::note_sign_of_life() {
+  silent_for_ = {};
+  is_out_of_touch_ = found_nobody_ = false;
+  doubt_ = Doubt::none;
+  side_line_.reset();
+}
+
 void Uplink::await_input() {
   line_->watch.async_wait(stream_descriptor::wait_read, [this, line = std::weak_ptr(line_)](auto) {
     if (line.expired()) return;
-    silent_for_ = {};
-    is_out_of_touch_ = found_nobody_ = false;
+    note_sign_of_life();
     // A frame may make us leave this line. Its calls are then made again, so their answers here are stale.
     const bool is_open = line_->channel->receive([&](std::string_view frame) {
       if (!line.expired()) listener_.on_frame(frame);
@@ -215,6 +221,55 @@ void Uplink::tick() {
   }
 }
 
+void Uplink::hurry(std::string_view frame) {
+  if (side_line_) side_line_->channel->send(frame);
+  await_urgent_check();
+}
+
+void Uplink::await_urgent_check() {
+  if (std::exchange(is_check_due_, true)) return;
+  urgent_timer_.expires_after(urgent_period + dialer_.round_trip());
+  urgent_timer_.async_wait([this](boost::system::error_code cancelled) {
+    if (!cancelled) check_urgently();
+  });
+}
+
+void Uplink::check_urgently() {
+  is_check_due_ = false;
+  if (listener_.urgent_frames().empty()) return;
+  if (doubt_ == Doubt::none) {
+    doubt_ = Doubt::pinged;
+    send(request_frame(ping_call, Ping{}));
+  } else if (doubt_ == Doubt::pinged && line_ && !has_input() && !is_out_of_touch_) {
+    doubt_ = Doubt::went_aside;
+    open_side_line();
+  }
+  await_urgent_check();
+}
+
+void Uplink::open_side_line() {
+  auto dialed = dialer_.connect({.avoid = nodes_tried(), .timeout = dial_timeout, .yield_to = yield_to_});
+  if (!dialed || dialed->node == node_) return;
+  side_line_ = std::make_shared<Line>(loop_, std::move(dialed->channel));
+  for (const std::string_view frame : listener_.urgent_frames()) side_line_->channel->send(frame);
+  await_side_input();
+}
+
+// A failure there may be that node's own, so the call then goes on waiting for ours.
+void Uplink::await_side_input() {
+  side_line_->watch.async_wait(stream_descriptor::wait_read, [this, line = std::weak_ptr(side_line_)](auto) {
+    const std::shared_ptr<Line> side = line.lock();
+    if (!side) return;
+    const bool is_open = side->channel->receive([this](std::string_view frame) {
+      const auto answer = decode<AnswerFrame>(frame);
+      if (answer && answer->kind == AnswerFrame::Kind::reply) listener_.on_frame(frame);
+    });
+    if (side != side_line_) return;
+    if (!is_open) return side_line_.reset();
+    await_side_input();
+  });
+}
+
 bool Uplink::is_said_to_be_down() {
   const auto witness = dialer_.connect({.avoid = {node_}, .timeout = dial_timeout});
   if (!witness || witness->node == node_) return false;
@@ -245,9 +300,14 @@ bool Uplink::go_home_for_ticket() {
   return std::ranges::any_of(dialer_.directory().nodes(), [this](NodeId own) { return move_to(own); });
 }
 
+std::vector<NodeId> Uplink::nodes_tried() const {
+  std::vector<NodeId> nodes{node_};
+  for (const net::Dialed& left : former_) nodes.push_back(left.node);
+  return nodes;
+}
+
 bool Uplink::move_on() {
-  net::DialOptions wanted{.avoid = {node_}, .timeout = dial_timeout, .yield_to = yield_to_};
-  for (const net::Dialed& left : former_) wanted.avoid.push_back(left.node);
+  const net::DialOptions wanted{.avoid = nodes_tried(), .timeout = dial_timeout, .yield_to = yield_to_};
   const Instant began = net::now();
   auto dialed = dialer_.connect(wanted);
   // Nobody answered until now, so the whole cluster may have stalled, and our own node be about to answer

@@ -17,6 +17,8 @@ class Uplink {
   struct Listener {
     std::function<void(std::string_view)> on_frame;
     std::function<bool()> needs_verdict;  // Silence alone is no reason to leave just now.
+    std::function<std::vector<std::string_view>()>
+        urgent_frames;  // Of the hurried calls that are unanswered.
     std::function<void()> on_reconnect;
     std::function<void()> on_out_of_touch;
     // After each search that failed: the time since the one before, and how long a call should wait in all.
@@ -31,6 +33,9 @@ class Uplink {
   NodeId node() const { return node_; }
   boost::asio::io_context& loop() { return loop_; }
   bool send(std::string_view frame);  // False if it was dropped, since there is no line.
+  // For a request that has just been sent, and must not wait until we have given our node up. If that node is
+  // silent for a moment, another gets the request too, and the first reply counts.
+  void hurry(std::string_view frame);
   bool has_input() const;
   bool move_on();  // False if no node answered.
   bool move_to(NodeId node);
@@ -51,19 +56,29 @@ class Uplink {
   Answer<NodeId> find_node_on(std::string_view machine);
   Answer<bool> look_up_address(NodeId node, Duration patience);
   void adopt(net::Dialed dialed);
+  std::vector<NodeId> nodes_tried() const;
+  void note_sign_of_life();
   void await_input();
   void flush();
   void await_tick(Duration delay);
   void tick();
   bool is_said_to_be_down();
+  void await_urgent_check();
+  void check_urgently();
+  void open_side_line();
+  void await_side_input();
 
   ClientOptions options_;
   Listener listener_;
   boost::asio::io_context loop_{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE};
   boost::asio::steady_timer ticker_{loop_};
+  boost::asio::steady_timer urgent_timer_{loop_};
   net::Dialer dialer_;
   NodeId node_{};
-  std::shared_ptr<Line> line_;  // Null from when it is closed until another is found.
+  std::shared_ptr<Line> line_;       // Null from when it is closed until another is found.
+  std::shared_ptr<Line> side_line_;  // For hurried requests, until our own node speaks.
+  enum class Doubt : std::uint8_t { none, pinged, went_aside } doubt_ = Doubt::none;
+  bool is_check_due_ = false;
   // Lines that we left stay open. Closing one would tell its node that we had vanished, and it might hang
   // up our job before it learned that we are elsewhere.
   std::deque<net::Dialed> former_;

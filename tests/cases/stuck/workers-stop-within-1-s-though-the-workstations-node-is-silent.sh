@@ -1,5 +1,6 @@
 # Ctrl-C is pressed on a workstation just as the node that serves it falls silent. The workers on the other machines stop within 1 s.
-machines 6
+# That node is also the job's model, which is asked about each new path on a machine's own disk, as /mnt is here. It is not asked about a file server's.
+plan='--uncompared /mnt/stopped' machines 6
 workstation
 VP_NODE=6 wide_shot 6 9
 trigger unplug 6
