@@ -82,8 +82,10 @@ stranger had been killed by node failure. The orphan now withdraws it (`refused-
 SIGCONT waited for every stop that was being decided, later ones too, and so took over five verdicts twice in about 10,000 schedules whose trackers all stayed (`continued-before-a-stop`).
 And a signal that ended a move released a deposit's claim, on which the tracker started a waiting wave inside the first, and the node crashed. Such answers now wait for a timer. That one has no scenario: one schedule found it.
 
-**Still failing.** At 160394c5, seed 4000590989132343 has a SIGCONT to a job that takes over five verdicts though all trackers stay. It was one of 8,000 `--churn` schedules, so `make sim-campaign` fails.
-It reached no process. We suspect the proof of absence, which `WaveSender::on_view` starts again in every view, and have not shown it.
+**A signal that reaches nobody.** At 160394c5, seed 4000590989132343 had a SIGCONT to a job that took over five verdicts though all trackers stayed.
+A proof of absence starts again in every view, and waits for the muster of each node of the set that has died. That is bounded only because nodes with no members leave the set in 250 ms.
+But SIGCONT and SIGSTOP kept every node in it, for their last round. A wave now keeps a node only if it has found something there (`continued-in-vain`).
+A `setpgid` into an empty group hung in the same way (`joined-in-vain`).
 
 ## Sockets and folder locks
 
@@ -139,9 +141,20 @@ Four had been hidden by the new rules, which give most news a second way to trav
 
 ## Subreapers in a long campaign
 
-792,000 schedules ran on 160394c5, and four failed. One is the late signal above. The other three are of the workload with subreapers, and are open:
-seeds 2003798504999725 and 2004080632928496 (a process has the wrong parent), and 2003590810745403 (a living parent's child was given to a subreaper).
+792,000 schedules ran on 160394c5, and four failed. One is the late signal above. The others were seeds 2003798504999725 and 2004080632928496 (a process has the wrong parent), and 2003590810745403 (two subreapers adopt one process).
+Asking what else could let two adopt one process gave four more faults, which no random schedule had shown. Each has a scenario in `sim/scenarios/exits.txt`.
 
-We read their traces, and have tried no fix. A trace shows no payloads, so the requests are inferred.
-- In the first two, a `NewSubreaper` that was delayed or sent again puts a dead former parent back among a process's subreapers, and `find_new_parent` picks it. `Parents::add_subreaper` could skip those that precede the present parent.
-- In the third, two nested subreapers adopt one lost process, after a cut and a crash. One holds a stale deposit that omits the nearer, and `Children::on_offer` adopts without looking again. A second look alone may still race, so the nearer should be offered it first.
+| Scenario | The fault | The rule now |
+|---|---|---|
+| `late-news-of-a-subreaper` | A dead parent's late news put that parent back among the subreapers | From a former parent, only those above the present one are taken |
+| `offered-after-adoption` | A subreaper adopted what a farther one offered, though a newer one had it | It adopts only by its own deposit, and after the same questions as if it had found the loss itself |
+| `lost-while-depositing` | The nearer had a deposit, and the farther an older one that did not name the nearer | Deposits are made in turn, the farthest first |
+| `discarded-by-a-new-subreaper` | A parent that ignores SIGCHLD let go of the PID before the deposits were withdrawn | It claims the PID until then |
+| `lost-between-new-subreapers` | An ending parent let go of its claim while it sought a lost child, so a subreaper that did not know that parent took the child too | It keeps the claim, and asks the tracker only for hosts |
+| `collected-before-its-parent-hears` | An orphan was adopted and waited for, and its node died before the old parent heard. That parent handed it on as lost | Subreapers remember what those below them have collected |
+
+A second look before adopting was our first plan. It does not mend the third row, where both look and find nobody.
+We also thought of letting the adopter tell the farther subreapers that it comes first. A deposit still on its way could undo that, and offers and such notices could wait for each other.
+The price of the order is a round trip for each nested subreaper at a fork and at an exit, where all shared one.
+
+The first form of the last rule refused every adoption of a process whose deposits had been withdrawn. That lost a zombie in 3 of 13,000 schedules: its parent had begun to wait, and then exited.

@@ -23,7 +23,8 @@ void connect_events(Core& core) {
     core.forks.on_recovered();
     core.hooks.ready();
   });
-  core.presences.created.connect(std::bind_front(&ActiveWaves::on_created, &core.active_waves));
+  core.presences.created.connect(std::bind_front(&ActiveWaves::mark_active, &core.active_waves));
+  core.presences.idle.connect(std::bind_front(&ActiveWaves::on_idle, &core.active_waves));
   core.presences.leaving.connect(std::bind_front(&ActiveWaves::on_leaving, &core.active_waves));
   core.scheduler.arriving_copy_woken.connect(std::bind_front(&Arrivals::wake, &core.arrivals));
   core.group_roles.updated.connect(std::bind_front(&ActiveWaves::on_standing, &core.active_waves));

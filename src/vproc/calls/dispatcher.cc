@@ -57,9 +57,6 @@ void Dispatcher::dispatch(Pid target, const request::Any& request, ReturnAddress
   const auto* signal = std::get_if<request::Signal>(&request);
   PROTOCOL_INVARIANT(signal == nullptr || signal->info.signal == 0 || !target.is_bare(),
                      "a signal has come for whoever has number {}", target.number);
-  // To a subreaper that offers it a lost child, a parent is not gone until it has passed that child on.
-  const auto* offer = std::get_if<request::Offer>(&request);
-  if (offer != nullptr && children_.is_passing_on(target, offer->child)) return courier_.bounce(back);
   if (Resident* resident = residents_.find(target)) {
     if (resident->state.has_died() && !concerns_the_dying(*resident, request)) {
       RARE("request for a dying process");
@@ -99,14 +96,14 @@ void Dispatcher::serve(Resident& target, const request::Any& request, ReturnAddr
                    stops_.once_changed(target.pv.pid, finish);
                  },
                  [&](const request::Reparent& news) { reparent(target, news, back); },
-                 [&](const request::Adopt& orphan) { children_.on_orphan(target, orphan.report, back); },
+                 [&](const request::Adopt& orphan) { children_.on_orphan(target, orphan, back); },
                  [&](const request::Entrust& news) {
                    children_.on_deposit(target, news);
                    answer({});
                  },
                  [&](const request::Offer& offer) { children_.on_offer(target, offer, back); },
                  [&](const request::Withdraw& withdrawal) {
-                   if (target.extras) target.extras->deposits.erase(withdrawal.child);
+                   Children::on_withdrawal(target, withdrawal);
                    answer({});
                  },
                  [&](const request::NewSubreaper& news) { add_subreaper(target, news, back); },

@@ -34,9 +34,6 @@ struct Presence : QueueHook {
   std::uint32_t references = 0;
   Claims::Sequence claim_sequence = 0;  // Once this is confirmed, every new wave finds this node.
   Instant idle_since;
-  // The active waves that keep this node in the node set, so that it can be visited again, and how many of
-  // those are listings.
-  std::uint32_t waves = 0, listings = 0;
 
   // For a job only.
   User* user = nullptr;

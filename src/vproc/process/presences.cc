@@ -7,11 +7,6 @@ namespace {
 
 Claim claim_for(Scope scope) { return {scope.id, role_of(scope.kind)}; }
 
-// The node of a job that is ending stays only for a listing.
-bool is_needed_by_wave(const Presence& presence) {
-  return (presence.closing ? presence.listings : presence.waves) != 0;
-}
-
 // The memory of those parts of a job's description whose size its user chooses.
 std::size_t weight_of(const Job& job) {
   constexpr std::size_t bytes_per_entry = 128;
@@ -105,7 +100,9 @@ void Presences::leave_idle() {
     const Presence* presence = find(scope);
     if (presence == nullptr || presence->references != 0) continue;
     const bool expired = presence->closing || timers_.now() - presence->idle_since >= linger;
-    if (!expired || is_needed_by_wave(*presence)) {
+    bool is_needed = !expired;
+    if (expired) idle(*presence, is_needed);
+    if (is_needed) {
       idle_.push_back(scope);
       timer_.set_within(presence->closing ? Post::lazy_delay : linger);
       continue;

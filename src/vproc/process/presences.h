@@ -35,8 +35,9 @@ class Presences {
   NodeSet unconfirmed_origins(std::span<Presence* const> presences) const;
   const auto& all() const { return presences_; }
 
-  Event<Presence&> created;        // It has no members yet.
-  Event<const Presence&> leaving;  // It is about to be destroyed, and this node to leave its node set.
+  Event<Presence&> created;            // It has no members yet.
+  Event<const Presence&, bool&> idle;  // It will go, unless the listener sets the flag.
+  Event<const Presence&> leaving;      // It is about to be destroyed, and this node to leave its node set.
 
  private:
   void leave_idle();

@@ -139,6 +139,7 @@ struct PvprocExtras {
   std::optional<Pgid> deposited_in;  // The group that its own deposits name.
   std::map<Pid, Deposit> deposits;   // For a subreaper.
   std::vector<Pid> ended_children;   // A subreaper's latest, so that it adopts none of them again.
+  std::vector<Pid> collected_below;  // The same of the subreapers below it.
   Box<Tenancy> tenancy;
   Box<Undertaking> undertaking;
   std::optional<UserIds> user;                    // If they are not the job's.

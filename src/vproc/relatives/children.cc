@@ -14,8 +14,7 @@ bool has_had(const Resident& subreaper, Pid child) {
   return subreaper.extras && std::ranges::count(subreaper.extras->ended_children, child) != 0;
 }
 
-void note_ended(PvprocExtras& subreaper, Pid child) {
-  std::vector<Pid>& ended = subreaper.ended_children;
+void note_ended(std::vector<Pid>& ended, Pid child) {
   if (ended.size() >= most_ended_children)
     ended.erase(ended.begin(), ended.begin() + most_ended_children / 2);
   ended.push_back(child);
@@ -72,7 +71,11 @@ void Children::on_report(Resident& parent, const request::Report& report, Return
 }
 
 // The orphan's node may let go of its IDs once it has the answer.
-void Children::on_orphan(Resident& subreaper, const request::Report& report, ReturnAddress back) {
+void Children::on_orphan(Resident& subreaper, const request::Adopt& request, ReturnAddress back) {
+  const request::Report& report = request.report;
+  if (request.is_presumed_lost && subreaper.extras &&
+      std::ranges::count(subreaper.extras->collected_below, report.child) != 0)
+    return courier_.answer(back, {});
   NodeSet origins;
   for (const NodeId origin : {report.child.origin(), report.pgid.origin(), report.sid.origin()})
     origins.set(number_of(origin));
@@ -134,41 +137,69 @@ void Children::on_offer(Resident& heir, const request::Offer& offer, ReturnAddre
   const std::vector<Pid>& nearer = offer.deposit.nearer;
   if (has_had(heir, offer.child) || (!nearer.empty() && nearer.front() == heir.pv.pid))
     return courier_.answer(back, {});
-  if (!heir.extras || !heir.extras->is_subreaper) return courier_.answer(back, {Error::refused});
-  const auto kept = heir.extras->deposits.extract(offer.child);
-  adopt_deposit(heir, offer.child, kept && kept.mapped().status.is_final() ? kept.mapped() : offer.deposit);
+  if (!heir.extras || !heir.extras->deposits.contains(offer.child))
+    return courier_.answer(back, {Error::refused});
+  if (Deposit& kept = heir.extras->deposits.at(offer.child); offer.deposit.status.is_final()) {
+    std::vector<Pid> before_heir = std::move(kept.nearer);
+    kept = offer.deposit;
+    kept.nearer = std::move(before_heir);
+  }
   // The farther subreaper lets go of these IDs when it has the answer.
   NodeSet origins;
   for (const Pid id : offer.deposit.ids_with(offer.child)) origins.set(number_of(id.origin()));
-  answer(heir.pv.job, back, {}, Urgency::prompt, origins);
+  const auto done = [=, this, pid = heir.pv.pid, child = offer.child,
+                     end = begin_inquiry(heir, offer.child)] {
+    const Resident* same = residents_.find(pid);
+    if (same != nullptr && (has_had(*same, child) || wake_keeper(pid, child) != nullptr)) {
+      answer(same->pv.job, back, {}, Urgency::prompt, origins);
+    } else {
+      courier_.bounce(back);
+    }
+    end();
+  };
+  offer_deposit(heir.pv.pid, offer.child, 0, roster_.view().number, done);
 }
 
-// The parent is woken when that is done.
+void Children::on_withdrawal(Resident& keeper, const request::Withdraw& withdrawal) {
+  if (!keeper.extras) return;
+  keeper.extras->deposits.erase(withdrawal.child);
+  if (withdrawal.may_be_adopted) note_ended(keeper.extras->collected_below, withdrawal.child);
+}
+
+// The parent is woken when that is done. One that wants no zombies has dropped its own claim by then.
 void Children::withdraw_deposits(const Resident& parent, Pid child) {
   if (!withdrawing_.insert(child).second) return;
+  claims_.hold({child, Role::parent});
   const WaitGroup withdrawn([this, pid = parent.pv.pid, child] {
+    claims_.release({child, Role::parent});
     withdrawing_.erase(child);
     Entry* entry = child_tables_.find(child);
     if (entry == nullptr) return;
     if (entry->parent->pv.pid == pid) entry->child.has_deposits = false;
     scheduler_.wake(*entry->parent);
   });
+  const request::Withdraw withdrawal{child, parent.extras->has_been_subreaper};
   for (const auto* keepers : {&parent.extras->subreapers, &parent.extras->passed_over}) {
-    for (const Pid keeper : *keepers) courier_.send(keeper, request::Withdraw{child}, withdrawn.add());
+    for (const Pid keeper : *keepers) courier_.send(keeper, withdrawal, withdrawn.add());
   }
   withdrawn.close();
+}
+
+// The result ends it.
+std::function<void()> Children::begin_inquiry(const Resident& subreaper, Pid child) {
+  const std::array<Pid, 3> ids = subreaper.extras->deposits.at(child).ids_with(child);
+  child_tables_.hold_deposit(ids);
+  return [this, ids, token = in_flight_.begin_adoption(subreaper.pv.job)] {
+    child_tables_.release_deposit(ids);
+    in_flight_.end(token);
+  };
 }
 
 // The question is not answered while the status is on its way to a parent.
 void Children::check_deposit(const Resident& subreaper, Pid child) {
   const Deposit& deposit = subreaper.extras->deposits.at(child);
   if (deposit.seen_in >= roster_.last_loss()) return;
-  child_tables_.hold_deposit(deposit.ids_with(child));
-  const auto done = [this, ids = deposit.ids_with(child),
-                     token = in_flight_.begin_adoption(subreaper.pv.job)] {
-    child_tables_.release_deposit(ids);
-    in_flight_.end(token);
-  };
+  const std::function<void()> done = begin_inquiry(subreaper, child);
   const auto heard = [this, pid = subreaper.pv.pid, child, status = deposit.status,
                       view = roster_.view().number, done](const request::Answer& answer, NodeId) {
     if (answer.error) return offer_deposit(pid, child, 0, view, done);
@@ -339,7 +370,7 @@ void Children::record(Resident& parent, Entry& entry, Status news) {
     child_tables_.count_zombie(parent, entry, +1);
     active_waves_.on_zombie(parent, entry.child);
     const Pid child = entry.child.pid;
-    if (parent.extras && parent.extras->has_been_subreaper) note_ended(*parent.extras, child);
+    if (parent.extras && parent.extras->has_been_subreaper) note_ended(parent.extras->ended_children, child);
     entry.child.has_deposits =
         parent.has_subreapers() || (parent.extras && !parent.extras->passed_over.empty());
     if (!is_clones_end && (ignores || parent.pv.no_zombies)) {

@@ -5,6 +5,9 @@
 // subreaper asks after each, and adopts those that nobody has and that no nearer one will take. Invariant: a
 // parent's wait returns a status only once its deposits are withdrawn, so two never collect it. While a
 // subreaper is asking, it claims the deposit's IDs, so that no user is told that they do not exist.
+//
+// Nor do two adopt it. Each adopts only by a deposit of its own, and deposits are made from the farthest
+// inwards. So of any two that have one, the farther knows of the nearer, and offers it there first.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -41,11 +44,11 @@ class Children {
   static Result<std::optional<Waited>> not_yet(const WaitFor& what);  // See WaitFor::must_be_sure.
   void on_report(Resident& parent, const request::Report& report, ReturnAddress back);
   void tell_withheld(Resident& parent);  // Once its debt is safe.
-  void on_orphan(Resident& subreaper, const request::Report& report, ReturnAddress back);
+  void on_orphan(Resident& subreaper, const request::Adopt& request, ReturnAddress back);
   void on_exits(Resident& parent, const request::Exited& exited, ReturnAddress back);
   void on_deposit(Resident& subreaper, const request::Entrust& news);
   void on_offer(Resident& heir, const request::Offer& offer, ReturnAddress back);
-  bool is_passing_on(Pid ended, Pid child) const { return orphans_.is_unsettled(ended, child); }
+  static void on_withdrawal(Resident& keeper, const request::Withdraw& withdrawal);
 
   // Tells its living children that it has changed group or session. `done` may run at once.
   void tell_children(Resident& parent, std::function<void()> done);
@@ -76,6 +79,7 @@ class Children {
   void offer_deposit(Pid subreaper, Pid child, std::size_t heir, ViewNumber view,
                      const std::function<void()>& done);
   void adopt_if_still_lost(Pid subreaper, Pid child, ViewNumber view, const std::function<void()>& done);
+  std::function<void()> begin_inquiry(const Resident& subreaper, Pid child);
   void note_seen(Pid subreaper, Pid child, ViewNumber view);
   Resident* wake_keeper(Pid subreaper, Pid child);
   Entry& enter_adopted(Resident& subreaper, const Child& orphan);

@@ -39,11 +39,10 @@ void Orphans::orphan_all(Resident& parent, std::function<void()> done) {
     }
     if (!entry.child.is_zombie()) {
       parent.pv.left_orphans = true;
-      tell(pid, entry.child, parent.pv.job);
-      child_tables_.release(entry, false);
+      tell(pid, entry, parent.pv.job);
     } else if (has_subreapers) {
       const InFlight::Token token = in_flight_.begin_exit(entry.child, parent.pv.job);
-      hand_over(pid, exit_of(parent, entry.child), 0, [this, entry, token] {
+      hand_over(pid, {exit_of(parent, entry.child)}, 0, [this, entry, token] {
         child_tables_.release(entry, false);
         in_flight_.end(token);
       });
@@ -57,13 +56,19 @@ void Orphans::orphan_all(Resident& parent, std::function<void()> done) {
   family->second.done = std::move(done);
 }
 
-void Orphans::tell(Pid parent, const Child& child, JobId job) {
+// Below a subreaper our claim stays until the child is accounted for, so that none adopts its deposit
+// meanwhile.
+void Orphans::tell(Pid parent, const ChildTable::Entry& entry, JobId job) {
+  const Child& child = entry.child;
   families_[parent].unsettled[child.pid] = Step::telling;
   std::function<void()> accounted_for = [] {};
-  if (!families_.at(parent).subreapers.empty()) {
+  if (families_.at(parent).subreapers.empty()) {
+    child_tables_.release(entry, false);
+  } else {
     child_tables_.hold_deposit(ids_of(child));  // It may have been lost before it made one.
-    accounted_for = [this, ids = ids_of(child), token = in_flight_.begin_adoption(job)] {
-      child_tables_.release_deposit(ids);
+    accounted_for = [this, entry, token = in_flight_.begin_adoption(job)] {
+      child_tables_.release(entry, false);
+      child_tables_.release_deposit(ids_of(entry.child));
       in_flight_.end(token);
     };
   }
@@ -80,14 +85,15 @@ void Orphans::tell(Pid parent, const Child& child, JobId job) {
 
 void Orphans::on_exit(Pid parent, const request::Report& exit, std::function<void()> passed_on) {
   if (is_at(parent, exit.child, Step::telling) && !families_.at(parent).subreapers.empty())
-    return hand_over(parent, exit, 0, std::move(passed_on));
+    return hand_over(parent, {exit}, 0, std::move(passed_on));
   passed_on();
   settle(parent, exit.child, Step::telling);
 }
 
 // Offers the child to the subreapers from that one on.
-void Orphans::hand_over(Pid parent, request::Report exit, std::size_t subreaper,
+void Orphans::hand_over(Pid parent, request::Adopt adoption, std::size_t subreaper,
                         std::function<void()> passed_on) {
+  request::Report& exit = adoption.report;
   Family& family = families_.at(parent);
   family.unsettled[exit.child] = Step::handing_over;
   const auto finish = [this, parent, child = exit.child, passed_on] {
@@ -100,11 +106,12 @@ void Orphans::hand_over(Pid parent, request::Report exit, std::size_t subreaper,
   exit.where = {roster_.self()};
   exit.version = 1;
   const auto adopted = [=, this](const request::Answer& answer, NodeId node) {
-    if (answer.error) return hand_over(parent, exit, subreaper + 1, passed_on);
+    if (answer.error) return hand_over(parent, adoption, subreaper + 1, passed_on);
     courier_.send(
-        heir, request::Exited{{exit}}, [finish](const request::Answer&, NodeId) { finish(); }, node);
+        heir, request::Exited{{adoption.report}}, [finish](const request::Answer&, NodeId) { finish(); },
+        node);
   };
-  courier_.send(heir, request::Adopt{exit}, adopted);
+  courier_.send(heir, adoption, adopted);
 }
 
 bool Orphans::is_at(Pid parent, Pid child, Step step) const {
@@ -133,7 +140,7 @@ void Orphans::on_not_found(Pid parent, const Child& child, JobId job, std::funct
                                .sid = child.sid,
                                .status = Status::node_failure(),
                                .born = child.born};
-    return hand_over(parent, loss, 0, std::move(done));
+    return hand_over(parent, {loss, true}, 0, std::move(done));
   }
   done();
 }

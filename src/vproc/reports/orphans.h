@@ -26,9 +26,6 @@ class Orphans {
   // is to have it from this call. This call may be the end of the parent.
   void on_exit(Pid parent, const request::Report& exit, std::function<void()> passed_on);
   bool is_handing_over(Pid parent, Pid child) const { return is_at(parent, child, Step::handing_over); }
-  bool is_unsettled(Pid parent, Pid child) const {
-    return is_at(parent, child, Step::telling) || is_handing_over(parent, child);
-  }
   bool has_untold_children(Pid parent) const { return families_.contains(parent); }
   std::size_t size() const { return families_.size(); }
 
@@ -40,8 +37,8 @@ class Orphans {
     std::function<void()> done;
   };
 
-  void tell(Pid parent, const Child& child, JobId job);
-  void hand_over(Pid parent, request::Report exit, std::size_t subreaper, std::function<void()> passed_on);
+  void tell(Pid parent, const ChildTable::Entry& entry, JobId job);
+  void hand_over(Pid parent, request::Adopt adoption, std::size_t subreaper, std::function<void()> passed_on);
   void settle(Pid parent, Pid child, Step step);
   bool is_at(Pid parent, Pid child, Step step) const;
   void on_not_found(Pid parent, const Child& child, JobId job, std::function<void()> done);

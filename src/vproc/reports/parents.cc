@@ -1,5 +1,7 @@
 #include "vproc/reports/parents.h"
 
+#include <span>
+
 #include "base/invariant.h"
 #include "base/wait_group.h"
 #include "vproc/routing/relays.h"
@@ -15,6 +17,12 @@ constexpr Duration check_interval = 250ms;
 bool must_hear_of_parents_end(const Resident* child) {
   return child->has_subreapers() ||
          (child->extras && (child->extras->parent_death_signal != 0 || child->extras->dies_with_parent));
+}
+
+// The news may be a former parent's. An orphan has left behind all who were below its present one.
+std::span<const Pid> still_above(const Resident& descendant, const request::NewSubreaper& news) {
+  if (news.parent == descendant.ppid()) return news.all;
+  return {std::ranges::find(news.all, descendant.ppid()), news.all.end()};
 }
 
 }  // namespace
@@ -171,7 +179,7 @@ bool Parents::has_room_for(const Resident& descendant, const request::NewSubreap
   const std::vector<Pid>& known = descendant.extras->subreapers;
   const auto is_new = [&](Pid each) { return std::ranges::count(known, each) == 0; };
   const std::size_t for_its_children = descendant.extras->has_been_subreaper ? 1 : 0;
-  return known.size() + std::ranges::count_if(news.all, is_new) + for_its_children <=
+  return known.size() + std::ranges::count_if(still_above(descendant, news), is_new) + for_its_children <=
          PvprocExtras::most_subreapers;
 }
 
@@ -180,7 +188,7 @@ void Parents::add_subreaper(Resident& descendant, const request::NewSubreaper& n
   PvprocExtras& extras = descendant.ensure_extras();
   std::vector<Pid>& known = extras.subreapers;
   std::ptrdiff_t place = 0;
-  for (const Pid next : news.all) {
+  for (const Pid next : still_above(descendant, news)) {
     if (const auto found = std::ranges::find(known, next); found != known.end()) {
       place = found - known.begin() + 1;
     } else if (known.size() < PvprocExtras::most_subreapers &&
@@ -196,7 +204,7 @@ void Parents::add_subreaper(Resident& descendant, const request::NewSubreaper& n
 
 void Parents::tell_of_subreaper(const Resident& parent, Pid subreaper, std::function<void()> done) {
   if (!parent.children) return done();
-  request::NewSubreaper news{subreaper, parent.extras->subreapers};
+  request::NewSubreaper news{parent.pv.pid, subreaper, parent.extras->subreapers};
   if (parent.extras->has_been_subreaper) news.all.insert(news.all.begin(), parent.pv.pid);
   const WaitGroup told(std::move(done));
   for (const auto& entry : parent.children->entries()) {
@@ -207,20 +215,21 @@ void Parents::tell_of_subreaper(const Resident& parent, Pid subreaper, std::func
 
 void Parents::deposit(const Resident& child, const request::Report& report, ViewNumber seen_in,
                       std::function<void()> done) {
-  const WaitGroup stored(std::move(done));
-  Deposit deposit{report.pgid,         report.sid, report.status, report.usage, report.user, report.born,
-                  child.pv.has_execed, {},         seen_in};
-  for (const Pid keeper : succession_of(child)) {
-    if (keeper != child.ppid() || child.awaits_adoption) {
-      courier_.send(keeper, request::Entrust{report.child, deposit},
-                    [this, pid = report.child, keeper, kept = stored.add()](const request::Answer&, NodeId) {
-                      withdraw_if_passed_over(pid, keeper);
-                      kept();
-                    });
-    }
-    deposit.nearer.push_back(keeper);
-  }
-  stored.close();
+  const Deposit deposit{report.pgid, report.sid,          report.status,        report.usage, report.user,
+                        report.born, child.pv.has_execed, succession_of(child), seen_in};
+  entrust({report.child, deposit}, child.awaits_adoption ? 0 : 1, std::move(done));
+}
+
+// To each of the deposit's `nearer` but the first `spared`, in turn and the farthest first.
+void Parents::entrust(request::Entrust news, std::size_t spared, std::function<void()> done) {
+  std::vector<Pid>& nearer = news.deposit.nearer;
+  if (nearer.size() <= spared) return done();
+  const Pid keeper = nearer.back();
+  nearer.pop_back();
+  courier_.send(keeper, news, [=, this, done = std::move(done)](const request::Answer&, NodeId) {
+    withdraw_if_passed_over(news.child, keeper);
+    entrust(news, spared, done);
+  });
 }
 
 void Parents::renew_deposits(Resident& child) {

@@ -75,6 +75,7 @@ class Parents {
   void find_new_parent(Resident& child);
   void ask_for_adoption(Resident& child);
   void end_adoption(Resident& child);
+  void entrust(request::Entrust news, std::size_t spared, std::function<void()> done);
   void withdraw_if_passed_over(Pid child, Pid keeper);
   void review_roles(Resident& child);
   void check_some();

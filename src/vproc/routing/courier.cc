@@ -32,6 +32,9 @@ bool worth_seeking(const request::Any& request, bool has_lead) {
 }
 
 Tracker::Asker asker_of(const request::Any& request) {
+  if (const auto* news = std::get_if<request::Reparent>(&request);
+      news != nullptr && news->parent.pid == init_pid)
+    return Tracker::Asker::ending_parent;
   const auto* look = std::get_if<request::Inspect>(&request);
   const bool is_users =
       look != nullptr ? !look->is_for_deposit : std::holds_alternative<request::Signal>(request);

@@ -51,6 +51,7 @@ struct Reparent {
 // An orphan asks a subreaper to become its parent. It says nothing else to it until it has the answer.
 struct Adopt {
   Report report;
+  bool is_presumed_lost = false;  // Its ending parent could not find it, so it may have been adopted already.
 };
 
 // A descendant is about to run, or to tell its parent that it has ended.
@@ -68,10 +69,12 @@ struct Offer {
 // Its parent is about to collect the status.
 struct Withdraw {
   Pid child;
+  bool may_be_adopted = false;  // So a former parent may yet take it for lost, and hand it over.
 };
 
 // An ancestor has become a subreaper.
 struct NewSubreaper {
+  Pid parent;  // When it sent this.
   Pid subreaper;
   std::vector<Pid> all;  // That the parent knows of, the nearest first. Several may have begun at once.
 };

@@ -171,7 +171,7 @@ std::vector<NodeId> Tracker::holders(Pid id, Role role) const {
   return nodes;
 }
 
-std::optional<Tracker::Location> Tracker::find(Scope scope) const {
+std::optional<Tracker::Location> Tracker::find(Scope scope, Asker asker) const {
   if (scope.kind != Scope::Kind::process) {
     const std::optional<Pid> id = resolve(scope.id, role_of(scope.kind));
     return id ? std::optional(Location{*id}) : std::nullopt;
@@ -179,7 +179,7 @@ std::optional<Tracker::Location> Tracker::find(Scope scope) const {
   Location found{scope.id};
   for (const Role role : {Role::host, Role::parent}) {
     const std::optional<Pid> pid = resolve(found.id, role);
-    if (!pid) continue;
+    if (!pid || (role == Role::parent && asker == Asker::ending_parent)) continue;
     found.id = *pid;
     std::ranges::copy(holders(*pid, role), std::back_inserter(found.nodes));
   }
@@ -187,7 +187,7 @@ std::optional<Tracker::Location> Tracker::find(Scope scope) const {
 }
 
 void Tracker::locate(Scope scope, ViewNumber view, Asker asker, const std::function<void(Location)>& answer) {
-  if (auto found = find(scope)) return answer(std::move(*found));
+  if (auto found = find(scope, asker)) return answer(std::move(*found));
   if (view != roster_.view().number) return;
   const auto ask_again = [=, this] { locate(scope, view, asker, answer); };
   ViewNumber verdict = 0;

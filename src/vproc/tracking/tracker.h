@@ -54,8 +54,9 @@ class Tracker {
   };
   // Calls `answer` at once if it is found. If not, once that is certain, in `view`; its birth is then
   // `never_born`. A user's question also waits for the subreapers that may adopt what a node failure has left
-  // with nobody. The questions by which they find out must not.
-  enum class Asker : std::uint8_t { core, user };
+  // with nobody. The questions by which they find out must not. A parent that is ending asks only for hosts,
+  // since its own claim would keep a lost child in being.
+  enum class Asker : std::uint8_t { core, user, ending_parent };
   void locate(Scope scope, ViewNumber view, Asker asker, const std::function<void(Location)>& answer);
   // Runs `answer`, in `view` or never, once the table is built and hides nothing that a node passed on before
   // dying in view `up_to` or earlier. An asker asks again in each new view.
@@ -111,7 +112,7 @@ class Tracker {
   void muster_if_deserted(const Claim& claim);
   void lay_ghosts();
   std::optional<Pid> find_deposit(Pid id) const;
-  std::optional<Location> find(Scope scope) const;
+  std::optional<Location> find(Scope scope, Asker asker) const;
 
   const Roster& roster_;
   Barrier& barrier_;

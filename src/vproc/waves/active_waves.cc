@@ -11,17 +11,6 @@ constexpr Duration slow_spell = 10s;
 
 bool is_users(const Wave& wave) { return wave.is<purpose::Signal>() || wave.is<purpose::Probe>(); }
 
-// Whether it may need more of a node than the outcome, which can be left with the tracker.
-bool keeps_nodes(const Wave& wave) { return !is_users(wave) || Stops::is_awaited(wave.sender().signal); }
-
-void count(Presence* presence, const Wave& wave, int change) {
-  if (presence == nullptr || !keeps_nodes(wave)) return;
-  INVARIANT(change > 0 || presence->waves > 0, "presence {} has lost count of its waves",
-            presence->scope.id.number);
-  presence->waves += change;
-  if (wave.is<purpose::List>()) presence->listings += change;
-}
-
 // The process itself, its children, and those of whom it keeps a deposit.
 template <class Action>
 void for_each_named(const Resident& process, Action action) {
@@ -132,7 +121,6 @@ void ActiveWaves::activate(const Wave& wave) {
   if (wave.is_hang_up()) hang_up_arrived(group_led_by(wave.scope.id));
   order_of_[wave.id] = ++last_order_;
   index_.add(wave, last_order_);
-  count(presences_.find(wave.scope), wave, +1);
   age_marks_later();
   apply(active_.emplace_hint(active_.end(), last_order_, Active{wave, timers_.now()})->second);
 }
@@ -371,11 +359,20 @@ void ActiveWaves::mark_active(Presence& presence) const {
   }
 }
 
-void ActiveWaves::on_created(Presence& presence) const {
-  mark_active(presence);
-  for (const std::uint64_t order : index_.near(presence.scope)) {
-    if (const Wave& wave = active_.at(order).wave; wave.scope == presence.scope) count(&presence, wave, +1);
-  }
+// Whether it may need more of this node than the outcome, which can be left with the tracker. Any other node
+// must go: its failure would start a proof of absence again.
+bool ActiveWaves::needs(const Active& active, const Presence& idle) {
+  const Wave& wave = active.wave;
+  if (wave.scope != idle.scope) return false;
+  if (wave.is<purpose::List>()) return true;
+  if (idle.closing) return false;
+  if (is_users(wave)) return Stops::is_awaited(wave.sender().signal) && active.findings.outcome.reached;
+  return idle.idle_since >= active.since;
+}
+
+void ActiveWaves::on_idle(const Presence& presence, bool& is_needed) const {
+  for (const std::uint64_t order : index_.near(presence.scope))
+    is_needed |= needs(active_.at(order), presence);
 }
 
 void ActiveWaves::on_leaving(const Presence& presence) {
@@ -538,7 +535,6 @@ void ActiveWaves::forget(RequestId id) {
   const auto active = active_.find(order_of_.extract(id).mapped());
   const Wave& wave = active->second.wave;
   index_.remove(wave, active->first);
-  count(presences_.find(wave.scope), wave, -1);
   active_.erase(active);
   if (active_.empty()) post_.set_preface(nullptr);
 }

@@ -72,7 +72,8 @@ class ActiveWaves {
   std::vector<std::pair<Wave, ListFindings>> listings_of(const Resident& process, std::uint64_t up_to) const;
 
   // A new presence has no members, so it has had every active wave.
-  void on_created(Presence& presence) const;
+  void mark_active(Presence& presence) const;
+  void on_idle(const Presence& presence, bool& is_needed) const;
   // A node leaves a node set without waiting for most signals, and the tracker keeps the proof that it had
   // members.
   void on_leaving(const Presence& presence);
@@ -133,7 +134,7 @@ class ActiveWaves {
     Charge charge;
   };
 
-  void mark_active(Presence& presence) const;
+  static bool needs(const Active& active, const Presence& idle);
   bool is_marked(const Wave& wave) const;
   void apply(Active& active);
   void signal_members(Active& active, Presence& presence);
