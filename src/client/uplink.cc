@@ -120,6 +120,7 @@ Answer<NodeId> Uplink::find_node_on(std::string_view machine) {
 }
 
 void Uplink::adopt(net::Dialed dialed) {
+  if (dialer_.passport()) ticket_of_line_ = dialer_.passport()->ticket.key;
   if (line_) former_.push_back({node_, std::move(line_->channel)});
   if (former_.size() > max_former) former_.pop_front();
   node_ = dialed.node;
@@ -293,8 +294,18 @@ bool Uplink::move_to(NodeId node) {
   return true;
 }
 
+// Dialing reads the ticket's file again.
+bool Uplink::redial_with_saved_ticket() {
+  auto dialed = dialer_.connect({.node = node_, .yield_to = yield_to_});
+  if (!dialed || dialer_.passport()->ticket.key == ticket_of_line_) return false;
+  adopt(std::move(*dialed));
+  listener_.on_reconnect();
+  return true;
+}
+
 bool Uplink::go_home_for_ticket() {
-  if (!dialer_.has_passport_from_node() || dialer_.directory().find(node_)) return false;
+  if (!dialer_.passport() || dialer_.directory().find(node_)) return false;
+  if (has_saved_ticket()) return redial_with_saved_ticket();
   const bool is_ticket_good = dialer_.connect({.node = node_, .timeout = dial_timeout}).has_value();
   if (is_ticket_good) return false;
   return std::ranges::any_of(dialer_.directory().nodes(), [this](NodeId own) { return move_to(own); });

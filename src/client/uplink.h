@@ -39,7 +39,8 @@ class Uplink {
   bool has_input() const;
   bool move_on();  // False if no node answered.
   bool move_to(NodeId node);
-  // If our ticket has lapsed, goes to a node of this machine, which needs none and gives a new one.
+  // If our ticket has lapsed, connects anew with one from this machine: from its file, if that has been
+  // replaced, or from a node here, which needs none.
   bool go_home_for_ticket();
   std::optional<net::Passport> passport() const;
   void take_passport(std::string_view bytes);
@@ -53,6 +54,7 @@ class Uplink {
  private:
   struct Line;
 
+  bool redial_with_saved_ticket();
   Answer<NodeId> find_node_on(std::string_view machine);
   Answer<bool> look_up_address(NodeId node, Duration patience);
   void adopt(net::Dialed dialed);
@@ -83,6 +85,7 @@ class Uplink {
   // up our job before it learned that we are elsewhere.
   std::deque<net::Dialed> former_;
   std::optional<Standby> standby_;
+  net::Key ticket_of_line_{};
   std::string kept_elsewhere_;  // Its request, which waits here while the cluster has no other machine.
   Duration silent_for_{};  // Counts ticks, so that time that we spent stopped is not held against the node.
   Instant last_search_ended_{};

@@ -16,6 +16,7 @@ using client::TakeCensus;
 using client::WatchEvents;
 
 constexpr std::size_t most_watchers_per_user = 16, most_censuses_per_user = 64;
+constexpr Duration ticket_check_period = 250ms;
 constexpr std::size_t most_unread_events = 1 << 20;  // Bytes.
 constexpr std::size_t room_for_counts = 440;         // Bytes of the 500 that the settings may have.
 constexpr const char* operators_only =
@@ -141,19 +142,36 @@ void FarmService::revoke(const Session& session, RevokeTickets request,
 
 void FarmService::watch(const Restrictions& restrictions, const ClientCall<WatchEvents>& call) {
   const auto token = std::make_shared<std::uint64_t>();
-  *token = events_.watch([this, call, token, lapse = restrictions.lapse,
-                          dropped = std::uint64_t{0}](const observe::Event& event) mutable {
-    if (!call.is_open()) return;
-    if (const auto why = lapse ? lapse() : std::nullopt) {
-      call.fail(Error::refused, *why);
-      node_.submit([this, token] { events_.unwatch(*token); });
-    } else if (call.backlog() > most_unread_events) {
-      ++dropped;
-    } else {
-      call.send({event, std::exchange(dropped, 0)});
-    }
-  });
-  call.on_abandoned([this, token] { events_.unwatch(*token); });
+  const auto end_if_lapsed = [this, call, token, lapse = restrictions.lapse] {
+    const auto why = lapse ? lapse() : std::nullopt;
+    if (!why) return;
+    call.fail(Error::refused, *why);
+    node_.submit([this, token] { unwatch(*token); });
+  };
+  *token =
+      events_.watch([call, end_if_lapsed, dropped = std::uint64_t{0}](const observe::Event& event) mutable {
+        end_if_lapsed();
+        if (call.backlog() > most_unread_events) {
+          ++dropped;
+        } else {
+          call.send({event, std::exchange(dropped, 0)});
+        }
+      });
+  call.on_abandoned([this, token] { unwatch(*token); });
+  if (!restrictions.lapse) return;
+  ticket_checks_[*token] = end_if_lapsed;
+  ticket_timer_.set_within(ticket_check_period);
+}
+
+void FarmService::unwatch(std::uint64_t token) {
+  events_.unwatch(token);
+  ticket_checks_.erase(token);
+}
+
+// A watcher that heard of its ticket's lapse only at the next event would miss that one.
+void FarmService::check_tickets() {
+  for (const auto& [token, end_if_lapsed] : ticket_checks_) end_if_lapsed();
+  if (!ticket_checks_.empty()) ticket_timer_.set(ticket_check_period);
 }
 
 observe::Measures FarmService::measure() const {

@@ -36,6 +36,8 @@ class FarmService {
   bool are_settings_everywhere();
   bool set(std::string key, std::string value) const;
   void watch(const Restrictions& restrictions, const ClientCall<client::WatchEvents>& call);
+  void unwatch(std::uint64_t token);
+  void check_tickets();
   observe::Measures measure() const;
 
   Sessions& sessions_;
@@ -48,6 +50,8 @@ class FarmService {
   observe::Events events_;
   observe::Survey survey_;
   observe::Recordings recordings_;
+  std::map<std::uint64_t, std::function<void()>> ticket_checks_;  // By the tokens of `events_`.
+  Timer ticket_timer_{node_.timers(), [this] { check_tickets(); }};
 };
 
 }  // namespace vproc

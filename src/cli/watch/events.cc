@@ -29,7 +29,7 @@ void print(const Options& options, const client::WatchEvents::Item& item) {
 int watch(const Options& options) {
   const auto client = client::Client::connect();
   if (!client) return report(client.error());
-  (*client)->on_reconnect([] { warn("went on to another node; events may have been missed"); });
+  (*client)->on_reconnect([] { warn("connected anew; events may have been missed"); });
   const auto end = (*client)->call(client::WatchEvents{}, [&](const auto& item) { print(options, item); });
   return end ? success : report(end.error());
 }
