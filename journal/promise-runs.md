@@ -482,7 +482,7 @@ These were run by someone who wrote none of the product's changes, on three or f
 | 1110110 | 23859e1d | Machines, 7x2, `--seconds 40`, under a load average of 180 | 74 | 4,545 | **P13 and P18** broke for a slow log, with 3,740 lines of 4,000, and for the torrent below. So did **P18** (membership-7). P67 had a false alarm: the plot `transient` called its node crashed while that was up, and no longer does. It is **also void,** since `jobs_end_through_a_stall` saw nothing |
 | 1110111 | a9b43ca3 | Machines, 10x1, `--seconds 40`, under a load average of 180 | 73 | 3,717 | **P113, P11, P47 and P177 broke,** once each (below). It is **also void,** since `the_side_with_the_majorities_lives` saw nothing |
 
-**Not settled.** None of these has a case.
+**Not settled** then. The first two have since been mended: [promises-12](bugs/promises-12.md) and [clients-884](bugs/clients-884.md).
 - *P113* (`late_writes-4584`). A write succeeded after `wait` had given 0 for the last reader, beside a node that was paused for 4 s. That is **after** the fixes for [promises-12](bugs/promises-12.md), so one of its kind is left.
 - *P11* (call 23). A workstation's `vp events` gave 1 in the last step of a change of the secret, and said that its ticket was too old. A new one had been in its file for 4 s.
 - *P47* (`canaries-33`) and *P177* (call 14326) were late. A killed daemon's programs were reported after 3.0 s, and `vp drain --deadline 3` returned after 5.4 s. We suspect a want of processors.

@@ -44,4 +44,10 @@ In one run each on a busy host, 500 such shells took 0.5 s against 0.7 before, a
 
 **Not shown.** By reading, a process that has just moved could close its own read end, collect the last reader from its old node and write, all before that node has let go of its copy. A staging over a slow link, with seven timings, did not show it.
 
-**Seen again** after these fixes, once in 612, beside a paused node: [seed 1110111](../promise-runs.md#with-lasting-work). It has no case.
+**Seen again** after these fixes, once in 612, beside a paused node: [seed 1110111](../promise-runs.md#with-lasting-work). Its record was not kept. The same work under random moves and pauses gave no such write in 2,305,
+so we read for what else can hold a read end, and found two causes. The first fits what was seen, but we cannot prove that it was that one.
+
+- *A move that is given up.* The destination restores the reader, and so holds the end, and then falls silent. The reader runs on at the source and exits. That exit now waits until the destination has let go, or is dead, and so does a lock holder's.
+  The case is `write-after-wait-finds-a-reader-gone-whose-move-to-a-paused-node-was-given-up`, and `Failures.*ASlowNodeHadBegunToRestoreIt` plays it with no pause.
+  To take the hold only at the commit would cost no wait, but a copy can also keep alive a hold that its node had already, or have the kernel's own end.
+- *A close that reaches a former home* was answered there, before the new home knew. It is now redirected. `Failures.*AmidMovesAndAPause` failed under seed 28, and now passes under 1,500.

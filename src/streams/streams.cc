@@ -181,6 +181,7 @@ Streams::Streams(Roster& roster, Timers& timers, Post& post, Barrier& barrier, K
   kernel.hooks().watch_holdings = std::bind_front(&Holdings::watch, &parts_->holdings);
   kernel.hooks().unconfirmed_holdings = std::bind_front(&Holdings::unconfirmed, &parts_->holdings);
   kernel.hooks().landing = std::bind_front(&LeftCopies::on_landing, &parts_->left_copies);
+  kernel.hooks().saving = std::bind_front(&LeftCopies::on_saving, &parts_->left_copies);
   kernel.hooks().backlogs = &parts_->queues;
   kernel.hooks().last_debt = std::bind_front(&Parts::last_debt, parts_.get());
   kernel.hooks().debt_of_act = [&parts = *parts_](Vproc& actor) {
@@ -422,8 +423,11 @@ bool Streams::is_on_this_machine(const Stream& stream) const {
 }
 
 void Streams::save(Writer& image, const Stream& stream) const {
-  if (stream != nullptr && as_plain(*stream) == nullptr)
-    parts_->loans.share(std::static_pointer_cast<Holding>(stream));
+  if (stream != nullptr && as_plain(*stream) == nullptr) {
+    const auto holding = std::static_pointer_cast<Holding>(stream);
+    parts_->loans.share(holding);
+    parts_->left_copies.note_saved(holding->reference);
+  }
   Descriptions::save(image, stream, {parts_->roster.self(), parts_->holdings.next_token()});
 }
 

@@ -91,6 +91,13 @@ struct KernelHooks {
   std::function<std::function<void()>(Incarnation source, JobId)> landing = [](Incarnation, JobId) {
     return nullptr;
   };
+  // Runs `action`, which saves a process of the job for a move. If the move is given up, the result is
+  // called, unless it is null, once the destination has been told to let go of its copy.
+  using OnAbort = std::function<void(Incarnation destination)>;
+  std::function<OnAbort(JobId, const std::function<void()>& action)> saving = [](JobId, const auto& action) {
+    action();
+    return OnAbort();
+  };
   Backlogs* backlogs = nullptr;  // That layer's too.
   // Called, perhaps many times, for a process that is about to end or to leave this node. Gives a debt that
   // it incurs by doing so, or 0.

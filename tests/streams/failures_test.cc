@@ -31,6 +31,43 @@ TEST(Failures, AWriteAfterWaitingForTheLastReaderGetsSigpipeThoughItsCloseIsSlow
   EXPECT_EQ(farm.devices.output, "moved\n141\n");
 }
 
+TEST(Failures, AWriteAfterWaitingForTheLastReaderGetsSigpipeThoughASlowNodeHadBegunToRestoreIt) {
+  ShellCluster farm(six);
+  Cluster& cluster = farm.cluster();
+  // The pipe's home is node 3. Its reader on node 2 is sent to node 5, whose consent is slow, and then
+  // killed.
+  farm.start(R"(exec 3>&1; { trap : USR1; trap '' PIPE; echo $VPID; { migrate 1; sleep 99; } >&- & wait
+      echo y 2>&-; echo $? >&3; kill $!; } | { read writer; migrate 3; sleep 1; exec 4<&0 <&-
+      { migrate 2; exec sleep 99; } <&4 & reader=$!; sleep 1
+      { migrate 1; sleep 1; echo set; sleep 0.1; migrate $reader 5 2>&-; } 4<&- &
+      sleep 1.55; exec 4<&-; kill $reader; wait $reader 2>&-; kill -USR1 $writer; })");
+  ASSERT_TRUE(await_output(farm, "set\n"));
+  cluster.network().slow(NodeId{5}, NodeId{2}, 300ms);
+  cluster.run_for(480ms);
+  cluster.network().slow(NodeId{2}, NodeId{5}, 300ms);
+  expect_clean_end(farm);
+  EXPECT_EQ(farm.devices.output, "set\n1\n");
+}
+
+// A close may go to a former home, for one.
+TEST(Failures, AWriteAfterWaitingForTheLastReaderGetsSigpipeAmidMovesAndAPause) {
+  for_seeds(60, [](ClusterOptions options) {
+    options.weather.skew = 8ms;
+    ShellCluster farm(options);
+    Cluster& cluster = farm.cluster();
+    farm.start(R"(exec 3>&1; { trap go=1 USR1; trap '' PIPE; echo $VPID; sleep 99 >&- & wait
+        echo y 2>&-; echo $? >&3; kill $!; } | { read writer; exec 4<&0 <&-
+        { sleep 1; echo set; sleep 0.1; sleep 0.1; :; } <&4 & exec 4<&-; wait; kill -USR1 $writer; })");
+    ASSERT_TRUE(await_output(farm, "set\n"));
+    farm.shuffle(2ms);
+    cluster.run_for(cluster.random().between(0ms, 300ms));
+    cluster.pause(NodeId{5});
+    cluster.after(2s, [&] { cluster.resume(NodeId{5}); });
+    expect_clean_end(farm);
+    EXPECT_EQ(farm.devices.output, "set\n1\n");
+  });
+}
+
 // Runs `writer` into a pipe that `sleep 99` keeps on node 5, with a reader on node 3 that begins after the
 // crash.
 std::string read_after_home_dies(const std::string& writer) {

@@ -505,6 +505,11 @@ void Holdings::on_redirect(const Redirect& redirect) {
     resume_requests(*holding);
   } else if (const auto hold = holds_.find(redirect.token); hold != holds_.end()) {
     Holding* found = find(hold->second.end);
+    if (hold->second.unlocks_for) {  // A release, which an exit may be waiting for.
+      hold->second.home = redirect.address.home;
+      if (found != nullptr || !roster_.is_alive(hold->second.home)) return drop_hold(redirect.token);
+      return post_.send(hold->second.home, Release{hold->second.end, redirect.token, next_token_});
+    }
     if (found == nullptr) return drop_hold(redirect.token);
     const std::shared_ptr<Holding> holding = found->shared_from_this();
     if (redirect.address.moves > holding->reference.address.moves)

@@ -52,6 +52,16 @@ std::function<void()> LeftCopies::on_landing(Incarnation source, JobId job) {
   return [this, source, question] { post_.send(source, question); };
 }
 
+KernelHooks::OnAbort LeftCopies::on_saving(JobId job, const std::function<void()>& action) {
+  has_saved_awaited_end_ = false;
+  action();
+  if (!has_saved_awaited_end_) return nullptr;
+  return [this, job](Incarnation destination) {
+    if (roster_.is_alive(destination))
+      post_.send(destination, AwaitLetGo{holdings_.await_let_go(job, destination), job});
+  };
+}
+
 // As no exit does, this waits neither for a silent client nor for a stalled file server.
 void LeftCopies::review(const std::shared_ptr<Question>& question) {
   if (question->closed_before != 0) {

@@ -608,7 +608,8 @@ void Homes::release(Incarnation from, const Release& message) {
   const End& end = message.end;
   const auto home = find(end.stream);
   if (home == nullptr) {  // If it has moved, Rehomed will make the holder say so again.
-    if (message.token != 0) post_.send(from, Held{message.token});
+    if (message.token != 0 && !redirect(from, message.token, end.stream))
+      post_.send(from, Held{message.token});
     return;
   }
   if (home->moving_to) return home->deferred.push_back([=, this] { release(from, message); });

@@ -200,7 +200,8 @@ void Moves::send_image(Resident& process) {
   const Scheduler::Stopwatch stopwatch(scheduler_, process.job());
   std::string image;
   Writer out(image);
-  process.pproc->save(out, to);
+  if (auto on_abort = hooks_.saving(process.pv.job, [&] { process.pproc->save(out, to); }))
+    move.on_abort = std::move(on_abort);
   if (move.step != Move::Step::copying && debts_.holds_up_image(process)) return postpone(process);
   std::size_t marks = process.extras ? process.extras->marks.size() : 0;  // They go with the commit.
   for (const Presence* presence : process.presence) marks += presence->marks.size();
@@ -323,6 +324,7 @@ std::optional<ReturnAddress> Moves::undo(Resident& process) {
     scheduler_.wake(process);
     if (move.sent_ahead != 0) large_images_.cancel(move.to, move.sent_ahead);
     post_.send(move.to, move::Abort{move.attempt});
+    if (move.on_abort) move.on_abort(move.to);
   }
   if (!process.state.has_died()) parents_.report(process);
   return move.back;

@@ -71,6 +71,7 @@ class Moves {
     bool has_outline = false;  // The destination has been sent one.
     bool has_caught_up = false;
     bool has_shown_rows = false;
+    KernelHooks::OnAbort on_abort;
     absl::btree_set<Pid> deposit_claims;  // A subreaper's deposits are claimed only while they travel.
   };
 
