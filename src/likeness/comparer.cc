@@ -279,6 +279,7 @@ void Comparer::judge(const Key& key, const Footing& model, NodeId its_node) {
   std::optional<std::string> lack = difference(inquiry.question, *inquiry.here, model);
   if (is_in_own_tmp(inquiry.question) && its_node != no_node)
     lack = "has a /tmp of its own, since `single_machine` is set";
+  if (inquiry.source == Source::model) inquiry.models_answer.emplace(its_node, model);
   if (inquiry.source == Source::model && !is_in_own_tmp(inquiry.question) &&
       is_matter_of_tags(inquiry.question, *inquiry.here, model))
     return turn_to(key, Source::first_with_tags);
@@ -294,6 +295,12 @@ void Comparer::judge(const Key& key, const Footing& model, NodeId its_node) {
   }
   const std::string& name = its_node != no_node ? roster_.find(its_node)->machine : inquiry.job.home;
   if (inquiry.source == Source::holder_of_mount) {
+    const auto& answer = inquiry.models_answer;
+    const bool is_model_server =
+        answer && !difference(inquiry.question, answer->second, served_part(model, answer->second));
+    its_node = is_model_server ? answer->first : no_node;
+  }
+  if (inquiry.source == Source::holder_of_mount && its_node == no_node) {
     return conclude(key,
                     {.kind = Verdict::Kind::differs,
                      .why = fmt::format("machine {}, unlike machine {}, {}", roster_.machine(), name, *lack),

@@ -57,6 +57,7 @@ class Comparer {
     NodeId ancestors = no_node;
     std::optional<Footing> here;
     Source source = Source::model;
+    std::optional<std::pair<NodeId, Footing>> models_answer;  // Once another source is asked.
     bool is_folder_sure = false;
     bool reads_large_files = false;
     std::optional<Incarnation> asked;
