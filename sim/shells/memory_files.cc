@@ -172,6 +172,8 @@ void MemoryFiles::tend(const Job&, local::Request request, FileCallback<local::R
                  [&](const local::Follow& follow) { reply->paths = follow.paths; },
                  [&](const local::MakeFolder&) { reply = tl::unexpected(ENOSYS); },
                  [&](const local::Stamp&) { reply = tl::unexpected(ENOSYS); },
+                 [&](const local::StampRun&) { reply = tl::unexpected(ENOSYS); },
+                 [&](const local::Unlink& file) { disk_for(file.path).remove(file.path); },
                  [&](const local::MakeReceipt&) { reply = tl::unexpected(ENOSYS); },
                  [&](const local::Remove& removal) { own_.remove(removal.path); }},
       request);

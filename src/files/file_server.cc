@@ -26,15 +26,18 @@ local::TestLock* lock_test_in(PathRequest& request) {
 
 OrErrno<std::shared_ptr<Descriptor>> perform(const Open& open) { return open.perform(); }
 
-// For an operation that has no one route. A Stamp walks its many paths itself.
+// For an operation that has no one route. Those of files/receipts.h walk their paths themselves.
 OrErrno<std::shared_ptr<Descriptor>> perform_unwalked(SharedPaths*, const Open& open) {
   return perform(open);
 }
 OrErrno<std::string> perform_unwalked(SharedPaths* shared, const PathOperation& operation) {
   const auto* tend = std::get_if<Tend>(&operation);
-  const auto* stamp = tend != nullptr ? std::get_if<local::Stamp>(&tend->request) : nullptr;
-  if (stamp == nullptr) return perform(operation);
-  return take_stamps(*stamp, shared).map([](const local::Reply& reply) { return encode(reply); });
+  const local::Request* request = tend != nullptr ? &tend->request : nullptr;
+  const auto encoded = [](const local::Reply& reply) { return encode(reply); };
+  if (const auto* stamp = std::get_if<local::Stamp>(request)) return take_stamps(*stamp, shared).map(encoded);
+  if (const auto* run = std::get_if<local::StampRun>(request)) return stamp_run(*run, shared).map(encoded);
+  if (const auto* file = std::get_if<local::Unlink>(request)) return unlink_file(*file, shared).map(encoded);
+  return perform(operation);
 }
 
 bool is_listing(const Open& /*open*/) { return false; }

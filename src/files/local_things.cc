@@ -230,6 +230,8 @@ Outcome carry_out(const local::Remove& removal) {
 
 Outcome carry_out(const local::Stamp& stamp) { return take_stamps(stamp, nullptr); }
 Outcome carry_out(const local::MakeReceipt& receipt) { return make_receipt(receipt); }
+Outcome carry_out(const local::StampRun& run) { return stamp_run(run, nullptr); }
+Outcome carry_out(const local::Unlink& file) { return unlink_file(file, nullptr); }
 
 }  // namespace
 

@@ -44,6 +44,18 @@ OrErrno<void> sync_at(int folder, const std::string& path, int flags = O_RDONLY)
 
 std::string parent_of(const std::string& path) { return fs::path(path).parent_path() / "."; }
 
+OrErrno<std::set<std::string>> names_in(int start, const std::string& folder) {
+  const OrErrno<os::Fd> opened = open_at(start, folder, O_PATH | O_DIRECTORY);
+  if (!opened) return tl::unexpected(opened.error());
+  std::set<std::string> names;
+  std::error_code error;
+  for (fs::directory_iterator entry(fmt::format("/proc/self/fd/{}", opened->get()), error), end;
+       !error && entry != end; entry.increment(error))
+    names.insert(entry->path().filename());
+  if (error) return tl::unexpected(error.value());
+  return names;
+}
+
 class Stamps {
  public:
   Stamps(Purpose purpose, SharedPaths* shared, int start)
@@ -69,16 +81,10 @@ class Stamps {
   Duration tick_{};
 };
 
-// The walk makes sure of the names, and the forced statx of the attributes.
 OrErrno<struct statx> Stamps::status_of(const std::string& path) const {
-  if (shared_ != nullptr) {
-    if (const auto reached = walk(*shared_, {.path = path, .folder = start_}); !reached)
-      return tl::unexpected(reached.error());
-  }
-  struct statx found {};
-  if (statx(start_, path.c_str(), AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &found) != 0)
-    return tl::unexpected(errno);
-  if (!S_ISREG(found.stx_mode) && !S_ISDIR(found.stx_mode)) return tl::unexpected(local::has_no_stamp);
+  const OrErrno<struct statx> found = fresh_status(shared_, start_, path);
+  if (found && !S_ISREG(found->stx_mode) && !S_ISDIR(found->stx_mode))
+    return tl::unexpected(local::has_no_stamp);
   return found;
 }
 
@@ -100,16 +106,10 @@ OrErrno<void> Stamps::add(const std::string& path) {
 }
 
 OrErrno<void> Stamps::add_contents(const std::string& folder) {
-  const OrErrno<os::Fd> opened = open_at(start_, folder, O_PATH | O_DIRECTORY);
-  if (!opened) return tl::unexpected(opened.error());
-  std::set<std::string> names;
-  std::error_code error;
-  for (fs::directory_iterator entry(fmt::format("/proc/self/fd/{}", opened->get()), error), end;
-       !error && entry != end; entry.increment(error))
-    names.insert(entry->path().filename());
-  if (error) return tl::unexpected(error.value());
+  const auto names = names_in(start_, folder);
+  if (!names) return tl::unexpected(names.error());
   ++depth_;
-  for (const std::string& name : names) {
+  for (const std::string& name : *names) {
     if (const OrErrno<void> added = add(fs::path(folder) / name); !added) return added;
   }
   --depth_;
@@ -125,6 +125,18 @@ void Stamps::note_change(statx_timestamp time) {
 }
 
 }  // namespace
+
+// The walk makes sure of the names, and the forced statx of the attributes.
+OrErrno<struct statx> fresh_status(SharedPaths* shared, int folder, const std::string& path) {
+  if (shared != nullptr) {
+    if (const auto reached = walk(*shared, {.path = path, .folder = folder}); !reached)
+      return tl::unexpected(reached.error());
+  }
+  struct statx found {};
+  if (statx(folder, path.c_str(), AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &found) != 0)
+    return tl::unexpected(errno);
+  return found;
+}
 
 OrErrno<local::Reply> take_stamps(const local::Stamp& request, SharedPaths* shared) {
   const std::optional<Route> route = route_of(Open{request.path, O_RDONLY});
@@ -148,6 +160,36 @@ OrErrno<local::Reply> make_receipt(const local::MakeReceipt& receipt) {
         std::ignore = sync_at(AT_FDCWD, parent_of(folder));  // The user may have no right to read it.
         return local::Reply{};
       });
+}
+
+// Invariant: `unfinished` is gone while a run has not been entered, as it may not be on a full disk.
+OrErrno<local::Reply> stamp_run(const local::StampRun& request, SharedPaths* shared) {
+  const fs::path folder = request.path;
+  const std::string unfinished(local::StampRun::unfinished);
+  std::set<std::string> names;
+  if (fresh_status(shared, AT_FDCWD, folder)) names = names_in(AT_FDCWD, folder).value_or(names);
+  const bool is_users = !names.empty() && provide_own_folder(folder.parent_path());
+  if (is_users && names == std::set{request.run, unfinished}) return local::Reply{.digest = request.run};
+  const auto add = [&](const std::string& name) {
+    return open_at(AT_FDCWD, folder / name, O_WRONLY | O_CREAT | O_NOFOLLOW).map([](const os::Fd&) {});
+  };
+  return unlink_file({folder / unfinished}, shared)
+      .and_then([&](const local::Reply&) { return provide_own_folder(folder.parent_path()); })
+      .and_then([&] { return provide_own_folder(folder); })
+      .and_then([&] { return add(request.run); })
+      .and_then([&] { return add(unfinished); })
+      .and_then([&] { return sync_at(AT_FDCWD, folder); })
+      .map([] { return local::Reply{}; });
+}
+
+OrErrno<local::Reply> unlink_file(const local::Unlink& request, SharedPaths* shared) {
+  if (shared != nullptr) {
+    if (const auto reached = walk(*shared, {request.path, Route::Aim::name, /*follows_last=*/false});
+        !reached)
+      return tl::unexpected(reached.error());
+  }
+  if (unlink(request.path.c_str()) != 0 && errno != ENOENT) return tl::unexpected(errno);
+  return {};
 }
 
 }  // namespace vproc::files

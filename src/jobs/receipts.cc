@@ -16,12 +16,12 @@ Notice no_receipt(std::string_view reason) {
 }  // namespace
 
 Receipts::Receipts(Kernel& kernel, Ledger& ledger, FileSystem& files) : kernel_(kernel), files_(files) {
-  kernel.hooks().record_success = [this](const Vproc& process, const std::vector<std::string>& pledges,
-                                         std::function<void()> done) {
+  kernel.hooks().record_end = [this](const Vproc& process, Status status,
+                                     const std::vector<std::string>& pledges, std::function<void()> done) {
     const auto one_less = after_all(pledges.size(), std::move(done));
     for (const std::string& bytes : pledges) {
       const std::optional<Pledge> pledge = decode<Pledge>(bytes);
-      if (pledge) record(process, *pledge, one_less);
+      if (pledge) finish_run(process, status, *pledge, one_less);
       if (!pledge) one_less();
     }
   };
@@ -30,6 +30,22 @@ Receipts::Receipts(Kernel& kernel, Ledger& ledger, FileSystem& files) : kernel_(
     expired_.emplace_back(job.owner_of(*job.receipts), job.receipts->path);
     if (expired_.size() == 1) remove_next();
   });
+}
+
+// It comes before the receipt, or an output that was damaged later could pass for a checkpoint.
+void Receipts::finish_run(const Vproc& process, Status status, const Pledge& pledge,
+                          const std::function<void()>& done) {
+  const auto finished = [=, this, pid = process.pid()](const OrErrno<local::Reply>& reply) {
+    const Vproc* ended = kernel_.awaiting_receipt(pid);
+    if (ended == nullptr) return;
+    if (status != Status::exited(0)) return done();
+    if (reply) return record(*ended, pledge, done);
+    kernel_.add_notice(ended->job().id, no_receipt("its receipt cannot be written: " +
+                                                   local::explain_stamp_error(reply.error())));
+    done();
+  };
+  if (pledge.unfinished.empty()) return finished(local::Reply{});
+  files_.tend(process.job(), local::Unlink{pledge.unfinished}, lifetime_.guard(finished));
 }
 
 // Invariant: stamps count only if they were taken while the command's exit was unreported. After that, which

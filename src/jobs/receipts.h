@@ -17,6 +17,8 @@ class Receipts {
   Receipts(Kernel& kernel, Ledger& ledger, FileSystem& files);
 
  private:
+  void finish_run(const Vproc& process, Status status, const Pledge& pledge,
+                  const std::function<void()>& done);
   void record(const Vproc& process, const Pledge& pledge, const std::function<void()>& done);
   void remove_next();
 

@@ -34,6 +34,17 @@ std::string stem_of(const Subject& need, const Deed& deed) {
   return fmt::format("{}/{}", need.self.job().receipts, deed.digest);
 }
 
+std::string digest_of(std::string_view text) {
+  const XXH128_hash_t hash = XXH3_128bits(text.data(), text.size());
+  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
+}
+
+std::string folder_of_runs(const Subject& need) {
+  std::string text;
+  Writer{text}(need.state.settings->folder.path, need.files.outputs);
+  return fmt::format("{}/runs-{}", need.self.job().receipts, digest_of(text));
+}
+
 // A file server may give root's files to nobody.
 bool is_users(const FileStatus& file, Uid user) {
   constexpr std::uint32_t nobody = 65534;
@@ -99,8 +110,7 @@ Deed describe_deed(Process& parent, State& state, bool is_own) {
       out(name, function.index, XXH3_64bits(function.code->identity.data(), function.code->identity.size()));
   }
   parent.burn(text.size());
-  const XXH128_hash_t hash = XXH3_128bits(text.data(), text.size());
-  return {fmt::format("{:016x}{:016x}", hash.high64, hash.low64)};
+  return {digest_of(text)};
 }
 
 // A shortage of ours is waited out, so that it makes no frame run again.
@@ -118,7 +128,9 @@ std::optional<OrErrno<std::string>> DeedChecks::stamp(const Subject& need,
                                                       Purpose purpose) {
   if (files.empty()) return std::string();
   const WorkingFolder& folder = need.state.settings->folder;
-  const auto result = perform(need, [&] { return Io::stamp({folder.path, files, purpose}).within(folder); });
+  const auto result = perform(need, [&] {
+    return Io::stamp(local::Stamp{folder.path, files, purpose}).within(folder);
+  });
   if (!result) return std::nullopt;
   if (result->error != 0) return tl::unexpected(result->error);
   return result->data;
@@ -181,10 +193,21 @@ bool DeedChecks::stamp_inputs(const Subject& need, Deed& deed) {
   return true;
 }
 
+bool DeedChecks::stamp_run(const Subject& need, Deed& deed) {
+  if (deed.digest.empty() || deed.may_resume) return true;
+  const auto result = perform(need, [&] {
+    return Io::stamp(local::StampRun{folder_of_runs(need), deed.digest + deed.inputs});
+  });
+  if (result) deed.may_resume = result->error == 0 && !result->data.empty() && deed.inputs != no_stamps;
+  return result.has_value();
+}
+
 void DeedChecks::pledge(const Subject& need, const Deed& deed) {
   if (deed.digest.empty() || deed.inputs == no_stamps) return;
-  Kernel::pledge(need.self, encode(Pledge{need.state.settings->folder, need.files.outputs,
-                                          stem_of(need, deed) + deed.inputs}));
+  Pledge pledge{need.state.settings->folder, need.files.outputs, stem_of(need, deed) + deed.inputs};
+  if (deed.may_resume)
+    pledge.unfinished = fmt::format("{}/{}", folder_of_runs(need), local::StampRun::unfinished);
+  Kernel::pledge(need.self, encode(pledge));
 }
 
 }  // namespace vproc::shell

@@ -11,9 +11,10 @@ namespace vproc::shell {
 class Process;
 
 struct Deed {
-  std::string digest;     // Of the command, its directory and its environment.
-  bool is_to_do = false;  // Its streams will do, and no receipt has been found.
-  std::string inputs;     // Their stamps from when it had room, once they have been taken.
+  std::string digest;              // Of the command, its directory and its environment.
+  bool is_to_do = false;           // Its streams will do, and no receipt has been found.
+  std::string inputs;              // Their stamps from when it had room, once they have been taken.
+  std::optional<bool> may_resume;  // By its folder of runs, once it has been entered there.
 };
 
 // Whether the command that `parent` is calling has a redirection or a pipe of its own as stdin.
@@ -37,6 +38,7 @@ class DeedChecks {
   std::optional<Finding> examine(const Subject& need, const Deed& deed);
   // For a need that has its room. If the inputs have no stamps, it runs and gets no receipt.
   bool stamp_inputs(const Subject& need, Deed& deed);
+  bool stamp_run(const Subject& need, Deed& deed);            // After that, for an attempt of `need --retry`.
   static void pledge(const Subject& need, const Deed& deed);  // As the command begins.
 
   // The digest of those files' stamps.

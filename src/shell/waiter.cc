@@ -212,7 +212,9 @@ bool Waiter::has_compared_inputs() {
 
 // That is done as late as can be, since an input may change while the need is queued.
 bool Waiter::has_stamped_inputs() {
-  return !wish_.deed || !has_room_here() || checks_.stamp_inputs(as_subject(), *wish_.deed);
+  if (!wish_.deed || !has_room_here()) return true;
+  return checks_.stamp_inputs(as_subject(), *wish_.deed) &&
+         (!wish_.is_attempt || checks_.stamp_run(as_subject(), *wish_.deed));
 }
 
 void Waiter::run() {
@@ -233,7 +235,8 @@ void Waiter::run() {
     return fail(wish_.passed_over.back().why + ", and no other can meet the need", 1);
   if (answer.state == room::Room::Answer::State::failed) return fail(answer.reason, 1);
   if (answer.state != room::Room::Answer::State::granted) return;
-  if (are_inputs_same_ == true)
+  const bool follows_lost_attempt = self_->job().attempt > 1 && wish_.deed && wish_.deed->may_resume == true;
+  if (are_inputs_same_ == true || follows_lost_attempt)
     state_.variables.put({resume_name.text, Text::of(1), resume_name.hash, true, true});
   if (wish_.deed) DeedChecks::pledge(as_subject(), *wish_.deed);
   self_->exec(std::make_unique<Shell>(services_, std::move(state_)));

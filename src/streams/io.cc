@@ -91,7 +91,7 @@ Io Io::identify(std::string path) { return Io(on_path(Kind::identify, std::move(
 
 Io Io::follow(const std::vector<std::string>& paths) { return Io(on_path(Kind::follow, encode(paths))); }
 
-Io Io::stamp(const local::Stamp& request) { return Io(on_path(Kind::stamp, encode(request))); }
+Io Io::stamp(const local::Request& request) { return Io(on_path(Kind::stamp, encode(request))); }
 
 Io Io::get_terminal(Stream stream) { return Io({GetTerminal{}}, std::move(stream)); }
 Io Io::set_foreground(Stream stream, std::uint32_t group, ForegroundStep step, bool is_shell) {

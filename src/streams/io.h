@@ -84,7 +84,7 @@ class Io {
   static Io identify(std::string path);  // Gives `data`: an encoded WorkingFolder.
   // Gives `names`: where each path leads through links, whether or not anything is there.
   static Io follow(const std::vector<std::string>& paths);
-  static Io stamp(const local::Stamp& request);  // Gives `data`: the digest.
+  static Io stamp(const local::Request& request);  // Gives `data`: the digest.
 
   // Until a process calls set_foreground, the whole job is in the foreground. Ctrl-C is the job's until one
   // that `is_shell`, and interactive, has also read the terminal. From the first call on, use from the

@@ -72,7 +72,20 @@ struct MakeReceipt {
   std::string path;
 };
 
-using Request = std::variant<Look, Follow, TestLock, MakeFolder, Remove, Stamp, MakeReceipt>;
+// Adds a run to a folder of runs (streams/receipt.h). Reply::digest is not empty if the run may resume.
+struct StampRun {
+  static constexpr std::string_view unfinished = "unfinished";
+  std::string path;
+  std::string run;
+};
+
+// A file of the user's. It need not exist.
+struct Unlink {
+  std::string path;
+};
+
+using Request =
+    std::variant<Look, Follow, TestLock, MakeFolder, Remove, Stamp, MakeReceipt, StampRun, Unlink>;
 
 struct Reply {
   std::vector<std::uint8_t> exist;  // For each thing that was looked at.

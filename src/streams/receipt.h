@@ -2,6 +2,10 @@
 // the command with its directory and environment, of its inputs' stamps from before it began, and of its
 // outputs' stamps from after it had succeeded. So it cannot be torn, and one that lands late replaces no
 // other. models/receipts.py has the rules, and journal/receipts.md the reasons.
+//
+// Beside the receipts, each set of outputs has a *folder of runs*. That has an empty file for each command
+// and inputs that has ever begun to make them, and the file `unfinished` unless the last ended by itself. If
+// it has only those two, whatever checkpoint there is belongs to that command and those inputs.
 #pragma once
 
 #include <string>
@@ -15,7 +19,8 @@ namespace vproc {
 struct Pledge {
   WorkingFolder folder;
   std::vector<std::string> outputs;
-  std::string stem;  // The receipt's path, without the last digest.
+  std::string stem;        // The receipt's path, without the last digest.
+  std::string unfinished;  // That file in its folder of runs, if it has one.
 };
 
 }  // namespace vproc

@@ -104,9 +104,10 @@ struct KernelHooks {
   std::function<Debt(Vproc& leaving)> last_debt;
   // The same, for one that is about to be seen elsewhere: by a signal, a move or its placement.
   std::function<Debt(Vproc& actor)> debt_of_act;
-  // An undertaking's runner has exited with 0, undisturbed. Its exit is reported once `done` has been called.
-  std::function<void(const Vproc& runner, std::vector<std::string> pledges, std::function<void()> done)>
-      record_success;
+  // An undertaking's runner has ended by itself. Its exit is reported once `done` has been called.
+  std::function<void(const Vproc& runner, Status, std::vector<std::string> pledges,
+                     std::function<void()> done)>
+      record_end;
   // In a job that may be run again, a running attempt of `need --retry` has lost that process, perhaps to
   // node failure. With this hook the core leaves the attempt alive.
   std::function<void(const Vproc& attempt)> attempt_orphaned;

@@ -15,7 +15,7 @@ struct Undertaking {
   Pid runner;  // The process that ran the innermost such need. Children inherit only this.
   // It, or a child that has ended, has had a signal from outside the undertaking or was killed by the layer.
   bool is_disturbed = false;
-  std::vector<std::string> pledges;  // The runner's: what KernelHooks::record_success is to be given.
+  std::vector<std::string> pledges;  // The runner's: what KernelHooks::record_end is to be given.
   bool is_being_recorded = false;
 };
 

@@ -280,7 +280,7 @@ void Calls::call_files(const std::shared_ptr<Call>& call, const PathOperation& o
             done(reply.map(&local::Reply::paths));
           });
     case Kind::stamp:
-      return files_.tend(job, decode<local::Stamp>(op.path).value_or(local::Stamp{}),
+      return files_.tend(job, decode<local::Request>(op.path).value_or(local::Stamp{}),
                          [done = into(call, &IoResult::data)](const OrErrno<local::Reply>& reply) {
                            done(reply.map(&local::Reply::digest));
                          });

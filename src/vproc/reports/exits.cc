@@ -139,10 +139,12 @@ bool Exits::awaits_receipt(Resident& process) {
   Undertaking* undertaking = process.undertaking();
   if (undertaking == nullptr || undertaking->pledges.empty() || process.has_had_sigkill) return false;
   if (undertaking->is_being_recorded) return true;
-  if (undertaking->is_disturbed || process.state.death() != Status::exited(0) || !hooks_.record_success)
-    return false;
+  const Status death = *process.state.death();
+  const bool was_cut_short =
+      death == Status::evicted() || death == Status::timed_out() || death == Status::node_failure();
+  if (undertaking->is_disturbed || was_cut_short || !hooks_.record_end) return false;
   undertaking->is_being_recorded = true;
-  hooks_.record_success(process, undertaking->pledges, [this, pid = process.pv.pid] {
+  hooks_.record_end(process, death, undertaking->pledges, [this, pid = process.pv.pid] {
     Resident* recorded = residents_.find(pid);
     if (recorded == nullptr) return;
     recorded->undertaking()->pledges.clear();
