@@ -36,6 +36,12 @@ constexpr bool is_no_answer(int error) {
   }
 }
 
+// Of those, the ones that nothing in the call can have caused, so that another machine may well do.
+constexpr bool is_machines_trouble(int error) {
+  return error == out_of_processes || error == too_many_agents || error == agent_lost || error == ENOMEM ||
+         error == ENOBUFS || error == ENFILE;
+}
+
 // As strerror, but with our meaning for those above.
 std::string_view describe_errno(int error);
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/errnos.h"
 #include "base/invariant.h"
 #include "room/evictions.h"
 #include "room/matcher.h"
@@ -73,7 +74,7 @@ Room::~Room() = default;
 
 std::size_t Room::size() const {
   return holds_.all().size() + queue_.size() + mover_.size() + matcher_->size() + leases_->size() +
-         evictions_->size() + strays_->size();
+         evictions_->size() + strays_->size() + ways_back_.size();
 }
 
 Room::Answer Room::ask(Place& place, Vproc& process, const Request& request) {
@@ -134,7 +135,8 @@ Room::Answer Room::begin(Vproc& process, Tenancy tenancy, const Request& request
   tenancy.asker = process.pid().number;
   lease(process, tenancy, request);
   if (hooks_.entered) hooks_.entered(process, tenancy.hold, *hold);
-  if (hooks_.began) hooks_.began(process, *tenancy.command);
+  if (const auto& hook = request.was_put_back ? hooks_.arrived : hooks_.began)
+    hook(process, *tenancy.command);
   return {State::granted};
 }
 
@@ -232,6 +234,21 @@ void Room::give_back(Vproc& process) {
   leave_hold(process);
 }
 
+bool Room::put_back(Vproc& process, int error) {
+  if (!is_machines_trouble(error) || !has_way_back(process) || Kernel::has_died(process) || fate_of(process))
+    return false;
+  process.add_notice(
+      {.text = fmt::format("a need could not start, and went back to the queue: {}", describe_errno(error)),
+       .forbids_success = false,
+       .nodes = {roster_.here()}});
+  if (hooks_.departed) hooks_.departed(process);
+  liaison_.tell(TurnedAway{roster_.here(), process.job().uid});
+  give_back(process);
+  ways_back_.extract(process.pid()).mapped()(process);
+  process.wake();
+  return true;
+}
+
 void Room::leave_hold(Vproc& process) {
   const HoldId hold = Kernel::tenancy_of(process)->hold;
   Kernel::set_tenancy(process, std::nullopt);
@@ -287,6 +304,7 @@ bool Room::awaits_remains(Vproc& tenant, Status status, std::function<void()> th
 
 void Room::on_left(Vproc& tenant, std::optional<Status> status) {
   const Tenancy& tenancy = *Kernel::tenancy_of(tenant);
+  close_way_back(tenant);
   if (status && tenancy.command && hooks_.ended) hooks_.ended(tenant, *tenancy.command, *status);
   if (!status && tenancy.command && hooks_.departed) hooks_.departed(tenant);
   if (hooks_.changed) hooks_.changed(tenant.job().id);

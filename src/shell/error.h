@@ -14,6 +14,7 @@ struct ShellError {
   std::string message;  // Whoever catches it adds the file and line.
   int status = 2;
   bool is_fatal = false;  // Even in a builtin that is not special.
+  int cause = 0;          // The errno, if a file's question had no answer.
 };
 
 // The status of a command that the core has failed. 75 is EX_TEMPFAIL.
@@ -30,7 +31,8 @@ inline void require_answer(int error) {
   if (!is_no_answer(error)) [[likely]]
     return;
   const int status = status_of(error == wrong_user ? Error::not_permitted : Error::unavailable);
-  throw ShellError{fmt::format("cannot use files: {}", describe_errno(error)), status, /*is_fatal=*/true};
+  throw ShellError{fmt::format("cannot use files: {}", describe_errno(error)), status, /*is_fatal=*/true,
+                   error};
 }
 
 // A well-formed image may still pair a position with stacks that do not fit it. That process alone fails.

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "room/evictions.h"
-#include "shell/run/jobs.h"
 
 namespace vproc::shell {
 namespace {
@@ -216,12 +215,7 @@ void Retrier::pass_on(const SignalInfo& signal) {
 }
 
 void Retrier::start_attempt() {
-  State child;
-  {
-    Process process(state_, *self_, services_);
-    child = subshell_state(process, Needs{});
-  }
-  child.at = state_.at;
+  State child = copy_of_state();
   child.variables.put({attempt_name.text, Text::of(wish_.attempts + 1), attempt_name.hash, true, true});
   child.variables.put({resume_name.text, Text::of(0), resume_name.hash, true, true});
   // A licence that has been counted down since the first attempt is waited for.

@@ -223,6 +223,7 @@ void Waiter::run() {
   std::set<std::string> avoided;
   for (const UnlikeMachine& machine : wish_.passed_over) avoided.insert(machine.name);
   if (wish_.is_attempt && has_room_here()) Rewind::keep_count(services_.streams, state_.descriptors);
+  const bool is_outermost = has_room_here() && Kernel::tenancy_of(*self_)->is_on_its_way;
   const bool is_first = !std::exchange(wish_.has_asked, true);
   const StandardPipes pipes{Streams::pipe_number(state_.descriptors.get(0)),
                             Streams::pipe_number(state_.descriptors.get(1))};
@@ -230,16 +231,40 @@ void Waiter::run() {
       services_.room.ask(place_, *self_,
                          {wish_.need, std::clamp(state_.settings->niceness, -20, 19), wish_.seniority,
                           wish_.is_attempt, is_first, [this] { return command_words(); }, pipes,
-                          std::move(avoided), wish_.failed_on, wish_.terms});
+                          std::move(avoided), wish_.failed_on, wish_.terms, wish_.was_put_back});
   if (answer.state == room::Room::Answer::State::failed && !wish_.passed_over.empty())
     return fail(wish_.passed_over.back().why + ", and no other can meet the need", 1);
   if (answer.state == room::Room::Answer::State::failed) return fail(answer.reason, 1);
   if (answer.state != room::Room::Answer::State::granted) return;
+  if (is_outermost && wish_.dependence == Dependence::folder_and_program) open_way_back();
   const bool follows_lost_attempt = self_->job().attempt > 1 && wish_.deed && wish_.deed->may_resume == true;
   if (are_inputs_same_ == true || follows_lost_attempt)
     state_.variables.put({resume_name.text, Text::of(1), resume_name.hash, true, true});
-  if (wish_.deed) DeedChecks::pledge(as_subject(), *wish_.deed);
+  if (wish_.deed && !wish_.was_put_back) DeedChecks::pledge(as_subject(), *wish_.deed);
   self_->exec(std::make_unique<Shell>(services_, std::move(state_)));
+}
+
+State Waiter::copy_of_state() {
+  Process process(state_, *self_, services_);
+  State copy = subshell_state(process, Needs{});
+  copy.at = state_.at;
+  return copy;
+}
+
+// A real program's host takes over all signals before it knows that the program can be started.
+void Waiter::open_way_back() {
+  const auto kept = std::make_shared<NeedState>(copy_of_state(), wish_);
+  kept->wish.was_put_back = true;
+  kept->wish.followed = no_node;
+  std::array<Disposition, max_signal + 1> dispositions{};
+  for (int signal = 1; signal <= max_signal; ++signal) dispositions.at(signal) = self_->disposition(signal);
+  const auto way = [kept, dispositions, blocked = self_->blocked(), &services = services_](Vproc& self) {
+    self.exec(make_waiter(services, std::move(*kept)));
+    for (int signal = 1; signal <= max_signal; ++signal)
+      self.set_disposition(signal, dispositions.at(signal));
+    self.set_blocked(blocked);
+  };
+  services_.room.open_way_back(*self_, way);
 }
 
 void Waiter::fail(std::string_view reason, int status) {

@@ -36,6 +36,7 @@ class Waiter : public Shell {
   DeedChecks::Subject as_subject() { return {services_, *self_, state_, wish_.files}; }
   void follow_parent() { wish_.followed = services_.room.follow_parent(*self_, wish_.followed); }
   void fail(std::string_view reason, int status);
+  State copy_of_state();
 
   Wish wish_;
   DeedChecks checks_;
@@ -45,6 +46,7 @@ class Waiter : public Shell {
   bool has_room_here() const;
   bool has_stamped_inputs();
   bool has_compared_inputs();
+  void open_way_back();
 
   room::Place place_;
   bool is_weighed_ = false;

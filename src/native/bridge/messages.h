@@ -351,6 +351,7 @@ struct Start {
   // For each thread: 0, or one more than the index of the stream on which it has a call set aside.
   std::vector<std::uint64_t> unanswered;
   bool is_tenant = false;      // It runs under a `need`.
+  bool has_way_back = false;   // To the queue. If this machine cannot start it, the agent says CouldNotStart.
   std::optional<Alarm> alarm;  // That a managed process had.
   // These are the same in every Start.
   std::optional<ties::Places> places;
@@ -595,6 +596,12 @@ struct BecomeShell {
   std::vector<std::uint8_t> pending;
   SignalMask blocked = 0;
   std::optional<Alarm> alarm;
+};
+
+// None of the program has run.
+struct CouldNotStart {
+  Key process = 0;
+  int error = 0;
 };
 
 struct Exit {

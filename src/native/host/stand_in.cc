@@ -146,6 +146,7 @@ void StandIn::send_start(Image image) {
   if (start.alarm) start.alarm->shift(-services_->node.timers().now().time_since_epoch());
   start.places = services_->places;
   start.may_copy_ahead = services_->may_copy_ahead;
+  start.has_way_back = services_->node.room().has_way_back(*self_);
   start.is_tenant = Kernel::tenancy_of(*self_) != nullptr;
   for (const Stream& stream : image.streams)
     start.streams.emplace_back(agent_->grant(stream),
@@ -156,6 +157,7 @@ void StandIn::send_start(Image image) {
 }
 
 void StandIn::fail_to_start(int error) {
+  if (may_act() && services_->node.room().put_back(*self_, error)) return;
   const std::string why = fmt::format("a program could not be started: {}", describe_errno(error));
   if (state_.order == Order::run)
     services_->node.kernel().add_notice(self_->job().id,
@@ -471,6 +473,7 @@ bool StandIn::complete(Reader& rest, NodeId from) {
 
 void StandIn::on(const bridge::Facts& facts) {
   real_pid_ = facts.real_pid;
+  if (real_pid_ > 0) services_->node.room().close_way_back(*self_);
   if (state_.order == Order::run) announce();
   // The core asks whether a process is busy only once it has seen it so after a run.
   if (facts.is_busy && !is_busy_) self_->wake();

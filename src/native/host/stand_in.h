@@ -61,6 +61,7 @@ class StandIn final : public Pproc {
   void on(const bridge::Weighed& reading);
   void on(bridge::PollIo poll);
   void on(const bridge::DropIo& drop);
+  void on(const bridge::CouldNotStart& failure) { fail_to_start(failure.error); }
   void on(const bridge::Exit& exit);
   void on(const bridge::AddUsage& more);
   void on(bridge::AddNotice notice);

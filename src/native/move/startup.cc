@@ -179,7 +179,7 @@ Task Startup::walk_paths() {
                                             process_.self().wake();
                                           }));
   while (!outcome) co_await woken_.wait();
-  if (!*outcome) throw Refusal(std::string(describe_errno(outcome->error())));
+  if (!*outcome) throw FailedStart(std::string(describe_errno(outcome->error())), outcome->error());
 }
 
 Task Startup::bring_up() {
@@ -233,6 +233,9 @@ Task Startup::bring_up() {
       given = files_given_to(process_.real_pid());
     for (std::size_t i = 0; i < blueprint_->unanswered.size(); ++i)
       process_.threads()[i]->unanswered = std::move(blueprint_->unanswered[i]);
+  } catch (const FailedStart& failed) {
+    failure_.message = failed.what();
+    if (is_machines_trouble(failed.error)) trouble_ = failed.error;
   } catch (const std::runtime_error& error) {
     failure_.message = error.what();
   }
@@ -333,6 +336,11 @@ void Startup::on_ended() {
 std::optional<Status> Startup::report_failure() {
   if (blueprint_->stage != Blueprint::Stage::unstarted)
     return Status::killed(SIGKILL);  // Between ready and go.
+  if (trouble_ != 0 && process_.self().has_way_back()) {
+    if (!std::exchange(has_told_trouble_, true))
+      process_.services().daemon.tell(bridge::CouldNotStart{process_.self().key(), trouble_});
+    return std::nullopt;
+  }
   if (!complaint_) {
     complaint_ = Io::write(standard_error(*blueprint_),
                            fmt::format("vsh: {}: {}\n", blueprint_->setting.path, failure_.message))

@@ -38,6 +38,8 @@ class Startup {
   bool has_begun_ = false;
   std::optional<Spawned> spawned_;
   SpawnError failure_;
+  int trouble_ = 0;  // If the failure is this machine's: its errno.
+  bool has_told_trouble_ = false;
   Io complaint_;
   std::optional<Task> task_;
 };

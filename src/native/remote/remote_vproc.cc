@@ -37,6 +37,7 @@ void RemoteVproc::adopt(std::unique_ptr<Process> process) {
 
 void RemoteVproc::on(bridge::Start start) {
   is_tenant_ = start.is_tenant;
+  has_way_back_ = start.has_way_back;
   pid_ = start.pid;
   node_ = start.node;
   handling_ = sent_handling_ = start.handling;

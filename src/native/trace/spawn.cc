@@ -16,7 +16,8 @@ namespace vproc::native {
 namespace {
 
 [[noreturn]] void refuse(std::string_view what, int error) {
-  throw Refusal(fmt::format("{}: {}", what, describe_errno(error)));
+  throw FailedStart(fmt::format("{}: {}", what, describe_errno(error)),
+                    error == EAGAIN ? out_of_processes : error);
 }
 
 constexpr std::string_view cannot_start = "cannot start a process";

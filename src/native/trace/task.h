@@ -14,6 +14,12 @@ struct Refusal : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// A call has failed before the new process could run anything.
+struct FailedStart : Refusal {
+  FailedStart(const std::string& why, int its_error) : Refusal(why), error(its_error) {}
+  int error;
+};
+
 class [[nodiscard]] Task {
  public:
   struct promise_type {

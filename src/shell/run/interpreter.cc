@@ -238,6 +238,10 @@ Flow interpret(Process& process) {
       process.forget_answers();
       start_trap(process);
     } catch (const ShellError& error) {
+      if (process.services.room.put_back(process.self, error.cause)) {
+        process.has_ended = true;
+        return Flow::blocked;
+      }
       fail_command(process, error);
     }
     process.fuel -= 1 + static_cast<std::int64_t>(process.effort.take());

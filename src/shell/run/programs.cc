@@ -293,7 +293,11 @@ Flow exec_program(Process& process, std::size_t first, std::string_view path) {
   }
   if (process.is_interactive()) reset_dispositions(process, process.self);
   refresh_ties(process);
-  if (replacement->kind() == HostKind::native) note_program(process, process.self, words.subspan(1));
+  if (replacement->kind() == HostKind::native) {
+    note_program(process, process.self, words.subspan(1));
+  } else {
+    process.services.room.close_way_back(process.self);
+  }
   process.self.exec(std::move(replacement));
   process.has_ended = true;
   return Flow::blocked;
