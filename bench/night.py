@@ -2,13 +2,15 @@
 """A night's render in two minutes, on a rig of separate machines with NFS's caches. Run it as root.
 
 Several users leave uneven shots, whose parents are vsh, bash, make and Python. Machines lose power, those of a script and of a
-coordinator among them. One is reclaimed with notice, one stays up and fails every frame, and once the whole farm loses power.
-Nobody steps in. The night is judged from the frames' own records: every frame is delivered, no reported frame is rendered again,
+coordinator among them. Two are reclaimed with notice, and their frames are evicted or parked. One stays up and fails every frame,
+and once the whole farm loses power. Nobody steps in.
+The night is judged from the frames' own records: every frame is delivered, no reported frame is rendered again,
 no two runs of one overlap, every job gives 0, and under 1% of the work is wasted, beyond what died with its machine.
 
 It prints a JSON object for each seed, and exits with 1 if any has faults. $VP names another build's vp.
 """
 import argparse
+import itertools
 import json
 import random
 import shutil
@@ -57,8 +59,9 @@ def night(rig: Any, options: argparse.Namespace, seed: int) -> dict[str, Any]:
     seconds = options.seconds or SECONDS_A_MISHAP * len(kinds)
     shots = draw_shots(rng, options.shots, options.machines * options.cores * seconds, options.frame)
     began = time.monotonic()
-    for shot in shots:
-        submit(rig, shot, records, options.need, rng)
+    evictions = rng.sample(options.evict, len(options.evict))
+    for shot, eviction in zip(shots, itertools.cycle(evictions)):
+        submit(rig, shot, records, f"{options.need} --evict {eviction}", rng)
     mishaps = Mishaps(rig, rng)
     for kind in kinds:
         time.sleep(rng.uniform(0.25, 0.75) * options.frame)
@@ -72,7 +75,8 @@ def night(rig: Any, options: argparse.Namespace, seed: int) -> dict[str, Any]:
             (rig.plain / name).write_text(rig.vp(*words).stdout)
         (rig.plain / "cuts").write_text("".join(f"{cut}\n" for cut in mishaps.cuts))
         shutil.copytree(rig.root, options.keep / str(seed), ignore=shutil.ignore_patterns("bin", "etcd*", "*.sock"), symlinks=True)
-    return {"seed": seed, "seconds": round(took, 1), "attempts": len(rig.ask("jobs")), **figures, "mishaps": kinds, "faults": faults}
+    return {"seed": seed, "seconds": round(took, 1), "attempts": len(rig.ask("jobs")), **figures, "seen_parked": mishaps.seen_parked,
+            "mishaps": kinds, "faults": faults}
 
 
 def main() -> int:
@@ -84,7 +88,9 @@ def main() -> int:
     parser.add_argument("--frame", type=float, default=6, help="the median frame's length in seconds")
     parser.add_argument("--mishaps", default=EVERY_MISHAP, help=f"they come in a random order (default {EVERY_MISHAP})")
     parser.add_argument("--seconds", type=float, help=f"for which the work would fill the farm (default {SECONDS_A_MISHAP} a mishap)")
-    parser.add_argument("--need", default="--retry 8 --on fail --evict USR1:1", help="options for every frame (default %(default)s)")
+    parser.add_argument("--need", default="--retry 8 --on fail", help="options for every frame (default %(default)s)")
+    parser.add_argument("--evict", type=lambda text: text.split(","), default="USR1:1,park",
+                        help="the shots take these in turn (default %(default)s)")
     parser.add_argument("--keep", type=Path, help="a folder for the records and logs of each night")
     options = parser.parse_args()
     is_sound = True

@@ -108,6 +108,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [The matcher keeps its books through views](matcher-tenure.md)
 - [Sick machines, and retries elsewhere](sick-machines.md)
 - [Ending a need: timeouts, eviction, deadlines and what a frame leaves](eviction.md)
+- [Parking: setting a frame aside, and going on with it elsewhere](parking.md)
 - [Four thousand nodes](four-thousand-nodes.md)
 - [Machines that lose packets](lossy-links.md)
 - [Two scans that grew with the square of the queue](long-queues.md)

@@ -34,7 +34,12 @@ And a running frame's log may have an agent when new files may not. One cycle is
 
 **Not mended.** A log that a real shell has opened for a queued need is not shelved while that shell runs, since it may still share it. So an agent's hard limit on descriptors bounds those, and `need` fails aloud beyond it.
 systemd's default is 524,288, which is more than a job has processes. Such needs also queue ever more slowly, since each compares its descriptors with all the job's streams: 6,500 in 100 s on three busy cores.
-And a user who is out of real processes on the machine where a need is granted still has that need fail with 126, unless its agent could not start there either.
+
+## A need that cannot start
+
+A user who was out of processes on the machine where a need was granted had it fail with 75 or 126. Now the need keeps a copy of itself until its program exists, and becomes that again if the machine has no process, memory or agent for it.
+To ask first whether a fork would work would cost every frame a round trip, and still race. To wait on that node would hold its room while other machines stood idle.
+A failure after the fork is still the command's own, since its `ulimit` may be the cause, and would follow it to every machine.
 
 ## The shell around a need
 

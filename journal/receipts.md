@@ -43,6 +43,19 @@ These were not in the prototype.
 - **Inputs are stamped when the need has its room,** and not when it is queued. An edit meanwhile would make a good frame run again.
 - **The digest leaves out what the layer adds to `PATH`,** and bash's `_`. We had missed that. Where `vsh`'s folder is read-only, each machine has its own folder for `need`, and an attempt that began on another rendered everything again. It showed only as a slow figure.
 
+## `VP_RESUME` in a later attempt
+
+A frame that had been evicted began afresh if its script was lost too. That was nearly all of [a night's waste](night.md).
+
+| Option | Why not, or why |
+|---|---|
+| A receipt for each eviction, with the outputs' stamps | A power cut leaves none, and voids an earlier one, since the resumed run has written on |
+| A mark for the command and its inputs, made as it begins | The scene is edited, and the next run is lost before it has removed the old checkpoint. The third would resume from that |
+| **A folder for the outputs, with a mark for every command and inputs that ever began to make them** | Built. Marks are only added, so one that lands late can only cause doubt |
+
+One more file there says that the last run did not end by itself. It is removed before a failure is reported, or a bad checkpoint would fail every `vp resume`. It is also removed before the receipt is made, or a finished picture that was damaged later would pass for a checkpoint.
+The price is that a frame whose scene has once changed never resumes across the job's attempts again.
+
 ## The cost
 
 On three machines that shared three busy cores, 2,000 frames that do nothing took 4.6 s without `-o` and 5.8 s with it, in one run each. A later attempt skipped them all in 0.10 to 0.14 s.

@@ -15,6 +15,7 @@ class Mishaps:
         self.rig, self.rng = rig, rng
         self.cuts: list[Cut] = []
         self.faults: list[str] = []
+        self.seen_parked = 0  # Frames that had not yet gone on when their machine was empty.
         self.kinds: dict[str, Callable[[], None]] = {
             "script": self.lose_script, "coordinator": self.lose_coordinator, "worker": self.lose_worker,
             "reclaim": self.reclaim, "sick": self.sicken, "blackout": lambda: self.cut_power(*rig.machines)}
@@ -54,6 +55,7 @@ class Mishaps:
         drain = self.rig.vp("drain", "--deadline", NOTICE, machine)
         if drain.returncode != 0:
             self.faults.append(f"the drain of {machine} gave {drain.returncode}: {drain.stderr.strip()}")
+        self.seen_parked += sum("parked" in (row["why"] or "") for row in self.rig.ask("ps"))
         self.rig.power_off(machine)
         time.sleep(OUTAGE / 2)
         self.rig.power_on(machine)

@@ -11,7 +11,7 @@ need -m 1G --retry 3 -i "$scene" -o "$folder/shot.blend" \
 	blender -b --factory-startup --python-exit-code 1 -P "$scene" -- "$folder/shot.blend" "$frames" "$width" >/dev/null || exit
 
 for frame in $(seq "$frames"); do
-	need -c 2 -m 1G --retry 3 -i "$folder/shot.blend" -o "$folder/frame-$(printf %04d "$frame").bmp" \
+	need -c 2 -m 1G --retry 3 --evict park -i "$folder/shot.blend" -o "$folder/frame-$(printf %04d "$frame").bmp" \
 		blender -b "$folder/shot.blend" -t 2 -o "$folder/frame-####" -f "$frame" >/dev/null &
 	eval "frame_of_$!=$frame"
 done

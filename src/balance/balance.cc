@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "room/matcher.h"
+#include "room/parking_lot.h"
 
 namespace vproc::balance {
 namespace {
@@ -91,7 +92,7 @@ void Balance::move(Pid pid, NodeId to, std::function<void(MoveResult)> done) {
   if (deadline_.has_signalled(pid))
     return done(tl::unexpected(MoveError{Error::refused, "it has been told to end"}));
   if (Kernel::tenancy_of(*process) != nullptr) return room_.move_away(*process, std::move(done));
-  const bool is_queued = kernel_.pproc_of(*process).waits_for().has_value();
+  const bool is_queued = kernel_.pproc_of(*process).waits_for() || room::is_in_lot(*process);
   if (is_queued || Kernel::waits_for_need(*process)) {
     // The balancer may have chosen it before it began to wait.
     if (!roster_.is_draining(roster_.here()))

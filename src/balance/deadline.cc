@@ -11,6 +11,9 @@ namespace {
 constexpr Duration pace = 100ms;
 constexpr Duration longest_margin = 1s;  // For the last exits to be reported.
 constexpr Duration longest_grace = 10s;  // After SIGTERM.
+constexpr Duration parking_slack = 10s;
+// A quarter of a gigabit link, since many machines may be reclaimed at once, and share one file server.
+constexpr std::uint64_t bytes_parked_in_a_second = 30 << 20;
 
 // A need's parent is told by its status. Any other process may answer SIGTERM by exiting with 0.
 void announce(Vproc& process, bool is_need) {
@@ -41,7 +44,8 @@ void Deadline::set(Duration left) {
   const Instant end = timers_.now() + left;
   if (times_ && times_->end <= end) return;
   const Duration margin = std::min(left / 10, longest_margin);
-  times_ = {end, end - margin, end - margin - std::min(left / 2, longest_grace), margin};
+  times_ = {end, end - margin, end - margin - std::min(left / 2, longest_grace), margin,
+            timers_.now() + margin};
   timer_.set(0s);
 }
 
@@ -62,8 +66,9 @@ void Deadline::cancel() {
 void Deadline::step() {
   timer_.set(pace);
   if (!roster_.is_draining(roster_.here())) return;
+  const Instant park = time_to_park();
   for (const auto& [id, hold] : room_.holds().all()) {
-    if (const Lease* lease = room_.evictions().lease_of(id)) press_need(id, hold, Lease(*lease));
+    if (const Lease* lease = room_.evictions().lease_of(id)) press_need(id, hold, Lease(*lease), park);
   }
   if (timers_.now() < times_->terminate) return;
   for (Vproc* process : kernel_.residents()) {
@@ -72,15 +77,27 @@ void Deadline::step() {
   }
 }
 
-void Deadline::press_need(HoldId id, const room::Hold& hold, const Lease& lease) {
+Instant Deadline::time_to_park() const {
+  std::uint64_t bytes = 0;
+  for (const auto& [id, hold] : room_.holds().all()) {
+    if (!room_.evictions().would_park(id)) continue;
+    for (const Pid tenant : hold.tenants) bytes += kernel_.pproc_of(*kernel_.find(tenant)).footprint().memory;
+  }
+  const Duration writing = std::chrono::seconds(bytes / bytes_parked_in_a_second);
+  return std::max(times_->park, times_->terminate - parking_slack - writing);
+}
+
+void Deadline::press_need(HoldId id, const room::Hold& hold, const Lease& lease, Instant park) {
   const Instant now = timers_.now();
+  if (room_.evictions().is_parking(id) && now < times_->kill) return;
   if (now >= times_->terminate) {
     if (!lease.fate && !lease.is_attempt) announce(*kernel_.find(*hold.tenants.begin()), true);
     strike(kernel_.find(*hold.tenants.begin())->job());
     const Duration grace = std::max(times_->kill - now, Duration());
     return room_.leases().end(id, lease.holder, {Status::evicted(), SIGTERM, grace});
   }
-  if (!lease.terms.eviction) return;
+  if (room_.evictions().would_park(id) && now >= park) return room_.evictions().evict(id, times_->kill);
+  if (!lease.terms.eviction || room_.evictions().would_park(id)) return;
   // One that wants more time than there is may yet be able to move.
   const bool has_been_refused =
       std::ranges::any_of(hold.tenants, [this](Pid tenant) { return drain_.was_refused(tenant); });
@@ -91,6 +108,10 @@ void Deadline::press_need(HoldId id, const room::Hold& hold, const Lease& lease)
 
 // A script that can move is never ended, however short the time.
 void Deadline::press_process(Vproc& process) {
+  if (room::is_in_lot(process)) {
+    if (timers_.now() >= times_->end && drain_.is_stuck(process.pid())) process.exit(Status::evicted());
+    return;
+  }
   const bool is_slow = kernel_.pproc_of(process).move_cost() != 0 && drain_.is_moving(process.pid());
   if (!is_slow && !drain_.is_stuck(process.pid())) return;
   const Uid user = process.job().uid;

@@ -29,11 +29,13 @@ class Deadline {
     Instant end;
     Instant kill, terminate;  // For SIGKILL and SIGTERM.
     Duration lead;            // An eviction is asked for so long before its signal is due.
+    Instant park;             // The earliest, which leaves a moment for moves to find room.
   };
 
   void step();
   void strike(const Job& job);
-  void press_need(HoldId id, const room::Hold& hold, const Lease& lease);
+  Instant time_to_park() const;
+  void press_need(HoldId id, const room::Hold& hold, const Lease& lease, Instant park);
   void press_process(Vproc& process);
 
   const Roster& roster_;

@@ -28,14 +28,18 @@ struct Evictions::Reply {
   static constexpr std::string_view name = "WhetherAttemptCouldBeRepeated";
   Question question;
   bool could = false;
+  Seniority seniority;  // The sender's.
 };
 
-Evictions::Evictions(Timers& timers, Post& post, Kernel& kernel, const Holds& holds, Leases& leases)
+Evictions::Evictions(Timers& timers, Post& post, Kernel& kernel, const Holds& holds, Leases& leases,
+                     Parker& parker, ParkingLot& lot)
     : timers_(timers),
       post_(post),
       kernel_(kernel),
       holds_(holds),
       leases_(leases),
+      parker_(parker),
+      lot_(lot),
       sweep_timer_(timers, [this] { questions_.clear(); }),
       requeue_timer_(timers, [this] {
         while (!requeues_.empty()) answer_requeues(requeues_.begin()->first, std::nullopt);
@@ -59,16 +63,28 @@ const Lease* Evictions::lease_of(HoldId id) const {
 
 bool Evictions::is_leaving(HoldId id) const {
   const Lease* lease = lease_of(id);
-  return lease != nullptr && lease->fate;
+  return lease != nullptr && (lease->fate || is_parking(id));
+}
+
+bool Evictions::would_park(HoldId id) const {
+  const Lease* lease = lease_of(id);
+  return lease != nullptr && lease->terms.eviction && lease->terms.eviction->parks &&
+         !parker_.has_given_up(id);
 }
 
 void Evictions::evict(HoldId id, Instant latest) {
   const Lease* lease = lease_of(id);
   if (lease == nullptr || !lease->terms.eviction || is_leaving(id)) return;
-  if (const Vproc* attempt = kernel_.find(lease->holder)) ask(*attempt, latest.time_since_epoch());
+  if (would_park(id) && parker_.is_in_a_move(id)) return;
+  if (const Vproc* attempt = kernel_.find(lease->holder))
+    ask(*attempt, would_park(id) ? Purpose::parking : Purpose::eviction, latest);
 }
 
 void Evictions::requeue(Vproc& process, Done done) {
+  if (is_in_lot(process)) {
+    process.exit(Status::evicted());
+    return done(MoveResult());
+  }
   const Lease* lease = innermost_attempt(process);
   const Pproc& pproc = kernel_.pproc_of(process);
   if (pproc.attempt() != 0 && (lease == nullptr || lease->holder != process.pid()))
@@ -83,32 +99,43 @@ void Evictions::requeue(Vproc& process, Done done) {
     return done(refusal("its 'need' has been lost, so nothing would queue it again"));
   requeues_.emplace(attempt->pid(), std::move(done));
   requeue_timer_.set_within(question_life);
-  ask(*attempt, std::nullopt);
+  ask(*attempt, Purpose::requeue);
 }
 
-void Evictions::ask(const Vproc& attempt, std::optional<Duration> latest) {
-  post_.send(kernel_.node_of_parent(attempt), Question{attempt.pid(), attempt.ppid(), latest});
+void Evictions::ask(const Vproc& attempt, Purpose purpose, Instant latest) {
+  post_.send(kernel_.node_of_parent(attempt),
+             Question{attempt.pid(), attempt.ppid(), purpose, latest.time_since_epoch()});
+}
+
+std::optional<Evictions::Purpose> Evictions::question_for(Pid retrier) const {
+  const auto asked = questions_.find(retrier);
+  return asked != questions_.end() ? std::optional(asked->second.second.purpose) : std::nullopt;
 }
 
 void Evictions::answer(Pid retrier, bool could) {
   if (const auto asked = questions_.extract(retrier))
-    post_.send(asked.mapped().first, Reply{asked.mapped().second, could});
+    post_.send(asked.mapped().first,
+               Reply{asked.mapped().second, could, seniority_of(*kernel_.find(retrier))});
 }
 
 void Evictions::on(const Reply& reply) {
-  const auto& [pid, retrier, latest] = reply.question;
+  const auto& [pid, retrier, purpose, latest] = reply.question;
+  if (purpose == Purpose::going_on) return lot_.on_answer(pid, reply.could);
   const Vproc* attempt = kernel_.find(pid);
   if (attempt == nullptr || innermost_attempt(*attempt) == nullptr || fate_of(*attempt) ||
       Kernel::has_died(*attempt))
     return answer_requeues(pid, std::nullopt);
   if (!reply.could) {
-    if (latest) on_refused(Kernel::tenancy_of(*attempt)->hold);
+    if (purpose != Purpose::requeue) on_refused(Kernel::tenancy_of(*attempt)->hold);
     return answer_requeues(pid, refusal("it could not be run again: its streams cannot be put back as they "
                                         "were, or its 'need' has been told to end"));
   }
-  if (latest) {
+  if (const HoldId id = Kernel::tenancy_of(*attempt)->hold;
+      purpose == Purpose::parking && !requeues_.contains(pid)) {
+    if (would_park(id)) parker_.park(id, pid, reply.seniority);
+  } else if (purpose == Purpose::eviction) {
     RARE("a need is evicted");
-    end(*attempt, std::max(Instant(*latest) - timers_.now(), Duration()));
+    end(*attempt, std::max(Instant(latest) - timers_.now(), Duration()));
   } else if (requeues_.contains(pid)) {
     end(*attempt, Duration::max());
   }

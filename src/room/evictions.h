@@ -1,12 +1,13 @@
-// Ends attempts that are to be queued again: to make room, or because somebody asks. The `need` that would
-// queue the next attempt is asked first, since an attempt whose streams cannot be put back must be left to
-// run.
+// Ends or parks attempts that are to be queued again: to make room, or because somebody asks. The `need` that
+// would queue the next attempt is asked first, since an attempt whose streams cannot be put back must be left
+// to run.
 #pragma once
 
 #include <functional>
 #include <map>
 
 #include "room/leases.h"
+#include "room/parker.h"
 
 namespace vproc::room {
 
@@ -14,7 +15,8 @@ class Evictions {
  public:
   using Done = std::function<void(std::optional<MoveResult>)>;  // As for RoomKeeper::requeue.
 
-  Evictions(Timers& timers, Post& post, Kernel& kernel, const Holds& holds, Leases& leases);
+  Evictions(Timers& timers, Post& post, Kernel& kernel, const Holds& holds, Leases& leases, Parker& parker,
+            ParkingLot& lot);
 
   // The lease of a hold's outermost need, or null if it has not begun or has only strays.
   const Lease* lease_of(HoldId id) const;
@@ -22,10 +24,15 @@ class Evictions {
   // it is to be called again every so often.
   void evict(HoldId id, Instant latest);
   bool is_leaving(HoldId id) const;  // Its room is about to come free.
+  bool would_park(HoldId id) const;
+  bool is_parking(HoldId id) const { return parker_.is_parking(id); }
   void requeue(Vproc& process, Done done);
+  void ask_if_may_go_on(const Vproc& attempt) { ask(attempt, Purpose::going_on); }
 
-  // For `need --retry`, which is woken when it is asked whether its attempt could be run again.
-  bool is_asked(Pid retrier) const { return questions_.contains(retrier); }
+  // For `need --retry`, which is woken when it is asked whether its attempt could be run again, or for the
+  // last of these, whether its inputs are as they were when it was parked.
+  enum class Purpose : std::uint8_t { eviction, requeue, parking, going_on };
+  std::optional<Purpose> question_for(Pid retrier) const;
   void answer(Pid retrier, bool could);
 
   std::size_t size() const { return questions_.size() + requeues_.size(); }
@@ -36,11 +43,12 @@ class Evictions {
   struct Question {
     static constexpr std::string_view name = "CouldAttemptBeRepeated";
     Pid attempt, retrier;
-    std::optional<Duration> latest;  // For an eviction, on the asker's clock.
+    Purpose purpose = Purpose::eviction;
+    Duration latest{};  // For an eviction, on the asker's clock.
   };
   struct Reply;
 
-  void ask(const Vproc& attempt, std::optional<Duration> latest);
+  void ask(const Vproc& attempt, Purpose purpose, Instant latest = {});
   void on(const Reply& reply);
   void end(const Vproc& attempt, Duration most_grace);
   void answer_requeues(Pid attempt, const std::optional<MoveResult>& result);
@@ -50,6 +58,8 @@ class Evictions {
   Kernel& kernel_;
   const Holds& holds_;
   Leases& leases_;
+  Parker& parker_;
+  ParkingLot& lot_;
   std::map<Pid, std::pair<Incarnation, Question>> questions_;
   std::multimap<Pid, Done> requeues_;  // By attempt.
   Timer sweep_timer_, requeue_timer_;

@@ -56,6 +56,16 @@ bool Mover::is_tied(const Hold& hold) const {
   });
 }
 
+bool Mover::is_parked(const Hold& hold) const {
+  return std::ranges::any_of(
+      hold.tenants, [this](Pid tenant) { return Kernel::parked_as(*kernel_.find(tenant)) != nullptr; });
+}
+
+void Mover::stop_seeking(HoldId id) {
+  if (is_moving(id) && !has_destination(id))
+    finish(id, refusal("its need is being parked", Error::unavailable));
+}
+
 std::set<std::string> Mover::inner_tags(const Hold& hold) const {
   std::set<std::string> all;
   for (const Pid tenant : hold.tenants) {
@@ -78,7 +88,7 @@ bool Mover::would_outgrow(const Hold& hold) const {
 
 void Mover::move(HoldId id, NodeId to, bool force, Done done, Pid named) {
   const Hold* hold = holds_.find(id);
-  if (hold == nullptr || !hold->awaited.empty()) return done(std::nullopt);
+  if (hold == nullptr || !hold->awaited.empty() || is_parked(*hold)) return done(std::nullopt);
   Move move{.reach = {.node = to, .tags = inner_tags(*hold)},
             .force = force,
             .done = std::move(done),
@@ -91,7 +101,7 @@ void Mover::move(HoldId id, NodeId to, bool force, Done done, Pid named) {
 
 void Mover::move_to_machine(HoldId id, const std::string& machine, Pid waiter, Done done) {
   const Hold* hold = holds_.find(id);
-  if (hold == nullptr || !hold->awaited.empty()) return done(std::nullopt);
+  if (hold == nullptr || !hold->awaited.empty() || is_parked(*hold)) return done(std::nullopt);
   Move move{.reach = {.tags = inner_tags(*hold)}, .done = std::move(done), .named = waiter, .waits = true};
   move.reach.machine = machine;
   begin(id, std::move(move));
@@ -160,6 +170,7 @@ void Mover::step(HoldId id) {
     return !leases.empty() && leases.front().fate;
   };
   if (std::ranges::any_of(tenants, is_doomed)) return finish(id, refusal("its need has been told to end"));
+  if (is_parked(*holds_.find(id))) return finish(id, refusal("its need is being parked", Error::unavailable));
   const auto has_local_tmp = [this](Pid tenant) {
     return Kernel::tenancy_of(*kernel_.find(tenant))->has_local_tmp;
   };

@@ -29,6 +29,9 @@ class Mover {
   void on_departed(HoldId id);
 
   bool is_moving(HoldId id) const { return moves_.contains(id); }
+  bool has_destination(HoldId id) const { return is_moving(id) && moves_.at(id).to != Incarnation{}; }
+  void stop_seeking(HoldId id);  // Gives up a move that has no destination yet.
+  std::set<std::string> inner_tags(const Hold& hold) const;
   std::size_t size() const { return moves_.size() + retreats_.size(); }
 
  private:
@@ -58,7 +61,7 @@ class Mover {
   void finish(HoldId id, const MoveResult& result);
   void review_retreats();
   bool is_tied(const Hold& hold) const;
-  std::set<std::string> inner_tags(const Hold& hold) const;
+  bool is_parked(const Hold& hold) const;
   bool would_outgrow(const Hold& hold) const;
 
   Roster& roster_;

@@ -72,12 +72,14 @@ Parsed<void> add_reasons(Terms::Reasons& reasons, std::string_view text) {
 }
 
 Parsed<void> set_eviction(Terms& terms, std::string_view text) {
-  if (text == "park")
-    return complain("this version cannot park a need; give SIGNAL:SECONDS, such as TERM:30");
+  if (text == "park") {
+    terms.eviction = {.signal = SIGTERM, .grace = 10s, .parks = true};
+    return {};
+  }
   const std::size_t colon = text.find(':');
   const std::optional<int> signal = parse_signal(text.substr(0, colon));
   if (colon == std::string_view::npos || !signal || *signal == 0)
-    return complain("'{:.40}' is not SIGNAL:SECONDS, such as TERM:30", text);
+    return complain("'{:.40}' is not 'park' or SIGNAL:SECONDS, such as TERM:30", text);
   if (default_action(*signal) == DefaultAction::stop)
     return complain("SIG{} would stop the command, and not end it", signal_name(*signal));
   return parse_seconds(text.substr(colon + 1)).map([&](Duration grace) {
@@ -176,6 +178,8 @@ Parsed<NeedOptions> parse_need(std::span<const std::string_view> words) {
   }
   if (options.terms.retry_on != Terms::Reasons() && !options.retries)
     return complain("--on needs --retry N, which says how often to try again");
+  if (options.terms.eviction && options.terms.eviction->parks && options.has_local_tmp)
+    return complain("a need with --local-tmp cannot be parked; give --evict SIGNAL:SECONDS");
   if (options.terms.eviction && !options.retries) options.retries = 0;
   return options;
 }

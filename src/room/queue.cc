@@ -96,7 +96,7 @@ void Queue::remove(Place& place) {
 }
 
 // A grant's demand is as it was reported, and so may avoid more machines than its line's. One that has been
-// stopped or killed is in line until its next slice.
+// stopped or killed is in line until its next slice, and one that is parked while it moves.
 Place* Queue::first_in_line(const Demand& granted, const Member& node) const {
   Demand like = granted;
   like.reach.avoided.clear();
@@ -109,8 +109,9 @@ Place* Queue::first_in_line(const Demand& granted, const Member& node) const {
     if (line->second.is_resting || like.is_attempt != granted.is_attempt || !like.reach.includes(node))
       continue;
     const auto& places = line->second.places;
-    const auto awake =
-        std::ranges::find_if(places, [](const auto& entry) { return !entry.second->process_->must_yield(); });
+    const auto awake = std::ranges::find_if(places, [](const auto& entry) {
+      return !entry.second->process_->must_yield() && Kernel::is_at_rest(*entry.second->process_);
+    });
     if (awake != places.end() && (first == nullptr || awake->first < first->seniority_))
       first = awake->second;
   }

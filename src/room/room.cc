@@ -31,7 +31,9 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
       ancestors_(roster, timers, post, kernel),
       matcher_(std::make_unique<Matcher>(roster, timers, post)),
       leases_(std::make_unique<Leases>(roster, timers, post, kernel, holds_)),
-      evictions_(std::make_unique<Evictions>(timers, post, kernel, holds_, *leases_)),
+      lot_(make_lot(timers)),
+      parker_(std::make_unique<Parker>(roster, timers, kernel, holds_, mover_, *lot_)),
+      evictions_(std::make_unique<Evictions>(timers, post, kernel, holds_, *leases_, *parker_, *lot_)),
       strays_(std::make_unique<Strays>(timers, kernel, holds_)),
       streaks_(std::make_unique<Streaks>(roster, kernel, liaison_)),
       wake_timer_(timers, [this] { wake_sleepers(); }),
@@ -41,6 +43,7 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
     if (hooks_.changed) hooks_.changed(job);
   };
   holds_.on_released = [this](HoldId id) {
+    parker_->on_released(id);
     if (hooks_.released) hooks_.released(id);
   };
   strays_->on_vacated = [this](HoldId id, JobId job) {
@@ -72,9 +75,18 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
 
 Room::~Room() = default;
 
+std::unique_ptr<ParkingLot> Room::make_lot(Timers& timers) {
+  ParkingLot::Hooks hooks{
+      .follow_parent = [this](Vproc& holder) { follow_parent(holder, no_node); },
+      .ask_if_may_go_on = [this](const Vproc& holder) { evictions_->ask_if_may_go_on(holder); },
+      .leaving = [this](Vproc& tenant) { announce_leaving(tenant, std::nullopt); },
+      .back = [this](Vproc& tenant) { on_entered(tenant); }};
+  return std::make_unique<ParkingLot>(roster_, timers, kernel_, holds_, queue_, std::move(hooks));
+}
+
 std::size_t Room::size() const {
   return holds_.all().size() + queue_.size() + mover_.size() + matcher_->size() + leases_->size() +
-         evictions_->size() + strays_->size() + ways_back_.size();
+         evictions_->size() + strays_->size() + ways_back_.size() + parker_->size() + lot_->size();
 }
 
 Room::Answer Room::ask(Place& place, Vproc& process, const Request& request) {
@@ -244,6 +256,7 @@ bool Room::put_back(Vproc& process, int error) {
   if (hooks_.departed) hooks_.departed(process);
   liaison_.tell(TurnedAway{roster_.here(), process.job().uid});
   give_back(process);
+  Kernel::set_parked(process, std::nullopt);
   ways_back_.extract(process.pid()).mapped()(process);
   process.wake();
   return true;
@@ -302,12 +315,33 @@ bool Room::awaits_remains(Vproc& tenant, Status status, std::function<void()> th
   return leases_->awaits_remains(tenant, status, std::move(then));
 }
 
-void Room::on_left(Vproc& tenant, std::optional<Status> status) {
+void Room::announce_leaving(Vproc& tenant, std::optional<Status> status) {
   const Tenancy& tenancy = *Kernel::tenancy_of(tenant);
   close_way_back(tenant);
   if (status && tenancy.command && hooks_.ended) hooks_.ended(tenant, *tenancy.command, *status);
   if (!status && tenancy.command && hooks_.departed) hooks_.departed(tenant);
   if (hooks_.changed) hooks_.changed(tenant.job().id);
+}
+
+void Room::on_parked_woken(Vproc& process) {
+  if (is_in_lot(process)) return lot_->on_woken(process);
+  parker_->on_woken(Kernel::tenancy_of(process)->hold);
+}
+
+// To those who watch needs, one that ends while it is parked comes back for that moment.
+void Room::on_parked_left(Vproc& process, std::optional<Status> status) {
+  if (!is_in_lot(process)) return on_parked_woken(process);
+  lot_->on_left(process, status);
+  const Tenancy& last = *Kernel::parked_as(process)->tenancy;
+  if (!status || !last.command) return;
+  Kernel::set_tenancy(process, last);
+  if (hooks_.arrived) hooks_.arrived(process, *last.command);
+  announce_leaving(process, status);
+}
+
+void Room::on_left(Vproc& tenant, std::optional<Status> status) {
+  announce_leaving(tenant, status);
+  const Tenancy& tenancy = *Kernel::tenancy_of(tenant);
   const HoldId id = tenancy.hold;
   if (!status) mover_.on_departed(id);
   const bool died_with_parent =

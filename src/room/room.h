@@ -13,6 +13,8 @@ namespace vproc::room {
 class Evictions;
 class Leases;
 class Matcher;
+class Parker;
+class ParkingLot;
 class Strays;
 class Streaks;
 
@@ -113,11 +115,15 @@ class Room final : private RoomKeeper {
   Status on_dying(Vproc& tenant, Status status) override;
   bool awaits_remains(Vproc& tenant, Status status, std::function<void()> then) override;
   void on_left(Vproc& tenant, std::optional<Status> status) override;
+  void on_parked_woken(Vproc& process) override;
+  void on_parked_left(Vproc& process, std::optional<Status> status) override;
   void on_child_lost(Vproc& tenant) override;
   void move(Vproc& tenant, NodeId to, bool force, Mover::Done done) override;
   void move_to_machine(Vproc& tenant, const std::string& machine, Mover::Done done) override;
   void requeue(Vproc& process, Mover::Done done) override;
 
+  std::unique_ptr<ParkingLot> make_lot(Timers& timers);
+  void announce_leaving(Vproc& tenant, std::optional<Status> status);
   void leave_hold(Vproc& process);
   void wake_sleepers();
   void wake_followers();
@@ -145,6 +151,8 @@ class Room final : private RoomKeeper {
   Ancestors ancestors_;
   std::unique_ptr<Matcher> matcher_;
   std::unique_ptr<Leases> leases_;
+  std::unique_ptr<ParkingLot> lot_;
+  std::unique_ptr<Parker> parker_;
   std::unique_ptr<Evictions> evictions_;
   std::unique_ptr<Strays> strays_;
   std::unique_ptr<Streaks> streaks_;

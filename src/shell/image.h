@@ -53,6 +53,7 @@ struct Wish {
   SignalMask blocked = 0;              // Likewise.
   std::vector<StreamMark> marks;       // Of the attempt that is under way, or about to be.
   bool must_rewind = false;
+  Box<std::string> parked_inputs;  // Their stamps from when the attempt was last to be parked.
   bool is_told_to_end = false;
   std::uint8_t told_to_stop_by = 0;           // A signal that it is passing on.
   std::optional<vproc::Scope> stopped_heirs;  // To whom it has passed a SIGSTOP, and no SIGCONT since.

@@ -89,13 +89,26 @@ void Retrier::ask_for_more_memory(std::uint64_t outgrown) {
   wish_.need.memory = std::max({wish_.need.memory, outgrown, std::min(2 * outgrown, most)});
 }
 
-// False while the streams are being looked at.
+// False while the inputs or the streams are being looked at.
 bool Retrier::answer_evictor() {
+  using enum room::Evictions::Purpose;
   room::Evictions& evictions = services_.room.evictions();
-  if (wish_.attempt == 0 || !(evictions.is_asked(self_->pid()) || rewind_.is_checking())) return true;
+  const auto purpose = evictions.question_for(self_->pid());
+  const bool needs_stamps = (purpose == parking || purpose == going_on) && !rewind_.is_checking();
+  if (!needs_stamps) checks_ = {};  // Stamps for a question that has lapsed must not answer the next.
+  if (wish_.attempt == 0 || !(purpose || rewind_.is_checking())) return true;
+  if (needs_stamps) {
+    const auto stamps = checks_.stamp(as_subject(), wish_.files.inputs, local::Stamp::Purpose::inputs);
+    if (!stamps) return false;
+    if (purpose == going_on) {
+      evictions.answer(self_->pid(), stamps->value_or("") == wish_.parked_inputs.or_blank());
+      return true;
+    }
+    wish_.parked_inputs = stamps->value_or("");
+  }
   const std::optional<bool> could =
       rewind_.could_put_back(services_.streams, *self_, state_.descriptors, wish_.marks);
-  if (could) evictions.answer(self_->pid(), *could && !wish_.is_told_to_end);
+  if (could && purpose != going_on) evictions.answer(self_->pid(), *could && !wish_.is_told_to_end);
   return could.has_value();
 }
 

@@ -16,7 +16,7 @@ namespace {
 
 constexpr std::string_view usage =
     "usage: need [-c CORES] [-m SIZE] [-r NAME=COUNT] [-t TAG] [-i FILE] [-o FILE] [--local-tmp]\n"
-    "            [--retry N [--on fail,memory,timeout]] [--timeout S] [--evict SIGNAL:SECONDS] COMMAND "
+    "            [--retry N [--on fail,memory,timeout]] [--timeout S] [--evict SIGNAL:SECONDS|park] COMMAND "
     "[ARG...]";
 constexpr int usage_error = 2;
 

@@ -149,7 +149,7 @@ struct Core {
   Dispatcher dispatcher{roster,          hooks,   residents, child_tables, rows,       courier,
                         orphaned_groups, parents, exits,     stops,        row_gate,   children,
                         groups,          moves,   kills,     calls,        job_notices};
-  Slices slices{scheduler, residents, debts, parents, exits, signals, children, newborns, moves};
+  Slices slices{hooks, scheduler, residents, debts, parents, exits, signals, children, newborns, moves};
   SystemCalls system_calls{roster,  hooks,    scheduler, child_tables, job_notices, parents, exits,
                            signals, children, groups,    strays,       forks,       calls};
 };

@@ -211,6 +211,29 @@ void Kernel::set_tenancy(Vproc& resident, std::optional<Tenancy> tenancy) {
   static_cast<Resident&>(resident).ensure_extras().tenancy = std::move(tenancy);
 }
 
+const Parked* Kernel::parked_as(const Vproc& resident) {
+  const auto& process = static_cast<const Resident&>(resident);
+  return process.is_parked() ? &*process.extras->parked : nullptr;
+}
+
+void Kernel::set_parked(Vproc& resident, std::optional<Parked> parked) {
+  static_cast<Resident&>(resident).ensure_extras().parked = std::move(parked);
+}
+
+bool Kernel::is_at_rest(const Vproc& resident) {
+  const auto& process = static_cast<const Resident&>(resident);
+  return process.state.is(Stage::settled) && process.next_pproc == nullptr;
+}
+
+void Kernel::shed(Vproc& resident) {
+  auto& process = static_cast<Resident&>(resident);
+  std::unique_ptr<Pproc> light = process.pproc->shed();
+  if (light == nullptr) return;
+  process.pproc = std::move(light);
+  process.pproc_stopped = false;
+  process.pproc->bind(process);
+}
+
 bool Kernel::is_interrupted(const Vproc& resident) {
   return static_cast<const Resident&>(resident).presence[Resident::in_job]->is_interrupted;
 }

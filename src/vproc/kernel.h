@@ -215,6 +215,11 @@ class Kernel {
   static std::optional<SignalInfo::Audience> sigstop_of(const Vproc& resident);
   static const Tenancy* tenancy_of(const Vproc& resident);  // Null for most processes.
   static void set_tenancy(Vproc& resident, std::optional<Tenancy> tenancy);
+  static const Parked* parked_as(const Vproc& resident);  // Null for most processes.
+  static void set_parked(Vproc& resident, std::optional<Parked> parked);
+  // Whether its pproc may be parked or unparked just now: it is not ending, executing or frozen for a move.
+  static bool is_at_rest(const Vproc& resident);
+  static void shed(Vproc& resident);  // See Pproc::shed. Not from inside a pproc's method.
   // Makes it the runner of an undertaking. See undertaking.h.
   static void pledge(Vproc& resident, std::string pledge);
   const Vproc* awaiting_receipt(Pid runner) const;  // Null once its exit waits no longer.

@@ -121,6 +121,16 @@ class Pproc {
   // Roughly how many bytes a move would send, where that is far more than a message's worth.
   virtual std::uint64_t move_cost() const { return 0; }
 
+  // Parking. `park` is asked until the pproc is frozen, with all that is large in it written to a file. Then
+  // comes `thaw`, or `shed`, which may give a pproc that holds none of that, to take this one's place. That
+  // one moves like any other.
+  virtual Freeze park() { return freeze(no_node); }
+  virtual std::unique_ptr<Pproc> shed() { return nullptr; }
+  // It is asked until it is ready to run (frozen) or refused. Until it has run, it can be shed again.
+  virtual Freeze unpark() { return {}; }
+  // The signals that the core takes to be caught, and that would end it were it not parked.
+  virtual std::uint64_t fatal_signals() const { return 0; }
+
   // A move, at the destination. `prepare` is asked until the copy is ready (frozen) or refused; the copy
   // must do nothing until the first `run` or `stop`, and is destroyed if the move is given up.
   virtual Freeze prepare() { return {}; }

@@ -54,7 +54,8 @@ struct Terms {
   };
   struct Eviction {
     std::uint8_t signal = 0;
-    Duration grace{};  // Until SIGKILL.
+    Duration grace{};    // Until SIGKILL.
+    bool parks = false;  // The other two are then for a need that cannot be parked.
   };
 
   Reasons retry_on;
@@ -88,6 +89,14 @@ struct Tenancy {
   StandardPipes pipes;
 };
 
+// A process of a need that is being parked, is parked, or is about to go on. The core does not run it.
+struct Parked {
+  std::optional<Tenancy> tenancy;  // As it was. From the moment at which the need gives up its room.
+  std::string ticket;              // In the holder of its lease: the keeper's record of the whole need.
+
+  Pid holder() const { return tenancy->leases.front().holder; }
+};
+
 class Vproc;
 
 class RoomKeeper {
@@ -100,6 +109,10 @@ class RoomKeeper {
   virtual bool awaits_remains(Vproc& tenant, Status status, std::function<void()> then) = 0;
   // A tenant has ended with that status, or has moved away.
   virtual void on_left(Vproc& tenant, std::optional<Status> status) = 0;
+  // In place of a slice of a process that is Parked. It must not touch that one's pproc.
+  virtual void on_parked_woken(Vproc& process) = 0;
+  // As `on_left`, and after that if it is a tenant too.
+  virtual void on_parked_left(Vproc& process, std::optional<Status> status) = 0;
   // A tenant here has had a child killed by node failure.
   virtual void on_child_lost(Vproc& tenant) = 0;
   // Somebody asks for a tenant to be moved. With no result, the request is to be made again.

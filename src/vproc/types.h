@@ -212,6 +212,7 @@ struct Roll {
 enum class MovePurpose : std::uint8_t {
   asked,      // By a user, the balancer or a drain. A tenant takes its whole need along.
   to_parent,  // While it waits for room. Refused once it has some.
+  to_holder,  // Likewise, for a parked process that is to join the rest of its need.
   to_room,
   trial,  // It is frozen and thawed, to learn whether it could go to its room.
 };

@@ -1,10 +1,10 @@
-"""Renderers draw the same pixels however they are moved, and examples/render outlives a node."""
+"""Renderers draw the same pixels however they are moved or parked, and examples/render outlives a node."""
 import itertools
 import re
 import shutil
 import subprocess
 
-from program_test import ROOT, ProgramTest, eventually
+from program_test import ROOT, ProgramTest, eventually, programs_in
 
 EXAMPLE = ROOT / "examples/render"
 
@@ -36,6 +36,29 @@ class Render(ProgramTest):
         self.move(client.pid, 100)
         self.assertEndsWell(client, r"\A\Z")
         self.assertEqual(pixels((self.cluster.files / "moved.ppm").read_bytes()), pixels(self.on_linux("sh", "-c", povray)))
+
+    def test_blender_is_parked_and_goes_on_elsewhere(self):
+        cluster, scene = self.cluster, self.cluster.files / "parked.blend"
+        self.on_linux("blender", "-b", "--factory-startup", "-P", cluster.files / "scene.py", "--", scene, "1", "320")
+        render = ["blender", "-b", str(scene), "-t", "2", "-o"]
+        client = self.start("run", "-c", f"need -c 2 --evict park {' '.join(render)} //parked/# -f 1")
+        client.expect("Sample 1/")
+        frame, = [row for row in cluster.ask("ps") if row["command"].startswith("blender")]
+        cluster.must("kill", "-s", "STOP", frame["pid"])  # Or it might finish first.
+        filler = cluster.must("run", "--detach", "-c", "for n in 1 2 3 4; do need -c 2 sleep 600 & done; wait").strip()
+        eventually(lambda: sum(row["cores_held"] for row in cluster.ask("nodes")) == 10, "a full farm")
+        self.addCleanup(cluster.must, "undrain", frame["node"])
+        cluster.must("drain", "--deadline", 20, frame["node"])
+        cluster.must("kill", "-s", "CONT", frame["pid"])
+        self.assertEqual(cluster.process(frame["pid"])["state"], "queued")
+        eventually(lambda: not programs_in(cluster.files, "blender"), "the real process to go")
+        cluster.must("kill", "--job", filler)
+        status, rest = client.finish()
+        self.assertEqual(status, 0, rest)
+        self.assertNotIn("Read blend", rest, "it began again")
+        self.on_linux(*render, "//unparked/#", "-f", "1")
+        self.assertEqual(len(self.frames_in("unparked")), 1)
+        self.assertTrue(self.frames_in("parked") == self.frames_in("unparked"), "the pixels differ")
 
     def test_the_example_survives_moves_and_a_dead_node(self):
         client = self.start("run", "render.sh", "cluster", 4, 320, node=1)

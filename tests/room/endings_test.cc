@@ -115,7 +115,7 @@ TEST(Options, ThatCannotBeHonouredAreRefused) {
   night.ready();
   for (const std::string options :
        {"--on fail", "--retry 1 --on", "--retry 1 --on fail,", "--timeout 0", "--timeout 1h", "--timeout nan",
-        "--evict park", "--evict TERM", "--evict STOP:1", "--evict TERM:-1"})
+        "--evict park --local-tmp", "--evict TERM", "--evict STOP:1", "--evict TERM:-1"})
     EXPECT_EQ(night.run("need " + options + " true"), 2) << options;
   EXPECT_EQ(night.run("need need --evict TERM:1 true"), 1);
 }

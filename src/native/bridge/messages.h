@@ -293,7 +293,8 @@ struct State {
   std::uint64_t freezes = 0;  // So far. A new number, like another order, thaws the process.
   NodeId destination = no_node;
   std::vector<HostPort> cuttable;  // This move may cut connections to these.
-  std::uint64_t copying = 0;       // The freeze at which a copy ahead began, until the move is given up.
+  std::string tape;           // If this freeze parks the process: a file to make, and to write its memory to.
+  std::uint64_t copying = 0;  // The freeze at which a copy ahead began, until the move is given up.
   bool must_yield = false;
   // Signals stay in the core's queue until they are taken, so those that are left move with the process.
   std::optional<NextSignal> next_signal;
@@ -632,6 +633,12 @@ struct Image {
   std::vector<StreamKey> streams;
   std::vector<IoKey> unanswered;  // For each thread. 0 for none.
   bool is_outline = false;        // The process is to run on while its memory is copied ahead.
+  SignalMask fatal_signals = 0;   // As in Pproc.
+};
+
+// More of a tape has been written.
+struct Taping {
+  Key process = 0;
 };
 
 // The end of Order::freeze or of Order::prepare.

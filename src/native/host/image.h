@@ -13,12 +13,19 @@ struct Peer {
   std::uint64_t transfer = 0;  // It tells one attempt at a move from the next.
 };
 
+// The file with a parked process's memory.
+struct Tape {
+  std::string path;  // Empty unless it is parked.
+  SignalMask fatal_signals = 0;
+};
+
 struct Image {
   std::string command;
   bridge::Origin origin;
   std::vector<Stream> streams;
   std::uint64_t cpu_us = 0;  // What its job has been charged for it so far.
   bool is_outline = false;
+  Tape tape;
   // Only at the destination.
   std::vector<Io> unanswered;  // Of each thread.
   Peer source;

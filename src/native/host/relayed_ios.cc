@@ -89,6 +89,11 @@ const Io& RelayedIos::get(bridge::IoKey key) const {
   return found == entries_.end() ? none : found->second.io;
 }
 
+Io RelayedIos::take(bridge::IoKey key) {
+  const auto entry = entries_.extract(key);
+  return entry ? std::move(entry.mapped().io) : Io();
+}
+
 std::optional<IoResult> RelayedIos::poll(Entry& entry) {
   if (!entry.on_terminal) return streams_.poll(entry.io, self_);
   const SignalMask before = self_.blocked();

@@ -15,6 +15,7 @@ class RelayedIos {
   void on(bridge::PollIo poll, Debt debt);  // A new call waits for `debt`.
   void drop(bridge::IoKey key) { entries_.erase(key); }
   const Io& get(bridge::IoKey key) const;  // Empty if there is no such call.
+  Io take(bridge::IoKey key);              // Likewise.
 
   // Polls the calls that the agent has asked for, and gives what it does not know yet. A call on a terminal
   // may make a Vproc call, and so it waits while `core_is_busy` with another.

@@ -110,7 +110,8 @@ void route_messages(Services& services) {
             b::AddNotice, b::SetUser, b::Note, b::TookSignal, b::TakeSignal, b::Raise, b::Identify, b::Fork,
             b::Wait, b::VisitHome, b::WhichEnded, b::Probe, b::Call, b::BecomeShell, b::Exit, b::AddUsage,
             b::Halted, b::Finished, b::MoveReply, b::WantAllowance, b::WroteBehind, b::WroteAstray, b::Borrow,
-            b::ReadBorrowed, b::PipeUsers, b::WantChunk, b::Chunk, b::Copied, b::CouldNotStart>(services);
+            b::ReadBorrowed, b::PipeUsers, b::WantChunk, b::Chunk, b::Copied, b::CouldNotStart, b::Taping>(
+      services);
   route_pages(services);
   services.streams.hooks().is_without_pipes = [&services](const Vproc& program) {
     const auto found = services.started.find(&program);

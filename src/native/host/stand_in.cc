@@ -50,6 +50,7 @@ StandIn::StandIn(std::shared_ptr<Services> services, Image image)
     : services_(std::move(services)),
       command_(image.command),
       image_(std::move(image)),
+      tape_(image_->tape),
       footprint_{image_->cpu_us},
       timer_(services_->node.timers(), [this] { on_timer(); }) {}
 
@@ -169,13 +170,13 @@ void StandIn::on_agent_lost() {
   end(Status::killed(SIGKILL), fmt::format("its agent was lost: {}", agent_->link().loss()->why));
 }
 
-// The first cause of death wins. The core ignores the exit of a copy that has not landed: that is refused, or
-// ends when it is first run.
+// The first cause of death wins. A copy that has not run does not exit: it is refused, or ends when it is
+// first run.
 void StandIn::end(Status status, std::string why) {
   if (is_gone_) return;
   is_gone_ = true;
   refusal_ = std::move(why);
-  self_->exit(status);
+  if (state_.order != Order::prepare) self_->exit(status);
   self_->wake();
 }
 
@@ -352,6 +353,7 @@ void StandIn::on_signalled(const SignalInfo& info) {
 }
 
 bool StandIn::finish() {
+  remove_tape();
   if (agent_ == nullptr) return true;
   announce_leaving();
   state_.order = Order::finish;
@@ -408,7 +410,8 @@ Pproc::Freeze StandIn::freeze(NodeId to) {
     state_.order = Order::freeze;
     state_.destination = to;
     const Roster& roster = services_->node.roster();
-    if (is_move_forced_ || roster.is_draining(roster.here())) state_.cuttable = services_->reconnects;
+    if (is_move_forced_ || to == no_node || roster.is_draining(roster.here()))
+      state_.cuttable = services_->reconnects;
     ++state_.freezes;
     await_move_step();
     boost_.emplace();
@@ -424,6 +427,7 @@ void StandIn::save(Writer& image, NodeId /*to*/) {
   std::vector<const Io*> calls;
   calls.reserve(unanswered_.size());
   for (const bridge::IoKey key : unanswered_) calls.push_back(&ios_->get(key));
+  for (const Io& call : image_->unanswered) calls.push_back(&call);  // If it is parked.
   image_->cpu_us = footprint_.cpu_us;
   image_->save(image, services_->streams, {self_->node(), state_.process, transfer()}, calls);
   if (!is_unstarted()) image_->origin = std::string();  // Only its streams are needed until the copy lands.
@@ -442,6 +446,7 @@ void StandIn::run_again() {
   if (state_.order == Order::run || is_unstarted()) return;
   state_.order = Order::run;
   state_.cuttable.clear();
+  remove_tape();
   refusal_.reset();
   is_ready_ = false;
   unanswered_.clear();
@@ -454,7 +459,8 @@ void StandIn::run_again() {
 Pproc::Freeze StandIn::prepare() {
   INVARIANT(is_unstarted() || state_.order == Order::prepare,
             "a copy of program {} has run before its commit", self_->pid().number);
-  if (is_unstarted() && std::holds_alternative<bridge::Launch>(image_->origin)) return {};
+  if (is_unstarted() && (std::holds_alternative<bridge::Launch>(image_->origin) || !tape_.path.empty()))
+    return {};
   if (is_unstarted()) {
     state_.order = Order::prepare;
     start();
@@ -495,7 +501,7 @@ void StandIn::on(const bridge::DropIo& drop) {
 void StandIn::on(const bridge::Exit& exit) {
   if (!is_own_end(exit.status)) return agent_->reject("an impossible exit status");
   has_sent_all_output_ = true;
-  if (is_gone_) return;
+  if (is_gone_ || state_.order == Order::prepare) return;
   const auto& was_killed_for_memory = services_->hooks.was_killed_for_memory;
   const bool is_unexplained = exit.status == Status::killed(SIGKILL) && state_.order != Order::finish;
   if (!is_unexplained || !was_killed_for_memory || !was_killed_for_memory(*self_))
@@ -508,6 +514,7 @@ void StandIn::on(const bridge::Exit& exit) {
 }
 
 void StandIn::on(const bridge::AddUsage& more) {
+  if (state_.order == Order::prepare) return;  // A parked process's next copy will have used the same.
   self_->add_usage(more.usage);
   set_footprint({more.usage.user_us + more.usage.system_us});
 }
@@ -597,6 +604,7 @@ void StandIn::on(bridge::MoveReply reply) {
     }
     is_outline_ = image.is_outline = reply.image.is_outline;
     image_ = std::move(image);
+    tape_.fatal_signals = reply.image.fatal_signals;
     unanswered_ = std::move(reply.image.unanswered);
     move_waits_since_.reset();  // Until it is saved, the move waits for its ties or its debt.
     take_on_debt();

@@ -42,6 +42,13 @@ class StandIn final : public Pproc {
   bool complete(Reader& rest, NodeId from) override;
   std::uint64_t move_cost() const override { return move_cost_; }
 
+  // parking.cc
+  Freeze park() override;
+  std::unique_ptr<Pproc> shed() override;
+  Freeze unpark() override;
+  std::uint64_t fatal_signals() const override { return tape_.fatal_signals; }
+  void on(const bridge::Taping& progress);
+
   void on_signalled(const SignalInfo& info);
   void on_agent_lost();
   // Whether the process may make calls: it is neither frozen, nor a copy that has not landed, nor ending.
@@ -110,6 +117,7 @@ class StandIn final : public Pproc {
   void start();
   void send_start(Image image);
   void run_again();
+  void remove_tape();
   std::uint64_t transfer() const;  // Of the original's memory, or 0.
   void await_move_step() { move_waits_since_ = services_->node.timers().now(); }
   void join(std::shared_ptr<JobAgent> agent, bridge::Key key);
@@ -138,7 +146,8 @@ class StandIn final : public Pproc {
   Vproc* self_ = nullptr;
   std::string command_;
   std::optional<Image> image_;  // Until it is started, and while it is frozen.
-  Charge charge_;               // For the image, until it is started.
+  Tape tape_;
+  Charge charge_;  // For the image, until it is started.
   std::optional<std::shared_ptr<void>>
       permit_;  // Or its place in line. Its JobAgent keeps one once it has started.
   std::shared_ptr<JobAgent> agent_;

@@ -3,7 +3,7 @@
 namespace vproc::native {
 namespace {
 
-constexpr std::uint8_t format_version = 9;
+constexpr std::uint8_t format_version = 10;
 
 std::unique_ptr<Blueprint> unstarted(Program program) {
   auto blueprint = std::make_unique<Blueprint>();
@@ -20,6 +20,16 @@ std::unique_ptr<Blueprint> unstarted(Program program) {
   return blueprint;
 }
 
+SignalMask fatal_signals_of(const Snapshot& snapshot) {
+  SignalMask unblocked = 0, fatal = 0;
+  for (const ThreadImage& thread : snapshot.threads) unblocked |= ~thread.blocked;
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    const bool has_default_action = snapshot.actions.at(signal - 1).front() == 0;
+    if (has_default_action && default_action(signal) == DefaultAction::terminate) fatal |= bit_of(signal);
+  }
+  return fatal & unblocked;
+}
+
 }  // namespace
 
 bridge::Image Blueprint::image(const std::vector<std::unique_ptr<Thread>>& threads) const {
@@ -30,6 +40,7 @@ bridge::Image Blueprint::image(const std::vector<std::unique_ptr<Thread>>& threa
   for (const Stream& stream : streams) image.streams.push_back(RemoteStreams::key_of(stream));
   image.is_outline = stage == Stage::outlined;
   if (stage != Stage::running) return image;
+  image.fatal_signals = fatal_signals_of(*snapshot);
   for (const auto& thread : threads) image.unanswered.push_back(thread->unanswered.key());
   return image;
 }

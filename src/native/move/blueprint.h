@@ -11,6 +11,7 @@
 #include "native/move/layout.h"
 #include "native/move/pages.h"
 #include "native/move/platform.h"
+#include "native/move/tape.h"
 #include "native/move/timers.h"
 #include "native/process/process.h"
 
@@ -80,6 +81,7 @@ struct Snapshot {
   std::string first_pages;        // and their bytes.
   bool has_more_pages = false;    // They come in chunks.
   bool is_copied_ahead = false;   // None is in the image, which completes a copy made from an outline.
+  std::optional<Tape> tape;       // All are in that file.
 
   std::array<Action, max_signal> actions{};
   std::vector<Raw<siginfo_t>> pending;

@@ -8,6 +8,7 @@
 
 #include "base/errnos.h"
 #include "native/move/layout.h"
+#include "native/move/page_reader.h"
 #include "native/move/restore.h"
 #include "native/move/setting.h"
 #include "native/move/thread_image.h"
@@ -138,6 +139,7 @@ Clocks read_clocks(pid_t pid) {
 Departure::Departure(Process& process, bool has_just_executed)
     : process_(process),
       freeze_(process.self().freezes()),
+      tape_(process.self().tape()),
       leader_(process.threads().front()->tracee),
       files_(leader_.tid()),
       turn_timer_(process.services().timers, [this] { next_turn_.notify(); }),
@@ -236,7 +238,14 @@ Task Departure::capture_state(Snapshot& snapshot) {
   if (!has_copied_ahead) {
     std::vector<Extent> own_pages;
     co_await find_own_pages(snapshot.mappings, own_pages);
-    send_pages(snapshot, std::move(window), own_pages);
+    if (tape_.empty()) {
+      send_pages(snapshot, std::move(window), own_pages);
+    } else {
+      const auto pages =
+          std::make_shared<PageReader>(leader_.tid(), snapshot.mappings, std::move(window), own_pages);
+      snapshot.tape = Tape{tape_};
+      co_await write_tape(process_, freeze_, blueprint_.descriptors, pages, *snapshot.tape);
+    }
   } else if (nameless.is_needed()) {
     finish_copying(snapshot, std::move(window));
   }
@@ -285,7 +294,7 @@ Task Departure::ask_about_files(Injector& injector, NamelessCapture& nameless, S
 }
 
 bool Departure::should_copy_ahead() const {
-  return process_.services().may_copy_ahead && !process_.self().sender &&
+  return tape_.empty() && process_.services().may_copy_ahead && !process_.self().sender &&
          procfs::own_memory(leader_.tid()) >= worth_copying_ahead && WriteTracker::is_supported();
 }
 

@@ -42,7 +42,8 @@ class Departure {
 
   Process& process_;
   const std::uint64_t
-      freeze_;  // The one that it serves. A thaw does not end it, since it must put things back.
+      freeze_;              // The one that it serves. A thaw does not end it, since it must put things back.
+  const std::string tape_;  // See bridge::State.
   Tracee& leader_;
   const Identifier files_;
   Blueprint blueprint_;

@@ -112,6 +112,7 @@ class Restoration {
         !Memory(leader_.tid()).write(snapshot_.own_pages, snapshot_.first_pages.data()))
       throw Refusal("its memory could not be copied");
     if (snapshot_.has_more_pages) co_await receive_pages();
+    if (snapshot_.tape) co_await play_tape(process_, *snapshot_.tape);
     co_await finish();
   }
 

@@ -64,6 +64,7 @@ void RemoteVproc::on(bridge::State state) {
   copying_ = state.copying;
   destination_ = state.destination;
   cuttable_ = std::move(state.cuttable);
+  tape_ = std::move(state.tape);
   must_yield_ = state.must_yield;
   owes_halted_ |= state.wants_halted;
   pending_ = state.next_signal ? bit_of(state.next_signal->info.signal) | state.next_signal->others : 0;

@@ -35,6 +35,7 @@ class RemoteVproc final : public Vproc {
     return frozen_for_ == freeze && freezes_ == freeze && order_ == bridge::Order::freeze;
   }
   const std::vector<HostPort>& cuttable() const { return cuttable_; }  // See bridge::State.
+  const std::string& tape() const { return tape_; }                    // Likewise.
   // The destination has started a copy from an outline, and the sender is filling it.
   bool is_copying_ahead() const { return sender && sender->transfer() == copying_; }
   // Of its memory, during a move. A sender is dropped when the daemon gives the move up.
@@ -136,6 +137,7 @@ class RemoteVproc final : public Vproc {
   std::uint64_t freezes_ = 0, copying_ = 0;
   NodeId destination_ = no_node;
   std::vector<HostPort> cuttable_;
+  std::string tape_;
   bool must_yield_ = false;
   SignalMask pending_ = 0;  // The core may have had more since, and may have fewer left.
   std::optional<NextSignal> next_signal_;

@@ -10,7 +10,8 @@ constexpr std::size_t most_overdrafts = 100;
 constexpr Duration shortest_pause = std::chrono::microseconds(250), longest_pause = 20ms;
 
 bool is_passing_on(const Resident& process) {
-  return !process.state.has_died() && process.pproc && process.pproc->is_passing_on_signals();
+  return !process.state.has_died() && !process.is_parked() && process.pproc &&
+         process.pproc->is_passing_on_signals();
 }
 
 }  // namespace

@@ -3,9 +3,11 @@
 
 namespace vproc {
 
-Slices::Slices(Scheduler& scheduler, const Residents& residents, Debts& debts, Parents& parents, Exits& exits,
-               Signals& signals, Children& children, const Newborns& newborns, Moves& moves)
-    : scheduler_(scheduler),
+Slices::Slices(const KernelHooks& hooks, Scheduler& scheduler, const Residents& residents, Debts& debts,
+               Parents& parents, Exits& exits, Signals& signals, Children& children, const Newborns& newborns,
+               Moves& moves)
+    : hooks_(hooks),
+      scheduler_(scheduler),
       residents_(residents),
       debts_(debts),
       parents_(parents),
@@ -26,6 +28,7 @@ void Slices::step(Resident& resident) {
   if (!resident.state.is(Stage::settled) || resident.state.hold() != ProcessState::Hold::none) return;
 
   parents_.renew_deposits(resident);
+  if (resident.is_parked()) return hooks_.room->on_parked_woken(resident);
   const bool held = resident.must_yield();
   if (resident.pproc_stopped != held) {
     resident.pproc_stopped = held;

@@ -14,8 +14,9 @@ namespace vproc {
 
 class Slices final : public Scheduler::Runner {
  public:
-  Slices(Scheduler& scheduler, const Residents& residents, Debts& debts, Parents& parents, Exits& exits,
-         Signals& signals, Children& children, const Newborns& newborns, Moves& moves);
+  Slices(const KernelHooks& hooks, Scheduler& scheduler, const Residents& residents, Debts& debts,
+         Parents& parents, Exits& exits, Signals& signals, Children& children, const Newborns& newborns,
+         Moves& moves);
 
   void step(Resident& resident) override;
   bool must_end_turn() const override;
@@ -24,6 +25,7 @@ class Slices final : public Scheduler::Runner {
  private:
   void swap_pproc(Resident& resident);
 
+  const KernelHooks& hooks_;
   Scheduler& scheduler_;
   const Residents& residents_;
   Debts& debts_;

@@ -72,7 +72,7 @@ std::optional<request::Answer> Moves::objection(const Resident& process, const r
     return about_node(Error::unavailable, request.to, "has started again");
   if (member->draining) return about_node(Error::refused, request.to, "is draining");
   if (!member->takes_work) return about_node(Error::refused, request.to, "takes no work");
-  if (member->capacity.is_transient && !process.is_tenant())
+  if (member->capacity.is_transient && !process.is_tenant() && request.purpose != MovePurpose::to_holder)
     return about_node(Error::refused, request.to, "is transient, and runs only needs");
   // A program that waits for its own move, as at its start, would otherwise spend its whole grace waiting.
   if (is_in_its_grace(process) && is_waiting_to_go_to(process, request.to))

@@ -141,6 +141,7 @@ struct PvprocExtras {
   std::vector<Pid> ended_children;   // A subreaper's latest, so that it adopts none of them again.
   std::vector<Pid> collected_below;  // The same of the subreapers below it.
   Box<Tenancy> tenancy;
+  Box<Parked> parked;
   Box<Undertaking> undertaking;
   std::optional<UserIds> user;                    // If they are not the job's.
   std::map<std::uint32_t, UserIds> zombie_users;  // Of its zombies, likewise, by their numbers.

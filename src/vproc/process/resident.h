@@ -46,6 +46,7 @@ class Resident : public Vproc, public Runnable {
   PvprocExtras& ensure_extras();
   bool is_tenant() const { return extras && extras->tenancy; }
   bool is_in_running_need() const;
+  bool is_parked() const { return extras && extras->parked; }
   Undertaking* undertaking() const { return extras && extras->undertaking ? &*extras->undertaking : nullptr; }
   ChildTable& child_table();
   bool has_children() const { return children && !children->entries().empty(); }

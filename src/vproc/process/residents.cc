@@ -60,6 +60,7 @@ Resident& Residents::admit(std::unique_ptr<Resident> resident, Sighting parent) 
 
 std::unique_ptr<Resident> Residents::withdraw(Resident& resident) {
   if (resident.is_tenant() && hooks_.room != nullptr) hooks_.room->on_left(resident, resident.state.death());
+  if (resident.is_parked()) hooks_.room->on_parked_left(resident, resident.state.death());
   scheduler_.remove(resident);
   for (const auto circle : circles) delist(resident, circle);
   parent_links_.unlink(resident);

@@ -10,6 +10,12 @@ RunState state_of(const Resident& process) {
   return process.is_linked() || process.pproc->is_busy() ? RunState::running : RunState::sleeping;
 }
 
+std::optional<std::string> what_it_waits_for(const Resident& process) {
+  if (process.state.has_died()) return std::nullopt;
+  if (process.is_parked() && process.extras->parked->tenancy) return "parked, and waiting for room";
+  return process.pproc->waits_for();
+}
+
 std::string joined(const std::string& first, const std::string& second) {
   return first.empty() || second.empty() ? first + second : first + "; " + second;
 }
@@ -41,8 +47,7 @@ ProcessRow Rows::of(const Resident& process) const {
                  why_it_stays(hooks_, process),
                  process.pproc->footprint(),
                  pv.born};
-  if (const std::optional<std::string> room =
-          process.state.has_died() ? std::nullopt : process.pproc->waits_for()) {
+  if (const std::optional<std::string> room = what_it_waits_for(process)) {
     if (row.state != RunState::stopped) row.state = RunState::queued;
     row.why = joined(*room, row.why);
   }

@@ -67,7 +67,8 @@ request::Report Parents::describe(Resident& child) const {
   report.has_execed = pv.has_execed;
   report.born = pv.born;
   report.leaves_its_room =
-      report.where.is_moving() && child.is_tenant() && !child.extras->tenancy->is_on_its_way;
+      report.where.is_moving() &&
+      (child.is_parked() || (child.is_tenant() && !child.extras->tenancy->is_on_its_way));
   report.shares_stop = pv.shares_stop && state.kind == Status::Kind::stopped;
   if (child.changing_group) report.group_marks = child.presence[Resident::in_group]->marks;
   return report;

@@ -1,0 +1,57 @@
+// Parks needs that are running here. All of a need's processes are frozen and written out before any of them
+// gives up its memory, so until then any failure leaves the need running.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "room/mover.h"
+#include "room/parking_lot.h"
+
+namespace vproc::room {
+
+class Parker {
+ public:
+  Parker(const Roster& roster, Timers& timers, Kernel& kernel, const Holds& holds, Mover& mover,
+         ParkingLot& lot);
+
+  bool is_parking(HoldId id) const { return efforts_.contains(id); }
+  bool has_given_up(HoldId id) const;
+  bool is_in_a_move(HoldId id) const;
+  // `seniority` is its place in the queue.
+  void park(HoldId id, Pid holder, Seniority seniority);
+
+  void on_woken(HoldId id);
+  void on_released(HoldId id) { failures_.erase(id); }
+
+  std::size_t size() const { return efforts_.size() + failures_.size(); }
+
+ private:
+  using Tie = std::optional<std::string>;  // Once it has been looked for. Empty if there is none.
+  struct Effort {
+    Pid holder;
+    Seniority seniority;
+    std::map<Pid, std::shared_ptr<Tie>> ties;
+  };
+
+  void step(HoldId id);
+  Pproc::Freeze park_one(Effort& effort, Vproc& tenant);
+  void hand_over(HoldId id);
+  void fail(HoldId id, const std::string& why, int weight);
+  void call_off(HoldId id);
+
+  const Roster& roster_;
+  Kernel& kernel_;
+  const Holds& holds_;
+  Mover& mover_;
+  ParkingLot& lot_;
+  std::map<HoldId, Effort> efforts_;
+  std::map<HoldId, int> failures_;
+  std::set<HoldId> due_;
+  Timer step_timer_, watch_timer_;
+};
+
+}  // namespace vproc::room
