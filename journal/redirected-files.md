@@ -37,6 +37,22 @@ A file server and its clients share nothing of a file's identity but its inode a
 
 One run on a busy host, at -O1: 2,000 `echo` by name took 3.9 s through the client, against 3.0 s through a keeper on another machine. 50 MB in writes of 1 MB took 3.6 s against 1.1, since a client takes 64 KiB at a time.
 
+## A client's own appends
+
+That left another job's appends to the same log ([streams-600](bugs/streams-600.md)). Only the last of these was built.
+
+| Design | Verdict |
+|---|---|
+| Send the other job's appends to the client | A client's word about an inode would let it read or stall a stranger's lines |
+| Refuse whoever comes second | It needs the same registration as a mend, and a stranger's claim could fail a job |
+| The client looks for a keeper when the file grows unexpectedly | The keeper has overwritten a line by then |
+| The registrar gives the client short leases | All output to a `>>log` would wait for a silent coordinator |
+| Recall the client's permit, and await its word | A stopped client would hold up the other job, or write its queued lines unguarded later |
+| **The gateway watches the inode, and gives permits of 250 ms** | A new keeper waits for one permit at most, and never for a client. The client then compares the keeper's file with its own, and sends its appends there |
+
+The path comes from the keeper, and the client's own job opens it, so no right is gained. If it cannot, or the gateway is lost with an append in flight, the job fails aloud.
+A client whose job has been killed while it was stopped writes what it still holds with no permit. Two clients that append to one file with no keeper are as on NFS.
+
 ## Times
 
 Milliseconds for the whole `vp run`, on three machines in namespaces that shared three cores, on a host with a load of about 90. The builds took turns, three times each. These are medians, with the range.

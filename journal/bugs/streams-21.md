@@ -15,14 +15,16 @@ The same now holds for a pipe under any higher descriptor, unless the process ha
 `vfork` and `posix_spawn` count as forks: at first they did not, and a worker that had been handed the pipe found it blocking.
 The cases are `blocking-mode-of-a-higher-descriptor-survives-a-move`, `forked-worker-keeps-its-nonblocking-pipe-when-its-parent-moves` and `spawned-worker-keeps-its-nonblocking-pipe-when-its-parent-moves`. Cost: the calls that set the flag are trapped on every descriptor, sockets too.
 
-**Still open.** The flag is not shared between nodes. It would have to be kept at the pipe's home, and be asked for by every read and every `fcntl`. The case is `blocking-mode-is-shared-between-nodes`.
-So a parent or sibling that relies on the flag without setting it finds the pipe blocking once the setter has moved. And a program that sets it on a higher descriptor, starts a child and then moves cannot clear it.
+**Open at 1c6d9aaa.** The flag was not shared between nodes, nor even between two programs that a script gave the same pipe.
 
-**Weighed, and not built.** No refusal will do: Node.js, `ssh` and `make` set the flag on pipes that other frames hold, and those frames do not rely on it. An exact design needs all of these:
-- The flag at the pipe's home and at the client, with `F_GETFL` and every `F_SETFL` on a proxy trapped, and the flag in each answer that says to wait. It must move with the home, and outlast its death.
-- One description for all the programs at a pipe's home, which today each get their own.
-- A mark that tells those descriptions from one that a program has opened anew, as by `/dev/stdin`.
+**Mended,** and the two fixes above are deleted. No refusal would do: Node.js, `ssh` and `make` set the flag on pipes that other frames hold.
+- Programs at a pipe's home now share one description, so the kernel keeps their flag and nothing is trapped. The agent uses that description too, with `RWF_NOWAIT`, or through a second opening before Linux 6.4.
+- On a proxy, `F_GETFL`, `F_SETFL` and `FIONBIO` go to the home, and each answer that says to wait has the flag. A proxy that a program has opened anew lacks a mark, and keeps its own.
+- The client keeps its channels' flags. Its gateway answers `F_GETFL`, since bash and Go ask as they start, and would otherwise wait for a stopped client.
 
-It would also bring Linux's harm to the farm: one frame that sets the flag on the job's stdout would give `EAGAIN` to all the others, for good if it were lost with its node.
+To push the flag to every holder was rejected: each frame of Node.js would have sent two messages to every node of its shot.
 
-A user sees: when a program makes a shared pipe non-blocking, the processes that hold the same end on other nodes do not find it so.
+A pipe that is made again after its home's death, and the streams of `vp attach`, are new ones. Each holder then goes by what it last set or saw, until one sets the flag again.
+An opening that a program makes anew, as by `/dev/stdin`, has no home. If a child takes it to another node, each node then has its own flag for it.
+
+**Tests.** `blocking-mode-is-shared-between-nodes` and `blocking-mode-decides-reads-on-every-node`. **Cost.** A round trip for those three calls on a proxy.

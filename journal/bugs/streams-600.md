@@ -6,7 +6,8 @@ This is what [clients-543](clients-543.md) and [files-210](files-210.md) left.
 
 **Cause.** A job's nodes know which files its own client writes. Those of another job do not, so its appends are made at the keeper while that client makes its own.
 
-**Still open.** To the other job, that client is a program outside the farm. [The design](../redirected-files.md#a-log-that-the-client-writes) says why a client is not listed with the keepers.
-Both jobs fail if the client's job appends by name too. The case is `other-jobs-append-to-a-log-that-a-client-writes`.
+**Mended.** A client appends by itself only under a permit, and otherwise through the log's keeper: [the design](../redirected-files.md#a-clients-own-appends).
 
-A user sees: if `vp run` appends to a log itself, as on the file server or under `vp run make >log`, lines that another job appends to it from another machine can be lost, with status 0.
+**Tests.** `other-jobs-append-to-a-log-that-a-client-writes`, which no longer accepts a failure, and `client-and-another-job-append-to-one-log-at-once`.
+
+**Cost.** On a farm, a client's first append waits for a coordinator, and one in each 250 ms for its node. To open a log that a client has just appended to takes up to 250 ms longer.

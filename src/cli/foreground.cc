@@ -82,8 +82,11 @@ Foreground::Foreground(client::Client& cluster, Keys keys)
 }
 
 int Foreground::run_to_end() {
+  bool has_left_gateway = false;
   while (!is_done()) {
-    if (devices_.wants_line()) {
+    if (status_ && !std::exchange(has_left_gateway, true)) {
+      streams_.leave_gateway();
+    } else if (devices_.wants_line()) {
       devices_.edit_line();
     } else {
       cluster_.wait();

@@ -4,6 +4,7 @@
 #include <linux/magic.h>
 #include <poll.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <sys/vfs.h>
@@ -39,6 +40,7 @@ Descriptor::Descriptor(int fd, Origin origin) : fd_(fd), nonblocking_is_ours_(or
 }
 
 int Descriptor::close() {
+  twin_ = os::Fd();
   return fd_ >= 0 && ::close(std::exchange(fd_, -1)) != 0 && errno != EINTR ? errno : 0;
 }
 
@@ -46,6 +48,14 @@ int Descriptor::lend() {
   if (nonblocking_is_ours_) fcntl(fd_, F_SETFL, fcntl(fd_, F_GETFL) & ~O_NONBLOCK);
   nonblocking_is_ours_ = false;
   return fd_;
+}
+
+bool Descriptor::exchange_mode(std::optional<bool> makes_nonblocking) {
+  if (makes_nonblocking) {
+    const int is_on = *makes_nonblocking ? 1 : 0;
+    ioctl(lend(), FIONBIO, &is_on);
+  }
+  return !nonblocking_is_ours_ && (fcntl(fd_, F_GETFL) & O_NONBLOCK) != 0;
 }
 
 // Anything else, an eventfd for one, may wait for another process.
@@ -70,6 +80,18 @@ OrErrno<void> Descriptor::flush() const {
   return {};
 }
 
+// Or -1. Whoever shares a pipe's description may make it block at any time.
+int Descriptor::nonblocking_fd() {
+  if (is_storage() || nonblocking_is_ours_) return fd_;
+  if (twin_) return twin_.get();
+  const int flags = fcntl(fd_, F_GETFL);
+  if (S_ISFIFO(type_))
+    twin_ = os::Fd(
+        open(("/proc/self/fd/" + std::to_string(fd_)).c_str(), (flags & O_ACCMODE) | O_NONBLOCK | O_CLOEXEC));
+  if (twin_) return twin_.get();
+  return (flags & O_NONBLOCK) != 0 ? fd_ : -1;
+}
+
 ssize_t Descriptor::transfer(Direction direction, char* bytes, std::size_t size) {
   const bool in = direction == Direction::in;
   if (!is_storage() && has_nowait_) {
@@ -78,14 +100,16 @@ ssize_t Descriptor::transfer(Direction direction, char* bytes, std::size_t size)
     if (count >= 0 || errno != EOPNOTSUPP) return count;
     has_nowait_ = false;
   }
-  if (!is_storage() && (fcntl(fd_, F_GETFL) & O_NONBLOCK) == 0) {
+  int fd = nonblocking_fd();
+  if (fd < 0) {
+    fd = fd_;
     if (!probe(direction)) {
       errno = EAGAIN;
       return -1;
     }
     if (!in) size = std::min<std::size_t>(size, PIPE_BUF);  // All the room that POLLOUT promises.
   }
-  const ssize_t count = in ? ::read(fd_, bytes, size) : ::write(fd_, bytes, size);
+  const ssize_t count = in ? ::read(fd, bytes, size) : ::write(fd, bytes, size);
   if (count < 0 && errno == EINTR) errno = EAGAIN;
   return count;
 }

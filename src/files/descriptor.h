@@ -9,6 +9,7 @@
 #include <optional>
 #include <string_view>
 
+#include "os/fd.h"
 #include "streams/asides.h"
 #include "streams/file_system.h"
 
@@ -31,6 +32,8 @@ class Descriptor {
   int close();  // Gives an errno, or 0.
   // Makes it fit to be given to a real program, and returns its number.
   int lend();
+  // Gives the O_NONBLOCK that programs find, after setting it if asked to.
+  bool exchange_mode(std::optional<bool> makes_nonblocking);
 
   int fd() const { return fd_; }
   std::uint32_t type() const { return type_; }
@@ -49,11 +52,13 @@ class Descriptor {
 
  private:
   bool is_storage() const;
+  int nonblocking_fd();
   ssize_t transfer(Direction direction, char* bytes, std::size_t size);
   OrErrno<std::string> read_line_by_bytes(std::size_t limit);
 
   int fd_;
   std::uint32_t type_ = 0;
+  os::Fd twin_;  // Of a pipe that takes no RWF_NOWAIT: a description of our own, which does not block.
   bool nonblocking_is_ours_ = false;
   Asides asides_;
   std::optional<WorkingFolder::Identity> identity_;

@@ -272,8 +272,9 @@ void FileServer::serve_waiting(int fd) {
 void FileServer::serve_pipe(const std::shared_ptr<Descriptor>& pipe, FileRequest request) {
   const auto result = std::make_shared<OrErrno<std::string>>();
   const bool writes = std::holds_alternative<Write>(request.operation);
+  const bool is_about_mode = std::holds_alternative<Apply>(request.operation);
   const auto done = [=, this, id = request.id] {
-    const bool has_news = result->has_value() ? !writes : result->error() == EPIPE;
+    const bool has_news = result->has_value() ? !writes && !is_about_mode : result->error() == EPIPE;
     if (!has_news) return answer(id, *result);
     after_sweep(Sweep::flush, pipe->fd(), [=, this] { answer(id, *result); });
   };

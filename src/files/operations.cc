@@ -418,6 +418,8 @@ OrErrno<std::string> Apply::perform(Descriptor& file) const {
       return "";
     case FileCall::Kind::alter: return alter(fd, call);
     case FileCall::Kind::claim: return claim(fd, call.size);
+    case FileCall::Kind::blocking:
+      return encode(file.exchange_mode(decode<std::optional<bool>>(call.data).value_or(std::nullopt)));
     case FileCall::Kind::open_anew: break;
     case FileCall::Kind::may_close_unseen:
     case FileCall::Kind::take_appends: return "";

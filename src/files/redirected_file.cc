@@ -38,12 +38,6 @@ Answer perform_on(Descriptor& file, const streams::Operation& operation) {
   return std::visit(make, operation);
 }
 
-bool falls_between(const FileStatus& found, const FileStatus& before, const FileStatus& after) {
-  const auto [least, most] = std::minmax(before.size, after.size);
-  return found.inode == after.inode && before.modified_ns <= found.modified_ns &&
-         found.modified_ns <= after.modified_ns && least <= found.size && found.size <= most;
-}
-
 os::Fd reopen(const Descriptor& file, int flags) {
   return os::Fd(open(fmt::format("/proc/self/fd/{}", file.fd()).c_str(), flags | O_CLOEXEC));
 }
@@ -64,10 +58,14 @@ OrErrno<std::size_t> RedirectedFile::write(std::string data) {
   return count;
 }
 
+bool RedirectedFile::appends(std::uint32_t opening) const {
+  if (!S_ISREG(given_->type()) || opening > openings_.size()) return false;
+  return ((opening != 0 ? openings_[opening - 1].flags : fcntl(given_->fd(), F_GETFL)) & O_APPEND) != 0;
+}
+
 Answer RedirectedFile::perform(const streams::ClientRequest& request) {
   const auto* call = std::get_if<FileCall>(&request.operation);
   if (call != nullptr && call->kind == FileCall::Kind::open_anew) return answer_for(open_anew(*call));
-  if (call != nullptr && call->kind == FileCall::Kind::take_appends) is_offered_ = false;
   if (const auto* write = std::get_if<streams::Write>(&request.operation); write != nullptr && request.log)
     return append(*request.log, *write);
   if (request.opening > openings_.size()) return {.error = EBADF};
@@ -86,15 +84,14 @@ Answer RedirectedFile::perform(const streams::ClientRequest& request) {
 // written in one tick have the same last change. If we have written since the job's status was taken, that is
 // asked for again, and must fall between two of our own.
 Answer RedirectedFile::append(const streams::NamedLog& log, const streams::Write& write) {
-  if (is_offered_) return {.error = streams::not_clients_log};
+  if (appends(0)) return {.error = streams::not_clients_log};  // Our own go to the keeper too.
   refresh(*given_);
   const OrErrno<OpenFileStatus> own = describe(*given_);
   if (!own) return {.error = own.error()};
   if (!own->is_same_file(log.status) || own->file.size != log.status.file.size) {
     if (!log.earlier) return {.error = streams::maybe_clients_log, .data = encode(own->file)};
-    if (!falls_between(log.status.file, *log.earlier, own->file)) return {.error = streams::not_clients_log};
+    if (!log.status.file.falls_between(*log.earlier, own->file)) return {.error = streams::not_clients_log};
   }
-  if ((own->flags & O_APPEND) != 0) return perform_on(*given_, write);
   os::Fd anew = reopen(*given_, O_WRONLY | O_APPEND);
   if (!anew) return {.error = errno};
   Descriptor appender(anew.release(), given_->type());

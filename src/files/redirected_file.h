@@ -20,7 +20,7 @@ class RedirectedFile {
 
   OrErrno<std::size_t> write(std::string data);
   streams::Answer perform(const streams::ClientRequest& request);
-  void offer_to_job() { is_offered_ = true; }  // As a SharedLog.
+  bool appends(std::uint32_t opening) const;  // As ClientDevices::appends.
   // For a job that is to run again: takes its output out of the file, if that has had nobody else's since.
   void rewind();
 
@@ -44,7 +44,6 @@ class RedirectedFile {
   std::map<int, Descriptor> reopened_;  // By Opening::flags.
   off_t start_;
   Extent own_;
-  bool is_offered_ = false;  // And not left to us since. The log's keeper then makes the job's appends.
 };
 
 }  // namespace vproc::files

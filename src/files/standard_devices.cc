@@ -282,7 +282,6 @@ std::vector<SharedLog> StandardDevices::shared_logs() {
     const auto status = Locate{}.perform(output).and_then([&](const FilePlace&) { return describe(output); });
     if (!status || !status->path.starts_with('/')) continue;
     logs.push_back({static_cast<int>(channel), *status});
-    device.file->offer_to_job();
   }
   return logs;
 }
@@ -327,8 +326,10 @@ OrErrno<std::string> StandardDevices::look(const FileCall& call) { return state_
 
 std::optional<streams::Answer> StandardDevices::perform(const streams::ClientRequest& request) {
   auto& device = state_->device(request.channel);
-  const auto bytes =
-      state_->ask(device, change, [request, file = device.file] { return encode(file->perform(request)); });
+  const auto* call = std::get_if<FileCall>(&request.operation);
+  const bool describes = call != nullptr && call->kind == FileCall::Kind::describe && request.opening == 0;
+  const auto bytes = state_->ask(device, describes ? "status" : change,
+                                 [request, file = device.file] { return encode(file->perform(request)); });
   if (!bytes) return std::nullopt;
   std::optional<streams::Answer> answer = decode<streams::Answer>(*bytes);
   if (answer && answer->is_wait()) state_->try_again_soon(device);  // Nothing tells when a lock becomes free.
@@ -352,6 +353,10 @@ bool StandardDevices::is_file(Channel channel) const { return state_->device(cha
 std::uint64_t StandardDevices::inode_of_file(Channel channel) const {
   const auto& device = state_->device(channel);
   return S_ISREG(device.descriptor.type()) ? device.identity.second : 0;
+}
+
+bool StandardDevices::appends(Channel channel, std::uint32_t opening) const {
+  return is_file(channel) && state_->device(channel).file->appends(opening);
 }
 
 bool StandardDevices::lead_to_one_place(Channel first, Channel second) const {

@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "base/timers.h"
+#include "streams/file_system.h"
 
 namespace vproc {
 
@@ -42,6 +43,9 @@ struct StreamHooks {
   // then before it says anything after a change of the offset. False if the job has no real programs here.
   std::function<bool(JobId, std::vector<int> descriptors)> watch_offsets =
       [](JobId, const std::vector<int>&) { return true; };
+  // The fresh status of a file with that inode which the job's real programs here append to, or ENOENT.
+  std::function<void(JobId, std::uint64_t inode, const FileCallback<OpenFileStatus>&)> describe_log =
+      [](JobId, std::uint64_t, const auto& done) { done(tl::unexpected(ENOENT)); };
   // Asked only when the client is not at the job's origin, or wherever it last was. `done` must be called
   // in the end, and may be called at once. Without this hook, such a client is gone.
   std::function<void(JobId job, std::function<void(ClientPlace)> done)> locate_client;

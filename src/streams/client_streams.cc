@@ -12,6 +12,7 @@
 #include "base/invariant.h"
 #include "streams/asides.h"
 #include "streams/byte_queue.h"
+#include "streams/own_appends.h"
 #include "streams/protocol.h"
 
 namespace vproc {
@@ -37,6 +38,10 @@ class ClientStreams::Home {
     Reader in(frame);
     while (!in.rest().empty()) {
       const auto item = in.take<FrameToClient>();
+      if (in.ok() && item.request.empty()) {
+        if (!take_news(in)) return false;
+        continue;
+      }
       auto request = decode<ClientRequest>(item.request);
       if (!request || request->channel > Channel::terminal) return false;
       serve(item.from, *request);
@@ -90,6 +95,9 @@ class ClientStreams::Home {
     bool is_file = false;
     std::optional<Instant> slow_since;  // Its last call could not be finished at once.
     std::uint64_t passed = 0;           // All that has left the queue.
+    OwnAppends appends;
+    bool awaits_gateway = false;
+    bool is_writing = false;  // The device has begun the first of the queue.
   };
   struct FileRequest {
     RequestName name;
@@ -121,6 +129,16 @@ class ClientStreams::Home {
     bool was_fresh = true;  // A read has come in time since the probe.
   };
 
+  bool take_news(Reader& in) {
+    const auto news = in.take<appends::News>();
+    if (!in.ok() || news.place >= places_.size()) return false;
+    const bool is_for_all = std::holds_alternative<appends::NewGateway>(news.what);
+    for (Place& place : places_) {
+      if (is_for_all || &place == &places_[news.place]) place.appends.on(news);
+    }
+    return true;
+  }
+
   void serve(Incarnation from, ClientRequest& request) {
     Asker& asker = askers_[from];
     asker.oldest = std::max(asker.oldest, request.token - request.age);
@@ -151,6 +169,7 @@ class ClientStreams::Home {
     if (request.repeats) given.loan.clear();  // A loan is the node's that asked first.
     if (fresh && !request.repeats) lend(from, request, given);
     const bool is_write = std::holds_alternative<Write>(request.operation);
+    given.is_nonblocking = modes_[static_cast<int>(request.channel)];
     if (is_write && !is_for_queue(request)) given.credit = credit();
     if (request.repeats) kept_.try_emplace(*request.repeats, fresh ? given : *earlier);
     if (!request.repeats) asker.answers[request.token] = given;
@@ -324,6 +343,7 @@ class ClientStreams::Home {
   Answer perform(ClientRequest& request) {
     const Channel channel = request.channel;
     const bool is_file = channel == Channel::input && devices_.is_input_a_file();
+    if (const auto* mode = std::get_if<Blocking>(&request.operation)) return exchange_mode(channel, *mode);
     if (is_barred(request)) return {.background = true};
     note_prompt(request);
     if (borrower_ && channel == Channel::input &&
@@ -347,6 +367,15 @@ class ClientStreams::Home {
                      return devices_.is_terminal(channel) ? control(op) : Answer{.error = ENOTTY};
                    }},
         request.operation);
+  }
+
+  // The flag is the job's own. Other programs beside the client would not expect to find it on their streams.
+  Answer exchange_mode(Channel channel, const Blocking& call) {
+    for (std::size_t other = 0; other < modes_.size() && call.makes_nonblocking; ++other) {
+      if (devices_.lead_to_one_place(channel, static_cast<Channel>(other)))
+        modes_[other] = call.makes_nonblocking;
+    }
+    return {.data = encode(modes_)};
   }
 
   // POSIX, "Terminal Access Control".
@@ -490,8 +519,15 @@ class ClientStreams::Home {
   void flush(Place& place) {
     while (!place.output.empty()) {
       Output& next = place.output.front();
-      const std::optional<std::size_t> gone =
-          next.call != nullptr ? make(*next.call) : put(next.channel, next.bytes);
+      const OwnAppends::Way way = route(place, next);
+      const auto* appended = std::get_if<appends::Appended>(&way);
+      std::optional<std::size_t> gone;
+      if (appended != nullptr) gone = take_appended(next, *appended);
+      if (std::holds_alternative<OwnAppends::ByItself>(way)) {
+        gone = next.call != nullptr ? make(*next.call) : put(next.channel, next.bytes);
+        place.is_writing = !gone;
+      }
+      place.awaits_gateway = std::holds_alternative<OwnAppends::AwaitsGateway>(way);
       if (!gone) {
         place.slow_since = place.slow_since.value_or(devices_.now());
         return;
@@ -501,6 +537,38 @@ class ClientStreams::Home {
       place.passed += *gone;
       if (next.bytes.empty()) place.output.pop_front();
     }
+  }
+
+  OwnAppends::Way route(Place& place, const Output& next) {
+    const bool is_dropped = next.call == nullptr && error_of(next.channel) != 0;
+    if (!place.is_file || place.is_writing || is_dropped) return OwnAppends::ByItself{};
+    OwnAppends::Write write{.channel = next.channel, .data = next.bytes.view()};
+    if (next.call != nullptr) {
+      const ClientRequest& request = next.call->request;
+      const auto* plain = std::get_if<Write>(&request.operation);
+      const auto* call = std::get_if<FileCall>(&request.operation);
+      const bool writes = plain != nullptr || (call != nullptr && call->kind == FileCall::Kind::write);
+      if (!writes || request.log) return OwnAppends::ByItself{};
+      write.opening = request.opening;
+      write.data = plain != nullptr ? plain->data : call->data;
+      if (plain != nullptr) write.size_limit = plain->terms.size_limit;
+    }
+    const auto ask = [this, index = static_cast<std::uint8_t>(&place - places_.data())](auto question) {
+      send_(encode(FrameFromClient{}) + encode(appends::Question{index, std::move(question)}));
+    };
+    return place.appends.route(devices_, write, ask);
+  }
+
+  std::size_t take_appended(Output& output, const appends::Appended& appended) {
+    if (output.call != nullptr) {
+      conclude(output.call->name, {.error = appended.error, .count = appended.count});
+      return 1;
+    }
+    if (appended.error != 0) error_of(output.channel) = appended.error;
+    const std::size_t gone =
+        std::min<std::size_t>(appended.error != 0 ? SIZE_MAX : appended.count, output.bytes.size());
+    output.bytes.drop(gone);
+    return gone;
   }
 
   // This and the next give how much has left the queue, or nothing if the device is not ready.
@@ -584,6 +652,7 @@ class ClientStreams::Home {
   }
   static Answer control(const AwaitWriter&) { return {}; }
   static Answer control(const Keep&) { return {}; }
+  static Answer control(const Blocking&) { return {}; }
   static Answer control(const Deliver&) { return {}; }
 
   void wake_all() {
@@ -604,8 +673,9 @@ class ClientStreams::Home {
   bool may_send(const Unsent& next) const {
     return std::ranges::equal(places_, next.awaited, [&](const Place& place, std::uint64_t awaited) {
       if (place.passed >= awaited) return true;
-      const bool is_own = next.of_file && &place == &places_[next.of_file->place];
-      return patience_ && place.slow_since && (!is_own || devices_.now() - *place.slow_since >= *patience_);
+      // The job's end would leave a question to the gateway unanswered.
+      const bool waits = place.awaits_gateway || (next.of_file && &place == &places_[next.of_file->place]);
+      return patience_ && place.slow_since && (!waits || devices_.now() - *place.slow_since >= *patience_);
     });
   }
 
@@ -664,9 +734,10 @@ class ClientStreams::Home {
   bool is_input_contended_ = false;
 
   Input typed_;
-  Use reads_;                    // Of the input, unless that is a terminal.
-  std::array<Place, 4> places_;  // Each by the first channel that leads to it.
-  std::array<int, 4> errors_{};  // By channel. After one, nothing more is written there.
+  Use reads_;                                       // Of the input, unless that is a terminal.
+  std::array<Place, appends::most_places> places_;  // Each by the first channel that leads to it.
+  std::array<int, 4> errors_{};                     // By channel. After one, nothing more is written there.
+  ChannelModes modes_;
 
   TerminalUse use_;
   bool is_foreground_inherited_ = false;
@@ -692,6 +763,12 @@ ClientLayout ClientStreams::layout() const {
 void ClientStreams::treat_outputs_as_pipes() { home_->serves_files_ = false; }
 bool ClientStreams::receive(std::string_view frame) { return home_->receive(frame); }
 void ClientStreams::on_ready() { home_->on_ready(); }
+
+void ClientStreams::leave_gateway() {
+  for (Home::Place& place : home_->places_) place.appends.leave_gateway();
+  home_->flush();
+}
+
 bool ClientStreams::is_flushed() const {
   return std::ranges::all_of(home_->places_, [](const Home::Place& place) { return place.output.empty(); });
 }

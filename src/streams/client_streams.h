@@ -67,6 +67,8 @@ class ClientDevices {
   virtual bool is_pipe(Channel /*channel*/) const { return false; }
   virtual bool is_file(Channel /*channel*/) const { return false; }             // Or a device that stores.
   virtual std::uint64_t inode_of_file(Channel /*channel*/) const { return 0; }  // If it is a regular one.
+  // Whether it is a regular file with O_APPEND. `opening` is as in ClientRequest.
+  virtual bool appends(Channel /*channel*/, std::uint32_t /*opening*/) const { return false; }
   virtual bool lead_to_one_place(Channel /*first*/, Channel /*second*/) const { return true; }
   virtual Instant now() const { return {}; }  // By a clock that runs on while the client is stopped.
 
@@ -92,6 +94,7 @@ class ClientStreams {
   // Takes a frame from the Attachment. False if it is damaged.
   bool receive(std::string_view frame);
   void on_ready();
+  void leave_gateway();  // No more frames will come.
 
   // Whether the devices have taken all the output accepted so far. Once the job has ended no more can come,
   // and the client may exit as soon as this is true.

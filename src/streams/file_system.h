@@ -1,6 +1,7 @@
 // A node's files, as the deciding code sees them. src/files has the real thing.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <cstdint>
@@ -28,6 +29,13 @@ struct FileStatus {
   std::uint64_t size = 0;
   std::uint64_t device = 0, inode = 0;
   std::int64_t modified_ns = 0;
+
+  // Whether this, taken on one machine, is of the file that another has looked at before and after. A file
+  // server and its clients agree only on a file's inode, size and last change.
+  bool falls_between(const FileStatus& before, const FileStatus& after) const {
+    return inode == after.inode && before.modified_ns <= modified_ns && modified_ns <= after.modified_ns &&
+           std::min(before.size, after.size) <= size && size <= std::max(before.size, after.size);
+  }
 };
 
 // What every machine calls a log, whatever its path. See Logs.
@@ -94,9 +102,10 @@ struct FileCall {
     // Moves the offset past `size` bytes, or to the end. Gives an encoded Claimed, for the caller to read.
     claim,
     open_anew,  // With the flags in `size`. Gives a stream.
-    // For a SharedLog: whoever has this opening, the client or a keeper, is to make all the job's appends.
+    // For a SharedLog: this opening's keeper is to make all the job's appends.
     take_appends,
     may_close_unseen,  // Gives `close_is_watched`, if a watcher would take that for the end of its writing.
+    blocking,  // `data` is an encoded Blocking::makes_nonblocking. Gives whether it then is non-blocking.
   };
   // With these answers, `take_back` has left the file as it was.
   static constexpr std::string_view has_more_in_it = "more";  // Its offset is beyond `size`.

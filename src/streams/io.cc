@@ -59,6 +59,12 @@ Io Io::seek(Stream stream, std::int64_t offset, int whence) {
 }
 Io Io::count_input(Stream stream) { return Io({CountInput{}}, std::move(stream)); }
 
+Io Io::blocking(Stream stream, std::optional<bool> makes_nonblocking) {
+  const bool is_write_end =
+      stream != nullptr && stream->kind() == Description::Kind::pipe && stream->is_writable();
+  return Io({Blocking{is_write_end ? Direction::out : Direction::in, makes_nonblocking}}, std::move(stream));
+}
+
 Io Io::mark(Stream stream) { return seek(std::move(stream), 0, whence_of_use); }
 Io Io::lock(Stream stream, int how) { return Io({Lock{how}}, std::move(stream)); }
 Io Io::on_file(Stream stream, FileCall call) {
@@ -105,6 +111,11 @@ Io Io::set_window(Stream stream, WindowSize window) { return Io({SetWindow{windo
 
 Io Io::without_waiting() && {
   call_->task.may_wait = false;
+  return std::move(*this);
+}
+
+Io Io::heeding_mode() && {
+  call_->task.heeds_mode = true;
   return std::move(*this);
 }
 

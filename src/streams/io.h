@@ -62,6 +62,9 @@ class Io {
   static Io await(Stream stream, Direction direction);
   // FIONREAD: `count` is how many bytes there are to be read. It never waits for a writer.
   static Io count_input(Stream stream);
+  // Gets or sets the O_NONBLOCK that the stream's holders share. `count` is 1 if it is set. ENODATA if nobody
+  // has told its present home.
+  static Io blocking(Stream stream, std::optional<bool> makes_nonblocking);
   static Io seek(Stream stream, std::int64_t offset, int whence);
   // Gives a file's offset as `count`, and `data` for Streams::use_between.
   static Io mark(Stream stream);
@@ -97,6 +100,7 @@ class Io {
 
   // Gives EAGAIN instead of waiting for data or room.
   Io without_waiting() &&;
+  Io heeding_mode() &&;     // Whether it waits is up to Io::blocking, if the home has been told.
   Io without_sigpipe() &&;  // Or SIGXFSZ.
   // For a write whose result decides what the caller does next. That result is never `unconfirmed`.
   Io tested() &&;

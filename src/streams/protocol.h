@@ -74,6 +74,11 @@ struct Await {
   Direction direction = Direction::in;
 };
 struct CountInput {};  // FIONREAD
+// Gets or sets the O_NONBLOCK of a pipe's end, a FIFO, a device or a client's channel.
+struct Blocking {
+  Direction side = Direction::in;
+  std::optional<bool> makes_nonblocking;
+};
 struct Seek {
   std::int64_t offset = 0;
   int whence = 0;
@@ -139,8 +144,9 @@ struct Credit {
   std::uint32_t bulk_bytes = 0;  // From a client: in place of `bytes`, for real programs that write much.
 };
 
-using Operation = std::variant<Read, Write, Await, Seek, AwaitWriter, GetTerminal, SetForeground, SetModes,
-                               SetWindow, HangUp, Keep, Lock, FileCall, Deliver, FirstGroupStops, CountInput>;
+using Operation =
+    std::variant<Read, Write, Await, Seek, AwaitWriter, GetTerminal, SetForeground, SetModes, SetWindow,
+                 HangUp, Keep, Lock, FileCall, Deliver, FirstGroupStops, CountInput, Blocking>;
 
 // A home answers every request at once. With EAGAIN or `background` it has done nothing, and will tell the
 // asking node when to try again.
@@ -157,6 +163,8 @@ struct Answer {
   std::optional<Incarnation> borrower;  // From a client: why a read must wait.
   // With EAGAIN: the read was made, and the home keeps its bytes under this name until they may be seen.
   std::optional<RequestName> kept_as;
+  std::optional<bool>
+      is_nonblocking;  // With a wait, and for Blocking. Empty if the home has never been told.
 
   bool is_wait() const { return error == EAGAIN || background; }
   // A wait for a loan or a debt, although the stream may have bytes.
@@ -212,6 +220,7 @@ struct Request {
   std::uint32_t family = 0;
   RestOfWrite rest;
   ClientsLog clients_log = ClientsLog::unknown;
+  bool heeds_mode = false;  // See Io::heeding_mode.
 };
 struct Reply {
   static constexpr std::string_view name = "StreamReply";
@@ -312,6 +321,10 @@ struct Lost {
 
 // ---- A job's standard streams, whose home is its client. The node that it talks to is the gateway.
 
+// Of each channel. It is the `data` of a client's answer to Blocking, so that its gateway can answer the
+// next.
+using ChannelModes = std::array<std::optional<bool>, 4>;
+
 // A member of the terminal's session.
 struct TerminalUser {
   std::uint32_t group = 0;
@@ -353,7 +366,43 @@ struct ClientSilent {
   Token up_to = 0;
 };
 
-// A frame is a run of these, in its direction.
+// What a client and its gateway say of the files that the client appends to: see own_appends.h. A `place` is
+// the client's number for one of its files, and has one question at a time.
+namespace appends {
+struct AskPermit {
+  std::uint64_t inode = 0;
+  Duration life{};
+  bool is_renewal = false;  // The client's file was none of the last answer's `logs`.
+};
+struct AskKeeper {
+  std::uint32_t log = 0;  // Among the last answer's.
+  std::string data;
+  std::optional<std::uint64_t> size_limit;
+};
+struct Question {
+  std::uint8_t place = 0;
+  std::variant<AskPermit, AskKeeper> what;
+};
+
+struct Permit {
+  std::vector<FileStatus> logs;  // Those with that inode which have keepers. The permit is not for them.
+  bool is_endless = false;
+};
+struct Appended {
+  int error = 0;
+  std::uint64_t count = 0;
+};
+struct NewGateway {};  // It knows of no earlier question, for any place.
+struct News {
+  std::uint8_t place = 0;
+  std::variant<Permit, Appended, NewGateway> what;
+};
+
+inline constexpr std::size_t most_places = 4;
+inline constexpr Duration shortest_permit = 250ms, longest_permit = 4s;
+}  // namespace appends
+
+// A frame is a run of these, in its direction. An empty one is followed by an appends::News or Question.
 struct FrameToClient {
   Incarnation from;
   std::string_view request;

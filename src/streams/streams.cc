@@ -33,7 +33,6 @@ struct Streams::Parts {
               .notify = [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }}),
         arbiter(roster, post, barrier),
         recovery(roster, post, barrier, homes, files, [this] { return holdings.assurances_of_dead_homes(); }),
-        gateway(roster, timers, post, barrier),
         holdings(roster, timers, post, barrier, homes),
         clients(roster, timers, post, hooks),
         queues(roster, timers, post, clients, holdings,
@@ -45,6 +44,9 @@ struct Streams::Parts {
         intakes(timers, holdings, queues, loans),
         deferral(core, homes, holdings, queues, loans),
         descriptions(homes, holdings),
+        client_appends(timers, post, files, logs, holdings, descriptions,
+                       [this](JobId job) { return clients.find_job(job); }),
+        gateway(roster, timers, post, barrier, client_appends),
         calls(timers, files, descriptions, holdings, clients, deferral,
               [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }),
         locked_logs(timers, files, homes, logs, holdings, descriptions,
@@ -155,7 +157,6 @@ struct Streams::Parts {
   Logs logs;
   Arbiter arbiter;
   Recovery recovery;
-  Gateway gateway;
   Holdings holdings;
   ClientRoutes clients;
   Queues queues;
@@ -164,6 +165,8 @@ struct Streams::Parts {
   Intakes intakes;
   Deferral deferral;
   Descriptions descriptions;
+  ClientAppends client_appends;
+  Gateway gateway;
   Calls calls;
   LockedLogs locked_logs;
   Strays strays;

@@ -172,7 +172,7 @@ TEST_F(Liar, HarmsNoOtherJobWhateverItSays) {
                   b::SetParentDeathSignal, b::SetUser, b::AddNotice, b::Note, b::TookSignal, b::TakeSignal,
                   b::Raise, b::Identify, b::Fork, b::Wait, b::WhichEnded, b::Probe, b::Call, b::BecomeShell,
                   b::Exit, b::AddUsage, b::Finished, b::MoveReply, b::WantChunk, b::Chunk, b::WantAllowance,
-                  b::WroteBehind, b::Borrow, b::ReadBorrowed, b::PipeUsers, b::OpenTerminal,
+                  b::WroteBehind, b::Borrow, b::ReadBorrowed, b::PipeUsers, b::LogDescribed, b::OpenTerminal,
                   b::TerminalSignal, b::NoteLock, b::SeekKeeper, b::Metered, b::Stays, b::Weighed,
                   b::VisitHome, b::Halted, b::WroteAstray, b::Copied>(random);
     if (ends.contains(liars_user) || liar().channel == nullptr) start(liars_user);

@@ -102,6 +102,15 @@ struct KeeperFound {
   bool is_here = false;
 };
 
+struct DescribeLog {  // As StreamHooks::describe_log.
+  std::uint64_t id = 0, inode = 0;
+};
+struct LogDescribed {
+  std::uint64_t id = 0;
+  int error = 0;
+  OpenFileStatus log;
+};
+
 struct NoteLock {
   StreamKey file = 0;
 };
@@ -142,6 +151,9 @@ struct Await {
   Direction direction = Direction::in;
 };
 struct CountInput {};
+struct Blocking {
+  std::optional<bool> makes_nonblocking;
+};
 struct Seek {
   std::int64_t offset = 0;
   int whence = 0;
@@ -167,9 +179,10 @@ struct SetWindow {
 struct IoRequest {
   StreamKey stream = 0;
   std::variant<io::Read, io::Write, io::Await, io::CountInput, io::Seek, io::Lock, FileCall, io::GetTerminal,
-               io::SetForeground, io::SetModes, io::SetWindow>
+               io::SetForeground, io::SetModes, io::SetWindow, io::Blocking>
       operation;
   bool may_wait = true;
+  bool heeds_mode = false;
   bool raises_sigpipe = true;
 };
 

@@ -18,31 +18,6 @@ constexpr int ioprio_who_process = 1;  // <linux/ioprio.h> is not valid C++.
 
 Task let_run() { co_return; }
 
-void note_nonblocking(Syscall& call) {
-  auto& has_set = call.process.traits.has_set_nonblocking;
-  const int fd = call.int_arg(0);
-  const bool is_standard = fd >= 0 && fd < std::ssize(has_set);
-  const auto pipe = is_standard ? std::nullopt : procfs::inode_behind(call.tracee.tid(), fd);
-  if (!is_standard && (!pipe || pipe->type != S_IFIFO)) return;
-  const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", fd));
-  const bool was_blocking = (procfs::field(info, "flags:", 8) & O_NONBLOCK) == 0;
-  if (is_standard) {
-    has_set.at(fd) |= was_blocking;
-  } else if (was_blocking) {
-    call.process.traits.nonblocking_pipes[fd] = pipe->number;
-  } else {
-    for (const auto& [vproc, other] : call.process.services().processes) {
-      if (other != &call.process)
-        std::erase_if(other->traits.nonblocking_pipes,
-                      [&](const auto& noted) { return noted.second == pipe->number; });
-    }
-  }
-}
-
-}  // namespace
-
-namespace {
-
 Task note_semaphore(Syscall& call) {
   call.process.traits.may_have_semaphore = true;
   co_return;
@@ -146,7 +121,7 @@ Task dispatch(Syscall& call) {
       if (asks_stream_for_sigio(call)) return refuse_sigio(call);
       if (call.int_arg(1) == F_SETFD) return guard_direct(call);
       if (call.int_arg(1) == F_SETPIPE_SZ) return resize_pipe(call);
-      if (call.int_arg(1) == F_SETFL && (call.int_arg(2) & O_NONBLOCK) != 0) note_nonblocking(call);
+      if (is_about_shared_mode(call)) return blocking_mode(call);
       if (call.int_arg(1) == F_GETFL || call.int_arg(1) == F_SETFL) return status_flags(call);
       return is_record_lock(call) ? lock_record(call) : owner_of_file(call);
 
@@ -236,10 +211,7 @@ Task dispatch(Syscall& call) {
     case SYS_ioctl:
       if (asks_stream_for_sigio(call)) return refuse_sigio(call);
       if (call.int_arg(1) == FIOCLEX) return guard_direct(call);
-      if (call.int_arg(1) == FIONBIO) {
-        if (call.tracee.load<int>(call.arg(2)).value_or(0) != 0) note_nonblocking(call);
-        return let_run();
-      }
+      if (call.int_arg(1) == FIONBIO) return is_about_shared_mode(call) ? blocking_mode(call) : let_run();
       return call.int_arg(1) == FIONREAD ? count_input(call) : ioctl(call);
     case SYS_open: return open(call, 0);
     case SYS_openat: return open(call, 1);

@@ -237,6 +237,10 @@ Task replace_descriptor(Syscall& call, int fd, RealFd given, bool& is_done);
 // Makes the call with `file` as its argument `index`.
 Task run_on_opening(Syscall& call, RealFd file, int index);
 
+// blocking_mode.cc
+bool is_about_shared_mode(const Syscall& call);  // Of an fcntl or an ioctl.
+Task blocking_mode(Syscall& call);
+
 // clients_files.cc. Each is for a call on the proxy of a client's `file`, and may leave it unanswered.
 std::optional<Maker> rights_at_client(const Syscall& call);
 Task alter_at_client(Syscall& call, Stream file, int first);  // `first` is the index of the new value.

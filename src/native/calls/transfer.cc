@@ -97,8 +97,9 @@ bool has_offset(const Syscall& call) {
 
 Io as_opened(const Syscall& call, const Stream& stream, Io io) {
   if (RemoteStreams::type_of(stream) != S_IFREG) {
-    const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", call.int_arg(0)));
-    if ((procfs::field(info, "flags:", 8) & O_NONBLOCK) != 0) io = std::move(io).without_waiting();
+    const int flags = procfs::flags_of(call.tracee.tid(), call.int_arg(0));
+    if ((flags & O_NONBLOCK) != 0) io = std::move(io).without_waiting();
+    if ((flags & shares_mode) != 0) io = std::move(io).heeding_mode();
   }
   // SIGPIPE is for the thread that wrote, so we raise it ourselves.
   return stream->is_terminal() ? std::move(io) : std::move(io).without_sigpipe();

@@ -43,6 +43,7 @@ JobAgent::~JobAgent() { withdraw(); }
 
 void JobAgent::withdraw() {
   end_intake();
+  for (const auto& [id, done] : std::exchange(logs_sought_, {})) done(tl::unexpected(ENOENT));
   const auto entry = services_->jobs.find(job());
   if (entry != services_->jobs.end() && entry->second == this) services_->jobs.erase(entry);
 }
@@ -188,6 +189,20 @@ void JobAgent::on(const bridge::SeekKeeper& question) {
                                    --agent->keepers_sought_;
                                    agent->link_->send(bridge::KeeperFound{question.id, is_here});
                                  });
+}
+
+void JobAgent::describe_log(std::uint64_t inode, const FileCallback<OpenFileStatus>& done) {
+  if (logs_sought_.size() >= most_looks) return done(tl::unexpected(EAGAIN));
+  const std::uint64_t id = services_->new_key();
+  logs_sought_[id] = done;
+  link_->send(bridge::DescribeLog{id, inode});
+}
+
+void JobAgent::on(const bridge::LogDescribed& answer) {
+  if (answer.error < 0 || answer.log.path.size() > PATH_MAX) return reject("a status that no log has");
+  const auto sought = logs_sought_.extract(answer.id);
+  if (sought)
+    sought.mapped()(answer.error == 0 ? OrErrno<OpenFileStatus>(answer.log) : tl::unexpected(answer.error));
 }
 
 void JobAgent::on(const bridge::NoteLock& message) { services_->streams.note_lock(stream(message.file)); }

@@ -58,6 +58,8 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   using Look = std::function<void(const bridge::PipeUsers&)>;
   void find_pipe_users(bridge::FindPipeUsers question, Look found);
   void on(const bridge::PipeUsers& users);
+  void describe_log(std::uint64_t inode, const FileCallback<OpenFileStatus>& done);
+  void on(const bridge::LogDescribed& answer);
   void watch_offsets(const std::vector<int>& descriptors);
   void on(const bridge::OffsetMoved& moved);
   // Asks for a sign of life. If none has come since that mark, the agent may hold what its programs wrote.
@@ -111,6 +113,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   std::uint64_t may_write_behind_ = most_written_behind;
   std::shared_ptr<Intake> intake_;
   bridge::Borrow borrowed_;
+  std::map<std::uint64_t, FileCallback<OpenFileStatus>> logs_sought_;
   std::map<std::uint64_t, Look> looks_;
   std::uint64_t answers_ = 0;                                                // To those.
   std::shared_ptr<const bool> terminal_signals_ = std::make_shared<bool>();  // Shared by those under way.

@@ -20,6 +20,7 @@ Io make_io(const Stream& stream, bridge::IoRequest request) {
             return Io::await(stream, op.direction == Direction::in ? Direction::in : Direction::out);
           },
           [&](io::CountInput&) { return Io::count_input(stream); },
+          [&](io::Blocking& op) { return Io::blocking(stream, op.makes_nonblocking); },
           [&](io::Seek& op) { return Io::seek(stream, op.offset, op.whence); },
           [&](io::Lock& op) { return Io::lock(stream, op.how); },
           [&](FileCall& op) { return Io::on_file(stream, std::move(op)); },
@@ -29,6 +30,7 @@ Io make_io(const Stream& stream, bridge::IoRequest request) {
           [&](io::SetWindow& op) { return Io::set_window(stream, op.window); }},
       request.operation);
   if (!request.may_wait) made = std::move(made).without_waiting();
+  if (request.heeds_mode) made = std::move(made).heeding_mode();
   if (!request.raises_sigpipe) made = std::move(made).without_sigpipe();
   return made;
 }
@@ -64,7 +66,9 @@ void RelayedIos::on(bridge::PollIo poll, Debt debt) {
   if (poll.request) {
     const Stream stream = agent_.stream(poll.request->stream);  // A null one gives EBADF.
     const auto* on_file = std::get_if<FileCall>(&poll.request->operation);
-    const bool only_looks = std::holds_alternative<bridge::io::Await>(poll.request->operation) ||
+    const auto* mode = std::get_if<bridge::io::Blocking>(&poll.request->operation);
+    const bool only_looks = (mode != nullptr && !mode->makes_nonblocking) ||
+                            std::holds_alternative<bridge::io::Await>(poll.request->operation) ||
                             std::holds_alternative<bridge::io::CountInput>(poll.request->operation) ||
                             (on_file != nullptr && on_file->kind == FileCall::Kind::describe);
     Io io = make_io(stream, std::move(*poll.request));

@@ -110,8 +110,8 @@ void route_messages(Services& services) {
             b::AddNotice, b::SetUser, b::Note, b::TookSignal, b::TakeSignal, b::Raise, b::Identify, b::Fork,
             b::Wait, b::VisitHome, b::WhichEnded, b::Probe, b::Call, b::BecomeShell, b::Exit, b::AddUsage,
             b::Halted, b::Finished, b::MoveReply, b::WantAllowance, b::WroteBehind, b::WroteAstray, b::Borrow,
-            b::ReadBorrowed, b::PipeUsers, b::WantChunk, b::Chunk, b::Copied, b::CouldNotStart, b::Taping>(
-      services);
+            b::ReadBorrowed, b::PipeUsers, b::LogDescribed, b::WantChunk, b::Chunk, b::Copied,
+            b::CouldNotStart, b::Taping>(services);
   route_pages(services);
   services.streams.hooks().is_without_pipes = [&services](const Vproc& program) {
     const auto found = services.started.find(&program);
@@ -132,6 +132,12 @@ void route_messages(Services& services) {
         agent->second->find_pipe_users({.is_about_leavers = true}, [then](const b::PipeUsers& users) {
           if (!users.has_leavers) then();
         });
+      });
+  services.streams.hooks().describe_log = services.lifetime.guard(
+      [&services](JobId job, std::uint64_t inode, const FileCallback<OpenFileStatus>& done) {
+        const auto agent = services.jobs.find(job);
+        if (agent == services.jobs.end()) return done(tl::unexpected(ENOENT));
+        agent->second->describe_log(inode, done);
       });
   services.streams.hooks().doubt_pipe = services.lifetime.guard([&services](JobId job, int descriptor) {
     const auto agent = services.jobs.find(job);

@@ -319,7 +319,8 @@ class Capture {
       if (const PidFile* file = services_.pid_files.find(held.inode))
         return DescriptorImage::PidOpening{*file, held.flags};
       const auto proxy = services_.proxies.find(held.inode);
-      if (proxy != nullptr && !held.is_locked) return stream_end(proxy->stream(), held);
+      if (proxy != nullptr && !held.is_locked)
+        return stream_end(proxy->stream(), held, (held.flags & shares_mode) == 0);
       if (is_inherited_lock(held)) return stream_end(export_description(held), held);
       if (is_socket_for_pipe(held)) return export_socket(held);
       if (held.fd() == process_.connecting_socket) return new_socket(held);
@@ -332,7 +333,7 @@ class Capture {
       throw Refusal(obstacle);
     }
     switch (held.inode.type) {
-      case S_IFIFO: return is_private_pipe(held) ? private_pipe(held) : stream_end(export_pipe(held), held);
+      case S_IFIFO: return is_private_pipe(held) ? private_pipe(held) : shared_pipe(held);
       case S_IFREG: return must_stay_open(held) ? export_file(held) : reopened(held);
       case S_IFDIR: return reopened(held);
       default: return FileAtPath{held.name, held.flags};
@@ -462,10 +463,20 @@ class Capture {
     return stream;
   }
 
-  // The real pipe stays the pipe, and goes on serving those who stay.
+  Source shared_pipe(const Held& held) {
+    const auto is_another = [&](int home) {
+      return ((fcntl(home, F_GETFL) ^ held.flags) & O_ACCMODE) == 0 &&
+             compare_descriptions(getpid(), home, pid_, held.fd()) > 0;
+    };
+    const bool is_own_opening = held.is_pipe() && std::ranges::any_of(pipe_homes_[held.inode], is_another);
+    return stream_end(export_pipe(held), held, is_own_opening);
+  }
+
+  // The real pipe stays the pipe, and goes on serving those who stay. Its home shares their description, but
+  // may need to open another.
   Stream export_pipe(const Held& held) {
     const int access = held.flags & O_ACCMODE;
-    RealFd own = reopen_pipe(held, access);
+    RealFd own = reopen_pipe(held, access) ? RealFd::borrow(pid_, held.fd()) : RealFd();
     if (!held.is_pipe()) return adopt(std::move(own), held);
     if (access == O_RDWR) throw Refusal(fmt::format("descriptor {} is both ends of a pipe", held.fd()));
     const int end = own.get();
@@ -492,9 +503,10 @@ class Capture {
     return stream;
   }
 
-  Source stream_end(Stream stream, const Held& held) {
+  Source stream_end(Stream stream, const Held& held, bool is_own_opening = false) {
     streams_.push_back(std::move(stream));
-    return DescriptorImage::StreamEnd{static_cast<std::uint32_t>(streams_.size() - 1), held.flags};
+    return DescriptorImage::StreamEnd{static_cast<std::uint32_t>(streams_.size() - 1), held.flags,
+                                      is_own_opening};
   }
 
   Source private_pipe(const Held& held) {

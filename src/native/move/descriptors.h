@@ -37,6 +37,8 @@ struct DescriptorImage {
   struct StreamEnd {
     std::uint32_t stream = 0;  // Among those that go with the image.
     int flags = 0;
+    bool is_own_opening =
+        false;  // The program opened it anew, as by /dev/stdin, so its O_NONBLOCK is its own.
   };
   // A UNIX socket that has no name and no peer yet.
   struct NewSocket {

@@ -62,19 +62,17 @@ void add_kind(DistantKinds& kinds, const Stream& stream) {
 }
 
 // At a stream's home the program gets the real thing, if there is one.
-std::optional<Source> lend(Services& services, const Stream& stream, int flags) {
+std::optional<Source> lend(Services& services, const Stream& stream, const DescriptorImage::StreamEnd& end) {
   const int real = services.streams.lend(stream);
   if (real < 0) return std::nullopt;
-  const bool is_ours_alone =
-      services.streams.type_of(stream) == S_IFIFO && (fcntl(real, F_GETFL) & O_NONBLOCK) != 0;
-  if (!is_ours_alone) return LentFd{real};
+  if (!end.is_own_opening || RemoteStreams::type_of(stream) != S_IFIFO) return LentFd{real};
   const auto reopen = [real, access = access_mode(*stream)] {
     return RealFd::reopen(real, access | O_NONBLOCK);
   };
   std::optional<RealFd> own = services.agent.prompt_calls().attempt(files::pipe_lock(real), reopen);
   if (!own) return std::nullopt;  // The pipe is stuck, and is used as if it were on another node.
   if (!*own) return LentFd{real};
-  fcntl(own->get(), F_SETFL, flags);
+  fcntl(own->get(), F_SETFL, end.flags & O_NONBLOCK);
   return std::move(*own);
 }
 
@@ -124,10 +122,9 @@ void open_descriptors(Process& process, const Blueprint& blueprint, SpawnRequest
     };
     const auto open_stream = [&](const DescriptorImage::StreamEnd& end) -> Source {
       const Stream& stream = item(blueprint.streams, end.stream);
-      const int flags = end.flags & O_NONBLOCK;
       if (stream == nullptr) throw Refusal("its image is damaged");
       if (stream->kind() == Description::Kind::null) return FileAtPath{"/dev/null", access_mode(*stream)};
-      if (auto real = is_in_use(stream) ? std::nullopt : lend(services, stream, flags)) {
+      if (auto real = is_in_use(stream) ? std::nullopt : lend(services, stream, end)) {
         for (const int fd : open.numbers) {
           if ((fd == STDIN_FILENO || fd == STDOUT_FILENO) && std::ranges::count(image.close_on_exec, fd) == 0)
             request.traps.direct.at(fd) = true;
@@ -139,6 +136,9 @@ void open_descriptors(Process& process, const Blueprint& blueprint, SpawnRequest
       add_kind(request.traps.distant, stream);
       const bool is_input =
           !stream->is_writable() || (stream->is_readable() && open.numbers == std::vector{0});
+      const std::uint32_t type = RemoteStreams::type_of(stream);
+      const bool has_homes_mode = !end.is_own_opening && type != S_IFREG && type != S_IFDIR;
+      const int flags = (end.flags & O_NONBLOCK) | (has_homes_mode ? shares_mode : 0);
       return checked(services.proxies.open(stream, is_input ? Direction::in : Direction::out, flags));
     };
     const auto open_file = [](const FileAtPath& file) -> Source { return file; };

@@ -380,7 +380,6 @@ Pproc::Freeze Process::freeze(NodeId /*to*/) {
   if (departure_->may_refusal_pass() && !is_placing() && !stopped_ && respites_.given < most_respites)
     return give_respite();
   if (!departure_->refusal().empty()) return {Freeze::State::refused, departure_->refusal()};
-  take_nonblocking_along();
   return {};
 }
 
@@ -394,23 +393,6 @@ bool Process::lends_to_stuck_child() const {
   return clones_under_way != 0 && std::ranges::any_of(services_->processes, [this](const auto& entry) {
            return entry.second->is_stuck_before_exec() && entry.second->lineage.loan->lender == self_->pid();
          });
-}
-
-// A program that makes a standard stream or a pipe non-blocking puts that right before it ends. From another
-// node it cannot reach the description that it leaves to its relatives, so that is done now.
-void Process::take_nonblocking_along() {
-  const auto make_blocking = [this](int fd) {
-    RealFd left = RealFd::borrow(real_pid(), fd);
-    const int flags = left ? fcntl(left.get(), F_GETFL) : 0;
-    if ((flags & O_NONBLOCK) != 0 && fcntl(left.get(), F_SETFL, flags & ~O_NONBLOCK) == 0)
-      made_blocking_.push_back(std::move(left));
-  };
-  for (int fd = 0; fd < std::ssize(traits.has_set_nonblocking); ++fd) {
-    if (traits.has_set_nonblocking.at(fd)) make_blocking(fd);
-  }
-  for (const auto& [fd, inode] : traits.nonblocking_pipes) {
-    if (procfs::inode_behind(real_pid(), fd).value_or(procfs::Inode{}).number == inode) make_blocking(fd);
-  }
 }
 
 // A JVM, for one, keeps looking at its cgroup's files.
@@ -450,8 +432,6 @@ bridge::Image Process::image() const {
 }
 
 void Process::thaw() {
-  for (const RealFd& fd : std::exchange(made_blocking_, {}))
-    fcntl(fd.get(), F_SETFL, fcntl(fd.get(), F_GETFL) | O_NONBLOCK);
   respites_ = {};
   open_files.stay();
   freezing_ = false;
@@ -554,9 +534,6 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   child->signals_.maybe_ignored = signals_.maybe_ignored;
   child->traits.lists_processes = false;
   child->traits.pins.erase(PinScope::process);
-  child->traits.has_set_nonblocking = {};
-  child->traits.nonblocking_pipes.clear();
-  traits.nonblocking_pipes.clear();  // The child may rely on their mode.
   Lineage& born = child->lineage;
   born.is_forked = true;
   if ((clone_flags & CLONE_VFORK) != 0)

@@ -90,10 +90,6 @@ struct Traits {
   OwnAnswers own_answers;
   SignalMask unmasked_handlers = 0, handlers_on_own_stack = 0;  // SA_NODEFER and SA_ONSTACK.
   BackgroundShell background_shell;
-  std::array<bool, 3> has_set_nonblocking{};  // By descriptor: this very process, and on one that was not.
-  // The same for higher descriptors of pipes, each with its inode, while no other process is known to rely on
-  // it.
-  std::map<int, std::uint64_t> nonblocking_pipes;
   Address pi_routine = 0;  // Where calls/locks.cc last mapped its code.
   DeviceNumbers devices;
   std::uint32_t protection_keys = 0;     // A bit for each that it has allocated.
@@ -285,7 +281,6 @@ class Process final : public Pproc {
   bool is_in_respite();
   void retire(Thread& thread);
   bool is_memory_contended() const;
-  void take_nonblocking_along();
 
   Services* services_;
   RemoteVproc* self_ = nullptr;
@@ -304,7 +299,6 @@ class Process final : public Pproc {
     Usage used;  // When the last began.
   };
   Respites respites_;
-  std::vector<RealFd> made_blocking_;  // Until its move is given up.
   Reply awaited_reply_;
   std::vector<Io> orphaned_calls_;  // In flight when their threads ended.
   std::optional<Stop> end_;

@@ -21,6 +21,11 @@
 
 namespace vproc::native {
 
+// Marks the descriptions of a proxy that stand for the stream's own, and so have its O_NONBLOCK. One that a
+// program opens anew has a flag of its own. The kernel ignores this one on a pipe, and F_SETFL cannot change
+// it.
+inline constexpr int shares_mode = O_DSYNC;
+
 class Proxy {
  public:
   Proxy(boost::asio::io_context& loop, Stream stream, Direction direction);

@@ -2,6 +2,7 @@
 
 #include <boost/asio/post.hpp>
 
+#include "native/process/open_logs.h"
 #include "native/process/process.h"
 #include "native/process/sharers.h"
 
@@ -71,6 +72,8 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
     turn_soon();
   });
   channel.on<bridge::FindPipeUsers>(std::bind_front(&Services::find_users, this));
+  channel.on<bridge::DescribeLog>(
+      [this](const bridge::DescribeLog& question) { describe_log(*this, question); });
   channel.on<bridge::WantChunk>([this](const bridge::WantChunk& want) {
     RemoteVproc* process = find(want.process);
     if (process != nullptr && process->sender) process->sender->on(want);

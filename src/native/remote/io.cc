@@ -70,6 +70,11 @@ Io Io::without_waiting() && {
   return std::move(*this);
 }
 
+Io Io::heeding_mode() && {
+  call_->request->heeds_mode = true;
+  return std::move(*this);
+}
+
 Io Io::without_sigpipe() && {
   call_->request->raises_sigpipe = false;
   return std::move(*this);

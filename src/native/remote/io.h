@@ -44,6 +44,9 @@ class Io {
     return {std::move(stream), bridge::io::Await{direction}};
   }
   static Io count_input(Stream stream) { return {std::move(stream), bridge::io::CountInput{}}; }
+  static Io blocking(Stream stream, std::optional<bool> makes_nonblocking) {
+    return {std::move(stream), bridge::io::Blocking{makes_nonblocking}};
+  }
   static Io seek(Stream stream, std::int64_t offset, int whence) {
     return {std::move(stream), bridge::io::Seek{offset, whence}};
   }
@@ -63,6 +66,7 @@ class Io {
   static Io arrived(RemoteIos& process, Stream stream);
 
   Io without_waiting() &&;
+  Io heeding_mode() &&;
   Io without_sigpipe() &&;
 
   explicit operator bool() const { return call_ != nullptr; }

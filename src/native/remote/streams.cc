@@ -67,6 +67,8 @@ int RemoteStreams::lend(const Stream& stream) {
 int RemoteStreams::offer_pipe(bridge::StreamKey stream) {
   auto [reader, writer] = RealFd::pipe();
   if (!writer || !writer.leaves_plenty(2)) return -1;  // Each end may yet need one to be watched.
+  for (const RealFd* end : {&reader, &writer})
+    fcntl(end->get(), F_SETFL, 0);  // Programs get these very ones.
   const bridge::OfferPipe offer{stream, files_.adopt(reader.release(), S_IFIFO),
                                 files_.adopt(writer.release(), S_IFIFO)};
   return daemon_.ask(offer).descriptor;

@@ -173,12 +173,6 @@ void trap_advice(Rules& rules) {
   rules.trap({SYS_mmap}, {{3, SCMP_CMP_MASKED_EQ, MAP_TYPE, map_droppable}});
 }
 
-// Whatever makes a descriptor non-blocking, which its process takes along if it moves.
-void trap_nonblocking(Rules& rules) {
-  rules.trap({SYS_fcntl}, {int_is(1, F_SETFL), {2, SCMP_CMP_MASKED_EQ, O_NONBLOCK, O_NONBLOCK}});
-  rules.trap({SYS_ioctl}, {int_is(1, FIONBIO)});
-}
-
 // Whatever could free its number or put a proxy there.
 void guard_direct(Rules& rules, int fd) {
   rules.trap({SYS_close}, {int_is(0, fd), has_no_pass});
@@ -201,9 +195,8 @@ void trap_streams(Rules& rules, const Traps& traps) {
   rules.trap({SYS_preadv2, SYS_pwritev2, SYS_sendfile, SYS_splice, SYS_tee, SYS_vmsplice, SYS_poll, SYS_ppoll,
               SYS_select, SYS_pselect6, SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2});
   rules.trap({SYS_io_submit}, {has_no_pass});
-  for (const int request : {FIONREAD, FIOASYNC}) rules.trap({SYS_ioctl}, {int_is(1, request)});
-  rules.trap({SYS_fcntl}, {int_is(1, F_SETFL), {2, SCMP_CMP_MASKED_EQ, O_ASYNC, O_ASYNC}});
-  rules.trap({SYS_fcntl}, {int_is(1, F_SETPIPE_SZ)});
+  for (const int request : {FIONREAD, FIOASYNC, FIONBIO}) rules.trap({SYS_ioctl}, {int_is(1, request)});
+  for (const int command : {F_GETFL, F_SETFL, F_SETPIPE_SZ}) rules.trap({SYS_fcntl}, {int_is(1, command)});
 }
 
 void trap_altering(Rules& rules) {
@@ -339,7 +332,6 @@ std::vector<sock_filter> compile(const Traps& traps) {
   trap_locks(rules);
   trap_advice(rules);
   trap_pins(rules);
-  trap_nonblocking(rules);
   if (traps.devices || traps.distant.writable_file) trap_status(rules);
   for (const int clock : {CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID}) {
     if (traps.cpu_clocks) rules.trap({SYS_clock_gettime}, {int_is(0, clock)});

@@ -200,6 +200,10 @@ Duration clock_offset(pid_t tid, std::string_view clock) {
   return seconds * 1s + nanoseconds * 1ns;
 }
 
+int flags_of(pid_t tid, int fd) {
+  return static_cast<int>(field(read(tid, fmt::format("fdinfo/{}", fd)), "flags:", 8)) & ~O_CLOEXEC;
+}
+
 std::optional<Inode> inode_behind(pid_t tid, int fd) {
   struct statx found {};
   const std::string link = path(tid, fmt::format("fd/{}", fd));

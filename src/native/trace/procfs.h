@@ -50,6 +50,7 @@ struct Inode {
   std::uint32_t type = 0;  // The S_IFMT bits.
   auto operator<=>(const Inode&) const = default;
 };
+int flags_of(pid_t tid, int fd);  // As F_GETFL gives them, or 0.
 std::optional<Inode> inode_behind(pid_t tid, int fd);
 
 // Whether its executable is set-user-ID, in a way that would give `user` more rights.

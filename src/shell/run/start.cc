@@ -181,8 +181,9 @@ Descriptors with_shared_logs(Process& process) {
   for (const SharedLog& log : logs) {
     if (opened == nullptr || log.status.path != logs.front().status.path)
       opened = open_shared_log(process, log.status);
-    if (opened != nullptr) descriptors.set(log.descriptor, opened);
-    process.ask([&] { return Io::on_file(descriptors.get(log.descriptor), {FileCall::Kind::take_appends}); });
+    if (opened == nullptr) continue;
+    descriptors.set(log.descriptor, opened);
+    process.ask([&] { return Io::on_file(opened, {FileCall::Kind::take_appends}); });
   }
   return descriptors;
 }

@@ -12,6 +12,12 @@ std::size_t longest_write_of(const Call& call) {
   return is_at_node && !is_on_detour(call, Detour::Step::to_client) ? longest_file_write : chunk_size;
 }
 
+// A wait of our own making gives EAGAIN only to a program that knows its stream to be non-blocking.
+bool may_wait(const Task& task, const Answer& wait) {
+  if (!task.heeds_mode || !wait.is_nonblocking) return task.may_wait;
+  return !*wait.is_nonblocking || (wait.is_held_up() && task.may_wait);
+}
+
 }  // namespace
 
 void Waiters::add(Call& call) {
@@ -60,7 +66,7 @@ void Call::accept(Answer answer, Waiters& waiters) {
     if (answer.background) return move_to(Stage::background);
     auto* read = std::get_if<Read>(std::get_if<Operation>(&task.what));
     if (read != nullptr && answer.kept_as) read->collects = answer.kept_as;
-    if (task.may_wait || must_collect()) return move_to(Stage::blocked);
+    if (may_wait(task, answer) || must_collect()) return move_to(Stage::blocked);
     return end(result.count == 0 ? EAGAIN : 0);
   }
   if (follow_detour(*this, answer)) return;
@@ -70,6 +76,10 @@ void Call::accept(Answer answer, Waiters& waiters) {
     return move_to(Stage::ready);
   }
   if (answer.error != 0) return end(answer.error);
+  if (operation<Blocking>() != nullptr) {
+    result.count = answer.is_nonblocking.value_or(false) ? 1 : 0;
+    return end(answer.is_nonblocking ? 0 : ENODATA);
+  }
   if (const std::size_t sent = unsent_rest().size(); sent != 0) {
     rest.size += sent;
     return move_to(Stage::ready);

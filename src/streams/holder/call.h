@@ -46,6 +46,7 @@ struct Task {
   Stage stage = Stage::ready;
   bool opening = false;  // An open that has its stream, and is checking it.
   bool may_wait = true;
+  bool heeds_mode = false;  // See Io::heeding_mode.
   bool raises_sigpipe = true;
   bool is_tested = false;  // See Io::tested.
   bool confirms = false;   // See Streams::confirm_output.

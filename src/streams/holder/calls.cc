@@ -52,7 +52,7 @@ std::optional<int> local_verdict(Call& call) {
                                [&]<class Op>(const Op&) -> std::optional<int> {
                                  if (std::is_same_v<Op, Await> || std::is_same_v<Op, CountInput> ||
                                      std::is_same_v<Op, Seek> || std::is_same_v<Op, AwaitWriter> ||
-                                     std::is_same_v<Op, Lock>) {
+                                     std::is_same_v<Op, Lock> || std::is_same_v<Op, Blocking>) {
                                    return is_null ? std::optional(0) : std::nullopt;
                                  }
                                  return stream->is_terminal() ? std::nullopt : std::optional(ENOTTY);

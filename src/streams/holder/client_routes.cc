@@ -35,7 +35,7 @@ bool wants_input(const Call& call) {
 Answer answer_without_client(State state, const Operation& operation) {
   const auto credit = state == State::gone ? std::optional(Credit{}) : std::nullopt;
   if (std::holds_alternative<Read>(operation) || std::holds_alternative<Await>(operation) ||
-      std::holds_alternative<CountInput>(operation))
+      std::holds_alternative<CountInput>(operation) || std::holds_alternative<Blocking>(operation))
     return {.credit = credit};
   // Nobody can have read from a client that is not there.
   if (const auto* seek = std::get_if<Seek>(&operation); seek != nullptr && seek->whence == whence_of_use)

@@ -30,6 +30,8 @@ bool Deferral::intercept(Call& call, Vproc& self) {
     forget_file_contents(self.job().id);
     return wait_for_debt(call, self);
   }
+  if (const auto* mode = call.operation<Blocking>())
+    return mode->makes_nonblocking && wait_for_debt(call, self);
   if (call.writes() && !std::exchange(call.has_warned, true))
     kernel_.add_debt(self, debt_of_write(self, *call.stream));
   if (const Plain* plain = as_plain(*call.stream))

@@ -443,6 +443,7 @@ void Holdings::send_request(Token token) {
     if (home == roster_.self() && call->operation<Write>() != nullptr && call->caller != Pid{})
       request.writer = call->caller;
     request.rest = call->rest;
+    request.heeds_mode = call->task.heeds_mode;
     request.clients_log = word_on_clients_log(*call);
     if (reference.is_file) request.family = family_of(call->caller);
   } else if (!open.is_repeat) {

@@ -7,7 +7,6 @@
 namespace vproc::streams {
 namespace {
 
-constexpr std::string_view mark_of_removal = " (deleted)";
 constexpr Duration rest_patience = 10s;  // Its writer may have been killed. One that lives sends it again.
 
 const FileCall* as_piece_of_rest(const Call& call) {
@@ -48,15 +47,10 @@ void LockedLogs::begin(const std::shared_ptr<Home>& home, const Request& request
                          }));
 }
 
-// The kernel may mark the name of a file that still has it.
 void LockedLogs::open_twin(const Append& append, const OpenFileStatus& log) {
   const auto home = append.home.lock();
   if (home == nullptr) return;
-  FilePlace place{.path = log.path,
-                  .flags = O_WRONLY | (log.flags & (O_APPEND | O_SYNC)),
-                  .inode = log.file.inode,
-                  .owner = log.file.uid};
-  if (place.path.ends_with(mark_of_removal)) place.path.resize(place.path.size() - mark_of_removal.size());
+  const FilePlace place = place_of_twin(log);
   reopen(files_, home->open->job, place,
          lifetime_.guard([=, this, job = home->open->job](const OrErrno<std::shared_ptr<File>>& file) {
            if (append.home.expired()) return;

@@ -7,6 +7,7 @@
 #include <optional>
 #include <utility>
 
+#include "streams/home/by_side.h"
 #include "streams/protocol.h"
 
 namespace vproc::streams {
@@ -28,6 +29,9 @@ struct Account {
   absl::btree_set<Incarnation> creditors;  // The nodes that may be writing behind.
   std::optional<Loan> loan;
   absl::btree_map<RequestName, std::string> kept;  // See Answer::kept_as.
+  // Of a pipe's ends, or under `in` of a file. While the kernel has the stream, this is only what it last
+  // said.
+  BySide<std::optional<bool>> is_nonblocking;
 
   Use use;
   void note_use(Incarnation node, std::uint64_t bytes) {

@@ -50,15 +50,21 @@ class Gateway::Client final : public Attachment {
         job_(job),
         send_(std::move(send)),
         may_lack_words_(attaching == Attaching::again),
+        modes_(attaching == Attaching::first ? std::optional(ChannelModes{}) : std::nullopt),
         silence_(gateway.timers_, [this] { report_silence(); }),
         hold_(gateway.timers_, [this] { end_hold(); }),
         retirement_(gateway.timers_, [this] { std::exchange(on_retired_, nullptr)(); }) {}
   ~Client() override { detach(); }
 
   void forward(Incarnation from, std::string_view request, ViewNumber loss) {
+    Asked asked = summary_of({from, Reader(request).take<Token>()}, request);
+    if (asked.mode && !asked.mode->makes_nonblocking && modes_ && asked.channel <= Channel::terminal) {
+      const Reply reply{asked.name.token, {.is_nonblocking = (*modes_)[static_cast<int>(asked.channel)]}};
+      return gateway_->post_.send(from, FromClient{job_, reply}, Urgency::prompt, Bearing::of(job_));
+    }
     Owed& owed = owed_[from];
     ++owed.replies;
-    owed.last = Reader(request).take<Token>();
+    owed.last = asked.name.token;
     if (!silence_.is_set()) silence_.set(client_patience);
     if (successor_) return;
     // It may be able to pass those that wait.
@@ -70,7 +76,7 @@ class Gateway::Client final : public Attachment {
       frames_.push_back({living, loss});
     Writer out(frames_.back().bytes);
     out(FrameToClient{from, request});
-    frames_.back().requests.push_back(summary_of({from, owed.last}, request));
+    frames_.back().requests.push_back(std::move(asked));
     if (frames_.back().is_full()) send_frame();
   }
 
@@ -167,6 +173,7 @@ class Gateway::Client final : public Attachment {
     while (gateway_ != nullptr && !in.rest().empty()) {
       auto item = in.take<FrameFromClient>();
       if (!in.ok()) return false;
+      if (item.to == Incarnation{} && !item.reply && !take_question(in)) return false;
       if (item.to == Incarnation{}) continue;  // It answers last words.
       if (item.reply && item.reply->answer.data.size() + item.reply->answer.loan.size() > longest_answer)
         return false;
@@ -193,10 +200,15 @@ class Gateway::Client final : public Attachment {
       if (const auto entry = clients->find(job_); entry != clients->end() && entry->second == this)
         clients->erase(entry);
     }
-    gateway_ = nullptr;
+    abandon();
   }
 
-  void abandon() { gateway_ = nullptr; }
+  void abandon() {
+    gateway_ = nullptr;
+    places_ = {};
+  }
+
+  void tell(const appends::News& news) { send_(encode(FrameToClient{}) + encode(news)); }
 
  private:
   struct Asked {
@@ -204,6 +216,8 @@ class Gateway::Client final : public Attachment {
     std::vector<RequestName> last_calls;
     std::optional<RequestName> write;  // If it is one, the name by which it would be repeated.
     bool may_be_repeated = false;
+    std::optional<Blocking> mode;  // If it is that.
+    Channel channel = Channel::input;
   };
   struct Frame {
     std::shared_ptr<const Living> living;  // In the view in which all of it came.
@@ -223,12 +237,28 @@ class Gateway::Client final : public Attachment {
     NodeSet awaited;
   };
 
+  bool take_question(Reader& in) {
+    auto question = in.take<appends::Question>();
+    if (!in.ok() || question.place >= places_.size()) return false;
+    const auto askers = [this] {
+      std::vector<Incarnation> nodes;
+      for (const auto& [node, owed] : owed_) nodes.push_back(node);
+      return nodes;
+    };
+    auto& place = places_[question.place];
+    gateway_->appends_.serve(place, {job_, std::bind_front(&Client::tell, this), askers},
+                             std::move(question));
+    return true;
+  }
+
   static Asked summary_of(const RequestName& name, std::string_view bytes) {
     const auto request = decode<ClientRequest>(bytes);
     if (request && std::holds_alternative<Write>(request->operation))
       return {.name = name,
               .write = request->repeats.value_or(name),
               .may_be_repeated = request->repeats.has_value()};
+    if (const auto* mode = request ? std::get_if<Blocking>(&request->operation) : nullptr)
+      return {.name = name, .mode = *mode, .channel = request->channel};
     std::vector<RequestName> names;
     const auto* delivery = request ? std::get_if<Deliver>(&request->operation) : nullptr;
     if (delivery == nullptr) return {name, names};
@@ -306,6 +336,7 @@ class Gateway::Client final : public Attachment {
       if (item.reply->answer.error == 0) note_taken(asked_.front().last_calls);
       if (asked_.front().write && asked_.front().may_be_repeated && item.reply->answer.count != 0)
         repeatable_.emplace_back(*asked_.front().write, item.reply->answer.count);
+      if (asked_.front().mode) modes_ = decode<ChannelModes>(item.reply->answer.data);
       if (repeatable_.size() > most_repeatable) repeatable_.pop_front();
       asked_.pop_front();
       --owed.replies;
@@ -322,7 +353,8 @@ class Gateway::Client final : public Attachment {
   JobId job_;
   std::function<void(std::string)> send_;
   bool may_lack_words_;
-  std::optional<Round> round_;                      // Of catching up.
+  std::optional<ChannelModes> modes_;  // Programs ask as they start, and must not wait for a silent client.
+  std::optional<Round> round_;         // Of catching up.
   absl::btree_map<Incarnation, Token> successors_;  // Gateways that wait for this connection to end.
   std::vector<Frame> frames_;                       // Not yet sent.
   bool owes_last_words_ = true;
@@ -333,12 +365,13 @@ class Gateway::Client final : public Attachment {
   std::optional<Incarnation> predecessor_;                        // Until it has said what its client took.
   std::optional<NodeId> successor_;
   std::function<void()> on_retired_;
+  std::array<std::shared_ptr<ClientAppends::Place>, appends::most_places> places_;
   Timer silence_, hold_, retirement_;
   bool was_heard_ = false;  // Since that last fired.
 };
 
-Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
-    : roster_(roster), timers_(timers), post_(post) {
+Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier, ClientAppends& appends)
+    : roster_(roster), timers_(timers), post_(post), appends_(appends) {
   roster.on_change([this](const ViewChange&) {
     if (roster_.last_loss() != roster_.view().number) return;
     absl::erase_if(last_words_, [&](const auto& words) { return !roster_.is_alive(words.first.source); });
@@ -481,7 +514,10 @@ std::unique_ptr<Attachment> Gateway::attach(JobId job, std::function<void(std::s
   auto client = std::make_unique<Client>(*this, job, std::move(send), attaching);
   clients_[job] = client.get();
   client->catch_up();
-  if (attaching == Attaching::again) ask_for_last_words();
+  if (attaching == Attaching::again) {
+    client->tell({.what = appends::NewGateway{}});
+    ask_for_last_words();
+  }
   return client;
 }
 

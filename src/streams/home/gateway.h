@@ -9,12 +9,13 @@
 #include "link/post.h"
 #include "streams/attachment.h"
 #include "streams/holder/last_words.h"
+#include "streams/home/client_appends.h"
 
 namespace vproc::streams {
 
 class Gateway {
  public:
-  Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier);
+  Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier, ClientAppends& appends);
   ~Gateway();
 
   std::unique_ptr<Attachment> attach(JobId job, std::function<void(std::string)> send, Attaching attaching);
@@ -39,6 +40,7 @@ class Gateway {
   Roster& roster_;
   Timers& timers_;
   Post& post_;
+  ClientAppends& appends_;
   std::shared_ptr<const Living> living_;
   absl::btree_map<JobId, Client*> clients_;
   // These still collect their jobs' requests. The nodes repeat to the successors what is left unanswered.

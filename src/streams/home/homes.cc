@@ -193,6 +193,10 @@ void Homes::serve(Incarnation from, Request request) {
     return reply(from, request.token, {.error = out_of_turn});
   if (from != roster_.self() && could_show_debt(*home, request.operation))
     return await_debt(home, from, request);
+  if (const auto* mode = std::get_if<Blocking>(&request.operation))
+    return serve_mode(home, {from, request.token}, *mode);
+  if (request.heeds_mode)
+    exchange_mode(home, {home->open ? Direction::in : side_of(request.operation)}, [] {});
   if (home->open && std::holds_alternative<Write>(request.operation) && is_log_again(*home->open)) {
     home->open->is_for_lock = false;
     gather_log(home);
@@ -317,6 +321,7 @@ void Homes::answer_for_pipe(Home& pipe, Incarnation to, const Request& request, 
     *loan->taken += answer.data.size();
   }
   if (answer.is_wait()) add_watcher(pipe, side_of(request.operation), to);
+  answer.is_nonblocking = pipe.account.is_nonblocking[side_of(request.operation)];
   if (!answer.is_wait() && !std::holds_alternative<Await>(request.operation) &&
       !std::holds_alternative<CountInput>(request.operation))
     pipe.served[to] = std::max(pipe.served[to], request.token);
@@ -354,7 +359,9 @@ Backlogs::Standing Homes::debt_standing(const Home& home) const {
 
 // That a write to a pipe is taken shows nothing of its readers, since nobody knows how much a pipe holds.
 bool Homes::could_show_debt(const Home& home, const Operation& operation) const {
-  if (std::holds_alternative<Deliver>(operation) || !is_in_debt(home)) return false;
+  if (std::holds_alternative<Deliver>(operation) || std::holds_alternative<Blocking>(operation) ||
+      !is_in_debt(home))
+    return false;
   return home.open || home.in_kernel || home.is_broken() || !std::holds_alternative<Write>(operation);
 }
 
@@ -518,6 +525,7 @@ void Homes::answer_from_file(Home& home, Direction side, Incarnation to, Token t
   if (answer.error == agent_lost)
     answer.error = lost_stream;  // Most readers would take an error for the end.
   const bool waits = answer.is_wait();
+  answer.is_nonblocking = home.account.is_nonblocking.in;
   reply(to, token, std::move(answer));
   if (!waits) return;
   add_watcher(home, side, to);

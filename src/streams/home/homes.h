@@ -151,6 +151,11 @@ class Homes {
   bool could_show_debt(const Home& home, const Operation& operation) const;
   void await_debt(const std::shared_ptr<Home>& home, Incarnation from, const Request& request);
 
+  // blocking_modes.cc
+  void serve_mode(const std::shared_ptr<Home>& home, const RequestName& request, const Blocking& call);
+  static void exchange_mode(const std::shared_ptr<Home>& home, const Blocking& call,
+                            std::function<void()> done);
+
   // readers_in_doubt.cc
   void review_readers(Home& pipe);
   void note_reader(Home& pipe, Incarnation node, ViewNumber view);

@@ -72,6 +72,9 @@ void Homes::put_in_kernel(JobId job, const End& end, const MakePipe& make) {
     buffered_ -= std::exchange(pipe->bytes, {}).size();
     pipe->in_kernel =
         std::make_unique<KernelPipe>(KernelPipe{job, {std::move(in), std::move(out)}, false, false});
+    for (const Direction side : both_sides) {
+      if (pipe->account.is_nonblocking[side] == true) exchange_mode(pipe, {side, true}, [] {});
+    }
     after_release(*pipe);
   }
   KernelPipe& rest = *pipe->in_kernel;
@@ -237,6 +240,7 @@ void Homes::take_from_kernel(const std::shared_ptr<Home>& pipe) {
   KernelPipe& rest = *pipe->in_kernel;
   if (rest.fetching == Fetching::everything) return;
   rest.fetching = Fetching::everything;
+  for (const Direction side : both_sides) exchange_mode(pipe, {side}, [] {});
   if (rest.calls == 0) empty_kernel_pipe(pipe);
 }
 

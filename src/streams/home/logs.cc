@@ -10,7 +10,7 @@
 namespace vproc::streams {
 namespace {
 
-constexpr Duration sweep_interval = 250ms, retry_interval = 10ms;
+constexpr Duration sweep_interval = 250ms;
 constexpr int most_misses = 3;
 constexpr std::size_t most_lent = 1 << 12;  // Of a job's logs here that only its real programs may have.
 constexpr std::size_t most_borrowers =
@@ -79,7 +79,9 @@ Logs::Logs(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& 
       sweep_timer_(timers, [this] { sweep(); }),
       retry_timer_(timers, [this] {
         for (const auto& [key, id] : std::exchange(put_off_, {})) seek(key, id);
+        for (const Token ticket : std::exchange(unsure_watches_, {})) give_up_watch(ticket);
       }) {
+  listen_for_watches();
   homes.gather_log = std::bind_front(&Logs::gather, this);
   homes.keeps_log = std::bind_front(&Logs::keeps, this);
   homes.heed_client = std::bind_front(&Logs::heed_client, this);
@@ -106,6 +108,11 @@ NodeId Logs::registrar_of(const Key& key) const {
   return seats[key.inode % seats.size()];
 }
 
+Logs::Kept* Logs::find_claimed(const Key& key) {
+  const auto kept = kept_.find(key);
+  return kept == kept_.end() || kept->second.is_unclaimed ? nullptr : &kept->second;
+}
+
 void Logs::gather(const std::shared_ptr<Home>& home) {
   if (!hooks_.are_machines_apart() || !home->has_regular_file() || home->open->is_for_lock) return;
   home->open->seeks_keeper = true;
@@ -123,15 +130,15 @@ void Logs::gather(const std::shared_ptr<Home>& home) {
 void Logs::seek(const Key& key, const StreamId& id) {
   const auto home = homes_.find(id);
   if (home == nullptr || !home->open || !home->open->seeks_keeper) return;
-  if (const auto kept = kept_.find(key); kept != kept_.end()) return join(home, kept->second);
+  if (Kept* kept = find_claimed(key)) return join(home, *kept);
   ask_registrar(key, {home->open->job.id, id});
 }
 
 void Logs::seek_for_program(const Key& key, JobId job, Found done) {
-  const auto kept = kept_.find(key);
-  if (kept == kept_.end()) return ask_registrar(key, {job, std::move(done)});
-  kept->second.is_idle = false;
-  kept->second.use->borrowers.insert(job);
+  Kept* kept = find_claimed(key);
+  if (kept == nullptr) return ask_registrar(key, {job, std::move(done)});
+  kept->is_idle = false;
+  kept->use->borrowers.insert(job);
   done(true);
 }
 
@@ -168,17 +175,22 @@ void Logs::answer(Incarnation asker, const Claim& claim) {
   if (claim.is_kept) table_.try_emplace(claim.key, Listing{asker.node});
   if (claim.view != roster_.view().number) return;
   if (claim.is_kept) return post_.send(asker, Keeper{claim, asker.node});
-  if (!barrier_.musters().is_over(tenure_.since)) {
-    deferred_.emplace_back([this, asker, claim] { answer(asker, claim); });
-    if (deferred_.size() > 1) return;
-    return barrier_.musters().await(tenure_.since, lifetime_.guard([this] {
-      for (const auto& answer_now : std::exchange(deferred_, {})) answer_now();
-    }));
-  }
+  if (awaits_whole_table([this, asker, claim] { answer(asker, claim); })) return;
   const auto [name, listed] = find_or_list(asker.node, claim);
   if (listed.job != claim.job && listed.keeper != asker.node)
     return post_.send(listed.keeper, Query{claim, asker, name});
-  post_.send(asker, Keeper{claim, listed.keeper});
+  if (listed.keeper != asker.node) return post_.send(asker, Keeper{claim, listed.keeper});
+  recall_watches(claim.key.inode, [this, asker, claim] { post_.send(asker, Keeper{claim, asker.node}); });
+}
+
+bool Logs::awaits_whole_table(std::function<void()> again) {
+  if (barrier_.musters().is_over(tenure_.since)) return false;
+  deferred_.push_back(std::move(again));
+  if (deferred_.size() > 1) return true;
+  barrier_.musters().await(tenure_.since, lifetime_.guard([this] {
+    for (const auto& answer_now : std::exchange(deferred_, {})) answer_now();
+  }));
+  return true;
 }
 
 // Invariant: all the listed names of one file have the same keeper.
@@ -209,7 +221,7 @@ void Logs::on(const Keeper& keeper) {
     return finish_recovery();
   }
   if (keeper.node == roster_.here()) {
-    kept_.try_emplace(key);
+    kept_[key].is_unclaimed = false;
     sweep_timer_.set_within(sweep_interval);
   }
   const std::vector<Seeker> seekers = std::exchange(seekers_[key], {});
@@ -290,16 +302,11 @@ bool Logs::heed_client(const std::shared_ptr<Home>& home, const Request& request
     if (log.log->takers.size() == most_takers) log.log->takers.clear();
     log.log->takers.insert(log.job.id);
   }
-  if (takes_appends || request.clients_log == ClientsLog::is_not) {
-    forget_client(log);
-    return false;
-  }
+  if (takes_appends || request.clients_log == ClientsLog::is_not) forget_client(log);
   const bool is_append = adds_bytes(request.operation);
   if (!is_append && request.clients_log != ClientsLog::has_appended) return false;
-  // This finds the file's size and last change anew.
-  log.file->locate(lifetime_.guard([this, weak = std::weak_ptr(home)](const OrErrno<FilePlace>& place) {
-    if (const auto still_open = weak.lock()) homes_.deputies().check_flush(*still_open, place);
-  }));
+  find_size_anew(home);
+  if (request.clients_log == ClientsLog::is_not) return false;
   if (!is_append) {
     warn_other_jobs(log);
     return false;
@@ -309,6 +316,14 @@ bool Logs::heed_client(const std::shared_ptr<Home>& home, const Request& request
     give(status ? Answer{maybe_clients_log, descriptor, *status} : Answer{.error = status.error()});
   });
   return true;
+}
+
+// And its last change, before any later call on it.
+void Logs::find_size_anew(const std::shared_ptr<Home>& home) {
+  home->open->file->locate(
+      lifetime_.guard([this, weak = std::weak_ptr(home)](const OrErrno<FilePlace>& place) {
+        if (const auto still_open = weak.lock()) homes_.deputies().check_flush(*still_open, place);
+      }));
 }
 
 // A client appends only for its own job.
@@ -391,7 +406,10 @@ void Logs::review_tenure(const ViewChange& change) {
                        std::ranges::none_of(seats, [&](NodeId seat) { return change.has_died(seat); });
   tenure_ = {std::move(seats), goes_on ? tenure_.since : view.number, view.number};
   absl::erase_if(table_, [&](const auto& entry) { return !goes_on || change.has_died(entry.second.keeper); });
+  absl::erase_if(watchers_,
+                 [&](const WatchName& name) { return !goes_on || !roster_.is_alive(name.second.node); });
   deferred_.clear();
+  recalled_.clear();
 }
 
 void Logs::start_view() {
@@ -401,6 +419,7 @@ void Logs::start_view() {
   for (const auto& [key, kept] : kept_) post_.send(registrar_of(key), Claim{view, key, {}, true});
   for (const auto& [key, seekers] : seekers_)
     post_.send(registrar_of(key), Claim{view, key, seekers.front().job});
+  repeat_watches();
 }
 
 void Logs::finish_recovery() {

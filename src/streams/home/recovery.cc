@@ -47,6 +47,7 @@ void Recovery::become_heir() {
     heir->served = heir->served_elsewhere = std::move(assurance.served);
     heir->account = std::move(assurance.account);
     heir->account.loan.reset();
+    heir->account.is_nonblocking = {};  // It may have changed since.
     heir->former_homes = {unknown_holder};
     homes_.arrive(heir);
   }

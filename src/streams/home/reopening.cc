@@ -57,6 +57,15 @@ void read_between(FileSystem& files, const Job& job, FilePlace place, std::uint6
 
 }  // namespace
 
+FilePlace place_of_twin(const OpenFileStatus& log) {
+  FilePlace place{.path = log.path,
+                  .flags = O_WRONLY | O_APPEND | (log.flags & O_SYNC),
+                  .inode = log.file.inode,
+                  .owner = log.file.uid};
+  if (place.path.ends_with(mark_of_removal)) place.path.resize(place.path.size() - mark_of_removal.size());
+  return place;
+}
+
 void reopen(FileSystem& files, const Job& job, const FilePlace& place,
             FileCallback<std::shared_ptr<File>> done) {
   open_at(files, job, place, [done = std::move(done)](const OrErrno<Reopened>& reopened) {

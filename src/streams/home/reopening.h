@@ -9,6 +9,10 @@ namespace vproc::streams {
 void reopen(FileSystem& files, const Job& job, const FilePlace& place,
             FileCallback<std::shared_ptr<File>> done);
 
+// The kernel may put it after the name of a file that still has that name.
+inline constexpr std::string_view mark_of_removal = " (deleted)";
+FilePlace place_of_twin(const OpenFileStatus& log);  // For another opening that appends to it.
+
 // Writes that a dead home was sent, and that its record has as begun. It may have made them.
 using UnansweredWrites = absl::btree_map<RequestName, std::string>;
 

@@ -1,5 +1,5 @@
 # `vp run shot >>log` is typed on the file server itself, and only prints. Another job takes turns with it, and appends to that log by its
-# name. All lines are there, or the job fails. Control: the client reaches the log as the farm does.
+# name. All lines are there. Control: the client reaches the log as the farm does.
 machines 3
 file_server 1 2 3
 echo 'migrate 3; exec 3>>files/log; : >ready; for i in 1 2 3; do until [ -e turn$i ]; do sleep 0.05; done; echo "other $i" >&3; : >back$i; done' >other
@@ -9,4 +9,4 @@ await test -e ready
 try shot 30 on 1 sh -c "vp run --place here shot >>$(either server files)/log"
 output=$(grep -acxE '(own|other) [1-3]' server/log) || true
 seen+=", and the log gave: $output"
-expect_or_failure 6
+expect 0 6

@@ -1,0 +1,49 @@
+#include "native/process/open_logs.h"
+
+#include <sys/stat.h>
+
+#include "files/operations.h"
+#include "files/redirected_file.h"
+#include "native/process/process.h"
+#include "native/process/sharers.h"
+
+namespace vproc::native {
+namespace {
+
+// With O_PATH. A program may be giving its descriptor another number, so we look twice.
+OrErrno<RealFd> find_log(const Services& services, std::uint64_t inode) {
+  RealFd log;
+  bool has_seen_all = true;
+  const auto look = [&](pid_t tid, int fd) {
+    const auto file = log ? std::nullopt : procfs::inode_behind(tid, fd);
+    if (!file || file->type != S_IFREG || file->number != inode) return;
+    if ((procfs::flags_of(tid, fd) & O_APPEND) == 0) return;
+    log = RealFd::open(procfs::path(tid, fmt::format("fd/{}", fd)), O_PATH);
+    has_seen_all &= static_cast<bool>(log);
+  };
+  for (int round = 0; round < 2 && !log; ++round) {
+    for (const auto& [self, process] : services.processes)
+      has_seen_all &= look_at_descriptors(*process, look);
+  }
+  if (log) return log;
+  return tl::unexpected(has_seen_all ? ENOENT : EAGAIN);
+}
+
+}  // namespace
+
+void describe_log(Services& services, const bridge::DescribeLog& question) {
+  const auto answer = [&channel = services.agent.channel(),
+                       id = question.id](const OrErrno<OpenFileStatus>& log) {
+    channel.send(bridge::LogDescribed{id, log ? 0 : log.error(), log.value_or(OpenFileStatus{})});
+  };
+  OrErrno<RealFd> found = find_log(services, question.inode);
+  if (!found) return answer(tl::unexpected(found.error()));
+  const auto describe = [log =
+                             std::make_shared<files::Descriptor>(found->release(), std::uint32_t{S_IFREG})] {
+    files::refresh(*log);
+    return files::describe(*log);
+  };
+  services.agent.workers().run(question.inode, describe, answer);
+}
+
+}  // namespace vproc::native
