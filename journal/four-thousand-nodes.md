@@ -64,3 +64,21 @@ The test of crossings failed twice on the way, with 15. The second time we trace
 | 2 | 12.1 s | 2.9 s | 98 to 120 | 150 to 205 |
 
 Two deaths of ten took over the target of 200 ms. A third run had not ended when our limit of 130 s stopped it, and we do not know why. Three runs of the main job at that size, of 40 trials each, had not ended after 180 s.
+
+## Why the main job did not end
+
+It begins by launching 159 shots at once, which keeps 32 cores busy for over 20 s with 125 daemons waiting for each. The cluster never came out of that: after 45 s it had lost 539 healthy nodes.
+300 nodes on 2 cores did not show it. Each row is one run at 1c6d9aaa.
+
+| Guess | Trial | Result |
+|---|---|---|
+| The coordinators and etcd starve. etcd had refused 51,000 requests | Both at the highest priority | No better. They already have sessions of their own |
+| Broadcasts round slow trackers, and checks of data paths, feed the load | Both off, and all waiting heartbeats read at once | The first verdict came after 8 s |
+| It is the verdicts that feed it | A lease of 30 s | No verdict, and still no shot had launched after 45 s. Daemons stood still for up to 27 s. The kernel had 44 GB of slabs and 16 GB of page tables |
+| It is only the launch | One shot after another | 25 s, with 0.8 GB of slabs, and Ctrl-C then took 39 to 83 ms |
+
+We read that as two causes.
+
+- **Probes filled the mailboxes.** A slow node is probed by each of its hundreds of callers. What did not fit went by a new socket, and a probe that overtakes data shows a loss, after which probes come every 30 ms.
+  A probe for a mailbox that is behind is now dropped, and nobody complains of a path that is shared memory.
+- **Every new socket took one lock of the whole machine's.** Our epoll set was inside Asio's, and Linux checks such a set for loops under a global mutex. Its holder waited for a processor like any other daemon. The sockets are now in Asio's own set.

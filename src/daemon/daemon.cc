@@ -39,6 +39,8 @@ std::uint64_t random_seed() {
   return std::uint64_t{random()} << 32 | random();
 }
 
+bool is_probe(std::string_view packet) { return packet.starts_with(static_cast<char>(PacketKind::probe)); }
+
 void provide_farm_tmp(Config& config) {
   auto made = spawner::mount_farm_tmp(config.places.scratch, config.mounts);
   if (made) config.farm_tmp = std::make_shared<const spawner::FarmTmp>(std::move(*made));
@@ -220,7 +222,13 @@ DataPathHooks Daemon::data_path_hooks() {
   };
   hooks.holds_nothing = [this] { return services_ && services_->holds_nothing(); };
   hooks.stalls = [this](Duration least) {
-    return services_ ? services_->node().links().stalls(net::now(), least) : std::vector<Stall>();
+    auto stalls = services_ ? services_->node().links().stalls(net::now(), least) : std::vector<Stall>();
+    // Shared memory is no path that could break, and a check would add to the load that made the peer slow.
+    std::erase_if(stalls, [this](const Stall& stall) {
+      return with_mailbox(stall.peer) && !fault_injector_.is_broken(stall.peer) &&
+             !peers_.is_blocked(stall.peer);
+    });
+    return stalls;
   };
   return hooks;
 }
@@ -242,6 +250,8 @@ void Daemon::run() {
 
 void Daemon::transmit(NodeId to, std::string_view packet) {
   const auto neighbour = with_mailbox(to);
+  // Probes from all its callers would fill a slow node's mailbox, and each is repeated anyway.
+  if (neighbour && is_probe(packet) && mailboxes_->is_behind(to)) return;
   if (!neighbour || !mailboxes_->send(*neighbour, packet)) peers_.send(to, packet);
 }
 
@@ -285,8 +295,9 @@ void Daemon::wait() {
                (services_ ? services_->node().next_deadline() : std::nullopt).value_or(Instant::max()));
   const Instant now = net::now();
   if (deadline <= now) {
-    for (int handlers = 0; handlers < 16 && loop_.poll_one() != 0 && net::now() < now + longest_spell;)
-      ++handlers;
+    for (int handlers = 0; handlers < 16 && net::now() < now + longest_spell && loop_.poll_one() != 0;
+         ++handlers)
+      poller_.finish_round();
     return;
   }
   // An alarm that is too early stays: one idle wake-up costs less than moving it after every message.
@@ -303,6 +314,7 @@ void Daemon::wait() {
     loop_.poll_one();
   }
   if (mailboxes_) mailboxes_->wake();
+  poller_.finish_round();
 }
 
 bool Daemon::has_lease() const { return net::now() < membership_->lease_end(); }

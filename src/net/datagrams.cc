@@ -45,8 +45,10 @@ std::string Datagrams::sign(std::string_view payload) {
 }
 
 void Datagrams::receive() {
-  constexpr std::size_t batch = 16;
-  constexpr std::size_t most = 256;  // So that a backlog cannot hold up our own heartbeats.
+  constexpr std::size_t batch = 16, least = 256;
+  // A coordinator gets 8,000 heartbeats a second, however long its turns are. But a flood must not hold up
+  // its own.
+  const Instant limit = now() + 20ms;
   std::array<std::array<char, longest_payload + 64>, batch> buffers;
   std::array<iovec, batch> vectors;
   std::array<mmsghdr, batch> messages;
@@ -54,7 +56,7 @@ void Datagrams::receive() {
     vectors[i] = {buffers[i].data(), buffers[i].size()};
     messages[i] = {.msg_hdr = {.msg_iov = &vectors[i], .msg_iovlen = 1}};
   }
-  for (std::size_t total = 0; total < most; total += batch) {
+  for (std::size_t total = 0; total < least || now() < limit; total += batch) {
     const auto count =
         static_cast<std::size_t>(std::max(::recvmmsg(socket_.get(), messages.data(), batch, 0, nullptr), 0));
     poller_.timers().set_now(now());  // After the read: no heartbeat may seem to arrive before it was sent.

@@ -136,6 +136,10 @@ bool Mailboxes::reaches(Incarnation node) const {
   return arena_->headers[number_of(node.node)].since == node.since;
 }
 
+bool Mailboxes::is_behind(NodeId node) const {
+  return std::popcount(arena_->headers[number_of(node)].shelves_with_mail.load()) > 1;
+}
+
 bool Mailboxes::send(Incarnation to, std::string_view packet) {
   Header& header = arena_->headers[number_of(to.node)];
   const std::size_t cells = cells_for(packet.size());

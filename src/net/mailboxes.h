@@ -26,6 +26,8 @@ class Mailboxes {
   // Only this incarnation's packets are left in our mailbox from now on.
   void serve(ViewNumber since);
   bool reaches(Incarnation node) const;
+  // Whether more than a few dozen packets wait for it.
+  bool is_behind(NodeId node) const;
   // False if the node has no mailbox here, or no room in it.
   bool send(Incarnation to, std::string_view packet);
   // Wakes those that `send` found asleep.

@@ -45,6 +45,17 @@ TEST_F(MailboxesTest, RefusesWhatDoesNotFitAndLosesNothingThatItTook) {
   }
 }
 
+TEST_F(MailboxesTest, IsBehindOnlyWhileManyPacketsWait) {
+  outbox->send(reader, "one");
+  collect();
+  outbox->send(reader, "one");
+  EXPECT_FALSE(outbox->is_behind(reader.node));
+  for (int i = 0; i < 100; ++i) outbox->send(reader, "more");
+  EXPECT_TRUE(outbox->is_behind(reader.node));
+  collect();
+  EXPECT_FALSE(outbox->is_behind(reader.node));
+}
+
 TEST_F(MailboxesTest, TakesNothingForAnotherIncarnationOrANodeThatIsElsewhere) {
   EXPECT_FALSE(outbox->send({reader.node, reader.since + 1}, "late"));
   EXPECT_FALSE(outbox->send({NodeId{3}, reader.since}, "far"));
