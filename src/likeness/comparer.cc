@@ -313,7 +313,8 @@ void Comparer::judge(const Key& key, const Footing& model, NodeId its_node) {
   conclude(key, {.kind = Verdict::Kind::differs,
                  .why = fmt::format("machine {} {}", roster_.machine(), *lack),
                  .model = its_node,
-                 .is_in_wrong_folder = has_taken_other_link(*inquiry.here, model)});
+                 .is_in_wrong_folder = has_taken_other_link(*inquiry.here, model),
+                 .is_program_extra = lacks_program(inquiry.question, model)});
 }
 
 void Comparer::conclude(const Key& key, const Verdict& verdict) {

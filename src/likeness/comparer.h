@@ -22,6 +22,7 @@ struct Verdict {
   NodeId model = no_node;           // If it differs: a node of that machine, unless none is left.
   bool is_in_wrong_folder = false;  // See has_taken_other_link.
   bool is_model_no_better = false;  // It lacks the same mount.
+  bool is_program_extra = false;    // The model lacks it, or its interpreter.
 };
 
 class Comparer {

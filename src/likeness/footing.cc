@@ -64,6 +64,11 @@ bool needs_digests(const Footing& here, const Footing& model) {
   return is_undecided(here.file.last, model.file.last);
 }
 
+bool lacks_program(const Question& question, const Footing& footing) {
+  return footing.lacks_interpreter ||
+         (footing.folder && !question.command.empty() && footing.programs.empty());
+}
+
 bool is_matter_of_tags(const Question& question, const Footing& here, const Footing& model) {
   if (question.tags.empty()) return false;
   if (question.is_about_file()) {
@@ -77,8 +82,7 @@ bool is_matter_of_tags(const Question& question, const Footing& here, const Foot
   if (!model.folder) return true;
   Footing common = here;
   common.programs.resize(std::min(here.programs.size(), model.programs.size()));
-  const bool lacks_program = model.lacks_interpreter || (!question.command.empty() && model.programs.empty());
-  return lacks_program && !difference(common, model);
+  return lacks_program(question, model) && !difference(common, model);
 }
 
 bool depends_on_mount(const Question& question, const Footing& here, std::string_view mount) {

@@ -46,6 +46,8 @@ bool has_sure_folder(const Footing& here);
 bool has_taken_other_link(const Footing& here, const Footing& model);
 // Whether some file differs only in its time, so that its bytes must be read.
 bool needs_digests(const Footing& here, const Footing& model);
+// Whether the command, or an interpreter of its, is missing.
+bool lacks_program(const Question& question, const Footing& footing);
 // Whether the answer rests on something that the model lacks, and that machines with the asker's tags may
 // have.
 bool is_matter_of_tags(const Question& question, const Footing& here, const Footing& model);

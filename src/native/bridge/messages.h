@@ -421,7 +421,7 @@ struct CompareFile {
   bool may_leave = true;
 };
 struct FileCompared {
-  enum class Outcome : std::uint8_t { alike, differs, unknown };
+  enum class Outcome : std::uint8_t { alike, differs, extra_program, unknown };
   Key process = 0;
   likeness::FileUse use;
   Outcome outcome = Outcome::alike;

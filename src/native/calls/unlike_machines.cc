@@ -71,7 +71,7 @@ Task compare_file(Syscall& call, files::Route route, std::size_t index, Kind kin
   if (runs) call.process.lineage.missing_program.clear();
   if (services.is_on_jobs_model || !services.own_mounts.empty() || !services.places) co_return;
   const bool is_found = reached.type != 0 && !reached.lacks_interpreter;
-  if (runs && is_found && reached.ends_on_own_disk) co_return;  // It is compared once it has been executed.
+  const bool is_compared_afterwards = runs && is_found && reached.ends_on_own_disk;
   likeness::FileUse use{reached.own_way};
   if (reached.ends_on_own_disk) use = {reached.own_way, runs ? Kind::run : kind, route.follows_last};
   if (reached.lacks_interpreter) use = {reached.path, Kind::run};
@@ -82,7 +82,8 @@ Task compare_file(Syscall& call, files::Route route, std::size_t index, Kind kin
     co_return;
   // Otherwise the model may lack it too, and a search of the PATH must go on.
   const bool starts_anew = call.number() == SYS_execve && (use.kind == Kind::run || is_found);
-  const bridge::CompareFile question{call.self.key(), std::move(use), !starts_anew};
+  const bridge::CompareFile question{call.self.key(), std::move(use),
+                                     !starts_anew && !is_compared_afterwards};
   Outcome outcome = Outcome::differs;
   const bool fits =
       std::ranges::all_of(reached.own_steps, [](const std::string& step) { return step.size() <= PATH_MAX; });
@@ -90,7 +91,9 @@ Task compare_file(Syscall& call, files::Route route, std::size_t index, Kind kin
       (question.use.kind == Kind::read || question.use.kind == Kind::change))
     co_await survey_folders(call, reached.own_steps, outcome);
   if (outcome == Outcome::differs) co_await await_outcome(call, question, outcome);
-  if (outcome == Outcome::alike) co_return;
+  if (outcome == Outcome::alike || (outcome == Outcome::differs && is_compared_afterwards)) co_return;
+  // As on the model, so that a search of the PATH goes on.
+  if (outcome == Outcome::extra_program && !question.may_leave) co_return call.fail(ENOENT);
   if (outcome == Outcome::differs && starts_anew) co_return execute_placeholder(call, route.path);
   co_await await_departure(call);
 }

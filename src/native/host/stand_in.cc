@@ -571,6 +571,7 @@ void StandIn::on(const bridge::CompareFile& question) {
     if (verdict.kind == Kind::differs && question.may_leave && likeness->send_away(*user, verdict, false))
       return user->exit(Status::exited(likeness::Likeness::stuck_status));
     const Outcome outcome = verdict.kind == Kind::alike     ? Outcome::alike
+                            : verdict.is_program_extra      ? Outcome::extra_program
                             : verdict.kind == Kind::differs ? Outcome::differs
                                                             : Outcome::unknown;
     link->send(bridge::FileCompared{question.process, question.use, outcome, false, tags});

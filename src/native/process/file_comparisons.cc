@@ -26,7 +26,7 @@ FileComparisons::Outcome FileComparisons::known(bridge::Key process, const liken
 // A process that may leave must ask for itself.
 std::optional<FileComparisons::Outcome> FileComparisons::poll(const bridge::CompareFile& question) {
   const Outcome outcome = known(question.process, question.use);
-  if (outcome == Outcome::alike || (outcome == Outcome::differs && !question.may_leave)) return outcome;
+  if (outcome == Outcome::alike || (outcome != Outcome::unknown && !question.may_leave)) return outcome;
   if (questions_[question.process].insert(question.use).second) services_.daemon.tell(question);
   return std::nullopt;
 }
