@@ -106,6 +106,8 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Large shells beside small jobs: images in pieces, and rests](large-shells.md)
 - [Room: who matches waiting work to free room](room.md)
 - [The matcher keeps its books through views](matcher-tenure.md)
+- [Steering: priorities, limits and accounts](steering.md)
+- [Devices](devices.md)
 - [Sick machines, and retries elsewhere](sick-machines.md)
 - [Ending a need: timeouts, eviction, deadlines and what a frame leaves](eviction.md)
 - [Parking: setting a frame aside, and going on with it elsewhere](parking.md)

@@ -1,4 +1,4 @@
-.PHONY: faults faults-farm faults-soak faults-rig faults-work faults-silent-origin faults-scripts faults-programs night
+.PHONY: faults faults-farm faults-soak faults-rig faults-work faults-devices faults-silent-origin faults-scripts faults-programs night
 
 # For example: make faults FAULTS='--seed 7 --transport tls'. See docs/checks.md.
 faults: SIZE = default
@@ -20,6 +20,9 @@ night: faults-programs
 
 faults-work: faults-programs
 	VP=$(abspath $(BUILD))/bin/vp python3 -B tests/faults/farm_work.py $(BUILD)/$@ $(FAULTS)
+
+faults-devices: faults-programs
+	VP=$(abspath $(BUILD))/bin/vp python3 -B tests/faults/devices.py $(FAULTS)
 
 faults-silent-origin: all
 	VP=$(abspath $(BUILD))/bin/vp python3 -B tests/faults/silent_origin.py $(FAULTS)

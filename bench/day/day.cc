@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <numeric>
 #include <random>
 
 #include "base/invariant.h"
@@ -13,7 +14,8 @@ namespace {
 
 using room::Amount;
 
-constexpr int artists = 40, guest = artists;
+constexpr int artists = 40, guest = artists, wrangler = guest + 1;
+constexpr int users_of_large_account = 30;
 constexpr double warm_up = 30;  // Median frames.
 constexpr std::uint64_t gib = 1 << 30;
 constexpr std::uint32_t wide = 32;
@@ -63,6 +65,7 @@ class Day {
     run_for(warm_up);
     is_measuring_ = true;
     submit(guest);
+    if (options_.is_steered) rush();
     run_for(options_.frames - warm_up);
     report();
   }
@@ -72,6 +75,8 @@ class Day {
     int user;
     room::Need need;
     int waiting;
+    Duration submitted{};
+    int evicted = 0;  // Frames that are queued again, and are not among `waiting`.
   };
   struct Place {
     std::vector<Duration> freed;  // When room came free here that waiting work fitted.
@@ -93,6 +98,11 @@ class Day {
         user.licensed_all_day += std::max(cores_in(user.licensed), memory_in(user.licensed));
       if (is_measuring_) take_sample();
     }
+  }
+
+  void rush() {
+    submit(wrangler);
+    cluster_.after(std::chrono::duration_cast<Duration>(options_.frame * 10s), [this] { rush(); });
   }
 
   void take_sample() {
@@ -134,27 +144,35 @@ class Day {
       count = 1;
       median = options_.frame / 4;
     }
+    sim::Farm::Shot shot{.user = Uid(1000 + user + (user == guest ? users_[user].shots : 0)),
+                         .node = cluster_.any_node()};
+    if (user == wrangler) {
+      need = {8, 24 * gib};
+      count = static_cast<int>(total_.cores / 10 / need.cores);
+      shot.priority = 50;
+    }
+    if (options_.is_steered && user < users_of_large_account) shot.account = "large";
+    const bool allows_eviction = options_.is_steered && user < artists && work() % 2 == 0;
     std::string lengths;
     std::lognormal_distribution<> length(std::log(median), 0.6);
     for (int frame = 0; frame < count; ++frame) lengths += fmt::format(" {:.2f}", length(work));
-    const std::string script =
-        fmt::format("for t in{}; do need -c {} -m {} {} sleep $t & done; wait", lengths, need.cores,
-                    need.memory, need.counts.empty() ? "" : "-r lic=1");
-    farm_.submit({Uid(1000 + user + (user == guest ? users_[user].shots : 0)), script, cluster_.any_node()},
-                 [=, this](JobId job) {
-                   shots_[job] = {user, need, count};
-                   waiting_.insert(job);
-                   most_waiting_ = std::max(most_waiting_, all_waiting_ += count);
-                   if (user == guest) cluster_.after(shell_start, [this] { on_guest_queued(); });
-                 });
+    shot.script = fmt::format("for t in{}; do need -c {} -m {} {} {} sleep $t & done; wait", lengths,
+                              need.cores, need.memory, need.counts.empty() ? "" : "-r lic=1",
+                              allows_eviction ? "--evict TERM:10" : "");
+    farm_.submit(std::move(shot), [=, this](JobId job) {
+      shots_[job] = {user, need, count, cluster_.now()};
+      waiting_.insert(job);
+      most_waiting_ = std::max(most_waiting_, all_waiting_ += count);
+      if (user == guest) cluster_.after(shell_start, [this] { on_guest_queued(); });
+    });
   }
 
   void watch(Node& node) {
     const NodeId id = node.roster().here();
     room::RoomHooks& hooks = node.room().hooks();
     hooks.began = [this, id](Vproc& process, const std::string&) { on_began(id, process.job().id); };
-    hooks.ended = [this](Vproc& process, const std::string&, Status) {
-      on_ended(shots_.at(process.job().id));
+    hooks.ended = [this](Vproc& process, const std::string&, Status status) {
+      on_ended(shots_.at(process.job().id), status);
     };
     hooks.entered = [this, id](Vproc&, HoldId, const room::Hold&) { on_entered(id); };
     hooks.released = [this, id](HoldId) { on_freed(id); };
@@ -214,17 +232,37 @@ class Day {
     if (shot.user == guest)
       guest_delays_.push_back(
           seconds(cluster_.now() - std::exchange(guest_fitted_, std::nullopt).value_or(cluster_.now())));
+    if (shot.evicted != 0) {
+      --shot.evicted;
+      return;
+    }
     if (--shot.waiting != 0) return;
     waiting_.erase(job);
-    if (shot.user != guest) submit(shot.user);
+    if (shot.user == wrangler) rushes_.push_back(seconds(cluster_.now() - shot.submitted));
+    if (shot.user < artists) submit(shot.user);
   }
 
-  void on_ended(const Shot& shot) {
+  void on_ended(Shot& shot, Status status) {
+    if (status == Status::evicted()) {
+      ++shot.evicted;
+      ++all_waiting_;
+      ++evictions_;
+    }
     users_[shot.user].running = users_[shot.user].running - shot.need.on({});
     if (!shot.need.counts.empty()) users_[shot.user].licensed = users_[shot.user].licensed - shot.need.on({});
     licences_free_ += static_cast<int>(shot.need.counts.size());
     if (shot.user == guest)
       cluster_.after(std::chrono::duration_cast<Duration>(options_.frame * 0.25s), [this] { submit(guest); });
+  }
+
+  // How much more the best-served user has had than the worst of the same account.
+  double spread_of(std::span<const double> shares) const {
+    const auto within = [](std::span<const double> some) {
+      return std::ranges::max(some) / std::ranges::min(some) - 1;
+    };
+    if (!options_.is_steered) return within(shares);
+    return std::max(within(shares.first(users_of_large_account)),
+                    within(shares.subspan(users_of_large_account)));
   }
 
   void report() {
@@ -237,9 +275,15 @@ class Day {
         "newcomers={} opening_p50_s={:.0f} openings={} frames={} moves={} messages/s={:.0f} "
         "most_waiting={}",
         options_.nodes, options_.frame, 100 * cores_ / samples_, 100 * memory_ / samples_,
-        1000 * quantile(refills_, 0.99), 100 * (quantile(shares, 1) / quantile(shares, 0) - 1),
-        quantile(guest_delays_, 1), guest_delays_.size(), quantile(openings_, 0.5), openings_.size(), begun_,
-        entered_ - begun_, static_cast<double>(messages_) / span, most_waiting_);
+        1000 * quantile(refills_, 0.99), 100 * spread_of(shares), quantile(guest_delays_, 1),
+        guest_delays_.size(), quantile(openings_, 0.5), openings_.size(), begun_, entered_ - begun_,
+        static_cast<double>(messages_) / span, most_waiting_);
+    if (options_.is_steered) {
+      const double large = std::reduce(shares.begin(), shares.begin() + users_of_large_account);
+      fmt::print(" large_account%={:.1f} rush_all_begun_max_s={:.2f} evictions={}",
+                 100 * large / std::reduce(shares.begin(), shares.end(), users_[guest].share),
+                 quantile(rushes_, 1), evictions_);
+    }
     if (options_.licences != 0) {
       for (int user = 0; user < artists; ++user) shares[user] = users_[user].licensed_share;
       fmt::print(" licences%={:.1f} licensed_least/median={:.2f} licensed_most/median={:.2f}",
@@ -262,14 +306,14 @@ class Day {
   DayOptions options_;
   std::map<JobId, Shot> shots_;
   std::set<JobId> waiting_;
-  std::array<User, artists + 1> users_{};
+  std::array<User, wrangler + 1> users_{};
   Amount total_;
   bool is_measuring_ = false, is_guest_queued_ = false;
   int licences_free_ = 0;
   std::optional<Duration> guest_fitted_;
-  std::vector<double> refills_, guest_delays_, openings_;
+  std::vector<double> refills_, guest_delays_, openings_, rushes_;
   double samples_ = 0, cores_ = 0, memory_ = 0, idle_licences_ = 0;
-  long begun_ = 0, entered_ = 0, messages_ = 0, all_waiting_ = 0, most_waiting_ = 0;
+  long begun_ = 0, entered_ = 0, messages_ = 0, all_waiting_ = 0, most_waiting_ = 0, evictions_ = 0;
   sim::Farm farm_;
   sim::Cluster& cluster_;
   std::vector<Place> nodes_;

@@ -16,6 +16,9 @@ struct DayOptions {
   double backlog = 10;      // About how many times the farm the waiting work would fill.
   bool wide_users = false;  // Four users have only frames of 32 cores, besides a twentieth of all shots.
   bool moves = true;
+  // Thirty users are in one account and ten in another, of the same weight. Half of the shots allow eviction.
+  // Every ten median frames a job at priority 50 wants a tenth of the farm.
+  bool is_steered = false;
   std::uint64_t seed = 1;
 };
 

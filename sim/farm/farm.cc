@@ -1,6 +1,7 @@
 #include "sim/farm/farm.h"
 
 #include "base/invariant.h"
+#include "room/matcher.h"
 
 namespace vproc::sim {
 
@@ -22,6 +23,7 @@ std::shared_ptr<Farm::Layers> Farm::equip(Node& node) {
   auto layers = std::make_shared<Layers>(disk_, node);
   node.kernel().add_host(HostKind::shell, layers->shell);
   node.kernel().hooks().leader_exited = [this](const LeaderExit& exit) { statuses_[exit.job] = exit.status; };
+  node.room().matcher().settings_of = [this](JobId job) { return settings_[job]; };
   watch_(node);
   return layers;
 }
@@ -31,8 +33,11 @@ void Farm::submit(Shot shot, std::function<void(JobId)> started) {
   cluster_.on(at, [this, shot = std::move(shot), started = std::move(started)](Node& node) {
     auto leader = cluster_.layers<Layers>(shot.node).shell.start(
         {.arguments = {"vsh", "-c", shot.script}, .directory = "/tmp", .niceness = shot.niceness});
-    const Result<Vproc*> process = node.kernel().start_job({.uid = shot.user}, std::move(leader));
-    if (process) started((*process)->job().id);
+    const Result<Vproc*> process =
+        node.kernel().start_job({.uid = shot.user, .account = shot.account}, std::move(leader));
+    if (!process) return;
+    settings_[(*process)->job().id].priority.value = shot.priority;
+    started((*process)->job().id);
   });
 }
 
@@ -64,6 +69,16 @@ void Farm::set(const std::string& key, const std::string& value) {
 
 void Farm::set_count(const std::string& name, std::uint32_t count) {
   set(std::string(room::count_prefix) + name, std::to_string(count));
+}
+
+void Farm::set_share(const std::string& account, std::uint32_t weight) {
+  set(std::string(room::share_prefix) + account, room::Share{weight}.as_stored());
+}
+
+void Farm::steer(JobId job, const room::SettingsChange& change) {
+  settings_[job].apply(change, settings_[job].revision() + 1);
+  for (const NodeId coordinator : cluster_.view().coordinators)
+    cluster_.on(coordinator, [job](Node& node) { node.room().matcher().reread_settings(job); });
 }
 
 void Farm::each_process(const std::function<void(Node&, Vproc&)>& visit) const {

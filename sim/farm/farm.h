@@ -1,6 +1,7 @@
 // A simulated cluster that runs many users' scripts at once, with the real shell and no clients.
 #pragma once
 
+#include "room/job_settings.h"
 #include "shell/host.h"
 #include "sim/cluster/cluster.h"
 #include "sim/shells/memory_files.h"
@@ -20,6 +21,8 @@ class Farm {
     std::string script;
     NodeId node{1};
     int niceness = 0;
+    std::string account;
+    room::Priority priority = 0;
   };
   // `started` is not called if the node dies first, or is not ready.
   void submit(
@@ -30,6 +33,9 @@ class Farm {
   // These run until every node has the new setting.
   void set(const std::string& key, const std::string& value);
   void set_count(const std::string& name, std::uint32_t count);
+  void set_share(const std::string& account, std::uint32_t weight);
+  // This farm has no ledger, so every node has a job's settings at once.
+  void steer(JobId job, const room::SettingsChange& change);
 
   // The statuses of the first processes that have ended.
   const std::map<JobId, Status>& statuses() const { return statuses_; }
@@ -43,6 +49,7 @@ class Farm {
   std::function<void(Node&)> watch_;
   Disk disk_;
   std::map<JobId, Status> statuses_;
+  std::map<JobId, room::JobSettings> settings_;
   std::uint64_t kills_ = 0;
   Cluster cluster_;
 };

@@ -7,6 +7,7 @@
 
 #include "base/numbers.h"
 #include "client/job_requests.h"
+#include "room/need.h"
 
 namespace vproc::cli {
 
@@ -35,6 +36,19 @@ CLI::Option* add_seconds(CLI::App& app, const std::string& name, Duration& span,
   return app
       .add_option_function<double>(name, take, fmt::format("{} (default {})", help, Seconds(span).count()))
       ->type_name("SECONDS");
+}
+
+std::int64_t whole_number(const std::string& name, std::string_view text, std::int64_t least,
+                          std::int64_t most) {
+  const std::optional<std::int64_t> number = parse_number<std::int64_t>(text);
+  if (number && *number >= least && *number <= most) return *number;
+  throw CLI::ValidationError(name,
+                             fmt::format("'{:.40}' is not a whole number from {} to {}", text, least, most));
+}
+
+std::string objection_to_label(const std::string& name) {
+  const auto label = room::parse_label(name);
+  return label ? "" : label.error();
 }
 
 void add_json(CLI::App& app, bool& json) { app.add_flag("--json", json, "Print a JSON array of objects"); }

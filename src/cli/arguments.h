@@ -15,6 +15,11 @@ std::optional<Pid> parse_id(std::string_view text);
 // `id` stays as it is unless the option is given.
 CLI::Option* add_id(CLI::App& app, const std::string& name, std::optional<Pid>& id, const std::string& help);
 CLI::Option* add_seconds(CLI::App& app, const std::string& name, Duration& span, const std::string& help);
+// A decimal number in that range. For anything else it throws the option's usage error.
+std::int64_t whole_number(const std::string& name, std::string_view text, std::int64_t least,
+                          std::int64_t most);
+// For CLI::Option::check, of the name of an account or of something counted.
+std::string objection_to_label(const std::string& name);
 void add_json(CLI::App& app, bool& json);
 
 // The user's name, or the number if this machine knows no name. The view lasts.

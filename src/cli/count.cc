@@ -40,10 +40,7 @@ const Command count_command(
       const auto json = std::make_shared<bool>();
       CLI::Option* name_option =
           app.add_option("NAME", request->label, "Such as a kind of licence (default: all)")
-              ->check([](const std::string& name) {
-                const auto label = room::parse_label(name);
-                return label ? "" : label.error();
-              });
+              ->check(objection_to_label);
       CLI::Option* total_option =
           app.add_option("N", request->total, "How many there are")->check(CLI::Range(0, 1'000'000));
       app.add_flag("--remove", request->removes, "Forget the count")

@@ -6,6 +6,7 @@
 #include "cli/table.h"
 #include "client/job_list.h"
 #include "client/node_requests.h"
+#include "room/shares.h"
 
 namespace vproc::cli {
 namespace {
@@ -26,8 +27,9 @@ std::string time_of(WallTime time, bool json) {
 Cell number(std::uint64_t count) { return static_cast<std::int64_t>(count); }
 
 void print_jobs(const std::vector<client::JobRow>& rows, bool json) {
-  Table table({"job",     "name",   "user",    "state",       "status",      "reason", "queued",
-               "done",    "failed", "exact",   "lost",        "cpu_seconds", "memory", "client",
+  Table table({"job",     "name",   "user",    "state",       "status",      "reason",
+               "queued",  "done",   "failed",  "exact",       "lost",        "cpu_seconds",
+               "memory",  "client", "account", "priority",    "cores_limit", "memory_limit",
                "started", "ended",  "command", "waiting_for", "notices",     "output"},
               json);
   for (const auto& [job, waiting_for, activity] : rows) {
@@ -48,6 +50,10 @@ void print_jobs(const std::vector<client::JobRow>& rows, bool json) {
                seconds_in(total.cpu_us),
                activity ? Cell(Bytes{activity->memory}) : Cell(),
                attached ? Cell(number_of(job.client.node.node)) : Cell(),
+               room::account_name(job.account),
+               std::int64_t{job.settings.priority.value},
+               job.settings.cores.value ? Cell(*job.settings.cores.value) : Cell(),
+               job.settings.memory.value ? Cell(Bytes{*job.settings.memory.value}) : Cell(),
                time_of(job.started, json),
                unless_empty(job.ended ? time_of(*job.ended, json) : ""),
                json ? job.command : shortened(job.command, 40),

@@ -6,6 +6,7 @@
 #include "cli/table.h"
 #include "client/client.h"
 #include "client/node_requests.h"
+#include "room/devices.h"
 
 namespace vproc::cli {
 namespace {
@@ -35,12 +36,16 @@ int list_nodes(bool json) {
   if (!nodes) return report(nodes.error());
   const auto occupancy = client::ask(client::ListRoom{});
   Table table({"node", "state", "machine", "processes", "load", "cores", "memory", "cores_held",
-               "memory_held", "tags", "role", "moves", "why"},
+               "memory_held", "tags", "devices", "devices_held", "role", "moves", "why"},
               json);
   for (const NodeRow& row : *nodes) {
     room::Amount held;
     if (occupancy && occupancy->nodes.contains(row.node)) held = occupancy->nodes.at(row.node);
     const std::string tags = fmt::to_string(fmt::join(row.capacity.tags, ","));
+    const std::string devices = room::describe_devices(row.capacity.devices.or_blank());
+    const bool holds_devices = occupancy && occupancy->devices.contains(row.node);
+    const std::string devices_held =
+        holds_devices ? room::describe_devices(occupancy->devices.at(row.node)) : "";
     const std::string memory = room::describe_size(row.capacity.memory),
                       memory_held = room::describe_size(held.memory);
     const auto size_cell = [json](std::uint64_t bytes, const std::string& text) {
@@ -49,7 +54,8 @@ int list_nodes(bool json) {
     table.add({number_of(row.node), name_of(row.state), row.machine, row.load.processes, row.load.cores(),
                std::int64_t{row.capacity.cores}, size_cell(row.capacity.memory, memory),
                occupancy ? Cell(static_cast<std::int64_t>(held.cores)) : Cell(),
-               occupancy ? size_cell(held.memory, memory_held) : Cell(), tags, role_of(row),
+               occupancy ? size_cell(held.memory, memory_held) : Cell(), tags, devices,
+               occupancy ? Cell(devices_held) : Cell(), role_of(row),
                std::string_view(row.capacity.copies_ahead ? "live" : "frozen"),
                why(row, occupancy.value_or(room::Occupancy()))});
   }

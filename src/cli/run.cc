@@ -219,6 +219,16 @@ void add_job_options(CLI::App& app, client::StartJob& request) {
         const auto parsed = room::parse_program_needs({text});
         return parsed ? "" : parsed.error();
       });
+  const auto take_priority = [&request](const std::string& text) {
+    request.priority = static_cast<room::Priority>(
+        whole_number("--priority", text, room::lowest_priority, room::highest_priority));
+  };
+  app.add_option_function<std::string>("--priority", take_priority,
+                                       "Of its needs, from -100 to 100 (default 0). See 'vp priority --help'")
+      ->type_name("N");
+  app.add_option("--account", request.account, "Whose share of the farm its needs use. See 'vp share'")
+      ->type_name("NAME")
+      ->check(objection_to_label);
 }
 
 const Command run_command("run", "Run a script or program as a job", [](CLI::App& app) -> Action {

@@ -8,6 +8,7 @@
 #include "client/protocol.h"
 #include "observe/types.h"
 #include "room/need.h"
+#include "room/shares.h"
 
 namespace vproc::client {
 
@@ -40,6 +41,20 @@ struct AdjustCount {
   std::string label;
   std::optional<std::uint32_t> total;
   bool removes = false;  // With no total.
+};
+
+// Repeat it until the answer is `in_force`. With no weight, and without `removes`, it only reads.
+struct AdjustShare {
+  static constexpr std::string_view name = "share";
+  struct Reply {
+    room::Shares shares;
+    bool in_force = false;  // On every node.
+  };
+  std::string account;
+  std::optional<std::uint32_t> weight;
+  std::optional<std::optional<std::uint32_t>>
+      group;  // If it is empty, the account keeps the one that it has.
+  bool removes = false;
 };
 
 // Voids the tickets that a user was given up to a view. Repeat it until the answer is `in_force`.

@@ -90,6 +90,8 @@ struct StartJob {
   // An ended job, and the token with which this client had it last. The new one is that job's next attempt,
   // and takes only the client's streams and `script` from this request.
   std::optional<std::pair<JobId, ClientToken>> follows;
+  std::string account;  // Empty for the default one.
+  room::Priority priority = 0;
 
   bool has_attempts() const { return has_retry_option || retries > 0 || attempt > 1; }
 };
@@ -208,6 +210,23 @@ struct RunJobAgain {
   static constexpr std::string_view name = "run again";
   using Reply = JobId;
   JobId job;
+};
+
+// `vp priority` and `vp limit`. If the job has been run again, its last attempt is meant. Once a change is
+// answered, no room is granted by the former settings. It may be repeated.
+//
+// Invariant: a change has its revision before it is first sent. So one that was held up, or is repeated,
+// never undoes a later one. `steer_job` gets that revision by first asking with no change.
+struct SteerJob {
+  static constexpr std::string_view name = "steer";
+  struct Reply {
+    JobId job;
+    room::JobSettings settings;
+    std::uint64_t next_revision = 0;
+  };
+  JobId job;
+  room::SettingsChange change;
+  std::uint64_t revision = 0;
 };
 
 struct JobRow {

@@ -10,6 +10,7 @@
 #include "native/native_host.h"
 #include "os/accounts.h"
 #include "os/machine.h"
+#include "room/devices.h"
 
 namespace vproc {
 namespace {
@@ -85,6 +86,12 @@ class Section {
   }
 
   bool has(std::string_view key) const { return table_.contains(key); }
+
+  std::vector<std::string> keys() const {
+    std::vector<std::string> all;
+    for (const auto& [key, value] : table_) all.emplace_back(key.str());
+    return all;
+  }
 
   std::optional<Section> section(std::string_view key) {
     if (const auto* table = table_[key].as_table()) return Section(*table, file_, complaint_);
@@ -200,6 +207,24 @@ Capacity read_capacity(Section& top) {
   return capacity;
 }
 
+// `devices.gpu`, or `--devices`: `need -r gpu=1` then gets one of them to itself. It is empty because only
+// the operator knows which are for the farm's use. Set it on each node that has some (journal/devices.md).
+Devices read_devices(Section& top) {
+  Devices devices;
+  std::optional<Section> section = top.has("devices") ? top.section("devices") : std::nullopt;
+  if (!section) return devices;
+  for (const std::string& kind : section->keys()) {
+    std::vector<std::string> names = section->texts(kind, true);
+    const auto checked =
+        room::parse_device_kind(kind).and_then([&](const auto&) { return room::check_device_names(names); });
+    if (!checked) section->complain(kind, "is wrong: " + checked.error());
+    if (!names.empty()) devices[kind] = std::move(names);
+  }
+  if (devices.size() > Capacity::most_kinds_of_device)
+    top.complain("devices", fmt::format("may have {} kinds at most", Capacity::most_kinds_of_device));
+  return devices;
+}
+
 std::vector<HostPort> read_servers(Section& top, std::string_view key) {
   std::vector<HostPort> servers;
   for (const std::string& text : top.has(key) ? top.texts(key, true) : std::vector<std::string>{}) {
@@ -243,7 +268,7 @@ Config read_config(Section top) {
               "memory",           "tags",         "nodes_on_machine", "needs",          "copy_ahead",
               "reconnects",       "allow_users",  "allow_groups",     "root_squash",    "exact",
               "refreshable",      "unchanging",   "single_machine",   "uncompared",     "transient",
-              "operator_groups"});
+              "operator_groups",  "devices"});
   Config config;
   config.node = static_cast<NodeId>(top.integer("node", 1, max_node).value_or(0));
   config.address = read_address(top);
@@ -269,6 +294,8 @@ Config read_config(Section top) {
                    .operator_groups =
                        read_ids(top, "operator_groups", os::group_named).value_or(std::set<std::uint32_t>())};
   config.capacity = read_capacity(top);
+  config.devices = read_devices(top);
+  if (!config.devices.empty()) config.capacity.devices = room::count_devices(config.devices);
   config.needs = read_needs(top);
   config.reconnects = read_servers(top, "reconnects");
   UserLimits& limits = config.user_limits;

@@ -18,6 +18,7 @@
 #include "room/need.h"
 #include "spawner/farm_tmp.h"
 #include "ties/places.h"
+#include "vproc/tenancy.h"
 
 namespace vproc {
 
@@ -59,6 +60,7 @@ struct Config {
   // under detached jobs. That is off because such a node runs nothing. Turn it on for an artist's
   // workstation. The gain was reasoned, not measured (journal/artists-machine.md).
   bool takes_work = true;
+  Devices devices;  // The names of those that `capacity` counts.
   Capacity capacity;
   // `needs`, or `vp cluster up --need`: as `vp run --need`, for the jobs that are started through this node.
   // It is empty because only the operator knows the farm's programs. Set it for renderers that scripts start

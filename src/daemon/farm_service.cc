@@ -9,6 +9,7 @@ namespace {
 
 using client::AdjustBalance;
 using client::AdjustCount;
+using client::AdjustShare;
 using client::DrainNode;
 using client::ReadRecorders;
 using client::RevokeTickets;
@@ -46,6 +47,8 @@ FarmService::FarmService(Sessions& sessions, SetSetting set_setting)
       [this](Session& session, auto request, auto call) { adjust(session, request, call); });
   sessions.on<AdjustCount>(
       [this](Session& session, auto request, auto call) { count(session, request, call); });
+  sessions.on<AdjustShare>(
+      [this](Session& session, auto request, auto call) { share(session, request, call); });
   sessions.on<RevokeTickets>(
       [this](Session& session, auto request, auto call) { revoke(session, request, call); });
   sessions.on<WatchEvents>([this](Session& session, auto, auto call) { watch(session.restrictions, call); },
@@ -128,6 +131,30 @@ void FarmService::count(const Session& session, const AdjustCount& request,
   node_.room().survey([call, totals](const Result<room::Occupancy>& held) {
     call.reply({totals, held ? held->counts : Counts{}, held.has_value()});
   });
+}
+
+void FarmService::share(const Session& session, const AdjustShare& request,
+                        const ClientCall<AdjustShare>& call) {
+  const room::Shares shares = room::shares_in(node_.roster().view());
+  if (!request.weight && !request.removes) return call.reply({shares, true});
+  if (!session.is_operator()) return call.fail(Error::not_permitted, operators_only);
+  if (const auto label = room::parse_label(request.account); !label)
+    return call.fail(Error::invalid, label.error());
+  std::string value;
+  if (request.weight) {
+    if (*request.weight == 0 || *request.weight > room::Share::greatest_weight)
+      return call.fail(Error::invalid, fmt::format("a weight is from 1 to {}", room::Share::greatest_weight));
+    const auto present = shares.find(request.account);
+    if (present == shares.end() && shares.size() >= room::Share::most)
+      return call.fail(Error::refused,
+                       fmt::format("a farm may have {} accounts; 'vp share NAME --remove' forgets one",
+                                   room::Share::most));
+    const auto group = request.group.value_or(present == shares.end() ? std::nullopt : present->second.group);
+    value = room::Share{*request.weight, group}.as_stored();
+  }
+  const std::string key = std::string(room::share_prefix) + request.account;
+  const bool is_in_view = (settings_.contains(key) ? settings_.at(key) : "") == value;
+  call.reply({shares, set(key, value) && is_in_view && are_settings_everywhere()});
 }
 
 void FarmService::revoke(const Session& session, RevokeTickets request,

@@ -1,4 +1,4 @@
-// Serves drain, balance, count, events and the census behind top, web and metrics. It lasts for one
+// Serves drain, balance, count, share, events and the census behind top, web and metrics. It lasts for one
 // incarnation.
 #pragma once
 
@@ -30,6 +30,8 @@ class FarmService {
               const ClientCall<client::AdjustBalance>& call);
   void count(const Session& session, const client::AdjustCount& request,
              const ClientCall<client::AdjustCount>& call);
+  void share(const Session& session, const client::AdjustShare& request,
+             const ClientCall<client::AdjustShare>& call);
   void revoke(const Session& session, client::RevokeTickets request,
               const ClientCall<client::RevokeTickets>& call);
   void follow_settings();

@@ -46,11 +46,14 @@ constexpr auto fields<StartJob> = std::tuple{
     NotStored{20, &StartJob::logs},
     NotStored{40, &StartJob::has_retry_option},
     NotStored{41, &StartJob::follows},
+    Field{60, &StartJob::account},
+    NotStored{61, &StartJob::priority},
 };
 template <>
 constexpr auto fields<JobPlan> = std::tuple{
-    Field{1, &JobPlan::caller},      Field{2, &JobPlan::request},  Field{3, &JobPlan::home},
-    Field{4, &JobPlan::usual_needs}, Field{5, &JobPlan::receipts}, Field{6, &JobPlan::first_retries},
+    Field{1, &JobPlan::caller},        Field{2, &JobPlan::request},  Field{3, &JobPlan::home},
+    Field{4, &JobPlan::usual_needs},   Field{5, &JobPlan::receipts}, Field{6, &JobPlan::first_retries},
+    NotStored{20, &JobPlan::settings},
 };
 
 }  // namespace vproc::stored
@@ -91,6 +94,7 @@ tl::expected<JobPlan, std::string> plan_next_attempt(const JobRecord& ended) {
       std::max(plan->first_retries, plan->request.retries);  // An earlier release kept none.
   plan->request.retries = ended.is_being_resumed() ? plan->first_retries : ended.retries - 1;
   ++plan->request.attempt;
+  plan->settings = ended.settings;
   return std::move(*plan);
 }
 

@@ -13,6 +13,7 @@ struct JobPlan {
   ProgramNeeds usual_needs;
   std::string receipts;             // As in Job. Empty for a first attempt.
   std::uint32_t first_retries = 0;  // Of the first attempt. Each `vp resume` has as many again.
+  room::JobSettings settings;  // To begin with. A later attempt has those with which the one before it ended.
 };
 
 // For JobRecord::plan. A later attempt reads its script for itself.

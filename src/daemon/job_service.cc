@@ -11,6 +11,7 @@
 #include "daemon/need_program.h"
 #include "jobs/diagnosis.h"
 #include "jobs/request_ids.h"
+#include "room/shares.h"
 
 namespace vproc {
 namespace {
@@ -69,6 +70,9 @@ void add_progress(JobRow& row, const progress::Collector::Summaries* summaries) 
   }
   row.activity = summary.activity;
   if (row.waiting_for.empty()) row.waiting_for = summary.hindrance;
+  const std::optional<std::uint32_t> limit = row.record.settings.cores.value;
+  if (row.waiting_for.empty() && limit && summary.activity.queued != 0 && summary.activity.cores_held == 0)
+    row.waiting_for = fmt::format("room within its limit of {} cores; see 'vp limit'", *limit);
 }
 
 void add_stall(JobRow& row, const Stalls::Table& stalls) {
@@ -80,6 +84,22 @@ void add_stall(JobRow& row, const Stalls::Table& stalls) {
 // The record of such a hang-up has no notice, since a client that has exited misses nothing.
 bool was_taken_for_exited(const JobRecord& job) {
   return job.client.is_detached() && job.kill_after && !job.background && job.notices.exit_code(0) == 0;
+}
+
+std::optional<Failure> objection_to_account(const Session& session, std::string_view name, const View& view) {
+  const room::Shares shares = room::shares_in(view);
+  const auto share = shares.find(name);
+  if (share == shares.end())
+    return Failure{Error::refused,
+                   fmt::format("the farm has no account '{:.40}'; 'vp share' lists those it has", name)};
+  const std::optional<std::uint32_t> group = share->second.group;
+  const Caller& caller = session.caller();
+  if (!group || session.is_operator() || caller.gid == group ||
+      std::ranges::count(caller.groups, *group) != 0)
+    return std::nullopt;
+  return Failure{
+      Error::not_permitted,
+      fmt::format("only members of group {} may use the account '{}'; see 'vp share'", *group, name)};
 }
 
 void give_job(Session& session, const JobRecord& job, std::uint64_t client) {
@@ -125,6 +145,8 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
   serve(sessions, &JobService::list);
   serve(sessions, &JobService::resume_ended);
   sessions.limit_each_user<RunJobAgain>(most_waits_per_user);
+  serve(sessions, &JobService::steer);
+  sessions.limit_each_user<SteerJob>(most_waits_per_user);
   add_listener(node_.kernel().hooks().leader_exited,
                [this](const LeaderExit& exit) { streams_.leader_exited(exit); });
   ledger.on_store_full([this] {
@@ -168,7 +190,16 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   if (starts_expected_ != 0) --starts_expected_;
   if (request.follows) return start_next_attempt(session, std::move(request), call);
   const bool is_from_afar = session.is_remote() && request.launch.host != host_.name;
-  start_planned(session, {session.caller(), std::move(request), "", usual_needs_}, is_from_afar, call);
+  const Steering::Order order{session.caller().uid, session.is_operator(), {.priority = request.priority}};
+  if (const auto objection = steering_.objection_to(order))
+    return call.fail(objection->error, objection->reason);
+  if (const auto objection =
+          objection_to_account(session, room::account_name(request.account), node_.roster().view()))
+    return call.fail(objection->error, objection->message);
+  if (request.account == room::default_account) request.account.clear();
+  JobPlan plan{session.caller(), std::move(request), "", usual_needs_};
+  plan.settings.apply(order.change, 1);
+  start_planned(session, std::move(plan), is_from_afar, call);
 }
 
 // Only the job's last client may ask, and it never asks twice, so the job gets one successor.
@@ -198,7 +229,7 @@ void JobService::start_next_attempt(Session& session, StartJob request, const Cl
                 start_planned(session, std::move(*plan), is_from_afar, call)) {
           lost->drop_secrets();
           lost->note_successor(*successor);
-          ledger_.amend(*lost);
+          ledger_.amend(*lost, [this, id = lost->id, successor] { steering_.pass_on(id, *successor); });
         }
       });
 }
@@ -269,7 +300,9 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                 .command = request.command,
                 .grace = std::chrono::ceil<WallTime>(request.grace),
                 .name = request.label,
-                .retries = request.retries};
+                .retries = request.retries,
+                .account = request.account,
+                .settings = plan.settings};
   if (request.has_attempts()) {
     // On a farm with no scratch folder, the job's directory is all that is known to be shared.
     if (plan.receipts.empty())
@@ -316,7 +349,8 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                   .clients_files = request.layout.output_files,
                   .attempt = job.attempt,
                   .receipts = plan.receipts,
-                  .added_to_path = has_added_to_path ? folder_of_need_ : ""};
+                  .added_to_path = has_added_to_path ? folder_of_need_ : "",
+                  .account = request.account};
   std::vector<std::string>& environment = request.launch.environment;
   if (!owner.tmpdir.empty() || host_.places.has_farms_tmp)
     std::erase_if(environment, [](const std::string& variable) { return variable.starts_with("TMPDIR="); });
@@ -401,6 +435,14 @@ void JobService::resume_ended(Session& session, RunJobAgain request, const Clien
     if (next) return call.reply(*next);
     if (next.error().reason.empty()) return fail_to_find(call, next.error().error);
     call.fail(next.error().error, next.error().reason);
+  });
+}
+
+void JobService::steer(Session& session, SteerJob request, const ClientCall<SteerJob>& call) {
+  const Steering::Order order{session.caller().uid, session.is_operator(), request.change, request.revision};
+  steering_.steer(request.job, order, [this, call](const tl::expected<JobRecord, Steering::Refusal>& job) {
+    if (!job) return call.fail(job.error().error, job.error().reason);
+    call.reply({job->id, job->settings, steering_.next_revision(*job)});
   });
 }
 

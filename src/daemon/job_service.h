@@ -1,4 +1,4 @@
-// Serves the requests that start, rejoin, interrupt, await and list jobs.
+// Serves the requests that start, rejoin, interrupt, steer, await and list jobs.
 #pragma once
 
 #include "daemon/attached_clients.h"
@@ -10,6 +10,7 @@
 #include "jobs/reruns.h"
 #include "jobs/send_off.h"
 #include "jobs/stalls.h"
+#include "jobs/steering.h"
 #include "net/own_farm.h"
 #include "shell/host.h"
 
@@ -58,6 +59,7 @@ class JobService {
   tl::expected<JobId, Reruns::Refusal> run_again(const JobRecord& ended);
   void resume_ended(Session& session, client::RunJobAgain request,
                     const ClientCall<client::RunJobAgain>& call);
+  void steer(Session& session, client::SteerJob request, const ClientCall<client::SteerJob>& call);
   void begin(JobId job, const std::string& tie);
   void begin_again(JobId job);
   void begin_again_on(JobId job, NodeId node);
@@ -106,6 +108,7 @@ class JobService {
   AttachedClients clients_;
   SendOff send_off_;
   Reruns reruns_;
+  Steering steering_{ledger_, node_.room()};
   progress::Reporter reporter_;
   progress::Collector collector_;
   std::vector<std::function<void()>> second_looks_;  // At records that await word of their output.

@@ -74,6 +74,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
     locality_->may_have_shared_memory =
         std::bind_front(&OwnFolders::may_have_shared_memory, own_folders_.get());
   }
+  node_.room().name_devices(config.devices);
   directory_.remark(config.remark);
   if (config.is_single_machine) keep_own_tmp();
   sessions().limit_users(config.user_limits);

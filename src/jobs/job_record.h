@@ -104,6 +104,7 @@ struct JobRecord {
   bool is_lost_with_retries() const {
     return retries > 0 && status == Status::node_failure() && !kill_after && !successor;
   }
+  bool is_resumable() const { return background && (attempt != 0 || retries != 0); }  // Once it has ended.
   bool is_being_resumed() const { return resumes % 2 == 1 && !successor; }
   // By the cluster, and not by a client.
   bool is_owed_rerun() const { return background && (is_lost_with_retries() || is_being_resumed()); }

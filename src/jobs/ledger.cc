@@ -87,6 +87,9 @@ struct Ledger::Parts {
   std::vector<std::function<void()>> awaiting_load;
   Listener abandoned = [](const JobRecord&) {}, kill_owed = abandoned, rerun_owed = abandoned,
            expired = abandoned;
+  // This node has loaded the records, and has surely had a seat ever since.
+  bool has_all_settings = false;
+  std::function<void(std::optional<JobId>)> settings_changed = [](std::optional<JobId>) {};
 };
 
 Ledger::Parts::Parts(Context given) : context(std::move(given)) {
@@ -124,6 +127,7 @@ void Ledger::Parts::on_submit(NodeId from, const Submit& submit) {
   if (record_table.unstored().contains(job)) archive->note_change(job);
   term->record_server.on(from, submit);
   allowances.note_submission(job);
+  settings_changed(job);
   on_news(job, submit.made_in < std::max(context.roster.last_loss(), context.term()) ||
                    submit.record.status == Status::node_failure());
 }
@@ -131,7 +135,9 @@ void Ledger::Parts::on_submit(NodeId from, const Submit& submit) {
 void Ledger::Parts::on_stored(JobId job, RecordTable::Gain gain) {
   term->record_server.respond(job);
   allowances.note_change();
-  if (gain == RecordTable::Gain::news) on_news(job, true);
+  if (gain != RecordTable::Gain::news) return;
+  settings_changed(job);
+  on_news(job, true);
 }
 
 // News can also come of a job whose start is not on record. Nobody else would end the record that it makes.
@@ -155,6 +161,8 @@ void Ledger::Parts::offer_rerun(JobId job) const {
 void Ledger::Parts::on_view_change(const ViewChange& change) {
   const ViewNumber previous = std::exchange(last_view, context.view());
   const bool is_new_term = context.term() > previous, is_loss = context.roster.last_loss() > previous;
+  if (is_new_term && (context.view() != previous + 1 || !context.has_seat(context.roster.here())))
+    has_all_settings = false;
   if (is_new_term) submitter.resubmit();
   // What the store may lack goes to all of this view's coordinators: its sender may have died, after
   // reaching only us, and someone may have been told of it.
@@ -205,6 +213,7 @@ void Ledger::Parts::await_load(std::function<void()> done) {
 
 void Ledger::Parts::on_loaded() {
   term->stage = Term::Stage::loaded;
+  if (!std::exchange(has_all_settings, true)) settings_changed(std::nullopt);
   lost_witnesses.review();
   allowances.note_change();
   if (context.is_first()) {
@@ -274,6 +283,25 @@ JobRecord Ledger::attach(JobRecord known, std::optional<Attacher> client, std::f
 
 void Ledger::amend(const JobRecord& record, std::function<void()> stored) {
   parts_->submitter.submit(record, std::move(stored));
+}
+
+// The present coordinators have heard, later ones load the store, and after the muster no earlier one
+// believes that it still has a seat. models/steering.pml checks that.
+void Ledger::publish(JobId job, const room::JobSettings& settings, std::function<void()> done) {
+  Context& context = parts_->context;
+  parts_->submitter.submit_to_all({.id = job, .settings = settings}, [&context, done = std::move(done)] {
+    context.barrier.musters().await(context.term(), done);
+  });
+}
+
+std::optional<room::JobSettings> Ledger::settings_of(JobId job) const {
+  const RecordTable::Entry* entry = parts_->record_table.find(job);
+  if (entry == nullptr || !parts_->has_all_settings) return std::nullopt;
+  return entry->record().settings;
+}
+
+void Ledger::on_settings(std::function<void(std::optional<JobId>)> listener) {
+  parts_->settings_changed = std::move(listener);
 }
 
 Ledger::Token Ledger::get(JobId job, Duration patience, Answer done) {

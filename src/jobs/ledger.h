@@ -74,6 +74,12 @@ class Ledger {
   JobRecord attach(JobRecord known, std::optional<Attacher> client, std::function<void()> done = nullptr);
   // Merges in a record that came from this class, and has since been added to.
   void amend(const JobRecord& record, std::function<void()> stored = nullptr);
+  // Merges in a job's settings. By the time of `done`, no node that does or will grant room could miss them.
+  void publish(JobId job, const room::JobSettings& settings, std::function<void()> done);
+  // On a coordinator. It gives nothing while some that have been published may be missing.
+  std::optional<room::JobSettings> settings_of(JobId job) const;
+  // Called when that answer may have changed for one job, or with none for any.
+  void on_settings(std::function<void(std::optional<JobId>)> listener);
 
   // These two give `unavailable` after `patience`. The list is in order of IDs, begins at {}, and leaves
   // failed needs out.

@@ -19,8 +19,7 @@ void call_off_rerun(JobRecord& job) {
 
 std::optional<std::string> objection_to_resuming(const JobRecord& job) {
   const auto number = job.id.number;
-  if (!job.background || (job.attempt == 0 && job.retries == 0))
-    return "only a job that was started with --detach and --retry can be resumed";
+  if (!job.is_resumable()) return "only a job that was started with --detach and --retry can be resumed";
   if (job.is_owed_rerun() && job.is_stopped())
     return fmt::format("job {0} is stopped: 'vp kill -s CONT --job {0}' lets it run again", number);
   if (job.is_owed_rerun()) return fmt::format("job {} is about to be run again by itself", number);

@@ -6,11 +6,6 @@ namespace {
 // A need is moved only once it has run for longer than its memory would take to copy.
 constexpr std::uint64_t bytes_copied_per_ms = 256 << 10;
 
-std::uint64_t count_of(const Counts& counts, const std::string& name) {
-  const auto found = counts.find(name);
-  return found == counts.end() ? 0 : found->second;
-}
-
 }  // namespace
 
 Demand Booking::as_granted() const {
@@ -35,7 +30,7 @@ std::vector<NodeId> Books::follow_view(Tenure tenure) {
       known->member = member;
       continue;
     }
-    nodes_[member.node] = {member, Amount::of(member.capacity)};
+    nodes_[member.node] = {member, Amount::of(member.capacity), member.capacity.devices.or_blank()};
     opened.push_back(member.node);
     if (member.since < tenure) awaited_.insert(member.node);
   }
@@ -53,6 +48,10 @@ bool Books::is_known(const NodeBook& node) const {
   return std::ranges::none_of(roster_.machines().nodes_beside(node.member.node), [this](NodeId other) {
     return awaited_.contains(other) && !roster_.is_suspect(other);
   });
+}
+
+bool Books::awaits_only_suspects() const {
+  return std::ranges::all_of(awaited_, [this](NodeId node) { return roster_.is_suspect(node); });
 }
 
 void Books::close(NodeId node) {
@@ -79,12 +78,27 @@ Booking* Books::find(HoldId id) {
 Booking& Books::add(HoldId id, const Demand& demand, NodeBook& node, Amount amount, Duration age) {
   const auto [entry, is_new] = bookings_.try_emplace(id, Booking{demand, timers_.now() - age});
   Booking& booking = entry->second;
-  if (is_new) book_counts(demand.need.counts);
+  if (is_new) {
+    add_to(booked_, demand.need.counts);
+    booking.granted_at = turns_.add_need(demand);
+  }
   if (!booking.nodes.try_emplace(node.member.node, amount).second) return booking;
   node.free = node.free - amount;
+  take_from(node.free_devices, booking.demand.need.devices);
   node.holds.insert(id);
-  turns_.add_held(booking.demand, amount);
+  if (demand.allows_eviction && amount != Amount()) node.evictable.insert(id);
+  turns_.add_held(booking.demand, booking.granted_at, amount);
   return booking;
+}
+
+void Books::free_room(HoldId id, const Booking& booking, NodeBook& node, Amount amount) {
+  std::erase_if(node.movable, [id](const Obstacle& obstacle) { return obstacle.id == id; });
+  node.evictable.erase(id);
+  node.evicted.erase(id);
+  node.free = node.free + amount;
+  node.last_change = timers_.now();
+  node.is_stuck = false;
+  turns_.remove_held(booking.demand, booking.granted_at, amount);
 }
 
 bool Books::remove(HoldId id, NodeBook& node) {
@@ -92,28 +106,21 @@ bool Books::remove(HoldId id, NodeBook& node) {
   for (const auto& [at, amount] : booking.nodes) {
     if (nodes_.at(at).leaving == id) nodes_.at(at).leaving.reset();
   }
-  std::erase_if(node.movable, [id](const Obstacle& obstacle) { return obstacle.id == id; });
-  const Amount amount = booking.nodes.extract(node.member.node).mapped();
-  node.free = node.free + amount;
+  free_room(id, booking, node, booking.nodes.extract(node.member.node).mapped());
+  add_to(node.free_devices, booking.demand.need.devices);
   node.holds.erase(id);
-  node.last_change = timers_.now();
-  node.is_stuck = false;
-  turns_.remove_held(booking.demand, amount);
   if (!booking.nodes.empty()) return false;
+  turns_.remove_need(booking.demand);
   const Counts counts = std::move(bookings_.extract(id).mapped().demand.need.counts);
-  return_counts(counts);
+  take_from(booked_, counts);
   return !counts.empty();
 }
 
 void Books::vacate(HoldId id, NodeBook& node) {
   Booking& booking = bookings_.at(id);
-  const Amount amount = std::exchange(booking.nodes.at(node.member.node), {});
-  std::erase_if(node.movable, [id](const Obstacle& obstacle) { return obstacle.id == id; });
-  node.free = node.free + amount;
-  node.last_change = timers_.now();
-  node.is_stuck = false;
-  turns_.remove_held(booking.demand, amount);
-  booking.demand.need = booking.demand.need.counts_alone();
+  free_room(id, booking, node, std::exchange(booking.nodes.at(node.member.node), {}));
+  turns_.remove_need(booking.demand);
+  booking.demand.need = booking.demand.need.without_room();
 }
 
 void Books::keep(NodeBook& node, Backlog& backlog) {
@@ -126,10 +133,11 @@ void Books::keep(NodeBook& node, Backlog& backlog) {
     const Booking& booking = bookings_.at(id);
     const Need need = booking.as_granted().need;
     const Duration copying = 1ms * (need.memory / bytes_copied_per_ms);
-    if (!booking.was_asked_to_move && need.cores != 0 && need.cores < backlog.demand->need.cores)
+    if (!booking.was_asked_to_move && need.cores != 0 && need.cores < backlog.demand->need.cores &&
+        need.devices.empty())
       node.movable.push_back({id, need.cores, need.memory, booking.since + copying});
   }
-  turns_.add_kept(*backlog.demand, backlog.demand->need.on(node.member.capacity));
+  turns_.add_kept(backlog, backlog.demand->need.on(node.member.capacity));
 }
 
 void Books::stop_keeping(NodeBook& node) {
@@ -137,27 +145,16 @@ void Books::stop_keeping(NodeBook& node) {
   std::erase(backlog.kept, node.member.node);
   std::erase(kept_, &node);
   node.movable.clear();
-  turns_.remove_kept(*backlog.demand, backlog.demand->need.on(node.member.capacity));
+  turns_.remove_kept(backlog, backlog.demand->need.on(node.member.capacity));
 }
 
-void Books::book_counts(const Counts& counts) {
-  for (const auto& [name, count] : counts) booked_[name] += count;
-}
+std::uint64_t Books::total_of(const std::string& name) const { return count_in(totals_, name); }
 
-void Books::return_counts(const Counts& counts) {
-  for (const auto& [name, count] : counts) booked_.at(name) -= count;
-}
-
-std::uint64_t Books::total_of(const std::string& name) const { return count_of(totals_, name); }
-
-bool Books::has_in_all(const Counts& counts) const {
-  return std::ranges::all_of(counts,
-                             [this](const auto& wanted) { return wanted.second <= total_of(wanted.first); });
-}
+bool Books::has_in_all(const Counts& counts) const { return covers(totals_, counts); }
 
 std::uint64_t Books::free_of(const std::string& name) const {
   if (!is_complete()) return 0;
-  return total_of(name) - std::min(total_of(name), count_of(booked_, name));
+  return total_of(name) - std::min<std::uint64_t>(total_of(name), count_in(booked_, name));
 }
 
 Duration Books::mean_age() const {
@@ -170,9 +167,16 @@ Duration Books::mean_age() const {
 Occupancy Books::occupancy() const {
   Occupancy occupancy;
   for (const auto& [id, booking] : bookings_) {
-    for (const auto& [node, amount] : booking.nodes) occupancy.nodes[node] = occupancy.nodes[node] + amount;
-    for (const auto& [name, count] : booking.demand.need.counts) occupancy.counts[name] += count;
+    const Need& need = booking.demand.need;
+    Amount& of_account = occupancy.accounts[std::string(account_name(booking.demand.account))].held;
+    for (const auto& [node, amount] : booking.nodes) {
+      occupancy.nodes[node] = occupancy.nodes[node] + amount;
+      of_account = of_account + amount;
+      if (!need.devices.empty()) add_to(occupancy.devices[node], need.devices);
+    }
+    add_to(occupancy.counts, need.counts);
   }
+  turns_.count_waiting(occupancy);
   for (const auto& [id, node] : nodes_) {
     if (node.is_short) occupancy.short_of_memory.insert(id);
   }

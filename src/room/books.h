@@ -15,6 +15,7 @@ struct Booking {
   std::map<NodeId, Amount> nodes;  // Several while it moves. Its counted things are booked only once.
   NodeId offered_to = no_node;     // The waiting node that has yet to answer.
   bool was_asked_to_move = false;  // To empty its node. That is tried once.
+  Priority granted_at = 0;
 
   // What it must have wherever it moves. Memory that it was given by default stays its own.
   Demand as_granted() const;
@@ -31,7 +32,11 @@ struct Obstacle {
 struct NodeBook {
   Member member;
   Amount free;
+  Counts free_devices;
   std::set<HoldId> holds;
+  std::set<HoldId> evictable,
+      evicted;  // Of those. The second have been told to go, and are not in the first.
+  Priority promised_to = lowest_priority;  // Lower work gets nothing here, since needs are evicted for this.
   Backlog* kept_for = nullptr;
   Instant kept_since;
   std::vector<Obstacle> movable;  // While it is kept.
@@ -43,7 +48,9 @@ struct NodeBook {
       false;  // It was kept for long and nothing ended, so it is not kept again until something does.
 
   Amount size() const { return Amount::of(member.capacity); }
-  bool has_room_for(const Need& need) const { return free.covers(need.on(member.capacity)); }
+  bool has_room_for(const Need& need) const {
+    return free.covers(need.on(member.capacity)) && covers(free_devices, need.devices);
+  }
 };
 
 class Books {
@@ -62,6 +69,7 @@ class Books {
   // Whether it has reported, and so have the other nodes of its machine that are not silent.
   bool is_known(const NodeBook& node) const;
   bool is_complete() const { return awaited_.empty(); }
+  bool awaits_only_suspects() const;
 
   Booking& add(HoldId id, const Demand& demand, NodeBook& node, Amount amount, Duration age);
   // Whether counted things have come free.
@@ -76,6 +84,7 @@ class Books {
   const std::vector<NodeBook*>& kept() const { return kept_; }
   Booking* find(HoldId id);
   const Counts& totals() const { return totals_; }
+  const Counts& booked() const { return booked_; }
   std::uint64_t total_of(const std::string& name) const;
   bool has_in_all(const Counts& counts) const;  // Free or not.
   std::uint64_t free_of(const std::string& name) const;
@@ -84,8 +93,7 @@ class Books {
   std::size_t size() const { return bookings_.size() + kept_.size(); }
 
  private:
-  void book_counts(const Counts& counts);
-  void return_counts(const Counts& counts);
+  void free_room(HoldId id, const Booking& booking, NodeBook& node, Amount amount);
 
   const Roster& roster_;
   const Timers& timers_;

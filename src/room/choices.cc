@@ -30,50 +30,120 @@ double obstacles(const NodeBook& node, Amount wanted) {
   return std::ceil(static_cast<double>(node.holds.size()) * fraction);
 }
 
+// Waiting work that does not fit a node yet.
+struct Passed {
+  Backlog* backlog;
+  const Turns::Contender* owner;
+  double obstacles;
+  bool lacks_devices;
+
+  bool is_overdue() const {
+    return static_cast<double>(backlog->cores_passed) >=
+           backlog->demand->need.cores * obstacles * passes_per_obstacle;
+  }
+  // While it waits for a device, other work may as well have the cores.
+  bool is_hindered_by(const Backlog& other) const {
+    const auto is_wanted = [this](const auto& kind) {
+      return backlog->demand->need.devices.contains(kind.first);
+    };
+    return !lacks_devices || std::ranges::any_of(other.demand->need.devices, is_wanted);
+  }
+  // Above 0 if its owner is so far behind that rival that the node should be kept.
+  double claim_against(const Turns::Contender& rival) const {
+    const auto level =
+        owner->account == rival.account ? &Turns::Contender::of_user : &Turns::Contender::of_account;
+    const double lag_asked = std::min(lag_per_obstacle * obstacles, most_lag_asked);
+    return (rival.*level).standing - (owner->*level).standing - lag_asked * (rival.*level).fair_share;
+  }
+};
+
+// The work of the same priority for which the node should be kept, in place of granting it to `fitting`.
+Backlog* most_wronged(const std::vector<Passed>& passed, const Turns::Contender& rival,
+                      const Backlog& fitting) {
+  Backlog *others = nullptr, *own = nullptr;
+  double strongest = 0;
+  for (const Passed& one : passed) {
+    if (one.owner->priority != rival.priority || !one.is_hindered_by(fitting)) continue;
+    if (one.owner == &rival) {
+      if (own == nullptr && one.is_overdue()) own = one.backlog;
+    } else if (const double claim = one.claim_against(rival); claim > strongest) {
+      strongest = claim;
+      others = one.backlog;
+    }
+  }
+  return others != nullptr ? others : own;
+}
+
 }  // namespace
 
-bool Matcher::could_run(const Backlog& backlog, const NodeBook& node) const {
+bool Matcher::is_open(const NodeBook& node) const {
+  return books_.is_known(node) && !node.is_short && node.member.takes_work &&
+         !roster_.is_suspect(node.member.node);
+}
+
+bool Matcher::is_welcome(const Backlog& backlog, const NodeBook& node) const {
   const NodeId id = node.member.node;
   if (shunned_.contains({id, backlog.demand->user, id == backlog.next_source})) return false;
-  return backlog.may_run_on(node.member, roster_.view()) && claims_.leave_enough_for(backlog) &&
+  return backlog.may_run_on(node.member, roster_.view()) &&
          !health_.is_passed_over(*backlog.demand, node.member);
 }
 
-// The first user in turn who has work that fits takes the room, unless that would pass over a wide need once
-// too often: that of a user who is well behind, or an earlier one of the same user's.
-Matcher::Choice Matcher::choose(const NodeBook& node) {
-  struct Passed {
-    Backlog* backlog;
-    double standing, obstacles;
+bool Matcher::could_run(const Backlog& backlog, const NodeBook& node) const {
+  return backlog.priority >= node.promised_to && is_welcome(backlog, node) &&
+         claims_.leave_enough_for(backlog);
+}
 
-    bool is_overdue() const {
-      return static_cast<double>(backlog->cores_passed) >=
-             backlog->demand->need.cores * obstacles * passes_per_obstacle;
-    }
-  };
+// Whether it would fit, but for needs of a lower priority. If not, such needs may as well fill the gap.
+bool Matcher::is_blocked_by_lower(const Backlog& backlog, const NodeBook& node) {
+  Amount room = node.free;
+  Counts devices = node.free_devices;
+  for (const HoldId id : node.holds) {
+    const Booking& booking = *books_.find(id);
+    if (turns_.priority_of(booking.demand.job) >= backlog.priority) continue;
+    room = room + booking.nodes.at(node.member.node);
+    add_to(devices, booking.demand.need.devices);
+  }
+  const Need& need = backlog.demand->need;
+  return room.covers(need.on(node.member.capacity)) && covers(devices, need.devices);
+}
+
+bool Matcher::is_outranked(const Backlog& wide, const NodeBook& node) {
+  if (wide.priority < node.promised_to) return true;
+  const Backlog* first = turns_.has_work_above(wide.priority) ? choose(node).backlog : nullptr;
+  return first != nullptr && first->priority > wide.priority;
+}
+
+// The first user in turn who has work that fits takes the room, unless that would stand in the way of a
+// higher priority, or pass over a wide need once too often: that of a user who is well behind, or an earlier
+// one of the same user's.
+Matcher::Choice Matcher::choose(const NodeBook& node) {
   std::vector<Passed> passed;
-  for (const auto& [account, standing] : turns_.contenders()) {
-    std::optional<Passed> own;
-    for (Backlog* backlog : account->lineup) {
+  const auto unless_outranked = [&](Choice choice) {
+    const auto higher = std::ranges::find_if(passed, [&](const Passed& one) {
+      return one.backlog->priority > choice.backlog->priority && one.is_hindered_by(*choice.backlog) &&
+             is_blocked_by_lower(*one.backlog, node);
+    });
+    return higher == passed.end() ? choice : Choice{higher->backlog, true};
+  };
+  for (const Turns::Contender& contender : turns_.contenders()) {
+    std::optional<Passed> short_of_room, short_of_devices;  // This user's first of each.
+    for (Backlog* backlog : contender.user->lineup) {
       if (!could_run(*backlog, node)) continue;
-      const Amount wanted = backlog->demand->need.on(node.member.capacity);
-      if (!node.free.covers(wanted)) {
-        if (!own && !node.is_stuck && backlog->available > backlog->kept.size())
-          own = Passed{backlog, standing, obstacles(node, wanted)};
-        continue;
+      const Need& need = backlog->demand->need;
+      if (node.has_room_for(need)) {
+        if (contender.user->is_newcomer)
+          return unless_outranked({.backlog = backlog, .is_for_newcomer = true});
+        Backlog* wronged = most_wronged(passed, contender, *backlog);
+        return unless_outranked(wronged != nullptr ? Choice{wronged, true} : Choice{backlog});
       }
-      if (account->is_newcomer) return {.backlog = backlog, .is_for_newcomer = true};
-      const auto claim = [&, its_standing = standing](const Passed& one) {
-        const double lag_asked = std::min(lag_per_obstacle * one.obstacles, most_lag_asked);
-        return its_standing - one.standing - lag_asked * turns_.fair_share();
-      };
-      const auto strongest = std::ranges::max_element(passed, {}, claim);
-      if (strongest != passed.end() && claim(*strongest) > 0) return {strongest->backlog, true};
-      if (own && own->is_overdue()) return {own->backlog, true};
-      return {backlog};
+      const bool lacks_devices = !need.devices.empty() && !covers(node.free_devices, need.devices);
+      std::optional<Passed>& own = lacks_devices ? short_of_devices : short_of_room;
+      if (own || node.is_stuck || backlog->available <= backlog->kept.size()) continue;
+      own = Passed{backlog, &contender, std::max(obstacles(node, need.on(node.member.capacity)), 1.0),
+                   lacks_devices};
+      passed.push_back(*own);
     }
-    if (own && own->is_overdue()) return {own->backlog, true};
-    if (own) passed.push_back(*own);
+    if (short_of_room && short_of_room->is_overdue()) return unless_outranked({short_of_room->backlog, true});
   }
   return {};
 }
@@ -81,7 +151,7 @@ Matcher::Choice Matcher::choose(const NodeBook& node) {
 // It counts though the earlier need could not have run just there or then. The later work may always land on
 // small nodes, and a need has the claim on its counted things only for moments.
 void Matcher::note_passing(const Backlog& served) {
-  for (Backlog* passed : turns_.lineup_of(served.demand->user)) {
+  for (Backlog* passed : turns_.lineup_of(served)) {
     if (passed == &served) return;
     passed->cores_passed += served.demand->need.cores;
     for (const auto& [name, count] : served.demand->need.counts) {
@@ -135,10 +205,12 @@ void Matcher::grant_wishes() {
   });
 }
 
-bool Matcher::take_from_kept_node(NodeBook& node, bool has_other_use) {
-  if (!may_move_) return false;
+bool Matcher::take_from_kept_node(NodeBook& node, const Backlog* other_use) {
+  if (!may_move_ || node.promised_to != lowest_priority) return false;
   for (NodeBook* kept : books_.kept()) {
-    if (kept->leaving || (has_other_use && timers_.now() - kept->kept_since < patience_with_obstacles))
+    if (kept->leaving || !kept->evicted.empty()) continue;
+    if (other_use != nullptr && (timers_.now() - kept->kept_since < patience_with_obstacles ||
+                                 other_use->priority > kept->kept_for->priority))
       continue;
     const auto could_come = [&](const Obstacle& obstacle) {
       if (!node.free.covers({obstacle.cores, obstacle.memory}) || timers_.now() < obstacle.movable_from)

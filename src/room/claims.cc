@@ -1,17 +1,13 @@
 #include "room/claims.h"
 
 #include <algorithm>
+#include <array>
 
 namespace vproc::room {
 namespace {
 
 // A need has the claim out of turn once its user's later work has taken this many times what it wants.
 constexpr std::uint64_t passes_before_claim = 32;
-
-std::uint32_t count_in(const Counts& counts, const std::string& name) {
-  const auto found = counts.find(name);
-  return found == counts.end() ? 0 : found->second;
-}
 
 std::uint32_t wanted_by(const Backlog& backlog, const std::string& name) {
   return count_in(backlog.demand->need.counts, name);
@@ -28,9 +24,9 @@ bool Claims::could_claim(const Backlog& backlog) const {
 }
 
 // Work that leaves the things idle passes the turn to its user's other work, as it does to other users'.
-const Backlog* Claims::first_of(const Account& account, const std::string& name) const {
+const Backlog* Claims::first_of(const User& user, const std::string& name) const {
   const Backlog* first = nullptr;
-  for (const Backlog* backlog : account.lineup) {
+  for (const Backlog* backlog : user.lineup) {
     if (first != nullptr && count_in(first->idle_claims, name) <= count_in(backlog->idle_claims, name))
       continue;
     if (wanted_by(*backlog, name) != 0 && backlog->available > backlog->kept.size() && could_claim(*backlog))
@@ -39,31 +35,41 @@ const Backlog* Claims::first_of(const Account& account, const std::string& name)
   return first;
 }
 
-const Backlog* Claims::next_for(const std::string& name) {
-  const std::vector<Turns::Contender>& contenders = turns_.contenders();
-  // A node that has been emptied for a need must not stand idle for long.
-  for (const NodeBook* node : books_.kept()) {
-    const Backlog& wide = *node->kept_for;
-    if (wanted_by(wide, name) != 0 && node->has_room_for(wide.demand->need) && could_claim(wide))
-      return &wide;
-  }
-  // A user whose later work takes what others leave may never be next in turn.
-  for (const Turns::Contender& contender : contenders) {
-    for (const Backlog* backlog : contender.account->lineup) {
-      const std::uint32_t passed = count_in(backlog->counts_passed, name);
-      if (passed > passes_before_claim * wanted_by(*backlog, name) && could_claim(*backlog)) return backlog;
-    }
-  }
+const Backlog* Claims::first_in_turn(const std::string& name) {
+  const auto rank_of = [&](const Party& party) {
+    return std::pair(!party.is_newcomer || party.was_charged, turns_.standing_for(party, name));
+  };
   const Backlog* next = nullptr;
-  std::pair<bool, double> best_rank;
-  for (const Turns::Contender& contender : contenders) {
-    const Account& account = *contender.account;
-    const std::pair rank(!account.is_newcomer || account.was_charged, turns_.standing_for(account, name));
+  std::array<std::pair<bool, double>, 2> best_rank;
+  for (const Turns::Contender& contender : turns_.contenders()) {
+    if (next != nullptr && contender.priority < next->priority) break;
+    const std::array rank{rank_of(*contender.account), rank_of(*contender.user)};
     if (next != nullptr && rank >= best_rank) continue;
-    const Backlog* first = first_of(account, name);
+    const Backlog* first = first_of(*contender.user, name);
     if (first == nullptr) continue;
     next = first;
     best_rank = rank;
+  }
+  return next;
+}
+
+const Backlog* Claims::next_for(const std::string& name) {
+  const Backlog* next = first_in_turn(name);
+  const int priority = next != nullptr ? next->priority : lowest_priority;
+  // A node that has been emptied for a need must not stand idle for long.
+  for (const NodeBook* node : books_.kept()) {
+    const Backlog& wide = *node->kept_for;
+    if (wide.priority >= priority && wanted_by(wide, name) != 0 && node->has_room_for(wide.demand->need) &&
+        could_claim(wide))
+      return &wide;
+  }
+  // A user whose later work takes what others leave may never be next in turn.
+  for (const Turns::Contender& contender : turns_.contenders()) {
+    if (contender.priority < priority) break;
+    for (const Backlog* backlog : contender.user->lineup) {
+      const std::uint32_t passed = count_in(backlog->counts_passed, name);
+      if (passed > passes_before_claim * wanted_by(*backlog, name) && could_claim(*backlog)) return backlog;
+    }
   }
   return next;
 }
@@ -77,8 +83,9 @@ bool Claims::review() {
     const Backlog* next = next_for(name);
     const auto claim = std::ranges::find_if(claims_, [&](const auto& one) { return one.first == name; });
     const Backlog* claimant = claim != claims_.end() ? claim->second : nullptr;
-    if (claimant == next || (claimant != nullptr && wanted_by(*claimant, name) > 1 && could_claim(*claimant)))
-      continue;
+    if (claimant == next) continue;
+    const bool is_saving_up = claimant != nullptr && wanted_by(*claimant, name) > 1 && could_claim(*claimant);
+    if (is_saving_up && (next == nullptr || next->priority <= claimant->priority)) continue;
     has_changed = true;
     if (claimant != nullptr) claims_.erase(claim);
     if (next != nullptr) claims_.emplace_back(name, next);
@@ -94,19 +101,26 @@ void Claims::pass_time(Duration span) {
   std::erase_if(claims_, [&](const auto& claim) {
     const auto& [name, claimant] = claim;
     if (books_.free_of(name) < wanted_by(*claimant, name)) return false;
-    turns_.charge(*claimant->demand, name, span);
+    turns_.charge(*claimant->asked, name, span);
     return true;
   });
 }
 
+std::set<const Backlog*> Claims::ahead_of(const Backlog& backlog) const {
+  std::set<const Backlog*> ahead;
+  bool is_older = true;
+  for (const auto& [name, claimant] : claims_) {
+    is_older &= claimant != &backlog;
+    if (claimant->priority > backlog.priority || (claimant->priority == backlog.priority && is_older))
+      ahead.insert(claimant);
+  }
+  return ahead;
+}
+
 bool Claims::leave_enough_for(const Backlog& backlog) const {
   return std::ranges::all_of(backlog.demand->need.counts, [&](const auto& wanted) {
-    std::set<const Backlog*> ahead;
     std::uint64_t claimed = 0;
-    for (const auto& [name, claimant] : claims_) {
-      if (claimant == &backlog) break;
-      if (ahead.insert(claimant).second) claimed += wanted_by(*claimant, wanted.first);
-    }
+    for (const Backlog* claimant : ahead_of(backlog)) claimed += wanted_by(*claimant, wanted.first);
     return wanted.second + claimed <= books_.free_of(wanted.first);
   });
 }

@@ -21,18 +21,20 @@ class Claims {
   bool drop(const Backlog& backlog);
   // A claimant who leaves the things idle, for want of cores perhaps, pays as if it had used them.
   void pass_time(Duration span);
+  std::set<const Backlog*> ahead_of(const Backlog& backlog) const;  // The claimants that it yields to.
   bool leave_enough_for(const Backlog& backlog) const;
 
  private:
   const Backlog* next_for(const std::string& name);
-  const Backlog* first_of(const Account& account, const std::string& name) const;
+  const Backlog* first_in_turn(const std::string& name);
+  const Backlog* first_of(const User& user, const std::string& name) const;
   bool could_claim(const Backlog& backlog) const;
 
   const Roster& roster_;
   Turns& turns_;
   const Books& books_;
-  // The oldest first. A claimant yields only to those before it, so two that want the same things cannot
-  // block each other, and one that has been served goes behind the others.
+  // The oldest first. At one priority a claimant yields only to those before it, so two that want the same
+  // things cannot block each other, and one that has been served goes behind the others.
   std::vector<std::pair<std::string, const Backlog*>> claims_;
 };
 

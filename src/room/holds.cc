@@ -2,6 +2,7 @@
 
 #include "base/callbacks.h"
 #include "base/invariant.h"
+#include "room/devices.h"
 
 namespace vproc::room {
 
@@ -24,15 +25,26 @@ const Hold* Holds::find(HoldId id) const {
   return found == holds_.end() ? nullptr : &found->second;
 }
 
+Devices Holds::free_devices() const {
+  Devices free = named_devices_;
+  if (free.empty()) free = numbered_devices(roster_.find(roster_.here())->capacity.devices.or_blank());
+  for (const auto& [id, hold] : holds_) remove_devices(free, hold.devices);
+  return free;
+}
+
 void Holds::on(const Reserve& order) {
   if (!liaison_.follows(order.tenure)) return;
   const Grant& grant = order.grant;
   const Member& self = *roster_.find(roster_.here());
   const bool has_source = roster_.is_alive(order.source);
   if (!holds_.contains(grant.hold)) {
-    const Amount amount = grant.demand.need.on(self.capacity);
-    const bool fits =
-        grant.demand.need.suits(self.capacity) && Amount::of(self.capacity).covers(held_ + amount);
+    Demand demand = grant.demand;
+    Need& need = demand.need;
+    if (order.memory != 0) need.memory = order.memory;
+    const Amount amount = need.on(self.capacity);
+    const Devices free = need.devices.empty() ? Devices() : free_devices();
+    const bool fits = need.suits(self.capacity) && Amount::of(self.capacity).covers(held_ + amount) &&
+                      covers(count_devices(free), need.devices);
     const bool is_welcome = self.takes_needs() || (!grant.is_move && order.source == roster_.self() &&
                                                    grant.demand.is_stuck_on(self, roster_.view()));
     if (!fits || !is_welcome || !has_source || order.is_booked) {
@@ -42,7 +54,7 @@ void Holds::on(const Reserve& order) {
       return;
     }
     held_ = held_ + amount;
-    holds_[grant.hold] = {grant.demand, amount, timers_.now() - order.age};
+    holds_[grant.hold] = {demand, amount, timers_.now() - order.age, pick_devices(free, need.devices)};
   }
   if (!has_source) return;
   holds_.at(grant.hold).awaited.insert(order.source);
@@ -102,7 +114,7 @@ void Holds::note_none_at(HoldId id, Incarnation node) {
 void Holds::vacate(HoldId id) {
   Hold& hold = holds_.at(id);
   held_ = held_ - std::exchange(hold.amount, {});
-  hold.demand.need = hold.demand.need.counts_alone();
+  hold.demand.need = hold.demand.need.without_room();
   liaison_.tell(Vacated{id});
 }
 

@@ -1,7 +1,7 @@
 // This node's own room, and who is in it.
 //
-// Invariant: the holds here never add up to more than the node has, whatever the matcher believes. A hold
-// lasts while a tenant is here or some node may still send one.
+// Invariant: the holds here never add up to more than the node has, and no two have the same device, whatever
+// the matcher believes. A hold lasts while a tenant is here or some node may still send one.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -14,6 +14,7 @@ struct Hold {
   Demand demand;
   Amount amount;
   Instant since;
+  Devices devices;
   absl::btree_set<Pid> tenants;
   std::multiset<Incarnation> awaited;  // Nodes that have yet to say Settle. This one is among them in a move.
   std::set<Incarnation> elders_at;     // Nodes that have some of its tenants, which have moved ahead of ours.
@@ -34,6 +35,9 @@ class Holds {
   const Hold* find(HoldId id) const;
   const std::map<HoldId, Hold>& all() const { return holds_; }
   Amount held() const { return held_; }
+  // They must be as many as this node's capacity says. Unless it is called, they are numbered from 0.
+  void name_devices(Devices devices) { named_devices_ = std::move(devices); }
+  Devices free_devices() const;
 
   // False if this node has no such hold.
   bool enter(HoldId id, Pid tenant);
@@ -60,6 +64,7 @@ class Holds {
   Liaison& liaison_;
   std::map<HoldId, Hold> holds_;
   Amount held_;
+  Devices named_devices_;
 };
 
 }  // namespace vproc::room

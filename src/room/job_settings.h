@@ -31,11 +31,11 @@ struct JobSettings {
   Revised<std::optional<std::uint32_t>> cores;   // The most that its needs may hold together.
   Revised<std::optional<std::uint64_t>> memory;  // Of each need that has yet to begin.
 
-  // `now` only rises with time. It lets this change outrank an earlier one that failed, and is yet on its
-  // way.
-  void apply(const SettingsChange& change, std::uint64_t now) {
-    const auto revise = [now](auto& setting, const auto& value) {
-      if (value) setting = {std::max(setting.revision + 1, now), *value};
+  std::uint64_t revision() const { return std::max({priority.revision, cores.revision, memory.revision}); }
+  // It leaves alone what has a later revision.
+  void apply(const SettingsChange& change, std::uint64_t its_revision) {
+    const auto revise = [its_revision](auto& setting, const auto& value) {
+      if (value) setting = std::max(setting, {its_revision, *value});
     };
     revise(priority, change.priority);
     revise(cores, change.cores);

@@ -1,6 +1,8 @@
 // One user's waiting work, in the order in which it is to be served.
 #pragma once
 
+#include "base/box.h"
+#include "room/job_settings.h"
 #include "room/protocol.h"
 
 namespace vproc::room {
@@ -13,7 +15,10 @@ struct Backlog {
     Seniority first;
   };
 
-  const Demand* demand = nullptr;
+  const Demand* asked = nullptr;   // As its processes know it.
+  const Demand* demand = nullptr;  // What they are to be given: `asked`, or else `adjusted`,
+  Box<Demand> adjusted;            // which has the memory that the job's settings give.
+  Priority priority = 0;           // Its job's.
   std::map<NodeId, Source> sources;
   std::vector<NodeId> kept;        // Nodes that are being emptied for it.
   std::uint64_t cores_passed = 0;  // To its user's later work, since it was last served.
@@ -22,7 +27,8 @@ struct Backlog {
   // How much of each counted thing its user's later work has taken, since it was served or left that idle.
   Counts counts_passed;
   // As of the last Turns::contenders.
-  std::uint32_t available = 0;
+  std::uint32_t available = 0;  // No more than its job's limit leaves room for.
+  bool is_held_back = false;    // That limit leaves room for none.
   NodeId next_source = no_node;
   // These give its place in a lineup, and must not change while it is in one.
   double share_of_job = 0;

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/invariant.h"
+#include "room/clearing.h"
 
 namespace vproc::room {
 namespace {
@@ -12,6 +13,8 @@ constexpr Duration tick_interval = 500ms;
 constexpr Duration shortest_frame = 1s;
 constexpr Duration wish_patience = 1s;  // For a need that may move to any node.
 constexpr Duration shunning = 5s;       // Of a node that has turned a process away.
+// Between two plans of evictions, each of which reads all the books.
+constexpr Duration clearing_period = 200ms, period_after_refusal = 20ms;
 constexpr int frames_before_stuck = 8;
 constexpr int full_rounds_per_frame = 32;
 constexpr std::size_t grants_per_round = 512;
@@ -22,11 +25,12 @@ Matcher::Matcher(Roster& roster, Timers& timers, Post& post)
     : roster_(roster),
       timers_(timers),
       post_(post),
-      turns_(roster),
+      turns_(roster, settings_of),
       books_(roster, timers, turns_),
       claims_(roster, turns_, books_),
       round_timer_(timers, [this] { match(); }),
-      tick_timer_(timers, [this] { tick(); }) {
+      tick_timer_(timers, [this] { tick(); }),
+      clearing_timer_(timers, [this] { evict(); }) {
   listen<Holdings>();
   listen<Waiting>();
   listen<Released>();
@@ -36,6 +40,7 @@ Matcher::Matcher(Roster& roster, Timers& timers, Post& post)
   listen<Shortage>();
   listen<TurnedAway>();
   listen<MoveWanted>();
+  listen<EvictionNews>();
   post.on<AskOccupancy>([this](Incarnation from, AskOccupancy ask) {
     if (!tenure_) return;
     askers_.emplace_back(from, ask.round);
@@ -72,6 +77,7 @@ void Matcher::end_tenure(bool keeps_seat) {
   wishes_.clear();
   shunned_.clear();
   askers_.clear();
+  promised_.clear();
   claims_.clear();
   health_.clear();
 }
@@ -81,7 +87,7 @@ void Matcher::end_tenure(bool keeps_seat) {
 void Matcher::bury(const NodeSet& dead) {
   const auto is_dead = [&](NodeId node) { return dead.test(number_of(node)); };
   books_.end_offers_to(dead);
-  for (const auto& [user, job] : turns_.drop_sources(dead)) sweep(user, job);
+  for (const JobId job : turns_.drop_sources(dead)) sweep(job);
   std::erase_if(wishes_, [&](const auto& entry) { return is_dead(entry.second.source); });
 
   std::vector<NodeId> closed;
@@ -102,6 +108,7 @@ void Matcher::bury(const NodeSet& dead) {
   for (const NodeId node : closed) {
     books_.close(node);
     changed_.erase(node);
+    promised_.erase(node);
   }
 }
 
@@ -122,7 +129,7 @@ void Matcher::on(NodeId from, const Waiting& waiting) {
     if (Booking* booking = books_.find(id)) end_offer(*booking);
   }
   if (turns_.on(from, waiting)) look_everywhere();
-  sweep(waiting.user, waiting.job);
+  sweep(waiting.job);
 }
 
 void Matcher::on(NodeId from, const Released& released) {
@@ -135,8 +142,9 @@ void Matcher::on(NodeId from, const Vacated& vacated) {
   if (!node.holds.contains(vacated.hold)) return;
   Booking& booking = *books_.find(vacated.hold);
   end_offer(booking);  // An offer is known by its demand, which is about to change.
-  sweep(booking.demand.user, booking.demand.job);
+  sweep(booking.demand.job);
   books_.vacate(vacated.hold, node);
+  if (turns_.is_at_limit(booking.demand.job)) look_everywhere();
   look_at(from);
 }
 
@@ -166,14 +174,30 @@ void Matcher::on(NodeId from, const MoveWanted& wanted) {
   look_at(from);
 }
 
+// A need that has stayed is not asked again, or its neighbours would be evicted in vain each time.
+void Matcher::on(NodeId from, const EvictionNews& news) {
+  NodeBook& node = *books_.node(from);
+  if (node.evictable.erase(news.hold) + node.evicted.erase(news.hold) == 0) return;
+  if (news.is_under_way) node.evicted.insert(news.hold);
+  plan_evictions_within(period_after_refusal);
+}
+
+void Matcher::reread_settings(JobId job) {
+  if (turns_.reread_settings(job, std::bind_front(&Matcher::give_up_places, this))) look_everywhere();
+}
+
+void Matcher::reread_all_settings() {
+  for (const JobId job : turns_.jobs()) reread_settings(job);
+}
+
 void Matcher::release(HoldId id, NodeBook& node) {
   Booking& booking = *books_.find(id);
   const bool was_unanswered = booking.offered_to != no_node;
-  const auto [user, job] = std::pair(booking.demand.user, booking.demand.job);
+  const JobId job = booking.demand.job;
   end_offer(booking);
   const bool frees_counts = books_.remove(id, node);
-  if (was_unanswered) sweep(user, job);
-  if (frees_counts || was_unanswered) look_everywhere();
+  if (was_unanswered) sweep(job);
+  if (frees_counts || was_unanswered || turns_.is_at_limit(job)) look_everywhere();
   look_at(node.member.node);
 }
 
@@ -190,16 +214,18 @@ void Matcher::end_offers_on_suspects() {
     for (const HoldId id : node.holds) {
       Booking& booking = *books_.find(id);
       end_offer(booking);
-      sweep(booking.demand.user, booking.demand.job);
+      sweep(booking.demand.job);
     }
   }
 }
 
-void Matcher::sweep(Uid user, JobId job) {
-  turns_.sweep(user, job, [this](Backlog& backlog) {
-    while (!backlog.kept.empty()) stop_keeping(*books_.node(backlog.kept.back()));
-    if (claims_.drop(backlog)) look_everywhere();
-  });
+void Matcher::sweep(JobId job) {
+  turns_.sweep(job, [this](Backlog& backlog) { give_up_places(backlog); });
+}
+
+void Matcher::give_up_places(Backlog& backlog) {
+  while (!backlog.kept.empty()) stop_keeping(*books_.node(backlog.kept.back()));
+  if (claims_.drop(backlog)) look_everywhere();
 }
 
 void Matcher::stop_keeping(NodeBook& node) {
@@ -254,13 +280,12 @@ void Matcher::match() {
   }
   health_.begin_round();
   has_all_changed_ |= health_.set_lossy(lossy());
+  has_all_changed_ |= turns_.set_holds_known(books_.is_complete());
   grant_wishes();
 
   std::vector<NodeBook*> nodes;
   const auto consider = [&](NodeBook& node) {
-    if (books_.is_known(node) && node.free.cores != 0 && !node.is_short && node.member.takes_work &&
-        !roster_.is_suspect(node.member.node))
-      nodes.push_back(&node);
+    if (node.free.cores != 0 && is_open(node)) nodes.push_back(&node);
   };
   const std::set<NodeId> changed = std::exchange(changed_, {});
   if (std::exchange(has_all_changed_, false)) {
@@ -277,21 +302,49 @@ void Matcher::match() {
   }
   for (auto node = to_keep.rbegin(); node != to_keep.rend(); ++node) fill(**node, true);
   if (grants_left_ == 0) look_everywhere();
+  if (!promised_.empty() || turns_.has_work_above(0)) plan_evictions_within(clearing_period);
+}
+
+void Matcher::plan_evictions_within(Duration period) {
+  clearing_timer_.set_within(std::max(last_clearing_ + period - timers_.now(), Duration()));
+}
+
+// A node that has yet to report may have room to spare, or be freeing some.
+void Matcher::evict() {
+  last_clearing_ = timers_.now();
+  if (!tenure_ || !books_.awaits_only_suspects()) return;
+  if (claims_.review()) look_everywhere();
+  const auto may_run = [this](const Backlog& backlog, const NodeBook& node) {
+    return is_open(node) && is_welcome(backlog, node);
+  };
+  const Clearing clearing = plan_clearing(books_, turns_, claims_, timers_.now(), may_run);
+  for (const auto& [number, id] : clearing.victims) {
+    RARE("a need is to make way for a higher priority");
+    NodeBook& node = *books_.node(number);
+    node.evicted.insert(node.evictable.extract(id));
+    post_.send(number, Evict{id, *tenure_});
+  }
+  if (clearing.promised == promised_) return;
+  for (const auto& [node, priority] : promised_) books_.node(node)->promised_to = lowest_priority;
+  promised_ = clearing.promised;
+  for (const auto& [node, priority] : promised_) books_.node(node)->promised_to = priority;
+  look_everywhere();
 }
 
 bool Matcher::fill(NodeBook& node, bool may_keep) {
   while (grants_left_ != 0 && node.free.cores != 0 && !turns_.contenders().empty()) {
     claims_.review();
     if (Backlog* wide = node.kept_for) {
-      const bool is_wanted =
-          wide->available >= wide->kept.size() && !health_.is_passed_over(*wide->demand, node.member);
+      const bool is_wanted = wide->available >= wide->kept.size() &&
+                             !health_.is_passed_over(*wide->demand, node.member) &&
+                             !is_outranked(*wide, node);
       if (is_wanted && !(node.has_room_for(wide->demand->need) && claims_.leave_enough_for(*wide))) break;
       stop_keeping(node);
       if (is_wanted) grant(node, *wide);
       continue;
     }
     const Choice choice = choose(node);
-    if (!choice.is_for_newcomer && take_from_kept_node(node, choice.backlog != nullptr)) continue;
+    if (!choice.is_for_newcomer && take_from_kept_node(node, choice.backlog)) continue;
     if (choice.backlog == nullptr) break;
     if (choice.is_to_keep && !may_keep) return false;
     if (choice.is_to_keep) {
@@ -309,13 +362,17 @@ bool Matcher::fill(NodeBook& node, bool may_keep) {
 
 void Matcher::grant(NodeBook& node, Backlog& backlog) {
   const HoldId id{*tenure_, ++last_serial_};
-  const Demand& demand = *backlog.demand;
+  const Demand& asked = *backlog.asked;
+  const Need& need = backlog.demand->need;
   const NodeId source = backlog.next_source;
-  books_.add(id, demand, node, demand.need.on(node.member.capacity), 0s).offered_to = source;
+  books_.add(id, asked, node, need.on(node.member.capacity), 0s).offered_to = source;
   turns_.offer(backlog);
   claims_.drop(backlog);
   if (backlog.kept.size() > backlog.available) stop_keeping(*books_.node(backlog.kept.back()));
-  post_.send(node.member.node, Reserve{*tenure_, roster_.incarnation_of(source), {id, demand}});
+  post_.send(node.member.node, Reserve{.tenure = *tenure_,
+                                       .source = roster_.incarnation_of(source),
+                                       .grant = {id, asked},
+                                       .memory = need.memory});
   --grants_left_;
 }
 

@@ -17,6 +17,10 @@ class Matcher {
   std::size_t size() const { return books_.size() + turns_.size() + wishes_.size() + health_.size(); }
   // Nodes that are losing packets, which get only what no other could run.
   std::function<NodeSet()> lossy = [] { return NodeSet(); };
+  // Whoever sets this must call one of the next two whenever its answer may have changed.
+  Turns::SettingsOf settings_of = [](JobId) { return JobSettings(); };
+  void reread_settings(JobId job);
+  void reread_all_settings();
   // For measurements: a node has begun or ceased to be kept for a wide need.
   std::function<void(NodeId node, bool is_kept)> on_kept = [](NodeId, bool) {};
 
@@ -59,10 +63,12 @@ class Matcher {
   void on(NodeId from, const Shortage& shortage);
   void on(NodeId from, const TurnedAway& refusal);
   void on(NodeId from, const MoveWanted& wanted);
+  void on(NodeId from, const EvictionNews& news);
   void release(HoldId id, NodeBook& node);
   void end_offer(Booking& booking);
   void end_offers_on_suspects();
-  void sweep(Uid user, JobId job);
+  void sweep(JobId job);
+  void give_up_places(Backlog& backlog);
   void tick();
 
   void look_at(NodeId node);
@@ -72,13 +78,19 @@ class Matcher {
   bool fill(NodeBook& node, bool may_keep);
   void stop_keeping(NodeBook& node);
   void grant(NodeBook& node, Backlog& backlog);
+  void plan_evictions_within(Duration period);
+  void evict();
 
+  bool is_open(const NodeBook& node) const;
+  bool is_welcome(const Backlog& backlog, const NodeBook& node) const;
+  bool is_blocked_by_lower(const Backlog& backlog, const NodeBook& node);
+  bool is_outranked(const Backlog& wide, const NodeBook& node);
   bool could_run(const Backlog& backlog, const NodeBook& node) const;
   Choice choose(const NodeBook& node);
   void note_passing(const Backlog& served);
 
   void grant_wishes();
-  bool take_from_kept_node(NodeBook& node, bool has_other_use);
+  bool take_from_kept_node(NodeBook& node, const Backlog* other_use);
   bool could_take(const NodeBook& node, HoldId id, const Booking& booking) const;
   void book_move(HoldId id, NodeId source, NodeBook& to);
 
@@ -99,9 +111,10 @@ class Matcher {
   std::map<HoldId, Wish> wishes_;        // Running needs whose nodes want them moved.
   std::map<Shunning, Instant> shunned_;  // Until then.
   std::vector<std::pair<Incarnation, std::uint64_t>> askers_;
-  Instant last_tick_, last_full_round_;
+  std::map<NodeId, Priority> promised_;  // As in the last Clearing.
+  Instant last_tick_, last_full_round_, last_clearing_;
   NodeSet suspects_;  // At the last tick.
-  Timer round_timer_, tick_timer_;
+  Timer round_timer_, tick_timer_, clearing_timer_;
 };
 
 }  // namespace vproc::room

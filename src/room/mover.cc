@@ -18,6 +18,11 @@ MoveResult refusal(std::string reason, Error error = Error::refused) {
   return tl::unexpected(MoveError{error, std::move(reason)});
 }
 
+MoveResult refusal_for_devices(const Hold& hold) {
+  const auto& [kind, names] = *hold.devices.begin();
+  return refusal(fmt::format("its need holds its node's {} {}", kind, fmt::join(names, ",")));
+}
+
 }  // namespace
 
 Mover::Mover(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Liaison& liaison, Holds& holds)
@@ -89,6 +94,7 @@ bool Mover::would_outgrow(const Hold& hold) const {
 void Mover::move(HoldId id, NodeId to, bool force, Done done, Pid named) {
   const Hold* hold = holds_.find(id);
   if (hold == nullptr || !hold->awaited.empty() || is_parked(*hold)) return done(std::nullopt);
+  if (!hold->devices.empty()) return done(refusal_for_devices(*hold));
   Move move{.reach = {.node = to, .tags = inner_tags(*hold)},
             .force = force,
             .done = std::move(done),
@@ -102,6 +108,7 @@ void Mover::move(HoldId id, NodeId to, bool force, Done done, Pid named) {
 void Mover::move_to_machine(HoldId id, const std::string& machine, Pid waiter, Done done) {
   const Hold* hold = holds_.find(id);
   if (hold == nullptr || !hold->awaited.empty() || is_parked(*hold)) return done(std::nullopt);
+  if (!hold->devices.empty()) return done(refusal_for_devices(*hold));
   Move move{.reach = {.tags = inner_tags(*hold)}, .done = std::move(done), .named = waiter, .waits = true};
   move.reach.machine = machine;
   begin(id, std::move(move));

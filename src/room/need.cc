@@ -133,18 +133,39 @@ Amount Amount::operator-(Amount other) const {
   return {cores - std::min(cores, other.cores), memory - std::min(memory, other.memory)};
 }
 
+std::uint32_t count_in(const Counts& counts, const std::string& name) {
+  const auto found = counts.find(name);
+  return found == counts.end() ? 0 : found->second;
+}
+
+bool covers(const Counts& counts, const Counts& wanted) {
+  return std::ranges::all_of(wanted,
+                             [&](const auto& one) { return one.second <= count_in(counts, one.first); });
+}
+
+void add_to(Counts& counts, const Counts& more) {
+  for (const auto& [name, count] : more) counts[name] += count;
+}
+
+void take_from(Counts& counts, const Counts& some) {
+  for (const auto& [name, count] : some) counts[name] -= std::min(counts[name], count);
+}
+
 Amount Need::on(const Capacity& node) const {
   return {cores, memory != 0 ? memory : node.memory / std::max(node.cores, 1U) * cores};
 }
 
 bool Need::suits(const Capacity& node) const {
-  return cores <= node.cores && memory <= node.memory && std::ranges::includes(node.tags, tags);
+  return cores <= node.cores && memory <= node.memory && std::ranges::includes(node.tags, tags) &&
+         (devices.empty() || covers(node.devices.or_blank(), devices));
 }
 
 std::string Need::describe() const {
   std::string text = fmt::format("{} core{}", cores, cores == 1 ? "" : "s");
   if (memory != 0) text += ", " + describe_size(memory);
-  for (const auto& [name, count] : counts) text += fmt::format(", {}={}", name, count);
+  Counts all = counts;
+  all.insert(devices.begin(), devices.end());
+  for (const auto& [name, count] : all) text += fmt::format(", {}={}", name, count);
   for (const std::string& tag : tags) text += ", tag " + tag;
   return text;
 }

@@ -23,17 +23,26 @@ struct Amount {
   auto operator<=>(const Amount&) const = default;
 };
 
+std::uint32_t count_in(const Counts& counts, const std::string& name);
+bool covers(const Counts& counts, const Counts& wanted);
+void add_to(Counts& counts, const Counts& more);
+void take_from(Counts& counts, const Counts& some);  // None goes below 0.
+
 struct Need {
   std::uint32_t cores = 1;
   std::uint64_t memory = 0;  // 0 for the node's memory in proportion to the cores.
   Counts counts;
   std::set<std::string> tags;
+  Counts devices;  // By kind. They are among `counts` until the need asks for room: see DeviceKinds.
+  // How `vp limit` may change its memory: not downward after an attempt has outgrown less, and not at all
+  // once it has begun.
+  enum class Leeway : std::uint8_t { any, upward, none } leeway = Leeway::any;
 
   Amount on(const Capacity& node) const;
   // Whether the node could meet it when empty. Counts are no matter for one node.
   bool suits(const Capacity& node) const;
-  Need counts_alone() const { return {0, 0, counts, {}}; }
-  std::string describe() const;  // "8 cores, 16GiB, nuke=1, tag gpu"
+  Need without_room() const { return {0, 0, counts, {}, devices}; }  // What its strays keep.
+  std::string describe() const;                                      // "8 cores, 16GiB, nuke=1, tag gpu"
   auto operator<=>(const Need&) const = default;
 };
 

@@ -63,6 +63,7 @@ void Parker::step(HoldId id) {
   if (hold == nullptr || !hold->tenants.contains(effort.holder) || Kernel::has_died(*holder) ||
       fate_of(*holder) || Kernel::is_interrupted(*holder))
     return call_off(id);
+  if (!hold->devices.empty()) return fail(id, "it holds a device", most_stalls);
   bool are_all_parked = true;
   for (const Pid pid : hold->tenants) {
     Vproc& tenant = *kernel_.find(pid);
@@ -99,6 +100,7 @@ void Parker::hand_over(HoldId id) {
   ParkingLot::Ticket ticket{
       hold.demand, efforts_.at(id).seniority, {hold.tenants.begin(), hold.tenants.end()}};
   ticket.demand.need.memory = hold.amount.memory;
+  ticket.demand.need.leeway = Need::Leeway::none;
   ticket.demand.reach = {.tags = mover_.inner_tags(hold), .failed_on = hold.demand.reach.failed_on};
   efforts_.erase(id);
   lot_.admit(ticket);

@@ -8,7 +8,8 @@
 //   Settle    the waiting node -> the chosen node      whoever was coming has come
 //   Released  the chosen node -> matcher               the last tenant has gone
 //
-// A running need moves in the same way, with MoveWanted in place of Waiting.
+// A running need moves in the same way, with MoveWanted in place of Waiting. For work of a higher priority
+// the matcher sends Evict, and then hears either Released or that the need stays.
 #pragma once
 
 #include <algorithm>
@@ -41,6 +42,8 @@ struct Demand {
   Uid user{};
   std::int8_t niceness = 0;
   Need need;
+  std::string account;  // As in Job.
+  bool allows_eviction = false;
   Reach reach;
   bool is_attempt = false;  // Of `need --retry`.
 
@@ -136,6 +139,7 @@ struct Reserve {
   Duration age{};
   // The matcher has the hold on that node already. If its release is on the way, it must not be made anew.
   bool is_booked = false;
+  std::uint64_t memory = 0;  // Unless it is 0, the job's settings give this in place of the demand's.
 };
 
 struct Settle {
@@ -151,10 +155,24 @@ struct Released {
   Tenure tenure = 0;
 };
 
-// Only strays are left in the hold, which keeps nothing but its counted things.
+// Only strays are left in the hold, which keeps nothing but its counted things and devices.
 struct Vacated {
   static constexpr std::string_view name = "RoomVacated";
   HoldId hold;
+  Tenure tenure = 0;
+};
+
+struct Evict {
+  static constexpr std::string_view name = "EvictForRoom";
+  HoldId hold;
+  Tenure tenure = 0;
+};
+
+// That a need which was to be evicted stays. To a new matcher: that one is on its way out.
+struct EvictionNews {
+  static constexpr std::string_view name = "EvictionForRoom";
+  HoldId hold;
+  bool is_under_way = false;
   Tenure tenure = 0;
 };
 
@@ -188,10 +206,16 @@ struct NoRoom {
 
 // What is held across the farm.
 struct Occupancy {
+  struct OfAccount {
+    Amount held;
+    std::uint32_t jobs_waiting = 0;
+  };
   std::map<NodeId, Amount> nodes;  // Only those that hold something.
   Counts counts;
   std::set<NodeId> short_of_memory;
   std::map<NodeId, std::vector<JobId>> closures;  // The jobs whose needs keep failing on a node's machine.
+  std::map<std::string, OfAccount> accounts;
+  std::map<NodeId, Counts> devices;
 };
 
 struct AskOccupancy {

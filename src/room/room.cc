@@ -6,6 +6,7 @@
 #include "base/invariant.h"
 #include "room/evictions.h"
 #include "room/matcher.h"
+#include "room/preemptions.h"
 #include "room/strays.h"
 #include "room/streaks.h"
 
@@ -34,6 +35,7 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
       lot_(make_lot(timers)),
       parker_(std::make_unique<Parker>(roster, timers, kernel, holds_, mover_, *lot_)),
       evictions_(std::make_unique<Evictions>(timers, post, kernel, holds_, *leases_, *parker_, *lot_)),
+      preemptions_(std::make_unique<Preemptions>(timers, post, liaison_, holds_, *evictions_)),
       strays_(std::make_unique<Strays>(timers, kernel, holds_)),
       streaks_(std::make_unique<Streaks>(roster, kernel, liaison_)),
       wake_timer_(timers, [this] { wake_sleepers(); }),
@@ -86,7 +88,8 @@ std::unique_ptr<ParkingLot> Room::make_lot(Timers& timers) {
 
 std::size_t Room::size() const {
   return holds_.all().size() + queue_.size() + mover_.size() + matcher_->size() + leases_->size() +
-         evictions_->size() + strays_->size() + ways_back_.size() + parker_->size() + lot_->size();
+         evictions_->size() + strays_->size() + ways_back_.size() + parker_->size() + lot_->size() +
+         preemptions_->size();
 }
 
 Room::Answer Room::ask(Place& place, Vproc& process, const Request& request) {
@@ -97,7 +100,8 @@ Room::Answer Room::ask(Place& place, Vproc& process, const Request& request) {
   }
   if (place.is_in_line()) return {};
   Demand demand{process.job().id, process.job().uid, static_cast<std::int8_t>(request.niceness),
-                request.need};
+                device_kinds_.resolve(request.need), process.job().account};
+  demand.allows_eviction = request.terms.eviction.has_value();
   demand.is_attempt = request.is_attempt;
   demand.reach.avoided = request.avoided;
   demand.reach.failed_on = request.failed_on;
@@ -110,6 +114,20 @@ Room::Answer Room::ask(Place& place, Vproc& process, const Request& request) {
   place.pipes = request.pipes;
   queue_.join(place, process, demand, request.seniority);
   return {};
+}
+
+const Member* Room::latest_of(NodeId node) const {
+  return roster_.is_up(node) ? roster_.find(node) : on_record_(node);
+}
+
+bool Room::could_meet(const Demand& demand) {
+  for (std::uint16_t tried = 0; tried < max_node; ++tried) {
+    const NodeId node{last_suitable_};
+    const Member* member = latest_of(node);
+    if (member != nullptr && member->takes_work && demand.suits(*member)) return true;
+    last_suitable_ = last_suitable_ % max_node + 1;
+  }
+  return false;
 }
 
 // Counts are checked only at first, so that an operator may lower one for a while without failing what waits.
@@ -125,13 +143,8 @@ std::string Room::obstacle(const Demand& demand, bool with_counts) {
         return fmt::format("it asks for {}={}, and the farm has {}", name, count, total->second);
     }
   }
-  for (std::uint16_t tried = 0; tried < max_node; ++tried) {
-    const NodeId node{last_suitable_};
-    const Member* member = roster_.is_up(node) ? roster_.find(node) : on_record_(node);
-    if (member != nullptr && member->takes_work && demand.suits(*member)) return {};
-    last_suitable_ = last_suitable_ % max_node + 1;
-  }
-  const std::string wanted = Need{need.cores, need.memory, {}, need.tags}.describe();
+  if (could_meet(demand)) return {};
+  const std::string wanted = Need{need.cores, need.memory, {}, need.tags, need.devices}.describe();
   if (!demand.reach.machine) return fmt::format("no node has {}; see 'vp nodes'", wanted);
   if (demand.reach.node != no_node)
     return fmt::format("it cannot leave its node, which does not have {}", wanted);
@@ -149,7 +162,10 @@ Room::Answer Room::begin(Vproc& process, Tenancy tenancy, const Request& request
   if (hooks_.entered) hooks_.entered(process, tenancy.hold, *hold);
   if (const auto& hook = request.was_put_back ? hooks_.arrived : hooks_.began)
     hook(process, *tenancy.command);
-  return {State::granted};
+  Devices devices = hold->devices;
+  for (const auto& [kind, count] : roster_.find(roster_.here())->capacity.devices.or_blank())
+    devices.try_emplace(kind);
+  return {.state = State::granted, .devices = std::move(devices)};
 }
 
 Room::Answer Room::lease(Vproc& process, Tenancy tenancy, const Request& request) {
@@ -166,48 +182,58 @@ Room::Answer Room::lease(Vproc& process, Tenancy tenancy, const Request& request
 }
 
 Room::Answer Room::share(Vproc& process, Tenancy tenancy, const Request& request) {
-  const Need& need = request.need;
+  const Need need = device_kinds_.resolve(request.need);
   if (request.terms.eviction)
     return {State::failed, "only the need around it can be evicted; give that --evict"};
   const Hold* hold = holds_.find(tenancy.hold);
   if (hold == nullptr) return {State::failed, "the need around it has lost its room"};
-  const Capacity around{static_cast<std::uint32_t>(hold->amount.cores), hold->amount.memory,
-                        roster_.find(roster_.here())->capacity.tags};
+  const Capacity around{.cores = static_cast<std::uint32_t>(hold->amount.cores),
+                        .memory = hold->amount.memory,
+                        .tags = roster_.find(roster_.here())->capacity.tags,
+                        .devices = hold->demand.need.devices};
   if (!need.suits(around)) {
     Need outer = hold->demand.need;
     outer.memory = around.memory;
     return {State::failed,
             fmt::format("it asks for {} inside a need of {}", need.describe(), outer.describe())};
   }
-  if (need.counts.empty() && std::ranges::includes(hold->demand.need.tags, need.tags))
+  if (need.counts.empty() && need.devices.empty() && std::ranges::includes(hold->demand.need.tags, need.tags))
     return lease(process, std::move(tenancy), request);
   // While the need is on two nodes, neither sees all its loans, and it may end on either.
   if (!hold->awaited.empty()) {
     wake_soon(process);
     return {};
   }
-  Counts left = counts_left_for(tenancy, *hold);
-  for (const auto& [name, count] : need.counts) {
-    if (left[name] < count)
-      return {State::failed,
-              fmt::format("it asks for {}={}, and the need around it has {} left", name, count, left[name])};
+  const Loan left = left_to_lend(tenancy, *hold);
+  for (const auto& [wanted, has] :
+       {std::pair(need.counts, left.counts), std::pair(need.devices, count_devices(left.devices))}) {
+    for (const auto& [name, count] : wanted) {
+      if (count_in(has, name) < count)
+        return {State::failed, fmt::format("it asks for {}={}, and the need around it has {} left", name,
+                                           count, count_in(has, name))};
+    }
   }
-  if (!need.counts.empty()) tenancy.loans.push_back({process.pid(), need.counts});
+  const Devices devices = pick_devices(left.devices, need.devices);
+  if (!need.counts.empty() || !devices.empty())
+    tenancy.loans.push_back({process.pid(), need.counts, devices});
   tenancy.tags.insert(need.tags.begin(), need.tags.end());
-  return lease(process, std::move(tenancy), request);
+  Answer answer = lease(process, std::move(tenancy), request);
+  answer.devices = devices;
+  return answer;
 }
 
 // A loan lasts while any tenant descends from its borrower.
-Counts Room::counts_left_for(const Tenancy& tenancy, const Hold& hold) const {
+Loan Room::left_to_lend(const Tenancy& tenancy, const Hold& hold) const {
   const std::size_t depth = tenancy.loans.size();
-  Counts left = depth == 0 ? hold.demand.need.counts : tenancy.loans.back().counts;
+  Loan left = depth == 0 ? Loan{{}, hold.demand.need.counts, hold.devices} : tenancy.loans.back();
   std::set<Pid> borrowers;
   for (const Pid tenant : hold.tenants) {
     const std::vector<Loan>& loans = Kernel::tenancy_of(*kernel_.find(tenant))->loans;
     if (loans.size() <= depth || (depth != 0 && loans[depth - 1].borrower != tenancy.loans.back().borrower))
       continue;
     if (!borrowers.insert(loans[depth].borrower).second) continue;
-    for (const auto& [name, count] : loans[depth].counts) left[name] -= std::min(left[name], count);
+    take_from(left.counts, loans[depth].counts);
+    remove_devices(left.devices, loans[depth].devices);
   }
   return left;
 }
@@ -217,6 +243,7 @@ std::string Room::machine_of(NodeId node) const {
 }
 
 std::uint64_t Room::most_memory_for(Need need) const {
+  need = device_kinds_.resolve(std::move(need));
   need.memory = 0;
   std::uint64_t most = 0;
   for (const Member& node : roster_.view().members) {

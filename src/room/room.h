@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "room/ancestors.h"
+#include "room/devices.h"
 #include "room/mover.h"
 #include "room/queue.h"
 
@@ -15,6 +16,7 @@ class Leases;
 class Matcher;
 class Parker;
 class ParkingLot;
+class Preemptions;
 class Strays;
 class Streaks;
 
@@ -69,6 +71,7 @@ class Room final : private RoomKeeper {
   struct Answer {
     enum class State : std::uint8_t { waiting, granted, failed } state = State::waiting;
     std::string reason;  // Why it failed.
+    Devices devices;     // The command's own. A kind with no names is one that it must keep off.
   };
   // To be asked on each run of the process, until it is granted. The process is woken when that may be so.
   Answer ask(Place& place, Vproc& process, const Request& request);
@@ -90,7 +93,10 @@ class Room final : private RoomKeeper {
   // If that node is draining it gives `followed` instead, and wakes the process when the drain is over.
   NodeId follow_parent(Vproc& process, NodeId followed);
   bool is_draining() const { return roster_.is_draining(roster_.here()); }
-  bool suits_this_node(const Need& need) const { return need.suits(roster_.find(roster_.here())->capacity); }
+  bool suits_this_node(const Need& need) const {
+    return device_kinds_.resolve(need).suits(roster_.find(roster_.here())->capacity);
+  }
+  bool could_meet(const Demand& demand);      // Whether any node could that has ever joined, counts aside.
   std::string machine_of(NodeId node) const;  // Empty if it is down.
   // The most memory that any node has which could meet the need otherwise.
   std::uint64_t most_memory_for(Need need) const;
@@ -101,6 +107,7 @@ class Room final : private RoomKeeper {
   void survey(std::function<void(Result<Occupancy>)> done);
 
   RoomHooks& hooks() { return hooks_; }
+  void name_devices(Devices devices) { holds_.name_devices(std::move(devices)); }
   const Holds& holds() const { return holds_; }
   const Queue& queue() const { return queue_; }
   Liaison& liaison() { return liaison_; }
@@ -134,7 +141,8 @@ class Room final : private RoomKeeper {
   Answer begin(Vproc& process, Tenancy tenancy, const Request& request);
   Answer share(Vproc& process, Tenancy tenancy, const Request& request);
   Answer lease(Vproc& process, Tenancy tenancy, const Request& request);
-  Counts counts_left_for(const Tenancy& tenancy, const Hold& hold) const;
+  Loan left_to_lend(const Tenancy& tenancy, const Hold& hold) const;
+  const Member* latest_of(NodeId node) const;
   std::string obstacle(const Demand& demand, bool with_counts);
   void ask_matcher();
   void answer_surveys(const Result<Occupancy>& occupancy);
@@ -143,6 +151,7 @@ class Room final : private RoomKeeper {
   Post& post_;
   Kernel& kernel_;
   OnRecord on_record_;
+  DeviceKinds device_kinds_{roster_, [this](NodeId node) { return latest_of(node); }};
   RoomHooks hooks_;
   Liaison liaison_;
   Holds holds_;
@@ -154,6 +163,7 @@ class Room final : private RoomKeeper {
   std::unique_ptr<ParkingLot> lot_;
   std::unique_ptr<Parker> parker_;
   std::unique_ptr<Evictions> evictions_;
+  std::unique_ptr<Preemptions> preemptions_;
   std::unique_ptr<Strays> strays_;
   std::unique_ptr<Streaks> streaks_;
   std::uint16_t last_suitable_ = 1;  // The search for a node that could meet a need begins here.

@@ -51,7 +51,7 @@ bool Strays::is_settled(HoldId id, Sid session) {
 
   RARE("a need's room is freed, though it has left helpers");
   on_vacated(id, hold->demand.job);
-  if (!hold->demand.need.counts.empty()) {
+  if (!hold->demand.need.counts.empty() || !hold->devices.empty()) {
     holds_.vacate(id);
     return true;
   }

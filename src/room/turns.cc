@@ -1,24 +1,55 @@
 #include "room/turns.h"
 
 #include <algorithm>
-#include <ranges>
+#include <array>
+#include <span>
 
 namespace vproc::room {
 namespace {
 
 constexpr double frames_of_history = 0.5;
 
-auto backlogs_of(Account& account, JobId job) {
-  const auto first = account.backlogs.lower_bound({.job = job, .niceness = INT8_MIN});
-  const auto is_of_another = [job](const auto& entry) { return entry.first.job != job; };
-  return std::ranges::subrange(first, std::find_if(first, account.backlogs.end(), is_of_another));
-}
-
 double seconds_in(Duration span) { return std::chrono::duration<double>(span).count(); }
 
-void for_each_use(Account& account, const Demand& demand, const auto& act) {
-  act(account.all);
-  for (const auto& [name, count] : demand.need.counts) act(account.by_count[name]);
+void for_each_use(const std::array<Party*, 2>& parties, const Demand& demand, const auto& act) {
+  for (Party* party : parties) {
+    act(party->all);
+    for (const auto& [name, count] : demand.need.counts) act(party->by_count[name]);
+  }
+}
+
+void keep_only_past(Party& party) {
+  party.all = {.lead = party.all.lead};
+  for (auto& [name, use] : party.by_count) use = {.lead = use.lead};
+  party.was_charged = false;
+}
+
+// Drops the uses that say nothing, and the marks on the others. Whether none is left.
+bool tidy(Party& party) {
+  const auto is_blank = [](Use& use) {
+    return !std::exchange(use.is_awaited, false) && use.held == Amount{} && use.lead == 0;
+  };
+  for (auto entry = party.by_count.begin(); entry != party.by_count.end();)
+    entry = is_blank(entry->second) ? party.by_count.erase(entry) : std::next(entry);
+  return is_blank(party.all) && party.by_count.empty();
+}
+
+bool tidy_with_users(Account& account) {
+  for (auto entry = account.users.begin(); entry != account.users.end();)
+    entry = tidy(entry->second) ? account.users.erase(entry) : std::next(entry);
+  return tidy(account) && account.users.empty();
+}
+
+// The backlog must be in no lineup.
+void follow(Backlog& backlog, const JobSettings& settings) {
+  backlog.priority = settings.priority.value;
+  backlog.demand = backlog.asked;
+  backlog.adjusted.reset();
+  if (!settings.memory.value || backlog.asked->need.leeway == Need::Leeway::none) return;
+  backlog.adjusted = *backlog.asked;
+  backlog.demand = &*backlog.adjusted;
+  Need& need = backlog.adjusted->need;
+  need.memory = std::max(*settings.memory.value, need.leeway == Need::Leeway::upward ? need.memory : 0);
 }
 
 }  // namespace
@@ -28,31 +59,48 @@ void Turns::follow_view() {
   for (const Member& member : roster_.view().members) {
     if (member.takes_needs()) farm_ = farm_ + Amount::of(member.capacity);
   }
-  for (auto& [user, account] : accounts_) {
-    for (const auto& [job, held] : account.jobs) account.changed_jobs.insert(job);
+  shares_ = shares_in(roster_.view());
+  for (auto& [priority, tier] : tiers_) {
+    for (auto& [name, account] : tier) account.weight = weight_of(name);
+  }
+  for (const auto& [id, job] : jobs_) {
+    if (job.held != Amount()) changed_jobs_.insert(id);
   }
   are_contenders_stale_ = true;
 }
 
-std::vector<std::pair<Uid, JobId>> Turns::drop_sources(const NodeSet& dead) {
+// The jobs of an account that has been removed go on.
+double Turns::weight_of(const std::string& account) const {
+  const auto share = shares_.find(account_name(account));
+  return share == shares_.end() ? Share().weight : share->second.weight;
+}
+
+std::vector<JobId> Turns::drop_sources(const NodeSet& dead) {
   const auto is_dead = [&](const auto& source) { return dead.test(number_of(source.first)); };
-  std::vector<std::pair<Uid, JobId>> jobs;
-  for (auto& [user, account] : accounts_) {
-    for (auto& [demand, backlog] : account.backlogs) {
-      if (std::erase_if(backlog.sources, is_dead) != 0) jobs.emplace_back(user, demand.job);
+  std::vector<JobId> bereft;
+  for (auto& [id, job] : jobs_) {
+    for (auto& [demand, backlog] : job.backlogs) {
+      if (std::erase_if(backlog.sources, is_dead) != 0) bereft.push_back(id);
     }
   }
-  return jobs;
+  return bereft;
 }
 
 void Turns::end_tenure(bool is_matcher) {
-  if (!is_matcher) accounts_.clear();
-  for (auto& [user, account] : accounts_) {
-    Account past{.all = {.lead = account.all.lead}, .is_newcomer = account.is_newcomer};
-    for (const auto& [name, use] : account.by_count) past.by_count[name].lead = use.lead;
-    account = std::move(past);
+  if (!is_matcher) tiers_.clear();
+  for (auto& [priority, tier] : tiers_) {
+    for (auto& [name, account] : tier) {
+      keep_only_past(account);
+      for (auto& [uid, user] : account.users) {
+        keep_only_past(user);
+        user.lineup = {};
+      }
+    }
   }
+  jobs_.clear();
+  changed_jobs_.clear();
   contenders_.clear();
+  are_holds_known_ = false;
 }
 
 double Turns::share_of(Amount amount) const {
@@ -62,38 +110,50 @@ double Turns::share_of(Amount amount) const {
   return std::max(fraction(amount.cores, farm_.cores), fraction(amount.memory, farm_.memory));
 }
 
-Account& Turns::change(Uid user, JobId job) {
-  Account& account = accounts_.try_emplace(user, Account{.is_newcomer = true}).first->second;
-  account.changed_jobs.insert(job);
-  are_contenders_stale_ = true;
-  return account;
+Turns::JobBook& Turns::change(const Demand& demand) {
+  const auto [entry, is_new] = jobs_.try_emplace(demand.job);
+  if (is_new) entry->second.settings = settings_of_(demand.job);
+  changed_jobs_.insert(demand.job);
+  return entry->second;
+}
+
+Turns::Parties Turns::parties_of(const Demand& demand, Priority priority) {
+  const auto [entry, is_new] = tiers_[priority].try_emplace(demand.account);
+  Account& account = entry->second;
+  if (is_new) account.weight = weight_of(demand.account);
+  return {account, account.users[demand.user]};
 }
 
 bool Turns::on(NodeId from, const Waiting& waiting) {
-  Account& account = change(waiting.user, waiting.job);
+  if (const auto job = jobs_.find(waiting.job); job != jobs_.end()) {
+    changed_jobs_.insert(waiting.job);
+    for (auto& [demand, backlog] : job->second.backlogs) {
+      if (const auto source = backlog.sources.find(from); source != backlog.sources.end())
+        source->second.count = 0;
+    }
+  }
   bool has_more = false;
-  std::set<const Backlog*> named;
   for (const Waiting::Row& row : waiting.rows) {
-    if (row.demand.job != waiting.job || row.demand.user != waiting.user) continue;
-    auto& [demand, backlog] = *account.backlogs.try_emplace(row.demand).first;
-    backlog.demand = &demand;
+    if (row.demand.job != waiting.job) continue;
+    JobBook& job = change(row.demand);
+    const auto [entry, is_new] = job.backlogs.try_emplace(row.demand);
+    Backlog& backlog = entry->second;
+    backlog.asked = &entry->first;
+    if (is_new) follow(backlog, job.settings.value_or(JobSettings()));
     Backlog::Source& source = backlog.sources[from];
     has_more |= backlog.available <= backlog.kept.size() && row.count > source.offered;
     source.count = row.count;
     source.first = row.first;
-    named.insert(&backlog);
-  }
-  for (auto& [demand, backlog] : backlogs_of(account, waiting.job)) {
-    const auto source = backlog.sources.find(from);
-    if (source != backlog.sources.end() && !named.contains(&backlog)) source->second.count = 0;
   }
   return has_more;
 }
 
-void Turns::sweep(Uid user, JobId job, const std::function<void(Backlog&)>& dropping) {
-  Account& account = change(user, job);
-  auto [entry, end] = backlogs_of(account, job);
-  while (entry != end) {
+void Turns::sweep(JobId job, const Dropping& dropping) {
+  const auto found = jobs_.find(job);
+  if (found == jobs_.end()) return;
+  changed_jobs_.insert(job);
+  std::map<Demand, Backlog>& backlogs = found->second.backlogs;
+  for (auto entry = backlogs.begin(); entry != backlogs.end();) {
     Backlog& backlog = entry->second;
     std::erase_if(backlog.sources,
                   [](const auto& one) { return one.second.count + one.second.offered == 0; });
@@ -102,16 +162,65 @@ void Turns::sweep(Uid user, JobId job, const std::function<void(Backlog&)>& drop
       continue;
     }
     dropping(backlog);
-    account.lineup.leave(backlog);
-    entry = account.backlogs.erase(entry);
+    parties_of(backlog).user.lineup.leave(backlog);
+    entry = backlogs.erase(entry);
+  }
+}
+
+bool Turns::reread_settings(JobId job, const Dropping& dropping) {
+  const auto found = jobs_.find(job);
+  if (found == jobs_.end()) return false;
+  const std::optional<JobSettings> settings = settings_of_(job);
+  if (settings == found->second.settings) return false;
+  for (auto& [demand, backlog] : found->second.backlogs) {
+    dropping(backlog);
+    parties_of(backlog).user.lineup.leave(backlog);
+    follow(backlog, settings.value_or(JobSettings()));
+  }
+  found->second.settings = settings;
+  changed_jobs_.insert(job);
+  return true;
+}
+
+bool Turns::set_holds_known(bool are_known) {
+  if (std::exchange(are_holds_known_, are_known) == are_known) return false;
+  for (const auto& [id, job] : jobs_) {
+    if (job.settings && job.settings->cores.value) changed_jobs_.insert(id);
+  }
+  return true;
+}
+
+std::optional<Priority> Turns::priority_of(JobId job) const {
+  const auto found = jobs_.find(job);
+  if (found == jobs_.end() || !found->second.settings) return std::nullopt;
+  return found->second.priority();
+}
+
+bool Turns::is_at_limit(JobId job) const {
+  const auto found = jobs_.find(job);
+  const auto is_held_back = [](const auto& entry) { return entry.second.is_held_back; };
+  return found != jobs_.end() && std::ranges::any_of(found->second.backlogs, is_held_back);
+}
+
+std::vector<JobId> Turns::jobs() const {
+  std::vector<JobId> all;
+  all.reserve(jobs_.size());
+  for (const auto& [id, job] : jobs_) all.push_back(id);
+  return all;
+}
+
+void Turns::count_waiting(Occupancy& occupancy) const {
+  for (const auto& [id, job] : jobs_) {
+    if (job.backlogs.empty()) continue;
+    const std::string account(account_name(job.backlogs.begin()->first.account));
+    ++occupancy.accounts[account].jobs_waiting;
   }
 }
 
 void Turns::offer(Backlog& backlog) {
-  Account& account = change(backlog.demand->user, backlog.demand->job);
-  account.is_newcomer = false;
+  change(*backlog.asked);
   for (const auto& [name, count] : backlog.demand->need.counts) {
-    for (Backlog* other : account.lineup) other->idle_claims.erase(name);
+    for (Backlog* other : lineup_of(backlog)) other->idle_claims.erase(name);
   }
   ++backlog.sources.at(backlog.next_source).offered;
   --backlog.available;
@@ -119,113 +228,174 @@ void Turns::offer(Backlog& backlog) {
   backlog.counts_passed.clear();
 }
 
-void Turns::end_offer(const Demand& demand, NodeId source) {
-  --change(demand.user, demand.job).backlogs.at(demand).sources.at(source).offered;
+void Turns::end_offer(const Demand& asked, NodeId source) {
+  --change(asked).backlogs.at(asked).sources.at(source).offered;
 }
 
-void Turns::add_held(const Demand& demand, Amount amount) {
-  Account& account = change(demand.user, demand.job);
-  account.is_newcomer = false;
-  for_each_use(account, demand, [&](Use& use) { use.held = use.held + amount; });
-  account.jobs[demand.job] = account.jobs[demand.job] + amount;
+Priority Turns::add_need(const Demand& demand) {
+  JobBook& job = change(demand);
+  job.cores += demand.need.cores;
+  return job.priority();
 }
 
-void Turns::remove_held(const Demand& demand, Amount amount) {
-  Account& account = change(demand.user, demand.job);
-  for_each_use(account, demand, [&](Use& use) { use.held = use.held - amount; });
-  Amount& of_job = account.jobs[demand.job];
-  of_job = of_job - amount;
-  if (of_job == Amount{}) account.jobs.erase(demand.job);
+void Turns::add_held(const Demand& demand, Priority granted_at, Amount amount) {
+  JobBook& job = change(demand);
+  job.held = job.held + amount;
+  const std::array parties = parties_of(demand, granted_at).both();
+  for (Party* party : parties) party->is_newcomer = false;
+  for_each_use(parties, demand, [&](Use& use) { use.held = use.held + amount; });
 }
 
-void Turns::add_kept(const Demand& demand, Amount amount) {
-  Account& account = change(demand.user, demand.job);
-  const bool is_newcomer = account.is_newcomer;
-  add_held(demand, amount);
-  for_each_use(account, demand, [&](Use& use) { use.kept = use.kept + amount; });
-  account.is_newcomer = is_newcomer;
+void Turns::remove_held(const Demand& demand, Priority granted_at, Amount amount) {
+  JobBook& job = change(demand);
+  job.held = job.held - amount;
+  for_each_use(parties_of(demand, granted_at).both(), demand,
+               [&](Use& use) { use.held = use.held - amount; });
 }
 
-void Turns::remove_kept(const Demand& demand, Amount amount) {
-  remove_held(demand, amount);
-  for_each_use(change(demand.user, demand.job), demand, [&](Use& use) { use.kept = use.kept - amount; });
+void Turns::add_kept(const Backlog& backlog, Amount amount) {
+  JobBook& job = change(*backlog.asked);
+  job.held = job.held + amount;
+  for_each_use(parties_of(backlog).both(), *backlog.asked, [&](Use& use) {
+    use.held = use.held + amount;
+    use.kept = use.kept + amount;
+  });
 }
 
-// Use counts only against that of users who are waiting, so nobody pays for having had an idle farm, and
-// nobody saves up by staying away.
-void Turns::update_leads(const std::vector<Rival>& rivals, Duration span) const {
+void Turns::remove_kept(const Backlog& backlog, Amount amount) {
+  remove_held(*backlog.asked, backlog.priority, amount);
+  for_each_use(parties_of(backlog).both(), *backlog.asked, [&](Use& use) { use.kept = use.kept - amount; });
+}
+
+// Use counts only against that of rivals who are waiting, so nobody pays for having had an idle farm, and
+// nobody saves up by staying away. Each rival comes with its weight, and they share `due` of the farm.
+void Turns::update_leads(const std::vector<std::pair<Use*, double>>& rivals, double due,
+                         Duration span) const {
   std::vector<double> leads;
-  for (const auto& [use, is_waiting] : rivals) {
-    use->lead += share_of(use->held - use->kept) * seconds_in(span);
-    if (is_waiting) leads.push_back(use->lead);
+  double weights = 0;
+  for (const auto& [use, weight] : rivals) {
+    use->lead += share_of(use->held - use->kept) / weight * seconds_in(span);
+    if (!use->is_awaited) continue;
+    leads.push_back(use->lead);
+    weights += weight;
   }
   if (leads.empty()) {
-    for (const Rival& rival : rivals) rival.use->lead = 0;
+    for (const auto& [use, weight] : rivals) use->lead = 0;
     return;
   }
   std::ranges::sort(leads);
   const double median = leads[(leads.size() - 1) / 2];
-  const double unit = history_ / static_cast<double>(leads.size());
-  for (const auto& [use, is_waiting] : rivals)
-    use->lead = std::clamp(use->lead - median, is_waiting ? -greatest_lag * unit : 0, greatest_lead * unit);
+  const double unit = history_ * due / weights;
+  for (const auto& [use, weight] : rivals) {
+    const double least = use->is_awaited ? -greatest_lag * unit : 0;
+    use->lead = std::clamp(use->lead - median, least, greatest_lead * unit);
+  }
+}
+
+void Turns::pass_time_among(const std::vector<Party*>& rivals, double due, Duration span) const {
+  std::vector<std::pair<Use*, double>> for_room;
+  std::map<std::string_view, std::vector<std::pair<Use*, double>>> for_counts;
+  for (Party* party : rivals) {
+    for_room.emplace_back(&party->all, party->weight);
+    for (auto& [name, use] : party->by_count) for_counts[name].emplace_back(&use, party->weight);
+  }
+  update_leads(for_room, due, span);
+  for (const auto& [name, uses] : for_counts) update_leads(uses, due, span);
+}
+
+// The part of the farm that its users share. It is more than its weight gives if others leave theirs unused.
+double Turns::due_of(const Account& account, double all_weights) const {
+  const double by_weight = account.weight / std::max(all_weights, account.weight);
+  return std::clamp(share_of(account.all.held), by_weight, 1.0);
+}
+
+// Work that its job's limit holds back is owed nothing for that time.
+void Turns::mark_awaited() {
+  for (const auto& [id, job] : jobs_) {
+    for (const auto& [demand, backlog] : job.backlogs) {
+      if (!backlog.is_held_back)
+        for_each_use(parties_of(backlog).both(), demand, [](Use& use) { use.is_awaited = true; });
+    }
+  }
 }
 
 void Turns::pass_time(Duration span, Duration frame) {
   contenders();  // Or the changed jobs would pile up while no node has room.
   history_ = frames_of_history * seconds_in(frame);
-  std::vector<Rival> for_room;
-  std::map<std::string_view, std::vector<Rival>> for_counts;
-  for (auto& [user, account] : accounts_) {
-    for_room.push_back({&account.all, !account.backlogs.empty()});
-    std::set<const Use*> awaited;
-    for (const auto& [demand, backlog] : account.backlogs) {
-      for (const auto& [name, count] : demand.need.counts) awaited.insert(&account.by_count[name]);
+  mark_awaited();
+  for (auto& [priority, tier] : tiers_) {
+    std::vector<Party*> accounts;
+    double weights = 0;
+    for (auto& [name, account] : tier) {
+      accounts.push_back(&account);
+      if (account.all.is_awaited) weights += account.weight;
     }
-    for (auto& [name, use] : account.by_count) for_counts[name].push_back({&use, awaited.contains(&use)});
+    pass_time_among(accounts, 1, span);
+    for (auto& [name, account] : tier) {
+      std::vector<Party*> users;
+      for (auto& [uid, user] : account.users) users.push_back(&user);
+      pass_time_among(users, due_of(account, weights), span);
+    }
+    for (auto entry = tier.begin(); entry != tier.end();)
+      entry = tidy_with_users(entry->second) ? tier.erase(entry) : std::next(entry);
   }
+  std::erase_if(tiers_, [](const auto& entry) { return entry.second.empty(); });
   are_contenders_stale_ = true;
-  update_leads(for_room, span);
-  for (const auto& [name, rivals] : for_counts) update_leads(rivals, span);
-
-  const auto is_blank = [](const Use& use) { return use.held == Amount{} && use.lead == 0; };
-  for (auto& [user, account] : accounts_)
-    std::erase_if(account.by_count, [&](const auto& entry) { return is_blank(entry.second); });
-  std::erase_if(accounts_, [&](const auto& entry) {
-    const Account& account = entry.second;
-    return account.backlogs.empty() && is_blank(account.all) && account.by_count.empty();
-  });
 }
 
-void Turns::charge(const Demand& demand, const std::string& count, Duration span) {
-  const Amount amount{demand.need.cores, demand.need.memory};
-  Account& account = change(demand.user, demand.job);
-  account.was_charged = true;
-  Backlog& backlog = account.backlogs.at(demand);
+void Turns::charge(const Demand& asked, const std::string& count, Duration span) {
+  Backlog& backlog = change(asked).backlogs.at(asked);
+  const Amount amount{backlog.demand->need.cores, backlog.demand->need.memory};
   ++backlog.idle_claims[count];
   backlog.counts_passed.erase(count);
-  account.by_count[count].lead += share_of(amount) * seconds_in(span);
+  for (Party* party : parties_of(backlog).both()) {
+    party->was_charged = true;
+    party->by_count[count].lead += share_of(amount) / party->weight * seconds_in(span);
+  }
 }
 
-double Turns::standing_for(const Account& account, const std::string& count) const {
-  const auto use = account.by_count.find(count);
-  return use == account.by_count.end() ? 0 : standing(use->second);
+double Turns::standing_for(const Party& party, const std::string& count) const {
+  const auto use = party.by_count.find(count);
+  return use == party.by_count.end() ? 0 : standing(party, use->second);
 }
 
-void Turns::line_up(Account& account, JobId job) const {
-  const auto held = account.jobs.find(job);
-  for (auto& [demand, backlog] : backlogs_of(account, job)) {
-    account.lineup.leave(backlog);
-    backlog.share_of_job = held == account.jobs.end() ? 0 : share_of(held->second);
+// Once a need has to wait for the job's others to end, its later ones wait too, or they would starve it.
+void Turns::apply_limit(JobBook& job, std::uint64_t limit) const {
+  std::vector<Backlog*> in_order;
+  for (auto& [demand, backlog] : job.backlogs) {
+    if (backlog.available != 0) in_order.push_back(&backlog);
+  }
+  std::ranges::stable_sort(in_order, {},
+                           [](const Backlog* one) { return std::pair(one->demand->niceness, one->first); });
+  std::uint64_t left = are_holds_known_ ? limit - std::min(limit, job.cores) : 0;
+  for (Backlog* backlog : in_order) {
+    const std::uint32_t cores = std::max(backlog->demand->need.cores, 1U);
+    backlog->available =
+        static_cast<std::uint32_t>(std::min<std::uint64_t>(backlog->available, left / cores));
+    backlog->is_held_back = backlog->available == 0;
+    if (backlog->is_held_back && cores <= limit) left = 0;
+  }
+}
+
+void Turns::line_up(JobBook& job) {
+  Lineup& lineup = parties_of(job.backlogs.begin()->second).user.lineup;
+  for (auto& [demand, backlog] : job.backlogs) {
+    lineup.leave(backlog);
+    backlog.share_of_job = share_of(job.held);
     backlog.available = 0;
+    backlog.is_held_back = false;
     for (const auto& [node, source] : backlog.sources) {
-      if (source.count <= source.offered || roster_.is_suspect(node)) continue;
+      if (!job.settings || source.count <= source.offered || roster_.is_suspect(node)) continue;
       if (backlog.available == 0 || source.first < backlog.first) {
         backlog.first = source.first;
         backlog.next_source = node;
       }
       backlog.available += source.count - source.offered;
     }
-    if (backlog.available != 0) account.lineup.enter(backlog);
+  }
+  if (job.settings && job.settings->cores.value) apply_limit(job, *job.settings->cores.value);
+  for (auto& [demand, backlog] : job.backlogs) {
+    if (backlog.available != 0) lineup.enter(backlog);
   }
 }
 
@@ -233,24 +403,53 @@ void Turns::follow_suspects() {
   const NodeSet changed = std::exchange(suspects_, roster_.suspects()) ^ roster_.suspects();
   if (changed.none()) return;
   const auto has_changed = [&](const auto& source) { return changed.test(number_of(source.first)); };
-  for (const auto& [user, account] : accounts_) {
-    for (const auto& [demand, backlog] : account.backlogs) {
-      if (std::ranges::any_of(backlog.sources, has_changed)) change(user, demand.job);
+  for (const auto& [id, job] : jobs_) {
+    for (const auto& [demand, backlog] : job.backlogs) {
+      if (std::ranges::any_of(backlog.sources, has_changed)) changed_jobs_.insert(id);
     }
+  }
+}
+
+void Turns::rank(Priority priority, const Tier& tier) {
+  const auto has_work = [](const auto& entry) { return !entry.second.lineup.empty(); };
+  std::vector<std::pair<const Account*, double>> accounts;  // With their standings.
+  double weights = 0;
+  for (const auto& [name, account] : tier) {
+    if (std::ranges::none_of(account.users, has_work)) continue;
+    accounts.emplace_back(&account, standing(account, account.all));
+    weights += account.weight;
+  }
+  std::ranges::stable_sort(accounts, {},
+                           [](const auto& one) { return std::pair(!one.first->is_newcomer, one.second); });
+  for (const auto& [account, its_standing] : accounts) {
+    const auto earlier = std::ssize(contenders_);
+    for (const auto& [uid, user] : account->users) {
+      if (!user.lineup.empty())
+        contenders_.push_back(
+            {priority, account, &user, {its_standing, 1 / weights}, {standing(user, user.all)}});
+    }
+    const std::span users(contenders_.begin() + earlier, contenders_.end());
+    const double fair_share = due_of(*account, weights) / static_cast<double>(users.size());
+    for (Contender& one : users) one.of_user.fair_share = fair_share;
+    std::ranges::stable_sort(users, {}, [](const Contender& one) {
+      return std::pair(!one.user->is_newcomer, one.of_user.standing);
+    });
   }
 }
 
 const std::vector<Turns::Contender>& Turns::contenders() {
   follow_suspects();
-  if (!std::exchange(are_contenders_stale_, false)) return contenders_;
-  contenders_.clear();
-  for (auto& [user, account] : accounts_) {
-    for (const JobId job : std::exchange(account.changed_jobs, {})) line_up(account, job);
-    if (!account.lineup.empty()) contenders_.push_back({&account, standing(account.all)});
+  if (!std::exchange(are_contenders_stale_, false) && changed_jobs_.empty()) return contenders_;
+  for (const JobId id : std::exchange(changed_jobs_, {})) {
+    JobBook& job = jobs_.at(id);
+    if (!job.backlogs.empty()) {
+      line_up(job);
+    } else if (job.held == Amount() && job.cores == 0) {
+      jobs_.erase(id);
+    }
   }
-  std::ranges::stable_sort(contenders_, {}, [](const Contender& one) {
-    return std::pair(!one.account->is_newcomer, one.standing);
-  });
+  contenders_.clear();
+  for (const auto& [priority, tier] : tiers_) rank(priority, tier);
   return contenders_;
 }
 

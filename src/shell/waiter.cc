@@ -237,6 +237,10 @@ void Waiter::run() {
   if (answer.state == room::Room::Answer::State::failed) return fail(answer.reason, 1);
   if (answer.state != room::Room::Answer::State::granted) return;
   if (is_outermost && wish_.dependence == Dependence::folder_and_program) open_way_back();
+  for (const auto& [name, value] : room::variables_for(answer.devices)) {
+    const Name variable(name);
+    state_.variables.put({variable.text, Text(value), variable.hash, true, true});
+  }
   const bool follows_lost_attempt = self_->job().attempt > 1 && wish_.deed && wish_.deed->may_resume == true;
   if (are_inputs_same_ == true || follows_lost_attempt)
     state_.variables.put({resume_name.text, Text::of(1), resume_name.hash, true, true});

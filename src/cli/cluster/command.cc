@@ -1,5 +1,6 @@
 // vp cluster: its verbs and their options.
 #include "cli/command.h"
+#include "cli/arguments.h"
 #include "client/client.h"
 #include "client/node_names.h"
 #include "client/node_requests.h"
@@ -19,6 +20,7 @@
 #include "mounts/verdict.h"
 #include "net/credentials.h"
 #include "net/directory.h"
+#include "room/devices.h"
 #include "room/need.h"
 #include "ties/places.h"
 
@@ -108,6 +110,16 @@ std::string objection_of(const room::Parsed<T>& parsed) {
   return parsed ? "" : parsed.error();
 }
 
+RoomOptions::SomeDevices parse_devices(const std::string& text) {
+  const std::size_t equals = text.find('='), colon = text.find(':', equals);
+  if (colon == std::string::npos)
+    throw CLI::ValidationError("--devices", "write NODES=KIND:COUNT, such as 3,7-9=gpu:2");
+  const auto kind = room::parse_device_kind(text.substr(equals + 1, colon - equals - 1));
+  if (!kind) throw CLI::ValidationError("--devices", kind.error());
+  const auto count = whole_number("--devices", text.substr(colon + 1), 1, room::most_devices);
+  return {text.substr(0, equals), *kind, static_cast<std::uint32_t>(count)};
+}
+
 void add_room_options(CLI::App& app, RoomOptions& options) {
   app.add_option(
          "--cores", options.cores,
@@ -133,6 +145,12 @@ void add_room_options(CLI::App& app, RoomOptions& options) {
   };
   app.add_option_function<std::vector<std::string>>("--tag", take_tags,
                                                     "NODES=TAG, such as 3,7-9,render4=gpu. May be repeated")
+      ->allow_extra_args(false);
+  const auto take_devices = [&options](const std::vector<std::string>& texts) {
+    for (const std::string& text : texts) options.devices.push_back(parse_devices(text));
+  };
+  app.add_option_function<std::vector<std::string>>("--devices", take_devices,
+                                                    "NODES=KIND:COUNT, such as 3,7-9=gpu:2. May be repeated")
       ->allow_extra_args(false);
   app.add_option("--need", options.needs,
                  "As for 'vp run', for every job that says nothing else. May be repeated")

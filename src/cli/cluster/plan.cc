@@ -14,6 +14,7 @@
 #include "cli/cluster/certificate.h"
 #include "link/roster.h"
 #include "net/credentials.h"
+#include "vproc/tenancy.h"
 
 namespace vproc::cli {
 namespace {
@@ -115,11 +116,29 @@ std::string settings_for(const RoomOptions& room, Server node, std::size_t nodes
   return lines;
 }
 
-// The settings that --no-work, --transient and --tag give to the nodes that they name. Each machine has
-// `nodes_each`.
 using OwnSettings = std::map<Server, std::string>;
+
+// Each run of `sharers` nodes has devices with different numbers.
+Outcome<> add_devices(OwnSettings& settings, const std::map<Server, Counts>& devices, std::uint16_t sharers) {
+  std::map<int, Counts> numbered;
+  for (const auto& [node, counts] : devices) {
+    if (counts.size() > Capacity::most_kinds_of_device)
+      return failure(fmt::format("a node may have {} kinds of device", Capacity::most_kinds_of_device));
+    for (const auto& [kind, count] : counts) {
+      std::uint32_t& next = numbered[(node.number - 1) / sharers][kind];
+      std::vector<std::string> names;
+      while (names.size() < count) names.push_back(std::to_string(next++));
+      settings[node] += fmt::format("devices.{} = {}\n", kind, Json(names).dump());
+    }
+  }
+  return {};
+}
+
+// The settings that --no-work, --transient, --tag and --devices give to the nodes that they name. Each
+// machine has `nodes_each`. In a local cluster each node stands for a machine, and so has devices from 0.
 Outcome<OwnSettings> own_settings(const std::string& no_work, const RoomOptions& room,
-                                  const std::vector<std::string>& machines, std::uint16_t nodes_each) {
+                                  const std::vector<std::string>& machines, std::uint16_t nodes_each,
+                                  bool is_local) {
   const auto nodes_of = [&](std::string_view name) {
     const bool is_exact = std::ranges::count(machines, name) != 0;
     std::vector<std::uint16_t> numbers;
@@ -168,7 +187,13 @@ Outcome<OwnSettings> own_settings(const std::string& no_work, const RoomOptions&
       return failure(fmt::format("a node may have {} tags", Capacity::most_tags));
     settings[node] += fmt::format("tags = {}\n", Json(own).dump());
   }
-  return settings;
+  std::map<Server, Counts> devices;
+  for (const auto& [list, kind, each] : room.devices) {
+    const auto nodes = named_by("--devices", list);
+    if (!nodes) return failure(nodes.error());
+    for (const Server node : *nodes) devices[node][kind] = each;
+  }
+  return add_devices(settings, devices, is_local ? 1 : nodes_each).map([&] { return settings; });
 }
 
 Json etcd_config(std::size_t index, const std::string& client_url,
@@ -265,7 +290,8 @@ bool takes_work(const Folder& folder, Server node) {
 }
 
 Outcome<> write_plan(const Folder& folder, const LocalPlan& plan) {
-  auto own = own_settings(plan.no_work, plan.room, {boost::asio::ip::host_name()}, plan.nodes);
+  auto own =
+      own_settings(plan.no_work, plan.room, {boost::asio::ip::host_name()}, plan.nodes, /*is_local=*/true);
   if (!own) return failure(own.error());
   const auto host = choose_host(folder);
   if (!host) return failure(host.error());
@@ -307,7 +333,7 @@ Outcome<> write_plan(const fs::path& parent, const FarmPlan& plan) {
   if (const std::size_t ports = 2 + plan.nodes_each; plan.first_port + ports > 1 << 16)
     return failure(
         fmt::format("each machine needs {} ports, so --port can be {} at most", ports, (1 << 16) - ports));
-  const auto own = own_settings(plan.no_work, plan.room, plan.machines, plan.nodes_each);
+  const auto own = own_settings(plan.no_work, plan.room, plan.machines, plan.nodes_each, /*is_local=*/false);
   if (!own) return failure(own.error());
   if (std::error_code ignored; exists(parent, ignored) && !is_empty(parent, ignored))
     return failure(fmt::format("{} is not empty", parent.native()));

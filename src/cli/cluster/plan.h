@@ -20,15 +20,21 @@ struct PlaceOptions {
 
 // The settings of docs/room.md. The lists of sizes are repeated over the nodes.
 struct RoomOptions {
+  struct SomeDevices {
+    std::string nodes;  // A list of nodes or machines.
+    std::string kind;
+    std::uint32_t count = 0;  // For each node.
+  };
   std::vector<std::uint32_t> cores;
   std::vector<std::string> memory;
   std::vector<std::pair<std::string, std::string>> tags;  // A list of nodes or machines, and a tag for them.
+  std::vector<SomeDevices> devices;
   std::vector<std::string> needs, reconnects;
   std::string transient;  // A list of nodes or machines.
 
   bool empty() const {
     return cores.empty() && memory.empty() && tags.empty() && needs.empty() && reconnects.empty() &&
-           transient.empty();
+           transient.empty() && devices.empty();
   }
 };
 

@@ -15,6 +15,10 @@ void Submitter::submit(JobRecord record, std::function<void()> on_safe) {
   add({std::move(record), context_.view(), std::move(on_safe)});
 }
 
+void Submitter::submit_to_all(JobRecord record, std::function<void()> on_held) {
+  add({.record = std::move(record), .made_in = context_.view(), .on_held = std::move(on_held)});
+}
+
 void Submitter::submit_notice(JobId job, const Notice& notice, std::function<void()> on_safe) {
   JobRecord news{.id = job};
   news.notices.add(notice);
@@ -58,6 +62,7 @@ void Submitter::on_heard(NodeId from, std::uint64_t submission, bool is_stored) 
   if (pending.held.none() || !context_.is_majority(pending.heard)) return;
   pending.is_safe = true;
   if (const std::function<void()> on_safe = std::exchange(pending.on_safe, nullptr)) on_safe();
+  if (pending.on_held && context_.is_everyone(pending.held)) std::exchange(pending.on_held, nullptr)();
 }
 
 void Submitter::on_filed(NodeId from, std::uint64_t submission) {

@@ -11,6 +11,8 @@ class Submitter {
 
   // The job's ID stays reserved here until the coordinators have reserved it.
   void submit(JobRecord record, std::function<void()> on_safe = nullptr);
+  // `on_held` is called once every coordinator of one term knows that the store has it.
+  void submit_to_all(JobRecord record, std::function<void()> on_held);
   void submit_notice(JobId job, const Notice& notice, std::function<void()> on_safe = nullptr);
   void hand_on(JobRecord record) { add({std::move(record)}); }  // Another node's news.
   void resubmit();                                              // In a new term.
@@ -23,7 +25,7 @@ class Submitter {
   struct Pending {
     JobRecord record;
     ViewNumber made_in = 0;
-    std::function<void()> on_safe;
+    std::function<void()> on_safe, on_held;
     Seats heard, held, filed;
     bool is_safe = false;
   };

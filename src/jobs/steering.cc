@@ -1,0 +1,104 @@
+#include "jobs/steering.h"
+
+#include <fmt/core.h>
+
+#include "base/invariant.h"
+#include "room/matcher.h"
+
+namespace vproc {
+namespace {
+
+constexpr Duration callers_patience = 10s, own_patience = 10min;
+constexpr Duration greatest_skew = 24h;  // With no bound, a caller could use up all revisions.
+constexpr std::uint64_t least_memory = 1 << 20;
+
+tl::unexpected<Steering::Refusal> refusal(Error error, std::string reason = {}) {
+  if (error == Error::no_such_process) reason = "no such job";
+  return tl::unexpected(Steering::Refusal{error, std::move(reason)});
+}
+
+bool may_yet_run(const JobRecord& job) {
+  return !job.ended || job.is_lost_with_retries() || job.is_resumable();
+}
+
+}  // namespace
+
+Steering::Steering(Ledger& ledger, room::Room& room) : ledger_(ledger), room_(room) {
+  room::Matcher& matcher = room.matcher();
+  matcher.settings_of = std::bind_front(&Ledger::settings_of, &ledger);
+  ledger.on_settings([&matcher](std::optional<JobId> job) {
+    if (job) return matcher.reread_settings(*job);
+    matcher.reread_all_settings();
+  });
+}
+
+std::optional<Steering::Refusal> Steering::objection_to(const Order& order) const {
+  const room::Priority priority = order.change.priority.value_or(0);
+  if (priority < room::lowest_priority || priority > room::highest_priority)
+    return Refusal{Error::invalid,
+                   fmt::format("a priority is from {} to {}", room::lowest_priority, room::highest_priority)};
+  if (priority > 0 && !order.is_operator)
+    return Refusal{Error::not_permitted,
+                   "only operators may give a priority above 0: root, the user who runs the cluster, and "
+                   "members of its operator_groups"};
+  const std::optional<std::uint64_t> memory = order.change.memory.value_or(std::nullopt);
+  if (memory && *memory < least_memory)
+    return Refusal{Error::invalid, fmt::format("no program could run in {}: give a unit, as in 16G",
+                                               room::describe_size(*memory))};
+  if (memory && !room_.could_meet({.need = {.memory = *memory}}))
+    return Refusal{Error::refused,
+                   fmt::format("no node has {}; see 'vp nodes'", room::describe_size(*memory))};
+  return std::nullopt;
+}
+
+std::uint64_t Steering::next_revision(const JobRecord& job) const {
+  return std::max(job.settings.revision() + 1,
+                  static_cast<std::uint64_t>(ledger_.options().wall_clock() / 1ms));
+}
+
+void Steering::steer(JobId job, const Order& order, const Done& done) {
+  if (const std::optional<Refusal> objection = objection_to(order)) return done(tl::unexpected(*objection));
+  change_last_attempt(job, order, done);
+}
+
+// A value that is in force already is set again, which outranks whatever a failed call has left on its way.
+void Steering::change_last_attempt(JobId job, const Order& order, const Done& done) {
+  ledger_.get(job, callers_patience, [this, order, done](Result<JobRecord> record) {
+    if (!record) return done(refusal(record.error()));
+    if (record->successor) return change_last_attempt(*record->successor, order, done);
+    if (order.change == room::SettingsChange()) return done(*record);
+    if (!order.is_operator && !may_control(order.caller, record->uid))
+      return done(
+          refusal(Error::not_permitted, "not permitted: only the job's user and operators may change it"));
+    if (!may_yet_run(*record)) return done(refusal(Error::refused, "the job has ended"));
+    if (!order.is_operator && ledger_.excess_of(record->uid) == Excess::written)
+      return done(refusal(Error::unavailable, "you are changing the cluster's records too fast"));
+    if (order.revision == 0 || order.revision > next_revision(*record) + greatest_skew / 1ms)
+      return done(
+          refusal(Error::invalid,
+                  "the nodes' clocks are more than a day apart, or the change has no proper revision"));
+    record->settings.apply(order.change, order.revision);
+    publish(record->id, record->settings, done);
+  });
+}
+
+// Invariant: a successor either begins with these settings, or is on the record when it is read again, or
+// gets them by `pass_on`.
+void Steering::publish(JobId job, const room::JobSettings& settings, const Done& done) {
+  ledger_.publish(job, settings, [this, job, done] {
+    ledger_.get(job, callers_patience, [this, done](const Result<JobRecord>& record) {
+      if (!record) return done(refusal(record.error()));
+      if (!record->successor) return done(*record);
+      RARE("settings follow a job that was run again");
+      publish(*record->successor, record->settings, done);
+    });
+  });
+}
+
+void Steering::pass_on(JobId job, JobId successor) {
+  ledger_.get(job, own_patience, [this, successor](const Result<JobRecord>& record) {
+    if (record) ledger_.amend({.id = successor, .settings = record->settings});
+  });
+}
+
+}  // namespace vproc
