@@ -82,3 +82,7 @@ We read that as two causes.
 - **Probes filled the mailboxes.** A slow node is probed by each of its hundreds of callers. What did not fit went by a new socket, and a probe that overtakes data shows a loss, after which probes come every 30 ms.
   A probe for a mailbox that is behind is now dropped, and nobody complains of a path that is shared memory.
 - **Every new socket took one lock of the whole machine's.** Our epoll set was inside Asio's, and Linux checks such a set for loops under a global mutex. Its holder waited for a processor like any other daemon. The sockets are now in Asio's own set.
+
+That left 7 GB of slabs, and the first verdict still came after 9 s. A daemon that gets a 125th of a core takes 4 s for a step of 32 ms. In another run 1,200 daemons were queued for the locks of pages, whose holders were waiting for a processor.
+So the cause under all these is the length of the kernel's queue. **A starved machine now lets two daemons for each core take turns** (`Turnstile`), and the rest sleep. With 300 nodes on 2 cores, stalls of over 100 ms fell from 1,197 to 42.
+A longer lease for large local clusters would have hidden the verdicts and kept the stalls, in one of which a client gave up.

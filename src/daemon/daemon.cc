@@ -16,6 +16,7 @@
 #include "daemon/turn_record.h"
 #include "link/gateways.h"
 #include "os/coverage.h"
+#include "os/machine.h"
 #include "room/matcher.h"
 #include "spawner/farm_tmp.h"
 
@@ -109,6 +110,7 @@ Daemon::Daemon(Config config, Resources resources)
   if (config_.always_tls) return;
   auto mailboxes = net::Mailboxes::open(loop_, config_.node, credentials_);
   if (mailboxes) mailboxes_ = std::move(*mailboxes);
+  if (mailboxes_) pacer_.emplace(mailboxes_->turnstile(), os::usable_cores(), random_seed());
   if (!mailboxes) spdlog::warn("using sockets within this machine: {}", mailboxes.error());
 }
 
@@ -276,23 +278,35 @@ void Daemon::step() {
   timers_.set_now(net::now());
   timers_.fire_due();
   if (mailboxes_) mailboxes_->receive([this](std::string_view packet) { receive(packet); });
-  if (services_ && is_due(services_->node().next_deadline())) {
+  if (services_ && is_due(services_->node().next_deadline()) && may_take_turn()) {
     const Instant began = net::now();
     spell_began_ = began;
     turn_watch_.begin_turn(began);
     services_->node().turn(began);
     const Instant ended = net::now();
     turn_watch_.end_turn(ended);
+    if (pacer_) pacer_->end_turn();
     record_turn(services_->node().post().recorder(), began, ended);
   }
   peers_.flush();  // First, since the network is slower, and the nodes that we wake compete with it.
   if (mailboxes_) mailboxes_->flush();
 }
 
+// Everybody waits for a coordinator, so that waits for nobody.
+bool Daemon::may_take_turn() {
+  const Roster& roster = services_->node().roster();
+  if (!pacer_ || !roster.is_up(config_.node) ||
+      std::ranges::count(roster.view().coordinators, config_.node) != 0)
+    return true;
+  return pacer_->begin_turn(net::now(), roster.machines().nodes_beside(config_.node).size());
+}
+
 void Daemon::wait() {
+  const Instant rest_ends = pacer_ ? pacer_->rests_until() : Instant();
+  const Instant next_turn =
+      (services_ ? services_->node().next_deadline() : std::nullopt).value_or(Instant::max());
   const Instant deadline =
-      std::min(timers_.next_deadline().value_or(Instant::max()),
-               (services_ ? services_->node().next_deadline() : std::nullopt).value_or(Instant::max()));
+      std::min(timers_.next_deadline().value_or(Instant::max()), std::max(next_turn, rest_ends));
   const Instant now = net::now();
   if (deadline <= now) {
     for (int handlers = 0; handlers < 16 && net::now() < now + longest_spell && loop_.poll_one() != 0;
@@ -308,12 +322,14 @@ void Daemon::wait() {
       if (!cancelled) alarm_at_.reset();
     });
   }
-  if (!mailboxes_ || mailboxes_->doze()) {
+  if (!mailboxes_ || now < rest_ends || mailboxes_->doze()) {
     loop_.run_one();
   } else {
     loop_.poll_one();
   }
   if (mailboxes_) mailboxes_->wake();
+  if (const Instant woke = net::now(); pacer_ && woke > deadline)
+    pacer_->note_lateness(woke, woke - deadline);
   poller_.finish_round();
 }
 

@@ -12,6 +12,7 @@
 #include "daemon/fault_injector.h"
 #include "daemon/reloader.h"
 #include "daemon/trimmer.h"
+#include "daemon/turn_pacer.h"
 #include "daemon/turn_watch.h"
 #include "link/packet.h"
 #include "membership/membership.h"
@@ -50,6 +51,7 @@ class Daemon {
   std::optional<Incarnation> with_mailbox(NodeId node) const;
   void receive(std::string_view packet);
   void step();
+  bool may_take_turn();
   void wait();
   bool has_lease() const;
 
@@ -84,6 +86,7 @@ class Daemon {
   net::Datagrams datagrams_;
   net::Peers peers_;
   std::unique_ptr<net::Mailboxes> mailboxes_;  // Null if every packet goes by socket.
+  std::optional<TurnPacer> pacer_;             // With the mailboxes.
   net::Gate gate_;
   obituary::WatcherLink watcher_;
   std::string obituary_;  // With the next, what the watcher is to send if we die.

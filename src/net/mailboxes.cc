@@ -74,6 +74,7 @@ struct alignas(64) Mailboxes::Header {
 // Every node's first shelf comes first, and is usually enough. So a writer's page tables stay small.
 struct Mailboxes::Arena {
   std::array<Header, max_node + 1> headers;
+  Turnstile turnstile;
   alignas(4096) std::array<std::array<Shelf, max_node + 1>, shelves> rows;
 };
 
@@ -88,7 +89,7 @@ Outcome<std::unique_ptr<Mailboxes>> Mailboxes::open(boost::asio::io_context& loo
   }
   // Pages are reserved now, since touching one that the system cannot supply would kill the writer.
   bool reserved = ::ftruncate(file.get(), sizeof(Arena)) == 0 &&
-                  ::fallocate(file.get(), 0, 0, sizeof(Arena::headers)) == 0;
+                  ::fallocate(file.get(), 0, 0, offsetof(Arena, rows)) == 0;
   for (std::size_t shelf = 0; shelf < shelves && reserved; ++shelf) {
     const std::size_t offset =
         offsetof(Arena, rows) + (shelf * (max_node + 1) + number_of(self)) * sizeof(Shelf);
@@ -249,6 +250,8 @@ bool Mailboxes::doze() {
 }
 
 void Mailboxes::wake() { arena_->headers[number_of(self_)].asleep.store(false, std::memory_order_relaxed); }
+
+Turnstile& Mailboxes::turnstile() { return arena_->turnstile; }
 
 void Mailboxes::listen() {
   static char ignored = 0;

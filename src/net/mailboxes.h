@@ -12,6 +12,7 @@
 #include <memory>
 
 #include "net/credentials.h"
+#include "net/turnstile.h"
 
 namespace vproc::net {
 
@@ -37,6 +38,8 @@ class Mailboxes {
   // Asks writers to wake the event loop. False if there is mail already, and the caller must not block.
   bool doze();
   void wake();
+
+  Turnstile& turnstile();
 
  private:
   struct Header;
