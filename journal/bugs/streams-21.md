@@ -25,6 +25,7 @@ The cases are `blocking-mode-of-a-higher-descriptor-survives-a-move`, `forked-wo
 To push the flag to every holder was rejected: each frame of Node.js would have sent two messages to every node of its shot.
 
 A pipe that is made again after its home's death, and the streams of `vp attach`, are new ones. Each holder then goes by what it last set or saw, until one sets the flag again.
-An opening that a program makes anew, as by `/dev/stdin`, has no home. If a child takes it to another node, each node then has its own flag for it.
+An opening that a program makes anew, as by `/dev/stdin`, has no home. So a process that shares one with another is not moved or placed, and `vp migrate` says why:
+`blocking-mode-of-a-new-opening-is-shared-with-a-child`. To `vsh` such an opening is a duplicate, as those that it makes itself are.
 
 **Tests.** `blocking-mode-is-shared-between-nodes` and `blocking-mode-decides-reads-on-every-node`. **Cost.** A round trip for those three calls on a proxy.

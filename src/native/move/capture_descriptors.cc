@@ -503,7 +503,26 @@ class Capture {
     return stream;
   }
 
+  // kcmp would wait for another's execve.
+  bool is_description_shared(const Held& held) const {
+    return std::ranges::any_of(services_.processes, [&](const auto& entry) {
+      const Process& other = *entry.second;
+      if (&other == &process_ || !other.is_running()) return false;
+      bool shares = false;
+      const bool has_seen = look_at_descriptors(other, [&](pid_t tid, int fd) {
+        shares |= procfs::inode_behind(tid, fd) == held.inode &&
+                  (other.may_be_executing() || compare_descriptions(pid_, held.fd(), tid, fd) <= 0);
+      });
+      return shares || !has_seen;
+    });
+  }
+
   Source stream_end(Stream stream, const Held& held, bool is_own_opening = false) {
+    const std::uint32_t type = RemoteStreams::type_of(stream);
+    // No home keeps such an opening's O_NONBLOCK, so all its holders must be on one node.
+    if (is_own_opening && type != S_IFREG && type != S_IFDIR && is_description_shared(held))
+      throw Refusal(fmt::format(
+          "it shares descriptor {}, a new opening of a pipe or terminal, with another process", held.fd()));
     streams_.push_back(std::move(stream));
     return DescriptorImage::StreamEnd{static_cast<std::uint32_t>(streams_.size() - 1), held.flags,
                                       is_own_opening};
