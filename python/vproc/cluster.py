@@ -4,10 +4,10 @@ import os
 import subprocess
 import uuid
 import warnings
-from typing import Iterator, Optional, Sequence, Union
+from typing import Any, Iterator, Optional, Sequence, Union
 
 from .errors import TryAgain, UsageError, error_for
-from .records import Failure, Job, Node, Process
+from .records import Frame, Job, Node, Process, Usage
 
 Command = Union[str, Sequence[object]]  # Shell text, or a script or program and its arguments.
 NodeName = Union[int, str]  # A node's number, or a machine's name.
@@ -73,9 +73,16 @@ class Cluster:
     def job(self, job: int) -> Job:
         return self._list(Job, "jobs", job)[0]
 
-    def failures(self, job: int) -> list[Failure]:
-        """The job's failed `need` commands. Only so many are kept: `Job.failed` counts them all."""
-        return self._list(Failure, "failures", job)
+    def frames(self, job: int, state: Optional[str] = None) -> list[Frame]:
+        """Every attempt of the job's `need` commands. If some may be missing, it says so with a `RuntimeWarning`."""
+        return self._recall(Frame, "frames", job, *_options(state=state))
+
+    def failures(self, job: int) -> list[Frame]:
+        return self.frames(job, "failed")
+
+    def usage(self, since: Optional[str] = None, by: str = "user") -> list[Usage]:
+        """Core-hours by user, account or job, since a time such as "12h" or "2027-01-31". It warns as `frames` does."""
+        return self._recall(Usage, "usage", *_options(since=since, by=by))
 
     def kill(self, pid: Optional[int] = None, *, group: Optional[int] = None, session: Optional[int] = None,
              job: Optional[int] = None, signal: Union[int, str] = "TERM", request_id: Optional[str] = None,
@@ -143,3 +150,11 @@ class Cluster:
 
     def _list(self, record, *words) -> list:
         return [record.of(row) for row in json.loads(self._output([*words, "--json"]))]
+
+    def _recall(self, record: Any, *words: object) -> list:
+        done = self._call([*words, "--json"])
+        if not done.stdout:  # Otherwise a status of 1 only marks a gap.
+            raise error_for(done.returncode, done.stderr)
+        for gap in done.stderr.splitlines():
+            warnings.warn(gap.removeprefix("vp: "), RuntimeWarning, stacklevel=3)
+        return [record.of(row) for row in json.loads(done.stdout)]

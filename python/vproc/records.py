@@ -7,7 +7,7 @@ class Record:
     @classmethod
     def of(cls, row: dict):
         """Leaves out the fields that a later vp has added."""
-        return cls(**{field.name: row[field.name] for field in dataclasses.fields(cls)})
+        return cls(**{field.name: row[field.name] for field in dataclasses.fields(cls) if field.name in row})
 
 
 @dataclasses.dataclass(frozen=True)
@@ -58,6 +58,8 @@ class Job(Record):
     lost: Optional[bool]  # Whether node failure has killed any of its processes. None if nobody can tell.
     cpu_seconds: float
     memory: Optional[int]  # Resident bytes of its real programs.
+    started: str
+    ended: Optional[str]
     command: str
     waiting_for: Optional[str]
     notices: Optional[str]  # What the status may not show, such as processes killed by node failure.
@@ -65,12 +67,40 @@ class Job(Record):
 
 
 @dataclasses.dataclass(frozen=True)
-class Failure(Record):
-    """A `need` command that ended with a status other than 0."""
+class Frame(Record):
+    """One attempt of a `need` command. Times are in UTC, as `datetime.fromisoformat` reads them."""
     pid: int
-    node: int
+    name: Optional[str]
+    attempt: int
+    state: str  # queued, running, done or failed
+    node: Optional[int]
     machine: Optional[str]
-    status: int
-    reason: str  # Such as "exited" or "killed for memory".
+    queued: str
+    started: Optional[str]
+    ended: Optional[str]
+    seconds: Optional[float]  # For which it has held its room.
+    status: Optional[int]
+    reason: Optional[str]  # Such as "exited" or "killed for memory".
     exact: bool  # Otherwise it was running when its node last reported, and may have ended since.
+    cores: int
+    memory: Optional[int]  # The bytes that it holds.
+    peak_memory: Optional[int]
+    cpu_seconds: Optional[float]
+    log: Optional[str]
     command: str
+
+
+Failure = Frame
+
+
+@dataclasses.dataclass(frozen=True)
+class Usage(Record):
+    """What the needs of a user, an account or a job have held and used."""
+    attempts: int
+    failed: int
+    core_hours_held: float
+    core_hours_used: float
+    user: Optional[str] = None
+    account: Optional[str] = None
+    job: Optional[int] = None
+    name: Optional[str] = None

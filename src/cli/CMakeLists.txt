@@ -3,7 +3,7 @@ find_package(nlohmann_json REQUIRED)
 
 # Commands register themselves, so they are linked as objects and not from an archive.
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
-vproc_program(vp SOURCES ${sources} USES vproc_client vproc_etcd vproc_files vproc_obituary vproc_ties
+vproc_program(vp SOURCES ${sources} USES vproc_annals vproc_client vproc_etcd vproc_files vproc_obituary vproc_ties
               CLI11::CLI11 nlohmann_json::nlohmann_json)
 
 # Whoever runs vp waits while each shared library is loaded, and again while it is unmapped. Only the C library

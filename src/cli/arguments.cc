@@ -1,13 +1,13 @@
 #include "cli/arguments.h"
 
 #include <fmt/core.h>
-#include <pwd.h>
 
 #include <map>
 
 #include "base/numbers.h"
 #include "client/job_requests.h"
 #include "room/need.h"
+#include "os/accounts.h"
 
 namespace vproc::cli {
 
@@ -56,10 +56,7 @@ void add_json(CLI::App& app, bool& json) { app.add_flag("--json", json, "Print a
 std::string_view user_name(Uid uid) {
   static std::map<Uid, std::string> names;
   const auto [entry, fresh] = names.try_emplace(uid);
-  if (fresh) {
-    const passwd* user = getpwuid(static_cast<uid_t>(uid));
-    entry->second = user != nullptr ? user->pw_name : std::to_string(static_cast<uid_t>(uid));
-  }
+  if (fresh) entry->second = os::name_of_user(static_cast<std::uint32_t>(uid));
   return entry->second;
 }
 

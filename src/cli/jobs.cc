@@ -1,11 +1,10 @@
-// vp jobs, vp failures, vp wait and vp resume
+// vp jobs, vp wait and vp resume
 #include <fmt/chrono.h>
 
 #include "cli/arguments.h"
 #include "cli/command.h"
 #include "cli/table.h"
 #include "client/job_list.h"
-#include "client/node_requests.h"
 #include "room/shares.h"
 
 namespace vproc::cli {
@@ -16,12 +15,9 @@ struct Options {
   bool json = false;
 };
 
-Cell unless_empty(std::string_view text) { return text.empty() ? Cell() : Cell(text); }
-
 std::string time_of(WallTime time, bool json) {
   const std::time_t seconds = std::chrono::duration_cast<std::chrono::seconds>(time).count();
-  return json ? fmt::format("{:%FT%TZ}", fmt::gmtime(seconds))
-              : fmt::format("{:%m-%d %T}", fmt::localtime(seconds));
+  return json ? fmt::format("{:%FT%TZ}", fmt::gmtime(seconds)) : local_time(time);
 }
 
 Cell number(std::uint64_t count) { return static_cast<std::int64_t>(count); }
@@ -65,45 +61,14 @@ void print_jobs(const std::vector<client::JobRow>& rows, bool json) {
 }
 
 client::Answer<std::vector<client::JobRow>> fetch_jobs(std::optional<JobId> job) {
-  return client::Client::connect().and_then([&](const auto& cluster) {
-    std::optional<client::Answer<std::vector<client::JobRow>>> rows;
-    client::list_jobs(*cluster, job, [&](auto given) { rows = std::move(given); });
-    while (!rows) cluster->wait();
-    return std::move(*rows);
-  });
+  return client::Client::connect().and_then(
+      [&](const auto& cluster) { return client::list_jobs(*cluster, job); });
 }
 
 int list_jobs(const Options& options) {
   const auto rows = fetch_jobs(options.job ? std::optional(job_led_by(*options.job)) : std::nullopt);
   if (!rows) return report(rows.error());
   print_jobs(*rows, options.json);
-  return success;
-}
-
-int list_failures(const Options& options) {
-  const auto rows = fetch_jobs(job_led_by(*options.job));
-  if (!rows) return report(rows.error(), std::to_string(options.job->number));
-  const client::JobRow& row = rows->at(0);
-  if (!row.activity)
-    return complain(try_again, "the coordinators are not answering, so the list may be short");
-  const auto nodes = client::ask(client::ListNodes{}).value_or(std::vector<NodeRow>());
-  const Progress& progress = row.record.progress.or_blank();
-  Table table({"pid", "node", "machine", "status", "reason", "exact", "command"}, options.json);
-  for (const auto& [pid, need] : progress.failures.by_pid) {
-    const auto node = std::ranges::find(nodes, need.node, &NodeRow::node);
-    table.add({pid.number, number_of(need.node), node != nodes.end() ? Cell(node->machine) : Cell(),
-               need.status.shell_code(), need.status.reason(), Flag{need.status != Status::node_failure()},
-               need.command});
-  }
-  table.print();
-  const std::size_t listed = progress.failures.by_pid.size();
-  if (progress.total.failed > listed)
-    warn(fmt::format("{} more failed; a job's record keeps {} at most", progress.total.failed - listed,
-                     FailedNeeds::most));
-  if (row.record.has_notice(witnesses_lost))
-    return complain(final_no, "the list may be short, since every node that kept it has failed");
-  if (!row.record.has_exact_counts())
-    warn("a need that began or ended just as its node failed may be missing here, or be listed as lost");
   return success;
 }
 
@@ -137,14 +102,6 @@ const Command jobs("jobs", "List running and finished jobs", [](CLI::App& app) -
       "CLIENT is the node through which the job is attached. WAITING_FOR says why a job is stuck.\n"
       "NOTICES are what its status may not show, such as processes killed by node failure.");
   return [options] { return list_jobs(*options); };
-});
-
-const Command failures("failures", "List a job's failed 'need' commands", [](CLI::App& app) -> Action {
-  const auto options = std::make_shared<Options>();
-  add_id(app, "JOB", options->job, "The job's ID")->required();
-  add_json(app, options->json);
-  app.footer("A command has failed if its status is not 0. Each attempt of 'need --retry' counts by itself.");
-  return [options] { return list_failures(*options); };
 });
 
 const Command wait("wait", "Wait for a job to end, and exit with its status", [](CLI::App& app) -> Action {

@@ -4,6 +4,7 @@
 #include "cli/arguments.h"
 #include "cli/command.h"
 #include "cli/table.h"
+#include "cli/watch/farm.h"
 #include "client/client.h"
 #include "client/node_requests.h"
 #include "room/devices.h"
@@ -15,20 +16,6 @@ std::string_view role_of(const NodeRow& row) {
   if (row.coordinator) return "coordinator";
   if (!row.takes_work) return "no-work";
   return row.capacity.is_transient ? "transient" : "worker";
-}
-
-std::string why(const NodeRow& row, const room::Occupancy& occupancy) {
-  std::vector<std::string> reasons;
-  if (!row.why.empty()) reasons.push_back(row.why);
-  if (!row.drain_reason.empty()) reasons.push_back(row.drain_reason);
-  if (occupancy.short_of_memory.contains(row.node)) reasons.emplace_back("its machine is short of memory");
-  if (const auto closed = occupancy.closures.find(row.node); closed != occupancy.closures.end()) {
-    std::vector<std::uint32_t> jobs;
-    for (const JobId job : closed->second) jobs.push_back(job.number);
-    reasons.push_back(fmt::format("closed to job{} {}, whose needs failed there three times in a row",
-                                  jobs.size() == 1 ? "" : "s", fmt::join(jobs, ", ")));
-  }
-  return fmt::to_string(fmt::join(reasons, "; "));
 }
 
 int list_nodes(bool json) {
@@ -57,7 +44,7 @@ int list_nodes(bool json) {
                occupancy ? size_cell(held.memory, memory_held) : Cell(), tags, devices,
                occupancy ? Cell(devices_held) : Cell(), role_of(row),
                std::string_view(row.capacity.copies_ahead ? "live" : "frozen"),
-               why(row, occupancy.value_or(room::Occupancy()))});
+               remarks_on(row, occupancy.value_or(room::Occupancy()))});
   }
   table.print();
   return success;

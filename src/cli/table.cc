@@ -1,5 +1,6 @@
 #include "cli/table.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -56,6 +57,10 @@ std::string Bytes::text() const {
   return fmt::format("{:.{}f}{}", size, size < 10 ? 1 : 0, units.front());
 }
 
+std::string local_time(std::chrono::milliseconds since_1970) {
+  return fmt::format("{:%m-%d %T}", fmt::localtime(std::time_t{since_1970 / std::chrono::seconds(1)}));
+}
+
 std::string printable(std::string_view text) {
   std::string clean;
   while (!text.empty()) {
@@ -95,6 +100,7 @@ void Table::add(std::initializer_list<Cell> row) {
              std::visit(Overloaded{[](std::monostate) { return std::string("-"); },
                                    [](std::int64_t number) { return fmt::to_string(number); },
                                    [](double number) { return fmt::format("{:.2f}", number); },
+                                   [](Fine number) { return fmt::format("{:.2f}", number.value); },
                                    [](Bytes size) { return size.text(); },
                                    [](Flag flag) { return std::string(flag.is_set ? "yes" : "no"); },
                                    [](std::string_view text) { return printable(text); }},
@@ -111,6 +117,7 @@ void Table::add_json(std::initializer_list<Cell> row) {
     std::visit(Overloaded{[&](std::monostate) { body_ += "null"; },
                           [&](std::int64_t number) { append_number(body_, number); },
                           [&](double number) { body_ += fmt::format("{:.2f}", number); },
+                          [&](Fine number) { body_ += fmt::format("{:.6f}", number.value); },
                           [&](Bytes size) { body_ += fmt::to_string(size.count); },
                           [&](Flag flag) { body_ += flag.is_set ? "true" : "false"; },
                           [&](std::string_view text) { append_json_string(body_, text); }},

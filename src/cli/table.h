@@ -1,6 +1,7 @@
 // Listings: aligned columns for people, or a JSON array of objects for scripts.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <initializer_list>
 #include <string>
@@ -21,8 +22,15 @@ struct Flag {  // `true` or `false` in JSON, and "yes" or "no" in text.
   bool is_set = false;
 };
 
+struct Fine {  // A number with six places in JSON, and the usual two in text.
+  double value = 0;
+};
+
 // An empty cell is `null` in JSON and "-" in text.
-using Cell = std::variant<std::monostate, std::int64_t, double, std::string_view, Bytes, Flag>;
+using Cell = std::variant<std::monostate, std::int64_t, double, std::string_view, Bytes, Flag, Fine>;
+
+inline Cell unless_empty(std::string_view text) { return text.empty() ? Cell() : Cell(text); }
+std::string local_time(std::chrono::milliseconds since_1970);
 
 // Rows are turned to text as they come, so a listing of 800,000 costs no more memory than its output.
 class Table {

@@ -1,1 +1,1 @@
-vproc_library(client USES vproc_net vproc_jobs vproc_streams vproc_balance vproc_observe)
+vproc_library(client USES vproc_net vproc_history vproc_jobs vproc_streams vproc_balance vproc_observe)

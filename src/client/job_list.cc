@@ -24,4 +24,11 @@ void list_jobs(Client& client, std::optional<JobId> job, std::function<void(Answ
   gather(client, {job}, {}, std::move(done));
 }
 
+Answer<Rows> list_jobs(Client& client, std::optional<JobId> job) {
+  std::optional<Answer<Rows>> rows;
+  list_jobs(client, job, [&](Answer<Rows> given) { rows = std::move(given); });
+  while (!rows) client.wait();
+  return std::move(*rows);
+}
+
 }  // namespace vproc::client

@@ -9,7 +9,8 @@ ClientServices::ClientServices(Node& node, Store& store, Ledger& ledger, Streams
                                NodeDirectory& directory, ShellHost& shell, ScratchFolders& scratch,
                                HostFacts host)
     : sessions_(node, {.silence = ledger.options().silent_window}),
-      jobs_(sessions_, ledger, streams, shell, scratch, std::move(host)) {
+      jobs_(sessions_, ledger, streams, shell, scratch, std::move(host)),
+      history_(node, sessions_, ledger) {
   serve_processes(sessions_, jobs_.reruns(), store);
   sessions_.on<client::ListNodes>(
       [&directory](Session&, client::ListNodes, const ClientCall<client::ListNodes>& call) {

@@ -1,6 +1,7 @@
 // All that one incarnation of a node offers its clients.
 #pragma once
 
+#include "daemon/history_service.h"
 #include "daemon/job_service.h"
 #include "membership/node_directory.h"
 
@@ -14,10 +15,12 @@ class ClientServices {
 
   Sessions& sessions() { return sessions_; }
   JobService& jobs() { return jobs_; }
+  HistoryService& history() { return history_; }
 
  private:
   Sessions sessions_;
   JobService jobs_;
+  HistoryService history_;
 };
 
 }  // namespace vproc

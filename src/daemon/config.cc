@@ -259,6 +259,14 @@ std::optional<std::set<std::uint32_t>> read_ids(Section& top, std::string_view k
   return ids;
 }
 
+std::string read_history(Section& top, const Config& config) {
+  std::filesystem::path beside = config.places.scratch;
+  if (beside.empty() && !config.places.has_farms_tmp)
+    beside = config.folder == net::system_folder ? "/var/lib/vproc" : config.folder;
+  const std::filesystem::path folder = top.path("history", beside.empty() ? beside : beside / "history");
+  return folder.empty() ? "" : ties::normal_path(absolute(folder).lexically_normal().native());
+}
+
 Config read_config(Section top) {
   top.expect({"node", "address", "credentials", "etcd"},
              {"machine",          "transport",    "folder",           "faults",         "log_level",
@@ -268,7 +276,7 @@ Config read_config(Section top) {
               "memory",           "tags",         "nodes_on_machine", "needs",          "copy_ahead",
               "reconnects",       "allow_users",  "allow_groups",     "root_squash",    "exact",
               "refreshable",      "unchanging",   "single_machine",   "uncompared",     "transient",
-              "operator_groups",  "devices"});
+              "operator_groups",  "devices",      "history"});
   Config config;
   config.node = static_cast<NodeId>(top.integer("node", 1, max_node).value_or(0));
   config.address = read_address(top);
@@ -310,6 +318,7 @@ Config read_config(Section top) {
   const bool is_on_loopback =
       config.address.text().starts_with("127.") || config.address.text().starts_with("[::1]");
   config.places = read_places(top, is_on_loopback);
+  config.history = read_history(top, config);
   config.mounts = read_mounts(top, config.places);
   config.is_single_machine = !is_on_loopback && !config.places.has_farms_tmp;
   config.heeds_ties = !is_on_loopback || config.places.has_farms_tmp || top.has("local_places");

@@ -73,6 +73,7 @@ struct Config {
   UserLimits user_limits;
   ties::Places places;
   mounts::Declarations mounts;
+  std::string history;  // Its folder. Empty on a farm that has no shared one.
   // No settings: the daemon finds them. See spawner/farm_tmp.h and agent::StartAgent.
   std::shared_ptr<const spawner::FarmTmp> farm_tmp;
   std::string name_of_cluster;

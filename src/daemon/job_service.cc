@@ -653,7 +653,7 @@ void JobService::list(Session& session, ListJobs request, const ClientCall<ListJ
 void JobService::list_now(ListJobs request, const ClientCall<ListJobs>& call,
                           const std::function<void()>& done) {
   const auto on_list = [=, this](Result<JobPage> page) {
-    if (page) return explain(std::move(*page), request.job.has_value(), call, done);
+    if (page) return explain(std::move(*page), call, done);
     done();
     fail_to_find(call, page.error());
   };
@@ -663,8 +663,7 @@ void JobService::list_now(ListJobs request, const ClientCall<ListJobs>& call,
   });
 }
 
-void JobService::explain(JobPage page, bool is_one_job, const ClientCall<ListJobs>& call,
-                         const std::function<void()>& done) {
+void JobService::explain(JobPage page, const ClientCall<ListJobs>& call, const std::function<void()>& done) {
   std::vector<JobRecord>& jobs = page.records;
   const auto reply =
       std::make_shared<ListJobs::Reply>(ListJobs::Reply{std::vector<JobRow>(jobs.size()), page.next});
@@ -674,7 +673,7 @@ void JobService::explain(JobPage page, bool is_one_job, const ClientCall<ListJob
   };
   if (jobs.empty()) return finish();
   const auto gathered = after_all(2, finish);
-  const auto explained = after_all(jobs.size(), [this, reply, gathered, is_one_job] {
+  const auto explained = after_all(jobs.size(), [this, reply, gathered] {
     stalls_.list(500ms, [reply, gathered](const Stalls::Table& stalls) {
       for (JobRow& row : reply->rows) add_stall(row, stalls);
       gathered();
@@ -685,7 +684,7 @@ void JobService::explain(JobPage page, bool is_one_job, const ClientCall<ListJob
       listed.push_back(row.record.id);
       if (row.record.ended) ended.insert(row.record.id);
     }
-    collector_.ask(std::move(listed), std::move(ended), /*with_failures=*/is_one_job,
+    collector_.ask(std::move(listed), std::move(ended),
                    [reply, gathered](const progress::Collector::Summaries* summaries) {
                      for (JobRow& row : reply->rows) add_progress(row, summaries);
                      gathered();

@@ -82,8 +82,7 @@ class JobService {
   void list(Session& session, client::ListJobs request, const ClientCall<client::ListJobs>& call);
   void list_now(client::ListJobs request, const ClientCall<client::ListJobs>& call,
                 const std::function<void()>& done);
-  void explain(JobPage page, bool is_one_job, const ClientCall<client::ListJobs>& call,
-               const std::function<void()>& done);
+  void explain(JobPage page, const ClientCall<client::ListJobs>& call, const std::function<void()>& done);
 
   template <class Request>
   void serve(Sessions& sessions, void (JobService::*handler)(Session&, Request, const ClientCall<Request>&));

@@ -10,6 +10,7 @@
 #include <filesystem>
 
 #include "agent/orders.h"
+#include "annals/pen.h"
 #include "daemon/agent_main.h"
 #include "daemon/cgroups.h"
 #include "daemon/daemon.h"
@@ -109,6 +110,7 @@ void operator delete(void* object, std::size_t /*size*/) noexcept { operator del
 int main(int argc, char** argv) {
   if (argc == 1 && argv[0] == vproc::agent::spawner_name) vproc::run_spawner(argv[0]);
   if (argc == 1 && argv[0] == vproc::obituary::watcher_name) vproc::obituary::run_watcher();
+  if (argc == 1 && argv[0] == vproc::annals::Pen::process_name) vproc::annals::Pen::run();
 
   vproc::Reloader::hold_signal();
   constexpr int usage_error = 2;

@@ -55,6 +55,8 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
               .can_run_programs = [this](const Job& job) { return agents_.permits().would_grant(job); },
               .likeness = &likeness_,
               .local_tmp = std::bind_front(&NeedFolders::provide, &need_folders_)}),
+      pen_(loop, std::bind_front(&Node::submit, &node_), config.history,
+           [](std::string_view trouble) { spdlog::error("the history is not being written: {}", trouble); }),
       clients_(node_, store_, ledger_, streams_, directory_, shell_, scratch_,
                {boost::asio::ip::host_name(), config.places, config.farm_tmp != nullptr}),
       farm_(clients_.sessions(), std::bind_front(&Membership::set_setting, &membership)),
@@ -77,6 +79,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
   node_.room().name_devices(config.devices);
   directory_.remark(config.remark);
   if (config.is_single_machine) keep_own_tmp();
+  if (!config.history.empty()) clients_.history().write_in(pen_);
   sessions().limit_users(config.user_limits);
   clients_.jobs().provide(config.needs, config.folder_of_need, config.farm);
   clients_.jobs().start_agents_early([this](const Job& job) { std::ignore = agents_.of(job); });

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/agents.h"
+#include "annals/pen.h"
 #include "daemon/agent_reports.h"
 #include "daemon/cgroups.h"
 #include "daemon/client_services.h"
@@ -68,6 +69,7 @@ class Services {
   std::unique_ptr<Cgroups> cgroups_;  // Null unless the operator has given us a subtree.
   CoreShares core_shares_;
   ShellHost shell_;
+  annals::Pen pen_;
   ClientServices clients_;
   FarmService farm_;
   AgentReports agent_reports_;

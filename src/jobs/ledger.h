@@ -81,8 +81,7 @@ class Ledger {
   // Called when that answer may have changed for one job, or with none for any.
   void on_settings(std::function<void(std::optional<JobId>)> listener);
 
-  // These two give `unavailable` after `patience`. The list is in order of IDs, begins at {}, and leaves
-  // failed needs out.
+  // These two give `unavailable` after `patience`. The list is in order of IDs, and begins at {}.
   Token get(JobId job, Duration patience, Answer done);
   Token list(JobId from, Duration patience, std::function<void(Result<JobPage>)> done);
   // As `get`, with the latest attachment that has been heard of, which a new one must supersede. Its client

@@ -2,10 +2,8 @@
 #pragma once
 
 #include <map>
-#include <string>
 
 #include "base/ids.h"
-#include "vproc/signal.h"
 
 namespace vproc {
 
@@ -19,31 +17,10 @@ struct Tally {
   bool operator==(const Tally&) const = default;
 };
 
-struct FailedNeed {
-  NodeId node{};
-  Status status;
-  std::string command;
-  bool operator==(const FailedNeed&) const = default;
-};
-
-// A bounded set, which is the same in whatever order it is filled: the lowest PIDs are kept.
-struct FailedNeeds {
-  static constexpr std::size_t most = 300, longest_command = 200;
-
-  // Cuts the middle out of a long one, since a frame's number is usually at the end.
-  static std::string shorten(std::string command);
-  void add(Pid process, const FailedNeed& need);
-  void merge(const FailedNeeds& other);
-  bool operator==(const FailedNeeds&) const = default;
-
-  std::map<Pid, FailedNeed> by_pid;
-};
-
 // The part of a job's record. Copies can be merged in any order.
 struct Progress {
   Tally total;
   std::map<Incarnation, Tally> departed;  // The shares in `total` of nodes that have died or been stopped.
-  FailedNeeds failures;
   // A node has failed whose last reports may be missing, or whose last statuses may have reached no parent.
   bool is_in_doubt = false;
 

@@ -87,7 +87,6 @@ struct Collector::Ask {
   static constexpr std::string_view name = "AskProgress";
   std::uint64_t token;
   std::vector<JobId> jobs;
-  bool with_failures;
 };
 struct Collector::Reply {
   static constexpr std::string_view name = "Progress";
@@ -98,12 +97,8 @@ struct Collector::Reply {
 // Coordinators may differ over a dead node's last moment, so the account that is on record stands.
 void Summary::apply_to(JobRecord& record) const {
   Progress& progress = record.progress.ensure();
-  progress.failures.merge(failures);
   progress.is_in_doubt |= is_in_doubt;
-  for (const auto& [node, share] : departed) {
-    const bool is_new = progress.departed.try_emplace(node, share.tally).second;
-    if (is_new) progress.failures.merge(share.lost);
-  }
+  progress.departed.insert(departed.begin(), departed.end());
   Tally total = living;
   for (const auto& [node, tally] : progress.departed) total.add(tally);
   progress.total.raise_to(total);
@@ -122,7 +117,7 @@ Collector::Collector(Roster& roster, Timers& timers, Post& post, Ledger& ledger)
   post.on<Ask>([this](Incarnation from, const Ask& ask) {
     Reply reply{ask.token};
     for (const JobId job : ask.jobs) {
-      if (jobs_.contains(job)) reply.summaries[job] = summarize(jobs_.at(job), ask.with_failures);
+      if (jobs_.contains(job)) reply.summaries[job] = summarize(jobs_.at(job));
     }
     post_.send(from, reply, Urgency::prompt, Bearing::none());
   });
@@ -150,7 +145,6 @@ void Collector::on(Incarnation from, const Report& report) {
   if (report.is_whole) share.running.clear();
   for (const Pid process : report.no_longer_running) share.running.erase(process);
   share.running.insert(report.share.running.begin(), report.share.running.end());
-  entry.failures.merge(report.share.failures);
   save_within(entry, entry.has_ended ? settling_delay : saving_period);
   if (entry.has_ended) entry.forgetting->set(memory_span);
 }
@@ -205,29 +199,26 @@ void Collector::on_view_change() {
 void Collector::bury(Entry& entry, Incarnation node) {
   const Share share = std::move(entry.shares.extract(node).mapped());
   if (entry.stale.erase(node) != 0 || !rank(entry.job)) return;
-  Summary::Departed& departed = entry.departed[node] = {share.tally};
-  for (const auto& running : share.running) {
-    const auto has_it = [&](const auto& other) { return other.second.running.contains(running.first); };
+  Tally& departed = entry.departed[node] = share.tally;
+  for (const Pid running : share.running) {
+    const auto has_it = [&](const auto& other) { return other.second.running.contains(running); };
     if (std::ranges::any_of(entry.shares, has_it)) continue;
     RARE("a need is lost with its node");
-    ++departed.tally.failed;
-    departed.lost.add(running.first, {node.node, Status::node_failure(), running.second});
+    ++departed.failed;
   }
   entry.is_in_doubt |= !share.is_closed;
   entry.has_unsaved_loss = true;
   save_within(entry, 0s);
 }
 
-Summary Collector::summarize(const Entry& entry, bool with_failures) {
+Summary Collector::summarize(const Entry& entry) {
   Summary summary;
   for (const auto& [node, share] : entry.shares) {
     summary.living.add(share.tally);
     summary.activity.add(share.activity);
     summary.awaits_reports |= !share.is_closed;
   }
-  for (const auto& [node, share] : entry.departed)
-    summary.departed[node] = with_failures ? share : Summary::Departed{share.tally};
-  if (with_failures) summary.failures = entry.failures;
+  summary.departed = entry.departed;
   summary.is_in_doubt = entry.is_in_doubt;
   summary.hindrance = name_hindrance(entry.shares);
   return summary;
@@ -253,7 +244,7 @@ void Collector::save(JobId job) {
     entry.has_unsaved_loss = false;
     if (!record) return;
     const Progress before = record->progress.or_blank();
-    summarize(entry, true).apply_to(*record);
+    summarize(entry).apply_to(*record);
     if (record->progress.or_blank() != before)
       ledger_.amend({.id = job, .progress = std::move(record->progress)});
   });
@@ -265,14 +256,14 @@ void Collector::forget(JobId job) {
     post_.send(node, Forget{job}, Urgency::lazy, Bearing::none());
 }
 
-void Collector::ask(std::vector<JobId> jobs, std::set<JobId> ended, bool with_failures,
+void Collector::ask(std::vector<JobId> jobs, std::set<JobId> ended,
                     std::function<void(const Summaries*)> done) {
   const std::uint64_t token = ++last_token_;
   Asker& asker = askers_[token];
   asker.done = std::move(done);
   asker.ended = std::move(ended);
   asker.patience.emplace(timers_, [this, token] { answer(token, nullptr); });
-  const auto send = [this, &asker, question = Ask{token, std::move(jobs), with_failures}] {
+  const auto send = [this, &asker, question = Ask{token, std::move(jobs)}] {
     asker.patience->set(ask_patience);
     post_.send(roster_.heard_coordinator(), question, Urgency::prompt, Bearing::none());
   };

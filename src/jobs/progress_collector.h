@@ -8,15 +8,10 @@ namespace vproc::progress {
 
 // What a coordinator knows of one job.
 struct Summary {
-  // The share of a node that has gone, with the needs that it was running counted as failed.
-  struct Departed {
-    Tally tally;
-    FailedNeeds lost;
-  };
   Tally living;
   Activity activity;
-  std::map<Incarnation, Departed> departed;
-  FailedNeeds failures;
+  // The shares of nodes that have gone, with the needs that they were running counted as failed.
+  std::map<Incarnation, Tally> departed;
   bool is_in_doubt = false;
   bool awaits_reports = false;  // Some living node has yet to close its share.
   std::string hindrance;        // A phrase for what some holder of room is waiting for, or nothing.
@@ -31,8 +26,7 @@ class Collector {
   Collector(Roster& roster, Timers& timers, Post& post, Ledger& ledger);
 
   // Null if no coordinator answers in time. It waits a moment for the last reports of the `ended` among them.
-  void ask(std::vector<JobId> jobs, std::set<JobId> ended, bool with_failures,
-           std::function<void(const Summaries*)> done);
+  void ask(std::vector<JobId> jobs, std::set<JobId> ended, std::function<void(const Summaries*)> done);
 
   std::size_t size() const { return jobs_.size() + askers_.size(); }
 
@@ -41,10 +35,9 @@ class Collector {
   struct Reply;
   struct Entry {
     JobId job;
-    std::map<Incarnation, Share> shares;  // Their failures are below.
-    std::set<Incarnation> stale;          // Their shares may lack what was reported while we had no seat.
-    std::map<Incarnation, Summary::Departed> departed;
-    FailedNeeds failures;
+    std::map<Incarnation, Share> shares;
+    std::set<Incarnation> stale;  // Their shares may lack what was reported while we had no seat.
+    std::map<Incarnation, Tally> departed;
     bool has_ended = false;
     bool is_in_doubt = false;
     bool has_unsaved_loss = false;
@@ -63,7 +56,7 @@ class Collector {
   Entry& enter(JobId job);
   void on_view_change();
   void bury(Entry& entry, Incarnation node);
-  static Summary summarize(const Entry& entry, bool with_failures);
+  static Summary summarize(const Entry& entry);
   void save_within(Entry& entry, Duration delay) const;
   void save(JobId job);
   void forget(JobId job);

@@ -27,8 +27,7 @@ struct Idlers {
 struct Share {
   Tally tally;
   Activity activity;
-  std::map<Pid, std::string> running;  // The commands of needs. They are lost if the node is.
-  FailedNeeds failures;
+  std::set<Pid> running;  // The commands of needs. They are lost if the node is.
   Idlers idlers;
   // The node holds nothing of the job's, and is draining or knows that the job has ended. Only then does its
   // death cast no doubt on the counts.
@@ -38,7 +37,7 @@ struct Share {
 struct Report {
   static constexpr std::string_view name = "ReportProgress";
   JobId job;
-  // Unless it is whole, `running` and `failures` have only what is new since the sender's last report.
+  // Unless it is whole, `running` has only what is new since the sender's last report.
   bool is_whole = false;
   Share share;
   std::vector<Pid> no_longer_running;

@@ -24,19 +24,19 @@ Reporter::Reporter(Roster& roster, Timers& timers, Post& post, Kernel& kernel, r
       timer_(timers, [this] { send_due(); }),
       idle_timer_(timers, [this] { look_at_holders(); }) {
   room::RoomHooks& hooks = room.hooks();
-  add_listener(hooks.began, [this](const Vproc& process, const std::string& command) {
+  add_listener(hooks.began, [this](const Vproc& process, const std::string&) {
     ++change(process.job().id, 0s).share.tally.begun;
-    note_running(process, command);
+    note_running(process);
   });
-  add_listener(hooks.refused, [this](const Vproc& process, const std::string& command) {
+  add_listener(hooks.refused, [this](const Vproc& process, const std::string&, const NeedFacts&) {
     ++change(process.job().id, 0s).share.tally.begun;
-    note_end(process, command, Status::exited(1));
+    note_end(process, Status::exited(1));
   });
-  add_listener(hooks.ended, [this](const Vproc& process, const std::string& command, Status status) {
+  add_listener(hooks.ended, [this](const Vproc& process, const std::string&, Status status) {
     note_gone(process);
-    note_end(process, command, status);
+    note_end(process, status);
   });
-  add_listener(hooks.arrived, std::bind_front(&Reporter::note_running, this));
+  add_listener(hooks.arrived, [this](const Vproc& process, const std::string&) { note_running(process); });
   add_listener(hooks.departed, std::bind_front(&Reporter::note_gone, this));
   // The coordinators hear of this node before the job can be granted anything from it.
   add_listener(hooks.changed, [this](JobId job) {
@@ -66,10 +66,10 @@ Reporter::Entry& Reporter::change(JobId job, Duration delay) {
   return jobs_[job];
 }
 
-void Reporter::note_running(const Vproc& process, const std::string& command) {
+void Reporter::note_running(const Vproc& process) {
   Entry& entry = change(process.job().id, 0s);
-  entry.share.running[process.pid()] = FailedNeeds::shorten(command);
-  entry.news.share.running[process.pid()] = entry.share.running[process.pid()];
+  entry.share.running.insert(process.pid());
+  entry.news.share.running.insert(process.pid());
 }
 
 void Reporter::note_gone(const Vproc& process) {
@@ -79,16 +79,13 @@ void Reporter::note_gone(const Vproc& process) {
   entry.news.no_longer_running.push_back(process.pid());
 }
 
-void Reporter::note_end(const Vproc& process, const std::string& command, Status status) {
+void Reporter::note_end(const Vproc& process, Status status) {
   Entry& entry = change(process.job().id, 0s);
   if (status == Status::exited(0)) {
     ++entry.share.tally.done;
     return;
   }
   ++entry.share.tally.failed;
-  const FailedNeed failure{roster_.here(), status, FailedNeeds::shorten(command)};
-  entry.share.failures.add(process.pid(), failure);
-  entry.news.share.failures.add(process.pid(), failure);
 }
 
 void Reporter::note_use(JobId job, std::uint64_t more_cpu_us, std::int64_t more_memory) {

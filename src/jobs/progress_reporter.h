@@ -33,9 +33,9 @@ class Reporter {
   };
 
   Entry& change(JobId job, Duration delay);
-  void note_running(const Vproc& process, const std::string& command);
+  void note_running(const Vproc& process);
   void note_gone(const Vproc& process);
-  void note_end(const Vproc& process, const std::string& command, Status status);
+  void note_end(const Vproc& process, Status status);
   void note_use(JobId job, std::uint64_t more_cpu_us, std::int64_t more_memory);
   void look_at_room(JobId job, Activity& activity) const;
   bool is_blocked(const room::Hold& hold) const;

@@ -32,4 +32,12 @@ std::optional<std::uint32_t> group_named(const std::string& name) {
   return look_up(name, getgrnam_r, &group::gr_gid);
 }
 
+std::string name_of_user(std::uint32_t id) {
+  std::vector<char> space(1 << 16);
+  passwd entry{};
+  passwd* found = nullptr;
+  getpwuid_r(id, &entry, space.data(), space.size(), &found);
+  return found != nullptr ? entry.pw_name : std::to_string(id);
+}
+
 }  // namespace vproc::os

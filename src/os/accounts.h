@@ -9,5 +9,6 @@ namespace vproc::os {
 
 std::optional<std::uint32_t> user_named(const std::string& name);
 std::optional<std::uint32_t> group_named(const std::string& name);
+std::string name_of_user(std::uint32_t id);  // The number, if this machine knows no name.
 
 }  // namespace vproc::os

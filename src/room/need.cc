@@ -13,11 +13,12 @@ namespace vproc::room {
 namespace {
 
 constexpr std::size_t longest_label = 32, most_labels = 16, most_programs = 64;
+constexpr std::size_t longest_name = 200, longest_log = 4095;
 constexpr std::uint32_t largest_number = 1'000'000;
 constexpr double largest_size = 0x1p50;
 constexpr std::string_view units = "KMGT";
-constexpr std::array<std::string_view, 10> options_with_values{
-    "-c", "-m", "-r", "-t", "-i", "-o", "--retry", "--on", "--timeout", "--evict"};
+constexpr auto options_with_values = std::to_array<std::string_view>(
+    {"-c", "-m", "-r", "-t", "-i", "-o", "--retry", "--on", "--timeout", "--evict", "--name", "--log"});
 
 template <class... Arguments>
 tl::unexpected<std::string> complain(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -93,6 +94,12 @@ Parsed<void> add_file(std::vector<std::string>& files, std::string_view path) {
   return {};
 }
 
+Parsed<void> set_text(std::string& text, std::string_view value, std::size_t longest) {
+  if (value.empty() || value.size() > longest) return complain("it must have from 1 to {} bytes", longest);
+  text = value;
+  return {};
+}
+
 Parsed<void> apply(NeedOptions& options, std::string_view option, std::string_view value) {
   Need& need = options.need;
   if (option == "-c") return parse_whole(value, 1).map([&](std::uint32_t cores) { need.cores = cores; });
@@ -101,6 +108,8 @@ Parsed<void> apply(NeedOptions& options, std::string_view option, std::string_vi
   if (option == "-t") return parse_label(value).map([&](const std::string& tag) { need.tags.insert(tag); });
   if (option == "-i") return add_file(options.files.inputs, value);
   if (option == "-o") return add_file(options.files.outputs, value);
+  if (option == "--name") return set_text(options.labels.ensure().name, value, longest_name);
+  if (option == "--log") return set_text(options.labels.ensure().log, value, longest_log);
   if (option == "--on") return add_reasons(options.terms.retry_on, value);
   if (option == "--timeout") return set_timeout(options.terms, value);
   if (option == "--evict") return set_eviction(options.terms, value);

@@ -7,6 +7,7 @@
 #include <tl/expected.hpp>
 #include <vector>
 
+#include "base/box.h"
 #include "link/roster.h"
 #include "vproc/tenancy.h"
 
@@ -51,11 +52,17 @@ struct NeedFiles {
   std::vector<std::string> inputs, outputs;
 };
 
+// As given by --name and --log.
+struct NeedLabels {
+  std::string name, log;
+};
+
 struct NeedOptions {
   Need need;
   std::optional<std::uint32_t> retries;  // With a value, `need` stays behind and runs attempts.
   Terms terms;
   NeedFiles files;
+  Box<NeedLabels> labels;
   bool has_local_tmp = false;
   std::size_t length = 0;  // How many words were options.
 };

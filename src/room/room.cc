@@ -108,7 +108,7 @@ Room::Answer Room::ask(Place& place, Vproc& process, const Request& request) {
   if (place.range() != Place::Range::farm) demand.reach.machine = roster_.machine();
   if (place.range() == Place::Range::node) demand.reach.node = roster_.here();
   if (std::string reason = obstacle(demand, request.is_first); !reason.empty()) {
-    if (hooks_.refused) hooks_.refused(process, request.command());
+    if (hooks_.refused) hooks_.refused(process, request.command(), request.record().need);
     return {State::failed, std::move(reason)};
   }
   place.pipes = request.pipes;
@@ -157,6 +157,8 @@ Room::Answer Room::begin(Vproc& process, Tenancy tenancy, const Request& request
   tenancy.is_on_its_way = false;
   tenancy.command = request.command();
   tenancy.pipes = request.pipes;
+  tenancy.attempt = request.record();
+  tenancy.attempt->need.memory = hold->amount.memory;
   tenancy.asker = process.pid().number;
   lease(process, tenancy, request);
   if (hooks_.entered) hooks_.entered(process, tenancy.hold, *hold);
@@ -236,6 +238,10 @@ Loan Room::left_to_lend(const Tenancy& tenancy, const Hold& hold) const {
     remove_devices(left.devices, loans[depth].devices);
   }
   return left;
+}
+
+std::chrono::milliseconds Room::wall_time() const {
+  return std::chrono::floor<std::chrono::milliseconds>(kernel_.hooks().wall_clock());
 }
 
 std::string Room::machine_of(NodeId node) const {
@@ -345,6 +351,7 @@ bool Room::awaits_remains(Vproc& tenant, Status status, std::function<void()> th
 void Room::announce_leaving(Vproc& tenant, std::optional<Status> status) {
   const Tenancy& tenancy = *Kernel::tenancy_of(tenant);
   close_way_back(tenant);
+  if (status && hooks_.tenant_ended) hooks_.tenant_ended(tenant);
   if (status && tenancy.command && hooks_.ended) hooks_.ended(tenant, *tenancy.command, *status);
   if (!status && tenancy.command && hooks_.departed) hooks_.departed(tenant);
   if (hooks_.changed) hooks_.changed(tenant.job().id);

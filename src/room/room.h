@@ -28,7 +28,9 @@ struct RoomHooks {
   // The same process has moved here, or away.
   std::function<void(Vproc& process, const std::string& command)> arrived;
   std::function<void(Vproc& process)> departed;
-  std::function<void(Vproc& process, const std::string& command)> refused;  // No node could meet it.
+  // No node could meet it.
+  std::function<void(Vproc& process, const std::string& command, const NeedFacts& need)> refused;
+  std::function<void(Vproc& tenant)> tenant_ended;  // For each of a need's processes, and before `ended`.
   // Another node, or this one, has room for a need that is waiting or running here.
   std::function<void(JobId job, Incarnation host)> granted;
   std::function<void(JobId job)> changed;  // What the job has in this node's queue, or holds here.
@@ -62,6 +64,7 @@ class Room final : private RoomKeeper {
     bool is_attempt = false;
     bool is_first = false;  // The process has not waited before, on any node.
     std::function<std::string()> command;
+    std::function<Attempt()> record = [] { return Attempt(); };
     StandardPipes pipes;
     std::set<std::string> avoided;       // Machines.
     std::vector<std::string> failed_on;  // As in Reach.
@@ -92,6 +95,7 @@ class Room final : private RoomKeeper {
   // Moves the process to its parent's node, unless the parent is still on `followed`. Gives that node.
   // If that node is draining it gives `followed` instead, and wakes the process when the drain is over.
   NodeId follow_parent(Vproc& process, NodeId followed);
+  std::chrono::milliseconds wall_time() const;  // Since 1970.
   bool is_draining() const { return roster_.is_draining(roster_.here()); }
   bool suits_this_node(const Need& need) const {
     return device_kinds_.resolve(need).suits(roster_.find(roster_.here())->capacity);

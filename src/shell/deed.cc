@@ -166,6 +166,7 @@ std::optional<bool> DeedChecks::has_receipt(const Subject& need, const Deed& dee
 }
 
 std::optional<DeedChecks::Finding> DeedChecks::examine(const Subject& need, const Deed& deed) {
+  if (deed.has_log) step_ = std::max(step_, Step::inputs);
   while (step_ < Step::inputs) {
     const bool is_stdout = step_ == Step::stdout_kind;
     const std::optional<bool> is_fit = is_fit_for_output(need, is_stdout ? STDOUT_FILENO : STDERR_FILENO);

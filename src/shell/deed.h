@@ -15,6 +15,7 @@ struct Deed {
   bool is_to_do = false;           // Its streams will do, and no receipt has been found.
   std::string inputs;              // Their stamps from when it had room, once they have been taken.
   std::optional<bool> may_resume;  // By its folder of runs, once it has been entered there.
+  bool has_log = false;            // By --log, so that its streams do not matter.
 };
 
 // Whether the command that `parent` is calling has a redirection or a pipe of its own as stdin.

@@ -29,12 +29,16 @@ struct Wish {
   room::Need need;
   Terms terms;
   room::NeedFiles files;
-  Box<Deed> deed;             // If it has outputs.
-  room::Seniority seniority;  // Of the process that ran `need`.
-  bool is_attempt = false;    // That process is its parent, and may retry it.
-  NodeId followed = no_node;  // Where its parent was when it last looked.
+  Box<room::NeedLabels> labels;
+  std::uint32_t number = 1;            // Among its parent's attempts.
+  std::chrono::milliseconds queued{};  // Since 1970.
+  Box<Deed> deed;                      // If it has outputs.
+  room::Seniority seniority;           // Of the process that ran `need`.
+  bool is_attempt = false;             // That process is its parent, and may retry it.
+  NodeId followed = no_node;           // Where its parent was when it last looked.
   bool has_asked = false;
   bool was_put_back = false;      // It has had room where its program could not be started.
+  Box<Attempt> record;            // From that time.
   bool may_resume = false;        // An earlier attempt was cut short, and may have left a checkpoint.
   Box<std::string> first_inputs;  // Their stamps from before the first attempt, empty if they had none.
   Dependence dependence = Dependence::none;

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <climits>
+
 #include "likeness/likeness.h"
 #include "shell/builtins/builtin.h"
 #include "shell/retrier.h"
@@ -16,6 +18,7 @@ namespace {
 
 constexpr std::string_view usage =
     "usage: need [-c CORES] [-m SIZE] [-r NAME=COUNT] [-t TAG] [-i FILE] [-o FILE] [--local-tmp]\n"
+    "            [--name TEXT] [--log FILE]\n"
     "            [--retry N [--on fail,memory,timeout]] [--timeout S] [--evict SIGNAL:SECONDS|park] COMMAND "
     "[ARG...]";
 constexpr int usage_error = 2;
@@ -55,6 +58,12 @@ void share_with_other_waiters(State& state, Services& services) {
   }
   state.settings = same->lock();
   std::rotate(recent.begin(), same, same + 1);
+}
+
+void put_first(State& state, std::string_view argument) {
+  std::vector<Text> arguments{Text(argument)};
+  arguments.insert(arguments.end(), state.arguments.list().begin(), state.arguments.list().end());
+  state.arguments = make_arguments(arguments);
 }
 
 bool is_on_path(Process& process, std::string_view name) {
@@ -102,14 +111,19 @@ std::unique_ptr<Pproc> start_need(Process& process, std::span<const Text> operan
   if (is_program && !is_own) share_with_other_waiters(state, process.services);
   if (is_program && is_own) process.self.set_disposition(SIGCHLD, Disposition::default_action);
   const std::string_view run = is_own ? R"("$@")" : R"(exec -- "$@")";
+  const bool has_log = !options->labels.or_blank().log.empty();  // It becomes $1 once the need has room.
   set_code(state, process.services,
-           options->has_local_tmp ? fmt::format("command vptmp && {}", run) : std::string(run));
+           fmt::format("{}{}{}", has_log ? R"(exec >>"$1" 2>&1 && shift && )" : "",
+                       options->has_local_tmp ? "command vptmp && " : "", run));
   Wish wish{.need = std::move(options->need),
             .terms = options->terms,
             .files = std::move(options->files),
+            .labels = std::move(options->labels),
+            .queued = process.services.room.wall_time(),
             .dependence = dependence_of(state, command.front(), is_own),
             .retries = options->retries};
   if (!wish.files.outputs.empty()) wish.deed = describe_deed(process, state, is_own);
+  if (wish.deed) wish.deed->has_log = has_log;
   return make_waiter(process.services, {std::move(state), std::move(wish)});
 }
 
@@ -129,6 +143,19 @@ std::optional<std::string> Waiter::waits_for() const {
                                  : range == room::Place::Range::machine ? " on its own machine"
                                                                         : " on its own node";
   return fmt::format("waiting for {}{}", wish_.need.describe(), where);
+}
+
+// One inside another is no attempt of its own, and one that was put back is in the history already.
+std::optional<NeedFacts> Waiter::queued_need() const {
+  const bool is_inner = room::room_of(*self_) && !Kernel::tenancy_of(*self_)->is_on_its_way;
+  return is_inner || wish_.was_put_back ? std::nullopt : std::optional(facts());
+}
+
+NeedFacts Waiter::facts() const {
+  auto [name, log] = wish_.labels.or_blank();
+  const std::string& folder = state_.settings->folder.path;
+  if (!log.empty() && !log.starts_with('/')) log = fmt::format("{}/{}", folder == "/" ? "" : folder, log);
+  return {name, log.substr(0, PATH_MAX), wish_.number, wish_.queued, wish_.need.cores, wish_.need.memory};
 }
 
 bool Waiter::settle_in() {
@@ -230,7 +257,8 @@ void Waiter::run() {
   const room::Room::Answer answer =
       services_.room.ask(place_, *self_,
                          {wish_.need, std::clamp(state_.settings->niceness, -20, 19), wish_.seniority,
-                          wish_.is_attempt, is_first, [this] { return command_words(); }, pipes,
+                          wish_.is_attempt, is_first, [this] { return command_words(); },
+                          [this] { return wish_.record ? *wish_.record : Attempt{.need = facts()}; }, pipes,
                           std::move(avoided), wish_.failed_on, wish_.terms, wish_.was_put_back});
   if (answer.state == room::Room::Answer::State::failed && !wish_.passed_over.empty())
     return fail(wish_.passed_over.back().why + ", and no other can meet the need", 1);
@@ -245,6 +273,7 @@ void Waiter::run() {
   if (are_inputs_same_ == true || follows_lost_attempt)
     state_.variables.put({resume_name.text, Text::of(1), resume_name.hash, true, true});
   if (wish_.deed && !wish_.was_put_back) DeedChecks::pledge(as_subject(), *wish_.deed);
+  if (const std::string& log = wish_.labels.or_blank().log; !log.empty()) put_first(state_, log);
   self_->exec(std::make_unique<Shell>(services_, std::move(state_)));
 }
 
@@ -259,6 +288,8 @@ State Waiter::copy_of_state() {
 void Waiter::open_way_back() {
   const auto kept = std::make_shared<NeedState>(copy_of_state(), wish_);
   kept->wish.was_put_back = true;
+  kept->wish.record = Kernel::attempt_of(*self_);
+  kept->wish.record->is_away = true;
   kept->wish.followed = no_node;
   std::array<Disposition, max_signal + 1> dispositions{};
   for (int signal = 1; signal <= max_signal; ++signal) dispositions.at(signal) = self_->disposition(signal);

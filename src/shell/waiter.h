@@ -16,6 +16,7 @@ class Waiter : public Shell {
 
   std::string command() const override { return "need " + command_words(); }
   std::optional<std::string> waits_for() const override;
+  std::optional<NeedFacts> queued_need() const override;
   void run() override;
   bool is_handling_signals() const override { return false; }
   void stop() override { place_.leave(); }
@@ -42,6 +43,7 @@ class Waiter : public Shell {
   DeedChecks checks_;
 
  private:
+  NeedFacts facts() const;
   bool may_begin_here();
   bool has_room_here() const;
   bool has_stamped_inputs();

@@ -192,6 +192,15 @@ const Tenancy* Kernel::tenancy_of(const Vproc& resident) {
   return process.is_tenant() ? &*process.extras->tenancy : nullptr;
 }
 
+Attempt& Kernel::attempt_of(Vproc& tenant) {
+  return static_cast<Resident&>(tenant).extras->tenancy->attempt.ensure();
+}
+
+Usage Kernel::usage_of(const Vproc& resident) {
+  const auto& process = static_cast<const Resident&>(resident);
+  return process.extras ? process.extras->usage : Usage();
+}
+
 void Kernel::pledge(Vproc& resident, std::string pledge) {
   Undertaking& undertaking = static_cast<Resident&>(resident).ensure_extras().undertaking.ensure();
   undertaking.runner = resident.pid();

@@ -214,6 +214,8 @@ class Kernel {
   // To whom the SIGSTOP that holds the process was sent, if one does.
   static std::optional<SignalInfo::Audience> sigstop_of(const Vproc& resident);
   static const Tenancy* tenancy_of(const Vproc& resident);  // Null for most processes.
+  static Attempt& attempt_of(Vproc& tenant);                // In its Tenancy.
+  static Usage usage_of(const Vproc& resident);
   static void set_tenancy(Vproc& resident, std::optional<Tenancy> tenancy);
   static const Parked* parked_as(const Vproc& resident);  // Null for most processes.
   static void set_parked(Vproc& resident, std::optional<Parked> parked);

@@ -10,6 +10,7 @@
 
 #include "base/ids.h"
 #include "base/wire.h"
+#include "vproc/attempt.h"
 
 namespace vproc {
 
@@ -54,6 +55,7 @@ class Pproc {
   virtual std::optional<std::string> waits_for() const { return std::nullopt; }
   // The child that it runs as an attempt, or 0.
   virtual std::uint32_t attempt() const { return 0; }
+  virtual std::optional<NeedFacts> queued_need() const { return std::nullopt; }
   // Its parent has been seen on another node. It must change nothing in the core, but may wake.
   virtual void on_parent_moved() {}
   // True while a signal handler is running, or could start now. A fatal signal queues behind it.

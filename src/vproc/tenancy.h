@@ -87,6 +87,7 @@ struct Tenancy {
   bool is_on_its_way = false;  // It has been granted the room, and its command has not begun.
   std::optional<std::string> command;
   StandardPipes pipes;
+  Box<Attempt> attempt;
 };
 
 // A process of a need that is being parked, is parked, or is about to go on. The core does not run it.

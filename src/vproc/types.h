@@ -7,9 +7,11 @@
 #include <string>
 #include <vector>
 
+#include "base/box.h"
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/timers.h"
+#include "vproc/attempt.h"
 #include "vproc/pproc.h"
 #include "vproc/signal.h"
 
@@ -192,7 +194,8 @@ struct ProcessRow {
   std::string command;
   std::string why;  // What it is queued for, and what keeps it on its machine. Empty if neither is known.
   Footprint footprint;
-  Duration born{};  // On the wall clock.
+  Duration born{};      // On the wall clock.
+  Box<NeedFacts> need;  // If it is an attempt that has yet to begin.
 };
 
 struct Listing {

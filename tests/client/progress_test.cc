@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/callbacks.h"
+#include "client/history_requests.h"
 #include "roaming_client.h"
 #include "support/seeds.h"
 
@@ -26,6 +27,19 @@ std::uint64_t count_of(const std::string& text, std::string_view word) {
 JobRow row_of(ServedCluster& cluster, NodeId node, JobId job) {
   FrameClient asker(cluster, node);
   return asker.await<ListJobs::Reply>(asker.start(ListJobs{job}), Kind::reply).value().rows.at(0);
+}
+
+// As `vp frames` finds it: the scribe's answer, and then the book.
+std::vector<Attempt> history_of(ServedCluster& cluster, NodeId node, JobId job) {
+  FrameClient asker(cluster, node);
+  const auto recent =
+      asker.await<ListUnwritten::Reply>(asker.start(ListUnwritten{{job.number}}), Kind::reply).value();
+  Volume volume = cluster.volumes[job];
+  for (const history::Page& page : recent.pages) volume.add(page);
+  std::vector<Attempt> attempts;
+  attempts.reserve(volume.attempts.size());
+  for (const auto& [key, attempt] : volume.attempts) attempts.push_back(attempt);
+  return attempts;
 }
 
 TEST(Progress, TheCountsAreThoseThatTheParentSawWhicheverNodesDieOrDrain) {
@@ -55,9 +69,12 @@ TEST(Progress, TheCountsAreThoseThatTheParentSawWhicheverNodesDieOrDrain) {
       const Progress progress = row_of(cluster, home, *client.job).record.progress.or_blank();
       EXPECT_EQ(progress.total.done, count_of(said, "=0\n"));
       EXPECT_EQ(progress.total.failed, 60 - progress.total.done);
-      EXPECT_EQ(progress.failures.by_pid.size(), progress.total.failed);
-      const auto is_lost = [](const auto& entry) { return entry.second.status == Status::node_failure(); };
-      EXPECT_EQ(std::ranges::count_if(progress.failures.by_pid, is_lost), count_of(said, "=137\n"));
+      const std::vector<Attempt> attempts = history_of(cluster, home, *client.job);
+      EXPECT_EQ(attempts.size(), 60U);
+      EXPECT_EQ(std::ranges::count(attempts, Status::exited(0), &Attempt::status), progress.total.done);
+      EXPECT_EQ(std::ranges::count(attempts, Status::exited(1), &Attempt::status), count_of(said, "=1\n"));
+      EXPECT_EQ(std::ranges::count(attempts, Status::node_failure(), &Attempt::status),
+                count_of(said, "=137\n"));
     }
     for (const Member& member : cluster.view().members)
       EXPECT_EQ(cluster.layers<Services>(member.node).clients.jobs().progress_entries(), 0U);
@@ -131,18 +148,58 @@ TEST(Progress, AJobWithNoNeedAndNoRealProgramIsNeverReported) {
     EXPECT_EQ(cluster.layers<Services>(member.node).clients.jobs().progress_entries(), 0U);
 }
 
-TEST(Progress, TheFailuresThatAreKeptDoNotDependOnTheOrderOfMerging) {
-  FailedNeeds odd, even;
-  for (std::uint32_t number = 1; number <= 1000; ++number)
-    (number % 2 == 0 ? even : odd).add(Pid{number}, {NodeId{1}, Status::exited(1), "frame"});
-  FailedNeeds one = odd, other = even;
-  one.merge(even);
-  other.merge(odd);
-  EXPECT_EQ(one, other);
-  EXPECT_EQ(one.by_pid.size(), FailedNeeds::most);
-  const std::string shortened = FailedNeeds::shorten("blender " + std::string(900, 'x') + " -f 12");
-  EXPECT_EQ(shortened.size(), FailedNeeds::longest_command);
-  EXPECT_TRUE(shortened.starts_with("blender ") && shortened.ends_with(" -f 12"));
+// Nodes crash at any moment, the scribe most often, while frames move and the book is slow or refuses.
+TEST(History, HasEachAttemptAsItsParentSawItThroughCrashesMovesAndABookThatFails) {
+  std::size_t presumed = 0, moved = 0;
+  sim::for_each_seed(sim::Seeds::fixed(100), [&](std::uint64_t seed, bool trace) {
+    ServedCluster cluster({.nodes = 9, .seed = seed, .weather = {.skew = 5ms}, .trace = trace});
+    ASSERT_TRUE(cluster.await_ready());
+    const NodeId home{9};
+    RoamingClient client(cluster);
+    client.run(
+        R"(frame() { sleep 1.$1; [ $(($1 % 4)) != 0 ] || migrate $((1 + $1 % 8)); sleep 1; return $(($1 % 5 == 0)); }
+      echo up; i=0; while [ $((i += 1)) -le 60 ]; do need --name f$i frame $i 2>&- & all="$all $!"; sleep 0.5; done
+      for each in $all; do wait $each; echo "=$each $?"; done)",
+        home, PlacePolicy::here);
+    ASSERT_TRUE(client.await_output("up\n"));
+    for (int fault = 0; fault < 3; ++fault) {
+      cluster.book_refuses = (seed + fault) % 3 == 0;
+      cluster.book_delay = cluster.random().between(0ms, 3s);
+      cluster.run_for(cluster.random().between(0ms, 3s));
+      NodeId victim = cluster.any_node();
+      if ((seed >> fault) % 2 == 0) victim = history::scribe_of(cluster.layers<Services>(home).roster);
+      if (victim != home) cluster.restart(victim);
+      cluster.run_for(9s);
+    }
+    ASSERT_EQ(client.await_end(600s), Status::exited(0));
+    cluster.run_for(cluster.random().between(0ms, 60s));
+    cluster.book_refuses = false;
+    cluster.run_for(100s);
+
+    const Volume& volume = cluster.volumes[*client.job];
+    ASSERT_TRUE(volume.reckoning);
+    EXPECT_GE(volume.attempts.size(), volume.reckoning->attempts);
+    std::size_t seen_to_end = 0;
+    std::set<std::string> names;
+    for (const auto& [key, attempt] : volume.attempts) {
+      const std::string line = fmt::format("={} {}\n", attempt.pid, attempt.status->shell_code());
+      const bool is_true = count_of(client.devices.output, line) == 1;
+      // Its node failed as it ended, and only its parent or only the keepers heard.
+      const bool was_cut_off =
+          attempt.is_presumed || count_of(client.devices.output, fmt::format("={} 137", attempt.pid)) == 1;
+      EXPECT_TRUE(is_true || (was_cut_off && volume.reckoning->is_in_doubt)) << line;
+      EXPECT_TRUE(names.insert(attempt.need.name).second) << attempt.need.name;
+      seen_to_end += count_of(client.devices.output, fmt::format("={} 137", attempt.pid)) == 0 ? 1 : 0;
+      presumed += attempt.is_presumed ? 1 : 0;
+      moved += attempt.moves;
+    }
+    EXPECT_EQ(seen_to_end, 60 - count_of(client.devices.output, " 137\n"));
+    EXPECT_TRUE(names.size() == 60 || volume.reckoning->is_in_doubt);
+    for (const Member& member : cluster.view().members)
+      EXPECT_EQ(cluster.layers<Services>(member.node).clients.history().size(), 0U);
+  });
+  EXPECT_GT(presumed, 0U);
+  EXPECT_GT(moved, 0U);
 }
 
 }  // namespace

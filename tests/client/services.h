@@ -4,6 +4,7 @@
 #include <map>
 
 #include "daemon/client_services.h"
+#include "memory_book.h"
 #include "node/turn_store.h"
 #include "sim/cluster/cluster.h"
 #include "sim/shells/memory_files.h"
@@ -11,14 +12,15 @@
 namespace vproc::test {
 
 // What the nodes see outside the cluster.
-struct Outside {
+struct Outside : Shelf {
   sim::Disk disk;
   bool clients_exist = false;  // For a node that is asked to look for one on its machine.
 };
 
 struct Services {
   Services(sim::Cluster& cluster, Outside& outside, Node& node)
-      : kernel(node.kernel()),
+      : roster(node.roster()),
+        kernel(node.kernel()),
         store(cluster.store(node.roster().here()), node),
         files(outside.disk, outside.disk, std::bind_front(&Node::submit, &node)),
         streams(node.roster(), node.timers(), node.post(), node.barrier(), kernel, files),
@@ -28,11 +30,15 @@ struct Services {
         directory(node.roster(), node.timers(), node.post(), [] { return std::vector<NodeRow>(); }),
         shell(node.timers(), streams, node.room(), nullptr),
         scratch(node.roster(), node.timers(), kernel, ledger, no_files(), "", 0),
+        book(outside, node.timers()),
         clients(node, store, ledger, streams, directory, shell, scratch) {
     kernel.add_host(HostKind::shell, shell);
+    kernel.hooks().wall_clock = [&cluster] { return cluster.now(); };
+    clients.history().write_in(book);
   }
   ~Services() { kernel.destroy_pprocs(); }
 
+  const Roster& roster;
   Kernel& kernel;
   TurnStore store;
   sim::MemoryFiles files;
@@ -41,6 +47,7 @@ struct Services {
   NodeDirectory directory;
   ShellHost shell;
   ScratchFolders scratch;
+  MemoryBook book;
   ClientServices clients;
 };
 

@@ -80,6 +80,10 @@ void add_mount_options(CLI::App& app, PlaceOptions& places) {
 
 void add_place_options(CLI::App& app, PlaceOptions& places) {
   add_mount_options(app, places);
+  app.add_option("--history", places.history,
+                 "The shared folder for every frame's record. By default it is under --scratch")
+      ->check(
+          [](const std::string& path) { return path.starts_with('/') ? "" : "must be an absolute path"; });
   app.add_option("--scratch", places.scratch,
                  "A folder that all machines share, for the farm's /tmp and each job's TMPDIR")
       ->check([](const std::string& path) {

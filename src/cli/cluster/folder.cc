@@ -14,6 +14,7 @@
 #include <fstream>
 #include <iterator>
 
+#include "annals/volume.h"
 #include "cli/guard/saved_log_end.h"
 #include "net/directory.h"
 #include "obituary/watcher.h"
@@ -258,6 +259,7 @@ void Folder::remove() const {
   std::error_code ignored;
   fs::remove_all(path_ / "private", ignored);
   fs::remove_all(path_ / "nodes", ignored);
+  annals::remove_book({path_ / "history", Uid{::geteuid()}});
   if (fs::is_symlink(path_ / "bin/need", ignored) && fs::remove(path_ / "bin/need", ignored))
     fs::remove(path_ / "bin", ignored);
   ::rmdir(path_.c_str());

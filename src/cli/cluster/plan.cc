@@ -95,6 +95,7 @@ std::string lease_setting(unsigned lease_ms) {
 std::string settings_for(const PlaceOptions& places) {
   std::string lines;
   if (!places.scratch.empty()) lines += fmt::format("scratch = {}\n", Json(places.scratch).dump());
+  if (!places.history.empty()) lines += fmt::format("history = {}\n", Json(places.history).dump());
   if (!places.local.empty()) lines += fmt::format("local_places = {}\n", Json(places.local).dump());
   if (!places.untied.empty()) lines += fmt::format("untied_names = {}\n", Json(places.untied).dump());
   if (!places.uncompared.empty()) lines += fmt::format("uncompared = {}\n", Json(places.uncompared).dump());

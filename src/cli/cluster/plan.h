@@ -8,7 +8,7 @@ namespace vproc::cli {
 
 // The settings of docs/machines.md. Those that are empty are left at their defaults.
 struct PlaceOptions {
-  std::string scratch;
+  std::string scratch, history;
   std::vector<std::string> local, untied, uncompared;
   std::vector<std::string> exact, refreshable, unchanging;  // docs/shared-paths.md
 

@@ -1,6 +1,6 @@
 #include "cli/watch/farm.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -90,6 +90,25 @@ std::uint64_t Farm::total(const std::string& measure) const {
   for (const auto& [node, measures] : census.nodes)
     sum += measures.contains(measure) ? measures.at(measure) : 0;
   return sum;
+}
+
+std::string remarks_on(const NodeRow& row, const room::Occupancy& occupancy) {
+  std::vector<std::string> reasons;
+  if (!row.why.empty()) reasons.push_back(row.why);
+  if (!row.drain_reason.empty()) reasons.push_back(row.drain_reason);
+  if (occupancy.short_of_memory.contains(row.node)) reasons.emplace_back("its machine is short of memory");
+  if (const auto closed = occupancy.closures.find(row.node); closed != occupancy.closures.end()) {
+    std::vector<std::uint32_t> jobs;
+    for (const JobId job : closed->second) jobs.push_back(job.number);
+    reasons.push_back(fmt::format("closed to job{} {}, whose needs failed there three times in a row",
+                                  jobs.size() == 1 ? "" : "s", fmt::join(jobs, ", ")));
+  }
+  return fmt::to_string(fmt::join(reasons, "; "));
+}
+
+bool is_closed(const NodeRow& row, const room::Occupancy& occupancy) {
+  return !row.drain_reason.empty() || occupancy.short_of_memory.contains(row.node) ||
+         occupancy.closures.contains(row.node);
 }
 
 void look_at_farm(client::Client& client, std::function<void(client::Answer<Farm>)> done) {

@@ -33,6 +33,9 @@ struct Farm {
   std::uint64_t total(const std::string& measure) const;
 };
 
+std::string remarks_on(const NodeRow& row, const room::Occupancy& occupancy);  // `why` in `vp nodes`.
+bool is_closed(const NodeRow& row, const room::Occupancy& occupancy);  // To some jobs' needs, or to all.
+
 void look_at_farm(client::Client& client, std::function<void(client::Answer<Farm>)> done);
 
 }  // namespace vproc::cli

@@ -8,6 +8,8 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 
+#include "base/numbers.h"
+
 namespace vproc::cli::http {
 namespace {
 
@@ -17,12 +19,21 @@ using asio::ip::tcp;
 using beast::http::field;
 using namespace std::chrono_literals;
 
+std::string percent_decoded(std::string text) {
+  for (std::size_t at = text.find('%'); at != std::string::npos; at = text.find('%', at + 1)) {
+    if (const auto byte = parse_number<unsigned char>(text.substr(at + 1, 2), 16))
+      text.replace(at, 3, 1, static_cast<char>(*byte));
+  }
+  return text;
+}
+
 Request digest(const beast::http::request<beast::http::empty_body>& message) {
   using Halves = std::pair<std::string, std::string>;
   const Halves target = absl::StrSplit(std::string(message.target()), absl::MaxSplits('?', 1));
   Request request{.method = std::string(message.method_string()), .path = target.first};
   for (const absl::string_view pair : absl::StrSplit(target.second, '&', absl::SkipEmpty())) {
-    request.query.insert(Halves(absl::StrSplit(pair, absl::MaxSplits('=', 1))));
+    const Halves halves = absl::StrSplit(pair, absl::MaxSplits('=', 1));
+    request.query.emplace(halves.first, percent_decoded(halves.second));
   }
   const Halves authorization = absl::StrSplit(std::string(message[field::authorization]), ' ');
   if (authorization.first == "Bearer") request.bearer_token = authorization.second;

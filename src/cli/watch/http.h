@@ -14,7 +14,7 @@ namespace vproc::cli::http {
 
 struct Request {
   std::string method, path;
-  std::map<std::string, std::string> query;  // Not decoded: ours are all words and numbers.
+  std::map<std::string, std::string> query;
   std::string bearer_token;
 };
 

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <random>
+#include <ranges>
 #include <set>
 
 #include "base/numbers.h"
@@ -13,6 +14,7 @@
 #include "cli/table.h"
 #include "cli/watch/event_text.h"
 #include "cli/watch/farm.h"
+#include "cli/watch/frame_pages.h"
 #include "cli/watch/http.h"
 #include "client/signals.h"
 #include "files/start_apart.h"
@@ -81,14 +83,7 @@ class Tails {
 };
 
 Json details_of(const JobRecord& job, Tails& tails) {
-  Json details{{"failures", Json::array()}, {"notices", job.notices.describe()}, {"output", job.output}};
-  for (const auto& [pid, need] : job.progress.or_blank().failures.by_pid) {
-    details["failures"].push_back({{"pid", pid.number},
-                                   {"node", number_of(need.node)},
-                                   {"status", need.status.shell_code()},
-                                   {"reason", need.status.reason()},
-                                   {"command", need.command}});
-  }
+  Json details{{"notices", job.notices.describe()}, {"output", job.output}};
   if (job.output.empty()) return details;
   const auto objection = objection_to_reading(job.output, job.output_host);
   details["log"] = objection ? *objection : tails.of(job.output);
@@ -97,7 +92,7 @@ Json details_of(const JobRecord& job, Tails& tails) {
 
 class Dashboard {
  public:
-  explicit Dashboard(client::Client& client) : client_(client) {
+  explicit Dashboard(client::Client& client) : client_(client), frames_(client) {
     std::random_device entropy;
     token_ = fmt::format("{:08x}{:08x}{:08x}{:08x}", entropy(), entropy(), entropy(), entropy());
   }
@@ -114,6 +109,8 @@ class Dashboard {
     if (route == "GET /farm") return show_farm(respond);
     if (route == "GET /groups") return show_groups(JobId{number_in(request, "job")}, respond);
     if (route == "GET /job") return show_job(JobId{number_in(request, "job")}, respond);
+    if (route == "GET /frames") return show_frames(request, respond);
+    if (route == "GET /log") return show_log(request, respond);
     if (route == "POST /signal") return signal(request, respond);
     if (route == "POST /drain" || route == "POST /undrain") return drain(request, respond);
     respond({404, "There is no such page.\n"});
@@ -164,6 +161,8 @@ class Dashboard {
                        {"load", row.load.cores()},
                        {"cores", row.capacity.cores},
                        {"memory", row.capacity.memory},
+                       {"closed", is_closed(row, farm.occupancy)},
+                       {"why", remarks_on(row, farm.occupancy)},
                        {"cores_held", farm.held_on(row.node).cores},
                        {"memory_held", farm.held_on(row.node).memory}});
     }
@@ -201,6 +200,25 @@ class Dashboard {
           respond(response_to(
               answer, [this](const auto& reply) { return details_of(reply.rows.at(0).record, tails_); }));
         });
+  }
+
+  void show_frames(const http::Request& request, const http::Respond& respond) {
+    const FramePages::View view{word_in(request, "state"), word_in(request, "find"), word_in(request, "sort"),
+                                number_in(request, "from"), number_in(request, "count")};
+    frames_.with_frames_of(JobId{number_in(request, "job")}, [=](const client::Answer<JobsFrames>& answer) {
+      respond(response_to(answer, [&](const JobsFrames& all) { return FramePages::render(all, view); }));
+    });
+  }
+
+  void show_log(const http::Request& request, const http::Respond& respond) {
+    const auto render = [this, pid = number_in(request, "pid")](const JobsFrames& all) {
+      const auto frame = std::ranges::find(all.frames | std::views::reverse, pid, &annals::Frame::pid);
+      const bool has_log = frame != all.frames.rend() && !frame->log.empty();
+      return Json{{"log", has_log ? tails_.of(frame->log) : "It has no log."}};
+    };
+    frames_.with_frames_of(JobId{number_in(request, "job")}, [=](const client::Answer<JobsFrames>& answer) {
+      respond(response_to(answer, render));
+    });
   }
 
   void show_groups(JobId job, const http::Respond& respond) {
@@ -243,6 +261,7 @@ class Dashboard {
   }
 
   client::Client& client_;
+  FramePages frames_;
   Tails tails_;
   std::string token_;
   std::deque<Json> moves_, changes_;  // The latest first.

@@ -17,7 +17,6 @@ std::size_t weight_of(const JobRecord& record) {
   constexpr std::size_t fixed_part = 200, per_departed_node = 30;
   return fixed_part + record.command.size() + record.output.size() + record.plan.size() +
          record.notices.all().size() * Notices::max_text +
-         record.progress.or_blank().failures.by_pid.size() * FailedNeeds::longest_command +
          record.progress.or_blank().departed.size() * per_departed_node;
 }
 
@@ -120,7 +119,6 @@ JobPage RecordTable::list(JobId from) const {
     } else if (each->second.stored.is_opened()) {
       JobRecord& row = page.records.emplace_back(each->second.stored);
       row.drop_secrets();
-      if (row.progress) row.progress->failures = {};
     }
   }
   return page;

@@ -50,6 +50,7 @@ ProcessRow Rows::of(const Resident& process) const {
   if (const std::optional<std::string> room = what_it_waits_for(process)) {
     if (row.state != RunState::stopped) row.state = RunState::queued;
     row.why = joined(*room, row.why);
+    row.need = process.pproc->queued_need();
   }
   return row;
 }

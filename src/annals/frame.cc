@@ -1,0 +1,175 @@
+#include "annals/frame.h"
+
+#include <fmt/chrono.h>
+
+#include <array>
+#include <ctime>
+#include <nlohmann/json.hpp>
+#include <variant>
+
+#include "base/callbacks.h"
+#include "base/numbers.h"
+
+namespace vproc::annals {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+struct Field {
+  std::string_view name;
+  std::variant<std::string Frame::*, std::uint64_t Frame::*, std::optional<std::uint64_t> Frame::*,
+               double Frame::*, bool Frame::*>
+      member;
+};
+
+// clang-format off
+constexpr auto fields = std::to_array<Field>({
+    {"job", &Frame::job}, {"uid", &Frame::uid}, {"user", &Frame::user}, {"account", &Frame::account},
+    {"pid", &Frame::pid}, {"name", &Frame::name}, {"attempt", &Frame::attempt}, {"state", &Frame::state},
+    {"node", &Frame::node}, {"machine", &Frame::machine},
+    {"queued", &Frame::queued}, {"started", &Frame::started}, {"ended", &Frame::ended},
+    {"seconds", &Frame::seconds}, {"status", &Frame::status}, {"reason", &Frame::reason},
+    {"exact", &Frame::exact}, {"cores", &Frame::cores}, {"memory", &Frame::memory},
+    {"peak_memory", &Frame::peak_memory}, {"cpu_seconds", &Frame::cpu_seconds},
+    {"log", &Frame::log}, {"command", &Frame::command}});
+// clang-format on
+
+std::string dump(const Json& json) {
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+}
+
+// Fills a Frame as the line is scanned, which is several times quicker than to build a tree. It skips the
+// fields that it does not know.
+class Filler {
+ public:
+  Frame frame;
+
+  bool key(const std::string& name) {
+    const Field* next = field_ != fields.end() ? field_ + 1 : fields.begin();
+    field_ =
+        next != fields.end() && next->name == name ? next : std::ranges::find(fields, name, &Field::name);
+    return true;
+  }
+  bool null() { return depth_ > 0; }
+  bool boolean(bool value) { return set<bool>(value); }
+  bool number_unsigned(std::uint64_t value) {
+    return set<std::uint64_t>(value) || set<std::optional<std::uint64_t>>(value) ||
+           set<double>(static_cast<double>(value));
+  }
+  bool number_integer(std::int64_t /*value*/) { return is_skipping(); }
+  bool number_float(double value, const std::string& /*text*/) { return set<double>(value); }
+  bool string(const std::string& value) { return set<std::string>(value); }
+  bool binary(const Json::binary_t& /*value*/) { return is_skipping(); }
+  bool start_object(std::size_t /*size*/) { return ++depth_ > 0; }
+  bool end_object() { return --depth_ >= 0; }
+  bool start_array(std::size_t /*size*/) { return ++depth_ > 1; }
+  bool end_array() { return --depth_ > 0; }
+  static bool parse_error(std::size_t /*at*/, const std::string& /*token*/,
+                          const Json::exception& /*error*/) {
+    return false;
+  }
+
+ private:
+  bool is_skipping() const { return field_ == fields.end() || depth_ != 1; }
+  template <class Type>
+  bool set(const Type& value) {
+    if (is_skipping()) return true;
+    const auto* member = std::get_if<Type Frame::*>(&field_->member);
+    if (member != nullptr) frame.** member = value;
+    return member != nullptr;
+  }
+
+  const Field* field_ = fields.end();
+  int depth_ = 0;
+};
+
+std::string_view state_of(const Attempt& attempt) {
+  if (attempt.status) return attempt.status == Status::exited(0) ? "done" : "failed";
+  return attempt.started && !attempt.is_away ? "running" : "queued";
+}
+
+}  // namespace
+
+Frame Frame::of(const history::JobFacts& job, std::string_view user, const Attempt& attempt) {
+  const NeedFacts& need = attempt.need;
+  Frame frame{.job = job.id.number,
+              .uid = static_cast<std::uint64_t>(job.uid),
+              .user = std::string(user),
+              .account = job.account,
+              .pid = attempt.pid,
+              .name = need.name,
+              .attempt = need.attempt,
+              .state = std::string(state_of(attempt)),
+              .machine = attempt.machine,
+              .queued = text_of(need.queued),
+              .started = attempt.started ? text_of(*attempt.started) : "",
+              .seconds = std::chrono::duration<double>(attempt.lasted).count(),
+              .exact = !attempt.is_presumed,
+              .cores = need.cores,
+              .peak_memory = attempt.peak_memory,
+              .cpu_seconds = static_cast<double>(attempt.cpu_us) / 1e6,
+              .log = need.log,
+              .command = attempt.command};
+  if (attempt.node != no_node) frame.node = number_of(attempt.node);
+  if (need.memory != 0) frame.memory = need.memory;
+  if (!attempt.status) return frame;
+  frame.ended = text_of(attempt.as_of);
+  frame.status = attempt.status->shell_code();
+  frame.reason = attempt.status->reason();
+  return frame;
+}
+
+std::optional<Frame> Frame::parse(std::string_view line) {
+  Filler filler;
+  if (!Json::sax_parse(line, &filler) || filler.frame.pid == 0) return std::nullopt;
+  return std::move(filler.frame);
+}
+
+std::string Frame::line() const {
+  const Overloaded json_of{
+      [](const std::string& text) { return text.empty() ? Json() : Json(text); },
+      [](const std::optional<std::uint64_t>& number) { return number ? Json(*number) : Json(); },
+      [](const auto& value) { return Json(value); }};
+  Json line;
+  for (const Field& field : fields)
+    line[std::string(field.name)] =
+        std::visit([&](auto member) { return json_of(this->*member); }, field.member);
+  return dump(line);
+}
+
+bool Frame::is_better_than(const Frame& other) const {
+  return std::pair(exact, status.has_value()) > std::pair(other.exact, other.status.has_value());
+}
+
+std::string text_of(WallTime time) {
+  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(std::time_t{time / 1s}), time.count() % 1000);
+}
+
+std::optional<WallTime> time_in(const std::string& text) {
+  std::tm parts{};
+  const char* rest = ::strptime(text.c_str(), "%FT%T.", &parts);
+  const auto milliseconds =
+      parse_number<std::uint32_t>(std::string_view(rest != nullptr ? rest : "").substr(0, 3));
+  if (!milliseconds) return std::nullopt;
+  return ::timegm(&parts) * 1s + WallTime(*milliseconds);
+}
+
+std::string line_of(const history::JobFacts& job, const history::Reckoning& reckoning) {
+  return dump({{"job", job.id.number},
+               {"name", reckoning.name},
+               {"attempts", reckoning.attempts},
+               {"in_doubt", reckoning.is_in_doubt},
+               {"lost_witnesses", reckoning.lost_witnesses}});
+}
+
+std::optional<history::Reckoning> reckoning_in(std::string_view line) {
+  try {
+    const Json json = Json::parse(line);
+    return history::Reckoning{json.at("name"), json.at("attempts"), json.at("in_doubt"),
+                              json.at("lost_witnesses")};
+  } catch (const Json::exception&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace vproc::annals

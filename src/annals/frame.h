@@ -1,0 +1,49 @@
+// An attempt as users and their tools see it: one line of the history. docs/history.md describes the fields.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "history/book.h"
+
+namespace vproc::annals {
+
+// An empty text is null in a line. Times are texts, which sort as the times do.
+struct Frame {
+  using Key = std::pair<std::uint64_t, std::string>;  // Tells apart those of one job.
+
+  std::uint64_t job = 0, uid = 0;
+  std::string user, account;
+  std::uint64_t pid = 0;
+  std::string name;
+  std::uint64_t attempt = 0;
+  std::string state;  // queued, running, done or failed.
+  std::optional<std::uint64_t> node;
+  std::string machine, queued, started, ended;
+  double seconds = 0;
+  std::optional<std::uint64_t> status;
+  std::string reason;
+  bool exact = true;  // False if its end is presumed.
+  std::uint64_t cores = 0;
+  std::optional<std::uint64_t> memory;
+  std::uint64_t peak_memory = 0;
+  double cpu_seconds = 0;
+  std::string log, command;
+
+  static Frame of(const history::JobFacts& job, std::string_view user, const Attempt& attempt);
+  static std::optional<Frame> parse(std::string_view line);
+  std::string line() const;  // With its newline.
+
+  Key key() const { return {pid, started.empty() ? queued : started}; }
+  // Of two accounts of one attempt: a presumed end yields to word that it runs, and both to its true end.
+  bool is_better_than(const Frame& other) const;
+};
+
+std::string text_of(WallTime time);  // Such as "2027-01-08T15:04:05.678Z".
+std::optional<WallTime> time_in(const std::string& text);
+
+std::string line_of(const history::JobFacts& job, const history::Reckoning& reckoning);
+std::optional<history::Reckoning> reckoning_in(std::string_view line);
+
+}  // namespace vproc::annals

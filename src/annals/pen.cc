@@ -1,0 +1,111 @@
+#include "annals/pen.h"
+
+#include <fmt/core.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "annals/writer.h"
+#include "os/self.h"
+
+namespace vproc::annals {
+namespace {
+
+constexpr int channel_fd = 3;
+constexpr Duration complaint_interval = 1min;
+
+struct WritePage {
+  history::Shelfmark book;
+  ViewNumber term = 0;
+  history::Page page;
+};
+struct PageWritten {
+  std::string trouble;  // Empty if it was.
+};
+
+// If the daemon is killed, a write that is under way gets one second more.
+void end_soon_after_daemon() {
+  std::signal(SIGUSR1, [](int) { ::alarm(1); });
+  std::signal(SIGALRM, SIG_DFL);
+  sigset_t none;
+  ::sigemptyset(&none);
+  ::sigprocmask(SIG_SETMASK, &none, nullptr);
+  ::prctl(PR_SET_PDEATHSIG, SIGUSR1);
+}
+
+}  // namespace
+
+void Pen::run() {
+  ::prctl(PR_SET_NAME, std::string(process_name).c_str());
+  end_soon_after_daemon();
+  os::close_all_but({channel_fd});
+  ::umask(022);
+  boost::asio::io_context loop(1);
+  const auto channel =
+      agent::Channel::open(loop, os::Fd(channel_fd), {.failed = [](agent::Channel::Failure) { ::_exit(0); }});
+  std::optional<Writer> writer;
+  channel->on<WritePage>([&](const WritePage& order) {
+    if (!writer) writer.emplace(order.book);
+    try {
+      writer->write(order.term, order.page);
+      channel->send(PageWritten{});
+    } catch (const std::runtime_error& error) {
+      channel->send(PageWritten{error.what()});
+    }
+  });
+  loop.run();
+  ::_exit(0);
+}
+
+Pen::Pen(boost::asio::io_context& loop, agent::Deliver deliver, std::string folder,
+         std::function<void(std::string_view)> complain)
+    : loop_(loop), deliver_(std::move(deliver)), folder_(std::move(folder)), complain_(std::move(complain)) {}
+
+Pen::~Pen() { rest(); }
+
+history::Shelfmark Pen::shelfmark() const { return {folder_, Uid{::geteuid()}}; }
+
+void Pen::write(ViewNumber term, const history::Page& page, std::function<void(Outcome)> done) {
+  done_ = std::move(done);
+  if (const OrErrno<void> started = channel_ ? OrErrno<void>() : start(); !started) {
+    const auto trouble = fmt::format("cannot start {}: {}", process_name, describe_errno(started.error()));
+    return deliver_(lifetime_.guard([this, trouble] { finish(trouble); }));
+  }
+  channel_->send(WritePage{shelfmark(), term, page});
+}
+
+OrErrno<void> Pen::start() {
+  auto [ours, theirs] = os::socket_pair(SOCK_STREAM);
+  if (!ours) return tl::unexpected(errno);
+  OrErrno<os::Fd> process = os::execute_self(loop_, process_name, {theirs.get()});
+  if (!process) return tl::unexpected(process.error());
+  process_ = std::move(*process);
+  const auto on_loss = [this](agent::Channel::Failure) {
+    rest();
+    if (done_) finish(fmt::format("{} was killed", process_name));
+  };
+  channel_ = agent::Channel::open(loop_, std::move(ours), {.deliver = deliver_, .failed = on_loss});
+  channel_->on<PageWritten>([this](const PageWritten& result) { finish(result.trouble); });
+  return {};
+}
+
+void Pen::rest() {
+  if (channel_) std::exchange(channel_, nullptr)->close();
+  if (process_) ::syscall(SYS_pidfd_send_signal, std::exchange(process_, {}).get(), SIGKILL, nullptr, 0);
+}
+
+void Pen::finish(const std::string& trouble) {
+  const auto done = std::exchange(done_, nullptr);
+  if (trouble.empty()) return done({});
+  if (const auto now = std::chrono::steady_clock::now(); now >= next_complaint_) {
+    next_complaint_ = now + complaint_interval;
+    complain_(trouble);
+  }
+  done(tl::unexpected(trouble));
+}
+
+}  // namespace vproc::annals

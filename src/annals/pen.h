@@ -1,0 +1,42 @@
+// The book as a daemon has it. A process of its own does the writing, so that a stalled file server can hold
+// up neither the daemon nor its exit. That process exists only while some job's volume is open.
+#pragma once
+
+#include "agent/channel.h"
+#include "base/errnos.h"
+#include "base/lifetime.h"
+#include "history/book.h"
+
+namespace vproc::annals {
+
+class Pen final : public history::Book {
+ public:
+  // The daemon executes its own binary under this name, and its main function must then call `run`.
+  static constexpr std::string_view process_name = "vpd-history";
+  [[noreturn]] static void run();
+
+  Pen(boost::asio::io_context& loop, agent::Deliver deliver, std::string folder,
+      std::function<void(std::string_view)> complain);
+  Pen(const Pen&) = delete;
+  ~Pen();
+
+  history::Shelfmark shelfmark() const override;
+  void write(ViewNumber term, const history::Page& page, std::function<void(Outcome)> done) override;
+  void rest() override;
+
+ private:
+  OrErrno<void> start();
+  void finish(const std::string& trouble);
+
+  boost::asio::io_context& loop_;
+  agent::Deliver deliver_;
+  std::string folder_;
+  std::function<void(std::string_view)> complain_;
+  std::shared_ptr<agent::Channel> channel_;
+  os::Fd process_;
+  std::function<void(Outcome)> done_;
+  std::chrono::steady_clock::time_point next_complaint_;
+  Lifetime lifetime_;
+};
+
+}  // namespace vproc::annals

@@ -1,0 +1,154 @@
+#include "annals/volume.h"
+
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <fstream>
+#include <system_error>
+
+#include "base/numbers.h"
+
+namespace vproc::annals {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A file server may give root's files to one of these.
+constexpr uid_t nobody = 65534, nfs_nobody = -2;
+
+std::system_error cannot_read(const fs::path& path) {
+  return {errno, std::generic_category(), "cannot read " + path.native()};
+}
+
+void require_trusted(const fs::path& path, const struct stat& found, Uid writer) {
+  const uid_t owner = found.st_uid;
+  if (owner != 0 && Uid{owner} != writer && owner != nobody && owner != nfs_nobody)
+    throw std::runtime_error(
+        fmt::format("{} is user {}'s, and not the farm's: remove it", path.native(), owner));
+  const bool is_sticky_folder = S_ISDIR(found.st_mode) && (found.st_mode & S_ISVTX) != 0;
+  if ((found.st_mode & (S_IWGRP | S_IWOTH)) != 0 && !is_sticky_folder && !S_ISLNK(found.st_mode))
+    throw std::runtime_error(fmt::format("users could change {0}: run `chmod go-w {0}`", path.native()));
+}
+
+// The latest term's comes first. Empty if one has gone, since a later term has taken it over.
+std::optional<std::vector<std::ifstream>> open_all(const Volume& volume) {
+  std::vector<std::ifstream> files;
+  for (auto term = volume.terms.rbegin(); term != volume.terms.rend(); ++term) {
+    const fs::path path = volume.path_of(*term);
+    if (!is_there_and_trusted(path, volume.book.writer)) return std::nullopt;
+    if (files.emplace_back(path)) continue;
+    if (errno == ENOENT || errno == ESTALE) return std::nullopt;
+    throw cannot_read(path);
+  }
+  return files;
+}
+
+}  // namespace
+
+bool is_there_and_trusted(const fs::path& path, Uid writer) {
+  struct stat found {};
+  if (::lstat(path.c_str(), &found) != 0) {
+    // To open its folder makes a client of NFS forget that the name was absent.
+    std::error_code ignored;
+    const fs::directory_iterator refreshed(path.parent_path(), ignored);
+    if (::lstat(path.c_str(), &found) != 0) return errno == ENOENT ? false : throw cannot_read(path);
+  }
+  require_trusted(path, found, writer);
+  if (!S_ISLNK(found.st_mode)) return true;
+  if (::stat(path.c_str(), &found) != 0) throw cannot_read(path);
+  require_trusted(path, found, writer);
+  return true;
+}
+
+void remove_book(const history::Shelfmark& book) try {
+  if (!is_there_and_trusted(book.folder, book.writer)) return;
+  for (const std::uint32_t job : Volume::jobs_in(book)) {
+    if (!Volume::list(book, job).empty()) fs::remove_all(Volume{book, job}.folder());
+  }
+  fs::remove(book.folder);
+} catch (const std::runtime_error&) {
+  return;  // What is left is not ours.
+}
+
+std::vector<std::uint32_t> Volume::jobs_in(const history::Shelfmark& book) {
+  std::vector<std::uint32_t> jobs;
+  for (const fs::directory_entry& entry : fs::directory_iterator(book.folder)) {
+    if (const auto job = parse_number<std::uint32_t>(entry.path().filename().native())) jobs.push_back(*job);
+  }
+  return jobs;
+}
+
+std::map<WallTime, Volume> Volume::list(const history::Shelfmark& book, std::uint32_t job) {
+  std::map<WallTime, Volume> volumes;
+  const fs::path folder = Volume{book, job}.folder();
+  if (!is_there_and_trusted(folder, book.writer)) return volumes;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    const fs::path name = entry.path().stem();
+    if (entry.path().extension() != ".jsonl" || !name.has_extension()) continue;
+    const auto began = parse_number<std::int64_t>(name.stem().native());
+    const auto term = parse_number<ViewNumber>(name.extension().native().substr(1));
+    if (began && term)
+      volumes.try_emplace(WallTime(*began), Volume{book, job, WallTime(*began)})
+          .first->second.terms.insert(*term);
+  }
+  return volumes;
+}
+
+void Volume::list_again() { terms = list(book, job)[began].terms; }
+
+fs::path Volume::folder() const { return fs::path(book.folder) / std::to_string(job); }
+fs::path Volume::path_of(ViewNumber term) const {
+  return folder() / fmt::format("{}.{}.jsonl", began.count(), term);
+}
+fs::path Volume::path_of_reckoning() const { return folder() / fmt::format("{}.end", began.count()); }
+
+std::optional<history::Reckoning> Volume::reckoning() const {
+  if (!is_there_and_trusted(path_of_reckoning(), book.writer)) return std::nullopt;
+  std::string line;
+  std::getline(std::ifstream(path_of_reckoning()), line);
+  return reckoning_in(line);
+}
+
+bool Volume::was_written_since(WallTime time) const {
+  constexpr auto greatest_skew = 1h;  // Of the file server's clock.
+  return std::ranges::any_of(terms, [&](ViewNumber term) {
+    struct stat found {};
+    return ::stat(path_of(term).c_str(), &found) != 0 || found.st_mtime * 1s + greatest_skew >= time;
+  });
+}
+
+std::size_t Volume::read(std::vector<Frame> known, const std::function<void(Frame)>& visit) {
+  constexpr int most_tries = 5;
+  auto files = open_all(*this);
+  for (int tries = 1; !files; ++tries) {
+    if (tries == most_tries) throw std::runtime_error("the files keep changing in " + folder().native());
+    list_again();
+    files = open_all(*this);
+  }
+  // No attempt is twice in one file. So only the known need be kept, unless there are several.
+  std::map<Frame::Key, Frame> best;
+  const auto keep = [&](Frame frame) {
+    const auto [kept, is_new] = best.try_emplace(frame.key());
+    if (is_new || frame.is_better_than(kept->second)) kept->second = std::move(frame);
+  };
+  for (Frame& frame : known) keep(std::move(frame));
+  std::size_t damaged = 0;
+  for (std::ifstream& file : *files) {
+    // A last line with no newline is still being written.
+    for (std::string line; std::getline(file, line) && !file.eof();) {
+      std::optional<Frame> frame = Frame::parse(line);
+      if (!frame) {
+        ++damaged;
+      } else if (files->size() > 1 || (!best.empty() && best.contains(frame->key()))) {
+        keep(std::move(*frame));
+      } else {
+        visit(std::move(*frame));
+      }
+    }
+    if (file.bad()) throw cannot_read(folder());
+  }
+  for (auto& [key, frame] : best) visit(std::move(frame));
+  return damaged;
+}
+
+}  // namespace vproc::annals

@@ -1,0 +1,48 @@
+// One job's files in the history's folder, and how they are read. All of this blocks, and throws
+// std::runtime_error with a sentence for the user.
+//
+//   JOB/BEGAN.TERM.jsonl   its ended attempts, as written by the scribe of that term
+//   JOB/BEGAN.end          its reckoning
+//
+// BEGAN is in milliseconds since 1970. A job has files of two terms only while one takes over from another.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "annals/frame.h"
+
+namespace vproc::annals {
+
+// False if there is no such file or folder. Throws if users could have made or changed it.
+bool is_there_and_trusted(const std::filesystem::path& path, Uid writer);
+
+// Removes every job's files, and the folder unless it has others. It never throws.
+void remove_book(const history::Shelfmark& book);
+
+struct Volume {
+  history::Shelfmark book;
+  std::uint32_t job = 0;
+  WallTime began{};
+  std::set<ViewNumber> terms;  // Those that had files when it was listed.
+
+  static std::vector<std::uint32_t> jobs_in(const history::Shelfmark& book);
+  // Of each job that has had this number.
+  static std::map<WallTime, Volume> list(const history::Shelfmark& book, std::uint32_t job);
+  void list_again();
+
+  std::filesystem::path folder() const;
+  std::filesystem::path path_of(ViewNumber term) const;
+  std::filesystem::path path_of_reckoning() const;
+
+  std::optional<history::Reckoning> reckoning() const;
+  bool was_written_since(WallTime time) const;
+  // Shows `visit` each attempt once, whether it is in the files or among those that are `known`. Gives the
+  // number of lines that are damaged.
+  std::size_t read(std::vector<Frame> known, const std::function<void(Frame)>& visit);
+};
+
+}  // namespace vproc::annals

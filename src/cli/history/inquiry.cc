@@ -1,0 +1,177 @@
+#include "cli/history/inquiry.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "client/history_requests.h"
+#include "client/job_requests.h"
+#include "client/process_requests.h"
+
+namespace vproc::cli {
+namespace {
+
+using annals::Frame;
+using annals::Volume;
+using client::Answer;
+
+// A job's record may count an attempt a moment before the scribe has it, or seconds before a new scribe does.
+constexpr Duration first_pause = 20ms, longest_pause = 2s;
+constexpr Duration settled_after = 30s;
+
+WallTime wall_now() {
+  return std::chrono::floor<WallTime>(std::chrono::system_clock::now().time_since_epoch());
+}
+
+Answer<std::vector<Attempt>> list_queued(client::Client& cluster, JobId job) {
+  std::map<Pid, Attempt> queued;  // The rows may come twice, if our node is lost.
+  const auto take = [&](const std::vector<ProcessRow>& rows) {
+    for (const ProcessRow& row : rows) {
+      if (!row.need) continue;
+      constexpr std::string_view prefix = "need ";
+      queued[row.pid] = {row.pid.number, *row.need,
+                         row.command.substr(row.command.starts_with(prefix) ? prefix.size() : 0)};
+    }
+  };
+  return cluster.call(client::ListProcesses{Scope::of(job)}, take).map([&](const auto&) {
+    std::vector<Attempt> attempts;
+    attempts.reserve(queued.size());
+    for (auto& [pid, attempt] : queued) attempts.push_back(std::move(attempt));
+    return attempts;
+  });
+}
+
+// Some have begun since they were listed.
+void add_queued(JobsFrames& found, const JobRecord& job, const std::vector<Attempt>& queued) {
+  if (queued.empty()) return;
+  absl::flat_hash_set<Frame::Key> begun;
+  for (const Frame& frame : found.frames) begun.emplace(frame.pid, frame.queued);
+  for (const Attempt& attempt : queued) {
+    Frame frame = Frame::of({.id = job.id, .uid = job.uid}, "", attempt);
+    if (!begun.contains(frame.key())) found.frames.push_back(std::move(frame));
+  }
+}
+
+Answer<JobsFrames> list_begun(client::Client& cluster, std::uint32_t job, const JobRecord* record) try {
+  const Answer<Recent> recent = Recent::ask(cluster, job);
+  if (!recent) return tl::unexpected(recent.error());
+  const std::map<WallTime, Volume> volumes = recent->volumes_of(job);
+  if (volumes.empty() && record == nullptr) {
+    if (!recent->is_folder_here)
+      return client::failure(Error::refused, "no such job is listed, and " + recent->absence());
+    return client::failure(Error::no_such_process, "no such job");
+  }
+  const bool is_found =
+      !volumes.empty() && (record == nullptr || is_volume_of(volumes.rbegin()->second, *record));
+  Volume volume = is_found ? volumes.rbegin()->second : Volume{recent->book, job};
+  JobsFrames found;
+  found.gaps = recent->read(volume, record, [&](Frame frame) { found.frames.push_back(std::move(frame)); });
+  found.gaps.insert(found.gaps.end(), recent->troubles.begin(), recent->troubles.end());
+  return found;
+} catch (const std::runtime_error& error) {
+  return client::failure(Error::refused, error.what());
+}
+
+}  // namespace
+
+Answer<Recent> Recent::ask(client::Client& cluster, std::uint32_t job) {
+  Recent recent;
+  for (std::optional<history::Inquiry::Place> from = history::Inquiry::Place(); from;) {
+    Answer<history::Unwritten> part = cluster.call(client::ListUnwritten{{job, *from}});
+    if (!part) return tl::unexpected(part.error());
+    for (history::Page& page : part->pages) {
+      history::Page& whole = recent.pages[{page.job.id.number, page.job.began}];
+      whole.job = page.job;
+      std::ranges::move(page.attempts, std::back_inserter(whole.attempts));
+    }
+    if (!part->trouble.empty())
+      recent.troubles = {{"the history is not being written: " + part->trouble, true}};
+    recent.book = part->book;
+    from = part->next;
+  }
+  if (recent.book.folder.empty())
+    return client::failure(Error::refused,
+                           "this farm keeps no history: its operator must set `scratch` or `history`");
+  recent.is_folder_here = annals::is_there_and_trusted(recent.book.folder, recent.book.writer);
+  return recent;
+}
+
+std::string Recent::absence() const {
+  return fmt::format("this machine has no {}: mount it, or ask on the farm, as with `vp run vp usage`",
+                     book.folder);
+}
+
+std::map<WallTime, Volume> Recent::volumes_of(std::uint32_t job) const {
+  std::map<WallTime, Volume> volumes;
+  if (is_folder_here) volumes = Volume::list(book, job);
+  for (auto page = pages.lower_bound({job, {}}); page != pages.end() && page->first.first == job; ++page)
+    volumes.try_emplace(page->first.second, Volume{book, job, page->first.second});
+  return volumes;
+}
+
+std::vector<Gap> Recent::read(Volume& volume, const JobRecord* record,
+                              const std::function<void(Frame)>& visit) const {
+  std::vector<Frame> unwritten;
+  const auto page = pages.find({volume.job, volume.began});
+  if (page != pages.end()) {
+    for (const Attempt& attempt : page->second.attempts)
+      unwritten.push_back(Frame::of(page->second.job, "", attempt));
+  }
+  std::uint64_t count = 0;
+  const std::size_t damaged = volume.read(std::move(unwritten), [&](Frame frame) {
+    ++count;
+    visit(std::move(frame));
+  });
+
+  std::vector<Gap> gaps;
+  if (damaged != 0)
+    gaps.push_back({fmt::format("{} of the lines in {} are damaged", damaged, volume.folder().native())});
+  const auto reckoning = record != nullptr ? history::Reckoning::of(*record) : volume.reckoning();
+  if (!reckoning) {
+    if (page == pages.end())
+      gaps.push_back({"its last attempts may be missing, since its end was never written"});
+  } else if (count < reckoning->attempts) {
+    gaps.push_back({fmt::format("at least {} of its {} attempts are missing from the history{}",
+                                reckoning->attempts - count, reckoning->attempts,
+                                is_folder_here ? "" : ", since " + absence())});
+  } else if (reckoning->lost_witnesses) {
+    gaps.push_back({"the list may be short, since every node that kept it has failed"});
+  } else if (reckoning->is_in_doubt) {
+    gaps.push_back(
+        {"a need that began or ended just as its node failed may be missing, or be listed as lost", true});
+  }
+  return gaps;
+}
+
+// One node gave both times, in one turn. An earlier owner of the number was listed for much longer.
+bool is_volume_of(const Volume& volume, const JobRecord& record) {
+  return volume.job == record.id.number && std::chrono::abs(volume.began - record.started) < 1min;
+}
+
+Answer<JobsFrames> frames_of(client::Client& cluster, JobId job, bool with_queued) {
+  const auto listed = cluster.call(client::ListJobs{job});
+  if (!listed && listed.error().error != Error::no_such_process) return tl::unexpected(listed.error());
+  const JobRecord* record = listed ? &listed->rows.at(0).record : nullptr;
+  Answer<std::vector<Attempt>> queued;
+  if (with_queued && record != nullptr && !record->ended) queued = list_queued(cluster, record->id);
+  if (!queued) return tl::unexpected(queued.error());
+
+  Answer<JobsFrames> found = list_begun(cluster, job.number, record);
+  const bool may_be_on_the_way =
+      record != nullptr && (!record->ended || wall_now() - *record->ended < settled_after);
+  const std::uint64_t expected = may_be_on_the_way ? history::Reckoning::of(*record).attempts : 0;
+  for (Duration pause = first_pause; found && found->frames.size() < expected && pause < longest_pause;
+       pause *= 3) {
+    std::this_thread::sleep_for(pause);
+    found = list_begun(cluster, job.number, record);
+  }
+  if (!found) return found;
+  if (record != nullptr) add_queued(*found, *record, *queued);
+  std::ranges::sort(found->frames, {},
+                    [](const Frame& frame) { return std::tie(frame.queued, frame.pid, frame.started); });
+  return found;
+}
+
+}  // namespace vproc::cli

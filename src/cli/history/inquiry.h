@@ -1,0 +1,49 @@
+// What the history has of a job: its files, what the scribe has yet to write, and what is queued. All of this
+// blocks, for as long as the history's file server stalls.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "annals/volume.h"
+#include "client/client.h"
+
+namespace vproc::cli {
+
+struct Gap {
+  std::string text;
+  bool is_slight = false;  // At most the last moment of a node that failed.
+};
+
+// The scribe's answer. Ask for it before reading the files, to which its attempts pass.
+class Recent {
+ public:
+  using JobKey = std::pair<std::uint32_t, WallTime>;
+
+  static client::Answer<Recent> ask(client::Client& cluster, std::uint32_t job);
+
+  // Of each job that has had this number, whether or not it has files yet. Throws as annals::Volume does.
+  std::map<WallTime, annals::Volume> volumes_of(std::uint32_t job) const;
+  // Shows `visit` each of a volume's attempts that has begun, and says what may be missing. `record` is that
+  // job's, or null. Throws likewise.
+  std::vector<Gap> read(annals::Volume& volume, const JobRecord* record,
+                        const std::function<void(annals::Frame)>& visit) const;
+  std::string absence() const;  // A sentence, for when the folder is not to be seen.
+
+  history::Shelfmark book;
+  bool is_folder_here = false;
+  std::vector<Gap> troubles;
+  std::map<JobKey, history::Page> pages;
+};
+
+bool is_volume_of(const annals::Volume& volume, const JobRecord& record);
+
+struct JobsFrames {
+  std::vector<annals::Frame> frames;  // In the order in which they were queued.
+  std::vector<Gap> gaps;
+};
+
+client::Answer<JobsFrames> frames_of(client::Client& cluster, JobId job, bool with_queued);
+
+}  // namespace vproc::cli

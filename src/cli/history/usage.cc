@@ -1,0 +1,230 @@
+// vp usage
+#include <fmt/core.h>
+
+#include <atomic>
+#include <ctime>
+#include <future>
+
+#include "base/numbers.h"
+#include "cli/arguments.h"
+#include "cli/command.h"
+#include "cli/history/inquiry.h"
+#include "cli/table.h"
+#include "client/job_list.h"
+
+namespace vproc::cli {
+namespace {
+
+using annals::Frame;
+using annals::Volume;
+
+struct Options {
+  std::string since, by = "user";
+  bool json = false;
+};
+
+// A time ago, such as "12h"; seconds since 1970; or a date and perhaps a time, which is local unless it ends
+// in Z.
+std::optional<WallTime> parse_time(const std::string& text) {
+  if (const auto seconds =
+          parse_number<std::uint32_t>(std::string_view(text).substr(text.starts_with('@') ? 1 : 0)))
+    return *seconds * 1s;
+  const auto now = std::chrono::floor<WallTime>(std::chrono::system_clock::now().time_since_epoch());
+  const auto count = parse_number<std::uint32_t>(std::string_view(text).substr(0, text.size() - 1));
+  for (const auto& [letter, unit] :
+       {std::pair('s', 1s), {'m', 1min}, {'h', 1h}, {'d', 24h}, {'w', 7 * 24h}}) {
+    if (count && text.ends_with(letter)) return std::max<WallTime>(now - *count * unit, {});
+  }
+  if (const auto exact = text.ends_with('Z') ? annals::time_in(text) : std::nullopt) return exact;
+  for (const char* format : {"%FT%T", "%F %T", "%FT%R", "%F %R", "%F"}) {
+    std::tm parts{.tm_isdst = -1};
+    const char* end = ::strptime(text.c_str(), format, &parts);
+    if (end != nullptr && std::string_view(end) == "Z") return ::timegm(&parts) * 1s;
+    if (end != nullptr && *end == '\0') return std::mktime(&parts) * 1s;
+  }
+  return std::nullopt;
+}
+
+struct Sum {
+  std::int64_t attempts = 0, failed = 0;
+  double held = 0, used = 0;  // Core-seconds.
+
+  void add(const Sum& more) {
+    attempts += more.attempts;
+    failed += more.failed;
+    held += more.held;
+    used += more.used;
+  }
+};
+
+struct JobsUse {
+  std::uint32_t job = 0;
+  WallTime began{};
+  Uid uid{};
+  std::string name, account;
+  Sum sum;
+  std::vector<Gap> gaps;
+};
+
+class Survey {
+ public:
+  Survey(const Recent& recent, const std::vector<client::JobRow>& listed, WallTime since)
+      : recent_(recent), since_(since), since_text_(annals::text_of(since)) {
+    for (const client::JobRow& row : listed) records_[row.record.id.number] = &row.record;
+  }
+
+  // Threads share the jobs, both to parse and to wait for the file server.
+  std::vector<JobsUse> run() const {
+    constexpr int threads = 8;
+    const std::vector<std::uint32_t> jobs = all_jobs();
+    std::atomic<std::size_t> next = 0;
+    std::vector<std::vector<JobsUse>> uses(jobs.size());
+    const auto work = [&] {
+      for (std::size_t i = next++; i < jobs.size(); i = next++) uses[i] = uses_of(jobs[i]);
+    };
+    std::array<std::future<void>, threads> workers;
+    for (auto& worker : workers) worker = std::async(work);
+    for (auto& worker : workers) worker.get();
+    std::vector<JobsUse> all;
+    for (std::vector<JobsUse>& some : uses) std::ranges::move(some, std::back_inserter(all));
+    std::ranges::stable_sort(all, {}, &JobsUse::began);
+    return all;
+  }
+
+ private:
+  std::vector<std::uint32_t> all_jobs() const {
+    std::vector<std::uint32_t> jobs;
+    if (recent_.is_folder_here) jobs = Volume::jobs_in(recent_.book);
+    for (const auto& [key, page] : recent_.pages) jobs.push_back(key.first);
+    for (const auto& [job, record] : records_) {
+      if (has_attempts_in_period(*record)) jobs.push_back(job);
+    }
+    std::ranges::sort(jobs);
+    jobs.erase(std::unique(jobs.begin(), jobs.end()), jobs.end());
+    return jobs;
+  }
+
+  bool has_attempts_in_period(const JobRecord& record) const {
+    return history::Reckoning::of(record).attempts != 0 && record.ended.value_or(since_) >= since_;
+  }
+
+  std::vector<JobsUse> uses_of(std::uint32_t job) const {
+    const JobRecord* record = records_.contains(job) ? records_.at(job) : nullptr;
+    std::map<WallTime, Volume> volumes = recent_.volumes_of(job);
+    if (volumes.empty() && record != nullptr) volumes[record->started] = {recent_.book, job, record->started};
+    std::vector<JobsUse> uses;
+    for (auto& [began, volume] : volumes) {
+      if (volume.terms.empty() || recent_.pages.contains({job, began}) || volume.was_written_since(since_))
+        uses.push_back(use_in(volume, record != nullptr && is_volume_of(volume, *record) ? record : nullptr));
+    }
+    return uses;
+  }
+
+  JobsUse use_in(Volume& volume, const JobRecord* record) const {
+    JobsUse use{volume.job, volume.began};
+    use.name = record != nullptr ? record->name : volume.reckoning().value_or(history::Reckoning()).name;
+    use.gaps = recent_.read(volume, record, [&](const Frame& frame) {
+      if (frame.status && frame.ended < since_text_) return;
+      use.uid = static_cast<Uid>(frame.uid);
+      use.account = frame.account;
+      const double part = part_in_period(frame);
+      use.sum.add({1, frame.state == "failed" ? 1 : 0,
+                   part * frame.seconds * static_cast<double>(frame.cores), part * frame.cpu_seconds});
+    });
+    if (use.sum.attempts == 0 && volume.began < since_ &&
+        (record == nullptr || !has_attempts_in_period(*record)))
+      use.gaps.clear();
+    return use;
+  }
+
+  double part_in_period(const Frame& frame) const {
+    if (frame.started >= since_text_ || frame.seconds <= 0) return 1;
+    const std::chrono::duration<double> before = since_ - annals::time_in(frame.started).value_or(since_);
+    return std::clamp(1 - before.count() / frame.seconds, 0.0, 1.0);
+  }
+
+  const Recent& recent_;
+  WallTime since_;
+  std::string since_text_;
+  std::map<std::uint32_t, const JobRecord*> records_;
+};
+
+Cell hours_in(double seconds) { return Fine{seconds / 3600}; }
+
+void print_jobs(const std::vector<JobsUse>& uses, bool json) {
+  Table table({"job", "name", "user", "account", "attempts", "failed", "core_hours_held", "core_hours_used"},
+              json);
+  for (const JobsUse& use : uses) {
+    if (use.sum.attempts == 0) continue;
+    table.add({use.job, unless_empty(use.name), user_name(use.uid), unless_empty(use.account),
+               use.sum.attempts, use.sum.failed, hours_in(use.sum.held), hours_in(use.sum.used)});
+  }
+  table.print();
+}
+
+void print_sums(const std::vector<JobsUse>& uses, const Options& options) {
+  std::map<std::string_view, Sum> sums;
+  for (const JobsUse& use : uses) {
+    if (use.sum.attempts != 0)
+      sums[options.by == "user" ? user_name(use.uid) : std::string_view(use.account)].add(use.sum);
+  }
+  Table table({options.by, "attempts", "failed", "core_hours_held", "core_hours_used"}, options.json);
+  for (const auto& [name, sum] : sums)
+    table.add({unless_empty(name), sum.attempts, sum.failed, hours_in(sum.held), hours_in(sum.used)});
+  table.print();
+}
+
+int show_usage(const Options& options) try {
+  const auto cluster = client::Client::connect();
+  if (!cluster) return report(cluster.error());
+  const auto listed = client::list_jobs(**cluster, std::nullopt);
+  if (!listed) return report(listed.error());
+  const client::Answer<Recent> recent = Recent::ask(**cluster, 0);
+  if (!recent) return report(recent.error());
+  const WallTime since = std::max(parse_time(options.since).value_or(WallTime()), WallTime());
+  const std::vector<JobsUse> uses = Survey(*recent, *listed, since).run();
+
+  // The folder is made with its first job, in one that exists already.
+  const bool has_gaps = std::ranges::any_of(uses, [](const JobsUse& use) { return !use.gaps.empty(); });
+  if (!recent->is_folder_here &&
+      (has_gaps || !exists(std::filesystem::path(recent->book.folder).parent_path())))
+    return complain(final_no, recent->absence());
+  if (options.by == "job") {
+    print_jobs(uses, options.json);
+  } else {
+    print_sums(uses, options);
+  }
+  for (const JobsUse& use : uses) {
+    for (const Gap& gap : use.gaps) {
+      if (!gap.is_slight) warn(fmt::format("job {}: {}", use.job, gap.text));
+    }
+  }
+  for (const Gap& trouble : recent->troubles) warn(trouble.text);
+  return success;
+} catch (const std::runtime_error& error) {
+  return complain(final_no, error.what());
+}
+
+const Command usage(
+    "usage", "Show the core-hours that needs have held and used", [](CLI::App& app) -> Action {
+      const auto options = std::make_shared<Options>();
+      app.add_option("--since", options->since,
+                     "Count only from then: such as 12h, 7d, 2027-01-31 or '2027-01-31 18:00'")
+          ->type_name("TIME")
+          ->check([](const std::string& text) {
+            return parse_time(text) ? ""
+                                    : "it is not a time, such as 12h, 7d, 2027-01-31 or '2027-01-31 18:00'";
+          });
+      app.add_option("--by", options->by, "What each row is. The default is user")
+          ->check(CLI::IsMember({"user", "account", "job"}));
+      add_json(app, options->json);
+      app.footer(
+          "It reads the farm's history. HELD is each attempt's cores times its running time, and USED is the "
+          "processor\n"
+          "time of its real programs. Running attempts count so far. Work that asks for no room is not "
+          "counted.");
+      return [options] { return show_usage(*options); };
+    });
+
+}  // namespace
+}  // namespace vproc::cli

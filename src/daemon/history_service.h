@@ -1,0 +1,23 @@
+// This node's part in keeping the history, and in answering for it. It lasts for one incarnation.
+#pragma once
+
+#include "daemon/sessions.h"
+#include "history/scribe.h"
+#include "history/witness.h"
+
+namespace vproc {
+
+class HistoryService {
+ public:
+  HistoryService(Node& node, Sessions& sessions, Ledger& ledger);
+
+  void write_in(history::Book& book) { scribe_.write_in(book); }
+  std::size_t size() const { return witness_.size() + dossiers_.size(); }
+
+ private:
+  history::Witness witness_;
+  history::Dossiers dossiers_;
+  history::Scribe scribe_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,1 @@
+vproc_library(history USES vproc_jobs vproc_room)

@@ -1,0 +1,82 @@
+// The history as the deciding code sees it: something to which a job's attempts can be added.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <tl/expected.hpp>
+#include <vector>
+
+#include "jobs/job_record.h"
+#include "vproc/attempt.h"
+
+namespace vproc::history {
+
+struct JobFacts {
+  JobId id;
+  WallTime began{};  // Tells apart the jobs that have had one number, even in different clusters.
+  Uid uid{};
+  std::string account;
+
+  static JobFacts of(const Job& job) {
+    return {job.id, std::chrono::floor<WallTime>(Duration(job.began_ns)), job.uid, job.account};
+  }
+};
+
+// What a job's record says of its attempts, by which a reader can tell whether any is missing.
+struct Reckoning {
+  std::string name;
+  std::uint64_t attempts = 0;  // At least so many have begun.
+  bool is_in_doubt = false;    // A node failed, whose last word may have been lost.
+  bool lost_witnesses = false;
+
+  static Reckoning of(const JobRecord& job) {
+    const Progress& progress = job.progress.or_blank();
+    return {job.name, progress.total.begun, progress.is_in_doubt || job.has_lost_processes() != false,
+            job.has_notice(witnesses_lost)};
+  }
+};
+
+struct Page {
+  static constexpr std::size_t most_attempts = 2000;
+  JobFacts job;
+  std::vector<Attempt> attempts;
+  std::optional<Reckoning> reckoning;  // Once the job has ended.
+};
+
+// Where the history is, and who writes it.
+struct Shelfmark {
+  std::string folder;  // Empty if the farm keeps none.
+  Uid writer{};
+};
+
+class Book {
+ public:
+  using Outcome = tl::expected<void, std::string>;
+
+  virtual Shelfmark shelfmark() const = 0;
+  // Adds those attempts that it lacks, or has only as presumed. On success they are on disk. It fails if a
+  // later `term` has written for that job. One call at a time, and `done` is never called inside it.
+  virtual void write(ViewNumber term, const Page& page, std::function<void(Outcome)> done) = 0;
+  // Between calls, when no more are expected: it may give up what it keeps to make them quick.
+  virtual void rest() = 0;
+
+ protected:
+  ~Book() = default;
+};
+
+// A question for the scribe: which attempts are running, or have ended and may not be in the book yet?
+struct Inquiry {
+  using Place = std::pair<JobId, Attempt::Key>;
+  std::uint32_t job = 0;  // 0 for all.
+  Place from;
+};
+
+struct Unwritten {
+  Shelfmark book;
+  std::string trouble;      // Why the book cannot be written, if it cannot.
+  std::vector<Page> pages;  // One for each job that is not closed, though it be empty.
+  std::optional<Inquiry::Place> next;
+};
+
+}  // namespace vproc::history

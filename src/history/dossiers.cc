@@ -1,0 +1,197 @@
+#include "history/dossiers.h"
+
+namespace vproc::history {
+namespace {
+
+constexpr Duration review_period = 1s;
+// In this time, a node to which a dead one's attempt had just moved will usually have said so.
+constexpr Duration presumption_delay = 2s;
+constexpr Duration closing_delay = 3s;  // After a job's end, for its last reports to reach its record.
+constexpr Duration memory_span = 30s;  // Of what the scribe has written for a closed job. Others may yet ask.
+constexpr Duration ledger_patience = 10s;
+
+}  // namespace
+
+Attempt Dossier::Running::as_of(Instant now) const {
+  Attempt latest = attempt;
+  latest.is_away = host.node == no_node;
+  if (!latest.is_away) latest.age(now - heard);
+  return latest;
+}
+
+bool Dossier::has_written(const Items::Item& item) const {
+  const auto found = written.find(item.attempt);
+  return found != written.end() && (item.is_presumed || !found->second);
+}
+
+Dossiers::Dossiers(Roster& roster, Timers& timers, Post& post, Ledger& ledger)
+    : roster_(roster), timers_(timers), post_(post), ledger_(ledger), review_timer_(timers, [this] {
+        review();
+      }) {
+  post.on<News>([this](Incarnation from, News&& news) { on(from, std::move(news.page)); });
+  post.on<Written>([this](Incarnation from, const Written& answer) { on(from, answer); });
+  post.on<Departed>([this](Incarnation from, const Departed& news) {
+    if (Dossier::Running* running = find(news.job, news.attempt, from))
+      *running = {running->as_of(timers_.now())};
+  });
+  post.on<Uses>([this](Incarnation from, const Uses& news) {
+    for (const Uses::Use& use : news.uses) {
+      Dossier::Running* running = find(news.job, use.attempt, from);
+      if (running == nullptr) continue;
+      running->attempt.cpu_us = use.cpu_us;
+      running->attempt.peak_memory = use.peak_memory;
+    }
+  });
+  roster.on_change(std::bind_front(&Dossiers::on_view_change, this));
+}
+
+Dossier* Dossiers::find(JobId job) {
+  const auto found = jobs_.find(job);
+  return found != jobs_.end() ? &found->second : nullptr;
+}
+
+Dossier::Running* Dossiers::find(JobId job, Attempt::Key attempt, Incarnation host) {
+  Dossier* dossier = find(job);
+  if (dossier == nullptr) return nullptr;
+  const auto found = dossier->running.find(attempt);
+  return found != dossier->running.end() && found->second.host == host ? &found->second : nullptr;
+}
+
+bool Dossiers::is_keeper(JobId job) const { return keepers_of(roster_, job).contains(roster_.self()); }
+
+void Dossiers::on(Incarnation from, Page page) {
+  Dossier& dossier = jobs_[page.job.id];
+  dossier.job = std::move(page.job);
+  const bool keeps = is_keeper(dossier.job.id);
+  if (keeps && !dossier.closing) await_end(dossier);
+  for (Attempt& attempt : page.attempts) {
+    if (keeps || attempt.status) take(dossier, from, std::move(attempt));
+  }
+  if (page.reckoning && !dossier.closed) dossier.reckoning = std::move(page.reckoning);
+  review_timer_.set_within(review_period);
+  on_news();
+}
+
+// Different nodes' words of one attempt may come in any order.
+void Dossiers::take(Dossier& dossier, Incarnation from, Attempt attempt) {
+  const Attempt::Key key = attempt.key();
+  if (dossier.has_written({key, attempt.is_presumed})) return;
+  if (const auto ended = dossier.ended.find(key); ended != dossier.ended.end()) {
+    const Attempt& known = ended->second.attempt;
+    if (!known.is_presumed || attempt.is_presumed || attempt.moves < known.moves) return;
+    dossier.ended.erase(ended);
+    --held_;
+  }
+  if (const auto running = dossier.running.find(key); running != dossier.running.end()) {
+    if (attempt.moves < running->second.attempt.moves) return;
+    dossier.running.erase(running);
+  }
+  if (attempt.status) return hold(dossier, std::move(attempt), {});
+  dossier.running[key] = {std::move(attempt), from, timers_.now()};
+}
+
+void Dossiers::hold(Dossier& dossier, Attempt attempt, Duration delay) {
+  if (held_ >= most_held) return;
+  const Attempt::Key key = attempt.key();
+  dossier.ended[key] = {std::move(attempt), timers_.now() + delay};
+  ++held_;
+}
+
+void Dossiers::let_go(Dossier& dossier, const Items& written) {
+  for (const Items::Item& item : written.attempts) {
+    const auto ended = dossier.ended.find(item.attempt);
+    if (ended == dossier.ended.end() || (item.is_presumed && !ended->second.attempt.is_presumed)) continue;
+    dossier.ended.erase(ended);
+    --held_;
+  }
+  if (!written.has_reckoning) return;
+  dossier.reckoning.reset();
+  dossier.closed = timers_.now();
+}
+
+template <class IsLost>
+void Dossiers::presume_lost(Dossier& dossier, Duration delay, IsLost is_lost) {
+  std::erase_if(dossier.running, [&](const auto& entry) {
+    if (!is_lost(entry.second.host)) return false;
+    Attempt attempt = entry.second.as_of(timers_.now());
+    attempt.status = Status::node_failure();
+    attempt.is_presumed = true;
+    hold(dossier, std::move(attempt), delay);
+    return true;
+  });
+  review_timer_.set_within(review_period);
+  on_news();
+}
+
+void Dossiers::on_view_change(const ViewChange& change) {
+  const auto is_dead = [this](Incarnation host) { return host.node != no_node && !roster_.is_alive(host); };
+  for (auto& [job, dossier] : jobs_) {
+    if (change.died.any()) presume_lost(dossier, presumption_delay, is_dead);
+    if (!is_keeper(job)) dossier.running.clear();  // We would not hear of their ends.
+  }
+}
+
+void Dossiers::await_end(Dossier& dossier) {
+  const JobId job = dossier.job.id;
+  dossier.closing.emplace(timers_, [this, job] { reckon(job); });
+  const auto on_end = [this, job](const Result<JobRecord>&) {
+    if (Dossier* ended = find(job); ended != nullptr && ended->closing) ended->closing->set(closing_delay);
+  };
+  ledger_.await_end(job, on_end, Urgency::lazy);
+}
+
+// An attempt that left one node and never came to another was lost on its way. One that seems to run on a
+// living node has ended there, and that node will say so or die.
+void Dossiers::reckon(JobId job) {
+  ledger_.get(job, ledger_patience, [this, job](const Result<JobRecord>& record) {
+    Dossier* dossier = find(job);
+    if (dossier == nullptr || !dossier->closing) return;
+    if (!record && is_retryable(record.error())) return dossier->closing->set(review_period);
+    if (record && !dossier->closed) dossier->reckoning = Reckoning::of(*record);
+    if (!record) dossier->closed = timers_.now();
+    presume_lost(*dossier, {}, [](Incarnation host) { return host.node == no_node; });
+  });
+}
+
+void Dossiers::ask_scribe(const Dossier& dossier) {
+  AskWritten question{dossier.job.id, {.has_reckoning = dossier.reckoning.has_value()}};
+  for (const auto& [key, ended] : dossier.ended) {
+    if (question.held.attempts.size() == Page::most_attempts) break;
+    if (ended.due <= timers_.now()) question.held.attempts.push_back({key, ended.attempt.is_presumed});
+  }
+  const NodeId scribe = scribe_of(roster_);
+  if (!question.held.empty() && scribe != no_node)
+    post_.send(scribe, question, Urgency::lazy, Bearing::none());
+}
+
+void Dossiers::on(Incarnation scribe, const Written& answer) {
+  Dossier* dossier = find(answer.job);
+  if (dossier == nullptr) return;
+  let_go(*dossier, answer.written);
+  Page page{dossier->job};
+  for (const Items::Item& item : answer.lacking.attempts) {
+    const auto ended = dossier->ended.find(item.attempt);
+    if (ended != dossier->ended.end()) page.attempts.push_back(ended->second.attempt);
+  }
+  if (answer.lacking.has_reckoning) page.reckoning = dossier->reckoning;
+  if (!answer.lacking.empty()) post_.send(scribe, News{std::move(page)}, Urgency::prompt, Bearing::none());
+  if (answer.written.attempts.size() > Page::most_attempts / 2) ask_scribe(*dossier);
+}
+
+void Dossiers::review() {
+  const bool is_scribe = scribe_of(roster_) == roster_.here();
+  std::erase_if(jobs_, [&](const auto& entry) {
+    const Dossier& dossier = entry.second;
+    if (!dossier.ended.empty() || !dossier.running.empty() || dossier.reckoning) return false;
+    return !dossier.closing || (dossier.closed && timers_.now() - *dossier.closed >= memory_span);
+  });
+  for (auto& [job, dossier] : jobs_) {
+    if (!is_scribe) ask_scribe(dossier);
+    if (dossier.closed && dossier.closing && !dossier.running.empty())
+      dossier.closing->set_within(closing_delay);
+    if (!dossier.ended.empty() || dossier.reckoning || dossier.closed)
+      review_timer_.set_within(review_period);
+  }
+}
+
+}  // namespace vproc::history

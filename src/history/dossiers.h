@@ -1,0 +1,77 @@
+// The attempts that this node holds until they are written, job by job: protocol.h.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "history/protocol.h"
+#include "jobs/ledger.h"
+
+namespace vproc::history {
+
+struct Dossier {
+  struct Running {
+    Attempt attempt;
+    Incarnation host;  // None between two nodes.
+    Instant heard;     // When it had lasted as long as it says.
+
+    Attempt as_of(Instant now) const;
+  };
+  struct Ended {
+    Attempt attempt;
+    Instant due;  // It is not written before this.
+  };
+
+  bool has_written(const Items::Item& item) const;
+
+  JobFacts job;
+  std::map<Attempt::Key, Running> running;
+  std::map<Attempt::Key, Ended> ended;
+  std::optional<Reckoning> reckoning;
+  std::optional<Timer> closing;   // Only on a node that is, or has been, one of its keepers.
+  std::optional<Instant> closed;  // When its reckoning was known to be written.
+  // Those that this node has written, and whether each was presumed.
+  absl::flat_hash_map<Attempt::Key, bool> written;
+  bool is_opened = false;  // This node has written for it.
+};
+
+class Dossiers {
+ public:
+  // Of ended attempts, while the book cannot be written. The job's reckoning then shows how many are missing.
+  static constexpr std::size_t most_held = 500'000;
+
+  Dossiers(Roster& roster, Timers& timers, Post& post, Ledger& ledger);
+
+  std::function<void()> on_news = [] {};  // There may be more to write.
+  std::map<JobId, Dossier>& all() { return jobs_; }
+  void let_go(Dossier& dossier, const Items& written);
+  std::size_t size() const { return jobs_.size(); }
+  std::size_t held() const { return held_; }
+
+ private:
+  Dossier* find(JobId job);
+  Dossier::Running* find(JobId job, Attempt::Key attempt, Incarnation host);
+  bool is_keeper(JobId job) const;
+  void on(Incarnation from, Page page);
+  void on(Incarnation scribe, const Written& answer);
+  void take(Dossier& dossier, Incarnation from, Attempt attempt);
+  void hold(Dossier& dossier, Attempt attempt, Duration delay);
+  template <class IsLost>
+  void presume_lost(Dossier& dossier, Duration delay, IsLost is_lost);
+  void await_end(Dossier& dossier);
+  void reckon(JobId job);
+  void on_view_change(const ViewChange& change);
+  void ask_scribe(const Dossier& dossier);
+  void review();
+
+  Roster& roster_;
+  Timers& timers_;
+  Post& post_;
+  Ledger& ledger_;
+  std::map<JobId, Dossier> jobs_;
+  std::size_t held_ = 0;
+  Timer review_timer_;
+};
+
+}  // namespace vproc::history

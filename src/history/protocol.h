@@ -1,0 +1,85 @@
+// How each attempt gets into the history once.
+//
+// The node where an attempt runs tells the job's *keepers*, which are the coordinators and the job's origin,
+// when it begins, moves and ends. One coordinator is the *scribe*, and writes those that have ended. That
+// node and every keeper hold an ended attempt until the scribe says that it is written, and give it to a
+// scribe that lacks it. The book drops repeats. If the node dies, the keepers presume its attempts lost.
+#pragma once
+
+#include <set>
+#include <string_view>
+#include <vector>
+
+#include "history/book.h"
+#include "link/roster.h"
+#include "room/protocol.h"
+
+namespace vproc::history {
+
+inline std::set<Incarnation> keepers_of(const Roster& roster, JobId job) {
+  std::set<Incarnation> keepers;
+  const auto add = [&](NodeId node) {
+    if (roster.is_up(node)) keepers.insert(roster.incarnation_of(node));
+  };
+  for (const NodeId node : roster.view().coordinators) add(node);
+  add(job.origin());
+  return keepers;
+}
+
+// The first coordinator writes the ledger, and the matcher is as busy, so it is neither if there is a third.
+inline NodeId scribe_of(const Roster& roster) {
+  NodeId scribe = no_node;
+  for (const NodeId node : roster.view().coordinators) {
+    if (roster.is_up(node) && (scribe == no_node || node != room::matcher_of(roster))) scribe = node;
+  }
+  return scribe;
+}
+
+// Attempts that have ended, or are running on the sender.
+struct News {
+  static constexpr std::string_view name = "Attempts";
+  Page page;
+};
+
+struct Departed {
+  static constexpr std::string_view name = "AttemptDeparted";
+  JobId job;
+  Attempt::Key attempt;
+};
+
+struct Uses {
+  static constexpr std::string_view name = "AttemptsUse";
+  struct Use {
+    Attempt::Key attempt;
+    std::uint64_t cpu_us = 0, peak_memory = 0;
+  };
+  JobId job;
+  std::vector<Use> uses;
+};
+
+// Names some of what a node holds for a job.
+struct Items {
+  struct Item {
+    Attempt::Key attempt;
+    bool is_presumed = false;
+  };
+  std::vector<Item> attempts;
+  bool has_reckoning = false;
+
+  bool empty() const { return attempts.empty() && !has_reckoning; }
+};
+
+struct AskWritten {
+  static constexpr std::string_view name = "AskWritten";
+  JobId job;
+  Items held;
+};
+
+// What is in neither is yet to be written.
+struct Written {
+  static constexpr std::string_view name = "Written";
+  JobId job;
+  Items written, lacking;
+};
+
+}  // namespace vproc::history

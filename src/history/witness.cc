@@ -1,0 +1,141 @@
+#include "history/witness.h"
+
+#include <algorithm>
+
+#include "base/callbacks.h"
+
+namespace vproc::history {
+namespace {
+
+constexpr Duration use_delay = 2s;
+
+}  // namespace
+
+Witness::Witness(Roster& roster, Timers& timers, Post& post, Kernel& kernel, room::Room& room)
+    : roster_(roster), timers_(timers), post_(post), room_(room), use_timer_(timers, [this] {
+        tell_uses();
+      }) {
+  room::RoomHooks& hooks = room.hooks();
+  add_listener(hooks.began, std::bind_front(&Witness::on_began, this));
+  add_listener(hooks.arrived, [this](Vproc& process, const std::string&) { on_arrived(process); });
+  add_listener(hooks.departed, std::bind_front(&Witness::on_departed, this));
+  add_listener(hooks.ended,
+               [this](Vproc& process, const std::string&, Status status) { on_ended(process, status); });
+  add_listener(hooks.refused,
+               [this](const Vproc& process, const std::string& command, const NeedFacts& need) {
+                 tell_end(process.job(), {.pid = process.pid().number,
+                                          .need = need,
+                                          .command = command,
+                                          .as_of = room_.wall_time(),
+                                          .node = roster_.here(),
+                                          .machine = roster_.machine(),
+                                          .status = Status::exited(1)});
+               });
+  // A program may have been at its largest between two readings, or have ended before the first.
+  add_listener(hooks.tenant_ended, [this](const Vproc& tenant) {
+    if (Running* running = find(tenant)) note_use(*running, 0, Kernel::usage_of(tenant).max_rss_kib << 10);
+  });
+  add_listener(kernel.hooks().metered,
+               [this](const Vproc& process, std::uint64_t more_cpu_us, std::int64_t more_memory) {
+                 Running* running = find(process);
+                 if (running == nullptr) return;
+                 running->memory = std::max<std::int64_t>(running->memory + more_memory, 0);
+                 note_use(*running, more_cpu_us, running->memory);
+               });
+  roster.on_change([this](const ViewChange&) { greet_new_coordinators(); });
+}
+
+void Witness::on_began(Vproc& process, const std::string& command) {
+  Attempt& attempt = Kernel::attempt_of(process);
+  attempt = {
+      .pid = process.pid().number, .need = attempt.need, .command = command, .started = room_.wall_time()};
+  attempt.as_of = *attempt.started;
+  follow(process);
+}
+
+void Witness::on_arrived(Vproc& process) {
+  Attempt& attempt = Kernel::attempt_of(process);
+  const WallTime now = std::max(room_.wall_time(), attempt.as_of);
+  if (!std::exchange(attempt.is_away, false)) attempt.age(now - attempt.as_of);
+  attempt.as_of = now;
+  ++attempt.moves;
+  follow(process);
+}
+
+void Witness::follow(Vproc& process) {
+  const Running& running = running_[Kernel::tenancy_of(process)->hold] = {&process, timers_.now()};
+  tell(keepers_of(roster_, process.job().id), News{{JobFacts::of(process.job()), {as_of_now(running)}}});
+}
+
+// A move has sent the record already, and so counts as time held. A need that is parked keeps it as left
+// here.
+void Witness::on_departed(Vproc& process) {
+  const auto running = running_.extract(Kernel::tenancy_of(process)->hold);
+  if (!running) return;
+  Attempt& attempt = Kernel::attempt_of(process) = as_of_now(running.mapped());
+  attempt.is_away = true;
+  tell(keepers_of(roster_, process.job().id), Departed{process.job().id, attempt.key()});
+}
+
+void Witness::on_ended(Vproc& process, Status status) {
+  const auto running = running_.extract(Kernel::tenancy_of(process)->hold);
+  if (!running) return;
+  Attempt attempt = as_of_now(running.mapped());
+  attempt.status = status;
+  tell_end(process.job(), std::move(attempt));
+}
+
+void Witness::tell_end(const Job& job, Attempt attempt) {
+  std::set<Incarnation> holders = keepers_of(roster_, job.id);
+  holders.insert(roster_.self());
+  tell(holders, News{{JobFacts::of(job), {std::move(attempt)}}});
+}
+
+Witness::Running* Witness::find(const Vproc& tenant) {
+  const Tenancy* tenancy = Kernel::tenancy_of(tenant);
+  const auto found = tenancy != nullptr ? running_.find(tenancy->hold) : running_.end();
+  return found != running_.end() ? &found->second : nullptr;
+}
+
+void Witness::note_use(Running& running, std::uint64_t more_cpu_us, std::uint64_t memory) {
+  Attempt& attempt = Kernel::attempt_of(*running.process);
+  attempt.cpu_us += more_cpu_us;
+  attempt.peak_memory = std::max(attempt.peak_memory, memory);
+  running.has_untold_use = true;
+  use_timer_.set_within(use_delay);
+}
+
+Attempt Witness::as_of_now(const Running& running) const {
+  Attempt attempt = Kernel::attempt_of(*running.process);
+  attempt.age(timers_.now() - running.since);
+  attempt.node = roster_.here();
+  attempt.machine = roster_.machine();
+  return attempt;
+}
+
+// A beginning or an end shares its packet with the prompt report that progress::Reporter sends the same
+// nodes.
+template <class Message>
+void Witness::tell(const std::set<Incarnation>& nodes, const Message& message) {
+  for (const Incarnation node : nodes) post_.send(node, message, Urgency::lazy, Bearing::none());
+}
+
+void Witness::tell_uses() {
+  std::map<JobId, std::vector<Uses::Use>> by_job;
+  for (auto& [hold, running] : running_) {
+    if (!std::exchange(running.has_untold_use, false)) continue;
+    const Attempt& attempt = Kernel::attempt_of(*running.process);
+    by_job[running.process->job().id].push_back({attempt.key(), attempt.cpu_us, attempt.peak_memory});
+  }
+  for (auto& [job, uses] : by_job) tell(keepers_of(roster_, job), Uses{job, std::move(uses)});
+}
+
+void Witness::greet_new_coordinators() {
+  std::set<Incarnation> newcomers = keepers_of(roster_, {});
+  for (const Incarnation known : std::exchange(coordinators_, newcomers)) newcomers.erase(known);
+  if (newcomers.empty()) return;
+  for (const auto& [hold, running] : running_)
+    tell(newcomers, News{{JobFacts::of(running.process->job()), {as_of_now(running)}}});
+}
+
+}  // namespace vproc::history

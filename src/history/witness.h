@@ -1,0 +1,51 @@
+// Follows the attempts that run on this node, and tells their jobs' keepers: protocol.h. An attempt's record
+// is in its first process's Tenancy, and so moves with it.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "history/protocol.h"
+#include "room/room.h"
+
+namespace vproc::history {
+
+class Witness {
+ public:
+  // Adds itself to the room's hooks and to KernelHooks::metered.
+  Witness(Roster& roster, Timers& timers, Post& post, Kernel& kernel, room::Room& room);
+
+  std::size_t size() const { return running_.size(); }
+
+ private:
+  struct Running {
+    Vproc* process;
+    Instant since;            // The `as_of` of its record.
+    std::int64_t memory = 0;  // Of its programs here, now.
+    bool has_untold_use = false;
+  };
+
+  void on_began(Vproc& process, const std::string& command);
+  void on_arrived(Vproc& process);
+  void on_departed(Vproc& process);
+  void on_ended(Vproc& process, Status status);
+  void follow(Vproc& process);
+  Running* find(const Vproc& tenant);
+  void note_use(Running& running, std::uint64_t more_cpu_us, std::uint64_t memory);
+  Attempt as_of_now(const Running& running) const;
+  void tell_end(const Job& job, Attempt attempt);
+  template <class Message>
+  void tell(const std::set<Incarnation>& nodes, const Message& message);
+  void tell_uses();
+  void greet_new_coordinators();
+
+  Roster& roster_;
+  Timers& timers_;
+  Post& post_;
+  const room::Room& room_;
+  std::map<HoldId, Running> running_;
+  std::set<Incarnation> coordinators_;  // Those that know of all in `running_`.
+  Timer use_timer_;
+};
+
+}  // namespace vproc::history

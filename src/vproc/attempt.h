@@ -1,0 +1,46 @@
+// One run of a need's command, as the farm's history has it: docs/history.md.
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "base/ids.h"
+#include "vproc/signal.h"
+
+namespace vproc {
+
+// What is known of an attempt from the moment that it is queued.
+struct NeedFacts {
+  std::string name, log;  // From `need --name` and `--log`. The log's path is absolute.
+  std::uint32_t attempt = 1;
+  std::chrono::milliseconds queued{};  // Since 1970.
+  std::uint32_t cores = 0;
+  std::uint64_t memory = 0;  // 0 while it depends on the node.
+};
+
+struct Attempt {
+  using Key = std::pair<std::uint32_t, std::int64_t>;  // Tells apart those of one job.
+
+  std::uint32_t pid = 0;
+  NeedFacts need;
+  std::string command;
+  std::optional<std::chrono::milliseconds> started;  // Never, if no node could meet it.
+  std::chrono::milliseconds lasted{}, as_of{};       // How long it had held room, and by when.
+  bool is_away = false;                              // From every node's room: it is moving, or is parked.
+  NodeId node{};                                     // The latest.
+  std::string machine;
+  std::uint32_t moves = 0;
+  std::uint64_t cpu_us = 0, peak_memory = 0;  // Of its real programs together.
+  std::optional<Status> status;
+  bool is_presumed = false;  // Its node failed, and nobody saw it end.
+
+  void age(std::chrono::nanoseconds span) {
+    lasted += std::chrono::floor<std::chrono::milliseconds>(span);
+    as_of += std::chrono::floor<std::chrono::milliseconds>(span);
+  }
+  Key key() const { return {pid, started.value_or(need.queued).count()}; }
+};
+
+}  // namespace vproc

@@ -1,0 +1,1 @@
+vproc_test(annals USES vproc_annals)
