@@ -7,7 +7,7 @@ import warnings
 from typing import Any, Iterator, Optional, Sequence, Union
 
 from .errors import TryAgain, UsageError, error_for
-from .records import Frame, Job, Node, Process, Usage
+from .records import Account, Frame, Job, Node, Process, Usage
 
 Command = Union[str, Sequence[object]]  # Shell text, or a script or program and its arguments.
 NodeName = Union[int, str]  # A node's number, or a machine's name.
@@ -32,15 +32,16 @@ class Cluster:
 
     def run(self, command: Command, *, input: str = "", cwd=None, place: Optional[str] = None,
             grace: Optional[float] = None, name: Optional[str] = None, retry: Optional[int] = None,
-            needs: Sequence[str] = ()) -> subprocess.CompletedProcess:
+            needs: Sequence[str] = (), account: Optional[str] = None, priority: Optional[int] = None) -> subprocess.CompletedProcess:
         """Runs a job to its end, and gives its status and output. Any status is a result, not an error."""
-        return self._call(["run", *_launch(command, needs, place=place, grace=grace, name=name, retry=retry)],
-                          input=input, cwd=cwd)
+        words = _launch(command, needs, place=place, grace=grace, name=name, retry=retry, account=account, priority=priority)
+        return self._call(["run", *words], input=input, cwd=cwd)
 
     def start(self, command: Command, *, cwd=None, place: Optional[str] = None, output=None,
-              name: Optional[str] = None, retry: Optional[int] = None, needs: Sequence[str] = ()) -> int:
+              name: Optional[str] = None, retry: Optional[int] = None, needs: Sequence[str] = (),
+              account: Optional[str] = None, priority: Optional[int] = None) -> int:
         """Starts a detached job, and gives its ID. It writes to `output`, or to vp-JOB.out in its directory."""
-        words = _launch(command, needs, place=place, output=output, name=name, retry=retry)
+        words = _launch(command, needs, place=place, output=output, name=name, retry=retry, account=account, priority=priority)
         return int(self._output(["run", "--detach", *words], cwd=cwd))
 
     def resume(self, job: int) -> int:
@@ -83,6 +84,23 @@ class Cluster:
     def usage(self, since: Optional[str] = None, by: str = "user") -> list[Usage]:
         """Core-hours by user, account or job, since a time such as "12h" or "2027-01-31". It warns as `frames` does."""
         return self._recall(Usage, "usage", *_options(since=since, by=by))
+
+    def priority(self, job: int, priority: int) -> None:
+        self._output(["priority", job, priority])
+
+    def limit(self, job: int, *, cores: Union[int, str, None] = None, memory: Union[int, str, None] = None) -> None:
+        """Sets the most cores that the job may hold, or the memory of each need that has yet to begin. "none" lifts either."""
+        self._output(["limit", job, *_options(cores=cores, memory=memory)])
+
+    def requeue(self, pid: int) -> None:
+        """Ends that attempt of a `need --retry`, and queues another."""
+        self._output(["requeue", pid])
+
+    def accounts(self) -> list[Account]:
+        return self._list(Account, "share")
+
+    def share(self, account: str, weight: int, group: Optional[str] = None) -> None:
+        self._output(["share", account, weight, *_options(group=group)])
 
     def kill(self, pid: Optional[int] = None, *, group: Optional[int] = None, session: Optional[int] = None,
              job: Optional[int] = None, signal: Union[int, str] = "TERM", request_id: Optional[str] = None,

@@ -39,6 +39,8 @@ class Node(Record):
     cores_held: Optional[int]  # By `need`. None while that is not known.
     memory_held: Optional[int]
     tags: str  # Separated by commas.
+    devices: str  # Such as "gpu=2".
+    devices_held: Optional[str]
     role: str  # worker, coordinator or no-work
     why: str  # It is suspect or down.
 
@@ -58,6 +60,10 @@ class Job(Record):
     lost: Optional[bool]  # Whether node failure has killed any of its processes. None if nobody can tell.
     cpu_seconds: float
     memory: Optional[int]  # Resident bytes of its real programs.
+    account: str
+    priority: int
+    cores_limit: Optional[int]
+    memory_limit: Optional[int]
     started: str
     ended: Optional[str]
     command: str
@@ -104,3 +110,13 @@ class Usage(Record):
     account: Optional[str] = None
     job: Optional[int] = None
     name: Optional[str] = None
+
+
+@dataclasses.dataclass(frozen=True)
+class Account(Record):
+    name: str
+    weight: int
+    group: Optional[str]  # Only its members may use the account.
+    cores_held: Optional[int]
+    memory_held: Optional[int]
+    jobs_waiting: Optional[int]

@@ -9,6 +9,7 @@
 
 #include "base/callbacks.h"
 #include "base/numbers.h"
+#include "room/shares.h"
 
 namespace vproc::annals {
 namespace {
@@ -95,7 +96,7 @@ Frame Frame::of(const history::JobFacts& job, std::string_view user, const Attem
   Frame frame{.job = job.id.number,
               .uid = static_cast<std::uint64_t>(job.uid),
               .user = std::string(user),
-              .account = job.account,
+              .account = std::string(room::account_name(job.account)),
               .pid = attempt.pid,
               .name = need.name,
               .attempt = need.attempt,

@@ -1,12 +1,15 @@
 #include "history/dossiers.h"
 
+#include <algorithm>
+
 namespace vproc::history {
 namespace {
 
 constexpr Duration review_period = 1s;
 // In this time, a node to which a dead one's attempt had just moved will usually have said so.
 constexpr Duration presumption_delay = 2s;
-constexpr Duration closing_delay = 3s;  // After a job's end, for its last reports to reach its record.
+// After a job's end, its last reports take a moment to reach its record.
+constexpr Duration closing_delay = 500ms, closing_patience = 3s;
 constexpr Duration memory_span = 30s;  // Of what the scribe has written for a closed job. Others may yet ask.
 constexpr Duration ledger_patience = 10s;
 
@@ -57,12 +60,14 @@ Dossier::Running* Dossiers::find(JobId job, Attempt::Key attempt, Incarnation ho
   return found != dossier->running.end() && found->second.host == host ? &found->second : nullptr;
 }
 
-bool Dossiers::is_keeper(JobId job) const { return keepers_of(roster_, job).contains(roster_.self()); }
+bool Dossiers::has_seat() const {
+  return std::ranges::count(roster_.view().coordinators, roster_.here()) != 0;
+}
 
 void Dossiers::on(Incarnation from, Page page) {
   Dossier& dossier = jobs_[page.job.id];
   dossier.job = std::move(page.job);
-  const bool keeps = is_keeper(dossier.job.id);
+  const bool keeps = has_seat();
   if (keeps && !dossier.closing) await_end(dossier);
   for (Attempt& attempt : page.attempts) {
     if (keeps || attempt.status) take(dossier, from, std::move(attempt));
@@ -127,7 +132,7 @@ void Dossiers::on_view_change(const ViewChange& change) {
   const auto is_dead = [this](Incarnation host) { return host.node != no_node && !roster_.is_alive(host); };
   for (auto& [job, dossier] : jobs_) {
     if (change.died.any()) presume_lost(dossier, presumption_delay, is_dead);
-    if (!is_keeper(job)) dossier.running.clear();  // We would not hear of their ends.
+    if (!has_seat()) dossier.running.clear();  // We would not hear of their ends.
   }
 }
 
@@ -147,6 +152,10 @@ void Dossiers::reckon(JobId job) {
     Dossier* dossier = find(job);
     if (dossier == nullptr || !dossier->closing) return;
     if (!record && is_retryable(record.error())) return dossier->closing->set(review_period);
+    const Tally total = record ? record->progress.or_blank().total : Tally();
+    const bool adds_up = total.begun != 0 && total.begun == total.done + total.failed;
+    if (!adds_up && ++dossier->closings * closing_delay < closing_patience)
+      return dossier->closing->set(closing_delay);
     if (record && !dossier->closed) dossier->reckoning = Reckoning::of(*record);
     if (!record) dossier->closed = timers_.now();
     presume_lost(*dossier, {}, [](Incarnation host) { return host.node == no_node; });

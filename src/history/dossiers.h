@@ -29,7 +29,8 @@ struct Dossier {
   std::map<Attempt::Key, Running> running;
   std::map<Attempt::Key, Ended> ended;
   std::optional<Reckoning> reckoning;
-  std::optional<Timer> closing;   // Only on a node that is, or has been, one of its keepers.
+  std::optional<Timer> closing;   // Only on a node that is, or has been, a coordinator.
+  int closings = 0;               // That found its record behind.
   std::optional<Instant> closed;  // When its reckoning was known to be written.
   // Those that this node has written, and whether each was presumed.
   absl::flat_hash_map<Attempt::Key, bool> written;
@@ -52,7 +53,7 @@ class Dossiers {
  private:
   Dossier* find(JobId job);
   Dossier::Running* find(JobId job, Attempt::Key attempt, Incarnation host);
-  bool is_keeper(JobId job) const;
+  bool has_seat() const;
   void on(Incarnation from, Page page);
   void on(Incarnation scribe, const Written& answer);
   void take(Dossier& dossier, Incarnation from, Attempt attempt);

@@ -1,12 +1,11 @@
 // How each attempt gets into the history once.
 //
-// The node where an attempt runs tells the job's *keepers*, which are the coordinators and the job's origin,
-// when it begins, moves and ends. One coordinator is the *scribe*, and writes those that have ended. That
-// node and every keeper hold an ended attempt until the scribe says that it is written, and give it to a
-// scribe that lacks it. The book drops repeats. If the node dies, the keepers presume its attempts lost.
+// The node where an attempt runs tells every coordinator when it begins, moves and ends. One of them is the
+// *scribe*, and writes those that have ended. That node and every coordinator hold an ended attempt until the
+// scribe says that it is written, and give it to a scribe that lacks it. The book drops repeats. If the node
+// dies, the coordinators presume its attempts lost.
 #pragma once
 
-#include <set>
 #include <string_view>
 #include <vector>
 
@@ -15,16 +14,6 @@
 #include "room/protocol.h"
 
 namespace vproc::history {
-
-inline std::set<Incarnation> keepers_of(const Roster& roster, JobId job) {
-  std::set<Incarnation> keepers;
-  const auto add = [&](NodeId node) {
-    if (roster.is_up(node)) keepers.insert(roster.incarnation_of(node));
-  };
-  for (const NodeId node : roster.view().coordinators) add(node);
-  add(job.origin());
-  return keepers;
-}
 
 // The first coordinator writes the ledger, and the matcher is as busy, so it is neither if there is a third.
 inline NodeId scribe_of(const Roster& roster) {

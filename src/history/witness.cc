@@ -43,6 +43,7 @@ Witness::Witness(Roster& roster, Timers& timers, Post& post, Kernel& kernel, roo
                  note_use(*running, more_cpu_us, running->memory);
                });
   roster.on_change([this](const ViewChange&) { greet_new_coordinators(); });
+  greet_new_coordinators();
 }
 
 void Witness::on_began(Vproc& process, const std::string& command) {
@@ -64,7 +65,7 @@ void Witness::on_arrived(Vproc& process) {
 
 void Witness::follow(Vproc& process) {
   const Running& running = running_[Kernel::tenancy_of(process)->hold] = {&process, timers_.now()};
-  tell(keepers_of(roster_, process.job().id), News{{JobFacts::of(process.job()), {as_of_now(running)}}});
+  tell(coordinators_, News{{JobFacts::of(process.job()), {as_of_now(running)}}});
 }
 
 // A move has sent the record already, and so counts as time held. A need that is parked keeps it as left
@@ -74,7 +75,7 @@ void Witness::on_departed(Vproc& process) {
   if (!running) return;
   Attempt& attempt = Kernel::attempt_of(process) = as_of_now(running.mapped());
   attempt.is_away = true;
-  tell(keepers_of(roster_, process.job().id), Departed{process.job().id, attempt.key()});
+  tell(coordinators_, Departed{process.job().id, attempt.key()});
 }
 
 void Witness::on_ended(Vproc& process, Status status) {
@@ -86,9 +87,10 @@ void Witness::on_ended(Vproc& process, Status status) {
 }
 
 void Witness::tell_end(const Job& job, Attempt attempt) {
-  std::set<Incarnation> holders = keepers_of(roster_, job.id);
-  holders.insert(roster_.self());
-  tell(holders, News{{JobFacts::of(job), {std::move(attempt)}}});
+  News news{{JobFacts::of(job)}};
+  news.page.attempts.push_back(std::move(attempt));
+  tell(coordinators_, news);
+  if (!coordinators_.contains(roster_.self())) tell({roster_.self()}, news);
 }
 
 Witness::Running* Witness::find(const Vproc& tenant) {
@@ -127,11 +129,14 @@ void Witness::tell_uses() {
     const Attempt& attempt = Kernel::attempt_of(*running.process);
     by_job[running.process->job().id].push_back({attempt.key(), attempt.cpu_us, attempt.peak_memory});
   }
-  for (auto& [job, uses] : by_job) tell(keepers_of(roster_, job), Uses{job, std::move(uses)});
+  for (auto& [job, uses] : by_job) tell(coordinators_, Uses{job, std::move(uses)});
 }
 
 void Witness::greet_new_coordinators() {
-  std::set<Incarnation> newcomers = keepers_of(roster_, {});
+  std::set<Incarnation> newcomers;
+  for (const NodeId node : roster_.view().coordinators) {
+    if (roster_.is_up(node)) newcomers.insert(roster_.incarnation_of(node));
+  }
   for (const Incarnation known : std::exchange(coordinators_, newcomers)) newcomers.erase(known);
   if (newcomers.empty()) return;
   for (const auto& [hold, running] : running_)

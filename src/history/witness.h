@@ -1,4 +1,4 @@
-// Follows the attempts that run on this node, and tells their jobs' keepers: protocol.h. An attempt's record
+// Follows the attempts that run on this node, and tells the coordinators: protocol.h. An attempt's record
 // is in its first process's Tenancy, and so moves with it.
 #pragma once
 

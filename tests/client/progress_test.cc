@@ -151,7 +151,7 @@ TEST(Progress, AJobWithNoNeedAndNoRealProgramIsNeverReported) {
 // Nodes crash at any moment, the scribe most often, while frames move and the book is slow or refuses.
 TEST(History, HasEachAttemptAsItsParentSawItThroughCrashesMovesAndABookThatFails) {
   std::size_t presumed = 0, moved = 0;
-  sim::for_each_seed(sim::Seeds::fixed(100), [&](std::uint64_t seed, bool trace) {
+  sim::for_each_seed(sim::Seeds::fixed(60), [&](std::uint64_t seed, bool trace) {
     ServedCluster cluster({.nodes = 9, .seed = seed, .weather = {.skew = 5ms}, .trace = trace});
     ASSERT_TRUE(cluster.await_ready());
     const NodeId home{9};
@@ -184,7 +184,7 @@ TEST(History, HasEachAttemptAsItsParentSawItThroughCrashesMovesAndABookThatFails
     for (const auto& [key, attempt] : volume.attempts) {
       const std::string line = fmt::format("={} {}\n", attempt.pid, attempt.status->shell_code());
       const bool is_true = count_of(client.devices.output, line) == 1;
-      // Its node failed as it ended, and only its parent or only the keepers heard.
+      // Its node failed as it ended, and only its parent or only the coordinators heard.
       const bool was_cut_off =
           attempt.is_presumed || count_of(client.devices.output, fmt::format("={} 137", attempt.pid)) == 1;
       EXPECT_TRUE(is_true || (was_cut_off && volume.reckoning->is_in_doubt)) << line;

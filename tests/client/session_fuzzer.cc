@@ -3,6 +3,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "base/invariant.h"
+#include "client/history_requests.h"
 #include "client/node_requests.h"
 #include "client/process_requests.h"
 #include "services.h"
@@ -15,7 +16,7 @@ using namespace client;
 constexpr std::array names{Ping::name,        ListNodes::name,    ListProcesses::name, SendSignal::name,
                            Resolve::name,     Migrate::name,      StartJob::name,      AttachJob::name,
                            DetachJob::name,   InterruptJob::name, WaitJob::name,       ListJobs::name,
-                           StreamFrame::name, ClientStops::name,  ExplainJob::name};
+                           StreamFrame::name, ClientStops::name,  ExplainJob::name,    ListUnwritten::name};
 constexpr int max_steps = 32;
 
 // A job to aim at, which writes, reads, and has a child on the other node.

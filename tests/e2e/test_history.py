@@ -71,12 +71,29 @@ class History(ClusterTest):
         self.assertEqual(states(), ["failed"] * 4)
         self.assertEqual((frames[moved.pid].node, frames[moved.pid].started), (ended.node, moved.started))
 
+    def test_python_steers_a_job_and_its_account_is_charged(self):
+        self.client.share("ocean", 3)
+        self.assertIn(("ocean", 3), [(account.name, account.weight) for account in self.client.accounts()])
+        job = self.client.start("need --retry 0 sleep 1000", account="ocean", priority=-2, output="/dev/null")
+        self.assertEqual(self.client.job(job).priority, -2)
+        first, = eventually(lambda: self.client.frames(job, "running"), "the frame")
+        self.client.priority(job, -7)
+        self.client.limit(job, cores=0)
+        self.client.requeue(first.pid)
+        eventually(lambda: [(f.attempt, f.state) for f in self.client.frames(job)] == [(1, "failed"), (2, "queued")], "the next attempt")
+        self.client.kill(job=job)
+        ended = self.client.wait(job)
+        self.assertEqual((ended.account, ended.priority, ended.cores_limit), ("ocean", -7, 0))
+        self.assertIn(("ocean", 1), [(use.account, use.attempts) for use in self.client.usage(by="account")])
+
     def test_failures_have_no_cap_and_outlast_the_cluster_and_a_gap_is_named(self):
         job = self.finished("for i in $(seq 700); do need false & done; wait")
         self.assertEqual(len(self.cluster.ask("failures", job)), 700)
         eventually(lambda: list(self.folder.glob(f"{job}/*.end")), "the job's end to be written")
         self.assertEqual(len({line["pid"] for line in self.lines(job)}), len(self.lines(job)))
+        last = self.finished("need true; need true; need true")
         self.cluster.admin("down", "--keep")
+        self.assertEqual(len(self.lines(last)), 3)
         self.cluster.admin("up")
         self.assertEqual(len(self.cluster.ask("failures", job)), 700)
 
@@ -87,4 +104,6 @@ class History(ClusterTest):
         done = self.cluster.vp("frames", 5000000)
         self.assertTrue(done.returncode == 1 and "3 of its 700 attempts are missing" in done.stderr, done.stderr)
         self.assertIn("job 5000000: at least 3", self.cluster.vp("usage").stderr)
+        next(unlisted.glob("*.end")).unlink()
+        self.assertIn("its end was never written", self.cluster.vp("frames", 5000000).stderr)
         self.assertRan(self.cluster.vp("frames", 5000001), 1, "")

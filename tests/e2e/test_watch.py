@@ -21,7 +21,23 @@ def fetch(url, method="GET"):
         return error.code, error.read().decode()
 
 
-class WatchTest(ClusterTest):
+class BrowserTest(ClusterTest):
+    def open_browser(self):
+        """Left alone, Selenium and the driver both call "localhost", which a bare Debian tree cannot look up."""
+        driver = Client(subprocess.Popen(["chromedriver", "--port=0"], stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        self.addCleanup(driver.close)
+        port = driver.expect(r"started successfully on port (\d+)\.")[1]
+        options = webdriver.ChromeOptions()
+        for argument in ("--headless", "--remote-debugging-pipe", "--disable-background-networking", "--no-proxy-server"):
+            options.add_argument(argument)
+        if os.geteuid() == 0:  # Chromium will not start as root otherwise.
+            options.add_argument("--no-sandbox")
+        browser = webdriver.Remote(f"http://127.0.0.1:{port}", options=options)
+        self.addCleanup(browser.quit)
+        return browser
+
+
+class WatchTest(BrowserTest):
     def setUp(self):
         self.shot = self.job(sleepers(3), node=1)
         self.shot.expect("ready")
@@ -87,20 +103,6 @@ class Web(WatchTest):
     def setUp(self):
         super().setUp()
         self.address = self.start("web").line()
-
-    def open_browser(self):
-        """Left alone, Selenium and the driver both call "localhost", which a bare Debian tree cannot look up."""
-        driver = Client(subprocess.Popen(["chromedriver", "--port=0"], stdin=subprocess.PIPE, stdout=subprocess.PIPE))
-        self.addCleanup(driver.close)
-        port = driver.expect(r"started successfully on port (\d+)\.")[1]
-        options = webdriver.ChromeOptions()
-        for argument in ("--headless", "--remote-debugging-pipe", "--disable-background-networking", "--no-proxy-server"):
-            options.add_argument(argument)
-        if os.geteuid() == 0:  # Chromium will not start as root otherwise.
-            options.add_argument("--no-sandbox")
-        browser = webdriver.Remote(f"http://127.0.0.1:{port}", options=options)
-        self.addCleanup(browser.quit)
-        return browser
 
     def test_nothing_is_shown_or_done_without_the_token(self):
         site, token = self.address.split("/?token=")
@@ -169,3 +171,63 @@ class Web(WatchTest):
         await_text("killed by signal KILL")
         await_text(str(hostile.job))
         self.assertEqual(browser.title, "vproc")
+
+
+class Wrangling(BrowserTest):
+    nodes, up_options = 4, ("--cores", "2", "--memory", "2G")
+    shot = """for i in 1 2 3; do need --name cache.$i false; done
+        render() { echo "<i>frame $1, attempt $VP_ATTEMPT"; [ $1 -le 40 ] || exec /bin/sleep 1000; }
+        for f in $(seq 20000); do need --retry 1 --name "sh010 <b>$f." --log $f.log render $f & done; wait"""
+
+    def test_the_page_shows_and_steers_a_job_of_20000_frames(self):
+        """With $SCREENSHOT, it leaves a picture there."""
+        self.cluster.must("drain", 4, "--reason", "a bad fan")
+        job = self.job(self.shot, "--name", "sh010", node=1).job
+        browser = self.open_browser()
+        browser.set_window_size(1500, 1500)
+        browser.get(self.start("web").line())
+        browser.execute_script("confirm = () => true")
+
+        def click(label):
+            script = "const found = [...document.querySelectorAll('#jobs button')].find(each => each.innerText.endsWith(arguments[0]));"
+            eventually(lambda: browser.execute_script(script + "return found && (found.click(), true)", label), label)
+
+        def await_text(pattern):
+            eventually(lambda: re.search(pattern, browser.execute_script("return document.body.innerText")), pattern)
+
+        def enter(selector, text):
+            field = browser.find_element("css selector", f"#jobs input[{selector}]")
+            field.clear()
+            field.send_keys(text + "\n")
+
+        click(str(job))
+        await_text(r"19,9\d\d queued\s*\d running\s*40 done\s*3 failed[\s\S]*1 to 20 of 20,003")
+        click("Next")
+        await_text("21 to 40 of 20,003")
+        eventually(lambda: browser.execute_script("return document.querySelector('#map .closed')?.title.includes('a bad fan')"), "the mark")
+        click(" running")
+        await_text(r"1 to \d of \d\b")
+        click("Log")
+        await_text(r"<i>frame \d+, attempt 1")
+        if "SCREENSHOT" in os.environ:
+            browser.save_screenshot(os.environ["SCREENSHOT"])
+        click(" running")
+        enter("type=search", "<B>41.")
+        await_text(r"1 to 1 of 1\b")
+        click("Requeue")
+        await_text(r"sh010 <b>41\.\s+\d+\s+1\s+evicted[\s\S]*sh010 <b>41\.\s+\d+\s+2\s+running")
+
+        enter("name=priority", "101")
+        await_text("from -100 to 100")
+        for name, text in (("priority", "-5"), ("cores", "3"), ("memory", "1.5G")):
+            enter(f"name={name}", text)
+
+        def settings():
+            return [self.cluster.job(job)[key] for key in ("priority", "cores_limit", "memory_limit")]
+        eventually(lambda: settings() == [-5, 3, 3 << 29], "the settings")
+        await_text("on 3 cores at most")
+        metrics = self.cluster.must("metrics")
+        for line in (f'job_priority{{job_id="{job}"}} -5', f'job_cores_limit{{job_id="{job}"}} 3', 'account_weight{account="default"} 1'):
+            self.assertIn(f"vproc_{line}\n", metrics)
+        enter("name=cores", "")
+        eventually(lambda: settings()[1] is None, "the limit to be lifted")

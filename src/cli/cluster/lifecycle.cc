@@ -9,6 +9,7 @@
 
 #include "cli/cluster/plan.h"
 #include "cli/guard/saved_log_end.h"
+#include "cli/history/inquiry.h"
 #include "cli/report.h"
 #include "cli/table.h"
 #include "net/dialer.h"
@@ -283,6 +284,7 @@ int cluster_down(bool keep) {
   const auto path = net::own_cluster_folder();
   if (!Folder::holds_cluster(path)) return success;
   os::await_saving_of_coverage();
+  await_writing_of_history(keep ? "" : path / "history");
   const auto stopped = Folder::open(path).and_then([&](const Folder& folder) {
     folder.claim();
     return stop_all(folder, keep);

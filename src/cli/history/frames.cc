@@ -51,7 +51,7 @@ int list_frames(const Options& options) {
   if (!found) return report(found.error(), std::to_string(options.job->number));
   print(found->frames, options);
   for (const Gap& gap : found->gaps) warn(fmt::format("job {}: {}", options.job->number, gap.text));
-  return std::ranges::all_of(found->gaps, &Gap::is_slight) ? success : final_no;
+  return std::ranges::count(found->gaps, Gap::Kind::sure, &Gap::kind) == 0 ? success : final_no;
 }
 
 std::shared_ptr<Options> add_options(CLI::App& app) {

@@ -9,6 +9,7 @@
 #include "client/history_requests.h"
 #include "client/job_requests.h"
 #include "client/process_requests.h"
+#include "files/start_apart.h"
 
 namespace vproc::cli {
 namespace {
@@ -87,7 +88,7 @@ Answer<Recent> Recent::ask(client::Client& cluster, std::uint32_t job) {
       std::ranges::move(page.attempts, std::back_inserter(whole.attempts));
     }
     if (!part->trouble.empty())
-      recent.troubles = {{"the history is not being written: " + part->trouble, true}};
+      recent.troubles = {{"the history is not being written: " + part->trouble, Gap::Kind::slight}};
     recent.book = part->book;
     from = part->next;
   }
@@ -128,19 +129,22 @@ std::vector<Gap> Recent::read(Volume& volume, const JobRecord* record,
   std::vector<Gap> gaps;
   if (damaged != 0)
     gaps.push_back({fmt::format("{} of the lines in {} are damaged", damaged, volume.folder().native())});
-  const auto reckoning = record != nullptr ? history::Reckoning::of(*record) : volume.reckoning();
-  if (!reckoning) {
-    if (page == pages.end())
-      gaps.push_back({"its last attempts may be missing, since its end was never written"});
-  } else if (count < reckoning->attempts) {
+  const std::optional<history::Reckoning> written = volume.reckoning();
+  const history::Reckoning reckoning =
+      record != nullptr ? history::Reckoning::of(*record) : written.value_or(history::Reckoning());
+  const bool is_open = page != pages.end() || (record != nullptr && !record->ended);
+  if (count < reckoning.attempts) {
     gaps.push_back({fmt::format("at least {} of its {} attempts are missing from the history{}",
-                                reckoning->attempts - count, reckoning->attempts,
+                                reckoning.attempts - count, reckoning.attempts,
                                 is_folder_here ? "" : ", since " + absence())});
-  } else if (reckoning->lost_witnesses) {
+  } else if (reckoning.lost_witnesses) {
     gaps.push_back({"the list may be short, since every node that kept it has failed"});
-  } else if (reckoning->is_in_doubt) {
+  } else if (!written && !is_open && !volume.terms.empty()) {
     gaps.push_back(
-        {"a need that began or ended just as its node failed may be missing, or be listed as lost", true});
+        {"its last attempts may be missing, since its end was never written", Gap::Kind::possible});
+  } else if (reckoning.is_in_doubt) {
+    gaps.push_back({"a need that began or ended just as its node failed may be missing, or be listed as lost",
+                    Gap::Kind::slight});
   }
   return gaps;
 }
@@ -172,6 +176,25 @@ Answer<JobsFrames> frames_of(client::Client& cluster, JobId job, bool with_queue
   std::ranges::sort(found->frames, {},
                     [](const Frame& frame) { return std::tie(frame.queued, frame.pid, frame.started); });
   return found;
+}
+
+void await_writing_of_history(const std::filesystem::path& doomed) {
+  // A job with nothing running may have ended, and lack its reckoning.
+  const auto is_owed = [](const history::Page& page) {
+    return page.attempts.empty() ||
+           std::ranges::any_of(page.attempts, [](const Attempt& each) { return each.status.has_value(); });
+  };
+  const auto is_behind = [=] {
+    const auto recent = client::ask(client::ListUnwritten{}, {.heeds_vp_node = false});
+    std::error_code ignored;
+    return recent && !equivalent(doomed, recent->book.folder, ignored) &&
+           std::ranges::any_of(recent->pages, is_owed);
+  };
+  const auto deadline = std::chrono::steady_clock::now() + 1500ms;
+  for (; std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(50ms)) {
+    auto answer = files::start_apart(is_behind);
+    if (answer.wait_for(400ms) != std::future_status::ready || !answer.get()) return;
+  }
 }
 
 }  // namespace vproc::cli

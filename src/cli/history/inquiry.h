@@ -12,8 +12,9 @@
 namespace vproc::cli {
 
 struct Gap {
+  enum class Kind : std::uint8_t { sure, possible, slight };  // A slight one is a failed node's last moment.
   std::string text;
-  bool is_slight = false;  // At most the last moment of a node that failed.
+  Kind kind = Kind::sure;
 };
 
 // The scribe's answer. Ask for it before reading the files, to which its attempts pass.
@@ -45,5 +46,8 @@ struct JobsFrames {
 };
 
 client::Answer<JobsFrames> frames_of(client::Client& cluster, JobId job, bool with_queued);
+
+// For before nodes are killed. It gives up within 2 s, and at once if the history is in `doomed`.
+void await_writing_of_history(const std::filesystem::path& doomed);
 
 }  // namespace vproc::cli

@@ -196,7 +196,7 @@ int show_usage(const Options& options) try {
   }
   for (const JobsUse& use : uses) {
     for (const Gap& gap : use.gaps) {
-      if (!gap.is_slight) warn(fmt::format("job {}: {}", use.job, gap.text));
+      if (gap.kind != Gap::Kind::slight) warn(fmt::format("job {}: {}", use.job, gap.text));
     }
   }
   for (const Gap& trouble : recent->troubles) warn(trouble.text);

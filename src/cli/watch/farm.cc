@@ -25,7 +25,9 @@ Farm::Job describe(const client::JobRow& row, observe::Census& census) {
                 .share = census.jobs[record.id.number],
                 .total = record.progress.or_blank().total,
                 .has_exact_counts = record.has_exact_counts(),
-                .activity = row.activity.value_or(Activity())};
+                .activity = row.activity.value_or(Activity()),
+                .account = std::string(room::account_name(record.account)),
+                .settings = record.settings};
   if (job.ended && record.status) {
     const Status status = *record.status;
     job.failed = record.exit_code() != 0 || job.total.failed != 0;
@@ -41,7 +43,7 @@ struct Look {
   Farm farm;
   std::vector<client::JobRow> jobs;
   std::optional<client::Failure> failure;
-  int awaited = 4;
+  int awaited = 5;
 
   void finish() {
     if (failure) return done(tl::unexpected(*failure));
@@ -115,6 +117,7 @@ void look_at_farm(client::Client& client, std::function<void(client::Answer<Farm
   const auto look = std::make_shared<Look>(std::move(done));
   client.start(client::ListNodes{}, into(look, look->farm.nodes));
   client::list_jobs(client, std::nullopt, into(look, look->jobs));
+  client.start(client::AdjustShare{}, into(look, look->farm.accounts));
   client.start(client::TakeCensus{}, into(look, look->farm.census));
   client.start(client::ListRoom{}, [take = into(look, look->farm.occupancy)](const auto& occupancy) {
     take(occupancy.value_or(room::Occupancy()));

@@ -19,11 +19,14 @@ struct Farm {
     Tally total;
     bool has_exact_counts = true;
     Activity activity;
+    std::string account;
+    room::JobSettings settings;
   };
 
   std::vector<NodeRow> nodes;
   std::vector<Job> jobs;  // The running ones, largest first; then the ended ones, latest first.
   observe::Census census;
+  client::AdjustShare::Reply accounts;
   room::Occupancy occupancy;  // Empty if it is not known just now.
 
   std::size_t count(NodeState state) const;

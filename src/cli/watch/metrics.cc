@@ -67,6 +67,8 @@ void expose_nodes(const Farm& farm, Exposition& out) {
             [&](const NodeRow& row) { return farm.held_on(row.node).cores; });
   each_node("node_memory_held_bytes", "Memory that needs hold on the node.",
             [&](const NodeRow& row) { return farm.held_on(row.node).memory; });
+  each_node("node_closed", "1 if the node is closed to some or all needs, as 'vp nodes' explains.",
+            [&](const NodeRow& row) { return int{is_closed(row, farm.occupancy)}; });
   for (const auto& [name, help] : node_measures) {
     out.family(fmt::format("node_{}", name), help);
     for (const auto& [node, measures] : farm.census.nodes) {
@@ -116,6 +118,47 @@ void expose_usage(const Farm& farm, Exposition& out) {
                   [](Job job) { return seconds_in(job.total.cpu_us); });
 }
 
+void expose_steering(const Farm& farm, Exposition& out) {
+  const auto each_job = [&](std::string_view name, std::string_view help, auto value_of) {
+    out.family(name, help);
+    for (const Farm::Job& job : farm.jobs) {
+      if (const auto value = value_of(job.settings); value && !job.ended)
+        out.sample("job_id", job.id, *value);
+    }
+  };
+  using Settings = const room::JobSettings&;
+  each_job("job_priority", "The priority of each running job.",
+           [](Settings job) { return std::optional<int>(job.priority.value); });
+  each_job("job_cores_limit", "The most cores that the job may hold, if it has a limit.",
+           [](Settings job) { return job.cores.value; });
+  each_job("job_memory_limit_bytes", "The memory of each of the job's needs, if it has been set.",
+           [](Settings job) { return job.memory.value; });
+
+  out.family("account_weight", "The weight by which each account shares the farm.");
+  for (const auto& [name, share] : farm.accounts.shares) out.sample("account", escaped(name), share.weight);
+  auto uses = farm.occupancy.accounts;
+  for (const auto& [name, share] : farm.accounts.shares) uses.try_emplace(name);
+  out.family("account_cores_held", "Cores held by each account's needs.");
+  for (const auto& [name, use] : uses) out.sample("account", escaped(name), use.held.cores);
+  out.family("account_jobs_waiting", "Each account's jobs that have needs queued.");
+  for (const auto& [name, use] : uses) out.sample("account", escaped(name), use.jobs_waiting);
+}
+
+void expose_devices(const Farm& farm, Exposition& out) {
+  Counts all, held;
+  for (const NodeRow& row : farm.nodes) {
+    for (const auto& [kind, count] : row.capacity.devices.or_blank())
+      all[kind] += row.state != NodeState::down ? count : 0;
+  }
+  for (const auto& [node, devices] : farm.occupancy.devices) {
+    for (const auto& [kind, count] : devices) held[kind] += count;
+  }
+  out.family("devices", "Devices of each kind, on nodes that are not down.");
+  for (const auto& [kind, count] : all) out.sample("kind", escaped(kind), count);
+  out.family("devices_held", "Devices of each kind that needs hold.");
+  for (const auto& [kind, count] : all) out.sample("kind", escaped(kind), held[kind]);
+}
+
 std::string expose(const Farm& farm) {
   Exposition out;
   expose_nodes(farm, out);
@@ -123,6 +166,8 @@ std::string expose(const Farm& farm) {
   out.sample("state", "running", std::ranges::count(farm.jobs, false, &Farm::Job::ended));
   out.sample("state", "ended", std::ranges::count(farm.jobs, true, &Farm::Job::ended));
   expose_usage(farm, out);
+  expose_steering(farm, out);
+  expose_devices(farm, out);
   return std::move(out.text);
 }
 

@@ -17,8 +17,10 @@
 #include "cli/watch/frame_pages.h"
 #include "cli/watch/http.h"
 #include "client/signals.h"
+#include "client/steer_job.h"
 #include "files/start_apart.h"
 #include "page.h"
+#include "room/devices.h"
 
 namespace vproc::cli {
 namespace {
@@ -38,6 +40,12 @@ http::Response response_to(const client::Answer<T>& answer, Render render) {
   return {is_retryable(answer.error().error) ? 503U : 409U, answer.error().message};
 }
 
+auto acknowledge(const http::Respond& respond) {
+  return [respond](const auto& reply) {
+    respond(response_to(reply, [](const auto&) { return Json::object(); }));
+  };
+}
+
 std::string word_in(const http::Request& request, const std::string& key) {
   const auto found = request.query.find(key);
   return found == request.query.end() ? "" : found->second;
@@ -45,6 +53,32 @@ std::string word_in(const http::Request& request, const std::string& key) {
 
 std::uint32_t number_in(const http::Request& request, const std::string& key) {
   return parse_number<std::uint32_t>(word_in(request, key)).value_or(0);
+}
+
+template <class T>
+Json or_null(const std::optional<T>& value) {
+  return value ? Json(*value) : Json();
+}
+
+// An empty limit lifts it.
+room::Parsed<room::SettingsChange> parse_change(const std::string& setting, const std::string& text) {
+  room::SettingsChange change;
+  if (setting == "priority") {
+    const std::optional<int> number = parse_number<int>(text);
+    if (!number || *number < room::lowest_priority || *number > room::highest_priority)
+      return tl::unexpected<std::string>("A priority is a whole number from -100 to 100");
+    change.priority = static_cast<room::Priority>(*number);
+  } else if (setting == "cores") {
+    if (!change.cores.emplace(parse_number<std::uint32_t>(text)) && !text.empty())
+      return tl::unexpected<std::string>("Give a number of cores, or nothing for no limit");
+  } else if (setting == "memory") {
+    const room::Parsed<std::uint64_t> bytes = room::parse_size(text);
+    if (!bytes && !text.empty()) return tl::unexpected(bytes.error());
+    change.memory.emplace(bytes ? std::optional(*bytes) : std::nullopt);
+  } else {
+    return tl::unexpected<std::string>("The setting must be priority, cores or memory");
+  }
+  return change;
 }
 
 struct Group {
@@ -111,6 +145,8 @@ class Dashboard {
     if (route == "GET /job") return show_job(JobId{number_in(request, "job")}, respond);
     if (route == "GET /frames") return show_frames(request, respond);
     if (route == "GET /log") return show_log(request, respond);
+    if (route == "POST /steer") return steer(request, respond);
+    if (route == "POST /requeue") return requeue(Pid{number_in(request, "pid")}, respond);
     if (route == "POST /signal") return signal(request, respond);
     if (route == "POST /drain" || route == "POST /undrain") return drain(request, respond);
     respond({404, "There is no such page.\n"});
@@ -161,6 +197,7 @@ class Dashboard {
                        {"load", row.load.cores()},
                        {"cores", row.capacity.cores},
                        {"memory", row.capacity.memory},
+                       {"devices", room::describe_devices(row.capacity.devices.or_blank())},
                        {"closed", is_closed(row, farm.occupancy)},
                        {"why", remarks_on(row, farm.occupancy)},
                        {"cores_held", farm.held_on(row.node).cores},
@@ -170,6 +207,10 @@ class Dashboard {
       jobs.push_back({{"job", job.id},
                       {"name", job.name},
                       {"user", job.user},
+                      {"account", job.account},
+                      {"priority", job.settings.priority.value},
+                      {"cores_limit", or_null(job.settings.cores.value)},
+                      {"memory_limit", or_null(job.settings.memory.value)},
                       {"command", job.command},
                       {"state", job.state},
                       {"ended", job.ended},
@@ -245,9 +286,17 @@ class Dashboard {
     const client::SendSignal send{{client::random_name(), 1},
                                   job != 0 ? Scope::of(JobId{job}) : Scope::of(Pgid{group}),
                                   static_cast<std::uint8_t>(*signal)};
-    client::send_signal(client_, send, [respond](const auto& reply) {
-      respond(response_to(reply, [](const auto&) { return Json::object(); }));
-    });
+    client::send_signal(client_, send, acknowledge(respond));
+  }
+
+  void steer(const http::Request& request, const http::Respond& respond) {
+    const auto change = parse_change(word_in(request, "setting"), word_in(request, "value"));
+    if (!change) return respond({400, change.error() + ".\n"});
+    client::steer_job(client_, JobId{number_in(request, "job")}, *change, acknowledge(respond));
+  }
+
+  void requeue(Pid attempt, const http::Respond& respond) {
+    client_.start(client::Requeue{attempt}, acknowledge(respond));
   }
 
   void drain(const http::Request& request, const http::Respond& respond) {
