@@ -19,7 +19,8 @@ That matters only if a frame's node dies together with all three coordinators, a
 
 ## Once
 
-Nobody follows views to resend. Whoever holds an ended attempt asks the scribe each second whether it is written, and gives it to a scribe that lacks it. The writer drops repeats.
+Whoever holds an ended attempt asks the scribe each second whether it is written, and gives it to a scribe that lacks it. The writer drops repeats.
+We thought that enough, but with the server stalled and the coordinators restarted in turn, 61 frames of 100 were lost, and named as a gap: no failure's copy was replaced. Holders now give theirs to each new coordinator.
 
 A scribe that has been replaced may still have a write stuck in the file server. With one file for all scribes, NFS would let that write land on the new one's lines, and a lock would make the new one wait for a stalled machine.
 So each term has its own file, and copies the earlier ones into it. `models/history.pml` shows that each of its three rules is needed. A late write can repeat a line until the job's next write, and readers drop it.

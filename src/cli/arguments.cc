@@ -6,8 +6,8 @@
 
 #include "base/numbers.h"
 #include "client/job_requests.h"
-#include "room/need.h"
 #include "os/accounts.h"
+#include "room/need.h"
 
 namespace vproc::cli {
 

@@ -46,6 +46,7 @@ Dossiers::Dossiers(Roster& roster, Timers& timers, Post& post, Ledger& ledger)
     }
   });
   roster.on_change(std::bind_front(&Dossiers::on_view_change, this));
+  find_new_coordinators(roster, coordinators_);
 }
 
 Dossier* Dossiers::find(JobId job) {
@@ -130,10 +131,25 @@ void Dossiers::presume_lost(Dossier& dossier, Duration delay, IsLost is_lost) {
 
 void Dossiers::on_view_change(const ViewChange& change) {
   const auto is_dead = [this](Incarnation host) { return host.node != no_node && !roster_.is_alive(host); };
+  std::set<Incarnation> newcomers = find_new_coordinators(roster_, coordinators_);
+  newcomers.erase(roster_.self());
   for (auto& [job, dossier] : jobs_) {
     if (change.died.any()) presume_lost(dossier, presumption_delay, is_dead);
     if (!has_seat()) dossier.running.clear();  // We would not hear of their ends.
+    for (const Incarnation newcomer : newcomers) copy_to(newcomer, dossier);
   }
+}
+
+// Otherwise, while the book cannot be written, each failure would leave fewer copies.
+void Dossiers::copy_to(Incarnation coordinator, const Dossier& dossier) {
+  if (dossier.closed && dossier.ended.empty()) return;
+  auto next = dossier.ended.begin();
+  do {
+    News news{{dossier.job}};
+    for (; next != dossier.ended.end() && news.page.attempts.size() < Page::most_attempts; ++next)
+      news.page.attempts.push_back(next->second.attempt);
+    post_.send(coordinator, news, Urgency::prompt, Bearing::none());
+  } while (next != dossier.ended.end());
 }
 
 void Dossiers::await_end(Dossier& dossier) {

@@ -63,6 +63,7 @@ class Dossiers {
   void await_end(Dossier& dossier);
   void reckon(JobId job);
   void on_view_change(const ViewChange& change);
+  void copy_to(Incarnation coordinator, const Dossier& dossier);
   void ask_scribe(const Dossier& dossier);
   void review();
 
@@ -71,6 +72,7 @@ class Dossiers {
   Post& post_;
   Ledger& ledger_;
   std::map<JobId, Dossier> jobs_;
+  std::set<Incarnation> coordinators_;
   std::size_t held_ = 0;
   Timer review_timer_;
 };

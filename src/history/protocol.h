@@ -2,11 +2,13 @@
 //
 // The node where an attempt runs tells every coordinator when it begins, moves and ends. One of them is the
 // *scribe*, and writes those that have ended. That node and every coordinator hold an ended attempt until the
-// scribe says that it is written, and give it to a scribe that lacks it. The book drops repeats. If the node
-// dies, the coordinators presume its attempts lost.
+// scribe says that it is written, and give it to each new coordinator, and to a scribe that lacks it. The
+// book drops repeats. If the node dies, the coordinators presume its attempts lost.
 #pragma once
 
+#include <set>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "history/book.h"
@@ -14,6 +16,16 @@
 #include "room/protocol.h"
 
 namespace vproc::history {
+
+// Brings `known` up to date, and gives the coordinators that it lacked.
+inline std::set<Incarnation> find_new_coordinators(const Roster& roster, std::set<Incarnation>& known) {
+  std::set<Incarnation> newcomers;
+  for (const NodeId node : roster.view().coordinators) {
+    if (roster.is_up(node)) newcomers.insert(roster.incarnation_of(node));
+  }
+  for (const Incarnation earlier : std::exchange(known, newcomers)) newcomers.erase(earlier);
+  return newcomers;
+}
 
 // The first coordinator writes the ledger, and the matcher is as busy, so it is neither if there is a third.
 inline NodeId scribe_of(const Roster& roster) {

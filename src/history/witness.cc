@@ -133,11 +133,7 @@ void Witness::tell_uses() {
 }
 
 void Witness::greet_new_coordinators() {
-  std::set<Incarnation> newcomers;
-  for (const NodeId node : roster_.view().coordinators) {
-    if (roster_.is_up(node)) newcomers.insert(roster_.incarnation_of(node));
-  }
-  for (const Incarnation known : std::exchange(coordinators_, newcomers)) newcomers.erase(known);
+  const std::set<Incarnation> newcomers = find_new_coordinators(roster_, coordinators_);
   if (newcomers.empty()) return;
   for (const auto& [hold, running] : running_)
     tell(newcomers, News{{JobFacts::of(running.process->job()), {as_of_now(running)}}});

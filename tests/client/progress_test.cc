@@ -202,5 +202,25 @@ TEST(History, HasEachAttemptAsItsParentSawItThroughCrashesMovesAndABookThatFails
   EXPECT_GT(moved, 0U);
 }
 
+TEST(History, WhatCannotBeWrittenOutlivesAnyNumberOfFailuresInTurn) {
+  sim::for_each_seed(sim::Seeds::fixed(10), [](std::uint64_t seed, bool trace) {
+    ServedCluster cluster({.nodes = 5, .seed = seed, .trace = trace});
+    ASSERT_TRUE(cluster.await_ready());
+    cluster.book_refuses = true;
+    RoamingClient client(cluster);
+    client.run(shot, NodeId{5}, PlacePolicy::here);
+    ASSERT_EQ(client.await_end(600s), Status::exited(0));
+    for (int failure = 0; failure < 20; ++failure) {
+      cluster.restart(cluster.any_node());
+      cluster.run_for(15s);
+    }
+    EXPECT_EQ(history_of(cluster, NodeId{1}, *client.job).size(), 60U);
+    cluster.book_refuses = false;
+    cluster.run_for(10s);
+    EXPECT_EQ(cluster.volumes[*client.job].attempts.size(), 60U);
+    EXPECT_TRUE(cluster.volumes[*client.job].reckoning);
+  });
+}
+
 }  // namespace
 }  // namespace vproc::test
