@@ -13,7 +13,7 @@ namespace vproc {
 
 class Receipts {
  public:
-  // Takes KernelHooks::record_success and Ledger::on_expired.
+  // Takes KernelHooks::record_end and Ledger::on_expired.
   Receipts(Kernel& kernel, Ledger& ledger, FileSystem& files);
 
  private:

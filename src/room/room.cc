@@ -280,8 +280,17 @@ void Room::give_back(Vproc& process) {
 }
 
 bool Room::put_back(Vproc& process, int error) {
-  if (!is_machines_trouble(error) || !has_way_back(process) || Kernel::has_died(process) || fate_of(process))
+  if (error == 0 || error == wrong_user || !has_way_back(process) || Kernel::has_died(process) ||
+      fate_of(process))
     return false;
+  const Demand& demand = holds_.find(Kernel::tenancy_of(process)->hold)->demand;
+  const auto would_do = [&](const Member& node) {
+    return node.takes_needs() && demand.suits(node) && node.machine != roster_.machine();
+  };
+  const bool may_pass = is_machines_trouble(error);
+  if (!may_pass && std::ranges::none_of(roster_.view().members, would_do)) return false;
+  const std::string defect =
+      fmt::format("machine {} cannot start it: {}", roster_.machine(), describe_errno(error));
   process.add_notice(
       {.text = fmt::format("a need could not start, and went back to the queue: {}", describe_errno(error)),
        .forbids_success = false,
@@ -290,7 +299,7 @@ bool Room::put_back(Vproc& process, int error) {
   liaison_.tell(TurnedAway{roster_.here(), process.job().uid});
   give_back(process);
   Kernel::set_parked(process, std::nullopt);
-  ways_back_.extract(process.pid()).mapped()(process);
+  ways_back_.extract(process.pid()).mapped()(process, may_pass ? "" : defect);
   process.wake();
   return true;
 }

@@ -80,13 +80,14 @@ class Room final : private RoomKeeper {
   Answer ask(Place& place, Vproc& process, const Request& request);
   // For a process that has been granted room here and cannot begin. It must then ask again.
   void give_back(Vproc& process);
-  // A need has a *way back* from its grant until its program exists. `way` makes it a waiting process again.
-  void open_way_back(const Vproc& process, std::function<void(Vproc&)> way) {
-    ways_back_[process.pid()] = std::move(way);
-  }
+  // A need has a *way back* from its grant until its program exists. That makes it a waiting process again.
+  // It is given this machine's defect, or nothing if the trouble may pass.
+  using WayBack = std::function<void(Vproc&, std::string defect)>;
+  void open_way_back(const Vproc& process, WayBack way) { ways_back_[process.pid()] = std::move(way); }
   void close_way_back(const Vproc& process) { ways_back_.erase(process.pid()); }
   bool has_way_back(const Vproc& process) const { return ways_back_.contains(process.pid()); }
-  // Sends it back to the queue, if it has a way and that error is this machine's. Its pproc is then replaced.
+  // Sends it back to the queue, if it has a way and that could help with the error. Its pproc is then
+  // replaced.
   bool put_back(Vproc& process, int error);
   // Has the needs that are queued beside a tenant's parent pass over this machine for a while.
   void warn_of_this_machine(const Vproc& tenant);
@@ -174,7 +175,7 @@ class Room final : private RoomKeeper {
   std::deque<Pid> sleepers_;         // See `wake_soon`.
   std::map<Pid, NodeId> kept_from_;  // Waiting processes, and their parents' draining nodes.
   std::vector<std::function<void(Result<Occupancy>)>> surveys_;
-  std::map<Pid, std::function<void(Vproc&)>> ways_back_;
+  std::map<Pid, WayBack> ways_back_;
   std::uint64_t survey_round_ = 0;
   Timer wake_timer_, survey_timer_;
 };

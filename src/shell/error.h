@@ -14,7 +14,7 @@ struct ShellError {
   std::string message;  // Whoever catches it adds the file and line.
   int status = 2;
   bool is_fatal = false;  // Even in a builtin that is not special.
-  int cause = 0;          // The errno, if a file's question had no answer.
+  int cause = 0;          // The errno, if the trouble is the machine's. See Room::put_back.
 };
 
 // The status of a command that the core has failed. 75 is EX_TEMPFAIL.

@@ -293,7 +293,10 @@ void Waiter::open_way_back() {
   kept->wish.followed = no_node;
   std::array<Disposition, max_signal + 1> dispositions{};
   for (int signal = 1; signal <= max_signal; ++signal) dispositions.at(signal) = self_->disposition(signal);
-  const auto way = [kept, dispositions, blocked = self_->blocked(), &services = services_](Vproc& self) {
+  const auto way = [kept, dispositions, blocked = self_->blocked(), &services = services_](
+                       Vproc& self, std::string defect) {
+    if (!defect.empty())
+      kept->wish.passed_over.push_back({services.room.machine_of(self.node()), std::move(defect)});
     self.exec(make_waiter(services, std::move(*kept)));
     for (int signal = 1; signal <= max_signal; ++signal)
       self.set_disposition(signal, dispositions.at(signal));

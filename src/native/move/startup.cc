@@ -235,7 +235,7 @@ Task Startup::bring_up() {
       process_.threads()[i]->unanswered = std::move(blueprint_->unanswered[i]);
   } catch (const FailedStart& failed) {
     failure_.message = failed.what();
-    if (is_machines_trouble(failed.error)) trouble_ = failed.error;
+    trouble_ = failed.error;
   } catch (const std::runtime_error& error) {
     failure_.message = error.what();
   }
@@ -337,8 +337,10 @@ std::optional<Status> Startup::report_failure() {
   if (blueprint_->stage != Blueprint::Stage::unstarted)
     return Status::killed(SIGKILL);  // Between ready and go.
   if (trouble_ != 0 && process_.self().has_way_back()) {
-    if (!std::exchange(has_told_trouble_, true))
-      process_.services().daemon.tell(bridge::CouldNotStart{process_.self().key(), trouble_});
+    if (std::exchange(has_told_trouble_, true)) return std::nullopt;
+    if (!is_machines_trouble(trouble_))
+      process_.self().add_notice({.text = failure_.message, .forbids_success = false});
+    process_.services().daemon.tell(bridge::CouldNotStart{process_.self().key(), trouble_});
     return std::nullopt;
   }
   if (!complaint_) {

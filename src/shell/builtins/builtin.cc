@@ -85,7 +85,8 @@ Outcome run_builtin(Process& process, const Builtin& builtin, std::size_t first,
     outcome = builtin.run(call);
   } catch (const ShellError& error) {
     if (is_special || error.is_fatal) {
-      throw ShellError{fmt::format("{}: {}", builtin.name, error.message), error.status};
+      throw ShellError{fmt::format("{}: {}", builtin.name, error.message), error.status, /*is_fatal=*/false,
+                       error.cause};
     }
     call.warn(error.message);
     process.scratch().input.clear();

@@ -305,8 +305,8 @@ Outcome local_tmp(Invocation& call) {
   const std::optional<OrErrno<std::string>> folder = provide(call.process.self);
   if (!folder) throw Suspended{};
   if (!*folder)
-    throw ShellError{fmt::format("cannot make the need's own TMPDIR: {}", describe_errno(folder->error())),
-                     1};
+    throw ShellError{fmt::format("cannot make the need's own TMPDIR: {}", describe_errno(folder->error())), 1,
+                     /*is_fatal=*/true, folder->error()};
   call.process.state.variables.put({tmpdir.text, Text(**folder), tmpdir.hash, true, true});
   return 0;
 }

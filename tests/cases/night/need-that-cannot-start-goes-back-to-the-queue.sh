@@ -1,5 +1,7 @@
 # A user is all but out of processes on one machine of three. Needs with no option that are granted room there run elsewhere, once
-# each, with their signals as they were. Those that can run only there wait until it has processes again. Control: no shortage.
+# each, with their signals as they were. Those that can run only there wait until it has processes again.
+# The same goes for a job that cannot even have an agent there. Then its disk fails, and needs with --local-tmp pass over it, or fail
+# aloud if they cannot. Control: nothing is wrong.
 plan='--cores 1,1,24 --tag 3=tight' machines 3
 trigger sed -i '1i user_processes = 32' /run/farm/198.18.0.3/private/node-3.toml
 on 3 vp cluster restart 3 >/dev/null
@@ -19,8 +21,18 @@ for n in $(seq 32); do start "hog$n" victim sleep 600; done
 await eval '(($(pgrep -cxu 61102 sleep) == 32))'
 touch short
 within 30 eval '(($(grep -c "[0-9]" shot.out) >= 6))' || fail "the frames have not run elsewhere: $(xargs <shot.out)"
+start late on 3 victim vp run -c 'migrate 1; need -t tight /bin/echo late'
+control || await eval 'on 1 vp jobs --json | jq -e "map(select(.command | test(\"late\")))[0].notices != null" >/dev/null'
 for n in $(seq 32); do signal KILL "hog$n"; done
 echo >gate
 finish shot 30
 output=$(sort shot.out | xargs)
 expect 0 '1 2 3 4 5 6 ready tight'
+finish late 30
+expect 0 late
+
+trigger on 3 mount -o remount,ro /var/tmp
+try disk 30 on 1 vp run -c 'for f in 1 2 3 4; do need --local-tmp /bin/sleep 0.2 && echo made & done; wait'
+expect 0 'made made made made'
+try stuck 30 on 1 vp run -c 'need -t tight --local-tmp /bin/true'
+expect "$(either 1 0)" ''

@@ -42,7 +42,7 @@ on 1 vp undrain 4
 check 'the shot' '0: ' "$(outcome ann timeout 200 vp wait "$job")"
 check 'the resumed shot' '0: ' "$(outcome ann timeout 200 vp wait "$(ann vp resume "$other")")"
 check 'the second runs' 'killed:1 rewritten:1 signalled:1' "$(begun)"
-check 'the pictures' 'oldold oldold NEWNEW oldold' "$(cat ./*.out | xargs)"
+check 'the pictures' 'oldold oldold NEWNEW oldold' "$(cat {killed,parked,rewritten,signalled}.out | xargs)"
 
 echo more >parked.map
 rm signalled.out
