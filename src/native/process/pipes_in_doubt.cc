@@ -3,12 +3,17 @@
 #include <algorithm>
 
 #include "native/process/process.h"
+#include "procview/real_proc.h"
 
 namespace vproc::native {
 namespace {
 
 constexpr Duration review_interval = 20ms;
 constexpr std::size_t most_unchecked = 64;
+
+std::uint64_t start_time_of(pid_t tid) {
+  return procview::StatLine(procfs::read(tid, "stat")).number(procview::StatLine::start_time);
+}
 
 }  // namespace
 
@@ -52,7 +57,8 @@ void PipesInDoubt::review() {
 
 void PipesInDoubt::note_leaver(const Process& process) {
   if (leaving_threads_.size() >= most_unchecked) forget_ended_leavers();
-  for (const auto& thread : process.threads()) leaving_threads_.push_back(thread->tracee.tid());
+  for (const auto& thread : process.threads())
+    leaving_threads_.emplace_back(thread->tracee.tid(), start_time_of(thread->tracee.tid()));
 }
 
 bool PipesInDoubt::has_leavers() {
@@ -63,9 +69,10 @@ bool PipesInDoubt::has_leavers() {
 }
 
 void PipesInDoubt::forget_ended_leavers() {
-  std::erase_if(leaving_threads_, [](pid_t tid) {
+  std::erase_if(leaving_threads_, [](const auto& leaver) {
+    const auto [tid, start_time] = leaver;
     const char state = procfs::status(tid).state;
-    return state == 'Z' || state == 'X';
+    return state == 'Z' || state == 'X' || start_time_of(tid) != start_time;
   });
 }
 

@@ -38,7 +38,8 @@ class PipesInDoubt {
     bool is_named = true;  // By the daemon, at the last review.
   };
   std::map<procfs::Inode, Doubt> pipes_;
-  std::vector<pid_t> leaving_threads_;
+  std::vector<std::pair<pid_t, std::uint64_t>>
+      leaving_threads_;  // With their start times, since IDs are reused.
   Timer timer_;
 };
 
