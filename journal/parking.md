@@ -26,7 +26,7 @@ Nothing runs after its image was taken. That is what makes this exact, where [a 
 
 ## What the prototype had shown
 
-It parked Blender in 98 MiB with the same pixels, and three things broke. SIGTERM waited for the resume, so the image now says which signals are fatal. A replaced library left no source to go back to, so a need is parked only if it could also be run again.
+It parked Blender in 98 MiB with the same pixels, and three things broke. SIGTERM waited for the resume, so the image now says which signals are fatal. A replaced library left no source to go back to, so a need is parked only if it could also be run again, or would otherwise be killed.
 An input that was rewritten meanwhile was read half in each version, so the tape notes the size and time of each open file, and `need` compares the files of `-i`.
 
 ## What we got wrong

@@ -125,13 +125,13 @@ void Evictions::on(const Reply& reply) {
   if (attempt == nullptr || innermost_attempt(*attempt) == nullptr || fate_of(*attempt) ||
       Kernel::has_died(*attempt))
     return answer_requeues(pid, std::nullopt);
-  if (!reply.could) {
+  const bool is_to_park = purpose == Purpose::parking && !requeues_.contains(pid);
+  if (!reply.could && !(is_to_park && parker_.is_last_resort())) {
     if (purpose != Purpose::requeue) on_refused(Kernel::tenancy_of(*attempt)->hold);
     return answer_requeues(pid, refusal("it could not be run again: its streams cannot be put back as they "
                                         "were, or its 'need' has been told to end"));
   }
-  if (const HoldId id = Kernel::tenancy_of(*attempt)->hold;
-      purpose == Purpose::parking && !requeues_.contains(pid)) {
+  if (const HoldId id = Kernel::tenancy_of(*attempt)->hold; is_to_park) {
     if (would_park(id)) parker_.park(id, pid, reply.seniority);
   } else if (purpose == Purpose::eviction) {
     RARE("a need is evicted");

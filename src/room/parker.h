@@ -21,6 +21,8 @@ class Parker {
   bool is_parking(HoldId id) const { return efforts_.contains(id); }
   bool has_given_up(HoldId id) const;
   bool is_in_a_move(HoldId id) const;
+  // On a node that must be emptied, a need that is not parked is killed.
+  bool is_last_resort() const { return roster_.is_draining(roster_.here()); }
   // `seniority` is its place in the queue.
   void park(HoldId id, Pid holder, Seniority seniority);
 

@@ -59,6 +59,15 @@ TEST(Parking, IsPutOffWhileTheFrameMayStillFinish) {
   EXPECT_EQ(night.finish(job), 0);
 }
 
+TEST(Parking, SavesANeedThatCouldNotBeRunAgainFromADeadline) {
+  Night night({.nodes = 4, .capacity = one_gpu});
+  const JobId job = start_and_park(
+      night.ready(),
+      "{ echo 4; echo 2; } | need -t gpu --evict park vsh -c 'read a; sleep 9; read b; exit $a$b'");
+  night.drain(gpu, {.draining = false});
+  EXPECT_EQ(night.finish(job), 42);
+}
+
 constexpr const char* long_frame =
     "frame() { [ $VP_ATTEMPT = 2 ] && exit 7; sleep 999 & wait; }; need -t gpu --evict park frame; exit $?";
 

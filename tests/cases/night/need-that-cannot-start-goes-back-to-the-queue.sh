@@ -1,6 +1,6 @@
 # A user is all but out of processes on one machine of three. Needs with no option that are granted room there run elsewhere, once
 # each, with their signals as they were. Those that can run only there wait until it has processes again.
-# The same goes for a job that cannot even have an agent there. Then its disk fails, and needs with --local-tmp pass over it, or fail
+# The same goes for a job of that machine, whose shell cannot even look for the program. Then its disk fails, and needs with --local-tmp pass over it, or fail
 # aloud if they cannot. Control: nothing is wrong.
 plan='--cores 1,1,24 --tag 3=tight' machines 3
 trigger sed -i '1i user_processes = 32' /run/farm/198.18.0.3/private/node-3.toml
@@ -16,12 +16,14 @@ wait
 END
 mkfifo -m 666 gate
 start shot on 1 victim vp run shot
+start late on 3 victim vp run -c 'sleep 600 & echo $!; wait; need -t tight /bin/echo late'
 await said shot ready
+await said late .
 for n in $(seq 32); do start "hog$n" victim sleep 600; done
 await eval '(($(pgrep -cxu 61102 sleep) == 32))'
 touch short
 within 30 eval '(($(grep -c "[0-9]" shot.out) >= 6))' || fail "the frames have not run elsewhere: $(xargs <shot.out)"
-start late on 3 victim vp run -c 'migrate 1; need -t tight /bin/echo late'
+on 1 vp kill "$(cat late.out)"
 control || await eval 'on 1 vp jobs --json | jq -e "map(select(.command | test(\"late\")))[0].notices != null" >/dev/null'
 for n in $(seq 32); do signal KILL "hog$n"; done
 echo >gate
@@ -29,7 +31,7 @@ finish shot 30
 output=$(sort shot.out | xargs)
 expect 0 '1 2 3 4 5 6 ready tight'
 finish late 30
-expect 0 late
+expect 0 "$(head -n 1 late.out) late"
 
 trigger on 3 mount -o remount,ro /var/tmp
 try disk 30 on 1 vp run -c 'for f in 1 2 3 4; do need --local-tmp /bin/sleep 0.2 && echo made & done; wait'
