@@ -81,10 +81,11 @@ OrErrno<std::vector<os::Fd>> enter_job_view(int farm_tmp, std::string_view clust
   std::vector<os::Fd> locks;
   for (const OwnFolder& kind : {own_disk, own_shared_memory}) {
     const os::Fd& lock = locks.emplace_back(provide_own_folder(kind, cluster, job));
-    // A full disk costs only `need --local-tmp`, which then fails aloud.
-    if (!(lock && cover(kind.place, copy_mount(lock.get(), OwnFolder::files.data()))) &&
-        kind.place != own_disk.place)
-      return tl::unexpected(errno);
+    if (lock && cover(kind.place, copy_mount(lock.get(), OwnFolder::files.data()))) continue;
+    // A full disk costs only `need --local-tmp`. Not even root's may fill the machine's /run instead.
+    if (kind.place != own_disk.place) return tl::unexpected(errno);
+    if (cover(kind.place, copy_mount(AT_FDCWD, kind.place.data())))
+      mount(nullptr, kind.place.data(), nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY, nullptr);
   }
   if (!cover("/tmp", tmp) || !cover("/var/tmp", var_tmp) ||
       mount(nullptr, "/", nullptr, MS_REC | MS_SHARED, nullptr) != 0)
