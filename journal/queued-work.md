@@ -39,6 +39,7 @@ systemd's default is 524,288, which is more than a job has processes. Such needs
 
 A user who was out of processes on the machine where a need was granted had it fail with 75 or 126. Now the need keeps a copy of itself until its program exists, and becomes that again if the machine has no process, memory or agent for it.
 To ask first whether a fork would work would cost every frame a round trip, and still race. To wait on that node would hold its room while other machines stood idle.
+A trouble that will not pass, such as a broken disk under `--local-tmp`, has the need avoid that machine, and fail aloud if there is no other.
 A failure after the fork is still the command's own, since its `ulimit` may be the cause, and would follow it to every machine.
 
 ## The shell around a need
