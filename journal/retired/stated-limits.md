@@ -19,4 +19,17 @@ Its case used to demand more, and was expected to fail. It now asserts [what is 
 | [streams-110](../bugs/streams-110.md) | `log-outlives-its-node-and-its-deputy` | `log-that-loses-its-node-and-its-deputy-fails-the-job` | An open file outlives one failure at a time. The job fails, and says why. |
 | [promises-1](../bugs/promises-1.md) | `append-succeeds-though-its-logs-node-falls-silent` | `append-in-doubt-is-made-at-most-once-and-fails-the-job` | An append in doubt gives `EIO`, which is the honest answer. |
 
-programs-17, streams-5 and streams-231 were candidates too. Each hangs for ever with no word, which is neither loud nor late, so they stay open.
+programs-17, streams-5 and streams-231 were candidates too. Each hangs for ever with no word, which is neither loud nor late, so they stayed open at first.
+
+## Later
+
+[Somebody else has read these](../readings/lasting-work.md), and did not agree that streams-231 is merely late.
+
+| Bug | Old case | New case | Why it may be a limit |
+|---|---|---|---|
+| [files-454](../bugs/files-454.md) | `two-jobs-only-read-one-wal-database` | `second-reader-of-a-wal-database-that-cannot-move-fails-aloud` | SQLite has no WAL mode across machines. The job fails, and says why. |
+| [files-455](../bugs/files-455.md) | `database-is-usable-though-another-job-has-it-open-on-a-drained-machine` | `job-kept-from-a-database-on-a-drained-machine-fails-aloud` | The same. |
+| [programs-17](../bugs/programs-17.md) | `lock-gets-a-mutex-whose-moved-thread-died-with-its-node`, `trylock-gets-a-mutex-whose-owner-died-with-its-node` | `lock-never-takes-a-mutex-for-sound-whose-moved-thread-died-with-its-node`, `trylock-never-takes-a-mutex-for-sound-whose-owner-died-with-its-node` | Linux leaves such a mutex locked after a power cut too. |
+| [room-73](../bugs/room-73.md) | `need-is-held-to-its-memory-in-named-files-of-dev-shm` | `need-without-a-cgroup-is-held-to-its-memory-in-mapped-files-of-dev-shm` | Only a cgroup can hold such files, and the package has one. |
+| [promises-155](../bugs/promises-155.md) | `signal-reaches-a-filtered-frame-that-opens-a-log-while-a-coordinator-is-silent` | `signal-reaches-a-filtered-frame-that-opens-a-log-once-a-silent-coordinator-is-dead` | It is merely late. |
+| [streams-231](../bugs/streams-231.md) | `reader-sees-the-end-when-the-job-closes-its-output` | `reader-sees-the-end-of-closed-output-when-vp-run-exits` | The end comes when `vp run` exits. |
