@@ -39,7 +39,8 @@ struct ClusterOptions {
   int obituary_percent = 0;  // Of crashes, so many are announced by the watcher on the node's machine.
   Duration
       settling_delay{};  // A view that follows a death settles only after this, as if more nodes were silent.
-  bool trace = false;    // Prints every message and fault.
+  Duration connection_life = 100ms;  // When idle. Short, so that pairs keep changing their way.
+  bool trace = false;                // Prints every message and fault.
 };
 
 struct Sent {

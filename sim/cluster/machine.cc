@@ -13,7 +13,6 @@ namespace {
 constexpr std::int64_t million = 1'000'000;
 constexpr Duration shortest_turn = 2us;
 constexpr std::string_view address_prefix = "node";
-constexpr Duration connection_life = 100ms;  // When idle. Short, so that pairs keep changing their way.
 
 }  // namespace
 
@@ -98,7 +97,7 @@ void Machine::admit(Incarnation self) {
   driver.on_record = [this](NodeId node) { return membership_->on_record(node); };
   driver.transmit = [this](NodeId to, std::string_view packet) {
     outbox_.push_back({to, false, std::string(packet)});
-    connected_until_[to] = cluster_.now() + connection_life;
+    connected_until_[to] = cluster_.now() + cluster_.options().connection_life;
   };
   driver.links.is_connected = [this](NodeId to) {
     return cluster_.network().are_together(id_, to) || cluster_.now() < connected_until_[to];

@@ -5,11 +5,14 @@
 #include <optional>
 #include <utility>
 
+#include "link/grid.h"
+
 namespace vproc::balance {
 namespace {
 
 constexpr std::uint32_t longest_run = 32;
-constexpr double dense_share = 0.25;  // Of a node: the parent is one of several that each node has.
+constexpr std::uint32_t harmless_run = 7;  // However small the job.
+constexpr double dense_share = 0.25;       // Of a node: the parent is one of several that each node has.
 constexpr int crowded_nodes_passed = 4;
 constexpr std::size_t parents_remembered = 896;
 
@@ -20,6 +23,7 @@ constexpr std::uint16_t short_lives_to_churn = 8;
 constexpr std::size_t strides_kept = 32;
 // Parents keep children on their own machine only if it has at least so many of them, so that it evens out.
 constexpr std::size_t least_parents_on_a_machine = 4;
+constexpr double least_parents_in_line = 8;  // The same for a row and column of the grid.
 constexpr std::uint32_t shortest_run_beside =
     3;  // Shorter ones are a small job's, which costs little anyway.
 
@@ -77,17 +81,18 @@ Placer::Placer(Roster& roster, const Timers& timers, std::uint64_t seed)
 // Only when it is needed, since most nodes place nothing in most views.
 void Placer::list_open_nodes() {
   if (std::exchange(listed_in_, roster_.view().number) == roster_.view().number) return;
-  open_peers_.clear();
+  open_peers_ = in_line_ = {};
+  const Grid grid;
   most_cores_ = 1;
   for (const Member& member : roster_.view().members) {
     if (!member.is_open() || member.node == roster_.here()) continue;
-    open_peers_.push_back(member.node);
+    open_peers_.nodes.push_back(member.node);
+    if (grid.is_used(roster_) && grid.is_in_line(roster_, member.node)) in_line_.nodes.push_back(member.node);
     most_cores_ = std::max(most_cores_, member.capacity.cores);
   }
   const auto machine_of = [this](NodeId node) { return roster_.machines().of(node); };
-  if (!std::ranges::is_sorted(open_peers_, {}, machine_of))
-    std::ranges::stable_sort(open_peers_, {}, machine_of);
-  strides_.clear();
+  if (!std::ranges::is_sorted(open_peers_.nodes, {}, machine_of))
+    std::ranges::stable_sort(open_peers_.nodes, {}, machine_of);
   partners_.reset();
 }
 
@@ -95,13 +100,13 @@ Placer::Tour Placer::new_tour() {
   return {.position = static_cast<std::uint32_t>(random_()), .stride = static_cast<std::uint32_t>(random_())};
 }
 
-NodeId Placer::advance(Tour& tour) {
-  if (strides_.empty()) strides_ = even_strides(open_peers_.size());
+NodeId Placer::advance(Tour& tour, Ring& ring) {
+  if (ring.strides.empty()) ring.strides = even_strides(ring.size());
   NodeId fallback = no_node;
   int passed = 0;
-  for (std::size_t left = open_peers_.size(); left > 0 && passed < crowded_nodes_passed; --left) {
-    tour.position = (tour.position + strides_[tour.stride % strides_.size()]) % open_peers_.size();
-    const NodeId node = open_peers_[tour.position];
+  for (std::size_t left = ring.size(); left > 0 && passed < crowded_nodes_passed; --left) {
+    tour.position = (tour.position + ring.strides[tour.stride % ring.strides.size()]) % ring.size();
+    const NodeId node = ring.nodes[tour.position];
     if (roster_.is_suspect(node)) continue;
     fallback = node;
     if (crowded_.test(number_of(node))) {
@@ -174,9 +179,11 @@ NodeId Placer::place_automatically(const Birth& birth) {
   const bool our_turn = run.placed++ == open_peers_.size() && birth.parent_share == whole_farm;
   if (our_turn && birth.family > open_peers_.size() && roster_.accepts_work(roster_.here()))
     return roster_.here();
+  if (run.placed <= kept_at_home(birth) && has_room(roster_.here())) return roster_.here();
   // A leader is likely to have many children, whose reports should not all go to one node.
   if (birth.leads_group || run.left == 0 || !still_good) {
     run.node = next_beside(run, birth);
+    if (run.node == no_node) run.node = next_in_line(run, birth);
     if (run.node == no_node) run.node = advance(run.tour);
     run.left = birth.leads_group ? 1 : run_length(birth);
   }
@@ -198,6 +205,17 @@ NodeId Placer::next_beside(Run& run, const Birth& birth) const {
   return has_room(node) ? node : no_node;
 }
 
+// One of many parents uses its own row and column first, since those are reached with no corner. Between them
+// the parents' lines cover the farm.
+NodeId Placer::next_in_line(Run& run, const Birth& birth) {
+  if (run.taken_in_line >= in_line_.size() ||
+      nodes_in_share(birth) * least_parents_in_line > static_cast<double>(in_line_.size()))
+    return no_node;
+  ++run.taken_in_line;
+  const NodeId node = advance(run.tour, in_line_);
+  return has_room(node) ? node : no_node;
+}
+
 double Placer::nodes_in_share(const Birth& birth) const {
   return static_cast<double>(open_peers_.size() + 1) * birth.parent_share / whole_farm;
 }
@@ -212,12 +230,27 @@ NodeId Placer::place_program(const Birth& birth) {
   return advance(run.tour);
 }
 
+// With runs of this length a launch has about as many runs as the farm has nodes, and uses two thirds of
+// those. It is 0 if the launch is small, or its size is not known.
+std::uint32_t Placer::fair_run(const Birth& birth) const {
+  const auto each = static_cast<std::uint32_t>(birth.launch * 11 / 10 / (open_peers_.size() + 1));
+  return birth.leads_group || each < harmless_run ? 0 : std::min(each, longest_run);
+}
+
+// At most a third of a launch stays beside its parents.
+std::uint32_t Placer::kept_at_home(const Birth& birth) const {
+  const auto average_family =
+      static_cast<std::uint32_t>(std::uint64_t{birth.launch} * birth.parent_share / whole_farm);
+  return std::min(fair_run(birth), average_family / 3);
+}
+
 std::uint32_t Placer::run_length(const Birth& birth) const {
+  if (const std::uint32_t fair = fair_run(birth); fair != 0) return fair;
   const double nodes = nodes_in_share(birth);
   const auto to_cover = static_cast<std::uint32_t>(std::lround(birth.family / std::max(nodes, 1.0)));
-  // No parent knows how large its job is, and a small one must not be left with one node that holds much of
-  // it.
-  return std::clamp(to_cover, 1U, std::min(longest_run, 7 + birth.family / 64));
+  // A small job must not be left with one node that holds much of it.
+  const std::uint32_t by_own_family = birth.launch == 0 ? birth.family / 64 : 0;
+  return std::clamp(to_cover, 1U, std::min(longest_run, harmless_run + by_own_family));
 }
 
 }  // namespace vproc::balance

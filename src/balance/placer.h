@@ -4,6 +4,9 @@
 // Runs are as short as it takes for a family to cover its parent's share of the farm, so a few busy
 // workers get a node each, and a large job uses few pairs of nodes.
 //
+// The parents of a large launch hear how large it is. Each run is then a node's fair part of the whole, and
+// the first stays at home.
+//
 // A first and only child stays beside a worker whose generation already covers the farm several times. To
 // send it away would spread nothing, and would cost a batch each way for one process.
 //
@@ -38,10 +41,15 @@ class Placer {
   void set_crowded(const NodeSet& crowded) { crowded_ = crowded; }
 
  private:
-  // A tour of the open nodes in a shuffled order, which visits each once before it repeats any.
+  struct Ring {
+    std::vector<NodeId> nodes;
+    std::vector<std::uint32_t> strides;  // By which a tour may step through them. Chosen at its first step.
+    std::size_t size() const { return nodes.size(); }
+  };
+  // A tour of a ring in a shuffled order, which visits each once before it repeats any.
   struct Tour {
     std::uint32_t position = 0;
-    std::uint32_t stride = 0;  // Picks one of `strides_`.
+    std::uint32_t stride = 0;  // Picks one of its strides.
   };
   struct Run {
     Tour tour;
@@ -49,12 +57,17 @@ class Placer {
     std::uint16_t left = 0;
     std::uint16_t hurried = 0;       // How many only children in a row have come soon after the one before.
     std::uint16_t taken_beside = 0;  // Runs that went to the nodes that follow this one on its machine.
+    std::uint16_t taken_in_line = 0;
     std::uint32_t placed = 0;
     Instant last_birth{};
   };
 
   Tour new_tour();
-  NodeId advance(Tour& tour);
+  NodeId advance(Tour& tour) { return advance(tour, open_peers_); }
+  NodeId advance(Tour& tour, Ring& ring);
+  NodeId next_in_line(Run& run, const Birth& birth);
+  std::uint32_t fair_run(const Birth& birth) const;
+  std::uint32_t kept_at_home(const Birth& birth) const;
   Run& run_of(Pid parent);
   NodeId next_beside(Run& run, const Birth& birth) const;
   double nodes_in_share(const Birth& birth) const;
@@ -69,9 +82,9 @@ class Placer {
   const Roster& roster_;
   const Timers& timers_;
   std::minstd_rand random_;
-  std::vector<NodeId> open_peers_;      // Other members that are open to work, machine by machine.
-  std::vector<std::uint32_t> strides_;  // By which a tour may step through them. Chosen at its first step.
-  std::uint32_t most_cores_ = 1;        // That any of them has.
+  Ring open_peers_;               // Other members that are open to work, machine by machine.
+  Ring in_line_;                  // Those of them in this node's row or column, if the farm uses the grid.
+  std::uint32_t most_cores_ = 1;  // That any of them has.
   std::optional<std::array<NodeId, 2>> partners_;
   ViewNumber listed_in_ = 0;
   NodeSet crowded_;

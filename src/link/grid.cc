@@ -11,6 +11,11 @@ std::size_t Grid::width_for(const Roster& roster) const {
   return side;
 }
 
+bool Grid::is_in_line(const Roster& roster, NodeId node) const {
+  const std::size_t side = width_for(roster), own = number_of(roster.here());
+  return number_of(node) / side == own / side || number_of(node) % side == own % side;
+}
+
 // Our own row comes first, so that what a node sends to all leaves by its row, and what all send to it
 // arrives by its column. But a corner on the machine of either end makes one of the hops nearly free.
 NodeId Grid::corner(const Roster& roster, NodeId to, NodeId avoided) const {

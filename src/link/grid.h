@@ -19,9 +19,9 @@ struct Grid {
 
   // The corner to take from here to a live node, other than `avoided`. None if the packet should go directly.
   NodeId corner(const Roster& roster, NodeId to, NodeId avoided) const;
-
- private:
   std::size_t width_for(const Roster& roster) const;
+  // Whether it shares a row or a column with this node.
+  bool is_in_line(const Roster& roster, NodeId node) const;
 };
 
 }  // namespace vproc

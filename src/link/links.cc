@@ -131,6 +131,12 @@ std::vector<Stall> Links::stalls(Instant now, Duration least) const {
 
 void Links::flush() {
   post_.flush([this](NodeId to, std::string batch) { enqueue(peer_at(to), std::move(batch)); });
+  for (const NodeId node : post_.take_expected()) {
+    // Gateways add no crossing, and a corner does. The probe makes the transport connect.
+    if (node != roster_.here() && roster_.is_up(node) && options_.grid.is_used(roster_) &&
+        !hooks_.is_connected(node))
+      emit(peer_at(node), PacketKind::probe, {}, 0);
+  }
 }
 
 void Links::enqueue(Peer& peer, std::string batch) {

@@ -1,6 +1,7 @@
 #include "link/post.h"
 
 #include "base/invariant.h"
+#include "link/grid.h"
 
 namespace vproc {
 
@@ -21,7 +22,8 @@ std::string& Post::outbox(NodeId to, Urgency urgency) {
     mark_due(to, box);
   } else if (box.batch.empty()) {
     waiting_.push_back(to);
-    lazy_timer_.set_within(lazy_delay);
+    // Among very many machines a Ctrl-C takes longer, and its housekeeping is several times as many packets.
+    lazy_timer_.set_within(Grid().is_used(roster_) ? 2 * lazy_delay : lazy_delay);
   }
   return box.batch;
 }

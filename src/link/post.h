@@ -13,6 +13,7 @@
 #include <list>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/timers.h"
@@ -108,6 +109,9 @@ class Post {
   void resume();
   // Makes what is waiting lazily leave at the end of this turn.
   void hurry();
+  // A user will soon be waiting for messages to or from that node, so it is worth a connection.
+  void expect(NodeId node) { expected_.push_back(node); }
+  std::vector<NodeId> take_expected() { return std::exchange(expected_, {}); }
   // Hands over every batch that is due.
   void flush(const Transmit& transmit);
 
@@ -134,7 +138,7 @@ class Post {
   std::list<Unfinished> unfinished_;
   absl::flat_hash_map<std::uint16_t, Handler> handlers_;
   absl::flat_hash_map<NodeId, Outbox> outboxes_;
-  std::vector<NodeId> due_, waiting_;
+  std::vector<NodeId> due_, waiting_, expected_;
   std::string local_;
   Timer lazy_timer_;
   Recorder recorder_;

@@ -349,6 +349,7 @@ struct ToClient {
   JobId job;
   std::string_view request;  // An encoded ClientRequest, which the gateway need not read.
   ViewNumber loss = 0;       // It can tell of no death that came after this view.
+  bool may_answer_lazily = false;
 };
 struct FromClient {
   static constexpr std::string_view name = "FromClient";

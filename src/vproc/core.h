@@ -18,10 +18,12 @@
 #include "vproc/moves/departures.h"
 #include "vproc/moves/full_nodes.h"
 #include "vproc/moves/large_images.h"
+#include "vproc/moves/launch_sizes.h"
 #include "vproc/moves/moves.h"
 #include "vproc/moves/newborns.h"
 #include "vproc/process/child_tables.h"
 #include "vproc/process/debts.h"
+#include "vproc/process/family_links.h"
 #include "vproc/process/group_roles.h"
 #include "vproc/process/in_flight.h"
 #include "vproc/process/job_notices.h"
@@ -80,6 +82,7 @@ struct Core {
   GroupRoles group_roles{claims};
   Residents residents{roster, hooks, claims, presences, scheduler, job_sizes, parent_links, group_roles};
   ChildTables child_tables{claims, presences, job_sizes};
+  FamilyLinks family_links{roster, timers, post, residents};
   InFlight in_flight{timers, presences, residents};
   Debts debts{hooks, residents};
   JobNotices job_notices{roster, hooks, presences};
@@ -113,8 +116,9 @@ struct Core {
                          presences, active_waves, wave_tree, listings};
 
   // relatives/
-  Children children{roster,    post,  hooks,     claims,  presences, scheduler, residents, child_tables,
-                    in_flight, debts, kept_jobs, courier, orphans,   exits,     signals,   active_waves};
+  Children children{roster,    post,         hooks,     claims,       presences,   scheduler,
+                    residents, child_tables, in_flight, debts,        kept_jobs,   courier,
+                    orphans,   exits,        signals,   active_waves, family_links};
   Groups groups{roster,    timers,       claims,       presences,   group_roles,
                 residents, child_tables, in_flight,    courier,     orphaned_groups,
                 parents,   stops,        active_waves, wave_sender, children};
@@ -124,15 +128,16 @@ struct Core {
   // moves/
   LargeImages large_images{roster, post, options.image_window};
   FullNodes full_nodes{timers, post, users, residents};
+  LaunchSizes launch_sizes{roster, timers, post, tracker};
   Departures departures{roster, timers,    post,      barrier,      hooks,
                         claims, presences, residents, child_tables, in_flight,
                         debts,  kept_jobs, parents,   job_notices,  active_waves};
   Arrivals arrivals{roster,       timers,    post,         options,    hooks,      hosts,   claims,
                     users,        presences, scheduler,    residents,  debts,      parents, exits,
                     active_waves, children,  large_images, full_nodes, job_notices};
-  Newborns newborns{roster,    timers,       hooks,        tracker,   claims, presences,
-                    scheduler, residents,    child_tables, in_flight, debts,  active_waves,
-                    row_gate,  large_images, full_nodes,   departures};
+  Newborns newborns{roster,    timers,       hooks,        tracker,      claims,       presences,
+                    scheduler, residents,    child_tables, in_flight,    debts,        active_waves,
+                    row_gate,  large_images, full_nodes,   launch_sizes, family_links, departures};
   Moves moves{roster,    timers,       post,      hooks,        claims,    presences,
               scheduler, parent_links, residents, in_flight,    debts,     courier,
               parents,   active_waves, row_gate,  large_images, departures};

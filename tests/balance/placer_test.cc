@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
-#include <memory>
 #include <numeric>
 #include <set>
 
@@ -162,17 +162,19 @@ class Shots {
     }
   };
 
-  explicit Shots(int nodes, int nodes_each = max_node) {
-    View view = view_of(nodes);
-    for (Member& member : view.members)
+  explicit Shots(int nodes, int nodes_each = max_node) : view_(view_of(nodes)) {
+    for (Member& member : view_.members)
       member.machine = std::to_string((number_of(member.node) - 1) / nodes_each);
-    for (const Member& member : view.members) sites_.push_back(std::make_unique<Site>(member.node, view));
   }
 
-  Layout launch(int workers, int groups) {
+  void forget_sites() { sites_.clear(); }  // Each has a copy of the view.
+
+  // With `is_size_known`, the leaders have heard how many workers there are.
+  Layout launch(int workers, int groups, bool is_size_known = false, double skew = 1) {
     Layout layout;
     const auto fork = [&](NodeId from, const Birth& birth) {
-      const NodeId to = sites_[number_of(from) - 1]->placer.place(PlacePolicy::automatic, birth);
+      const NodeId to =
+          sites_.try_emplace(from, from, view_).first->second.placer.place(PlacePolicy::automatic, birth);
       ++layout.counts[to];
       ++layout.processes;
       layout.away += to != from;
@@ -180,35 +182,47 @@ class Shots {
       return to;
     };
     const Pid root{++serial_, 1};
-    const auto entry = NodeId(1 + random_() % sites_.size());
+    const auto entry = NodeId(1 + random_() % view_.members.size());
     // A parent forks about this many children in a turn, and placement knows of no later ones.
     const auto known = [](std::uint32_t k, std::uint32_t all) { return std::min(all, (k / 500 + 1) * 500); };
     std::uint32_t rank = 0;
-    for (const std::uint32_t size : sizes(workers, groups)) {
+    for (const std::uint32_t size : sizes(workers, groups, skew)) {
       const std::uint32_t leaders = known(rank++, groups);
       const NodeId home = fork(entry, {root, true, leaders});
       const Pid leader{++serial_, 1};
       const auto share = static_cast<std::uint16_t>(whole_farm / leaders);
-      for (std::uint32_t k = 0; k < size; ++k) fork(home, {leader, false, known(k, size), share});
+      const std::uint32_t heard = is_size_known && groups >= 16 && size >= 8 ? workers : 0;
+      for (std::uint32_t k = 0; k < size; ++k)
+        fork(home, {.parent = leader, .family = known(k, size), .parent_share = share, .launch = heard});
     }
     return layout;
   }
 
  private:
-  std::vector<std::uint32_t> sizes(int workers, int groups) {
+  std::vector<std::uint32_t> sizes(int workers, int groups, double skew) {
     double weights = 0;
-    for (int rank = 1; rank <= groups; ++rank) weights += 1.0 / rank;
+    for (int rank = 1; rank <= groups; ++rank) weights += std::pow(rank, -skew);
     std::vector<std::uint32_t> sizes;
-    for (int rank = 1; rank <= groups; ++rank) sizes.push_back(1 + (workers - groups) / weights / rank);
+    for (int rank = 1; rank <= groups; ++rank)
+      sizes.push_back(1 + (workers - groups) / weights / std::pow(rank, skew));
     sizes[0] += workers - std::accumulate(sizes.begin(), sizes.end(), 0);
     std::ranges::shuffle(sizes, random_);
     return sizes;
   }
 
-  std::vector<std::unique_ptr<Site>> sites_;
+  View view_;
+  std::map<NodeId, Site> sites_;
   std::mt19937 random_{1};
   std::uint32_t serial_ = 1;
 };
+
+// As bench/shot.py demands.
+void expect_spread(const Shots::Layout& layout, int nodes) {
+  const int used = static_cast<int>(layout.counts.size());
+  EXPECT_GE(2 * layout.away, layout.processes);
+  EXPECT_GE(2 * used, std::min(nodes, layout.processes / 4));
+  EXPECT_LE(layout.fullest(), 10 * layout.processes / used);
+}
 
 TEST(Placer, SpreadsAShotOfAnyShapeOverAFarmOfAnySize) {
   for (const int nodes : {3, 10, 30, 100, 300, 1000}) {
@@ -216,16 +230,37 @@ TEST(Placer, SpreadsAShotOfAnyShapeOverAFarmOfAnySize) {
     for (const int workers : {40, 120, 400, 1000, 2000, 3000, 4000, 6000, 20000}) {
       for (const int groups : {1, 2, 3, 5, 10, 20, 30, 60, 100, 150, 200, 300, 1000}) {
         for (int trial = 0; trial < 8 && groups <= workers; ++trial) {
-          const auto layout = shots.launch(workers, groups);
-          const int used = static_cast<int>(layout.counts.size());
           SCOPED_TRACE(testing::Message()
                        << nodes << " nodes, " << workers << " workers, " << groups << " groups");
-          EXPECT_GE(2 * layout.away, layout.processes);
-          EXPECT_GE(2 * used, std::min(nodes, layout.processes / 4));
-          EXPECT_LE(layout.fullest(), 10 * layout.processes / used);
+          expect_spread(shots.launch(workers, groups), nodes);
         }
       }
     }
+  }
+}
+
+TEST(Placer, SpreadsAShotWhoseSizeIsKnown) {
+  for (const auto& [nodes, nodes_each] : {std::pair(300, 1), {1000, 1}, {1000, 25}, {1000, 1000}}) {
+    Shots shots(nodes, nodes_each);
+    for (const int workers : {400, 1000, 2000, 4000, 6000, 12000, 20000, 40000}) {
+      for (const int groups : {16, 30, 60, 100, 200, 300, 1000}) {
+        for (const double skew : {0.0, 0.5, 1.0}) {
+          SCOPED_TRACE(testing::Message() << nodes << " nodes, " << nodes_each << " a machine, " << workers
+                                          << " workers, " << groups << " groups, skew " << skew);
+          if (groups <= workers) expect_spread(shots.launch(workers, groups, true, skew), nodes);
+        }
+      }
+    }
+  }
+}
+
+TEST(Placer, SpreadsTheMainJobOver4000Nodes) {
+  Shots shots(4000, 1);
+  for (int trial = 0; trial < 6; ++trial) {
+    const auto layout = shots.launch(20000, 300, true);
+    expect_spread(layout, 4000);
+    EXPECT_LT(layout.fullest(), 64) << "as when two runs of 32 meet";
+    shots.forget_sites();
   }
 }
 
@@ -242,6 +277,21 @@ TEST(Placer, SpreadsALargeShotEvenlyOverMachinesWithFewLinksBetweenThem) {
     EXPECT_LT(std::ranges::max(machines), 750);
     EXPECT_GT(layout.counts.size(), 940U);
     EXPECT_LT(std::ranges::count_if(layout.links, crosses), 1700);
+  }
+}
+
+TEST(Placer, KeepsAShotOfKnownSizeOnFewerLinksAndMostOfThemInLine) {
+  const auto needs_a_corner = [](const auto& link) {
+    const int from = number_of(link.first), to = number_of(link.second);
+    return from / 32 != to / 32 && from % 32 != to % 32;
+  };
+  Shots shots(1000, 1);
+  for (int trial = 0; trial < 300; ++trial) {
+    const auto layout = shots.launch(20000, 300, true);
+    expect_spread(layout, 1000);
+    EXPECT_LT(layout.links.size(), 1600U);
+    EXPECT_LT(std::ranges::count_if(layout.links, needs_a_corner), 400)
+        << "of which the leaders' are about 280";
   }
 }
 

@@ -1,7 +1,9 @@
-// How often the main job's Ctrl-C crosses the network in sequence, from the key to the prompt.
+// How often the main job's Ctrl-C crosses the network in sequence, from the key to the prompt, and how many
+// packets it and the launch send.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <fstream>
 #include <random>
 
@@ -10,8 +12,7 @@
 namespace vproc::test {
 namespace {
 
-constexpr int machines = 40, nodes_each = 25, groups = 300;
-constexpr Duration crossing = 20ms;  // Far more than all the other delays of a Ctrl-C together.
+constexpr int nodes = 1000, groups = 300;
 // The store's leader, which is beside the coordinator that writes, goes to a follower and back.
 constexpr int crossings_not_simulated = 2;
 
@@ -25,6 +26,18 @@ std::string shot() {
 
 class ShotCrossings : public testing::Test {
  protected:
+  // A crossing takes far more than all the other delays of a Ctrl-C together.
+  explicit ShotCrossings(int nodes_each = 25, Duration each_way = 20ms)
+      : crossing(each_way),
+        cluster(
+            {.nodes = nodes,
+             .nodes_per_machine = nodes_each,
+             .weather = {.latency = 1us, .jitter = 0us, .between_machines = crossing, .store_jitter = 200us},
+             .balancing = false,
+             .connection_life = nodes_each == 1 ? 15s : sim::ClusterOptions().connection_life}) {
+    cluster.observe_packets([this](NodeId, NodeId) { ++packets; });
+  }
+
   std::vector<ProcessRow> list(JobId job) {
     std::optional<Result<Listing>> listing;
     cluster.on(NodeId{1}, [&](Node& node) {
@@ -39,14 +52,16 @@ class ShotCrossings : public testing::Test {
       node.kernel().migrate(root_uid, pid, to, [](const MoveResult&) {});
     });
   }
-  NodeId any_node() { return static_cast<NodeId>(1 + random() % (machines * nodes_each)); }
+  NodeId any_node() { return static_cast<NodeId>(1 + random() % nodes); }
 
   // `moves` of the shot's processes are moved beforehand, and perhaps its first.
   std::int64_t crossings_of_a_ctrl_c(int moves, bool moves_first) {
-    RoamingClient client(cluster);
-    client.round_trip = 2 * crossing;
+    RoamingClient& client = clients.emplace_back(cluster);
+    client.round_trip = has_own_node ? 0s : 2 * crossing;
+    packets = 0;
     client.run(shot(), any_node(), PlacePolicy::automatic);
     cluster.run_for(1500ms);
+    packets_of_launch = packets;
     const std::vector<ProcessRow> rows = list(client.job.value());
     EXPECT_GT(rows.size(), 18000U);
     for (int i = 0; i < moves; ++i) move(rows[random() % rows.size()].pid);
@@ -54,17 +69,18 @@ class ShotCrossings : public testing::Test {
     cluster.run_for(1200ms);
 
     const Duration pressed = cluster.now();
+    packets = 0;
     client.press_ctrl_c();
     EXPECT_EQ(client.await_end(10s), Status::exited(130));
     return (cluster.now() - pressed) / crossing + crossings_not_simulated;
   }
 
   std::mt19937_64 random{7};
-  ServedCluster cluster{
-      {.nodes = machines * nodes_each,
-       .nodes_per_machine = nodes_each,
-       .weather = {.latency = 1us, .jitter = 0us, .between_machines = crossing, .store_jitter = 200us},
-       .balancing = false}};
+  Duration crossing;
+  bool has_own_node = false;  // The client's machine has.
+  int packets = 0, packets_of_launch = 0;
+  std::deque<RoamingClient> clients;
+  ServedCluster cluster;
 };
 
 TEST_F(ShotCrossings, AreElevenWithOneMoreForMovedWorkersAndTwoForAMovedRoot) {
@@ -74,6 +90,23 @@ TEST_F(ShotCrossings, AreElevenWithOneMoreForMovedWorkersAndTwoForAMovedRoot) {
   EXPECT_LE(crossings_of_a_ctrl_c(500, false), 12);
   EXPECT_LE(crossings_of_a_ctrl_c(0, true), 13);
   EXPECT_LE(crossings_of_a_ctrl_c(500, true), 14);
+}
+
+class ShotCrossingsOnGrid : public ShotCrossings {
+ protected:
+  ShotCrossingsOnGrid() : ShotCrossings(1, 4ms) {}  // So a Ctrl-C is over before lazy messages leave.
+};
+
+TEST_F(ShotCrossingsOnGrid, AreTwelveOrEightFromANodesOwnMachineWithFewPackets) {
+  ASSERT_TRUE(cluster.await_ready());
+  cluster.run_for(2s);
+  EXPECT_LE(crossings_of_a_ctrl_c(0, false), 12);
+  EXPECT_LT(packets, 2500);
+  EXPECT_LT(packets_of_launch, 20000);
+  EXPECT_LE(crossings_of_a_ctrl_c(500, false), 13);
+  EXPECT_LE(crossings_of_a_ctrl_c(0, true), 14);
+  has_own_node = true;
+  EXPECT_LE(crossings_of_a_ctrl_c(0, false), 8);
 }
 
 }  // namespace

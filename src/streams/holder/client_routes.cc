@@ -163,7 +163,12 @@ void ClientRoutes::send(Route& route, Token token) {
   }
   suspect_timer_.set_within(suspect_interval);
   const ViewNumber loss = has_borrower_died ? roster_.last_loss() : open.loss;
-  post_.send(route.place->node, ToClient{route.job, request, loss}, Urgency::prompt, Bearing::of(route.job));
+  // Hundreds of nodes may send last lines at once, which exits have carried too. No process waits for the
+  // answers.
+  const bool may_answer_lazily = open.last != 0 && roster_.view().members.size() > Machines::most_in_mesh &&
+                                 !keeper_->has_processes(route.job);
+  post_.send(route.place->node, ToClient{route.job, request, loss, may_answer_lazily}, Urgency::prompt,
+             Bearing::of(route.job));
 }
 
 // Or for the end of the grace, if the job has been hung up. The caller's traps run meanwhile.

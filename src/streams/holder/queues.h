@@ -96,6 +96,7 @@ class Queues final : public Backlogs, private BacklogKeeper {
   void wake_stalled();
 
   Deliver delivery(JobId job, Debt after, Debt last) override;
+  bool has_processes(JobId job) const override { return hooks_.has_processes(job); }
   void on_delivered(JobId job, Debt last) override;
   void on_stalled(JobId job, Debt last, bool is_stranded) override;
   void on_credit(JobId job, const Credit& credit) override;

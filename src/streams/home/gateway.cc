@@ -56,7 +56,8 @@ class Gateway::Client final : public Attachment {
         retirement_(gateway.timers_, [this] { std::exchange(on_retired_, nullptr)(); }) {}
   ~Client() override { detach(); }
 
-  void forward(Incarnation from, std::string_view request, ViewNumber loss) {
+  void forward(Incarnation from, const ToClient& message) {
+    const auto [job, request, loss, may_answer_lazily] = message;
     Asked asked = summary_of({from, Reader(request).take<Token>()}, request);
     if (asked.mode && !asked.mode->makes_nonblocking && modes_ && asked.channel <= Channel::terminal) {
       const Reply reply{asked.name.token, {.is_nonblocking = (*modes_)[static_cast<int>(asked.channel)]}};
@@ -64,6 +65,7 @@ class Gateway::Client final : public Attachment {
     }
     Owed& owed = owed_[from];
     ++owed.replies;
+    owed.may_answer_lazily = may_answer_lazily;
     owed.last = asked.name.token;
     if (!silence_.is_set()) silence_.set(client_patience);
     if (successor_) return;
@@ -177,10 +179,12 @@ class Gateway::Client final : public Attachment {
       if (item.to == Incarnation{}) continue;  // It answers last words.
       if (item.reply && item.reply->answer.data.size() + item.reply->answer.loan.size() > longest_answer)
         return false;
+      const auto owed = owed_.find(item.to);
+      const Urgency urgency =
+          owed != owed_.end() && owed->second.may_answer_lazily ? Urgency::lazy : Urgency::prompt;
       if (!settle(item)) continue;
       if (on_retired_ && asked_.empty()) retirement_.set(Duration());
-      gateway_->post_.send(item.to, FromClient{job_, std::move(item.reply)}, Urgency::prompt,
-                           Bearing::of(job_));
+      gateway_->post_.send(item.to, FromClient{job_, std::move(item.reply)}, urgency, Bearing::of(job_));
     }
     return true;
   }
@@ -229,6 +233,7 @@ class Gateway::Client final : public Attachment {
   struct Owed {
     std::size_t replies = 0;
     bool wake_up = false;
+    bool may_answer_lazily = false;  // As its latest request says.
     Token last = 0;
   };
   struct Round {
@@ -424,7 +429,7 @@ Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier, C
   post.on<ToClient>([this](Incarnation from, ToClient message) {
     Client* client = recipient(message.job);
     if (client == nullptr) return post_.send(from, ClientNotHere{message.job});
-    client->forward(from, message.request, message.loss);
+    client->forward(from, message);
   });
   post.on<AskTaken>([this](Incarnation from, AskTaken message) {
     const bool has_old_client =

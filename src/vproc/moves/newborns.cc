@@ -10,7 +10,8 @@ Newborns::Newborns(const Roster& roster, Timers& timers, const KernelHooks& hook
                    Claims& claims, const Presences& presences, Scheduler& scheduler,
                    const Residents& residents, const ChildTables& child_tables, const InFlight& in_flight,
                    Debts& debts, const ActiveWaves& active_waves, RowGate& row_gate,
-                   LargeImages& large_images, const FullNodes& full_nodes, Departures& departures)
+                   LargeImages& large_images, const FullNodes& full_nodes, LaunchSizes& launch_sizes,
+                   FamilyLinks& family_links, Departures& departures)
     : roster_(roster),
       timers_(timers),
       hooks_(hooks),
@@ -26,6 +27,8 @@ Newborns::Newborns(const Roster& roster, Timers& timers, const KernelHooks& hook
       row_gate_(row_gate),
       large_images_(large_images),
       full_nodes_(full_nodes),
+      launch_sizes_(launch_sizes),
+      family_links_(family_links),
       departures_(departures),
       retry_(timers, [this] { has_news_ = true; }),
       watch_(timers, [this] { give_up_on_silent_nodes(); }) {}
@@ -41,6 +44,8 @@ void Newborns::add(Resident& child, const Resident& parent, const ForkOptions& o
   waiting_.push_back({child.pv.pid, birth, options.node, nullptr, options.follows_sibling});
   has_news_ = true;
   ++added_;
+  if (options.node == no_node && parent.job().place == PlacePolicy::automatic)
+    launch_sizes_.count_child_of(parent);
   if (const auto holdings = hooks_.unconfirmed_holdings(child.pv.job)) holdings(close_gate(waiting_.back()));
 }
 
@@ -55,7 +60,7 @@ std::function<void()> Newborns::close_gate(Newborn& newborn) {
 
 void Newborns::send() {
   const bool awaits_rest_of_burst = is_bursting() && waiting_.size() < most_held;
-  added_ = 0;
+  if (std::exchange(added_, 0) != 0) launch_sizes_.send_counts();
   if (awaits_rest_of_burst || !has_news_) return;
   has_news_ = false;
   absl::btree_map<NodeId, Batch> batches;
@@ -77,7 +82,8 @@ void Newborns::send() {
     } else if (child->must_wait_to_be_saved()) {
       retry_.set_within(landing_poll);
       unsent.push_back(newborn);
-    } else if (waits_at_gate(*child, newborn) || awaits_debt(*child) || awaits_release(*child, newborn)) {
+    } else if (launch_sizes_.is_awaited_by(newborn.birth.parent) || waits_at_gate(*child, newborn) ||
+               awaits_debt(*child) || awaits_release(*child, newborn)) {
       unsent.push_back(newborn);
     } else if (const NodeId to = choose_node(*child, newborn);
                unconfirmed.none() && !newborn.is_gated() && can_leave(*child, to)) {
@@ -94,6 +100,7 @@ void Newborns::send() {
   waiting_.insert(waiting_.begin(), unsent.begin(), unsent.end());
   for (const auto& [to, batch] : batches) send(to, batch);
   if (awaited.any()) await_confirmation(awaited);
+  if (waiting_.empty()) launch_sizes_.forget_counts();
 }
 
 // Rather than wait long for a node that may be silent, it starts beside its parent.
@@ -142,6 +149,7 @@ NodeId Newborns::choose_node(Resident& child, Newborn& newborn) {
     birth.family = std::max(birth.family, static_cast<std::uint32_t>(parent->children->entries().size()));
   }
   child.pv.share = static_cast<std::uint16_t>(birth.parent_share / birth.family);
+  birth.launch = launch_sizes_.known_to(birth.parent);
   NodeId wanted = newborn.to;
   if (wanted == no_node && newborn.follows_sibling && last_choice_.first == birth.parent)
     wanted = last_choice_.second;
@@ -224,6 +232,7 @@ void Newborns::depart(Incarnation to, move::Commit commit, const std::vector<Res
   for (Resident* child : children) {
     if (auto* entry = child_tables_.find(child->pv.pid)) {
       entry->child.where.moving_to = to;
+      family_links_.on_child_placed(child->ppid());
       // The new version outdates any report that the child made before it first ran.
       entry->child.version = ++child->pv.report_version;
     }

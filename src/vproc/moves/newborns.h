@@ -13,9 +13,11 @@
 #include "vproc/moves/departures.h"
 #include "vproc/moves/full_nodes.h"
 #include "vproc/moves/large_images.h"
+#include "vproc/moves/launch_sizes.h"
 #include "vproc/moves/messages.h"
 #include "vproc/process/child_tables.h"
 #include "vproc/process/debts.h"
+#include "vproc/process/family_links.h"
 #include "vproc/process/in_flight.h"
 #include "vproc/process/presences.h"
 #include "vproc/process/resident.h"
@@ -34,7 +36,8 @@ class Newborns {
            Claims& claims, const Presences& presences, Scheduler& scheduler, const Residents& residents,
            const ChildTables& child_tables, const InFlight& in_flight, Debts& debts,
            const ActiveWaves& active_waves, RowGate& row_gate, LargeImages& large_images,
-           const FullNodes& full_nodes, Departures& departures);
+           const FullNodes& full_nodes, LaunchSizes& launch_sizes, FamilyLinks& family_links,
+           Departures& departures);
 
   void add(Resident& child, const Resident& parent, const ForkOptions& options);
   void send();
@@ -42,6 +45,7 @@ class Newborns {
   // A long burst of forks ends the turn, and its children wait here for the rest of it. A signal that has
   // come meanwhile is then taken before they are sent away, and stops the burst.
   bool is_bursting() const { return added_ >= burst; }
+  void look_again() { has_news_ = true; }
   bool has_news() const { return has_news_; }
   std::size_t size() const { return waiting_.size() + shipments_.size(); }
 
@@ -108,6 +112,8 @@ class Newborns {
   RowGate& row_gate_;
   LargeImages& large_images_;
   const FullNodes& full_nodes_;
+  LaunchSizes& launch_sizes_;
+  FamilyLinks& family_links_;
   Departures& departures_;
   std::deque<Newborn> waiting_;
   std::pair<Pid, NodeId> last_choice_;  // For a child of that parent.

@@ -79,4 +79,13 @@ Result<ChildTable::Entry*> ChildTable::select(const WaitFor& what, Entry* named)
   return oldest;
 }
 
+NodeSet ChildTable::nodes_of_living() const {
+  NodeSet nodes;
+  for (const Entry& entry : entries_) {
+    const NodeId node = entry.child.where.likeliest();
+    if (!entry.child.is_zombie() && is_valid(node)) nodes.set(number_of(node));
+  }
+  return nodes;
+}
+
 }  // namespace vproc

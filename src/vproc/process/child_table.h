@@ -7,6 +7,7 @@
 #include <array>
 #include <boost/intrusive/list.hpp>
 
+#include "link/node_set.h"
 #include "vproc/process/pvproc.h"
 
 namespace vproc {
@@ -61,6 +62,8 @@ class ChildTable {
   // The child with news that `what` asks for: the oldest, or `named` if it asks for one by number. Null if
   // none has any; an error if none fits.
   Result<Entry*> select(const WaitFor& what, Entry* named);
+
+  NodeSet nodes_of_living() const;
 
   // In order of birth.
   auto& entries() { return entries_; }

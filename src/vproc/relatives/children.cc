@@ -40,7 +40,7 @@ Children::Children(const Roster& roster, Post& post, const KernelHooks& hooks, C
                    Presences& presences, Scheduler& scheduler, const Residents& residents,
                    ChildTables& child_tables, InFlight& in_flight, const Debts& debts, KeptJobs& kept_jobs,
                    Courier& courier, Orphans& orphans, const Exits& exits, Signals& signals,
-                   ActiveWaves& active_waves)
+                   ActiveWaves& active_waves, FamilyLinks& family_links)
     : roster_(roster),
       post_(post),
       hooks_(hooks),
@@ -56,7 +56,8 @@ Children::Children(const Roster& roster, Post& post, const KernelHooks& hooks, C
       orphans_(orphans),
       exits_(exits),
       signals_(signals),
-      active_waves_(active_waves) {
+      active_waves_(active_waves),
+      family_links_(family_links) {
   post.on<AskFate>([this](Incarnation from, const AskFate& question) {
     const bool here = residents_.find(question.child) != nullptr || exits_.is_reporting(question.child);
     post_.send(from, Fate{question, here});
@@ -313,6 +314,7 @@ void Children::take(Resident& parent, const request::Report& report, NodeSet& un
     return;
   }
   child.version = report.version;
+  if (child.where.is_moving() && !report.status.is_final()) family_links_.on_moved(parent.pv.pid);
   child.where = report.where;
   child.has_execed = report.has_execed;
   child.may_have_changed_room |= report.leaves_its_room;
@@ -461,6 +463,7 @@ void Children::adopt(Resident& parent, const std::vector<Child>& table) {
     }
   }
   if (parent.children) parent.children->sort_news();
+  if (!table.empty()) family_links_.on_moved(parent.pv.pid);
   // The parent's source may not have seen every verdict. This check comes last, so that a loss is ordered
   // after all the older news.
   check_all_alive(parent);

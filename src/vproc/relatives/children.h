@@ -18,6 +18,7 @@
 #include "vproc/kernel.h"
 #include "vproc/process/child_tables.h"
 #include "vproc/process/debts.h"
+#include "vproc/process/family_links.h"
 #include "vproc/process/in_flight.h"
 #include "vproc/process/kept_jobs.h"
 #include "vproc/process/presences.h"
@@ -38,7 +39,7 @@ class Children {
   Children(const Roster& roster, Post& post, const KernelHooks& hooks, Claims& claims, Presences& presences,
            Scheduler& scheduler, const Residents& residents, ChildTables& child_tables, InFlight& in_flight,
            const Debts& debts, KeptJobs& kept_jobs, Courier& courier, Orphans& orphans, const Exits& exits,
-           Signals& signals, ActiveWaves& active_waves);
+           Signals& signals, ActiveWaves& active_waves, FamilyLinks& family_links);
 
   Result<std::optional<Waited>> wait(Resident& parent, const WaitFor& what);
   static Result<std::optional<Waited>> not_yet(const WaitFor& what);  // See WaitFor::must_be_sure.
@@ -105,6 +106,7 @@ class Children {
   const Exits& exits_;
   Signals& signals_;
   ActiveWaves& active_waves_;
+  FamilyLinks& family_links_;
   // A child that was moving to or from a dead node may be on no node, and not yet a zombie. Its fate is in
   // flight until the other end has answered.
   absl::btree_map<std::uint64_t, InFlight::Token> fates_asked_;

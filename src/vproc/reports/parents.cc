@@ -4,7 +4,6 @@
 
 #include "base/invariant.h"
 #include "base/wait_group.h"
-#include "vproc/routing/relays.h"
 
 namespace vproc {
 namespace {
@@ -253,11 +252,8 @@ void Parents::renew_deposits(Resident& child) {
 
 void Parents::announce(const Resident& parent) {
   if (!parent.children) return;
-  std::vector<NodeId> nodes;
-  for (const auto& entry : parent.children->entries()) {
-    if (!entry.child.is_zombie()) nodes.push_back(entry.child.where.likeliest());
-  }
-  for (const NodeId node : nodes_in(set_of(nodes))) post_.send(node, ParentMoved{parent.pv.pid});
+  for (const NodeId node : nodes_in(parent.children->nodes_of_living()))
+    post_.send(node, ParentMoved{parent.pv.pid});
 }
 
 void Parents::check_alive(Pid parent, std::function<void(bool)> done) {

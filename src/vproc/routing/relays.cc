@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "link/gateways.h"
+#include "link/grid.h"
 
 namespace vproc {
 namespace {
@@ -10,7 +11,10 @@ namespace {
 class Districts {  // The sets of nodes that share a relay.
  public:
   Districts(const Roster& roster, std::size_t fanout, std::size_t most_machines)
-      : roster_(roster), fanout_(fanout), by_machine_(roster.machines().count() <= most_machines) {}
+      : roster_(roster),
+        by_row_(Grid().is_used(roster)),
+        fanout_(by_row_ ? Grid().width_for(roster) : fanout),
+        by_machine_(roster.machines().count() <= most_machines) {}
 
   // A machine and a block, either of which is 0 where it does not matter.
   std::pair<std::size_t, std::size_t> of(NodeId node) const {
@@ -26,6 +30,10 @@ class Districts {  // The sets of nodes that share a relay.
     if (district.second == 0)
       return roster_.machines().are_together(node, roster_.here()) ? no_node : gateway_for(roster_, node);
     const std::size_t first = number_of(node) / fanout_ * fanout_;
+    if (by_row_) {
+      const auto corner = static_cast<NodeId>(first + number_of(roster_.here()) % fanout_);
+      return is_valid(corner) && roster_.accepts_work(corner) ? corner : no_node;
+    }
     for (std::size_t number = first; number < first + fanout_ && number <= max_node; ++number) {
       const auto relay = static_cast<NodeId>(number);
       if (roster_.accepts_work(relay) && of(relay) == district) return relay;
@@ -35,6 +43,7 @@ class Districts {  // The sets of nodes that share a relay.
 
  private:
   const Roster& roster_;
+  bool by_row_;  // Of the grid. A relay outside our own column would cost another crossing.
   std::size_t fanout_;
   bool by_machine_;
 };

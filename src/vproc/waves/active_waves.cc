@@ -119,10 +119,19 @@ void ActiveWaves::activate(const Wave& wave) {
   if (active_.empty()) post_.set_preface([this](NodeId peer, Bearing bearing) { tell(peer, bearing); });
   if (signals && wave.sender().sender != 0) on_signal_from_process();
   if (wave.is_hang_up()) hang_up_arrived(group_led_by(wave.scope.id));
+  if (signals && wave.signal()->interrupt && wave.scope.kind == Scope::Kind::job) prepare_for_end(wave);
   order_of_[wave.id] = ++last_order_;
   index_.add(wave, last_order_);
   age_marks_later();
   apply(active_.emplace_hint(active_.end(), last_order_, Active{wave, timers_.now()})->second);
+}
+
+// The job's last line will pass between the client's node and the leader's, and its status through the
+// coordinators. Connections can be made while the other processes end.
+void ActiveWaves::prepare_for_end(const Wave& interrupt) {
+  if (interrupt.started_on != roster_.self() && residents_.find(interrupt.scope.id) == nullptr) return;
+  post_.expect(interrupt.started_on.node);
+  for (const NodeId coordinator : roster_.view().coordinators) post_.expect(coordinator);
 }
 
 void ActiveWaves::apply(Active& active) {

@@ -134,6 +134,7 @@ class ActiveWaves {
     Charge charge;
   };
 
+  void prepare_for_end(const Wave& interrupt);
   static bool needs(const Active& active, const Presence& idle);
   bool is_marked(const Wave& wave) const;
   void apply(Active& active);

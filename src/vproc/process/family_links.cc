@@ -1,0 +1,80 @@
+#include "vproc/process/family_links.h"
+
+#include <algorithm>
+
+#include "link/grid.h"
+
+namespace vproc {
+namespace {
+
+constexpr Duration after_launch = 200ms, after_move = 50ms;
+constexpr Duration routine = 5min;       // Half of the time for which the transport keeps an idle connection.
+constexpr std::size_t most_nodes = 384;  // Corners gather the exits of a wider family into fewer writes.
+constexpr std::size_t connections_at_a_time = 16;
+constexpr Duration connect_interval = 10ms;
+
+}  // namespace
+
+struct FamilyLinks::KeepInTouch {
+  static constexpr std::string_view name = "KeepInTouch";
+};
+
+FamilyLinks::FamilyLinks(const Roster& roster, Timers& timers, Post& post, const Residents& residents)
+    : roster_(roster),
+      timers_(timers),
+      post_(post),
+      residents_(residents),
+      review_timer_(timers, [this] { review_families(); }),
+      connect_timer_(timers, [this] { connect_some(); }) {
+  post.on<KeepInTouch>([](Incarnation, KeepInTouch) {});
+}
+
+void FamilyLinks::on_child_placed(Pid parent) {
+  if (!Grid().is_used(roster_)) return;
+  reviews_[parent] = {timers_.now() + after_launch};
+  review_timer_.set_within(after_launch);
+}
+
+void FamilyLinks::on_moved(Pid parent) {
+  if (!Grid().is_used(roster_)) return;
+  Review& review = reviews_[parent];
+  review = {std::min(review.due, timers_.now() + after_move)};
+  review_timer_.set_within(after_move);
+}
+
+void FamilyLinks::review_families() {
+  const Instant now = timers_.now();
+  std::vector<Pid> forgotten;
+  for (auto& [pid, review] : reviews_) {
+    if (review.due <= now) {
+      const Resident* parent = residents_.find(pid);
+      const NodeSet nodes =
+          parent != nullptr && parent->children ? parent->children->nodes_of_living() : NodeSet();
+      if (nodes.none() || nodes.count() > most_nodes) {
+        forgotten.push_back(pid);
+        continue;
+      }
+      unconnected_ |= nodes;
+      if (review.is_routine) {
+        for (const NodeId node : nodes_in(nodes))
+          post_.send(node, KeepInTouch{}, Urgency::lazy, Bearing::none());
+      }
+      review = {now + routine, true};
+    }
+    review_timer_.set_within(std::max<Duration>(review.due - now, connect_interval));
+  }
+  for (const Pid pid : forgotten) reviews_.erase(pid);
+  if (unconnected_.any() && !connect_timer_.is_set()) connect_some();
+}
+
+void FamilyLinks::connect_some() {
+  std::vector<NodeId> nodes = nodes_in(unconnected_);
+  nodes.resize(std::min(nodes.size(), connections_at_a_time));
+  for (const NodeId node : nodes) {
+    unconnected_.reset(number_of(node));
+    post_.expect(node);
+  }
+  if (unconnected_.any()) connect_timer_.set(connect_interval);
+}
+
+}  // namespace vproc
