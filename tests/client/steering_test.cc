@@ -76,6 +76,18 @@ TEST(Steering, OnlyItsUserAndOperatorsChangeAJobAndOnlyOperatorsGoAboveZero) {
   EXPECT_EQ(error_of(root_uid, SteerJob{job, {.priority = 1}}), Error::refused);
 }
 
+TEST(Steering, NoChangeIsConfirmedWhileACoordinatorThatMayYetGrantRoomIsSilent) {
+  ServedCluster cluster(5);
+  const JobId job = detach(cluster, "sleep 100");
+  const NodeId silent = cluster.view().coordinators.back();
+  cluster.pause(silent);
+  FrameClient caller(cluster, cluster.view().coordinators.front());
+  const CallId call = caller.start(SteerJob{job, {.cores = 0}, 2});
+  EXPECT_FALSE(caller.await<SteerJob::Reply>(call, Kind::reply, 1s));
+  cluster.resume(silent);
+  EXPECT_TRUE(caller.await<SteerJob::Reply>(call, Kind::reply));
+}
+
 TEST(Steering, AChangeReachesTheNextAttemptWheneverItComes) {
   sim::for_each_seed(sim::Seeds::fixed(60), [](std::uint64_t seed, bool trace) {
     ServedCluster cluster({.nodes = 6, .seed = seed, .trace = trace});
@@ -86,13 +98,17 @@ TEST(Steering, AChangeReachesTheNextAttemptWheneverItComes) {
     each_process(cluster, [&](const Vproc& process, const std::string&) { home = process.node(); });
     cluster.crash(home);
     ASSERT_TRUE(cluster.run_until([&] { return cluster.view().members.size() == 5; }, 20s));
-    cluster.run_for(cluster.random().any_scale(200ms));
-    ASSERT_TRUE(steer(cluster, first, {.cores = 7}));
+    std::uint32_t cores = 0;
+    for (bool has_begun = false; !has_begun;) {
+      cluster.run_for(cluster.random().any_scale(5ms));
+      ASSERT_TRUE(steer(cluster, first, {.cores = ++cores}));
+      each_process(cluster, [&](const Vproc&, const std::string&) { has_begun = true; });
+    }
     cluster.run_for(5s);
     const SteerJob::Reply last = steer(cluster, first, {}).value();
     EXPECT_NE(last.job, first);
     EXPECT_EQ(last.settings.priority.value, 50);
-    EXPECT_EQ(last.settings.cores.value, 7U);
+    EXPECT_EQ(last.settings.cores.value, cores);
   });
 }
 

@@ -25,7 +25,7 @@ for gpu in ${VP_GPU//,/ }; do
     flock -n -E 9 $lock
     case $? in 0) echo held ;; 9) echo "wrong: gpu $gpu of $HOSTNAME is held twice" ;; esac
 done
-((RANDOM % 4)) || setsid sleep 1.5 >/dev/null 2>&1 &
+if ((RANDOM % 4 == 0)); then setsid sleep 1.5 >/dev/null 2>&1 & fi
 sleep 0.$((RANDOM % 7 + 3))
 """
 # Each is a number of GPUs, and other options.

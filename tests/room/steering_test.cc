@@ -16,6 +16,8 @@ const std::string brief = "sleep $((i * 7 % 2 + 1)).$((i * 13 % 10))";
 // It takes all of its grace.
 const std::string evictable = "--evict USR1:5 vsh -c 'trap \"\" USR1; sleep 3000; :'";
 
+Capacity two_big(NodeId node) { return number_of(node) <= 2 ? Capacity{1, gib, {"big"}} : Capacity(); }
+
 class Steered : public Night {
  public:
   Steered(int nodes, std::uint32_t each) : Night({.nodes = nodes, .capacity = cores(each)}) { ready(); }
@@ -115,6 +117,14 @@ TEST(Preemption, RoomThatComesFreeEarlyIsNotGivenBackToItsVictim) {
   EXPECT_EQ(night.evictions(), 2);
 }
 
+TEST(Preemption, RoomStaysClearWhileALicenceIsBeingFreed) {
+  Steered night(1, 2);
+  night.farm.set_count("lic", 1);
+  night.at(0, "need --evict TERM:60 sleep 999 & need -r lic=1 " + evictable);
+  EXPECT_LT(night.time_of(1, "need -c 2 -r lic=1 true"), 6s);
+  EXPECT_EQ(night.evictions(), 2);
+}
+
 TEST(Preemption, TheLowestPriorityGoesFirstAndThenTheYoungest) {
   Steered night(3, 1);
   const JobId lowest = night.at(-10, frames(1, evictable)), old = night.at(0, frames(1, evictable));
@@ -164,9 +174,7 @@ TEST(Preemption, ALicenceIsTakenFromLowerWorkThoughCoresAreFree) {
 }
 
 TEST(Preemption, ANewMatcherAllowsForWhatIsBeingEvicted) {
-  Night night({.nodes = 6, .capacity = [](NodeId node) {
-                 return number_of(node) <= 2 ? Capacity{1, gib, {"big"}} : Capacity();
-               }});
+  Night night({.nodes = 6, .capacity = two_big});
   const std::string frame = "need -t big --evict USR1:30 vsh -c 'trap \"\" USR1; sleep 999; :'";
   const JobId old = night.ready().start(frame);
   night.cluster.run_for(10s);
@@ -207,6 +215,23 @@ TEST(Limit, RunningFramesFinishAndNoMoreStartThanItAllows) {
   night.farm.steer(job, {.cores = std::optional<std::uint32_t>()});
   night.cluster.run_for(50ms);
   EXPECT_EQ(night.running(job), 8);
+}
+
+TEST(Limit, ANewMatcherAllowsForWhatASilentNodeMayHold) {
+  Night night({.nodes = 6, .capacity = two_big});
+  const JobId job = night.ready().start("sleep 1; " + frames(2, "-t big sleep 100"), 1, 3);
+  night.farm.steer(job, {.cores = 1});
+  night.await_attempts(1);
+  const auto matcher = [&] { return room::matcher_of(night.cluster.node(NodeId{3})->roster()); };
+  const NodeId former = matcher();
+  night.cluster.pause(night.attempts.at(0).node);
+  night.drain(former, {});
+  night.cluster.run_for(2s);
+  ASSERT_NE(matcher(), former);
+  night.cluster.resume(night.attempts.at(0).node);
+  night.cluster.run_for(10s);
+  EXPECT_EQ(night.attempts.size(), 1U);
+  EXPECT_EQ(night.finish(job), 0);
 }
 
 TEST(Limit, AWideNeedIsNotStarvedAndOneThatCannotFitHoldsUpNothing) {
