@@ -34,4 +34,4 @@ An attempt whose node dies is *presumed* lost after 2 s. It may have just moved,
 
 ## Who reads
 
-The client asks the scribe for what is not yet written, and then reads the files. So a question waits for no write, and costs a daemon no parsing. Queued frames come from the listing of processes, which is exact while they move.
+The client asks the scribe for what is not yet written, and then reads the files. So a question waits for no write, and costs a daemon no parsing. A workstation that lacks the folder copies the files through a node, and runs the same code on the copy. Queued frames come from the listing of processes, which is exact while they move.

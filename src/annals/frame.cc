@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <variant>
 
+#include "annals/json_text.h"
 #include "base/callbacks.h"
 #include "base/numbers.h"
 #include "room/shares.h"
@@ -127,15 +128,20 @@ std::optional<Frame> Frame::parse(std::string_view line) {
 }
 
 std::string Frame::line() const {
-  const Overloaded json_of{
-      [](const std::string& text) { return text.empty() ? Json() : Json(text); },
-      [](const std::optional<std::uint64_t>& number) { return number ? Json(*number) : Json(); },
-      [](const auto& value) { return Json(value); }};
-  Json line;
-  for (const Field& field : fields)
-    line[std::string(field.name)] =
-        std::visit([&](auto member) { return json_of(this->*member); }, field.member);
-  return dump(line);
+  std::string line;
+  const Overloaded append{
+      [&](const std::string& text) {
+        if (text.empty()) line += "null";
+        if (!text.empty()) append_json_string(line, text);
+      },
+      [&](const std::optional<std::uint64_t>& number) { line += number ? fmt::to_string(*number) : "null"; },
+      [&](bool flag) { line += flag ? "true" : "false"; },
+      [&](const auto& value) { line += fmt::to_string(value); }};
+  for (const Field& field : fields) {
+    line.append(line.empty() ? "{\"" : ",\"").append(field.name).append("\":");
+    std::visit([&](auto member) { append(this->*member); }, field.member);
+  }
+  return line + "}\n";
 }
 
 bool Frame::is_better_than(const Frame& other) const {

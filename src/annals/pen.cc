@@ -9,6 +9,7 @@
 
 #include <csignal>
 
+#include "annals/excerpt.h"
 #include "annals/writer.h"
 #include "os/self.h"
 
@@ -23,9 +24,20 @@ struct WritePage {
   ViewNumber term = 0;
   history::Page page;
 };
-struct PageWritten {
-  std::string trouble;  // Empty if it was.
+struct ReadExcerpt {
+  history::Shelfmark book;
+  history::Excerpt wanted;
 };
+struct Done {
+  bool has_succeeded = false;
+  std::string text;  // What was read, or why it failed.
+};
+
+Done try_to(const std::function<std::string()>& work) try {
+  return {true, work()};
+} catch (const std::runtime_error& error) {
+  return {false, error.what()};
+}
 
 // If the daemon is killed, a write that is under way gets one second more.
 void end_soon_after_daemon() {
@@ -50,12 +62,13 @@ void Pen::run() {
   std::optional<Writer> writer;
   channel->on<WritePage>([&](const WritePage& order) {
     if (!writer) writer.emplace(order.book);
-    try {
+    channel->send(try_to([&] {
       writer->write(order.term, order.page);
-      channel->send(PageWritten{});
-    } catch (const std::runtime_error& error) {
-      channel->send(PageWritten{error.what()});
-    }
+      return std::string();
+    }));
+  });
+  channel->on<ReadExcerpt>([&](const ReadExcerpt& order) {
+    channel->send(try_to([&] { return read_excerpt(order.book, order.wanted); }));
   });
   loop.run();
   ::_exit(0);
@@ -69,13 +82,28 @@ Pen::~Pen() { rest(); }
 
 history::Shelfmark Pen::shelfmark() const { return {folder_, Uid{::geteuid()}}; }
 
-void Pen::write(ViewNumber term, const history::Page& page, std::function<void(Outcome)> done) {
+template <class Order>
+void Pen::ask(const Order& order, std::function<void(Text)> done) {
   done_ = std::move(done);
-  if (const OrErrno<void> started = channel_ ? OrErrno<void>() : start(); !started) {
-    const auto trouble = fmt::format("cannot start {}: {}", process_name, describe_errno(started.error()));
-    return deliver_(lifetime_.guard([this, trouble] { finish(trouble); }));
-  }
-  channel_->send(WritePage{shelfmark(), term, page});
+  const OrErrno<void> started = channel_ ? OrErrno<void>() : start();
+  if (started) return channel_->send(order);
+  const auto trouble = fmt::format("cannot start {}: {}", process_name, describe_errno(started.error()));
+  deliver_(lifetime_.guard([this, trouble] { finish(tl::unexpected(trouble)); }));
+}
+
+void Pen::write(ViewNumber term, const history::Page& page, std::function<void(Outcome)> done) {
+  ask(WritePage{shelfmark(), term, page}, [this, done = std::move(done)](const Text& result) {
+    if (result) return done({});
+    if (const auto now = std::chrono::steady_clock::now(); now >= next_complaint_) {
+      next_complaint_ = now + complaint_interval;
+      complain_(result.error());
+    }
+    done(tl::unexpected(result.error()));
+  });
+}
+
+void Pen::read(const history::Excerpt& wanted, std::function<void(Text)> done) {
+  ask(ReadExcerpt{shelfmark(), wanted}, std::move(done));
 }
 
 OrErrno<void> Pen::start() {
@@ -86,26 +114,18 @@ OrErrno<void> Pen::start() {
   process_ = std::move(*process);
   const auto on_loss = [this](agent::Channel::Failure) {
     rest();
-    if (done_) finish(fmt::format("{} was killed", process_name));
+    if (done_) finish(tl::unexpected(fmt::format("{} was killed", process_name)));
   };
   channel_ = agent::Channel::open(loop_, std::move(ours), {.deliver = deliver_, .failed = on_loss});
-  channel_->on<PageWritten>([this](const PageWritten& result) { finish(result.trouble); });
+  channel_->on<Done>([this](Done done) {
+    finish(done.has_succeeded ? Text(std::move(done.text)) : tl::unexpected(std::move(done.text)));
+  });
   return {};
 }
 
 void Pen::rest() {
   if (channel_) std::exchange(channel_, nullptr)->close();
   if (process_) ::syscall(SYS_pidfd_send_signal, std::exchange(process_, {}).get(), SIGKILL, nullptr, 0);
-}
-
-void Pen::finish(const std::string& trouble) {
-  const auto done = std::exchange(done_, nullptr);
-  if (trouble.empty()) return done({});
-  if (const auto now = std::chrono::steady_clock::now(); now >= next_complaint_) {
-    next_complaint_ = now + complaint_interval;
-    complain_(trouble);
-  }
-  done(tl::unexpected(trouble));
 }
 
 }  // namespace vproc::annals

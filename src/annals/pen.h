@@ -23,10 +23,15 @@ class Pen final : public history::Book {
   history::Shelfmark shelfmark() const override;
   void write(ViewNumber term, const history::Page& page, std::function<void(Outcome)> done) override;
   void rest() override;
+  using Text = tl::expected<std::string, std::string>;
+  void read(const history::Excerpt& wanted,
+            std::function<void(Text)> done);  // One call at a time, as `write`.
 
  private:
+  template <class Order>
+  void ask(const Order& order, std::function<void(Text)> done);
   OrErrno<void> start();
-  void finish(const std::string& trouble);
+  void finish(Text result) { std::exchange(done_, nullptr)(std::move(result)); }
 
   boost::asio::io_context& loop_;
   agent::Deliver deliver_;
@@ -34,7 +39,7 @@ class Pen final : public history::Book {
   std::function<void(std::string_view)> complain_;
   std::shared_ptr<agent::Channel> channel_;
   os::Fd process_;
-  std::function<void(Outcome)> done_;
+  std::function<void(Text)> done_;
   std::chrono::steady_clock::time_point next_complaint_;
   Lifetime lifetime_;
 };

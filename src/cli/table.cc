@@ -8,22 +8,13 @@
 #include <bit>
 #include <cctype>
 #include <cstdio>
-#include <nlohmann/json.hpp>
 
+#include "annals/json_text.h"
 #include "base/callbacks.h"
 #include "base/invariant.h"
 
 namespace vproc::cli {
 namespace {
-
-void append_json_string(std::string& out, std::string_view text) {
-  const auto is_plain = [](char c) { return c >= ' ' && c <= '~' && c != '"' && c != '\\'; };
-  if (std::ranges::all_of(text, is_plain)) {
-    out.append(1, '"').append(text).append(1, '"');
-  } else {
-    out += nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  }
-}
 
 void append_number(std::string& out, std::int64_t number) {
   const fmt::format_int digits(number);
@@ -120,7 +111,7 @@ void Table::add_json(std::initializer_list<Cell> row) {
                           [&](Fine number) { body_ += fmt::format("{:.6f}", number.value); },
                           [&](Bytes size) { body_ += fmt::to_string(size.count); },
                           [&](Flag flag) { body_ += flag.is_set ? "true" : "false"; },
-                          [&](std::string_view text) { append_json_string(body_, text); }},
+                          [&](std::string_view text) { annals::append_json_string(body_, text); }},
                cell);
   }
   body_ += '}';

@@ -1,5 +1,4 @@
-// The request behind `vp frames`, `vp failures` and `vp usage`, which read the rest from the history's
-// folder.
+// The requests behind `vp frames`, `vp failures` and `vp usage`.
 #pragma once
 
 #include "client/protocol.h"
@@ -11,6 +10,12 @@ struct ListUnwritten {
   static constexpr std::string_view name = "unwritten";
   using Reply = history::Unwritten;
   history::Inquiry inquiry;
+};
+
+struct ReadHistory {
+  static constexpr std::string_view name = "read history";
+  using Reply = std::string;  // Shorter than Excerpt::longest only at the end.
+  history::Excerpt excerpt;
 };
 
 }  // namespace vproc::client

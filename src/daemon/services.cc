@@ -59,6 +59,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
            [](std::string_view trouble) { spdlog::error("the history is not being written: {}", trouble); }),
       clients_(node_, store_, ledger_, streams_, directory_, shell_, scratch_,
                {boost::asio::ip::host_name(), config.places, config.farm_tmp != nullptr}),
+      history_reader_(loop, node_, clients_.sessions(), config.history),
       farm_(clients_.sessions(), std::bind_front(&Membership::set_setting, &membership)),
       agent_reports_(node_, agents_, files_, clients_.jobs().stalls()),
       census_(node_, agents_) {

@@ -9,6 +9,7 @@
 #include "daemon/config.h"
 #include "daemon/core_shares.h"
 #include "daemon/farm_service.h"
+#include "daemon/history_reader.h"
 #include "daemon/own_folders.h"
 #include "daemon/user_limits.h"
 #include "files/real_files.h"
@@ -71,6 +72,7 @@ class Services {
   ShellHost shell_;
   annals::Pen pen_;
   ClientServices clients_;
+  HistoryReader history_reader_;
   FarmService farm_;
   AgentReports agent_reports_;
   procview::Census census_;

@@ -65,6 +65,15 @@ class Book {
   ~Book() = default;
 };
 
+// For a client whose machine lacks the folder. Paths are relative to that.
+struct Excerpt {
+  static constexpr std::size_t longest = 1 << 20;
+  std::uint32_t job = 0;     // In a list, 0 stands for all.
+  WallTime since{};          // A list leaves out the jobs that had ended by then.
+  std::string file;          // If it is empty, the text is the list of the job's files, one a line.
+  std::uint64_t offset = 0;  // A list begins after the job of this number.
+};
+
 // A question for the scribe: which attempts are running, or have ended and may not be in the book yet?
 struct Inquiry {
   using Place = std::pair<JobId, Attempt::Key>;

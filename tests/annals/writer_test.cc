@@ -7,6 +7,8 @@
 
 #include <fstream>
 
+#include "annals/excerpt.h"
+
 namespace vproc::annals {
 namespace {
 
@@ -106,6 +108,20 @@ TEST_F(Annals, AUsersTextStaysInItsOwnField) {
   Writer(book).write(1, page({attempt}));
   EXPECT_EQ(lines(), "1:0 ");
   volume().read({}, [&](const Frame& frame) { EXPECT_EQ(frame.name, attempt.need.name); });
+}
+
+TEST_F(Annals, AClientIsGivenAJobsFilesInPiecesAndNoOtherFile) {
+  std::vector<Attempt> many;
+  for (std::uint32_t pid = 1; pid <= 3000; ++pid) many.push_back(ended(pid));
+  Writer(book).write(4, page(many));
+  ASSERT_EQ(read_excerpt(book, {}), "7/1000.4.jsonl\n");
+  const std::size_t first = read_excerpt(book, {7, {}, "7/1000.4.jsonl"}).size();
+  EXPECT_EQ(first, history::Excerpt::longest);
+  EXPECT_EQ(first + read_excerpt(book, {7, {}, "7/1000.4.jsonl", first}).size(),
+            fs::file_size(volume().path_of(4)));
+  std::ofstream(top / "secret") << "x";
+  for (const std::string& name : {std::string("7/../../secret"), (top / "secret").native()})
+    EXPECT_THROW(read_excerpt(book, {7, {}, name}), std::runtime_error);
 }
 
 TEST_F(Annals, WhatUsersCouldHaveChangedIsNeitherWrittenNorRead) {

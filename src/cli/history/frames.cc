@@ -36,10 +36,10 @@ void print(const std::vector<Frame>& frames, const Options& options) {
     table.add({number(frame.pid), unless_empty(frame.name), number(frame.attempt), frame.state,
                number(frame.node), unless_empty(frame.machine), time_of(frame.queued),
                unless_empty(time_of(frame.started)), unless_empty(time_of(frame.ended)),
-               once_begun(frame.seconds), number(frame.status), unless_empty(frame.reason), Flag{frame.exact},
-               number(frame.cores), frame.memory ? Cell(Bytes{*frame.memory}) : Cell(),
-               once_begun(Bytes{frame.peak_memory}), once_begun(frame.cpu_seconds), unless_empty(frame.log),
-               frame.command});
+               once_begun(Fine{frame.seconds}), number(frame.status), unless_empty(frame.reason),
+               Flag{frame.exact}, number(frame.cores), frame.memory ? Cell(Bytes{*frame.memory}) : Cell(),
+               once_begun(Bytes{frame.peak_memory}), once_begun(Fine{frame.cpu_seconds}),
+               unless_empty(frame.log), frame.command});
   }
   table.print();
 }

@@ -59,11 +59,7 @@ Answer<JobsFrames> list_begun(client::Client& cluster, std::uint32_t job, const 
   const Answer<Recent> recent = Recent::ask(cluster, job);
   if (!recent) return tl::unexpected(recent.error());
   const std::map<WallTime, Volume> volumes = recent->volumes_of(job);
-  if (volumes.empty() && record == nullptr) {
-    if (!recent->is_folder_here)
-      return client::failure(Error::refused, "no such job is listed, and " + recent->absence());
-    return client::failure(Error::no_such_process, "no such job");
-  }
+  if (volumes.empty() && record == nullptr) return client::failure(Error::no_such_process, "no such job");
   const bool is_found =
       !volumes.empty() && (record == nullptr || is_volume_of(volumes.rbegin()->second, *record));
   Volume volume = is_found ? volumes.rbegin()->second : Volume{recent->book, job};
@@ -77,7 +73,7 @@ Answer<JobsFrames> list_begun(client::Client& cluster, std::uint32_t job, const 
 
 }  // namespace
 
-Answer<Recent> Recent::ask(client::Client& cluster, std::uint32_t job) {
+Answer<Recent> Recent::ask(client::Client& cluster, std::uint32_t job, WallTime since) {
   Recent recent;
   for (std::optional<history::Inquiry::Place> from = history::Inquiry::Place(); from;) {
     Answer<history::Unwritten> part = cluster.call(client::ListUnwritten{{job, *from}});
@@ -95,18 +91,19 @@ Answer<Recent> Recent::ask(client::Client& cluster, std::uint32_t job) {
   if (recent.book.folder.empty())
     return client::failure(Error::refused,
                            "this farm keeps no history: its operator must set `scratch` or `history`");
-  recent.is_folder_here = annals::is_there_and_trusted(recent.book.folder, recent.book.writer);
-  return recent;
-}
-
-std::string Recent::absence() const {
-  return fmt::format("this machine has no {}: mount it, or ask on the farm, as with `vp run vp usage`",
-                     book.folder);
+  if (annals::is_there_and_trusted(recent.book.folder, recent.book.writer)) return recent;
+  recent.copy = std::make_unique<LocalCopy>();
+  recent.book = recent.copy->book();
+  Answer<void> fetched = recent.copy->fetch(cluster, job, since);
+  for (const auto& [key, page] : recent.pages) {  // An open job is read whole, however old its files are.
+    if (fetched && since != WallTime() && Volume::list(recent.book, key.first).empty())
+      fetched = recent.copy->fetch(cluster, key.first, {});
+  }
+  return fetched.map([&] { return std::move(recent); });
 }
 
 std::map<WallTime, Volume> Recent::volumes_of(std::uint32_t job) const {
-  std::map<WallTime, Volume> volumes;
-  if (is_folder_here) volumes = Volume::list(book, job);
+  std::map<WallTime, Volume> volumes = Volume::list(book, job);
   for (auto page = pages.lower_bound({job, {}}); page != pages.end() && page->first.first == job; ++page)
     volumes.try_emplace(page->first.second, Volume{book, job, page->first.second});
   return volumes;
@@ -134,9 +131,8 @@ std::vector<Gap> Recent::read(Volume& volume, const JobRecord* record,
       record != nullptr ? history::Reckoning::of(*record) : written.value_or(history::Reckoning());
   const bool is_open = page != pages.end() || (record != nullptr && !record->ended);
   if (count < reckoning.attempts) {
-    gaps.push_back({fmt::format("at least {} of its {} attempts are missing from the history{}",
-                                reckoning.attempts - count, reckoning.attempts,
-                                is_folder_here ? "" : ", since " + absence())});
+    gaps.push_back({fmt::format("at least {} of its {} attempts are missing from the history",
+                                reckoning.attempts - count, reckoning.attempts)});
   } else if (reckoning.lost_witnesses) {
     gaps.push_back({"the list may be short, since every node that kept it has failed"});
   } else if (!written && !is_open && !volume.terms.empty()) {

@@ -3,10 +3,12 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "annals/volume.h"
+#include "cli/history/local_copy.h"
 #include "client/client.h"
 
 namespace vproc::cli {
@@ -22,7 +24,7 @@ class Recent {
  public:
   using JobKey = std::pair<std::uint32_t, WallTime>;
 
-  static client::Answer<Recent> ask(client::Client& cluster, std::uint32_t job);
+  static client::Answer<Recent> ask(client::Client& cluster, std::uint32_t job, WallTime since = {});
 
   // Of each job that has had this number, whether or not it has files yet. Throws as annals::Volume does.
   std::map<WallTime, annals::Volume> volumes_of(std::uint32_t job) const;
@@ -30,10 +32,9 @@ class Recent {
   // job's, or null. Throws likewise.
   std::vector<Gap> read(annals::Volume& volume, const JobRecord* record,
                         const std::function<void(annals::Frame)>& visit) const;
-  std::string absence() const;  // A sentence, for when the folder is not to be seen.
 
   history::Shelfmark book;
-  bool is_folder_here = false;
+  std::unique_ptr<LocalCopy> copy;  // Of the files, if this machine lacks them. `book` then names it.
   std::vector<Gap> troubles;
   std::map<JobKey, history::Page> pages;
 };

@@ -93,8 +93,7 @@ class Survey {
 
  private:
   std::vector<std::uint32_t> all_jobs() const {
-    std::vector<std::uint32_t> jobs;
-    if (recent_.is_folder_here) jobs = Volume::jobs_in(recent_.book);
+    std::vector<std::uint32_t> jobs = Volume::jobs_in(recent_.book);
     for (const auto& [key, page] : recent_.pages) jobs.push_back(key.first);
     for (const auto& [job, record] : records_) {
       if (has_attempts_in_period(*record)) jobs.push_back(job);
@@ -179,16 +178,10 @@ int show_usage(const Options& options) try {
   if (!cluster) return report(cluster.error());
   const auto listed = client::list_jobs(**cluster, std::nullopt);
   if (!listed) return report(listed.error());
-  const client::Answer<Recent> recent = Recent::ask(**cluster, 0);
-  if (!recent) return report(recent.error());
   const WallTime since = std::max(parse_time(options.since).value_or(WallTime()), WallTime());
+  const client::Answer<Recent> recent = Recent::ask(**cluster, 0, since);
+  if (!recent) return report(recent.error());
   const std::vector<JobsUse> uses = Survey(*recent, *listed, since).run();
-
-  // The folder is made with its first job, in one that exists already.
-  const bool has_gaps = std::ranges::any_of(uses, [](const JobsUse& use) { return !use.gaps.empty(); });
-  if (!recent->is_folder_here &&
-      (has_gaps || !exists(std::filesystem::path(recent->book.folder).parent_path())))
-    return complain(final_no, recent->absence());
   if (options.by == "job") {
     print_jobs(uses, options.json);
   } else {

@@ -1,6 +1,6 @@
 # The history is on a file server. It stalls while a shot's frames end, and all the coordinators are restarted one by one meanwhile.
 # Ctrl-C of another job does not wait. Afterwards each frame is in the files once, and a machine that had looked before sees them all.
-# A user cannot add to them. Control: nothing stalls or fails.
+# So does a workstation without the mount. A user cannot add to them. Control: nothing stalls or fails.
 # Time limit: 150 s
 plan='--cores 2 --history /mnt/files/history' machines 5
 caching='' file_server 1 2 3 4 5
@@ -31,5 +31,9 @@ try frames 20 on 4 vp frames "$job" --json
 [[ $status = 0 && $(jq 'map(select(.state == "done").name) | [length, (unique | length)] | add' frames.out) = 600 ]] || fail "$seen"
 within 20 has 300 || fail "the files have $(count length) lines"
 [ "$(count 'map(.name) | unique | length')" = 300 ] || fail "a frame is in the files twice"
+workstation
+try far 20 on 9 vp frames "$job" --json
+[ "$status" = 0 ] && cmp -s frames.out far.out || fail "$seen"
+[ "$(on 9 vp usage --json --by job | jq ".[] | select(.job == $job).attempts")" = 300 ] || fail "the workstation's vp usage is short"
 ! victim sh -c "echo >>$(echo server/history/"$job"/*.jsonl) || touch server/history/$job/1.1.jsonl || mkdir server/history/1" 2>/dev/null ||
 	fail "a user can write the history"

@@ -1,0 +1,12 @@
+// Strings for JSON that is written piece by piece, since a tree for each of many rows would be slow.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace vproc::annals {
+
+// With its quotes. Bytes that are not UTF-8 are replaced.
+void append_json_string(std::string& out, std::string_view text);
+
+}  // namespace vproc::annals
