@@ -14,7 +14,7 @@ for work in "${works[@]}"; do
 done
 try inside 20 on 1 env -C files vp run touch g
 expect "$(either 126 0)" ''
-[ -z "$(ls files)" ] || fail "under the mount point: $(ls files | xargs)"
+[ -z "$(ls files)" ] || fail "under the mount point: $(ls -m files)"
 try other 20 on 1 vp run --place here bash -c 'ls server/scene'
 expect 0 server/scene
 trigger file_server 1
