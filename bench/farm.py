@@ -45,13 +45,16 @@ class Farm:
     def __init__(self, system, options):
         self.system, self.options, self.rng, self.jobs = system, options, random.Random(options.seed), []
         self.entries = system.nodes
+        if options.enter_here:
+            self.entries = [row["node"] for row in system.ask("cluster", "status") if row["node"]]
 
     def any_node(self):
         return self.rng.choice(self.entries or [None])
 
     def shot(self, workers, groups, is_managed=False):
         worker = None if is_managed else self.options.worker
-        self.jobs.append(Shot(self.system, self.rng, workers, groups, self.any_node(), worker))
+        entry = self.rng.choice(self.system.nodes) if is_managed and self.options.enter_here else self.any_node()
+        self.jobs.append(Shot(self.system, self.rng, workers, groups, entry, worker))
         return self.jobs[-1]
 
     def running_shot(self, workers, groups):

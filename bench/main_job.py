@@ -41,6 +41,7 @@ def parse_options():
     parser.add_argument("--moves", type=int, help="a minute; by default 75 for each artist")
     parser.add_argument("--trials", type=int, default=300)
     parser.add_argument("--place", help="passed to vp run, such as 'random'")
+    parser.add_argument("--enter-here", action="store_true", help="the timed shot enters by a node of this host")
     parser.add_argument("--worker", help="a real program for most of the timed shot's workers, at one path on every machine")
     parser.add_argument("--fault", choices=("kill", "pause", "partition", "daemon"), default="kill",
                         help="for --mode fault: a silent one, or a daemon's death that its machine announces")
@@ -54,7 +55,7 @@ def parse_options():
     parser.add_argument("--trace-over", type=float, metavar="MS", help="save a trace of each Ctrl-C that takes longer")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
     options = parser.parse_args()
-    if options.linux and (options.mode != "main" or options.nodes):
+    if options.linux and (options.mode != "main" or options.nodes or options.enter_here):
         parser.error("--linux runs only the main mode, and has no nodes")
     if options.artists < 2:
         parser.error("for a single artist, use --others 0")

@@ -114,6 +114,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Ending a need: timeouts, eviction, deadlines and what a frame leaves](eviction.md)
 - [Parking: setting a frame aside, and going on with it elsewhere](parking.md)
 - [Four thousand nodes](four-thousand-nodes.md)
+- [The main job with each node a machine of its own](scattered-farm.md)
 - [Machines that lose packets](lossy-links.md)
 - [Two scans that grew with the square of the queue](long-queues.md)
 - [The farm while nodes come and go](turnover.md)

@@ -26,8 +26,8 @@ struct PeerHooks {
 };
 
 struct PeerOptions {
-  // A node's few regular partners stay connected; the crowd that one big job brings does not.
-  std::size_t regulars = 128;
+  // The grid and the children of a shot stay connected; a larger crowd does not.
+  std::size_t regulars = 512;
   Duration crowd_idle = 15s;
   Duration regular_idle = 10min;
 };
