@@ -74,7 +74,10 @@ class Job(Record):
 
 @dataclasses.dataclass(frozen=True)
 class Frame(Record):
-    """One attempt of a `need` command. Times are in UTC, as `datetime.fromisoformat` reads them."""
+    """One attempt of a `need` command. Times are in UTC, as `datetime.fromisoformat` reads them.
+
+    A failure that an earlier release recorded has None for its attempt, times and room.
+    """
     pid: int
     name: Optional[str]
     attempt: int

@@ -21,6 +21,7 @@ void Tally::raise_to(const Tally& other) {
 void Progress::merge(const Progress& other) {
   total.raise_to(other.total);
   for (const auto& [node, tally] : other.departed) departed[node].raise_to(tally);
+  failures.by_pid.insert(other.failures.by_pid.begin(), other.failures.by_pid.end());
   is_in_doubt |= other.is_in_doubt;
 }
 

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <map>
+#include <string>
 
 #include "base/ids.h"
+#include "vproc/signal.h"
 
 namespace vproc {
 
@@ -17,10 +19,23 @@ struct Tally {
   bool operator==(const Tally&) const = default;
 };
 
+// Builds that had no history kept up to 300 of these on the record. They are only read now.
+struct FailedNeed {
+  NodeId node{};
+  Status status;
+  std::string command;
+  bool operator==(const FailedNeed&) const = default;
+};
+struct FailedNeeds {
+  std::map<Pid, FailedNeed> by_pid;
+  bool operator==(const FailedNeeds&) const = default;
+};
+
 // The part of a job's record. Copies can be merged in any order.
 struct Progress {
   Tally total;
   std::map<Incarnation, Tally> departed;  // The shares in `total` of nodes that have died or been stopped.
+  FailedNeeds failures;
   // A node has failed whose last reports may be missing, or whose last statuses may have reached no parent.
   bool is_in_doubt = false;
 

@@ -48,6 +48,9 @@ TEST_P(RecordedStore, HasItsJobs) {
 
   const Progress& frames = jobs["frames"].progress.or_blank();
   EXPECT_EQ(std::tuple(frames.total.begun, frames.total.done, frames.total.failed), std::tuple(3U, 2U, 1U));
+  ASSERT_EQ(frames.failures.by_pid.size(), 1U);
+  EXPECT_EQ(frames.failures.by_pid.begin()->second.status, Status::exited(3));
+  EXPECT_EQ(frames.failures.by_pid.begin()->second.command, "sh -c exit 3");
 }
 
 TEST_P(RecordedStore, HasThePlanOfARetriedJob) {

@@ -21,6 +21,8 @@ Cell number(std::optional<std::uint64_t> count) {
   return count ? Cell(static_cast<std::int64_t>(*count)) : Cell();
 }
 
+Cell unless_zero(std::uint64_t count) { return count != 0 ? number(count) : Cell(); }
+
 void print(const std::vector<Frame>& frames, const Options& options) {
   Table table(
       {"pid", "name", "attempt", "state", "node", "machine", "queued", "started", "ended", "seconds",
@@ -33,13 +35,13 @@ void print(const std::vector<Frame>& frames, const Options& options) {
   for (const Frame& frame : frames) {
     if (!options.state.empty() && frame.state != options.state) continue;
     const auto once_begun = [&](Cell cell) { return frame.started.empty() ? Cell() : cell; };
-    table.add({number(frame.pid), unless_empty(frame.name), number(frame.attempt), frame.state,
-               number(frame.node), unless_empty(frame.machine), time_of(frame.queued),
+    table.add({number(frame.pid), unless_empty(frame.name), unless_zero(frame.attempt), frame.state,
+               number(frame.node), unless_empty(frame.machine), unless_empty(time_of(frame.queued)),
                unless_empty(time_of(frame.started)), unless_empty(time_of(frame.ended)),
                once_begun(Fine{frame.seconds}), number(frame.status), unless_empty(frame.reason),
-               Flag{frame.exact}, number(frame.cores), frame.memory ? Cell(Bytes{*frame.memory}) : Cell(),
-               once_begun(Bytes{frame.peak_memory}), once_begun(Fine{frame.cpu_seconds}),
-               unless_empty(frame.log), frame.command});
+               Flag{frame.exact}, unless_zero(frame.cores),
+               frame.memory ? Cell(Bytes{*frame.memory}) : Cell(), once_begun(Bytes{frame.peak_memory}),
+               once_begun(Fine{frame.cpu_seconds}), unless_empty(frame.log), frame.command});
   }
   table.print();
 }
@@ -50,6 +52,7 @@ int list_frames(const Options& options) {
       [&](const auto& cluster) { return frames_of(*cluster, job_led_by(*options.job), with_queued); });
   if (!found) return report(found.error(), std::to_string(options.job->number));
   print(found->frames, options);
+  if (options.state == "failed" && found->has_every_failure) return success;
   for (const Gap& gap : found->gaps) warn(fmt::format("job {}: {}", options.job->number, gap.text));
   return std::ranges::count(found->gaps, Gap::Kind::sure, &Gap::kind) == 0 ? success : final_no;
 }

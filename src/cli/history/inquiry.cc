@@ -8,6 +8,7 @@
 
 #include "client/history_requests.h"
 #include "client/job_requests.h"
+#include "client/node_requests.h"
 #include "client/process_requests.h"
 #include "files/start_apart.h"
 
@@ -53,6 +54,29 @@ void add_queued(JobsFrames& found, const JobRecord& job, const std::vector<Attem
     Frame frame = Frame::of({.id = job.id, .uid = job.uid}, "", attempt);
     if (!begun.contains(frame.key())) found.frames.push_back(std::move(frame));
   }
+}
+
+void add_failures_on_record(client::Client& cluster, JobsFrames& found, const JobRecord& job) {
+  const Progress& progress = job.progress.or_blank();
+  const auto nodes = progress.failures.by_pid.empty()
+                         ? std::vector<NodeRow>()
+                         : cluster.call(client::ListNodes{}).value_or(std::vector<NodeRow>());
+  for (const auto& [pid, need] : progress.failures.by_pid) {
+    const auto node = std::ranges::find(nodes, need.node, &NodeRow::node);
+    found.frames.push_back({.job = job.id.number,
+                            .pid = pid.number,
+                            .state = "failed",
+                            .node = number_of(need.node),
+                            .machine = node != nodes.end() ? node->machine : "",
+                            .status = need.status.shell_code(),
+                            .reason = need.status.reason(),
+                            .exact = need.status != Status::node_failure(),
+                            .command = need.command});
+  }
+  found.has_every_failure =
+      job.ended && job.has_exact_counts() &&
+      std::cmp_equal(std::ranges::count(found.frames, std::string("failed"), &Frame::state),
+                     progress.total.failed);
 }
 
 Answer<JobsFrames> list_begun(client::Client& cluster, std::uint32_t job, const JobRecord* record) try {
@@ -168,7 +192,10 @@ Answer<JobsFrames> frames_of(client::Client& cluster, JobId job, bool with_queue
     found = list_begun(cluster, job.number, record);
   }
   if (!found) return found;
-  if (record != nullptr) add_queued(*found, *record, *queued);
+  if (record != nullptr) {
+    add_queued(*found, *record, *queued);
+    add_failures_on_record(cluster, *found, *record);
+  }
   std::ranges::sort(found->frames, {},
                     [](const Frame& frame) { return std::tie(frame.queued, frame.pid, frame.started); });
   return found;

@@ -44,6 +44,7 @@ bool is_volume_of(const annals::Volume& volume, const JobRecord& record);
 struct JobsFrames {
   std::vector<annals::Frame> frames;  // In the order in which they were queued.
   std::vector<Gap> gaps;
+  bool has_every_failure = false;  // By the job's own counts, whatever the gaps.
 };
 
 client::Answer<JobsFrames> frames_of(client::Client& cluster, JobId job, bool with_queued);

@@ -187,13 +187,15 @@ int show_usage(const Options& options) try {
   } else {
     print_sums(uses, options);
   }
+  bool is_short = false;
   for (const JobsUse& use : uses) {
     for (const Gap& gap : use.gaps) {
+      is_short |= gap.kind == Gap::Kind::sure;
       if (gap.kind != Gap::Kind::slight) warn(fmt::format("job {}: {}", use.job, gap.text));
     }
   }
   for (const Gap& trouble : recent->troubles) warn(trouble.text);
-  return success;
+  return is_short ? final_no : success;
 } catch (const std::runtime_error& error) {
   return complain(final_no, error.what());
 }

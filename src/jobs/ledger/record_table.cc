@@ -119,6 +119,7 @@ JobPage RecordTable::list(JobId from) const {
     } else if (each->second.stored.is_opened()) {
       JobRecord& row = page.records.emplace_back(each->second.stored);
       row.drop_secrets();
+      if (row.progress) row.progress->failures = {};
     }
   }
   return page;

@@ -37,10 +37,18 @@ constexpr auto fields<Tally> = std::tuple{
     Field{4, &Tally::cpu_us},
 };
 template <>
+constexpr auto fields<FailedNeed> = std::tuple{
+    Field{1, &FailedNeed::node},
+    Field{2, &FailedNeed::status},
+    Field{3, &FailedNeed::command},
+};
+template <>
+constexpr auto fields<FailedNeeds> = std::tuple{Field{1, &FailedNeeds::by_pid}};
+template <>
 constexpr auto fields<Progress> = std::tuple{
     Field{1, &Progress::total},
     Field{2, &Progress::departed},
-    // 3 was a list of failed needs.
+    Field{3, &Progress::failures},
     Field{4, &Progress::is_in_doubt},
 };
 template <class T>

@@ -38,6 +38,8 @@ upgrades_whole() {
 	[ "$status" = 0 ] || fail "$seen"
 	try waits 40 statuses failed killed frames unfinished retried
 	expect 0 "7 143 0 137 0"
+	try failures 20 vp failures --json "$(vp jobs --json | jq '.[] | select(.name == "frames").job')"
+	[[ $status = 0 && $(jq -c 'map([.status, .command])' failures.out) = '[[3,"sh -c exit 3"]]' ]] || fail "$seen"
 	try log 5 cat retried.log
 	expect 0 "attempt 2 of sh010"
 	vp count --json | jq -e '.[0] | .name == "licence" and .count == 7' >/dev/null || fail "the count is now $(vp count)"
