@@ -47,7 +47,8 @@ With gateways, on 40 machines of 25 nodes, Ctrl-C went from 7,003 packets to 4,3
 - **The launch's size.** We had [built this before](cold-wakeups.md), and each leader heard only the sum so far. The tracker now waits until the counts stop. We did not try to guess the sum from the first few:
   if the largest groups came first, the guess would be five times too large, and the shot would not be spread.
 - **Answers to last lines.** The client's node acknowledged each leader's line at once, which was 300 of its 676 packets. Nobody waits for those, so they are lazy now.
-- **The lazy delay** is 80 ms on the grid. It cannot be much longer, since a wave goes round a relay that has not answered in 120. Acknowledgements by a corner no longer ride on lazy messages, which by itself added 8,500 packets after the prompt.
+- **The lazy delay** is 150 ms on over 256 nodes. A wave goes round a relay that has not answered in 120, so the answers to a Ctrl-C's wave have a timer of their own, at 70.
+  A listing waits for exits to be acknowledged, so it makes the nodes that it visits hurry. Acknowledgements by a corner no longer ride on lazy messages, which by itself added 8,500 packets after the prompt.
 
 ## What it costs
 

@@ -77,7 +77,10 @@ Links::Links(Roster& roster, Timers& timers, Post& post, const LinkOptions& opti
 void Links::forget_the_dead(const ViewChange& change) {
   const auto has_died = [&](Way way) { return change.has_died(way.first) || change.has_died(way.second); };
   for (auto& peer : peers_) {
-    if (peer != nullptr && change.has_died(peer->who.node)) peer.reset();
+    if (peer != nullptr && change.has_died(peer->who.node)) {
+      in_flight_ -= peer->in_flight;
+      peer.reset();
+    }
     if (peer == nullptr) continue;
     if (!has_died(peer->detour) && !has_died(peer->shared)) continue;
     peer->detour = peer->doubted = {};
@@ -122,6 +125,7 @@ std::size_t Links::unacknowledged() const {
 
 std::vector<Stall> Links::stalls(Instant now, Duration least) const {
   std::vector<Stall> stalls;
+  if (in_flight_ == 0) return stalls;
   for (const auto& peer : peers_) {
     if (peer == nullptr || peer->in_flight == 0 || now - peer->waiting_since < least) continue;
     stalls.push_back({peer->who.node, now - peer->waiting_since});
@@ -160,6 +164,7 @@ void Links::fill_window(Peer& peer) {
     send_piece(peer, peer.in_flight, shared);
     peer.bytes_in_flight += cost_of(peer.queue[peer.in_flight].bytes);
     ++counters_.pieces_sent;
+    ++in_flight_;
   }
   if (peer.in_flight != 0 && !peer.probe_timer.is_set()) set_loosely(peer.probe_timer, patience_with(peer));
 }
@@ -207,6 +212,7 @@ void Links::take_ack(Peer& peer, std::uint64_t acknowledged) {
   peer.queue.erase(peer.queue.begin(), end);
   if (peer.queue.empty() && peer.queue.capacity() > 4) peer.queue.shrink_to_fit();
   peer.in_flight -= count;
+  in_flight_ -= count;
   peer.waiting_since = timers_.now();
   peer.silent_probes = 0;
   peer.is_blocked = false;

@@ -120,7 +120,8 @@ class Links {
   std::vector<std::unique_ptr<Peer>> peers_;  // By node; only live incarnations that we have talked to.
   PacketQueue held_, outgoing_;
   LinkCounters counters_;
-  Instant next_search_{};  // For a second relay.
+  std::size_t in_flight_ = 0;  // To all peers.
+  Instant next_search_{};      // For a second relay.
 };
 
 }  // namespace vproc

@@ -1,9 +1,14 @@
 #include "link/post.h"
 
 #include "base/invariant.h"
-#include "link/grid.h"
 
 namespace vproc {
+namespace {
+
+// A Ctrl-C takes longer there, and its housekeeping is several times as many packets.
+constexpr Duration lazy_delay_of_large_farm = 150ms;
+
+}  // namespace
 
 Post::Post(Roster& roster, Timers& timers, std::function<bool()> must_pause)
     : roster_(roster),
@@ -22,8 +27,8 @@ std::string& Post::outbox(NodeId to, Urgency urgency) {
     mark_due(to, box);
   } else if (box.batch.empty()) {
     waiting_.push_back(to);
-    // Among very many machines a Ctrl-C takes longer, and its housekeeping is several times as many packets.
-    lazy_timer_.set_within(Grid().is_used(roster_) ? 2 * lazy_delay : lazy_delay);
+    const bool is_large = roster_.view().members.size() > Machines::most_in_mesh;
+    lazy_timer_.set_within(is_large ? lazy_delay_of_large_farm : lazy_delay);
   }
   return box.batch;
 }

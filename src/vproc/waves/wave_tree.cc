@@ -6,6 +6,9 @@
 namespace vproc {
 namespace {
 
+// Of an answer that is not urgent. It must still come before its relay is thought slow.
+constexpr Duration answer_delay = 70ms;
+
 Bearing bearing_of(Scope scope) {
   return scope.kind == Scope::Kind::job ? Bearing::of(job_led_by(scope.id)) : Bearing{};
 }
@@ -48,12 +51,17 @@ WaveTree::WaveTree(const Roster& roster, Timers& timers, Post& post, const Kerne
       post_(post),
       options_(options),
       in_flight_(in_flight),
-      active_waves_(active_waves) {
+      active_waves_(active_waves),
+      answer_timer_(timers, [this] { answer_the_unhurried(); }) {
   // The wave itself has come just ahead of this, as the preface.
   post.on<Visit>([this](Incarnation from, const Visit& visit) {
     if (!visit.relay_to.empty()) return relay(from, visit);
-    in_flight_.await(awaited_in(visit.round, visit.scope, visit.listing),
-                     [this, from, visit] { answer(from, visit); });
+    if (visit.round == Round::flush) post_.hurry();  // Other nodes wait for us to acknowledge their exits.
+    in_flight_.await(awaited_in(visit.round, visit.scope, visit.listing), [this, from, visit] {
+      if (visit.urgency == Urgency::prompt || from == roster_.self()) return answer(from, visit);
+      to_answer_later_.emplace_back(from, visit);
+      answer_timer_.set_within(answer_delay);
+    });
   });
   post.on<Visited>([this](Incarnation, Visited&& reply) { on(std::move(reply)); });
 }
@@ -119,7 +127,11 @@ void WaveTree::answer(Incarnation asker, const Visit& visit) {
   post_.send(
       asker,
       Visited{visit.token, {roster_.here()}, active_waves_.findings(visit.wave, rows_for(visit.round))},
-      visit.urgency, bearing_of(visit.scope));
+      Urgency::prompt, bearing_of(visit.scope));
+}
+
+void WaveTree::answer_the_unhurried() {
+  for (const auto& [asker, visit] : std::exchange(to_answer_later_, {})) answer(asker, visit);
 }
 
 void WaveTree::on(Visited&& reply) {

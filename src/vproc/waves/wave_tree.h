@@ -70,6 +70,7 @@ class WaveTree {
   void visit_directly(const Pass& pass);
   void relay(Incarnation asker, const Visit& visit);
   void answer(Incarnation asker, const Visit& visit);
+  void answer_the_unhurried();
   void on(Visited&& reply);
 
   const Roster& roster_;
@@ -80,6 +81,8 @@ class WaveTree {
   ActiveWaves& active_waves_;
   absl::btree_map<Token, Pass> passes_;
   Token last_token_ = 0;
+  std::vector<std::pair<Incarnation, Visit>> to_answer_later_;
+  Timer answer_timer_;
 };
 
 }  // namespace vproc
