@@ -18,3 +18,5 @@ The other way was for root to open `/proc/PID/map_files`, which would have had t
 | **Drop them once for each version, user and node** | Built. The spawner keeps each user's table, which outlasts agents. The version is read after the open, which has just fetched it, so a warm frame makes no more requests |
 
 **Tests.** `renamed-mapped-file-shows-its-changes-on-nfs`, and in the guest `pages-beside-another-writer`.
+
+The table of dropped versions lives in the spawner, which used to end after 2 s with no job. So each frame that came to an idle node read all its textures again. A node with a mount that keeps pages now keeps its spawner: `node-that-was-idle-still-knows-which-textures-it-has-read`.

@@ -309,7 +309,10 @@ void Agents::sweep() {
     if (link->idle_sweeps_ > agents_idle_sweeps) link->end({agent_lost, "it was idle"});
   }
   std::erase_if(links_, [](const auto& entry) { return entry.second->loss().has_value(); });
-  if (links_.empty() && sweeps_without_agents_ >= spawners_idle_sweeps) spawner_.reset();
+  if (links_.empty() && sweeps_without_agents_ >= spawners_idle_sweeps) {
+    if (keeps_spawner_) return;
+    spawner_.reset();
+  }
   if (spawner_) sweep_later();
 }
 

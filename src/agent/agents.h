@@ -120,6 +120,8 @@ class Agents {
   }
 
   const UserLimits& limits() const { return limits_; }
+  // Even while there is no agent. It has the memory that outlasts them: see os/users_memory.h.
+  void keep_spawner() { keeps_spawner_ = true; }
 
  private:
   friend class AgentLink;
@@ -159,6 +161,7 @@ class Agents {
   std::unique_ptr<SpawnerLink> spawner_;
   Duration lease_deadline_{};
   boost::asio::steady_timer sweep_timer_;
+  bool keeps_spawner_ = false;
   bool will_sweep_ = false;
   int sweeps_without_agents_ = 0;
   Lifetime lifetime_;

@@ -123,6 +123,10 @@ void Services::look_at_mounts() {
     mount_changes_ = {};  // So that it is tried again.
     return;
   }
+  const auto keeps_pages = [this](const mounts::Mount& mount) {
+    return mounts::judge(mount, config_.mounts).keeps_pages;
+  };
+  if (std::ranges::any_of(*all, keeps_pages)) agents_.keep_spawner();
   node_.submit([this, all = std::move(*all)] {
     likeness_.farms_mounts().note_own(all,
                                       likeness::shared_mount_points(all, config_.mounts, config_.places));
