@@ -37,6 +37,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [The history of frames](history.md)
 - [A night's render, compressed](night.md)
 - [Machines that differ from their job's](unlike-machines.md)
+- [What a call on a path costs](unseen-looks.md)
 - [A grace that stops for a silent node](grace.md)
 - [The client: a short path, and a node that may vanish](client.md)
 

@@ -10,3 +10,6 @@ If the model itself lacked a mount, the job's processes there wrote under the ba
 **Mended** for programs, files and folders, and **refused aloud** for the model's mount, by [one rule](../unlike-machines.md#what-the-model-lacks).
 Tests: `frames-run-no-old-program-that-only-their-machine-has`, `what-the-model-lacks-is-used-only-for-a-tag` and `job-writes-nothing-under-a-mount-that-its-own-machine-lacks`.
 Two unit tests asserted that what the model lacks is no difference, and now assert that it is one.
+
+The first fix lost frames whose `execvp` tried the extra program: the call was committed, and then failed on the model. It now gives `ENOENT`, so that the search goes on.
+A program that is running when its model loses the mount is ended too: `running-programs-heed-mounts-that-come-and-go`.

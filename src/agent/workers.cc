@@ -5,12 +5,11 @@
 #include <algorithm>
 #include <boost/asio/post.hpp>
 #include <condition_variable>
-#include <csignal>
 #include <deque>
 #include <mutex>
-#include <thread>
 
 #include "base/timers.h"
+#include "os/quiet_thread.h"
 
 namespace vproc::agent {
 namespace {
@@ -98,22 +97,12 @@ void Workers::submit(Task task) {
   shared_->wanted.notify_one();
 }
 
-// With the mutex held. The thread starts with every signal blocked, since signals are for the loop's thread.
+// With the mutex held.
 void Workers::add_thread() {
-  sigset_t all, before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);
-  try {
-    std::thread([shared = shared_] { shared->serve(); }).detach();
-    ++shared_->threads;
-  } catch (const std::system_error&) {
-    // With some thread, the calls wait for it.
-    if (shared_->threads == 0) {
-      for (Task& task : std::exchange(shared_->tasks, {}))
-        shared_->finish(std::make_unique<Task>(std::move(task)));
-    }
-  }
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  if (os::start_quiet_thread([shared = shared_] { shared->serve(); })) ++shared_->threads;
+  if (shared_->threads != 0) return;  // With some thread, the calls wait for it.
+  for (Task& task : std::exchange(shared_->tasks, {}))
+    shared_->finish(std::make_unique<Task>(std::move(task)));
 }
 
 // With the mutex held.

@@ -7,10 +7,13 @@
 #include <array>
 #include <filesystem>
 
+#include "files/interpreter.h"
+
 namespace vproc::files {
 namespace {
 
 constexpr std::size_t most_fresh = 1 << 18;  // Beyond that, things are refreshed again.
+constexpr std::size_t most_interpreters_known = 1024;
 constexpr Duration settling_time = 2s;
 
 struct Version {
@@ -119,6 +122,23 @@ OrErrno<void> SharedPaths::drop_stale_pages(int fd) {
   }
   if (version->is_settled && !dropped_.empty()) dropped_[version->digest % dropped_.size()] = version->digest;
   return {};
+}
+
+std::optional<std::string> SharedPaths::known_interpreter(int fd) {
+  const std::optional<Version> version = version_of(fd, "");
+  const std::scoped_lock lock(mutex_);
+  const auto known = version ? interpreters_.find(version->digest) : interpreters_.end();
+  return known != interpreters_.end() ? std::optional(known->second) : std::nullopt;
+}
+
+std::string SharedPaths::read_interpreter(int fd) {
+  const std::optional<Version> version = version_of(fd, "");
+  const os::Fd program = reopen_to_read(fd);
+  std::string name = interpreter_named_in(program.get());
+  const std::scoped_lock lock(mutex_);
+  if (interpreters_.size() >= most_interpreters_known) interpreters_.clear();
+  if (program && version && version->is_settled) interpreters_[version->digest] = name;
+  return name;
 }
 
 SharedPaths::Wait::Wait(SharedPaths& shared, std::string path) : shared_(shared) {

@@ -58,6 +58,10 @@ class SharedPaths {
   bool may_have_stale_pages(int folder, const char* path = "") const;  // It never waits for a file server.
   OrErrno<void> drop_stale_pages(int fd);
 
+  // Of a program that was opened with O_PATH. The first never waits, and gives what the second has found.
+  std::optional<std::string> known_interpreter(int fd);
+  std::string read_interpreter(int fd);
+
   // Marks a call that may be waiting for a file server, for `vp jobs`.
   class Wait {
    public:
@@ -80,7 +84,8 @@ class SharedPaths {
   const os::SharedWords dropped_;  // Each version has one place, where it may displace another.
   const std::function<void(std::string)> on_refusal_;
   std::atomic<std::uint64_t> epoch_ = 1;
-  std::mutex mutex_;  // Guards all below.
+  std::mutex mutex_;                                   // Guards all below.
+  std::map<std::uint64_t, std::string> interpreters_;  // By the version of the program.
   Epoch fresh_in_{};
   absl::flat_hash_set<Inode> fresh_;
   std::list<std::pair<Instant, std::string>> waits_;  // The oldest first.

@@ -7,12 +7,12 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <array>
 #include <filesystem>
 #include <fstream>
 
 #include "files/digests.h"
 #include "files/mount_table.h"
+#include "files/survey.h"
 #include "os/mountinfo.h"
 
 namespace vproc::files {
@@ -116,30 +116,12 @@ class Sight {
     return digest_of_file(way).map([&](std::uint64_t digest) { last.digest = digest; });
   }
 
-  // It goes by sizes and times, and leaves the digest 0 if it could not see every entry.
   void survey(const std::string& way) {
-    constexpr std::size_t most_entries = 8192;
-    const os::Fd folder(open(way.c_str(), O_PATH | O_CLOEXEC));
-    std::uint64_t digest = 1;
-    std::size_t entries = 0;
-    std::error_code error;
-    for (fs::directory_iterator entry(way, error); !error && entry != fs::end(entry);
-         entry.increment(error)) {
-      const std::string name = entry->path().filename();
-      struct statx found {};
-      if (++entries > most_entries ||
-          statx(folder.get(), name.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC,
-                wanted, &found) != 0)
-        return;
-      std::array<std::uint64_t, 4> marks{digest_of(name), found.stx_mode};
-      if (S_ISREG(found.stx_mode))
-        marks = {marks[0], marks[1], found.stx_size,
-                 static_cast<std::uint64_t>(nanoseconds(found.stx_mtime))};
-      if (std::error_code gone; S_ISLNK(found.stx_mode))
-        marks[2] = digest_of(fs::read_symlink(entry->path(), gone).native());
-      digest += XXH3_64bits(marks.data(), sizeof marks);
-    }
-    if (!error) seen_.last.digest = digest;
+    const auto is_below = [this](const mounts::Mount& mount) {
+      return mount.path != seen_.last.path && mounts::is_at_or_below(mount.path, seen_.last.path);
+    };
+    if (!question_.file.is_deep || std::ranges::none_of(mounts_, is_below))
+      seen_.last.digest = digest_of_folder(way, question_.file.is_deep);
   }
 
   OrErrno<void> describe_folder(const std::string& way) {

@@ -1,7 +1,10 @@
 #include "files/tmpdir.h"
 
+#include <fcntl.h>
 #include <linux/magic.h>
+#include <linux/openat2.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -10,6 +13,7 @@
 #include <filesystem>
 
 #include "mounts/mount.h"
+#include "os/fd.h"
 
 namespace vproc::files {
 
@@ -34,6 +38,13 @@ bool is_on_file_server(const std::string& path) {
 
 bool Tmpdir::has(std::string_view path) const {
   return !path_.empty() && mounts::is_at_or_below(path, path_);
+}
+
+bool Tmpdir::is_surely_there() const {
+  if (path_.empty() || is_there_) return true;
+  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_CACHED};
+  return static_cast<bool>(
+      os::Fd(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path_.c_str(), &how, sizeof how))));
 }
 
 // If the name is another user's, the node that began the job finds that out, and ends the job.

@@ -28,6 +28,7 @@ class Tmpdir {
   bool has(std::string_view path) const;
   // Whether a call on that path must wait for `provide`.
   bool is_awaited_by(std::string_view path) const { return !is_there_ && has(path); }
+  bool is_surely_there() const;  // Or the job has none. It never waits for a file server.
   OrErrno<void> provide();
   bool has_been_used() const { return is_there_; }
   // Gives another name to a file that is about to lose its last, if it would then be lost to other machines.

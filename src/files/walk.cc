@@ -7,12 +7,13 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 #include <ranges>
+#include <utility>
 
 #include "base/refused_mount.h"
-#include "files/interpreter.h"
 #include "files/shared_paths.h"
 
 namespace vproc::files {
@@ -77,9 +78,12 @@ class Walk {
   }
 
   // Of the regular file that was reached. A program that may only be executed keeps it to itself.
-  std::string interpreter() const {
+  OrErrno<std::string> interpreter() const {
+    if (const auto known = is_on_disk_ ? shared_.known_interpreter(place_.get()) : std::nullopt)
+      return *known;
+    if (!may_wait_) return tl::unexpected(EAGAIN);
     const SharedPaths::Wait wait(shared_, path_);
-    return interpreter_named_in(reopen_to_read(place_.get()).get());
+    return shared_.read_interpreter(place_.get());
   }
 
  private:
@@ -107,6 +111,7 @@ class Walk {
     if (path.ends_with('/') && route_.aim != Aim::name) ahead_.emplace_back(".");
     const std::vector<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
     ahead_.insert(ahead_.end(), names.rbegin(), names.rend());
+    may_leap_ = true;
     if (!path.starts_with('/')) return {};
     return jump(route_.is_folder_root ? link_to_folder() : "root");
   }
@@ -140,6 +145,7 @@ class Walk {
 
   OrErrno<void> step() {
     if (const auto settled = settle(); !settled) return settled;
+    if (needs_no_refresh_ && std::exchange(may_leap_, false)) leap();
     auto next = look_up(ahead_.back());
     if (!next && next.error() == EACCES && route_.maker) {
       const ActingAs caller(route_.maker);
@@ -151,9 +157,26 @@ class Walk {
     append(path_, ahead_.back());
     ahead_.pop_back();
     place_ = std::move(*next);
+    may_leap_ |= thing->stx_mnt_id != thing_.stx_mnt_id;
     thing_ = *thing;
     has_come_by_name_ = true;
     return {};
+  }
+
+  // To the last name's folder in one call, if that is on the same mount and no link is on the way.
+  void leap() {
+    if (ahead_.size() < 3 || std::ranges::count(ahead_, "..") != 0) return;
+    std::string folders;
+    for (const std::string& name : std::views::reverse(std::views::drop(ahead_, 1)))
+      folders.append(name).append("/");
+    const open_how how{.flags = O_PATH | O_CLOEXEC,
+                       .resolve = RESOLVE_NO_SYMLINKS | RESOLVE_NO_XDEV | RESOLVE_CACHED};
+    os::Fd found(static_cast<int>(syscall(SYS_openat2, place_.get(), folders.c_str(), &how, sizeof how)));
+    const auto thing = found ? glance(found.get()) : tl::unexpected(errno);
+    if (!thing) return;
+    for (; ahead_.size() > 1; ahead_.pop_back()) append(path_, ahead_.back());
+    place_ = std::move(found);
+    thing_ = *thing;
   }
 
   // Only a look for a folder makes an automounter mount it.
@@ -164,6 +187,13 @@ class Walk {
       const long fd = syscall(SYS_openat2, place_.get(), name.c_str(), &how, sizeof how);
       if (fd >= 0) return os::Fd(static_cast<int>(fd));
       if (errno == EINTR) continue;
+      // The machine's own disk is worth waiting for, and some file systems never cache a missing name.
+      if (errno == EAGAIN && is_on_disk_ && how.resolve == RESOLVE_CACHED) {
+        how.resolve = RESOLVE_NO_XDEV;
+        how.flags &= ~std::uint64_t{O_DIRECTORY};
+        continue;
+      }
+      if (errno == EXDEV) return tl::unexpected(EAGAIN);
       if (errno != ENOTDIR || (how.flags & O_DIRECTORY) == 0) return tl::unexpected(errno);
       how.flags &= ~std::uint64_t{O_DIRECTORY};
     }
@@ -189,7 +219,9 @@ class Walk {
     const bool may_change =
         !is_local_ && !is_nameless() && !shared_.mounts().declared().is_unchanging(destination());
     is_cached_ = may_change && verdict->keeps_pages;
-    if (!may_change || verdict->coherence == Coherence::exact) return {};
+    is_on_disk_ = verdict->is_prompt;
+    needs_no_refresh_ = !may_change || verdict->coherence == Coherence::exact;
+    if (needs_no_refresh_) return {};
     // A listing of the folder above looks at a mount's top, and uses nothing in it.
     const bool only_sees_top =
         ahead_.empty() && route_.aim == Aim::look && (thing_.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
@@ -222,32 +254,37 @@ class Walk {
   std::string way_;   // See Reached::own_way.
   std::vector<std::string> own_links_;
   bool has_come_by_name_ = false, is_local_ = true, is_cached_ = false;
+  bool is_on_disk_ = false, needs_no_refresh_ = false, may_leap_ = false;
 };
+
+OrErrno<Reached> walk_with_interpreters(SharedPaths& shared, const Route& route, bool may_wait, int depth) {
+  Walk one(shared, route, may_wait);
+  auto reached = one.run();
+  if (reached && shared.tmpdir().is_awaited_by(reached->path)) {
+    if (!may_wait) return tl::unexpected(EAGAIN);
+    return shared.tmpdir().provide().and_then(
+        [&] { return walk_with_interpreters(shared, route, may_wait, depth); });
+  }
+  if (!reached || route.aim != Aim::run || reached->type != S_IFREG || depth == most_interpreters)
+    return reached;
+  const OrErrno<std::string> name = one.interpreter();
+  if (!name) return tl::unexpected(name.error());
+  if (name->empty()) return reached;
+  auto next = walk_with_interpreters(shared, {.path = *name, .aim = Aim::run, .thread = route.thread},
+                                     may_wait, depth + 1);
+  if (!next) return next;
+  reached->lacks_interpreter = next->type == 0 || next->lacks_interpreter;
+  return reached;
+}
 
 }  // namespace
 
 OrErrno<Reached> walk(SharedPaths& shared, const Route& route) {
-  std::optional<Reached> first;
-  Route next = route;
-  for (int depth = 0; depth <= most_interpreters && (depth == 0 || !next.path.empty()); ++depth) {
-    Walk one(shared, next, /*may_wait=*/true);
-    auto reached = one.run();
-    if (!reached) return reached;
-    if (shared.tmpdir().is_awaited_by(reached->path))
-      return shared.tmpdir().provide().and_then([&] { return walk(shared, route); });
-    if (!first) first = *reached;
-    if (depth != 0 && reached->type == 0) first->lacks_interpreter = true;
-    const bool runs = route.aim == Aim::run && reached->type == S_IFREG;
-    next = {.path = runs ? one.interpreter() : "", .aim = Aim::run, .thread = route.thread};
-  }
-  return *first;
+  return walk_with_interpreters(shared, route, /*may_wait=*/true, 0);
 }
 
 OrErrno<Reached> walk_at_once(SharedPaths& shared, const Route& route) {
-  auto reached = Walk(shared, route, /*may_wait=*/false).run();
-  if (reached && shared.tmpdir().is_awaited_by(reached->path)) return tl::unexpected(EAGAIN);
-  if (reached && route.aim == Aim::run && reached->type == S_IFREG) return tl::unexpected(EAGAIN);
-  return reached;
+  return walk_with_interpreters(shared, route, /*may_wait=*/false, 0);
 }
 
 }  // namespace vproc::files

@@ -194,6 +194,8 @@ void Comparer::on_looked(const Key& key, OrErrno<Footing> here) {
                            ? here->file.last.is_own || is_plainly_served(question.file, here->file)
                            : inquiry.is_folder_sure && question.command.empty();
   inquiry.here = std::move(*here);
+  if (question.file.is_deep && inquiry.here->file.last.digest == 0)
+    return conclude(key, {Verdict::Kind::differs});
   if (is_sure && !is_in_own_tmp(question)) return conclude(key, {});
   if (is_model_for(inquiry.job)) inquiry.source = Source::holder_of_mount;
   ask(key);

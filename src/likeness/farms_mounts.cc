@@ -30,6 +30,11 @@ std::set<std::string> shared_mount_points(const std::vector<Mount>& all, const m
   return points;
 }
 
+bool lacks_mount(const std::vector<Mount>& all, std::string_view path) {
+  const Mount* holder = mounts::mount_holding(path, all);
+  return holder == nullptr || (!holder->is_served() && holder->type != "autofs");
+}
+
 struct FarmsMounts::Report {
   static constexpr std::string_view name = "MachinesMounts";
   std::set<std::string> paths;
@@ -83,10 +88,7 @@ void FarmsMounts::on(Incarnation from, const List& list) {
 
 void FarmsMounts::find_lacked() {
   lacked_ = farms_;
-  std::erase_if(lacked_, [this](const auto& entry) {
-    const Mount* holder = mounts::mount_holding(entry.first, own_);
-    return holder != nullptr && (holder->is_served() || holder->type == "autofs");
-  });
+  std::erase_if(lacked_, [this](const auto& entry) { return !lacks_mount(own_, entry.first); });
 }
 
 void FarmsMounts::announce() {

@@ -16,6 +16,9 @@ namespace vproc::likeness {
 std::set<std::string> shared_mount_points(const std::vector<mounts::Mount>& all,
                                           const mounts::Declarations& declared, const ties::Places& places);
 
+// Whether the path is neither on a shared mount nor left to an automounter.
+bool lacks_mount(const std::vector<mounts::Mount>& all, std::string_view path);
+
 class FarmsMounts {
  public:
   FarmsMounts(Roster& roster, Timers& timers, Post& post);

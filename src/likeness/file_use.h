@@ -19,6 +19,7 @@ struct FileUse {
   std::string path;  // Absolute, and with its links still in it.
   Kind kind = Kind::read;
   bool follows_last = true;
+  bool is_deep = false;  // Of a survey: it covers the folders below too.
 
   auto operator<=>(const FileUse&) const = default;
 };

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "mounts/mount.h"
 
 namespace vproc::likeness {
@@ -56,6 +58,30 @@ Difference difference_in_thing(const FileUse& use, const Sighting& here, const S
   return std::nullopt;
 }
 
+bool passes_survey(const FileUse& use, const Sighting& here, const Sighting& model) {
+  if (here.inodes.empty() || model.inodes.empty() || here.last.is_served || model.last.is_served)
+    return false;
+  if (!use.is_deep && is_machines_own(here.last.path)) return !here.is_bare;
+  return here.last.path == model.last.path && here.last.digest != 0 && here.last.digest == model.last.digest;
+}
+
+}  // namespace
+
+bool has_same_bytes(const Stamp& here, const Stamp& model) {
+  if (here.size != model.size) return false;
+  if (here.digest != 0 && model.digest != 0) return here.digest == model.digest;
+  return here.modified_ns == model.modified_ns;
+}
+
+bool is_compared(std::string_view path, const ties::Places& places) {
+  return path.starts_with('/') && !mounts::is_kernels(path) && !ties::is_replaced(path) &&
+         !places.is_local(path) && !ties::matches_any(path, places.uncompared);
+}
+
+bool is_anything_compared(const ties::Places& places) {
+  return !places.has_farms_tmp || std::ranges::count(places.uncompared, "/*") == 0;
+}
+
 bool is_machines_own(std::string_view path) {
   static const std::vector<std::string> made{"*.cache",
                                              "__pycache__",
@@ -77,26 +103,6 @@ bool is_machines_own(std::string_view path) {
   return ties::matches_any(path, made) || ties::matches_any(path, identity);
 }
 
-bool passes_survey(const Sighting& here, const Sighting& model) {
-  if (here.inodes.empty() || model.inodes.empty() || here.last.is_served || model.last.is_served)
-    return false;
-  if (is_machines_own(here.last.path)) return !here.is_bare;
-  return here.last.path == model.last.path && here.last.digest != 0 && here.last.digest == model.last.digest;
-}
-
-}  // namespace
-
-bool has_same_bytes(const Stamp& here, const Stamp& model) {
-  if (here.size != model.size) return false;
-  if (here.digest != 0 && model.digest != 0) return here.digest == model.digest;
-  return here.modified_ns == model.modified_ns;
-}
-
-bool is_compared(std::string_view path, const ties::Places& places) {
-  return path.starts_with('/') && !mounts::is_kernels(path) && !ties::is_replaced(path) &&
-         !places.is_local(path) && !ties::matches_any(path, places.uncompared);
-}
-
 bool is_kept_by_each_machine(std::string_view path) {
   static const std::vector<std::string> settings{".config", ".local"},
       code{"bin", "*.py", "*.sh", "*.so", "*.so.*"};
@@ -115,7 +121,8 @@ bool is_plainly_served(const FileUse& use, const Sighting& here) {
 // What has changed here since the job began may be the job's own doing, which it must go on seeing. An
 // upgrade at that time would reach a job on one machine too.
 Difference difference(const FileUse& use, const Sighting& here, const Sighting& model) {
-  if (use.kind == Kind::survey) return passes_survey(here, model) ? std::nullopt : Difference("may differ");
+  if (use.kind == Kind::survey)
+    return passes_survey(use, here, model) ? std::nullopt : Difference("may differ");
   if (here.inodes.empty() || model.inodes.empty() || here.last.is_own || model.last.is_own)
     return std::nullopt;
   if (model.last.is_served) return difference_from_mount(use, here, model);

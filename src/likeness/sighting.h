@@ -41,7 +41,10 @@ bool has_same_bytes(const Stamp& here, const Stamp& model);
 
 // False for the kernel's files, and for the places that are declared to be each machine's own.
 bool is_compared(std::string_view path, const ties::Places& places);
-// What a machine makes for itself, its settings and its identity. Only a missing mount there is a difference.
+bool is_anything_compared(const ties::Places& places);
+// What a machine makes for itself, and its identity. Only a missing mount there is a difference.
+bool is_machines_own(std::string_view path);
+// The same, or its settings.
 bool is_kept_by_each_machine(std::string_view path);
 // The same, or what may be a cache. One machine may lack that, but may not have other bytes in it.
 bool may_be_lacking(std::string_view path);

@@ -58,7 +58,7 @@ Verdict judge_smb(const Mount& mount) {
 }
 
 Verdict judge_coherence(const Mount& mount, const Declarations& declared) {
-  if (!mount.is_served()) return {Coherence::local};
+  if (!mount.is_served()) return {.is_prompt = mount.type != "autofs" && mount.type != "fuseblk"};
   if (is_smb(mount) && !mount.has_option("serverino"))
     return refuse(mount, "each machine numbers its files itself", "mount it with serverino");
   if (is_listed(mount, declared.exact)) return {Coherence::exact};
@@ -95,6 +95,13 @@ Verdict judge(const Mount& mount, const Declarations& declared) {
   verdict.keeps_flocks_local = keeps_all || mount.has_option("local_lock=flock");
   verdict.keeps_record_locks_local = keeps_all || mount.has_option("local_lock=posix");
   return verdict;
+}
+
+bool needs_screen(const Mount& mount, const Declarations& declared) {
+  if (declared.is_unchanging(mount.path)) return false;
+  if (mount.type == "autofs") return !is_kernels(mount.path);  // A look may bring any mount about.
+  const Verdict verdict = judge(mount, declared);
+  return verdict.keeps_pages || verdict.coherence == Coherence::refused;
 }
 
 }  // namespace vproc::mounts

@@ -39,8 +39,11 @@ struct Verdict {
   bool keeps_flocks_local = false, keeps_record_locks_local = false;
   // The pages of a file that is mapped, or open for writing, can be stale. On NFS that is so even with noac.
   bool keeps_pages = false;
+  bool is_prompt = false;  // To look up a name there waits for no server or daemon.
 };
 
 Verdict judge(const Mount& mount, const Declarations& declared);
+// Whether even a look there must be seen, so that it can be refreshed or refused.
+bool needs_screen(const Mount& mount, const Declarations& declared);
 
 }  // namespace vproc::mounts

@@ -367,6 +367,7 @@ struct Start {
   bool is_tenant = false;      // It runs under a `need`.
   bool has_way_back = false;   // To the queue. If this machine cannot start it, the agent says CouldNotStart.
   std::optional<Alarm> alarm;  // That a managed process had.
+  bool is_model = false;       // As in Compared.
   // These are the same in every Start.
   std::optional<ties::Places> places;
   bool may_copy_ahead = false;

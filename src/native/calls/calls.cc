@@ -8,6 +8,7 @@
 
 #include "files/operations.h"
 #include "native/process/process.h"
+#include "native/trace/light_calls.h"
 #include "native/trace/name_calls.h"
 #include "native/trace/path_calls.h"
 
@@ -256,16 +257,31 @@ Task screen_and_dispatch(Syscall& call) {
 }
 
 Task handle_beside_far_folder(Syscall& call) {
+  if (call.was_asked() && is_light_call(call.entry)) co_return call.restart_trapped();
   co_await visit_far_folders(call);
   if (!call.is_answered()) co_await screen_and_dispatch(call);
+}
+
+Task choose_handler(Syscall& call) {
+  return call.process.services().proxies.has_folders() ? handle_beside_far_folder(call)
+                                                       : screen_and_dispatch(call);
+}
+
+// The filter has yet to see this call, and would ask about it again.
+Task handle_and_run(Syscall& call) {
+  co_await choose_handler(call);
+  if (!call.is_answered() && !call.is_running() && !call.was_interrupted()) co_await call.run();
 }
 
 }  // namespace
 
 Task handle(Syscall& call) {
   note_look_in_machines_proc(call);
-  return call.process.services().proxies.has_folders() ? handle_beside_far_folder(call)
-                                                       : screen_and_dispatch(call);
+  constexpr std::array changes_of_rights{SYS_setuid, SYS_setreuid, SYS_setresuid, SYS_capset};
+  if (std::ranges::count(changes_of_rights, call.number()) != 0)
+    call.process.services().regulars->dismiss(call.tracee.tid());
+  const bool is_at_entry = call.tracee.last_stop().kind == Stop::Kind::call_boundary;
+  return is_at_entry && is_light_call(call.entry) ? handle_and_run(call) : choose_handler(call);
 }
 
 }  // namespace vproc::native::calls

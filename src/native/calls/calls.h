@@ -5,6 +5,7 @@
 
 #include "native/process/proxies.h"
 #include "native/process/syscall.h"
+#include "native/trace/filter.h"
 #include "native/trace/pins.h"
 
 namespace vproc::native {
@@ -21,8 +22,17 @@ Task put_off(Syscall& call);
 
 // screen.cc
 Task screen(Syscall& call, Task (*handler)(Syscall&));
+// For a call that a signal has interrupted. True if it was waiting only for us to hear its question.
+bool was_only_screened(const Process& process, const Tracee& tracee, const Registers& call);
+// For a call whose entry we have seen, which the filter may let by.
+bool must_be_caught(const Process& process, const Registers& call);
+bool may_begin_to_see_looks(const Process& process, const Registers& call);
+Task begin_to_see_looks(Syscall& call);  // And then has the call made again.
 
 // unlike_machines.cc
+// Whether `compare_file` would have nothing to ask. Any thread may call this.
+bool is_known_alike(const Services& services, bridge::Key process, const files::Route& route,
+                    const files::Reached& reached, likeness::FileUse::Kind kind);
 // Once the call's path at `index` has been walked. Answers the call, which is then made again, unless this
 // machine has there what the job's model does.
 Task compare_file(Syscall& call, files::Route route, std::size_t index, likeness::FileUse::Kind kind);
@@ -198,7 +208,9 @@ bool may_meet_far_file(const Syscall& call);
 // For an open that has returned. If a link has led it to a far file's proxy, has it made again.
 Task undo_open_of_far_file(Syscall& call, int path_index);
 Task alter_by_name(Syscall& call);  // For one of altering_calls.
-std::string string_at(const Syscall& call, Address at);
+std::string string_read_by(const std::function<bool(Address, std::span<char>)>& read, Address at);
+std::string string_at(const Tracee& tracee, Address at);
+inline std::string string_at(const Syscall& call, Address at) { return string_at(call.tracee, at); }
 Task count_rest_of_file(Syscall& call, Stream file);  // FIONREAD
 std::optional<std::uint64_t> file_size_limit(const Syscall& call);
 void refuse_for_size(Syscall& call);
@@ -213,6 +225,7 @@ Task use_socket(Syscall& call);
 Task visit_far_folders(Syscall& call);  // Answers only a call that uses one.
 
 // logs.cc
+Task inject_long_filter(Syscall& call, Traps traps, bool& is_added);  // For a call that has returned.
 Task skip(Syscall& call);                           // Others can be injected only once a call has returned.
 Task gather_log(Syscall& call, int fd, int flags);  // For a call that has returned.
 Task begin_to_append(Syscall& call);  // For an fcntl that may set O_APPEND on a real descriptor.

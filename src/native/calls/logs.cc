@@ -49,31 +49,13 @@ Task replace_copies(Syscall& call, procfs::Inode proxy, int fd) {
   }
 }
 
-// Unless the program has that filter already. It is too long to go below the stack.
+// Unless the program has that filter already.
 Task trap_use_of_logs(Syscall& call, bool DistantKinds::*kind, bool& has_failed) {
   if (call.process.traits.log_filters.*kind) co_return;
   Traps traps{.is_for_logs = true};
   traps.distant.*kind = true;
-  const std::vector<sock_filter>& filter = filter_for(traps);
-  const std::string_view bytes(reinterpret_cast<const char*>(filter.data()), std::span(filter).size_bytes());
-  auto map =
-      RemoteCall::to(SYS_mmap, 0, bytes.size(), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  co_await call.inject(map);
-  has_failed |= map.result < 0;
-  if (map.result < 0) co_return;
-  call.tracee.write(map.result, bytes);
-  const sock_fprog program{static_cast<unsigned short>(filter.size()),
-                           std::bit_cast<sock_filter*>(map.result)};
-  auto add = RemoteCall::to(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
-                            SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_SPEC_ALLOW, call.stash(program));
-  auto unmap = RemoteCall::to(SYS_munmap, map.result, bytes.size());
-  if (!(call.process.traits.log_filters.*kind)) {  // Another thread may have been quicker.
-    co_await call.inject(add);
-    has_failed |= add.result != 0;
-    call.process.traits.log_filters.*kind |= add.result == 0;
-    call.process.traits.added_filters += add.result == 0 ? 1 : 0;
-  }
-  co_await call.inject(unmap);
+  co_await inject_long_filter(call, traps, call.process.traits.log_filters.*kind);
+  has_failed |= !(call.process.traits.log_filters.*kind);
 }
 
 // The program's own filter might kill it for the calls that this takes.
@@ -323,6 +305,28 @@ Task replace_descriptor(Syscall& call, int fd, RealFd given, bool& is_done) {
   co_await call.inject(put);
   co_await call.inject(close_copy);
   is_done = put.result == fd;
+}
+
+// It is too long to go below the stack.
+Task inject_long_filter(Syscall& call, Traps traps, bool& is_added) {
+  const std::vector<sock_filter>& filter = filter_for(traps);
+  const std::string_view bytes(reinterpret_cast<const char*>(filter.data()), std::span(filter).size_bytes());
+  auto map =
+      RemoteCall::to(SYS_mmap, 0, bytes.size(), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  co_await call.inject(map);
+  if (map.result < 0) co_return;
+  call.tracee.write(map.result, bytes);
+  const sock_fprog program{static_cast<unsigned short>(filter.size()),
+                           std::bit_cast<sock_filter*>(map.result)};
+  auto add = RemoteCall::to(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+                            SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_SPEC_ALLOW, call.stash(program));
+  auto unmap = RemoteCall::to(SYS_munmap, map.result, bytes.size());
+  if (!is_added) {  // Another thread may have been quicker.
+    co_await call.inject(add);
+    is_added |= add.result == 0;
+    call.process.traits.added_filters += add.result == 0 ? 1 : 0;
+  }
+  co_await call.inject(unmap);
 }
 
 Task skip(Syscall& call) {

@@ -100,8 +100,7 @@ Task run_open(Syscall& call, std::string path) {
   call.start();
   for (Instant look_at = timers.now() + usual_open; call.is_running();) {
     if (timers.now() >= look_at) {
-      const std::string wait = procfs::read(call.tracee.tid(), "wchan");
-      const bool is_at_fifo = wait == "wait_for_partner" || wait == "fifo_open";
+      const bool is_at_fifo = procfs::waits_at_fifo(call.tracee.tid());
       if (is_at_fifo && !places_of(call).is_local(path)) call.self.note(OpeningFifo{path});
       look_at = is_at_fifo ? Instant::max() : timers.now() + 10 * usual_open;
     }
@@ -273,13 +272,17 @@ std::optional<Maker> maker_of(const Syscall& call) {
   return maker.uid == 0 && has_our_capabilities ? std::nullopt : std::optional(maker);
 }
 
+std::string string_at(const Tracee& tracee, Address at) {
+  return string_read_by([&](Address from, std::span<char> into) { return tracee.read(from, into); }, at);
+}
+
 // In pieces, since the page after the string may be unmapped.
-std::string string_at(const Syscall& call, Address at) {
+std::string string_read_by(const std::function<bool(Address, std::span<char>)>& read, Address at) {
   constexpr std::size_t piece_size = 256;
   std::string text;
   while (text.size() < PATH_MAX) {
-    std::string piece(piece_size - (at + text.size()) % piece_size, '\0');
-    if (!call.tracee.read(at + text.size(), piece)) return {};
+    std::string piece(std::min(piece_size, page_size - (at + text.size()) % page_size), '\0');
+    if (!read(at + text.size(), piece)) return {};
     text += piece;
     if (const std::size_t end = text.find('\0'); end != std::string::npos) return text.substr(0, end);
   }

@@ -8,6 +8,7 @@ namespace vproc::native::calls {
 
 // A process with a mount namespace of its own cannot leave anyway, and nobody else sees its mounts.
 Task change_mounts(Syscall& call) {
+  call.process.services().unseen_looks.forbid();
   if (!has_jobs_mounts(call.process, call.tracee.tid())) co_return;
   const std::vector<Mount> before = mounts_of(call.tracee.tid());
   co_await call.run();

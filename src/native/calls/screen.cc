@@ -8,6 +8,7 @@
 #include "files/folder_name.h"
 #include "native/calls/calls.h"
 #include "native/process/process.h"
+#include "native/trace/light_calls.h"
 #include "native/trace/path_calls.h"
 
 namespace vproc::native::calls {
@@ -16,15 +17,18 @@ namespace {
 using files::Route;
 using Aim = Route::Aim;
 
-// Empty unless the call opens a path.
-std::optional<open_how> opening_of(const Syscall& call) {
-  switch (call.number()) {
+// Empty unless the call opens a path, and has its flags in a register.
+std::optional<open_how> opening_in(const Registers& call) {
+  switch (call.call()) {
     case SYS_creat: return open_how{.flags = O_WRONLY | O_CREAT | O_TRUNC};
     case SYS_open: return open_how{.flags = call.arg(1)};
     case SYS_openat: return open_how{.flags = call.arg(2)};
-    case SYS_openat2: return call.tracee.load<open_how>(call.arg(2));
     default: return std::nullopt;
   }
+}
+
+std::optional<open_how> opening_of(const Syscall& call) {
+  return call.number() == SYS_openat2 ? call.tracee.load<open_how>(call.arg(2)) : opening_in(call.entry);
 }
 
 // Empty unless it is the name of a UNIX socket in some folder.
@@ -36,22 +40,29 @@ std::string path_in_address(const Syscall& call) {
   return &address[sizeof(sa_family_t)];
 }
 
-// Empty if the call was given no path, and so is about a descriptor or is going to fail.
-std::optional<Route> route_of(const Syscall& call, const PathArgument& given,
-                              const std::optional<open_how>& how) {
-  const bool is_address = call.number() == SYS_bind || call.number() == SYS_connect;
+Route route_in(const Registers& call, pid_t tid, const PathArgument& given, std::string path,
+               const std::optional<open_how>& how) {
   const bool is_reversed = given.flags != no_argument && (call.arg(given.flags) & given.reversing_flag) != 0;
-  Route route{.path = is_address ? path_in_address(call) : string_at(call, call.arg(given.path)),
+  Route route{.path = std::move(path),
               .aim = given.aim,
               .follows_last = given.follows_last != is_reversed,
-              .thread = call.tracee.tid(),
-              .folder = given.folder == no_argument ? AT_FDCWD : call.int_arg(given.folder),
-              .maker = maker_of(call)};
-  if (route.path.empty() && route.aim != Aim::run) return std::nullopt;
+              .thread = tid,
+              .folder = given.folder == no_argument ? AT_FDCWD : call.int_arg(given.folder)};
   if (!how) return route;
   route.follows_last = (how->flags & O_NOFOLLOW) == 0 && (~how->flags & (O_CREAT | O_EXCL)) != 0;
   route.is_folder_root = (how->resolve & RESOLVE_IN_ROOT) != 0;
   if ((how->flags & O_PATH) != 0) route.aim = Aim::look;
+  return route;
+}
+
+// Empty if the call was given no path, and so is about a descriptor or is going to fail.
+std::optional<Route> route_of(const Syscall& call, const PathArgument& given,
+                              const std::optional<open_how>& how) {
+  const bool is_address = call.number() == SYS_bind || call.number() == SYS_connect;
+  std::string path = is_address ? path_in_address(call) : string_at(call, call.arg(given.path));
+  if (path.empty() && given.aim != Aim::run) return std::nullopt;
+  Route route = route_in(call.entry, call.tracee.tid(), given, std::move(path), how);
+  route.maker = maker_of(call);
   return route;
 }
 
@@ -79,12 +90,12 @@ Task walk(Syscall& call, Route route, files::Reached& reached) {
   reached = std::move(*found);
 }
 
-likeness::FileUse::Kind kind_of_use(const Syscall& call, const Route& route,
+likeness::FileUse::Kind kind_of_use(const Registers& call, const Route& route,
                                     const std::optional<open_how>& how) {
   using Kind = likeness::FileUse::Kind;
   if (how && ties::may_change_file(static_cast<int>(how->flags))) return Kind::change;
   if (how && (how->flags & (O_DIRECTORY | O_PATH)) == O_DIRECTORY) return Kind::list;
-  const bool reads_link = call.number() == SYS_readlink || call.number() == SYS_readlinkat;
+  const bool reads_link = call.call() == SYS_readlink || call.call() == SYS_readlinkat;
   return route.aim == Aim::name && !reads_link ? Kind::change : Kind::read;
 }
 
@@ -92,7 +103,8 @@ Task walk_paths(Syscall& call, const PathCall& known, std::optional<open_how> ho
   for (std::size_t i = 0; i < known.paths().size() && !call.is_answered(); ++i) {
     const std::optional<Route> route = route_of(call, known.paths()[i], how);
     if (route) co_await walk(call, *route, call.reached.at(i));
-    if (route && !call.is_answered()) co_await compare_file(call, *route, i, kind_of_use(call, *route, how));
+    if (route && !call.is_answered())
+      co_await compare_file(call, *route, i, kind_of_use(call.entry, *route, how));
   }
   if (!how || call.is_answered()) co_return;
   const files::Reached& opened = call.reached[0];
@@ -103,11 +115,18 @@ Task walk_paths(Syscall& call, const PathCall& known, std::optional<open_how> ho
   call.process.open_files.note_opening((how->flags & O_ACCMODE) != O_RDONLY);
 }
 
+// The walk stops in /proc, so it cannot tell where another process's links lead.
+bool may_lead_out_of_proc(std::string_view path) {
+  return path.starts_with("/proc/") && path.find_first_of("0123456789") != path.npos;
+}
+
 // Proxies, FIFOs and terminals are no files or folders, and the path of a proxy begins with no slash.
 bool is_ordinary(const files::Reached& reached, const ties::Places& places) {
+  if (reached.type == S_IFCHR)
+    return reached.path == "/dev/null" || reached.path == "/dev/zero" || reached.path == "/dev/urandom";
   const bool is_plain =
       reached.type == 0 || reached.type == S_IFREG || reached.type == S_IFDIR || reached.type == S_IFLNK;
-  return is_plain && reached.path.starts_with('/') && !reached.path.starts_with("/proc/") &&
+  return is_plain && reached.path.starts_with('/') && !may_lead_out_of_proc(reached.path) &&
          !reached.path.starts_with("/dev/") && !places.ties_maker(reached.path);
 }
 
@@ -202,6 +221,47 @@ void release_removed_file(const Syscall& call) {
     process->open_files.mapped().release(removed.inode);
 }
 
+// Whether `screen` would only let the call go on. For a thread that has borrowed a listener.
+bool passes_at_once(Regulars& regulars, files::SharedPaths& shared, pid_t tid, const Registers& call) {
+  const PathCall* known = find_path_call(call.call());
+  if (known == nullptr || known->paths().size() != 1 || !is_light_call(call)) return false;
+  const PathArgument& given = known->paths().front();
+  const std::optional<open_how> how = opening_in(call);
+  std::string path = string_read_by(std::bind_front(read_memory, tid), call.arg(given.path));
+  if (path.empty()) return false;
+  const Route route = route_in(call, tid, given, std::move(path), how);
+  const OrErrno<files::Reached> reached = files::walk_at_once(shared, route);
+  const likeness::FileUse::Kind kind = kind_of_use(call, route, how);
+  if (!reached) return false;
+  const bool may_remove = !how && kind == likeness::FileUse::Kind::change;
+  if (((how || may_remove) && reached->is_cached) || (may_remove && shared.tmpdir().has(reached->path)))
+    return false;
+  return regulars.passes(tid, [&](const Services& services, bridge::Key process) {
+    return is_ordinary(*reached, services.local_places()) &&
+           is_known_alike(services, process, route, *reached, kind);
+  });
+}
+
+// The same for a private mapping. A proxy is no regular file.
+bool maps_at_once(files::SharedPaths& shared, pid_t tid, const Registers& call) {
+  if (procfs::inode_behind(tid, call.int_arg(4)).value_or(procfs::Inode{}).type != S_IFREG) return false;
+  const auto verdict = shared.verdict_behind(tid, call.int_arg(4));
+  return verdict && !verdict->keeps_pages;
+}
+
+// For a call that was asked, and needed nothing.
+void offer_listener(const Syscall& call) {
+  Services& services = call.process.services();
+  if (call.process.traits.has_changed_user) return;
+  services.regulars->admit(call.tracee.tid(), call.self.key());
+  services.tracer().listeners().offer_to_lend(
+      call.tracee.last_stop().question,
+      [regulars = services.regulars, shared = services.shared_paths()](pid_t tid, const Registers& asked) {
+        return asked.call() == SYS_mmap ? maps_at_once(*shared, tid, asked)
+                                        : passes_at_once(*regulars, *shared, tid, asked);
+      });
+}
+
 }  // namespace
 
 Task screen(Syscall& call, Task (*handler)(Syscall&)) {
@@ -209,18 +269,25 @@ Task screen(Syscall& call, Task (*handler)(Syscall&)) {
   if (const PathCall* known = find_path_call(call.number())) {
     const std::optional<open_how> how = opening_of(call);
     co_await walk_paths(call, *known, how);
-    const files::Tmpdir& tmpdir = call.process.services().shared_paths()->tmpdir();
-    if (tmpdir.has_been_used()) call.process.services().removed_files.adopt();
-    if (!call.is_answered() && tmpdir.has(name_removed_by(call))) co_await keep_removed_file(call);
     if (call.is_answered()) co_return;
-    release_removed_file(call);
     opens_shared_file =
         how && (how->flags & O_PATH) == 0 && call.reached[0].is_cached && call.reached[0].type == S_IFREG;
-    if (!needs_handler(call, *known, how)) {
+    const bool is_handled = needs_handler(call, *known, how);
+    if (call.was_asked() && (is_handled || opens_shared_file)) co_return call.restart_trapped();
+    const files::Tmpdir& tmpdir = call.process.services().shared_paths()->tmpdir();
+    if (tmpdir.has_been_used()) call.process.services().removed_files.adopt();
+    if (tmpdir.has(name_removed_by(call)) && !call.reached[0].ends_on_own_disk)
+      co_await keep_removed_file(call);
+    release_removed_file(call);
+    if (!is_handled) {
+      if (call.was_asked()) offer_listener(call);
       if (opens_shared_file) co_await drop_stale_pages(call);
       co_return;
     }
   }
+  if (call.number() == SYS_mmap && call.was_asked() && call.process.services().proxies.has_files() &&
+      proxy_for(call, S_IFREG, 4) != nullptr)
+    co_return call.restart_trapped();
   if (call.number() == SYS_mmap && (call.int_arg(3) & (MAP_ANONYMOUS | MAP_DENYWRITE)) == 0)
     call.process.open_files.note_mapping(call.tracee.tid(), call.int_arg(4));
   const bool executes =
@@ -230,6 +297,48 @@ Task screen(Syscall& call, Task (*handler)(Syscall&)) {
   co_await with_sweeps(call, handler);
   if (opens_shared_file) co_await drop_stale_pages(call);
   if (call.reached[0].type == S_IFIFO && opening_of(call)) co_await watch_fifo(call);
+}
+
+// An open that has passed the screen waits at a FIFO only as a trapped call, but an unseen one may.
+bool was_only_screened(const Process& process, const Tracee& tracee, const Registers& call) {
+  const auto& shared = process.services().shared_paths();
+  if (shared == nullptr || call.result() != restart_if_asked || !is_light_call(call)) return false;
+  if (process.traits.looks == LookState::seen || (call.call() != SYS_open && call.call() != SYS_openat))
+    return true;
+  const bool has_folder = call.call() == SYS_openat;
+  if (ties::may_change_file(call.int_arg(has_folder ? 2 : 1))) return true;
+  if (process.traits.traps < TrapLevel::terminal) return false;
+  const Route route{.path = string_at(tracee, call.arg(has_folder ? 1 : 0)),
+                    .thread = tracee.tid(),
+                    .folder = has_folder ? call.int_arg(0) : AT_FDCWD};
+  const OrErrno<files::Reached> reached = files::walk_at_once(*shared, route);
+  return !reached || reached->type != S_IFIFO;
+}
+
+bool must_be_caught(const Process& process, const Registers& call) {
+  return process.traits.looks == LookState::wanted &&
+         (is_light_call(call) || may_begin_to_see_looks(process, call));
+}
+
+// The program's own filter might kill it for what this takes, and a child under way would not get the new
+// one.
+bool may_begin_to_see_looks(const Process& process, const Registers& call) {
+  return process.traits.looks == LookState::wanted && !process.traits.has_own_filter &&
+         process.clones_under_way == 0 && call.call() != SYS_rt_sigreturn &&
+         call.call() != SYS_restart_syscall;
+}
+
+Task begin_to_see_looks(Syscall& call) {
+  co_await skip(call);
+  bool is_added = false;
+  const Traps traps{.is_for_looks = true};
+  co_await inject_long_filter(call, traps, is_added);
+  if (!is_added) {
+    call.self.add_notice({.text = "a program was ended, since it could not be given another seccomp filter"});
+    co_return call.process.kill_by(SIGKILL);
+  }
+  call.process.traits.looks = LookState::seen;
+  call.restart();
 }
 
 }  // namespace vproc::native::calls

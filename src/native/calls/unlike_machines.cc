@@ -51,6 +51,24 @@ Task survey_folders(Syscall& call, const std::vector<std::string>& steps, Outcom
   }
 }
 
+bool is_surveyed(const Services& services, bridge::Key process, const std::vector<std::string>& steps,
+                 Kind kind) {
+  return std::ranges::all_of(steps, [&](const std::string& step) {
+    return services.file_comparisons.is_surveyed(process, step, kind == Kind::list && &step == &steps.back());
+  });
+}
+
+// A search, or a package's imports, would otherwise cost several questions for each small folder.
+Task survey_tree(Syscall& call, const std::vector<std::string>& steps, Kind kind, Outcome& outcome) {
+  const auto tree = call.process.services().file_comparisons.tree_worth_surveying(steps.back());
+  if (!tree) co_return;
+  const bridge::CompareFile question{
+      call.self.key(), {.path = *tree, .kind = Kind::survey, .is_deep = true}, false};
+  co_await await_outcome(call, question, outcome);
+  outcome =
+      is_surveyed(call.process.services(), call.self.key(), steps, kind) ? Outcome::alike : Outcome::differs;
+}
+
 // Only the daemon knows whether the machine's own /tmp is a difference.
 bool may_differ(std::string_view path, const ties::Places& places) {
   return likeness::is_compared(path, places) || (!places.has_farms_tmp && ties::is_replaced(path));
@@ -62,33 +80,53 @@ void execute_placeholder(Syscall& call, const std::string& wanted) {
   call.rewritten.set_arg(0, call.stash(std::to_array(_PATH_BSHELL)));
 }
 
+likeness::FileUse use_of(const files::Route& route, const files::Reached& reached, Kind kind) {
+  likeness::FileUse use{reached.own_way};
+  if (reached.ends_on_own_disk)
+    use = {reached.own_way, route.aim == files::Route::Aim::run ? Kind::run : kind, route.follows_last};
+  if (reached.lacks_interpreter) use = {reached.path, Kind::run};
+  use.path.resize(std::min<std::size_t>(use.path.size(), PATH_MAX));
+  return use;
+}
+
+bool can_be_surveyed(const files::Reached& reached, Kind kind) {
+  const auto is_plain = [](const std::string& step) {
+    return step.size() <= PATH_MAX && step.starts_with('/');
+  };
+  return reached.ends_on_own_disk && kind != Kind::run && std::ranges::all_of(reached.own_steps, is_plain);
+}
+
 }  // namespace
+
+bool is_known_alike(const Services& services, bridge::Key process, const files::Route& route,
+                    const files::Reached& reached, Kind kind) {
+  if (services.is_on_jobs_model || !services.places) return true;
+  const likeness::FileUse use = use_of(route, reached, kind);
+  return (can_be_surveyed(reached, use.kind) &&
+          is_surveyed(services, process, reached.own_steps, use.kind)) ||
+         services.file_comparisons.known(process, use) == Outcome::alike ||
+         !may_differ(ties::normal_path(use.path), *services.places);
+}
 
 Task compare_file(Syscall& call, files::Route route, std::size_t index, Kind kind) {
   const Services& services = call.process.services();
   const files::Reached& reached = call.reached.at(index);
   const bool runs = route.aim == files::Route::Aim::run;
   if (runs) call.process.lineage.missing_program.clear();
-  if (services.is_on_jobs_model || !services.own_mounts.empty() || !services.places) co_return;
+  if (!services.own_mounts.empty() || is_known_alike(services, call.self.key(), route, reached, kind) ||
+      call.process.traits.is_in_pid_namespace || !has_jobs_mounts(call.process, call.tracee.tid()))
+    co_return;
   const bool is_found = reached.type != 0 && !reached.lacks_interpreter;
   const bool is_compared_afterwards = runs && is_found && reached.ends_on_own_disk;
-  likeness::FileUse use{reached.own_way};
-  if (reached.ends_on_own_disk) use = {reached.own_way, runs ? Kind::run : kind, route.follows_last};
-  if (reached.lacks_interpreter) use = {reached.path, Kind::run};
-  use.path.resize(std::min<std::size_t>(use.path.size(), PATH_MAX));
-  if (services.file_comparisons.known(call.self.key(), use) == Outcome::alike ||
-      !may_differ(ties::normal_path(use.path), *services.places) || call.process.traits.is_in_pid_namespace ||
-      !has_jobs_mounts(call.process, call.tracee.tid()))
-    co_return;
+  likeness::FileUse use = use_of(route, reached, kind);
+  const bool may_be_surveyed = can_be_surveyed(reached, use.kind);
   // Otherwise the model may lack it too, and a search of the PATH must go on.
   const bool starts_anew = call.number() == SYS_execve && (use.kind == Kind::run || is_found);
   const bridge::CompareFile question{call.self.key(), std::move(use),
                                      !starts_anew && !is_compared_afterwards};
   Outcome outcome = Outcome::differs;
-  const bool fits =
-      std::ranges::all_of(reached.own_steps, [](const std::string& step) { return step.size() <= PATH_MAX; });
-  if (reached.ends_on_own_disk && fits &&
-      (question.use.kind == Kind::read || question.use.kind == Kind::change))
+  if (may_be_surveyed) co_await survey_tree(call, reached.own_steps, question.use.kind, outcome);
+  if (may_be_surveyed && outcome == Outcome::differs && question.use.kind != Kind::list)
     co_await survey_folders(call, reached.own_steps, outcome);
   if (outcome == Outcome::differs) co_await await_outcome(call, question, outcome);
   if (outcome == Outcome::alike || (outcome == Outcome::differs && is_compared_afterwards)) co_return;

@@ -132,6 +132,8 @@ void StandIn::send_start(Image image) {
   if (state_.order == Order::prepare && !is_outline_ && !boost_) boost_.emplace();
   bridge::Start start{state_.process, self_->pid(), self_->node(), handling_of(*self_),
                       std::move(image.origin)};
+  likeness::Likeness* likeness = services_->hooks.likeness;
+  start.is_model = likeness == nullptr || likeness->comparer().is_beyond_doubt(self_->job());
   std::map<Stream, std::uint64_t> numbers;
   for (std::size_t i = 0; i < image.streams.size(); ++i) numbers[image.streams[i]] = i + 1;
   // A call that was set aside alone knows how far it has got, so its stream must not be lent.

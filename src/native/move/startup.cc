@@ -314,6 +314,9 @@ SpawnRequest Startup::prepare_request() {
   process_.traits.untrapped = request.traps.level == TrapLevel::processes ? Untrapped::all
                               : request.traps.direct == Traps{}.direct    ? Untrapped::none
                                                                           : Untrapped::direct;
+  request.traps.lets_looks_by =
+      !request.traps.looks && !request.traps.devices && services.unseen_looks.allow();
+  process_.traits.looks = request.traps.lets_looks_by ? LookState::unseen : LookState::seen;
   process_.traits.has_opens_filter = false;
   process_.traits.has_closes_filter = false;
   process_.traits.log_filters = {};

@@ -129,13 +129,13 @@ void Process::compare_program() {
     return execute_elsewhere(*this, *accounts.uncompared);
   }
   if (comparison_ == Comparison::unasked && !services_->is_on_jobs_model) {
-    comparison_ = Comparison::asked;
     const std::string directory = procfs::read_link(real_pid(), "cwd");
-    bridge::Compare question{self_->key(), directory, directory, accounts.uncompared->path};
+    compared_ = {self_->key(), directory, directory, accounts.uncompared->path};
     for (const std::string& entry : procfs::strings_in(real_pid(), "environ")) {
-      if (entry.starts_with("PWD=/")) question.logical_directory = entry.substr(entry.find('/'));
+      if (entry.starts_with("PWD=/")) compared_.logical_directory = entry.substr(entry.find('/'));
     }
-    return services_->daemon.tell(question);
+    comparison_ = services_->file_comparisons.is_alike(compared_) ? Comparison::alike : Comparison::asked;
+    if (comparison_ == Comparison::asked) return services_->daemon.tell(compared_);
   }
   if (std::exchange(comparison_, Comparison::unasked) == Comparison::differs && is_unconfined(*this)) {
     comparison_ = Comparison::asked;
@@ -146,6 +146,7 @@ void Process::compare_program() {
 }
 
 void Process::on_compared(bool is_alike) {
+  if (is_alike) services_->file_comparisons.note_alike(compared_);
   comparison_ = is_alike ? Comparison::alike : Comparison::differs;
   self_->wake();
 }
@@ -465,6 +466,7 @@ Thread* Process::find_thread(std::int64_t id) const {
 }
 
 Thread& Process::add_thread(std::uint32_t id, pid_t tid) {
+  services_->regulars->dismiss(tid);  // One that moved away may have had that ID.
   services_->directory.add_thread({.pid = self_->pid().number,
                                    .before_moves = accounts.before_moves,
                                    .is_confined = traits.pins.contains(PinScope::right)},
@@ -486,6 +488,7 @@ void Process::on_thread_ended(Thread& thread, const Stop& end) {
 }
 
 void Process::retire(Thread& thread) {
+  services_->regulars->dismiss(thread.tracee.tid());
   services_->directory.remove_thread(thread.tracee.tid());
   for (Io* io : {&thread.io, &thread.unanswered}) {
     if (io->in_flight()) orphaned_calls_.push_back(std::move(*io));

@@ -64,10 +64,14 @@ struct PseudoTerminals {
   bool had_own = false;   // Its session, or an ancestor's, has taken one.
 };
 
+// Whether a program's stats and opens for reading pass the screen: see process/unseen_looks.h.
+enum class LookState : std::uint8_t { seen, unseen, wanted };
+
 // What a child inherits.
 struct Traits {
   TrapLevel traps = TrapLevel::processes;
   ChildHandling children;
+  LookState looks = LookState::seen;
   std::string command;
   // It has executed vsh, or a program that must wait for room, and has run none of it.
   bool is_to_be_managed = false;
@@ -304,6 +308,7 @@ class Process final : public Pproc {
   std::optional<Stop> end_;
   std::set<std::string, std::less<>> complaints_;  // Each is made once.
   enum class Comparison : std::uint8_t { unasked, asked, alike, differs } comparison_ = Comparison::unasked;
+  bridge::Compare compared_;
   bool is_killed_ = false;
   bool is_sent_kill_ = false;
   bool stopped_ = false;

@@ -51,6 +51,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
   agent::Channel& channel = agent.channel();
   channel.on_urgent<bridge::Start>([this](bridge::Start start) {
     if (!places) places = std::move(start.places);
+    note_if_on_model(start.is_model);
     may_copy_ahead = start.may_copy_ahead;
     auto& process = vprocs_[start.process];
     if (!process) process = std::make_unique<RemoteVproc>(*this, start.process);
@@ -63,7 +64,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
   channel.on<bridge::TerminalSignalled>(
       [this](const bridge::TerminalSignalled&) { own_terminals.on_signalled(); });
   channel.on<bridge::Compared>([this](const bridge::Compared& answer) {
-    is_on_jobs_model = answer.is_model;
+    note_if_on_model(answer.is_model);
     const auto process = processes.find(find(answer.process));
     if (process != processes.end()) process->second->on_compared(answer.is_alike);
   });
@@ -84,7 +85,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
   });
 }
 
-Services::~Services() = default;
+Services::~Services() { regulars->dismiss_all(); }
 
 Tracer& Services::tracer() {
   if (tracer_) return *tracer_;
@@ -204,6 +205,8 @@ void Services::turn_soon() {
 // A process gets one step in a turn, and the event loop runs between any two turns.
 void Services::turn() {
   timers.set_now(std::chrono::steady_clock::now());
+  unseen_looks.review();
+  if (proxies.has_folders() || proxies.may_have_guessed_wrong()) regulars->dismiss_all();
   if (tracer_) tracer_->dispatch();
   timers.fire_due();
   for (const bridge::Key key : std::exchange(runnable_, {})) {

@@ -1,6 +1,7 @@
 // What the real programs of one agent share, and the turn that moves them.
 #pragma once
 
+#include <atomic>
 #include <boost/asio/steady_timer.hpp>
 #include <deque>
 #include <map>
@@ -20,9 +21,11 @@
 #include "native/process/pid_files.h"
 #include "native/process/pipes_in_doubt.h"
 #include "native/process/proxies.h"
+#include "native/process/regulars.h"
 #include "native/process/removed_files.h"
 #include "native/process/shared_watches.h"
 #include "native/process/unlisted_locks.h"
+#include "native/process/unseen_looks.h"
 #include "native/remote/remote_vproc.h"
 #include "native/remote/streams.h"
 #include "native/trace/tracer.h"
@@ -50,6 +53,8 @@ struct Services {
 
   // Null if there is only one machine.
   const std::shared_ptr<files::SharedPaths>& shared_paths() const { return files_.shared_paths(); }
+  bool has_neighbours() const { return files_.has_neighbours(); }  // Other nodes on this machine.
+  void note_if_on_model(bool is_so) { is_on_jobs_model = is_so && !unseen_looks.has_lost_mount(); }
   // Whether that is a FIFO whose other end may be on another node of this machine.
   bool is_fifo_to_neighbour(pid_t tid, int fd) const;
   bool serves(int fd) const { return std::ranges::count(files_.descriptors(), fd) != 0; }  // For the daemon.
@@ -87,8 +92,8 @@ struct Services {
   Zygote zygote;
   std::optional<ties::Places> places;  // Empty if there is only one machine.
   bool may_copy_ahead = false;
-  bool is_on_jobs_model = false;       // The daemon has said so: see bridge::Compared.
-  std::set<std::uint64_t> own_mounts;  // The IDs of those that the job has made.
+  std::atomic<bool> is_on_jobs_model = false;  // The daemon has said so: see bridge::Compared.
+  std::set<std::uint64_t> own_mounts;          // The IDs of those that the job has made.
   std::map<const Vproc*, Process*> processes;
   procview::Directory directory;
   Adjustments adjustments{*this};
@@ -97,6 +102,8 @@ struct Services {
   PipesInDoubt pipes_in_doubt{*this};
   LockProbes lock_probes{*this};
   FileComparisons file_comparisons{*this};
+  UnseenLooks unseen_looks{*this};
+  const std::shared_ptr<Regulars> regulars = std::make_shared<Regulars>(*this);
 
  private:
   RemoteVproc* find(bridge::Key process) const;

@@ -44,6 +44,11 @@ void Syscall::refuse(int error, std::string_view predicate) {
   fail(error);
 }
 
+void Syscall::restart_trapped() {
+  thread.wants_trap = true;
+  restart();
+}
+
 void Syscall::start() {
   if (state_ == State::trapped) tracee.set_registers(rewritten);
   state_ = State::running;

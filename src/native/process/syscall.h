@@ -57,6 +57,7 @@ class Syscall {
     result_ = tracee.store(at, value) ? 0 : -EFAULT;
   }
   void restart() { result_ = restart_always; }
+  void restart_trapped();  // For a call that was asked, and that must be run or rewritten.
   bool is_answered() const { return result_.has_value(); }
   long result() const { return result_.value_or(0); }
 

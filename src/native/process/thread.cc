@@ -93,7 +93,8 @@ void Thread::end_call() {
 }
 
 bool Thread::must_be_watched() const {
-  return process_.signals().keeps_back() || !process_.services().pipes_in_doubt.empty();
+  return process_.traits.looks == LookState::wanted || process_.signals().keeps_back() ||
+         !process_.services().pipes_in_doubt.empty();
 }
 
 void Thread::hold() const {
@@ -172,7 +173,8 @@ void Thread::on_boundary(Stop::Kind kind) {
   const bool is_entry = registers.call() != Registers::no_call && registers.result() == -ENOSYS;
   if (is_entry && std::exchange(shows_next_call, false))
     calls::note_call_after_action(process_, tracee, registers);
-  if (is_entry && (!is_watched_ || calls::writes_to_pipe_in_doubt(process_, tracee.tid(), registers)))
+  if (is_entry && (!is_watched_ || calls::must_be_caught(process_, registers) ||
+                   calls::writes_to_pipe_in_doubt(process_, tracee.tid(), registers)))
     return on_trap(false);
   // A watched thread parks after each call, since this stop may have used up an interruption.
   if (is_watched_ && !is_entry) park_after_call();
@@ -203,7 +205,10 @@ void Thread::on_trap(bool is_asked) {
     wants_trap = false;
     io = std::move(unanswered);
   }
-  handler_.emplace(process_.is_held() ? calls::put_off(*call_) : calls::handle(*call_));
+  const bool adds_filter = is_watched_ && !is_asked && calls::may_begin_to_see_looks(process_, call_->entry);
+  handler_.emplace(process_.is_held() ? calls::put_off(*call_)
+                   : adds_filter      ? calls::begin_to_see_looks(*call_)
+                                      : calls::handle(*call_));
   handler_->start();
 }
 
@@ -212,7 +217,8 @@ void Thread::on_signal(int signal) {
   note_restartable(registers);
   const SignalGate::Fate fate = process_.signals().on_delivery(*this, signal);
   if (fate == SignalGate::Fate::handled && !std::exchange(progress.has_waited, false) &&
-      calls::was_only_asking(process_, tracee, registers)) {
+      (calls::was_only_screened(process_, tracee, registers) ||
+       calls::was_only_asking(process_, tracee, registers))) {
     registers.set_result(restart_always);
     tracee.set_registers(registers);
   }

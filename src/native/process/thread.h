@@ -102,7 +102,7 @@ class Thread {
   void park_after_call();
   void note_news();
   bool awaits_signal();
-  bool must_be_watched() const;  // A signal is being kept back, or a pipe is in doubt.
+  bool must_be_watched() const;  // For a signal that is kept back, a pipe in doubt, or LookState::wanted.
   void on_signal(int signal);
   bool is_raised_by_write(int signal) const;
   void hide_interruption();

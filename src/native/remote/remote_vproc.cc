@@ -214,6 +214,7 @@ void RemoteVproc::look_if_busy() {
   if (process_ == nullptr) return;
   const bool has_run = process_->is_running() && meter_.has_run(process_->real_pid());
   if (has_run) process_->hold_to_time_limit();
+  if (has_run) services_.unseen_looks.look_for_wait_at_fifo(*process_);
   const bool is_busy = (has_run || sent_facts_.is_busy) && process_->is_busy();
   // A program that has gone to sleep may be listed as it is now for a long time.
   if (std::exchange(wants_look_, false) || (sent_facts_.is_busy && !is_busy)) process_->look_around();

@@ -22,6 +22,7 @@
 #include <memory>
 #include <span>
 
+#include "native/trace/light_calls.h"
 #include "native/trace/path_calls.h"
 #include "native/trace/pins.h"
 #include "native/trace/real_fd.h"
@@ -324,6 +325,10 @@ std::vector<sock_filter> compile(const Traps& traps) {
     rules.trap({SYS_getpgrp});
     return rules.compile();
   }
+  if (traps.is_for_looks) {
+    trap_paths(rules);
+    return rules.compile();
+  }
   if (traps.is_for_logs) {
     trap_logs(rules, traps.distant);
     return with_transfer_pass(rules.compile());
@@ -364,7 +369,7 @@ unsigned filter_flags(bool has_listener) {
 const std::vector<sock_filter>& filter_for(const Traps& traps) {
   static std::map<Traps, std::vector<sock_filter>> filters;
   auto& filter = filters[traps];
-  if (filter.empty()) filter = compile(traps);
+  if (filter.empty()) filter = lighten(compile(traps), traps);
   return filter;
 }
 

@@ -75,8 +75,10 @@ struct Traps {
   bool dropped_pages = false;  // For one that has moved with a removed library.
   bool looks = false;          // Whatever tests or opens a path, for a job that has no /proc of its own.
   bool has_listener = false;
-  bool making = false;  // Those of making_calls and looking_calls, and opens.
-  bool closes = false;  // Those of closes_filter.
+  bool making = false;         // Those of making_calls and looking_calls, and opens.
+  bool lets_looks_by = false;  // All the same: see process/unseen_looks.h.
+  bool is_for_looks = false;   // Only paths. It goes above a filter that lets looks by.
+  bool closes = false;         // Those of closes_filter.
   DistantKinds distant;
   // Whether stdin and stdout are *direct*: real, and read and written with no trap. calls/direct.cc guards
   // them.

@@ -5,9 +5,14 @@
 //
 // Waking an idle processor costs far more than a call does. So while a thread asks in quick succession, it
 // and the agent take turns on one processor. The kernel arranges that only if we wait in poll, not in epoll.
+//
+// A busy listener may be *lent* to a thread, which lets some calls go on and passes the rest to the loop.
+// Invariant: one thread at a time hears a listener, since a second could block for a question that the first
+// took.
 #pragma once
 
 #include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -34,23 +39,34 @@ class Listeners {
   static constexpr Duration quick = 150us;
   static bool are_supported();
 
-  Listeners(boost::asio::io_context& loop, std::function<void(pid_t tid, Question)> on_question)
-      : loop_(loop), on_question_(std::move(on_question)) {}
+  Listeners(boost::asio::io_context& loop, std::function<void(pid_t tid, Question)> on_question);
+  Listeners(const Listeners&) = delete;
+  ~Listeners();
 
   // Until no process has its filter.
   void add(RealFd listener);
   // Without a result, the kernel runs the call.
   void answer(const Question& question, std::optional<long> result, bool expects_another);
+  // Whether the call may go on. It is called on another thread, and may block.
+  using Filter = std::function<bool(pid_t tid, const Registers& call)>;
+  // Counts a question that `filter` would have let go on. After enough of them, the listener is lent.
+  void offer_to_lend(const Question& question, const Filter& filter);
 
  private:
+  struct Mail;
   void listen(const std::shared_ptr<Listener>& listener);
   void hear(const std::shared_ptr<Listener>& listener);
   void await_expected();
+  void take_back(const std::shared_ptr<Listener>& listener);
+  void watch_loans();
 
   boost::asio::io_context& loop_;
   std::function<void(pid_t, Question)> on_question_;
   std::set<std::shared_ptr<Listener>> all_;
   std::vector<std::shared_ptr<Listener>> expected_;
+  std::set<std::shared_ptr<Listener>> lent_;
+  std::shared_ptr<Mail> mail_;  // Each borrowing thread has a copy.
+  boost::asio::steady_timer loans_timer_{loop_};
   Lifetime lifetime_;
 };
 

@@ -140,6 +140,11 @@ std::uint64_t field(std::string_view text, std::string_view key, int base) {
   return number(after(text, key), base);
 }
 
+bool waits_at_fifo(pid_t tid) {
+  const std::string wait = read(tid, "wchan");
+  return wait == "wait_for_partner" || wait == "fifo_open";
+}
+
 ThreadStatus status(pid_t tid) {
   const std::string text = read(tid, "status");
   const std::string_view state = after(text, "\nState:");

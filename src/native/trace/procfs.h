@@ -34,6 +34,7 @@ struct ThreadStatus {
   char state = 'X';  // As ps shows it.
   SignalMask pending_for_thread = 0, pending_for_process = 0, blocked = 0, ignored = 0, caught = 0;
 };
+bool waits_at_fifo(pid_t tid);  // In an open, for the other end.
 ThreadStatus status(pid_t tid);
 UserIds user_ids(pid_t tid);
 std::vector<pid_t> inner_ids(pid_t tid);  // In each PID namespace below ours, the outermost first.

@@ -72,6 +72,7 @@ class Rendezvous {
     void await_suspend(std::coroutine_handle<> task) const { place.waiting_ = task; }
     Rendezvous& place;
   };
+  bool has_waiter() const { return static_cast<bool>(waiting_); }
   Wait wait() { return Wait(*this); }
   // False if no task was waiting.
   bool notify() {

@@ -15,12 +15,6 @@ constexpr unsigned quick_questions_to_share = 8;
 
 iovec remote(Address at, std::size_t size) { return {reinterpret_cast<void*>(at), size}; }
 
-bool read_memory(pid_t tid, Address at, std::span<char> into) {
-  const iovec here{into.data(), into.size()};
-  const iovec there = remote(at, into.size());
-  return process_vm_readv(tid, &here, 1, &there, 1, 0) == std::ssize(into);
-}
-
 bool write_memory(pid_t tid, Address at, std::string_view bytes) {
   const iovec here{const_cast<char*>(bytes.data()), bytes.size()};
   const iovec there = remote(at, bytes.size());
@@ -28,6 +22,12 @@ bool write_memory(pid_t tid, Address at, std::string_view bytes) {
 }
 
 }  // namespace
+
+bool read_memory(pid_t tid, Address at, std::span<char> into) {
+  const iovec here{into.data(), into.size()};
+  const iovec there = remote(at, into.size());
+  return process_vm_readv(tid, &here, 1, &there, 1, 0) == std::ssize(into);
+}
 
 Usage usage_in(const rusage& used) {
   const auto microseconds = [](const timeval& time) -> std::uint64_t {
@@ -89,6 +89,8 @@ void Tracee::report(const Stop& stop) {
   is_exiting_ = stop.kind == Stop::Kind::exiting;
   if (is_exiting_) return on_stop_(stop);
   last_stop_ = stop;
+  if (stop.kind == Stop::Kind::asked && stopped_.has_waiter())
+    return answer({});  // We have injected the call.
   if (stop.kind != Stop::Kind::ended && stopped_.notify()) return;
   const auto on_stop = on_stop_;  // It may destroy this object.
   on_stop(stop);

@@ -50,6 +50,7 @@ struct Stop {
 };
 
 Usage usage_in(const rusage& used);
+bool read_memory(pid_t tid, Address at, std::span<char> into);  // It may wait for a file server.
 
 // What the threads of one process have in common.
 struct ThreadGroup {
