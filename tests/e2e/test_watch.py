@@ -215,7 +215,12 @@ class Wrangling(BrowserTest):
         enter("type=search", "<B>41.")
         await_text(r"1 to 1 of 1\b")
         click("Requeue")
-        await_text(r"sh010 <b>41\.\s+\d+\s+1\s+evicted[\s\S]*sh010 <b>41\.\s+\d+\s+2\s+running")
+        attempts = r"sh010 <b>41\.\s+\d+\s+1\s+evicted[\s\S]*sh010 <b>41\.\s+\d+\s+2\s+"
+        await_text(attempts + "(queued|running)")
+        # Its core may have gone to another frame before it was queued again, so a second is freed.
+        other = next(row for row in self.cluster.ask("frames", job, "--state", "running") if row["attempt"] == 1)
+        self.cluster.must("kill", other["pid"])
+        await_text(attempts + "running")
 
         enter("name=priority", "101")
         await_text("from -100 to 100")
