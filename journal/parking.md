@@ -5,7 +5,7 @@
 ## The design
 
 A parked program is a stand-in that no agent knows of. It has its image and its streams, and its pages are in a file, the *tape*. So it moves like a queued `need`, by the move that we had already, and one place for each process is that move's promise.
-The core only declines to run it. There is no new message between nodes, but for one more question to `need --retry`.
+The core only declines to run it.
 
 1. `Parker` freezes all of a need's processes where they are. Their agents write and sync the tapes. Any failure so far thaws them.
 2. In one step the real processes are dropped, and the room is freed.
@@ -33,6 +33,9 @@ An input that was rewritten meanwhile was read half in each version, so the tape
 
 The simulator's tests passed at once, and real programs did not, since only managed processes run there. The node to which a parked program moved began to restore it, and the threads' unanswered calls were left behind.
 Both times every frame started afresh with the right picture, so only a test that asks for the *first* attempt could see it.
+
+`ParkingUnderFaults` parks pipelines among moves, drains and faults. After some hundreds of seeds it had a frame start afresh with no fault at all. A move had been cut short when its destination began to drain too, and we did not park a need that was on two nodes.
+To let the rest into a draining node would break what a drain promises. So the holder's node now asks the other to park its part.
 
 ## Limits
 

@@ -1,5 +1,8 @@
 // Parks needs that are running here. All of a need's processes are frozen and written out before any of them
 // gives up its memory, so until then any failure leaves the need running.
+//
+// A move that was cut short may have left a need on two nodes. The holder's node then freezes its own part,
+// and asks the other to park the rest. From then on the need cannot run on, unless that node refuses.
 #pragma once
 
 #include <map>
@@ -7,7 +10,9 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
+#include "room/leases.h"
 #include "room/mover.h"
 #include "room/parking_lot.h"
 
@@ -15,8 +20,8 @@ namespace vproc::room {
 
 class Parker {
  public:
-  Parker(const Roster& roster, Timers& timers, Kernel& kernel, const Holds& holds, Mover& mover,
-         ParkingLot& lot);
+  Parker(const Roster& roster, Timers& timers, Post& post, Kernel& kernel, const Holds& holds, Leases& leases,
+         Mover& mover, ParkingLot& lot);
 
   bool is_parking(HoldId id) const { return efforts_.contains(id); }
   bool has_given_up(HoldId id) const;
@@ -37,8 +42,17 @@ class Parker {
     Pid holder;
     Seniority seniority;
     std::map<Pid, std::shared_ptr<Tie>> ties;
+    std::optional<Incarnation> asker;                 // The holder's node, if that is another.
+    std::optional<std::set<Incarnation>> unanswered;  // Once the other nodes have been asked.
+    std::vector<Pid> parked_elsewhere;
   };
+  struct ParkRest;
+  struct RestParked;
 
+  void on(Incarnation from, const ParkRest& order);
+  void on(Incarnation from, const RestParked& answer);
+  bool is_to_go_on(HoldId id) const;
+  bool is_rest_parked(HoldId id);
   void step(HoldId id);
   Pproc::Freeze park_one(Effort& effort, Vproc& tenant);
   void hand_over(HoldId id);
@@ -46,8 +60,10 @@ class Parker {
   void call_off(HoldId id);
 
   const Roster& roster_;
+  Post& post_;
   Kernel& kernel_;
   const Holds& holds_;
+  Leases& leases_;
   Mover& mover_;
   ParkingLot& lot_;
   std::map<HoldId, Effort> efforts_;

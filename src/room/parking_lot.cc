@@ -44,9 +44,9 @@ ParkingLot::ParkingLot(const Roster& roster, Timers& timers, Kernel& kernel, Hol
                   }),
       review_timer_(timers, [this] { review(); }) {}
 
-void ParkingLot::admit(const Ticket& ticket) {
+void ParkingLot::admit(const std::vector<Pid>& tenants, const Ticket& ticket) {
   RARE("a need is parked");
-  for (const Pid pid : ticket.company) {
+  for (const Pid pid : tenants) {
     Vproc& process = *kernel_.find(pid);
     hooks_.leaving(process);
     Parked parked{*Kernel::tenancy_of(process)};
@@ -82,7 +82,7 @@ void ParkingLot::on_left(Vproc& process, std::optional<Status> status) {
   stays_.erase(process.pid());
   followers_.erase(process.pid());
   Vproc* holder = kernel_.find(Kernel::parked_as(process)->holder());
-  if (!status || holder == nullptr) return;
+  if (!status || holder == nullptr || !is_in_lot(*holder)) return;
   for (const Pid pid : ticket_of(*holder).company) {
     if (Vproc* other = kernel_.find(pid)) other->exit(*status);
   }

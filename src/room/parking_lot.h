@@ -38,8 +38,8 @@ class ParkingLot {
 
   ParkingLot(const Roster& roster, Timers& timers, Kernel& kernel, Holds& holds, Queue& queue, Hooks hooks);
 
-  // Takes a need whose pprocs have all been parked, and frees its room.
-  void admit(const Ticket& ticket);
+  // Takes a hold's tenants, whose pprocs have all been parked, and frees their room.
+  void admit(const std::vector<Pid>& tenants, const Ticket& ticket);
   // From the holder's parent, which compares the need's inputs.
   void on_answer(Pid holder, bool may_go_on);
   // These two are as in RoomKeeper.

@@ -33,7 +33,7 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
       matcher_(std::make_unique<Matcher>(roster, timers, post)),
       leases_(std::make_unique<Leases>(roster, timers, post, kernel, holds_)),
       lot_(make_lot(timers)),
-      parker_(std::make_unique<Parker>(roster, timers, kernel, holds_, mover_, *lot_)),
+      parker_(std::make_unique<Parker>(roster, timers, post, kernel, holds_, *leases_, mover_, *lot_)),
       evictions_(std::make_unique<Evictions>(timers, post, kernel, holds_, *leases_, *parker_, *lot_)),
       preemptions_(std::make_unique<Preemptions>(timers, post, liaison_, holds_, *evictions_)),
       strays_(std::make_unique<Strays>(timers, kernel, holds_)),

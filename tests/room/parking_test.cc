@@ -68,6 +68,27 @@ TEST(Parking, SavesANeedThatCouldNotBeRunAgainFromADeadline) {
   EXPECT_EQ(night.finish(job), 42);
 }
 
+// Its move is cut short when the destination begins to drain too, and it cannot go back.
+TEST(Parking, TakesANeedThatIsOnTwoNodes) {
+  Night night({.nodes = 5, .capacity = [](NodeId node) { return one_gpu(std::min(node, gpu)); }});
+  const JobId job = night.ready().start(R"sh(
+      frame() { while [ $((n += 1)) -le 300 ]; do sleep 20 & done; wait; exit $((VP_ATTEMPT + 6)); }
+      need -t gpu --evict park frame; exit $?)sh");
+  night.cluster.run_for(1s);
+  const NodeId first = night.attempts.at(0).node, second = first == gpu ? NodeId{5} : gpu;
+  const auto has_some = [&](NodeId node) { return night.cluster.node(node)->kernel().resident_count() != 0; };
+  night.drain(first, {.deadline = 8s});
+  ASSERT_TRUE(night.cluster.run_until([&] { return has_some(second); }, 1s));
+  night.drain(second, {.deadline = 8s});
+  night.cluster.run_for(500ms);
+  ASSERT_TRUE(has_some(first) && has_some(second));
+  night.cluster.run_for(8s);
+  EXPECT_FALSE(has_some(first) || has_some(second));
+  night.drain(first, {.draining = false});
+  EXPECT_EQ(night.finish(job), 7);
+  night.expect_empty_tables();
+}
+
 constexpr const char* long_frame =
     "frame() { [ $VP_ATTEMPT = 2 ] && exit 7; sleep 999 & wait; }; need -t gpu --evict park frame; exit $?";
 
