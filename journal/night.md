@@ -8,7 +8,7 @@ In a random order, two scripts' machines, a coordinator's and one other lose pow
 A frame is a real program that sleeps, for 6 s at the median. It notes each tenth of a second in a file of its own, outside the shared mount's caches, and its parent notes there when it has seen it succeed.
 At a signal it keeps half a picture and exits with 0. The judge reads those files and the pictures. Only the jobs' statuses come from vproc.
 
-## Ten new seeds
+## The first ten seeds
 
 Seeds 9101 to 9110 ran five at a time on three cores of a busy host. They had 3,481 frames, 53 evictions and 204 failures on sick machines, and each took 113 to 139 s.
 
@@ -26,12 +26,24 @@ Another 5.6 to 9.8% died with machines that went without warning, since these fr
 - **`$(shell sed ...)` in a recipe.** On one seed make reported a frame that had never run. The `sed` had been placed on a machine that lost power, make ignores that status, and the recipe was empty. We then staged that by itself.
   vproc had said that node failure killed processes of the job, which is what it promises. A real Makefile can meet this. The night's now has its rules written out.
 
+## With parking, and `VP_RESUME` in a job's next attempt
+
+The miss came from evicted frames whose script was lost too, and which then began afresh. [That is mended](receipts.md#vp_resume-in-a-later-attempt). Half of the shots are now [parked](parking.md) in place of a signal.
+
+| Seeds, five at a time on four cores | Result |
+|---|---|
+| 7301 to 7310 | Nine met every target, and wasted 0 to 0.55%. **Seed 7302 did not end:** `vp ps` hung, by [a bug](bugs/streams-700.md) that is now mended |
+| 8401 to 8410, after that | All ten met every target, and wasted nothing |
+
+The second ten had 2,997 frames, 36 evictions by signal and 158 failures on sick machines. Sixteen frames, on seven nights, were still parked when their machine was empty. Another 3.8 to 10.8% of the work died with machines that went without warning.
+
+Three nights with 36 drains each, all with a second's notice, wasted nothing either. Frames were seen parked 225 times in them.
+
 ## What is still wasted
 
-`VP_RESUME` belongs to one `need`. If the script is lost before an evicted frame has finished, the job's next attempt starts that frame afresh. That caused the miss, and all the other waste but one frame's.
-That frame had done its last step just as another machine went, and ended with no word, probably because its line for the job's log could not be written.
-To carry it over, the inputs' first stamps would have to be kept beside the receipts, with the word that no attempt has failed since. That has not been built.
+A frame that has done its last step may be writing its line to the job's log just as the log's machine goes. It waits for the verdict, and the write may fail, since nobody can tell whether it was made. The frame is then rendered again.
+We read three of the four wasteful nights, and each had one frame that ended so. A long, wide frame would be over 1% of so short a night.
 
 ## What it does not show
 
-No renderer runs, and nothing is parked. Mishaps come one at a time. A power cut loses what a machine had not flushed, but the file server never fails, so only the model tests the sync.
+No renderer runs. Mishaps come one at a time. A power cut loses what a machine had not flushed, but the file server never fails, so only the model tests the sync.
