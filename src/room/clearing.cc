@@ -113,15 +113,15 @@ class Planner {
   // unless a victim has gone for its counted things.
   using Ranking = std::multimap<Cost, Site*>;
 
-  std::optional<Victims> victims_for_counts(const Backlog& backlog) const;
+  std::optional<Victims> victims_for_counts(const Backlog& backlog);
   std::optional<Offer> best_offer(const Backlog& backlog, const Victims& given, Ranking& ranking) const;
   void accept(const Offer& offer, const Backlog& backlog);
 
   const Claims& claims_;
   const MayRun& may_run_;
   std::deque<Site> sites_;
-  std::vector<Victim> victims_;  // The cheapest first.
-  Victims with_counts_;          // Likewise.
+  std::vector<Victim> victims_;                         // The cheapest first.
+  std::map<std::string, std::deque<Victim*>> holders_;  // Of each counted thing. Likewise.
   // Free or being freed, and not promised. It is below 0 if a count has been lowered.
   std::map<std::string, std::int64_t> spare_counts_;
   std::set<const Backlog*> served_;
@@ -151,12 +151,12 @@ Planner::Planner(Books& books, const Turns& turns, const Claims& claims, Instant
   std::ranges::stable_sort(victims_, std::less(), &Victim::cost);
   for (Victim& victim : victims_) {
     victim.site->victims.push_back(&victim);
-    if (!victim.counts->empty()) with_counts_.push_back(&victim);
+    for (const auto& [name, count] : *victim.counts) holders_[name].push_back(&victim);
   }
 }
 
 // A claimant that has been promised nothing would still be first to what comes free.
-std::optional<Victims> Planner::victims_for_counts(const Backlog& backlog) const {
+std::optional<Victims> Planner::victims_for_counts(const Backlog& backlog) {
   Victims chosen;
   for (const auto& [name, count] : backlog.demand->need.counts) {
     std::int64_t lacking = count - spare_counts_.at(name);
@@ -164,11 +164,11 @@ std::optional<Victims> Planner::victims_for_counts(const Backlog& backlog) const
       if (!served_.contains(claimant)) lacking += count_in(claimant->demand->need.counts, name);
     }
     for (const Victim* victim : chosen) lacking -= count_in(*victim->counts, name);
-    for (Victim* victim : with_counts_) {
-      if (lacking <= 0) break;
-      if (!may_evict(backlog, *victim) || !victim->counts->contains(name) ||
-          std::ranges::count(chosen, victim) != 0)
-        continue;
+    std::deque<Victim*>& holders = holders_[name];
+    while (!holders.empty() && holders.front()->is_taken) holders.pop_front();
+    for (Victim* victim : holders) {
+      if (lacking <= 0 || victim->cost.priority >= backlog.priority) break;
+      if (victim->is_taken || std::ranges::count(chosen, victim) != 0) continue;
       lacking -= victim->counts->at(name);
       chosen.push_back(victim);
     }

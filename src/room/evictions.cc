@@ -76,8 +76,10 @@ void Evictions::evict(HoldId id, Instant latest) {
   const Lease* lease = lease_of(id);
   if (lease == nullptr || !lease->terms.eviction || is_leaving(id)) return;
   if (would_park(id) && parker_.is_in_a_move(id)) return;
-  if (const Vproc* attempt = kernel_.find(lease->holder))
-    ask(*attempt, would_park(id) ? Purpose::parking : Purpose::eviction, latest);
+  const Vproc* attempt = kernel_.find(lease->holder);
+  if (attempt == nullptr) return;
+  if (attempt->ppid() == init_pid) return on_refused(id);  // Nothing is left to queue it again.
+  ask(*attempt, would_park(id) ? Purpose::parking : Purpose::eviction, latest);
 }
 
 void Evictions::requeue(Vproc& process, Done done) {

@@ -112,6 +112,22 @@ TEST(Steering, AChangeReachesTheNextAttemptWheneverItComes) {
   });
 }
 
+TEST(Steering, FramesThatHaveOutlivedTheirScriptDoNotHoldUpAnEviction) {
+  ServedCluster cluster({.nodes = 6, .capacity = [](NodeId node) {
+                           return node == NodeId{1} ? Capacity{4, 4ULL << 30, {"big"}} : Capacity();
+                         }});
+  ASSERT_TRUE(cluster.await_ready());
+  detach(cluster, "migrate 3; need -t big --evict TERM:1 sleep 999");
+  cluster.run_for(10s);
+  detach(cluster, "migrate 2; for i in 1 2 3; do need -t big --evict TERM:1 sleep 999 & done; wait", 1);
+  cluster.run_for(1s);
+  cluster.crash(NodeId{2});
+  cluster.run_for(15s);
+  ASSERT_TRUE(steer(cluster, detach(cluster, "need -t big echo rushed"), {.priority = 50}));
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.disk.find("/log")->bytes, "rushed\n");
+}
+
 // Random settings under random faults. A frame is a process group, and has one sleeper for each of its
 // devices, whose name is the last digit of the sleeper's time.
 class Trial {

@@ -61,6 +61,15 @@ class Steering(ClusterTest):
         self.addCleanup(self.cluster.vp, "kill", "-s", "KILL", "--job", third)
         self.assertEqual(self.settings(third), ("lasting", 20, 2, None))
 
+    def test_settings_pass_to_the_next_attempt_of_a_job_in_the_foreground(self):
+        client = self.job("migrate 3; echo there; sleep 1000", "--retry", 1, "--priority", 5, node=1)
+        self.assertEqual(client.line(), "there")
+        self.cluster.must("limit", client.job, "--cores", 3)
+        self.cluster.admin("restart", 3)
+        second = int(client.line())
+        self.addCleanup(self.cluster.vp, "kill", "-s", "KILL", "--job", second)
+        self.assertEqual(self.settings(second), ("default", 5, 3, None))
+
     @needs_root
     def test_who_may_do_what(self):
         vp = self.cluster.vp
