@@ -35,3 +35,25 @@ An attempt whose node dies is *presumed* lost after 2 s. It may have just moved,
 ## Who reads
 
 The client asks the scribe for what is not yet written, and then reads the files. So a question waits for no write, and costs a daemon no parsing. A workstation that lacks the folder copies the files through a node, and runs the same code on the copy. Queued frames come from the listing of processes, which is exact while they move.
+
+## What it costs
+
+Sixteen nodes shared four cores of a busy host, and builds alternated. All figures are grants a second for one job, so the node of its script is the limit.
+
+| Frames | Builds | Without the history | With it | Medians |
+|---|---|---|---|---|
+| 5,000 of `/bin/true` | `-O1` | 1,730, 2,004, 1,939, 1,952 | 1,811, 1,937, 1,885, 1,960 | -2% |
+| 100,000 empty shell functions | `-O1` | 20,744, 18,001, 20,875, 21,797, 22,252, 23,181 | 15,199, 17,220, 18,202, 23,095, 19,404, 19,800 | -12% |
+| The same | `-O2`: 1c6d9aaa against 6f9cdc2b, which also has steering and parking | 36,121, 31,480, 33,560, 27,603 | 27,606, 27,741, 22,917, 25,598 | -18% |
+
+The aim was a tenth at most. **Real programs meet it, and empty frames miss it.** Two earlier series at `-O1` gave -9% and -19%.
+The script's node does 6% more work, spread thinly over its profile, and the rest is probably the other nodes' work on the same four cores.
+Writing each line directly, and not through a JSON tree, took the writer from 0.77 s to about 0.35 s for 100,000, and made no visible difference to grants.
+
+`bench/history.py`, at `-O1` and after a restart: `vp frames` took 1.05, 1.00 and 1.09 s for 100,000 frames, and `vp usage` 2.24, 2.15 and 2.41 s for 1.4 million.
+Thirteen of those 14 jobs are copies of the first, and the files were in memory. Neither has been timed on NFS. One job is read by one thread.
+
+## Tests that changed
+
+- `progress_test.cc` checked the record's list of failures, and now checks every attempt in the history. The test of that list's cap went with the cap. Lists that earlier builds stored are still shown.
+- The page's test first expected a requeued frame to run again at once. It keeps its place, but its core went to the next frame in 22 tries of 25. The test now frees another.
