@@ -107,7 +107,7 @@ class JobService {
   AttachedClients clients_;
   SendOff send_off_;
   Reruns reruns_;
-  Steering steering_{ledger_, node_.room()};
+  Steering steering_{node_.timers(), ledger_, node_.room()};
   progress::Reporter reporter_;
   progress::Collector collector_;
   std::vector<std::function<void()>> second_looks_;  // At records that await word of their output.

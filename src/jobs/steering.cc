@@ -23,7 +23,8 @@ bool may_yet_run(const JobRecord& job) {
 
 }  // namespace
 
-Steering::Steering(Ledger& ledger, room::Room& room) : ledger_(ledger), room_(room) {
+Steering::Steering(Timers& timers, Ledger& ledger, room::Room& room)
+    : timers_(timers), ledger_(ledger), room_(room) {
   room::Matcher& matcher = room.matcher();
   matcher.settings_of = std::bind_front(&Ledger::settings_of, &ledger);
   ledger.on_settings([&matcher](std::optional<JobId> job) {
@@ -56,9 +57,22 @@ std::uint64_t Steering::next_revision(const JobRecord& job) const {
                   static_cast<std::uint64_t>(ledger_.options().wall_clock() / 1ms));
 }
 
+// A node with no data path may stay a suspect, and hold up the confirmation, until the network is mended.
 void Steering::steer(JobId job, const Order& order, const Done& done) {
   if (const std::optional<Refusal> objection = objection_to(order)) return done(tl::unexpected(*objection));
-  change_last_attempt(job, order, done);
+  const std::uint64_t id = ++last_caller_;
+  Caller& caller = callers_[id];
+  caller.done = done;
+  caller.patience.emplace(timers_, [this, id] {
+    answer(id, refusal(Error::unavailable,
+                       "some node or the store is not answering; a change may or may not have been made"));
+  });
+  caller.patience->set(2 * callers_patience);
+  change_last_attempt(job, order, std::bind_front(&Steering::answer, this, id));
+}
+
+void Steering::answer(std::uint64_t caller, const tl::expected<JobRecord, Refusal>& result) {
+  if (const auto waiting = callers_.extract(caller)) waiting.mapped().done(result);
 }
 
 // A value that is in force already is set again, which outranks whatever a failed call has left on its way.

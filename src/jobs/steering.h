@@ -2,6 +2,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <optional>
 #include <string>
 #include <tl/expected.hpp>
 
@@ -13,7 +15,7 @@ namespace vproc {
 class Steering {
  public:
   // Takes Matcher::settings_of and Ledger::on_settings.
-  Steering(Ledger& ledger, room::Room& room);
+  Steering(Timers& timers, Ledger& ledger, room::Room& room);
 
   struct Refusal {
     Error error;
@@ -38,11 +40,20 @@ class Steering {
   void pass_on(JobId job, JobId successor);
 
  private:
+  struct Caller {
+    Done done;
+    std::optional<Timer> patience;
+  };
+
+  void answer(std::uint64_t caller, const tl::expected<JobRecord, Refusal>& result);
   void change_last_attempt(JobId job, const Order& order, const Done& done);
   void publish(JobId job, const room::JobSettings& settings, const Done& done);
 
+  Timers& timers_;
   Ledger& ledger_;
   room::Room& room_;
+  std::map<std::uint64_t, Caller> callers_;
+  std::uint64_t last_caller_ = 0;
 };
 
 }  // namespace vproc

@@ -88,6 +88,17 @@ TEST(Steering, NoChangeIsConfirmedWhileACoordinatorThatMayYetGrantRoomIsSilent) 
   EXPECT_TRUE(caller.await<SteerJob::Reply>(call, Kind::reply));
 }
 
+TEST(Steering, AChangeThatCannotBeConfirmedFailsRetryably) {
+  ServedCluster cluster(3);
+  const JobId job = detach(cluster, "sleep 100");
+  cluster.run_for(1s);
+  cluster.stall_store(60s);
+  FrameClient caller(cluster, NodeId{1});
+  const auto failure =
+      caller.await<Failure>(caller.start(SteerJob{job, {.cores = 0}, 2}), Kind::failure, 30s);
+  EXPECT_TRUE(failure && is_retryable(failure->error));
+}
+
 TEST(Steering, AChangeReachesTheNextAttemptWheneverItComes) {
   sim::for_each_seed(sim::Seeds::fixed(60), [](std::uint64_t seed, bool trace) {
     ServedCluster cluster({.nodes = 6, .seed = seed, .trace = trace});
