@@ -23,6 +23,6 @@ The PID that the caller knows takes every signal. `lone-shell-is-known-outside-b
 - To expand only `$$` as the real PID would have given the process two names. A child's `getppid`, a signal's sender, the group, the session and `getpid` after `exec` would show the other, unless over 60 places translated.
 - `vsh` could not fail aloud, since it cannot tell what `echo $$ >file` is for.
 - The number is one variable for the whole process. As an option of the kernel it would have had to reach some 50 callers of `Id::origin`, the file server and the tracer.
-- `/proc/$$` is the relaying process, so `ps -p $$` works. That process holds no descriptor and stands in an empty folder, so a path through it fails as it did before, and never leads to the wrong file.
+- `/proc/$$` is the relaying process, so `ps -p $$` works. It holds no descriptor. At first it stood in an empty folder, so that no path through it could lead to the wrong file, but `readlink /proc/$$/cwd` then named that folder. It now follows each `cd`.
 
 Tests: `lone-shell-can-be-probed-by-its-pid` and `lone-shell-has-one-pid-inside-and-out`.

@@ -35,6 +35,7 @@ struct ShellOptions {
   // Where there is no cluster: kill(2), which gives an errno or 0, and the parent of the first shell.
   int (*kill_outside)(int target, int signal) = nullptr;
   std::uint32_t outside_parent = init_pid.number;
+  std::function<void(Pid, const std::string& folder)> entered;  // Likewise. Called at each `cd`.
   Duration (*processor_time)() = nullptr;  // Of the thread that runs the shells. Without it they use none.
   // On this node and at once, by its user's limits. Without it, any job can.
   std::function<bool(const Job&)> can_run_programs;

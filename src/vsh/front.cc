@@ -1,6 +1,8 @@
 #include "vsh/front.h"
 
 #include <fcntl.h>
+#include <semaphore.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
@@ -9,17 +11,28 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
+#include <climits>
 #include <cstdio>
+#include <ctime>
 #include <string>
 #include <string_view>
 #include <tuple>
 
 namespace vproc::vsh {
+
+// In memory that the two processes share.
+struct NextFolder {
+  std::array<char, PATH_MAX> path;
+  sem_t entered;
+};
+
 namespace {
 
 // One real-time signal carries the messages both ways, in order, and none merges with another.
 int courier() { return SIGRTMAX; }
 constexpr int terminal_flag = 1 << 8;
+constexpr int folder_message = -1;
 
 void send(pid_t to, int message) { sigqueue(to, courier(), {.sival_int = message}); }
 
@@ -51,16 +64,22 @@ void take_default_action(int number) {
   _exit(128 + WTERMSIG(wait_status));
 }
 
-[[noreturn]] void run_front(pid_t back) {
+// Failing that, an empty folder is better than the one that the script has left.
+void follow_into(NextFolder& next) {
+  if (chdir(next.path.data()) != 0) std::ignore = chdir("/proc/self/fd");
+  sem_post(&next.entered);
+}
+
+[[noreturn]] void run_front(pid_t back, NextFolder& next_folder) {
   close_range(0, ~0U, 0);  // So that the script can close them.
-  // An empty folder, so that /proc/$$/cwd never leads to one that the script has left.
-  std::ignore = chdir("/proc/self/fd");
   const sigset_t wanted = relayed_signals();
   for (;;) {
     siginfo_t info{};
     const int number = sigwaitinfo(&wanted, &info);
     if (number == SIGCHLD) {
       if (int status = 0; waitpid(back, &status, WNOHANG) == back) end_as(status);
+    } else if (number == courier() && info.si_pid == back && info.si_int == folder_message) {
+      follow_into(next_folder);
     } else if (number == courier() && info.si_pid == back) {
       if (!WIFSTOPPED(info.si_int)) end_as(info.si_int);
       take_default_action(SIGTSTP);
@@ -85,12 +104,15 @@ Front Front::start() {
   sigset_t set = relayed_signals();
   sigprocmask(SIG_SETMASK, &set, nullptr);
 
-  const pid_t back = fork();
+  void* shared = mmap(nullptr, sizeof(NextFolder), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  front.next_folder_ = static_cast<NextFolder*>(shared);
+  const bool can_share = shared != MAP_FAILED && sem_init(&front.next_folder_->entered, 1, 0) == 0;
+  const pid_t back = can_share ? fork() : -1;
   if (back < 0) {
     perror("vsh: cannot fork");
     _exit(2);
   }
-  if (back > 0) run_front(back);
+  if (back > 0) run_front(back, *front.next_folder_);
 
   front.status_file_ = open(("/proc/" + std::to_string(front.pid_) + "/stat").c_str(), O_RDONLY | O_CLOEXEC);
   prctl(PR_SET_PDEATHSIG, courier());
@@ -127,6 +149,19 @@ bool Front::is_stopped() const {
 }
 
 bool Front::has_ended() const { return getppid() != pid_; }
+
+void Front::enter(const std::string& folder) const {
+  auto& [path, entered] = *next_folder_;
+  while (sem_trywait(&entered) == 0) {  // Of a time when we did not wait.
+  }
+  path[folder.size() < path.size() ? folder.copy(path.data(), folder.size()) : 0] = '\0';
+  send(pid_, folder_message);
+  for (timespec limit{}; !has_ended() && !is_stopped();) {
+    clock_gettime(CLOCK_MONOTONIC, &limit);
+    ++limit.tv_sec;
+    if (sem_clockwait(&entered, CLOCK_MONOTONIC, &limit) == 0 || errno != EINTR) return;
+  }
+}
 
 void Front::stop() const { send(pid_, W_STOPCODE(SIGTSTP)); }
 

@@ -6,10 +6,13 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <string>
 
 #include "vproc/signal.h"
 
 namespace vproc::vsh {
+
+struct NextFolder;
 
 // The front, as the back sees it.
 class Front {
@@ -30,12 +33,14 @@ class Front {
   std::optional<Signal> take_signal();
   SignalMask ignored_at_start() const { return ignored_; }
 
+  void enter(const std::string& folder) const;  // For the sake of /proc/$$/cwd.
   void stop() const;
   // Ends the front with `status`, and leaves the back running.
   void release(Status status) const;
   [[noreturn]] void end_both(Status status) const;
 
  private:
+  NextFolder* next_folder_ = nullptr;
   pid_t pid_ = 0;
   int signals_ = -1, status_file_ = -1;
   SignalMask ignored_ = 0;

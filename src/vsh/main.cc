@@ -34,6 +34,10 @@ int main(int /*count*/, char** arguments) {
   LoneNode node(front,
                 {.kill_outside = [](int target, int signal) { return kill(target, signal) == 0 ? 0 : errno; },
                  .outside_parent = parent,
+                 .entered =
+                     [&front](vproc::Pid pid, const std::string& folder) {
+                       if (vproc::borrowed_pid == pid.number) front.enter(folder);
+                     },
                  .processor_time = vproc::os::processor_time_of_thread,
                  .restore_every_step = std::getenv("VSH_RESTORE_EVERY_STEP") != nullptr});
   node.run(std::move(inheritance));

@@ -105,6 +105,7 @@ Outcome cd(Invocation& call) {
   folder.logical_path = *directory;
   require_like_folder(process, {folder.path, folder.logical_path});
   if (process.services.options.locality != nullptr) note_directory(process, folder.path);
+  if (const auto& entered = process.services.options.entered) entered(process.self.pid(), folder.path);
 
   if (announces) call.out = *directory + '\n';
   const std::string previous =

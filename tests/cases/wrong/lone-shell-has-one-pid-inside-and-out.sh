@@ -1,6 +1,8 @@
 # Outside any cluster, $$ is a PID of the machine's. Subshells, real programs and the program that takes the script's place all know it by that number.
-in_shell 'listed builtin subshell program parent sender 7 same thread pidfd' <<'END'
+in_shell 'listed /mnt /usr builtin subshell program parent sender 7 same thread pidfd' <<'END'
 [ "$(ps -o pid= -p $$)" -eq $$ ] && echo listed
+(cd /etc; readlink /proc/$$/cwd)
+cd /usr; readlink /proc/$$/cwd; cd /mnt
 trap 'echo $from; from=' USR1
 heard() { while [ -n "$from" ]; do sleep 0.01; done; }
 from=builtin; kill -USR1 $$; heard
