@@ -203,12 +203,14 @@ void Charter::appoint(std::vector<NodeId> successors) {
   if (!is_coordinator(steady_seat)) steady_seat = no_node;
 }
 
-// The new order must not move the steady seat. A new matcher grants no counted thing until every node has
-// answered it. And the store's leader often leaves a machine with a bad link, which might now come last.
+// The store's leader often moves because its machine has a bad link. That machine must not get the steady
+// seat merely by coming last in the new order.
 void Charter::name_nearest_to_store(NodeId coordinator) {
-  if (coordinators.size() == most_coordinators) steady_seat = steady_coordinator();
-  nearest_to_store = coordinator;
+  const NodeId former = std::exchange(nearest_to_store, coordinator);
   amend(coordinator);  // For View::seated_in.
+  if (coordinators.size() == most_coordinators && !is_coordinator(steady_seat) &&
+      steady_coordinator() == former)
+    steady_seat = coordinators_in_order()[1];
 }
 
 void Charter::end_term() {

@@ -44,6 +44,7 @@ void Coordinator::on_new_charter() {
   if (std::exchange(term_, context_.charter.term) != context_.charter.term) calm_at_ = context_.now();
   wanted_since_.reset();
   is_beside_stores_leader_ = false;
+  if (!context_.charter.is_coordinator(context_.charter.nearest_to_store)) look_for_stores_leader();
   ballots_.clear();
   for (const auto& [node, watched] : watch_.members()) {
     if (context_.charter.find_alive(node) == nullptr) knocked_[node] = context_.now() - watched.silence;
@@ -198,7 +199,8 @@ std::optional<Charter> Coordinator::next_charter() {
   wanted |= steady_seat_.hand_on(next, watch_.avoided() | watch_.lossy());
   const bool awaits_heir = lacks_heir(next);
   if (!awaits_heir) wanted |= apply_own_leave(next);
-  if (is_beside_stores_leader_ && next.nearest_to_store != context_.here()) {
+  // This may seat a new matcher, which grants no counted thing until every node has answered it.
+  if (is_beside_stores_leader_ && next.nearest_to_store != context_.here() && watch_.avoided().none()) {
     next.name_nearest_to_store(context_.here());
     wanted = true;
   }

@@ -87,15 +87,14 @@ TEST(LossyLinks, TheSteadySeatLeavesItsHolderAtOnceButOnlyForItsOwnFaultAndInDem
   EXPECT_LT(times.back(), 2s);
 }
 
-TEST(LossyLinks, TheSteadySeatStaysWhenTheStoresLeaderMoves) {
-  for (const auto& [former, successor] : {std::pair{3, 1}, {3, 2}, {0, 3}}) {
+TEST(LossyLinks, TheMachineThatHasLostTheStoresLeaderDoesNotGetTheSteadySeat) {
+  for (const NodeId successor : {NodeId{1}, NodeId{2}}) {
     membership::Charter charter{.number = 1, .coordinators = {NodeId{1}, NodeId{2}, NodeId{3}}};
     for (const NodeId node : charter.coordinators) charter.admit({.node = node}, 1, 3500ms);
-    charter.nearest_to_store = static_cast<NodeId>(former);
-    const NodeId holder = former == 3 ? NodeId{2} : NodeId{3};
-    EXPECT_EQ(charter.steady_coordinator(), holder);
-    charter.name_nearest_to_store(static_cast<NodeId>(successor));
-    EXPECT_EQ(charter.view().steady_seat, holder);
+    charter.name_nearest_to_store(NodeId{3});
+    EXPECT_EQ(charter.steady_coordinator(), NodeId{2});
+    charter.name_nearest_to_store(successor);
+    EXPECT_EQ(number_of(charter.view().steady_seat), 3 - number_of(successor));
   }
 }
 
