@@ -41,3 +41,27 @@ We did not build on kept nodes, since a node is kept for one need at a time: a n
 
 A node on which room is promised is closed to lower work, or the first victim to leave would start there again. A need that refuses, because its streams cannot be put back, is never asked again:
 its neighbours would be evicted in vain each time. They still are once.
+
+With 128,000 evictable frames and a rush of 100,000, the first plan took 0.21 s at -O1, and each later one 0.06 s. With a licence on every frame it took **23 s**, which would have cost the coordinator its lease:
+each frame searched the holders from the start. With a list for each name, from which victims are dropped, it takes 0.23 s. No test holds that, since the set-up alone takes half a minute.
+
+A frame whose script has been lost has no `need` to ask. It used to hold up a rush job for 5 s, and is now passed over at once. One whose command has ended, and left descendants, still costs the 5 s.
+
+## What it costs
+
+Four jobs each ran 25,000 `need true` on 8 nodes, which shared four cores of a busy host. Builds alternated.
+
+| | Before | After |
+|---|---|---|
+| Steering alone, at -O1: grants a second, in ten runs | Median 23,000 (19,300 to 27,900) | 21,100 (18,900 to 24,600) |
+| The daemons' processor time in those | 9.9 s | 10.5 s |
+| With the history too, at -O2, in seven runs | 38,500 (33,900 to 48,000) | 31,900 (29,100 to 34,600) |
+
+So steering costs up to 8%, and **with the history it is 17%, which misses the tenth.** The history's part is mostly on the three coordinators, which here compete with the scripts' nodes for cores.
+
+The plain day on 40 nodes has 97.4 and 97.2% of the cores running, as it had 97.3 and 97.2% before. Its spread was already 62 and 47%, where the documents said 13%. We took that for starvation.
+In the first of those runs it is one user with long frames, who has 34 where the others have 54. With the warm-up counted, all forty have 69 or 70.
+
+## Checks
+
+Six rules were taken out one at a time, and at first the tests noticed only two. Each now has a test that fails without it. The campaign on real machines missed its planted bug too, since its helper never left the frame's session alone.
