@@ -97,7 +97,8 @@ class ClientStreams::Home {
     std::uint64_t passed = 0;           // All that has left the queue.
     OwnAppends appends;
     bool awaits_gateway = false;
-    bool is_writing = false;  // The device has begun the first of the queue.
+    std::optional<std::size_t> unconfirmed;  // What the device has taken, until OwnAppends::confirm is done.
+    bool is_writing = false;                 // The device has begun the first of the queue.
   };
   struct FileRequest {
     RequestName name;
@@ -519,15 +520,7 @@ class ClientStreams::Home {
   void flush(Place& place) {
     while (!place.output.empty()) {
       Output& next = place.output.front();
-      const OwnAppends::Way way = route(place, next);
-      const auto* appended = std::get_if<appends::Appended>(&way);
-      std::optional<std::size_t> gone;
-      if (appended != nullptr) gone = take_appended(next, *appended);
-      if (std::holds_alternative<OwnAppends::ByItself>(way)) {
-        gone = next.call != nullptr ? make(*next.call) : put(next.channel, next.bytes);
-        place.is_writing = !gone;
-      }
-      place.awaits_gateway = std::holds_alternative<OwnAppends::AwaitsGateway>(way);
+      const std::optional<std::size_t> gone = pass_on(place, next);
       if (!gone) {
         place.slow_since = place.slow_since.value_or(devices_.now());
         return;
@@ -539,9 +532,29 @@ class ClientStreams::Home {
     }
   }
 
-  OwnAppends::Way route(Place& place, const Output& next) {
+  // Gives how much has left the queue, or nothing if that must wait.
+  std::optional<std::size_t> pass_on(Place& place, Output& next) {
+    if (!place.unconfirmed) {
+      const OwnAppends::Way way =
+          place.is_writing ? OwnAppends::ByItself{} : consult(&OwnAppends::route, place, next);
+      if (const auto* appended = std::get_if<appends::Appended>(&way)) return take_appended(next, *appended);
+      if (!std::holds_alternative<OwnAppends::ByItself>(way)) return std::nullopt;
+      place.unconfirmed = next.call != nullptr ? make(*next.call) : put(next.channel, next.bytes);
+      place.is_writing = !place.unconfirmed;
+      if (place.is_writing) return std::nullopt;
+    }
+    const OwnAppends::Way verdict = consult(&OwnAppends::confirm, place, next);
+    if (const auto* failure = std::get_if<appends::Appended>(&verdict)) {
+      error_of(next.channel) = failure->error;
+    } else if (!std::holds_alternative<OwnAppends::ByItself>(verdict)) {
+      return std::nullopt;
+    }
+    return std::exchange(place.unconfirmed, std::nullopt);
+  }
+
+  OwnAppends::Way consult(decltype(&OwnAppends::route) step, Place& place, const Output& next) {
     const bool is_dropped = next.call == nullptr && error_of(next.channel) != 0;
-    if (!place.is_file || place.is_writing || is_dropped) return OwnAppends::ByItself{};
+    if (!place.is_file || is_dropped) return OwnAppends::ByItself{};
     OwnAppends::Write write{.channel = next.channel, .data = next.bytes.view()};
     if (next.call != nullptr) {
       const ClientRequest& request = next.call->request;
@@ -556,7 +569,9 @@ class ClientStreams::Home {
     const auto ask = [this, index = static_cast<std::uint8_t>(&place - places_.data())](auto question) {
       send_(encode(FrameFromClient{}) + encode(appends::Question{index, std::move(question)}));
     };
-    return place.appends.route(devices_, write, ask);
+    const OwnAppends::Way way = std::invoke(step, place.appends, devices_, write, ask);
+    place.awaits_gateway = std::holds_alternative<OwnAppends::AwaitsGateway>(way);
+    return way;
   }
 
   std::size_t take_appended(Output& output, const appends::Appended& appended) {

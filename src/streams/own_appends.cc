@@ -35,9 +35,28 @@ OwnAppends::Way OwnAppends::route(ClientDevices& devices, const Write& write, co
 
   const auto* permit = std::get_if<Permitted>(&state_);
   if (has_left_gateway_ || (permit != nullptr && devices.now() < permit->until)) return ByItself{};
-  const std::optional<FileStatus> before = status_of(devices, write.channel);
+  return ask_for_permit(devices, write.channel, ask);
+}
+
+OwnAppends::Way OwnAppends::confirm(ClientDevices& devices, const Write& write, const Ask& ask) {
+  if (!has_overrun_) {
+    const auto* permit = std::get_if<Permitted>(&state_);
+    has_overrun_ =
+        permit != nullptr && devices.now() >= permit->until && devices.appends(write.channel, write.opening);
+  }
+  if (!has_overrun_ || has_left_gateway_) return ByItself{};
+  const auto* asking = std::get_if<Asking>(&state_);
+  if (asking == nullptr) return ask_for_permit(devices, write.channel, ask);
+  if (const auto wait = weigh_answer(devices, write.channel, *asking)) return *wait;
+  has_overrun_ = false;
+  return std::holds_alternative<Kept>(state_) ? Way(appends::Appended{EIO}) : ByItself{};
+}
+
+OwnAppends::Way OwnAppends::ask_for_permit(ClientDevices& devices, Channel channel, const Ask& ask) {
+  const std::optional<FileStatus> before = status_of(devices, channel);
   if (!before) return AwaitsDevice{};
-  const appends::AskPermit question{devices.inode_of_file(write.channel), life_, permit != nullptr};
+  const appends::AskPermit question{devices.inode_of_file(channel), life_,
+                                    std::holds_alternative<Permitted>(state_)};
   state_ = Asking{*before, devices.now()};
   ask(question);
   return AwaitsGateway{};

@@ -25,6 +25,9 @@ class OwnAppends {
 
   // Call it before each write to the file, and again after a wait. The bytes may have grown by then.
   Way route(ClientDevices& devices, const Write& write, const Ask& ask);
+  // After a write by the client itself. If that has outlasted its permit, this is AwaitsGateway or
+  // AwaitsDevice until it is known whether a keeper has come, and an error if one has.
+  Way confirm(ClientDevices& devices, const Write& write, const Ask& ask);
   void on(const appends::News& news);
   void leave_gateway();
 
@@ -44,12 +47,14 @@ class OwnAppends {
     std::optional<appends::Appended> answer;
   };
 
+  Way ask_for_permit(ClientDevices& devices, Channel channel, const Ask& ask);
   std::optional<Way> weigh_answer(ClientDevices& devices, Channel channel, const Asking& asking);
   static Way go_by_keeper(ClientDevices& devices, const Write& write, const Ask& ask, Kept& kept);
 
   std::variant<Unasked, Asking, Permitted, Kept> state_;
   Duration life_ = appends::shortest_permit;
   bool has_left_gateway_ = false;
+  bool has_overrun_ = false;
 };
 
 }  // namespace vproc::streams

@@ -16,6 +16,7 @@
 #include "streams/home/logs.h"
 #include "streams/home/new_openings.h"
 #include "streams/home/recovery.h"
+#include "streams/home/sole_holders.h"
 #include "streams/home/spare_outputs.h"
 
 namespace vproc {
@@ -57,6 +58,7 @@ struct Streams::Parts {
         unlocks(timers, core, holdings),
         spare_outputs(timers, post, files,
                       [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }),
+        sole_holders(roster, timers, post, homes, handover),
         new_openings(timers, files, homes, descriptions) {
     homes.backlogs = &queues;
     homes.hooks = &hooks;
@@ -174,6 +176,7 @@ struct Streams::Parts {
   LostCopies lost_copies;
   Unlocks unlocks;
   SpareOutputs spare_outputs;
+  SoleHolders sole_holders;
   NewOpenings new_openings;
   absl::btree_map<JobId, std::shared_ptr<Call>> hang_ups, stops;
 };
@@ -283,6 +286,10 @@ std::vector<int> Streams::kernel_descriptors(JobId job) const {
 
 std::vector<int> Streams::read_ends_in_doubt(JobId job) const {
   return parts_->descriptions.read_ends_in_doubt(job);
+}
+
+void Streams::ask_for_file(const Stream& file) {
+  if (home_of_file(file) != no_node) parts_->sole_holders.ask_for(std::static_pointer_cast<Holding>(file));
 }
 
 bool Streams::prepare_for_program(JobId job, std::span<const Stream> streams) {

@@ -567,6 +567,15 @@ struct VisitHome {
   bool takes_descriptor = false;
 };
 
+// For a far file that the process writes much. If it runs under a `need`, the file is asked to come here.
+struct FetchFile {
+  struct Answer {
+    int descriptor = -1;  // Once it has come: the agent's own, on loan.
+  };
+  Key process = 0;
+  StreamKey stream = 0;
+};
+
 namespace call {
 struct Kill {
   Scope target;

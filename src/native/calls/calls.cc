@@ -65,6 +65,8 @@ Task dispatch(Syscall& call) {
   if (writes_to_pipe_in_doubt(call.process, call.tracee.tid(), call.entry)) return await_end_of_doubt(call);
   if (is_resumed_in_kernel(call)) return resume_in_kernel(call);
   if (is_namespaces_own(call)) return leave_to_namespace(call);
+  if (call.number() == SYS_creat || call.number() == SYS_openat2)
+    return open_and_watch(call, make(call), call.number() == SYS_creat ? 0 : 1);
   if (std::ranges::count(making_calls, call.number()) != 0) return make(call);
   if (call.number() == SYS_recvmsg || call.number() == SYS_recvmmsg) return receive_message(call);
   if (call.number() == SYS_sendmsg || call.number() == SYS_sendmmsg) return send_message(call);
@@ -120,7 +122,7 @@ Task dispatch(Syscall& call) {
     case SYS_clock_getres: return with_cpu_clock(call);
     case SYS_fcntl:
       if (asks_stream_for_sigio(call)) return refuse_sigio(call);
-      if (call.int_arg(1) == F_SETFD) return guard_direct(call);
+      if (call.int_arg(1) == F_DUPFD || call.int_arg(1) == F_DUPFD_CLOEXEC) return duplicate(call);
       if (call.int_arg(1) == F_SETPIPE_SZ) return resize_pipe(call);
       if (is_about_shared_mode(call)) return blocking_mode(call);
       if (call.int_arg(1) == F_GETFL || call.int_arg(1) == F_SETFL) return status_flags(call);
@@ -200,9 +202,10 @@ Task dispatch(Syscall& call) {
     case SYS_splice: return splice(call, {0, 2});
 
     case SYS_close:
-    case SYS_close_range:
+    case SYS_close_range: return let_run();
+    case SYS_dup:
     case SYS_dup2:
-    case SYS_dup3: return guard_direct(call);
+    case SYS_dup3: return duplicate(call);
     case SYS_seccomp: return add_own_filter(call);
 
     case SYS_getsockname:
@@ -211,11 +214,10 @@ Task dispatch(Syscall& call) {
 
     case SYS_ioctl:
       if (asks_stream_for_sigio(call)) return refuse_sigio(call);
-      if (call.int_arg(1) == FIOCLEX) return guard_direct(call);
       if (call.int_arg(1) == FIONBIO) return is_about_shared_mode(call) ? blocking_mode(call) : let_run();
       return call.int_arg(1) == FIONREAD ? count_input(call) : ioctl(call);
-    case SYS_open: return open(call, 0);
-    case SYS_openat: return open(call, 1);
+    case SYS_open: return open_and_watch(call, open(call, 0), 0);
+    case SYS_openat: return open_and_watch(call, open(call, 1), 1);
 
     default:  // What only the screen wants; and sched_setaffinity, prlimit64 and their kin.
       return find_path_call(call.number()) != nullptr ? let_run() : with_pid(call, 0);

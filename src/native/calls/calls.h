@@ -269,15 +269,21 @@ Task create(Syscall& call, int path_index, int flags);
 // `folder_index` is -1 for a call that takes no folder's descriptor.
 bool may_lead_through_link(const Syscall& call, int folder_index, int path_index);
 
-// direct.cc
+// added_filters.cc
 Task add_filter(Syscall& call, Address filter, unsigned short length);  // In place of the call.
-Task trap_all_transfers(Syscall& call);                                 // And then has the call made again.
-Task guard_direct(Syscall& call);
 Task add_own_filter(Syscall& call);
-Task inject_second_filter(Syscall& call);  // Once the call has returned.
 Task inject_closes_filter(Syscall& call);  // Once the call has been answered.
 bool writes_to_pipe_in_doubt(const Process& process, pid_t tid, const Registers& call);  // See PipesInDoubt.
 Task await_end_of_doubt(Syscall& call);
+
+// watching.cc. A program with a filter of its own can be given no more.
+Watched every_descriptor();
+Task watch(Syscall& call, Watched wanted, bool& has_failed);   // Once the call has returned.
+Task watch_if_proxy(Syscall& call, int fd, bool& has_failed);  // The same.
+Task watch_result(Syscall& call);                              // Of a call that gives a descriptor.
+Task watch_first(Syscall& call, Watched wanted);  // Has the call made again, if it adds a filter.
+Task duplicate(Syscall& call);
+Task open_and_watch(Syscall& call, Task open, int path_index);
 
 // shortcuts.cc
 // For a read or write on a real descriptor, or on a busy stream. It may have the call made again.

@@ -34,12 +34,12 @@ void check_routines(const Process& process, bool shares_state) {
 }
 
 // The real child exists, but has not run. If the core will not have it, it is killed unseen.
-long adopt_child(Syscall& call, const clone_args& asked, const Thread::Birth& birth, Untrapped untrapped,
+long adopt_child(Syscall& call, const clone_args& asked, const Thread::Birth& birth, Watched watched,
                  Pid& whole) {
   const std::uint64_t flags = asked.flags;
   auto child = call.process.make_child(flags);
   Process& process = *child;
-  process.traits.untrapped = untrapped;
+  process.traits.watched = std::move(watched);
   const pid_t tid = call.tracee.last_stop().child;
   const bool deferred = !call.process.signals().is_due(call.thread);
   const bool is_sibling = (flags & CLONE_PARENT) != 0;
@@ -209,11 +209,12 @@ Task clone(Syscall& call) {
   if ((flags & CLONE_VFORK) != 0) note_spawn(call);
   const bool shares_state = (flags & CLONE_FILES) != 0 || (flags & (CLONE_VM | CLONE_VFORK)) == CLONE_VM;
   if (shares_state) remove_shortcuts(call);
-  // Another thread may add the second filter too late for the child. Nor would one reach a process that
-  // shares our table.
-  const Untrapped untrapped = call.process.traits.untrapped;
-  if (untrapped == Untrapped::direct && !is_thread && (flags & CLONE_FILES) != 0)
-    co_return co_await trap_all_transfers(call);
+  // Another thread may add a filter too late for the child. Nor would one reach a process that shares our
+  // table.
+  const Watched watched = call.process.traits.watched;
+  if (!watched.empty() && !is_thread && (flags & CLONE_FILES) != 0)
+    co_await watch_first(call, every_descriptor());
+  if (call.is_answered()) co_return;
   rewrite_clone(call, *asked);
   const Counted cloning(call.process.clones_under_way);
   forget_own_id(call);
@@ -229,7 +230,7 @@ Task clone(Syscall& call) {
     check_routines(call.process, shares_state);
     const Thread::Birth birth{call.arg(0), call.arg(1),
                               (flags & CLONE_CHILD_SETTID) != 0 ? asked->child_tid : 0};
-    id = is_thread ? adopt_thread(call, birth) : adopt_child(call, *asked, birth, untrapped, child);
+    id = is_thread ? adopt_thread(call, birth) : adopt_child(call, *asked, birth, watched, child);
   }
   if (id > 0 && (flags & CLONE_PARENT_SETTID) != 0)
     call.tracee.store(asked->parent_tid, static_cast<pid_t>(id));

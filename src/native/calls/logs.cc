@@ -52,7 +52,7 @@ Task replace_copies(Syscall& call, procfs::Inode proxy, int fd) {
 // Unless the program has that filter already.
 Task trap_use_of_logs(Syscall& call, bool DistantKinds::*kind, bool& has_failed) {
   if (call.process.traits.log_filters.*kind) co_return;
-  Traps traps{.is_for_logs = true};
+  Traps traps{.level = TrapLevel::streams, .is_added = true};
   traps.distant.*kind = true;
   co_await inject_long_filter(call, traps, call.process.traits.log_filters.*kind);
   has_failed |= !(call.process.traits.log_filters.*kind);
@@ -76,6 +76,7 @@ Task put_proxy_in_place(Syscall& call, int fd, int flags, bool& is_done) {
 Task watch_appends(Syscall& call, procfs::Inode log, bool& is_done) {
   bool has_failed = call.process.traits.has_own_filter;
   if (!has_failed) co_await trap_use_of_logs(call, &DistantKinds::writable_file, has_failed);
+  if (!has_failed) co_await watch(call, every_descriptor(), has_failed);
   if (has_failed) co_return;
   call.process.services().far_logs.insert(log);
   remove_shortcuts(call);
@@ -304,7 +305,9 @@ Task replace_descriptor(Syscall& call, int fd, RealFd given, bool& is_done) {
   auto close_copy = RemoteCall::to(SYS_close, copy);
   co_await call.inject(put);
   co_await call.inject(close_copy);
-  is_done = put.result == fd;
+  bool has_failed = put.result != fd;
+  if (!has_failed) co_await watch_if_proxy(call, fd, has_failed);
+  is_done = !has_failed;
 }
 
 // It is too long to go below the stack.

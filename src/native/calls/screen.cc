@@ -191,8 +191,9 @@ Task watch_fifo(Syscall& call) {
     co_return;
   traits.uses_fifo = true;
   remove_shortcuts(call);
-  if (traits.untrapped == Untrapped::all || traits.untrapped == Untrapped::direct)
-    co_await inject_second_filter(call);
+  bool has_failed = false;
+  co_await watch(call, every_descriptor(), has_failed);
+  if (has_failed) call.self.add_notice({"a program could not be made ready for a FIFO to another node"});
   if (!traits.has_closes_filter) co_await inject_closes_filter(call);
 }
 

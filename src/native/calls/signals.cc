@@ -176,11 +176,9 @@ Task sigaction(Syscall& call) {
 
 // We must see what is read from it, under any number.
 Task signalfd(Syscall& call) {
-  Traits& traits = call.process.traits;
-  traits.uses_signalfd = true;
+  call.process.traits.uses_signalfd = true;
   remove_shortcuts(call);
-  if (traits.untrapped == Untrapped::all || traits.untrapped == Untrapped::direct)
-    co_await trap_all_transfers(call);
+  co_await watch_first(call, every_descriptor());
 }
 
 // The next signal waits until the old mask is back, or it would look blocked.

@@ -56,13 +56,19 @@ int number_at(const Part& part, std::size_t offset) {
   return number;
 }
 
+std::vector<int> descriptors_carried(const Syscall& call) {
+  std::vector<int> numbers;
+  for (const Part& part : parts_to_send(call, SCM_RIGHTS)) {
+    for (std::size_t at = 0; at + sizeof(int) <= part.bytes.size(); at += sizeof(int))
+      numbers.push_back(number_at(part, at));
+  }
+  return numbers;
+}
+
 std::vector<procfs::Inode> files_carried(const Syscall& call) {
   std::vector<procfs::Inode> files;
-  for (const Part& part : parts_to_send(call, SCM_RIGHTS)) {
-    for (std::size_t at = 0; at + sizeof(int) <= part.bytes.size(); at += sizeof(int)) {
-      if (const auto file = procfs::inode_behind(call.tracee.tid(), number_at(part, at)))
-        files.push_back(*file);
-    }
+  for (const int fd : descriptors_carried(call)) {
+    if (const auto file = procfs::inode_behind(call.tracee.tid(), fd)) files.push_back(*file);
   }
   return files;
 }
@@ -104,19 +110,12 @@ bool leads_to_stranger(const Syscall& call) {
   return known_peer(call, peer.pid) == 0 && procfs::status(peer.pid).state != 'X';
 }
 
-// A program that began with only real descriptors has no traps on its reads, and would wait on a proxy for
-// ever.
 Task trap_if_given_proxy(Syscall& call) {
-  Traits& traits = call.process.traits;
-  if (traits.untrapped != Untrapped::all || traits.has_own_filter) co_return;
-  const auto is_proxy = [&](const procfs::Inode& file) {
-    return call.process.services().proxies.find(file) != nullptr;
-  };
-  const std::vector<procfs::Inode> files = files_carried(call);
-  if (std::ranges::none_of(files, is_proxy)) co_return;
-  co_await inject_second_filter(call);
-  if (traits.untrapped != Untrapped::no_longer) co_return;
-  traits.traps = std::max(traits.traps, TrapLevel::streams);  // For the polls that are trapped anyway.
+  if (call.process.services().proxies.empty()) co_return;
+  bool has_failed = false;
+  const std::vector<int> given = descriptors_carried(call);
+  for (const int fd : given) co_await watch_if_proxy(call, fd, has_failed);
+  if (has_failed) call.self.add_notice({"a program could not be made ready for a stream that it was passed"});
 }
 
 }  // namespace

@@ -102,10 +102,7 @@ Task trap_opens(Syscall& call) {
 }
 
 // Has the call made again, if it adds a filter.
-Task trap_reads(Syscall& call) {
-  const Untrapped untrapped = call.process.traits.untrapped;
-  if (untrapped == Untrapped::all || untrapped == Untrapped::direct) co_await trap_all_transfers(call);
-}
+Task trap_reads(Syscall& call) { return watch_first(call, every_descriptor()); }
 
 // The terminal raises a signal before it gives the input that follows, or its end. But the signal goes round
 // by the sentry and the daemon.

@@ -212,6 +212,26 @@ Task append_at_keeper(Syscall& call, bool moves_offset) {
   if (call.result() > 0) co_await catch_up_with_keeper(call, moves_offset);
 }
 
+// Has the call made again, if the file has come here and the program now has the real descriptor.
+Task fetch_file(Syscall& call, std::shared_ptr<Proxy> proxy) {
+  constexpr std::uint64_t writes_between_questions = 4;
+  const Stream file = proxy->stream();
+  if (file->kind() != Description::Kind::file || call.process.traits.has_own_filter ||
+      ++proxy->writes % writes_between_questions != 0)
+    co_return;
+  const int home = call.process.services()
+                       .daemon.ask(bridge::FetchFile{call.self.key(), RemoteStreams::key_of(file)})
+                       .descriptor;
+  if (home < 0) co_return;
+  if (call.was_asked()) {
+    --proxy->writes;
+    co_return trap_instead(call);
+  }
+  bool is_done = false;
+  co_await exchange_proxies(call, file, home, /*is_far_log=*/false, is_done);
+  call.restart();
+}
+
 bool is_on_signalfd(const Syscall& call) {
   return call.process.traits.uses_signalfd &&
          procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", call.int_arg(0))) ==
@@ -306,6 +326,8 @@ Task write(Syscall& call) {
   if (is_new && outflow.admit(stream, buffers.size())) co_return write_behind(call, stream, buffers);
 
   const bool is_file = RemoteStreams::type_of(stream) == S_IFREG;
+  if (is_file && is_new) co_await fetch_file(call, proxy);
+  if (call.is_answered()) co_return;
   if (is_file && is_new && buffers.size() > largest_piece_of_file)
     co_return co_await write_much(call, stream, buffers);
   const WriteTerms terms = is_file ? terms_of(call) : WriteTerms{};

@@ -167,6 +167,18 @@ bridge::VisitHome::Answer StandIn::act(const bridge::VisitHome& visit) {
   return {};
 }
 
+bridge::FetchFile::Answer StandIn::act(const bridge::FetchFile& fetch) {
+  const Stream file = agent_->stream(fetch.stream);
+  const NodeId home = Streams::home_of_file(file);
+  if (home == no_node || file->is_counted() || Kernel::tenancy_of(*self_) == nullptr) return {};
+  if (home != self_->node()) {
+    services_->streams.ask_for_file(file);
+    return {};
+  }
+  const LateLoan loan = services_->streams.lend_late(self_->job().id, file).value_or(LateLoan{});
+  return {loan.is_far_log ? -1 : loan.descriptor};
+}
+
 void StandIn::act(const bridge::Call& call) {
   queued_call_ = call;
   debt_of_call_ = std::holds_alternative<bridge::call::Kill>(call.what) ? debt() : 0;

@@ -95,6 +95,7 @@ class StandIn final : public Pproc {
   bridge::Fork::Answer act(const bridge::Fork& fork);
   bridge::WhichEnded::Answer act(const bridge::WhichEnded& question);
   bridge::Wait::Answer act(const bridge::Wait& wait);
+  bridge::FetchFile::Answer act(const bridge::FetchFile& fetch);
   bridge::VisitHome::Answer act(const bridge::VisitHome& visit);
 
   // pages.cc

@@ -76,6 +76,15 @@ std::optional<Source> lend(Services& services, const Stream& stream, const Descr
   return std::move(*own);
 }
 
+void watch_proxy(const Services& services, const RealFd& end, const std::vector<int>& numbers, Traps& traps) {
+  const auto proxy = services.proxies.behind(procfs::self, end.get());
+  if (proxy == nullptr) throw Refusal("cannot set up descriptors: a proxy cannot be looked at");
+  for (const int fd : numbers) add_needs(traps.watched, fd, *proxy);
+  if (proxy->stream()->is_terminal()) return;  // Its level traps the opens.
+  traps.opens_for_reading |= proxy->stream()->is_readable();
+  traps.opens_for_writing |= proxy->stream()->is_writable();
+}
+
 }  // namespace
 
 std::optional<int> DescriptorImage::number_of_nameless(std::size_t file) const {
@@ -124,13 +133,7 @@ void open_descriptors(Process& process, const Blueprint& blueprint, SpawnRequest
       const Stream& stream = item(blueprint.streams, end.stream);
       if (stream == nullptr) throw Refusal("its image is damaged");
       if (stream->kind() == Description::Kind::null) return FileAtPath{"/dev/null", access_mode(*stream)};
-      if (auto real = is_in_use(stream) ? std::nullopt : lend(services, stream, end)) {
-        for (const int fd : open.numbers) {
-          if ((fd == STDIN_FILENO || fd == STDOUT_FILENO) && std::ranges::count(image.close_on_exec, fd) == 0)
-            request.traps.direct.at(fd) = true;
-        }
-        return std::move(*real);
-      }
+      if (auto real = is_in_use(stream) ? std::nullopt : lend(services, stream, end)) return std::move(*real);
       request.traps.level =
           std::max(request.traps.level, stream->is_terminal() ? TrapLevel::terminal : TrapLevel::streams);
       add_kind(request.traps.distant, stream);
@@ -139,7 +142,9 @@ void open_descriptors(Process& process, const Blueprint& blueprint, SpawnRequest
       const std::uint32_t type = RemoteStreams::type_of(stream);
       const bool has_homes_mode = !end.is_own_opening && type != S_IFREG && type != S_IFDIR;
       const int flags = (end.flags & O_NONBLOCK) | (has_homes_mode ? shares_mode : 0);
-      return checked(services.proxies.open(stream, is_input ? Direction::in : Direction::out, flags));
+      RealFd proxy = checked(services.proxies.open(stream, is_input ? Direction::in : Direction::out, flags));
+      watch_proxy(services, proxy, open.numbers, request.traps);
+      return proxy;
     };
     const auto open_file = [](const FileAtPath& file) -> Source { return file; };
     const auto open_socket_end = [&](const DescriptorImage::SocketEnd& end) -> Source {
@@ -165,11 +170,7 @@ void open_descriptors(Process& process, const Blueprint& blueprint, SpawnRequest
     request.opens.push_back({std::visit(open_any, open.source), open.numbers});
   }
   // Whatever is read from a signalfd must be seen, under any number.
-  if (!image.event_files<SignalReader>().empty()) {
-    request.traps.level = std::max(request.traps.level, TrapLevel::streams);
-    request.traps.direct = {};
-  }
-  if (request.traps.level == TrapLevel::processes) request.traps.direct = {};
+  if (!image.event_files<SignalReader>().empty()) request.traps.watched.is_all = true;
 }
 
 }  // namespace vproc::native

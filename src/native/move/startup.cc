@@ -298,6 +298,7 @@ SpawnRequest Startup::prepare_request() {
   }
   if (self.job().has_terminal || services.own_terminals.of_session(self.sid().number) != nullptr)
     request.traps.level = TrapLevel::terminal;  // Any program may open /dev/tty.
+  request.traps.watched.is_all = services.own_terminals.of_session(self.sid().number) != nullptr;
   open_descriptors(process_, *blueprint_, request);
   process_.traits.uses_fifo = std::ranges::any_of(request.opens, [&](const SpawnRequest::Open& open) {
     const auto* lent = std::get_if<LentFd>(&open.source);
@@ -307,15 +308,13 @@ SpawnRequest Startup::prepare_request() {
   });
   if (process_.traits.uses_fifo) {
     request.traps.level = std::max(request.traps.level, TrapLevel::streams);
-    request.traps.direct = {};
+    request.traps.watched.is_all = true;
     request.traps.closes = true;
   }
   process_.traits.traps = request.traps.level;
-  process_.traits.untrapped = request.traps.level == TrapLevel::processes ? Untrapped::all
-                              : request.traps.direct == Traps{}.direct    ? Untrapped::none
-                                                                          : Untrapped::direct;
-  request.traps.lets_looks_by =
-      !request.traps.looks && !request.traps.devices && services.unseen_looks.allow();
+  process_.traits.watched = request.traps.watched;
+  request.traps.lets_looks_by = !request.traps.looks && !request.traps.opens_for_reading &&
+                                !request.traps.devices && services.unseen_looks.allow();
   process_.traits.looks = request.traps.lets_looks_by ? LookState::unseen : LookState::seen;
   process_.traits.has_opens_filter = false;
   process_.traits.has_closes_filter = false;

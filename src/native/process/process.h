@@ -31,14 +31,6 @@ struct ChildHandling {
   bool ignored = false, no_stop_signals = false, no_zombies = false;
 };
 
-// Which reads and writes go by without a trap.
-enum class Untrapped : std::uint8_t {
-  all,
-  direct,
-  none,
-  no_longer,  // It has added the second filter.
-};
-
 // Of glibc's read or write: see calls/shortcuts.cc.
 struct Shortcut {
   std::uint32_t needless_traps = 0;
@@ -90,7 +82,7 @@ struct Traits {
   PseudoTerminals terminals;
   DistantKinds log_filters;        // Above its real one, since it has opened a log that is kept elsewhere.
   std::uint8_t added_filters = 0;  // For those.
-  Untrapped untrapped = Untrapped::all;
+  Watched watched;
   OwnAnswers own_answers;
   SignalMask unmasked_handlers = 0, handlers_on_own_stack = 0;  // SA_NODEFER and SA_ONSTACK.
   BackgroundShell background_shell;

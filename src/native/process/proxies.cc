@@ -111,6 +111,13 @@ RealFd Proxies::open(const Stream& stream, Direction direction, int flags) {
   return theirs;
 }
 
+void add_needs(Watched& watched, int fd, const Proxy& proxy) {
+  const Stream& stream = proxy.stream();
+  const bool is_socket = RemoteStreams::type_of(stream) == S_IFSOCK;  // It may be used against its direction.
+  if (stream->is_readable() || is_socket) watched.reads.insert(fd);
+  if (stream->is_writable() || is_socket) watched.writes.insert(fd);
+}
+
 bool Proxies::has_files() const {
   return std::ranges::any_of(
       by_inode_, [](const auto& entry) { return RemoteStreams::type_of(entry.second->stream()) == S_IFREG; });

@@ -13,6 +13,7 @@
 #include <set>
 
 #include "native/remote/daemon.h"
+#include "native/trace/filter.h"
 #include "native/trace/procfs.h"
 #include "native/trace/real_fd.h"
 #include "streams/descriptors.h"
@@ -45,7 +46,8 @@ class Proxy {
   bool is_hung_up() const { return static_cast<bool>(place_); }
   // Woken when it stops showing ready, which they may not have seen yet.
   std::multiset<Vproc*> pollers;
-  int readers = 0;  // The trapped reads that are under way.
+  std::uint64_t writes = 0;  // To a regular file, so far.
+  int readers = 0;           // The trapped reads that are under way.
   // What the path of a regular file leads to on this machine.
   struct Lookup {
     Instant begun;
@@ -80,6 +82,9 @@ class Proxy {
   std::function<void()> watch_for_strays_;
 };
 
+// Adds what a program needs trapped if it has `proxy` under that number.
+void add_needs(Watched& watched, int fd, const Proxy& proxy);
+
 class Proxies {
  public:
   Proxies(boost::asio::io_context& loop, Daemon& daemon) : loop_(loop), daemon_(daemon), look_timer_(loop) {}
@@ -89,6 +94,7 @@ class Proxies {
   std::shared_ptr<Proxy> find(const procfs::Inode& inode) const;
   std::shared_ptr<Proxy> behind(pid_t tid, int fd) const;
   std::shared_ptr<Proxy> terminal() const;
+  bool empty() const { return by_inode_.empty(); }
   bool has_files() const;  // Whether any stands for a regular file.
   bool has_folders();
   // A program that has been shown a guess must find that number wherever it meets the file.

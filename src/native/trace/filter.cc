@@ -174,27 +174,33 @@ void trap_advice(Rules& rules) {
   rules.trap({SYS_mmap}, {{3, SCMP_CMP_MASKED_EQ, MAP_TYPE, map_droppable}});
 }
 
-// Whatever could free its number or put a proxy there.
-void guard_direct(Rules& rules, int fd) {
-  rules.trap({SYS_close}, {int_is(0, fd), has_no_pass});
-  rules.trap({SYS_dup2, SYS_dup3}, {int_is(1, fd), has_no_pass});
-  rules.trap({SYS_fcntl},
-             {int_is(0, fd), int_is(1, F_SETFD), {2, SCMP_CMP_MASKED_EQ, FD_CLOEXEC, FD_CLOEXEC}});
-  rules.trap({SYS_ioctl}, {int_is(0, fd), int_is(1, FIOCLEX)});
-  for (int first = 0; first <= fd; ++first) rules.trap({SYS_close_range}, {int_is(0, first)});
+void trap_watched(Rules& rules, const Watched& watched) {
+  const auto trap_reads = [&](std::initializer_list<scmp_arg_cmp> only_if) {
+    rules.ask(std::array{SYS_read, SYS_readv, SYS_lseek}, only_if);
+    rules.trap({SYS_pread64, SYS_preadv, SYS_preadv2}, only_if);
+  };
+  const auto trap_writes = [&](std::initializer_list<scmp_arg_cmp> only_if) {
+    rules.ask(std::array{SYS_write, SYS_writev, SYS_lseek}, only_if);
+    rules.trap({SYS_pwrite64, SYS_pwritev, SYS_pwritev2}, only_if);
+  };
+  if (watched.is_all) {
+    trap_reads({});
+    return trap_writes({});
+  }
+  std::set<int> numbers = watched.reads;
+  numbers.insert(watched.writes.begin(), watched.writes.end());
+  for (const int fd : numbers) {
+    if (watched.reads.contains(fd)) trap_reads({int_is(0, fd)});
+    if (watched.writes.contains(fd)) trap_writes({int_is(0, fd)});
+    rules.trap({SYS_dup, SYS_dup2, SYS_dup3}, {int_is(0, fd), has_no_pass});
+    for (const int command : {F_DUPFD, F_DUPFD_CLOEXEC})
+      rules.trap({SYS_fcntl}, {int_is(0, fd), int_is(1, command)});
+  }
 }
 
-void trap_streams(Rules& rules, const Traps& traps) {
-  rules.ask(stream_questions, {{0, SCMP_CMP_GE, traps.direct.size(), 0}});
-  for (int fd = 0; fd < std::ssize(traps.direct); ++fd) {
-    if (traps.direct.at(fd)) {
-      guard_direct(rules, fd);
-    } else {
-      rules.ask(stream_questions, {int_is(0, fd)});
-    }
-  }
-  rules.trap({SYS_preadv2, SYS_pwritev2, SYS_sendfile, SYS_splice, SYS_tee, SYS_vmsplice, SYS_poll, SYS_ppoll,
-              SYS_select, SYS_pselect6, SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2});
+void trap_streams(Rules& rules) {
+  rules.trap({SYS_sendfile, SYS_splice, SYS_tee, SYS_vmsplice, SYS_poll, SYS_ppoll, SYS_select, SYS_pselect6,
+              SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2});
   rules.trap({SYS_io_submit}, {has_no_pass});
   for (const int request : {FIONREAD, FIOASYNC, FIONBIO}) rules.trap({SYS_ioctl}, {int_is(1, request)});
   for (const int command : {F_GETFL, F_SETFL, F_SETPIPE_SZ}) rules.trap({SYS_fcntl}, {int_is(1, command)});
@@ -212,6 +218,13 @@ void trap_mappings_of_data(Rules& rules) {
   rules.trap({SYS_mmap}, {{3, SCMP_CMP_MASKED_EQ, MAP_ANONYMOUS | MAP_DENYWRITE, 0}});
 }
 
+void trap_opens_for_writing(Rules& rules) {
+  for (const unsigned access : {O_WRONLY, O_RDWR}) {
+    rules.trap({SYS_open}, {{1, SCMP_CMP_MASKED_EQ, O_ACCMODE, access}});
+    rules.trap({SYS_openat}, {{2, SCMP_CMP_MASKED_EQ, O_ACCMODE, access}});
+  }
+}
+
 void trap_distant(Rules& rules, const DistantKinds& held) {
   if (held == DistantKinds{}) return;
   rules.trap({SYS_fstat});
@@ -220,15 +233,11 @@ void trap_distant(Rules& rules, const DistantKinds& held) {
     rules.trap({SYS_statx}, {{2, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, AT_EMPTY_PATH}});
   } else {
     rules.trap({SYS_stat, SYS_newfstatat, SYS_statx, SYS_open, SYS_openat});  // For the sake of /dev/stdin.
-    rules.trap({SYS_pread64, SYS_preadv});
     trap_mappings_of_data(rules);
   }
-  if (held.writable_file) rules.trap({SYS_pwrite64, SYS_pwritev, SYS_ftruncate});
-  for (const unsigned access : {O_WRONLY, O_RDWR}) {
-    if (!held.writable_file || held.readable_file) break;
-    rules.trap({SYS_open}, {{1, SCMP_CMP_MASKED_EQ, O_ACCMODE, access}});  // For the sake of /dev/stdout.
-    rules.trap({SYS_openat}, {{2, SCMP_CMP_MASKED_EQ, O_ACCMODE, access}});
-  }
+  if (held.writable_file) rules.trap({SYS_ftruncate});
+  if (held.writable_file && !held.readable_file)
+    trap_opens_for_writing(rules);  // For the sake of /dev/stdout.
   if (held.readable_file || held.writable_file) {
     rules.trap({SYS_fsync, SYS_fdatasync, SYS_fadvise64});
     for (const int command : {F_GETFL, F_SETFL}) rules.trap({SYS_fcntl}, {int_is(1, command)});
@@ -240,18 +249,6 @@ void trap_distant(Rules& rules, const DistantKinds& held) {
   if (held.socket) {
     for (const int call : socket_calls) rules.trap({call}, {has_no_pass});
     rules.trap({SYS_getsockname, SYS_getpeername, SYS_getsockopt});
-  }
-}
-
-void trap_logs(Rules& rules, const DistantKinds& held) {
-  trap_distant(rules, held);
-  rules.trap({SYS_io_submit}, {has_no_pass});
-  if (held.writable_file)
-    rules.trap(
-        {SYS_write, SYS_writev, SYS_pwritev2, SYS_lseek, SYS_sendfile, SYS_splice, SYS_tee, SYS_vmsplice});
-  if (held.readable_file) {
-    rules.trap({SYS_read, SYS_readv, SYS_preadv2});
-    rules.trap({SYS_ioctl}, {int_is(1, FIONREAD)});
   }
 }
 
@@ -313,8 +310,9 @@ constexpr std::array<sock_filter, 7> admit_transfer_pass{{
     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
 }};
 
-std::vector<sock_filter> with_transfer_pass(std::vector<sock_filter> filter) {
-  if (!filter.empty()) filter.insert(filter.begin(), admit_transfer_pass.begin(), admit_transfer_pass.end());
+std::vector<sock_filter> with_transfer_pass(std::vector<sock_filter> filter, const Traps& traps) {
+  if (!filter.empty() && !traps.watched.empty())
+    filter.insert(filter.begin(), admit_transfer_pass.begin(), admit_transfer_pass.end());
   return filter;
 }
 
@@ -329,10 +327,10 @@ std::vector<sock_filter> compile(const Traps& traps) {
     trap_paths(rules);
     return rules.compile();
   }
-  if (traps.is_for_logs) {
-    trap_logs(rules, traps.distant);
-    return with_transfer_pass(rules.compile());
-  }
+  if (level >= TrapLevel::streams) trap_streams(rules);
+  trap_watched(rules, traps.watched);
+  trap_distant(rules, traps.distant);
+  if (traps.is_added) return with_transfer_pass(rules.compile(), traps);
   trap_processes(rules);
   trap_locks(rules);
   trap_advice(rules);
@@ -343,8 +341,9 @@ std::vector<sock_filter> compile(const Traps& traps) {
   }
   rules.trap({SYS_poll}, {is_set(2)});  // For its timeout.
   for (const int call : timed_waits) rules.trap({call}, {is_set(timeout_argument)});
-  if (level >= TrapLevel::streams) trap_streams(rules, traps);
-  trap_distant(rules, traps.distant);
+  if (traps.opens_for_reading && !traps.making)
+    rules.trap({SYS_open, SYS_openat, SYS_openat2}, {has_no_pass});
+  if (traps.opens_for_writing && !traps.making) trap_opens_for_writing(rules);
   if (traps.distant.folder) {
     for (const int call : folder_calls) rules.trap({call});
   }
@@ -355,7 +354,7 @@ std::vector<sock_filter> compile(const Traps& traps) {
   if (traps.closes)
     rules.trap({SYS_close, SYS_close_range, SYS_dup2, SYS_dup3, SYS_exit_group}, {has_no_pass});
   if (traps.looks && !traps.making) trap_looks(rules);
-  return level >= TrapLevel::streams ? with_transfer_pass(rules.compile()) : rules.compile();
+  return with_transfer_pass(rules.compile(), traps);
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include <compare>
 #include <cstddef>
 #include <cstdint>
+#include <set>
 #include <vector>
 
 namespace vproc::native {
@@ -17,7 +18,7 @@ namespace vproc::native {
 // A program and its descendants keep the level that it started with. Each level includes those before it.
 enum class TrapLevel : std::uint8_t {
   processes,  // Calls that take or give a PID, and those that a move must know about.
-  streams,    // Reads, writes, polls and locks: for a program that holds a stream of the cluster.
+  streams,    // Polls and splices: for a program that holds a stream of the cluster.
   terminal,   // Opens, for the sake of /dev/tty.
 };
 
@@ -68,6 +69,16 @@ struct DistantKinds {
   auto operator<=>(const DistantKinds&) const = default;
 };
 
+// The descriptors, by number, whose reads or writes are trapped. So is whatever copies one: see
+// calls/watching.cc.
+struct Watched {
+  std::set<int> reads, writes;
+  bool is_all = false;
+  auto operator<=>(const Watched&) const = default;
+
+  bool empty() const { return !is_all && reads.empty() && writes.empty(); }
+};
+
 struct Traps {
   TrapLevel level = TrapLevel::processes;
   bool cpu_clocks = false;     // For a program that has moved, whose real ones have begun again.
@@ -80,31 +91,15 @@ struct Traps {
   bool is_for_looks = false;   // Only paths. It goes above a filter that lets looks by.
   bool closes = false;         // Those of closes_filter.
   DistantKinds distant;
-  // Whether stdin and stdout are *direct*: real, and read and written with no trap. calls/direct.cc guards
-  // them.
-  std::array<bool, 2> direct{};
+  Watched watched;
+  // For one that holds a proxy which it could open again, as by /dev/stdin, under a number that is not
+  // watched.
+  bool opens_for_reading = false, opens_for_writing = false;
   bool is_bare =
       false;  // Instead of all that, only the call that ends an Injector's run. Another filter follows.
-  bool is_for_logs =
-      false;  // Instead, only what the proxies of `distant` need. It goes above another filter.
+  bool is_added = false;  // Instead, only what `watched` and `distant` need. It goes above another filter.
   auto operator<=>(const Traps&) const = default;
 };
-
-// Traps every read, write and seek that the first one lets by. Written by hand, to fit below a program's
-// stack.
-inline constexpr std::array<sock_filter, 11> second_filter{{
-    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_read, 5, 0),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_readv, 4, 0),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_preadv2, 3, 0),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_write, 2, 0),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_writev, 1, 0),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_lseek, 0, 2),
-    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_transfer_pass),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, transfer_pass, 0, 1),
-    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
-    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE),
-}};
 
 // For the sake of /dev/tty, and of the requests that change a terminal.
 inline constexpr std::uint32_t first_terminal_change = 0x5402,

@@ -46,6 +46,7 @@ struct Logs::Claim {
   Key key;
   JobId job;
   bool is_kept = false;  // By the sender, since an earlier view.
+  bool is_keen = false;  // The sender would gain much by being the keeper.
 };
 struct Logs::Keeper {
   static constexpr std::string_view name = "KeeperOfLog";
@@ -57,8 +58,8 @@ struct Logs::Withdraw {
   Key key;
 };
 
-// A claim for another job goes by way of the keeper, so that one which has no more use for the log does not
-// get it. That one sends the query back.
+// A keen claim, or one for another job, goes by way of the keeper, so that one which has no more use for the
+// log does not get it. That one sends the query back.
 struct Logs::Query {
   static constexpr std::string_view name = "QueryKeeperOfLog";
   Claim claim;
@@ -145,8 +146,18 @@ void Logs::seek_for_program(const Key& key, JobId job, Found done) {
 void Logs::ask_registrar(const Key& key, Seeker seeker) {
   std::vector<Seeker>& seekers = seekers_[key];
   seekers.push_back(std::move(seeker));
-  if (seekers.size() == 1)
-    post_.send(registrar_of(key), Claim{roster_.view().number, key, seekers.front().job});
+  if (seekers.size() == 1) claim(key, seekers.front());
+}
+
+// A real program elsewhere than at the keeper needs a proxy, and may not be able to have one. A home that has
+// moved may have come for the sake of such a program.
+void Logs::claim(const Key& key, const Seeker& seeker) {
+  const auto* id = std::get_if<StreamId>(&seeker.who);
+  const auto home = id != nullptr ? homes_.find(*id) : nullptr;
+  post_.send(registrar_of(key), Claim{.view = roster_.view().number,
+                                      .key = key,
+                                      .job = seeker.job,
+                                      .is_keen = home == nullptr || home->moves != 0});
 }
 
 // The file may have been opened here before an earlier keeper's last append. Locating it finds its size anew.
@@ -177,7 +188,7 @@ void Logs::answer(Incarnation asker, const Claim& claim) {
   if (claim.is_kept) return post_.send(asker, Keeper{claim, asker.node});
   if (awaits_whole_table([this, asker, claim] { answer(asker, claim); })) return;
   const auto [name, listed] = find_or_list(asker.node, claim);
-  if (listed.job != claim.job && listed.keeper != asker.node)
+  if ((listed.job != claim.job || claim.is_keen) && listed.keeper != asker.node)
     return post_.send(listed.keeper, Query{claim, asker, name});
   if (listed.keeper != asker.node) return post_.send(asker, Keeper{claim, listed.keeper});
   recall_watches(claim.key.inode, [this, asker, claim] { post_.send(asker, Keeper{claim, asker.node}); });
@@ -417,8 +428,7 @@ void Logs::start_view() {
   const ViewNumber view = roster_.view().number;
   unlisted_ = kept_.size();
   for (const auto& [key, kept] : kept_) post_.send(registrar_of(key), Claim{view, key, {}, true});
-  for (const auto& [key, seekers] : seekers_)
-    post_.send(registrar_of(key), Claim{view, key, seekers.front().job});
+  for (const auto& [key, seekers] : seekers_) claim(key, seekers.front());
   repeat_watches();
 }
 

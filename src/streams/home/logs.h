@@ -92,6 +92,7 @@ class Logs {
   void gather(const std::shared_ptr<Home>& home);
   void seek(const Key& key, const StreamId& id);
   void ask_registrar(const Key& key, Seeker seeker);
+  void claim(const Key& key, const Seeker& seeker);
   void seek_soon(const Key& key, const StreamId& id);
   void answer(Incarnation asker, const Claim& claim);
   std::pair<Key, Listing> find_or_list(NodeId asker, const Claim& claim);

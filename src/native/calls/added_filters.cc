@@ -1,5 +1,4 @@
-// Reads and writes that the filter lets go by must never meet a proxy or a signalfd. Before a call that could
-// bring that about, the program adds a second filter, which traps them all.
+// The filters that a running program is made to add, and what holds up its writes to a pipe with no trap.
 #include <sys/syscall.h>
 
 #include "native/calls/calls.h"
@@ -17,6 +16,7 @@ Task make_return(Syscall& call) {
   while (call.is_running()) co_await call.changed();
 }
 
+// There must be room for a sock_fprog below `filter`.
 Task inject_filter(Syscall& call, Address filter, unsigned short length, bool& is_added) {
   const Address program = filter - sizeof(sock_fprog);
   call.tracee.store(program, sock_fprog{length, std::bit_cast<sock_filter*>(filter)});
@@ -36,22 +36,6 @@ Task add_filter(Syscall& call, Address filter, unsigned short length) {
   call.rewritten.set_arg(1, SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_SPEC_ALLOW);
   call.rewritten.set_arg(2, program);
   co_await call.run();
-}
-
-Task trap_all_transfers(Syscall& call) {
-  co_await add_filter(call, call.stash(second_filter), second_filter.size());
-  if (call.result() != 0) co_return call.fail(EPERM);
-  call.process.traits.untrapped = Untrapped::no_longer;
-  call.restart();
-}
-
-Task inject_second_filter(Syscall& call) {
-  bool is_added = false;
-  co_await inject_filter(call, call.stash(second_filter), second_filter.size(), is_added);
-  if (!is_added) co_return;
-  Traits& traits = call.process.traits;
-  if (std::exchange(traits.untrapped, Untrapped::no_longer) == Untrapped::no_longer)
-    ++traits.added_filters;  // Another thread was quicker.
 }
 
 Task inject_closes_filter(Syscall& call) {
@@ -85,24 +69,13 @@ Task await_end_of_doubt(Syscall& call) {
   call.restart();
 }
 
-Task guard_direct(Syscall& call) {
-  if (call.process.traits.untrapped != Untrapped::direct) co_return;
-  const bool is_dup = call.number() == SYS_dup2 || call.number() == SYS_dup3;
-  const bool closes = is_dup || call.number() == SYS_close || call.number() == SYS_close_range;
-  if (closes && call.int_arg(is_dup ? 1 : 0) > STDOUT_FILENO)
-    co_return;  // It was closes_filter that trapped it.
-  const bool stays_open = call.number() == SYS_dup2 || (call.number() == SYS_dup3 && call.int_arg(2) == 0);
-  if (stays_open && call.process.services().proxies.behind(call.tracee.tid(), call.int_arg(0)) == nullptr)
-    co_return;
-  co_await trap_all_transfers(call);
-}
-
-// The program's filter might forbid what a shortcut does, or our second filter.
+// The program's filter might forbid the calls that add one of ours.
 Task add_own_filter(Syscall& call) {
+  if (!call.process.traits.watched.empty()) co_await watch_first(call, every_descriptor());
+  if (call.is_answered()) co_return;
   call.process.traits.has_own_filter = true;
   forget_own_id(call);
   remove_shortcuts(call);
-  co_await guard_direct(call);
 }
 
 }  // namespace vproc::native::calls
