@@ -11,7 +11,16 @@ inotify would need no trap, but tells too late for a read that does not wait, an
 **A file goes to its only writer.** We first asked for it as the program started. That held each start up for the search for hot folders, and for the old node's close. It is now asked for after four writes, and exchanged under the running program.
 Its number stays watched, so each write still costs a question to the agent, until a shortcut is made. `vsh` keeps a foreground command's redirections open itself, so only `&` frames gain there.
 
-RESULTS
+Ratios to Linux from `bench/tax/run`, as medians of three, on four cores of a busy host. The builds ran one after the other, and the new one had less optimization. A row's runs differed by up to 1.7 times.
+
+| | 1c6d9aaa, home / far | Now, home / far | By |
+|---|--:|--:|---|
+| `read` | 4.8 / 4.3 | 1.4 / 1.7 | Watched numbers |
+| `read`, threaded | not run | 1.2 / 1.2 | Watched numbers |
+| `writev` | not run | 1.6 / 1.9 | Watched numbers |
+| Textures | 10 / 11 | 1.7 / 3.1 | Those, and the lighter screen of paths |
+| A renderer's `>log` | 2.5 / 9.2 | 2.3 / 2.4 | The file's move |
+| A renderer's `>>log` | 2.4 / 9.6 | 2.9 / 2.8 | The file's move |
 
 ## Pumps, which lost data
 

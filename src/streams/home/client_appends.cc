@@ -9,7 +9,7 @@
 namespace vproc::streams {
 namespace {
 
-constexpr Duration job_patience = 250ms;
+constexpr Duration job_patience = 250ms, registrar_patience = 1s;
 constexpr int most_job_questions = 40;
 
 }  // namespace
@@ -44,7 +44,9 @@ class ClientAppends::Place {
     const bool is_watched = ticket_ != 0 && !question_ && !recall_timer_.is_set();
     question_ = question;
     if (question.is_renewal && is_watched) return permit({});
+    inode_ = question.inode;
     begin_watch();
+    registrar_timer_.set(registrar_patience);
   }
 
   void on(appends::AskKeeper append) {
@@ -73,10 +75,26 @@ class ClientAppends::Place {
   void begin_watch() {
     end_watch();
     const auto recalled = [this] {
-      if (question_) return begin_watch();
+      if (question_ || is_on_trust_) return begin_watch();
       recall_timer_.set(std::max(permitted_until_ - owner_.timers_.now(), Duration()));
     };
-    ticket_ = owner_.logs_.watch(question_->inode, {std::bind_front(&Place::permit, this), recalled});
+    ticket_ = owner_.logs_.watch(inode_, {std::bind_front(&Place::on_found, this), recalled});
+  }
+
+  // Nearly no such file has a keeper, and a job's output must not wait for nodes that it has nothing to do
+  // with. So the client goes ahead, and its job fails if there turns out to be one.
+  void permit_on_trust() {
+    if (!question_ || !logs_.empty()) return;
+    if (!owner_.logs_.awaits_registrar(ticket_)) return registrar_timer_.set(registrar_patience);
+    is_on_trust_ = true;
+    permit({});
+  }
+
+  void on_found(std::vector<OpenFileStatus> logs) {
+    const bool was_wrong = std::exchange(is_on_trust_, false) && !logs.empty();
+    if (was_wrong) owner_.logs_.tell_of_risk(client_.job, "the output of vp run");
+    if (question_) return permit(std::move(logs));
+    if (was_wrong) recall_timer_.set(0s);
   }
 
   void end_watch() {
@@ -136,7 +154,10 @@ class ClientAppends::Place {
   const Token number_;
 
   std::optional<appends::AskPermit> question_;  // Until it is answered.
+  std::uint64_t inode_ = 0;
   Token ticket_ = 0;
+  bool is_on_trust_ = false;  // Permits have been given before the registrar has answered.
+  Timer registrar_timer_{owner_.timers_, [this] { permit_on_trust(); }};
   Instant permitted_until_;
   std::vector<OpenFileStatus> logs_;
   Timer recall_timer_{owner_.timers_, [this] { end_watch(); }};

@@ -66,6 +66,11 @@ void Logs::end_watch(Token ticket) {
   if (ended) post_.send(registrar_of({ended.mapped().inode}), EndWatch{ended.mapped().inode, ticket});
 }
 
+bool Logs::awaits_registrar(Token ticket) const {
+  const auto watch = watches_.find(ticket);
+  return watch != watches_.end() && watch->second.stage == Watch::Stage::asking && watch->second.unheard == 0;
+}
+
 void Logs::give_up_watch(Token ticket) {
   const auto watch = watches_.find(ticket);
   if (watch == watches_.end()) return;

@@ -45,6 +45,10 @@ class Logs {
   };
   Token watch(std::uint64_t inode, Watcher watcher);
   void end_watch(Token ticket);
+  bool awaits_registrar(Token ticket) const;
+  void tell_of_risk(JobId job, std::string_view path) const {
+    hooks_.notify(job, risk_to_appends(path, ETIMEDOUT));
+  }
 
  private:
   static constexpr Duration retry_interval = 10ms;
