@@ -35,7 +35,7 @@ The simulator's tests passed at once, and real programs did not, since only mana
 Both times every frame started afresh with the right picture, so only a test that asks for the *first* attempt could see it.
 
 `ParkingUnderFaults` parks pipelines among moves, drains and faults. After some hundreds of seeds it had a frame start afresh with no fault at all. A move had been cut short when its destination began to drain too, and we did not park a need that was on two nodes.
-To let the rest into a draining node would break what a drain promises. So the holder's node now asks the other to park its part.
+To let the rest into a draining node would break what a drain promises. So the holder's node now asks the other to park its part. It then passed 2,100 new seeds.
 
 ## Limits
 

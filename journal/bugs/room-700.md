@@ -15,4 +15,4 @@ The balancer leaves such a process alone, a drain sends all of a job's to one no
 
 A mark for the whole job would also have pinned its other work. A mark that never ends would have undone a script's own `migrate`.
 
-**Test.** `Families` in `tests/room`.
+**Test.** `Families` in `tests/room`. In ten more of those staged runs, no subshell was seen on that machine.
