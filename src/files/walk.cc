@@ -7,7 +7,6 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
 #include <climits>
 #include <ranges>
@@ -165,7 +164,7 @@ class Walk {
 
   // To the last name's folder in one call, if that is on the same mount and no link is on the way.
   void leap() {
-    if (ahead_.size() < 3 || std::ranges::count(ahead_, "..") != 0) return;
+    if (ahead_.size() < 3) return;
     std::string folders;
     for (const std::string& name : std::views::reverse(std::views::drop(ahead_, 1)))
       folders.append(name).append("/");

@@ -94,6 +94,19 @@ TEST(Verdict, OnlyAnUnknownTypeIsTakenForLocalByItsPlace) {
   EXPECT_EQ(verdict_on("nfs4", "rw,vers=4.2", own).coherence, refreshable);
 }
 
+TEST(Verdict, SaysWhereLooksMustBeSeen) {
+  const auto needs = [](std::string type, const Declarations& declared = {}) {
+    return needs_screen({.path = "/shows", .type = std::move(type), .options = {"noac"}}, declared);
+  };
+  for (const char* type : {"ext4", "tmpfs", "ceph"}) EXPECT_FALSE(needs(type)) << type;
+  for (const char* type : {"nfs4", "fuse.sshfs", "autofs"}) {
+    EXPECT_TRUE(needs(type)) << type;
+    EXPECT_FALSE(needs(type, {.unchanging = {"/shows"}})) << type;
+    EXPECT_TRUE(needs(type, {.unchanging = {"/shows/tools"}})) << type;
+  }
+  EXPECT_FALSE(needs("nfs4", {.exact = {"/shows"}}));
+}
+
 TEST(Verdict, SaysWhichLocksStayOnTheMachine) {
   const auto local_locks = [](std::string_view type, std::string_view options) {
     const Verdict verdict = verdict_on(type, options);

@@ -174,7 +174,7 @@ bool may_have_lock(const Syscall& call) {
          procfs::read(tid, fmt::format("fdinfo/{}", call.int_arg(0))).find("\nlock:") != std::string::npos;
 }
 
-// On another thread, since it may wait for a file server. The file is opened anew, for NFS to look again.
+// On another thread, if it may wait for a file server. The file is opened anew, for NFS to look again.
 Task find_write_ahead_log(Syscall& call, const std::string& lane, bool& has_one) {
   const auto look = [link = procfs::path(call.tracee.tid(), fmt::format("fd/{}", call.int_arg(0)))] {
     constexpr std::size_t read_version_at = 19;
@@ -183,6 +183,13 @@ Task find_write_ahead_log(Syscall& call, const std::string& lane, bool& has_one)
     return OrErrno<bool>(pread(file.get(), header.data(), header.size(), 0) == std::ssize(header) &&
                          header.starts_with("SQLite format 3") && header[read_version_at] == 2);
   };
+  const auto verdict =
+      call.process.services().shared_paths()->verdict_behind(call.tracee.tid(), call.int_arg(0));
+  const auto inode = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
+  if (verdict && verdict->is_prompt && inode && inode->type == S_IFREG) {
+    has_one = look().value_or(false);
+    co_return;
+  }
   const auto found = std::make_shared<bool>();
   const auto start = [&](const std::function<void()>& done) {
     call.process.services().agent.workers().run(std::hash<std::string>{}(lane), look,

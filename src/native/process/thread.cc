@@ -69,6 +69,8 @@ bool Thread::awaits_signal() {
 
 void Thread::end_call() {
   const bool is_asked = call_->state_ == Syscall::State::asked;
+  const bool was_roused = call_->was_roused_ && call_->result() >= 0 &&
+                          call_->is_answered();  // That interruption has done its work.
   const std::optional<long> result = call_->result_;
   progress.has_waited = result == restart_if_asked;
   // The stop at its return has used up an interruption that may have been ours, and that we must yet hide.
@@ -83,7 +85,7 @@ void Thread::end_call() {
   process_.signals().deliver();  // A signal that the call caused arrives before the call returns.
   if (!is_asked) {
     // An interrupt that the trap has used up would still end the call, and no stop would let us hide that.
-    if (tracee.is_interrupted()) tracee.interrupt();
+    if (tracee.is_interrupted() && !was_roused) tracee.interrupt();
     return resume();
   }
   const bool is_unwatched = !is_watched_ && must_be_watched();
