@@ -4,7 +4,7 @@ project(vproc VERSION 0.2.0 LANGUAGES C CXX)
 include(cmake/Toolchain.cmake)
 include(cmake/Targets.cmake)
 
-# Each folder is one library, and names the folders it may use. docs/architecture.md has the picture.
+# Each folder is one library, and names the folders it may use. docs/internals/architecture.md has the picture.
 file(GLOB parts CONFIGURE_DEPENDS src/*/CMakeLists.txt sim/CMakeLists.txt models/CMakeLists.txt bench/CMakeLists.txt
      tests/*/CMakeLists.txt)
 enable_testing()

@@ -65,7 +65,7 @@ To admit a limit does not mend it, so this page says what became of each.
 | K52 | Stopping a drained node cost a job its start. | **Mended** in [limits-13](bugs/limits-13.md): `stopping-a-drained-node-costs-no-job-its-start`. |
 | K53 | A stopped client could lose its job, and an exited one was missed late. | **Mended** in [limits-14](bugs/limits-14.md) and [terminal-70](bugs/terminal-70.md): `stopped-client-keeps-its-job-when-its-node-dies` and `job-is-hung-up-when-a-client-without-a-node-is-killed`. A Ctrl-Z of over a day, and a slow link after an outage, were **not staged**. |
 | K54 | Some moves are refused, so that a drain cannot finish. | **No bug**, as [moves-52](bugs/moves-52.md) argues: each refusal gives its reason, and the program runs on. |
-| K55 | Shares were not equal. | The user with no licences was **no bug**, but a wrong measure ([room-55](bugs/room-55.md)). Starved needs are **mended** in [room-74](bugs/room-74.md) and [room-75](bugs/room-75.md). In one run of 70 s on eight real nodes, of which one was killed, three users with unlike frames finished 648, 664 and 672 core-seconds. The [simulator's spreads](../docs/matcher.md#a-farms-day) of up to 47% over a short day remain, and a whole real day was **not staged**. |
+| K55 | Shares were not equal. | The user with no licences was **no bug**, but a wrong measure ([room-55](bugs/room-55.md)). Starved needs are **mended** in [room-74](bugs/room-74.md) and [room-75](bugs/room-75.md). In one run of 70 s on eight real nodes, of which one was killed, three users with unlike frames finished 648, 664 and 672 core-seconds. The [simulator's spreads](../docs/internals/matcher.md#a-farms-day) of up to 47% over a short day remain, and a whole real day was **not staged**. |
 | K56 | Memory limits were soft. | **Mended** for a memfd in [limits-15](bugs/limits-15.md): `need-is-held-to-its-memory-in-a-memfd`. Named files in `/dev/shm` are the **known issue** [room-73](bugs/room-73.md). A brief program, memory from before the cgroup, cgroup v2 and a daemon without `CAP_SYS_NICE` were **not staged**. |
 | K57 | `vp jobs` missed some deadlocks of needs. | **Mended** in [limits-16](bugs/limits-16.md) and [room-71](bugs/room-71.md): `stuck-pipeline-of-needs-says-what-it-waits-for` and `needs-that-meet-at-a-fifo-say-what-they-wait-for`. A holder that polls is still not named, which was **not staged**. |
 | K58 | Without root, `/proc` is the machine's. | `vsh` now fails aloud, and a real program's look fails the job too: [limits-6](bugs/limits-6.md). An autofs mount that is not shared was **not staged**. |
@@ -89,4 +89,4 @@ A trap that waits for a builtin's blocked write is no bug, since dash's does too
 | Drains, stops and revoked tickets under random faults | [The check of every promise](promise-runs.md) now has these, and says which promises it judges only in part. |
 | A read of a kernel pipe that waits for a silent client, and a conduit's stalled page | They are staged above, as K7 and K45. |
 | A real NFS server, cgroup v2, a node that hangs on its own disk, a machine that is really out of memory, unlike processors or kernels, and clocks of unlike rates on real daemons | They were **not staged**. The file server in every run above is a FUSE program that imitates one. |
-| The rest: the long campaigns, real machines and the package on the final source, the other things that had met no random faults, and the other paths that had no test | They were **not staged** for this page. [The promises](../docs/checks.md#what-nothing-checks) list what nothing checks. |
+| The rest: the long campaigns, real machines and the package on the final source, the other things that had met no random faults, and the other paths that had no test | They were **not staged** for this page. [The promises](../docs/internals/checks.md#what-nothing-checks) list what nothing checks. |

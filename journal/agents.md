@@ -4,7 +4,7 @@
 daemon's own thread. Eight stalled lookups used up the eight file threads that all users shared. What a shell wrote to a socket arrived as from root, and `/proc/self` was the daemon.
 When the machine had no thread to give, `[ -e frame.exr ]` said no. Each of these could be mended alone, but the list had no end.
 
-**The choice.** Each job's work on a node runs in a process of its own, the agent, under the job's user. [docs/agents.md](../docs/agents.md) describes it. This entry is about the files, the spawner and the fence.
+**The choice.** Each job's work on a node runs in a process of its own, the agent, under the job's user. [docs/internals/agents.md](../docs/internals/agents.md) describes it. This entry is about the files, the spawner and the fence.
 
 ## Both sides, measured
 

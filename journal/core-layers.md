@@ -10,7 +10,7 @@ an optional and several flags, written in ten files. There were 3 assertions in 
 
 **Most of the cycle came from classes that were both a table and a protocol.** The courier needed `Children` only to look a child up, and `Children` needed the courier to send. So
 the tables moved down (`ChildTables`, `ParentLinks`, `GroupRoles`, the run queue), and the entry points moved up (`Forks`, `Kills`, `Slices`, `Dispatcher`, `SystemCalls`). That left 15 calls that truly go
-upward, and they became events. There are now 44 parts in nine layers and no cycle; [the architecture](../docs/architecture.md#the-core) has the tables.
+upward, and they became events. There are now 44 parts in nine layers and no cycle; [the architecture](../docs/internals/architecture.md#the-core) has the tables.
 
 | Question | Choice | The other way, which was reasoned about and not built |
 |---|---|---|

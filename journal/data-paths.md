@@ -2,7 +2,7 @@
 
 **The problem.** Heartbeats are small UDP datagrams, and data goes by TCP. On six machines made of namespaces, we dropped one machine's TCP, and in
 another run all packets of over 1,400 bytes that were sent to it. The node stayed "up" for good. Ctrl-C never returned, and the death of *another* node was never
-reported, because the barrier after its verdict waited for this one. The rules are now in [membership.md](../docs/membership.md#a-node-with-heartbeats-but-no-data-path).
+reported, because the barrier after its verdict waited for this one. The rules are now in [membership.md](../docs/internals/membership.md#a-node-with-heartbeats-but-no-data-path).
 
 ## Who decides
 

@@ -120,7 +120,7 @@ Tests: `ANodeWhosePathHealsWhileTheStoreStallsStays` and `ANodeWhosePathHealsJus
 ## Last words that passed a dead process's lines
 
 A short campaign (seed 896240320, at about `b8366fe`) broke promise 5: eight lines of a process reached the client after its parent's report of its death. Nodes failed so often that no view settled for 13 s,
-and the gateway [held the client's output](../docs/write-behind.md#a-client-that-does-not-answer) all that time. The order of the lines in the record gave the course:
+and the gateway [held the client's output](../docs/internals/write-behind.md#a-client-that-does-not-answer) all that time. The order of the lines in the record gave the course:
 
 1. A child wrote, and its lines were held. Its node died.
 2. The parent reported the death, and that line was held too. Then a process moved away from the parent's node, with that line in its debt.

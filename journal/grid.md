@@ -21,7 +21,7 @@ first row took over 131 ms or made over 126 connections.
 3. *One connection for each pair of machines.* It needs a gateway on each, whose failure would silence its neighbours. Not built.
 4. **A grid of 32 by 32.** A packet for a stranger goes by a node that shares a row with one end and a column with the other. `Links` could relay already.
    A node needs 62 connections, which every job keeps open, and writes each once in a turn. A pair that sends about as much as a handshake costs
-   (32 packets, an estimate that we did not tune) connects in the background. The rules are in [transport.md](../docs/transport.md).
+   (32 packets, an estimate that we did not tune) connects in the background. The rules are in [transport.md](../docs/internals/transport.md).
 
 ## The gain
 

@@ -2,7 +2,7 @@
 
 **The problem.** A crashed node must be reported within 10 s, and must have stopped by then even if it was only paused or cut off.
 Nothing else may kill a node: not a stall of everything, not an outage of etcd, not a shortage of CPU. The rule as built is in
-[docs/membership.md](../docs/membership.md).
+[docs/internals/membership.md](../docs/internals/membership.md).
 
 All timings here are from one 32-core machine that was busy with other work, at the load averages given.
 

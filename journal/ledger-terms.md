@@ -13,7 +13,7 @@ Each second, expiry sorted all finished jobs; five times a second, the allowance
 
 ## The design
 
-[docs/ledger.md](../docs/ledger.md) has the rules. These were the choices.
+[docs/internals/ledger.md](../docs/internals/ledger.md) has the rules. These were the choices.
 
 | Question | Chosen | Rejected, by reasoning |
 |---|---|---|

@@ -26,7 +26,7 @@ cores, and the simulator's random run has the machine to itself. No test's limit
 
 The second found nothing but one false alarm, whose check was dropped. Its worth is in what it keeps out from now on.
 
-**Layers.** No include pointed the wrong way. `tools/check-layers` now reads the picture in [architecture.md](../docs/architecture.md)
+**Layers.** No include pointed the wrong way. `tools/check-layers` now reads the picture in [architecture.md](../docs/internals/architecture.md)
 itself, so that the picture cannot drift from the code.
 
 ## What was mended

@@ -1,6 +1,6 @@
 # Answers without a settled view
 
-[The design](../docs/settling.md) is in the documents. This is how it was chosen.
+[The design](../docs/internals/settling.md) is in the documents. This is how it was chosen.
 
 ## The problem
 

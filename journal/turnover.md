@@ -1,7 +1,7 @@
 # The farm while nodes come and go
 
 `bench/main_job.py --nodes 1000 --mode turnover` and `--mode mass-failure`, with the default lease, on one quiet machine of 32 cores, beside 780,000 sleeping processes.
-The old build is 2262ee74. The new one, 5de0331d, has [musters](../docs/settling.md) and [the matcher's kept books](matcher-tenure.md). They took turns, three times each.
+The old build is 2262ee74. The new one, 5de0331d, has [musters](../docs/internals/settling.md) and [the matcher's kept books](matcher-tenure.md). They took turns, three times each.
 
 ## Turnover
 

@@ -1,6 +1,6 @@
 .PHONY: faults faults-farm faults-soak faults-rig faults-work faults-devices faults-silent-origin faults-scripts faults-programs night
 
-# For example: make faults FAULTS='--seed 7 --transport tls'. See docs/checks.md.
+# For example: make faults FAULTS='--seed 7 --transport tls'. See docs/internals/checks.md.
 faults: SIZE = default
 # make faults-farm FARM=largest has 4,000 nodes, and FARM=farm 1,000.
 FARM ?= farm

@@ -1,4 +1,4 @@
-# The simulator: see docs/simulator.md.
+# The simulator: see docs/internals/simulator.md.
 VPSIM = $(BUILD)/bin/vpsim
 RUNS ?= 1000000
 

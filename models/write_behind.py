@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Searches every schedule of small jobs under the rules of docs/write-behind.md, with up to two crashes.
+"""Searches every schedule of small jobs under the rules of docs/internals/write-behind.md, with up to two crashes.
 
 usage: write_behind.py [RANDOM_JOBS]
 

@@ -1,4 +1,4 @@
-// vpsim: runs the simulator. See docs/simulator.md.
+// vpsim: runs the simulator. See docs/internals/simulator.md.
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <map>

@@ -1,5 +1,5 @@
 // A farm's day in the simulator: forty users keep uneven shots waiting, on nodes of 16, 32 and 64 cores.
-// Every frame is a real `need ... sleep` in the real shell. docs/matcher.md says what is measured.
+// Every frame is a real `need ... sleep` in the real shell. docs/internals/matcher.md says what is measured.
 #pragma once
 
 #include "sim/farm/farm.h"

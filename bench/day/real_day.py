@@ -2,7 +2,7 @@
 """A farm's day with real programs, on a rig of separate machines or on Slurm. Run it as root.
 
 The work is that of day.cc. Frames sleep, so that one host can stand for a farm, and every figure comes from the log that
-the frames themselves write. It prints one JSON object. docs/matcher.md says what the figures mean.
+the frames themselves write. It prints one JSON object. docs/internals/matcher.md says what the figures mean.
 """
 import argparse
 import collections

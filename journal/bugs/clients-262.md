@@ -5,7 +5,7 @@ After a Ctrl-C a stall was enough: a trap's slow write was answered early, the j
 
 **Found by** reading, while [clients-261](clients-261.md) was fixed, and by an independent attack on that fix.
 
-**Cause.** A shell's writes, and those of a program that writes much, [returned before they reached the client](../../docs/write-behind.md). The next command waited until the client had answered them, but went on whatever became of them.
+**Cause.** A shell's writes, and those of a program that writes much, [returned before they reached the client](../../docs/internals/write-behind.md). The next command waited until the client had answered them, but went on whatever became of them.
 
 **Fix.** If the stream led to a regular file when the job began, every write of a real program waits for the file's verdict. So does that of a builtin whose status is a condition, as with `&&` and `if`, or counts for `set -e`.
 After a Ctrl-C, `vp run` keeps the bytes of a write that it has answered early until the file has them, or until a second Ctrl-C. It still drops those of a job that only died of the signal.

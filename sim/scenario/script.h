@@ -1,4 +1,4 @@
-// The text of a scenario. docs/simulator.md describes the language.
+// The text of a scenario. docs/internals/simulator.md describes the language.
 #pragma once
 
 #include <functional>

@@ -1,5 +1,5 @@
 // What the parts inside an agent are given. An agent is a process that does one job's work on one node, under
-// that job's user: docs/agents.md.
+// that job's user: docs/internals/agents.md.
 #pragma once
 
 #include "agent/channel.h"

@@ -1,5 +1,5 @@
-// A node's agents, as its daemon sees them: docs/agents.md. The daemon never waits for an agent, and believes
-// it only about its own job.
+// A node's agents, as its daemon sees them: docs/internals/agents.md. The daemon never waits for an agent,
+// and believes it only about its own job.
 #pragma once
 
 #include <boost/asio/steady_timer.hpp>

@@ -1,4 +1,4 @@
-// The frames that a client and a daemon exchange. docs/client-protocol.md describes them in full.
+// The frames that a client and a daemon exchange. docs/internals/client-protocol.md describes them in full.
 //
 // A request is a plain struct with a `static constexpr std::string_view name`, a `Reply` type and, if its
 // answer comes in pieces, an `Item` type. A call gets any number of items, then one reply or one failure.

@@ -1,5 +1,5 @@
 // The job ledger, as any node uses it. The coordinators hold the records and keep them in the store. It
-// lasts for one incarnation, and touches no socket, clock or thread. See docs/membership.md.
+// lasts for one incarnation, and touches no socket, clock or thread. See docs/internals/membership.md.
 #pragma once
 
 #include <functional>

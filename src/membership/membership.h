@@ -1,5 +1,6 @@
 // One daemon's membership of the cluster: joining, its lease, its views, and a coordinator's duties when
-// they fall to it. It outlives incarnations, and touches no socket, clock or thread. See docs/membership.md.
+// they fall to it. It outlives incarnations, and touches no socket, clock or thread. See
+// docs/internals/membership.md.
 #pragma once
 
 #include <memory>

@@ -1,5 +1,5 @@
 // What is said to a machine's watcher, the process that announces the deaths of its daemons.
-// docs/membership.md has the design.
+// docs/internals/membership.md has the design.
 #pragma once
 
 #include <string>

@@ -1,4 +1,4 @@
-// What a stream's holders and its home say to each other. docs/streams.md tells the story.
+// What a stream's holders and its home say to each other. docs/internals/streams.md tells the story.
 #pragma once
 
 #include <cerrno>

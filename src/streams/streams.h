@@ -1,5 +1,5 @@
 // One node's share of the cluster's pipes, open files and terminals. It touches no socket, clock or thread.
-// docs/streams.md has the protocol.
+// docs/internals/streams.md has the protocol.
 #pragma once
 
 #include <functional>

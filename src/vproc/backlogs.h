@@ -1,5 +1,5 @@
-// What the core must know of calls that have returned before taking effect. docs/write-behind.md has the
-// rules.
+// What the core must know of calls that have returned before taking effect. docs/internals/write-behind.md
+// has the rules.
 //
 // Each job has one *backlog* on each node: a queue of such calls, in order. A process's *debt* is the place
 // in it of the last one that can have influenced that process. The layer that owns descriptors keeps the

@@ -7,7 +7,7 @@
   campaign.py harass FOLDER                   only crashes and pauses, of this machine's daemons of that cluster
   campaign.py check FOLDER...                 judges the records in these folders together
 
-A seed fixes the choices, though not the timing. docs/checks.md says more.
+A seed fixes the choices, though not the timing. docs/internals/checks.md says more.
 """
 import argparse
 import dataclasses

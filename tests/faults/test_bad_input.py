@@ -23,7 +23,7 @@ pass_on 1 | pass_on 2 | pass_on 3 | pass_on 4"""
 
 
 def encode(*fields):
-    """Numbers as varints, and bytes after their length: see docs/client-protocol.md."""
+    """Numbers as varints, and bytes after their length: see docs/internals/client-protocol.md."""
     out = bytearray()
     for field in fields:
         number = field if isinstance(field, int) else len(field)

@@ -1,4 +1,5 @@
-// Output that is written behind, and input that is lent, against the wording of docs/write-behind.md.
+// Output that is written behind, and input that is lent, against the wording of
+// docs/internals/write-behind.md.
 #include <fstream>
 
 #include "scripts.h"

@@ -1,4 +1,5 @@
-// Writing behind to pipes on other nodes, and loans from pipes and files, against docs/write-behind.md.
+// Writing behind to pipes on other nodes, and loans from pipes and files, against
+// docs/internals/write-behind.md.
 #include "scripts.h"
 #include "sim/cluster/faults.h"
 
