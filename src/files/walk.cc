@@ -73,6 +73,7 @@ class Walk {
     reached.type = thing_.stx_mode & std::uint32_t{S_IFMT};
     reached.device = makedev(thing_.stx_dev_major, thing_.stx_dev_minor);
     reached.inode = thing_.stx_ino;
+    reached.size = thing_.stx_size;
     return reached;
   }
 

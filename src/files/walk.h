@@ -38,6 +38,7 @@ struct Reached {
   std::string path;  // Absolute, and through all links. Past a missing name, or in /proc, it is as given.
   std::uint32_t type = 0;  // The S_IFMT bits, or 0 if the walk did not get there.
   std::uint64_t device = 0, inode = 0;
+  std::uint64_t size = 0;  // Only on the machine's own disk.
   bool is_cached = false;  // It is, or would be, among what needs refreshing and flushing.
   // What of it another machine may have otherwise: the path with its links, if it ends on this machine's own
   // disk, or else the last link there on its way.

@@ -1,10 +1,12 @@
 // A program that is about to use what its machine has otherwise than its job's model goes to the model, and
 // makes the call there: docs/unlike-machines.md.
 #include <paths.h>
+#include <sys/stat.h>
 
 #include <climits>
 #include <ranges>
 
+#include "files/digests.h"
 #include "likeness/sighting.h"
 #include "native/calls/calls.h"
 #include "native/move/setting.h"
@@ -89,7 +91,13 @@ likeness::FileUse use_of(const files::Route& route, const files::Reached& reache
   return use;
 }
 
-bool can_be_surveyed(const files::Reached& reached, Kind kind) {
+// A survey goes by sizes and times. Some installers give every file one time, so a small file that is to be
+// read must be compared by its bytes.
+bool can_be_surveyed(const files::Route& route, const files::Reached& reached, Kind kind) {
+  const bool is_read = kind == Kind::read && route.aim == files::Route::Aim::open && reached.type == S_IFREG;
+  if (is_read && reached.size != 0 && reached.size <= files::largest_digested &&
+      !likeness::is_kept_by_each_machine(reached.path))
+    return false;
   const auto is_plain = [](const std::string& step) {
     return step.size() <= PATH_MAX && step.starts_with('/');
   };
@@ -102,7 +110,7 @@ bool is_known_alike(const Services& services, bridge::Key process, const files::
                     const files::Reached& reached, Kind kind) {
   if (services.is_on_jobs_model || !services.places) return true;
   const likeness::FileUse use = use_of(route, reached, kind);
-  return (can_be_surveyed(reached, use.kind) &&
+  return (can_be_surveyed(route, reached, use.kind) &&
           is_surveyed(services, process, reached.own_steps, use.kind)) ||
          services.file_comparisons.known(process, use) == Outcome::alike ||
          !may_differ(ties::normal_path(use.path), *services.places);
@@ -119,7 +127,7 @@ Task compare_file(Syscall& call, files::Route route, std::size_t index, Kind kin
   const bool is_found = reached.type != 0 && !reached.lacks_interpreter;
   const bool is_compared_afterwards = runs && is_found && reached.ends_on_own_disk;
   likeness::FileUse use = use_of(route, reached, kind);
-  const bool may_be_surveyed = can_be_surveyed(reached, use.kind);
+  const bool may_be_surveyed = can_be_surveyed(route, reached, use.kind);
   // Otherwise the model may lack it too, and a search of the PATH must go on.
   const bool starts_anew = call.number() == SYS_execve && (use.kind == Kind::run || is_found);
   const bridge::CompareFile question{call.self.key(), std::move(use),
