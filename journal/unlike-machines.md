@@ -66,6 +66,10 @@ Where those differ, each path is still asked about. These are three runs of one 
 A question cost the model's daemon 0.2 ms, with the look by its agent. It keeps each answer for a second, so that a farm's machines share one look. So 1,000 machines that start Blender at once cost it 70 s of processor time at most, and less by what they share.
 That was not run. Each program has one question under way at a time, so the starts would be slow, and no queue could grow without bound. If it matters, let nodes that have an answer pass it on.
 
+**Whole trees, and then small files one by one.** After eight questions below a folder, all that is below it is compared at once, up to 4,096 names. In three runs each, a Blender start's packets to the model fell from 322 to 345 to between 161 and 169.
+Then an independent test read an old file that had the new one's size and time, as installers that fix their files' times leave them. A survey cannot see that. So a file of up to 1 MiB that is opened for reading is again asked about by itself,
+and the start takes 443 to 460 packets, which is more than before. Tests, listings and missing names still cost no question. The way on is to ask for the digests of several files at once. The case is `frames-read-no-old-file-deep-in-a-tree`.
+
 ## What the model lacks
 
 At first that bound nobody, for the sake of `need -t gpu gpu-render`. So a frame ran an old renderer that only its machine had, and a model without a mount wrote under the mount point.
