@@ -50,7 +50,25 @@ With gateways, on 40 machines of 25 nodes, Ctrl-C went from 7,003 packets to 4,3
 - **The lazy delay** is 150 ms on over 256 nodes. A wave goes round a relay that has not answered in 120, so the answers to a Ctrl-C's wave have a timer of their own, at 70.
   A listing waits for exits to be acknowledged, so it makes the nodes that it visits hurry. Acknowledgements by a corner no longer ride on lazy messages, which by itself added 8,500 packets after the prompt.
 
+## On one machine
+
+2262ee74 against 21a18ba8, alternately, on a quiet machine of 32 cores: `bench/main_job.py --nodes 1000 --trials 36`. These are the medians of each run, in ms, and every status was right.
+The later commit has other changes too. [The times on 40 hosts](scattered-farm.md) are in their own file.
+
+| | Launch | Ctrl-C | In mid-launch |
+|---|---|---|---|
+| Before | 69.2, 70.1, 68.7 | 21.8, 22.4, 22.3 | 35.5, 42.8, 42.3 |
+| After | 65.7, 66.5, 66.8 | 20.9, 21.6, 21.7 | 31.1, 32.8, 30.2 |
+
+## Not built
+
+- **Leaders in the first process's row and column.** It would save three crossings of the launch. But five leaders would share a node, and more of the large groups' workers would be out of line.
+- **A placement that counts as the tracker's confirmation,** where the source is the tracker. It would save four, but leaders need that round trip for the launch's size.
+- **Fewer packets at the job's first node.** It still handles 4,300 in a launch, against 5,250: each batch of workers claims its group there, and sends its lines through it.
+
 ## What it costs
+
+The launch has one more crossing, which is the tracker's wait for further counts.
 
 The main job uses three quarters of the farm, where it used nine tenths. The fullest node has as many of its processes as before, 90 to 100. Workers that compute have a fifth fewer nodes until the balancer moves them; needs are not placed in this way.
 

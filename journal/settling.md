@@ -158,3 +158,4 @@ We also thought of letting the adopter tell the farther subreapers that it comes
 The price of the order is a round trip for each nested subreaper at a fork and at an exit, where all shared one.
 
 The first form of the last rule refused every adoption of a process whose deposits had been withdrawn. That lost a zombie in 3 of 13,000 schedules: its parent had begun to wait, and then exited.
+With the rules as they are, 106,000 schedules with subreapers have passed.
