@@ -86,3 +86,17 @@ We read that as two causes.
 That left 7 GB of slabs, and the first verdict still came after 9 s. A daemon that gets a 125th of a core takes 4 s for a step of 32 ms. In another run 1,200 daemons were queued for the locks of pages, whose holders were waiting for a processor.
 So the cause under all these is the length of the kernel's queue. **A starved machine now lets two daemons for each core take turns** (`Turnstile`), and the rest sleep. With 300 nodes on 2 cores, stalls of over 100 ms fell from 1,197 to 42.
 A longer lease for large local clusters would have hidden the verdicts and kept the stalls, in one of which a client gave up.
+
+## The main job
+
+With the turnstile, the 159 shots launch in 14 s, the longest stall is 0.5 s, and no node is lost. These are single runs of 100 trials on 32 cores, in ms. Every status was right.
+
+| | Nodes | Ctrl-C: median | 99th percentile | In mid-launch | Launch |
+|---|--:|--:|--:|--:|--:|
+| 55201e85 | 1,000 | 21.4 | 25.0 | 35 | 67 |
+| 55201e85 | 4,000 | 46.0 | 83.1 | 200 | 217 |
+
+In one run of `--mode views` at that commit, five deaths took 173 to 197 ms and five joins 100 to 132. Nothing was changed to make a view cheaper, so that is under the limit by no more than the noise.
+
+**The 99th percentile misses twice that at 1,000 nodes.** In a profile, a Ctrl-C and the work beside it took about 1.4 s of processor time, which is 44 ms of 32 cores, so the median is bound by the processors. The shot must be on at least 2,000 nodes, each of which wakes with cold caches,
+four times as many moves are under way, and the sleeping farm alone takes a fifth of the machine. The profile is flat: switching and waking are 13%, and no function of ours has 4%. We did not find what the slowest trials wait for.

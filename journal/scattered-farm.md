@@ -15,3 +15,45 @@
 |---|--:|--:|--:|--:|
 | As it is | 343,000 | 50 ms | 103 ms | 104 ms |
 | Delayed | 325,000 | 47 ms | 132 ms | 115 ms |
+
+## On 40 hosts
+
+1,000 nodes beside 780,000 processes, in one sitting and in this order. Times are in ms. A round trip took 2.5 at the start and 3.3 at the end, and the bare network was far slower than in earlier sittings.
+After the first run had failed, we used the benchmark's own shots, moves and checks from a shorter script, which printed each trial. It left out the Ctrl-Cs in mid-launch, and did not stop the other shots at the end, though it checked that they still ran.
+Every status of a timed shot was right.
+
+| | Trials | Ctrl-C: median | worst | Launch | Through the client's host (12 trials): Ctrl-C | launch | Real programs, no moves (3 trials): Ctrl-C | launch |
+|---|--:|--:|--:|--:|--:|--:|---|---|
+| The bare network | 300 | 26 | 133 | | | | | |
+| 6f9cdc2b | [Failed](#a-farm-that-did-not-recover) | | | | | | | |
+| 6f9cdc2b | 34 | 79 | 163 | 234 | 60 | 160 | 383, 494, 541 | 1,859, 1,865, 2,039 |
+| 2262ee74 | 34 | 144 | 296 | 248 | 151 | 251 | 334, 393, 492 | 1,196, 1,207, 1,400 |
+| 6f9cdc2b | 34 | 66 | 130 | 193 | 50 | 168 | 147, 190, 221 | 1,167, 1,419, 1,775 |
+| 2262ee74 | The other shots had not launched after 115 s | | | | | | | |
+| The bare network | 300 | 29 | 75 | | | | | |
+| f1b3fd16 | 100 | 74 | 154 | 205 | 66 | 186 | 349, 413, 767 | 2,193, 2,220, 2,474 |
+
+The other 39 shots launched together in 4.2 to 5.0 s, against 21 s in the old build's one good run. So the comparison rests on that one run, where we had meant to have three.
+
+**Ctrl-C.** [Twelve crossings](fewer-packets.md) are 15 to 20 ms here, and the bare network's pattern takes 26 to 29. We are at 2.6 times that, and were at about 5. We did not trace the rest. A host's 25 nodes share 4 cores with its tunnel, and each step waits for the slowest host.
+
+**The launch** has as many crossings as before, which are 26 to 35 ms, and half the packets. It gained 6 to 22%. Its first node still handles 4,300 packets, which we take for the limit, without a profile.
+
+**Real programs.** A host starts 425 on 4 cores. In a profile on 10 hosts, which includes the stops and moves, the programs themselves had 15% of the busy time, the agents about 40%, their helpers 10% (most of it compiling the seccomp filter) and the daemons 18%.
+So the roofline is about a seventh of the time. Each node also starts an agent for only 17 programs, which a machine with one node would not. No design was tried for this. The launch is slower than it was;
+we suspect the comparison of each machine's files with the model's, and did not separate it. A zygote that already has the filter, and agents started ahead, are the next things to try.
+
+**Other shapes,** in the second good run, with 3 trials each. `shot.sh` launched in 181 and stopped in 47.5, which was well under its median in that run. Against 66, only `fed.sh` would miss its limit for Ctrl-C. Nothing was tried for them.
+
+| | flat | list | nested | chatty | fed | logged |
+|---|--:|--:|--:|--:|--:|--:|
+| Launch | 414 | 610 | 179 | 176 | 350 | 214 |
+| Ctrl-C | 101 | 159 | 99 | 123 | 134 | 101 |
+
+## A farm that did not recover
+
+About 145 s into the first run, the client's host stopped being heard, and its 25 nodes were declared dead. We do not know why. That is about when the benchmark begins to stop the other shots, which no later run did.
+The nodes joined again after 25 s. But ten minutes later the median host was 92% busy, a host had 27,000 TCP sockets, which is one from each of its nodes to every other, and there had been more verdicts. `vp nodes` did not answer within 3 s.
+
+From reading only: after about 10 s of silence, `Links::probe` tries a peer directly and through about ten new relays, every 2 s. Nothing limits that for a node as a whole, and each new first hop is a TLS handshake, so the load keeps up the silence that causes it.
+The likely mend is a ration of new first hops for each node. It is not built. The old build's second run may have met the same, but we did not look.
