@@ -27,6 +27,8 @@ def _daemon(pid):
     links = [os.readlink(entry) for entry in (folder / "fd").iterdir()]
     sockets = sum(link.startswith("socket:") for link in links)
     names = [name for _, name in descendants(pid)]
+    if names == ["vpd-spawner"] and re.search(r" - (fuse\.)?nfs4? ", (folder / "mountinfo").read_text()):
+        names = []  # A client of a file server keeps its idle spawner, which knows whose cached pages are fresh.
     return {"pid": pid, "sockets": sockets, "files": len(links) - sockets,
             "programs": names,
             "kib": int(re.search(r"RssAnon:\s*(\d+)", (folder / "status").read_text())[1])}

@@ -125,7 +125,8 @@ def each_attempt_is_in_the_history_once(story, findings):
                 if not times[attempt.pid] and call.complaints and story.doomed(job.start, call.end):
                     findings.excuse(182, "an attempt is missing after a node's failure, and vp frames says that some may be")
                 else:
-                    findings.expect(182, times[attempt.pid] == 1, f"{job}: {attempt.frame} as {attempt.pid} is there {times[attempt.pid]} times" + ending)
+                    findings.expect(182, times[attempt.pid] == 1,
+                                    f"{job}: {attempt.frame} as {attempt.pid} is there {times[attempt.pid]} times" + ending)
             for frame in (frame for frame, status in statuses_of(job).items() if status == 0):
                 rows = [row for row in call.rows if row["name"] == frame]
                 last = max((one.number for one in attempts if one.frame == frame), default=0)
