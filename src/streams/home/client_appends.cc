@@ -10,6 +10,8 @@ namespace vproc::streams {
 namespace {
 
 constexpr Duration job_patience = 250ms, registrar_patience = 1s;
+// A registrar that is silent for longer has heartbeats but no data path.
+constexpr Duration longest_verdict = 11s;
 constexpr int most_job_questions = 40;
 
 }  // namespace
@@ -45,6 +47,7 @@ class ClientAppends::Place {
     question_ = question;
     if (question.is_renewal && is_watched) return permit({});
     inode_ = question.inode;
+    asked_at_ = owner_.timers_.now();
     begin_watch();
     registrar_timer_.set(registrar_patience);
   }
@@ -85,7 +88,10 @@ class ClientAppends::Place {
   // with. So the client goes ahead, and its job fails if there turns out to be one.
   void permit_on_trust() {
     if (!question_ || !logs_.empty()) return;
-    if (!owner_.logs_.awaits_registrar(ticket_)) return registrar_timer_.set(registrar_patience);
+    const Logs::Awaited awaited = owner_.logs_.awaited_by(ticket_);
+    const bool has_no_path =
+        awaited == Logs::Awaited::registrar && owner_.timers_.now() - asked_at_ >= longest_verdict;
+    if (awaited != Logs::Awaited::muster && !has_no_path) return registrar_timer_.set(registrar_patience);
     is_on_trust_ = true;
     permit({});
   }
@@ -155,8 +161,9 @@ class ClientAppends::Place {
 
   std::optional<appends::AskPermit> question_;  // Until it is answered.
   std::uint64_t inode_ = 0;
+  Instant asked_at_;
   Token ticket_ = 0;
-  bool is_on_trust_ = false;  // Permits have been given before the registrar has answered.
+  bool is_on_trust_ = false;  // Permits have been given before the registrar was sure.
   Timer registrar_timer_{owner_.timers_, [this] { permit_on_trust(); }};
   Instant permitted_until_;
   std::vector<OpenFileStatus> logs_;
