@@ -46,3 +46,30 @@ The last three gained nothing that the runs could show, and were dropped. The le
 
 **The screen is still far from its floor** of 4 µs a call. Forty compilations make 55,000 calls, two thirds of them `readlink`, and one thread screens them all. Its profile is flat, and half of the time goes in waking and being woken.
 Several borrowers for one listener were not tried. Only an answer inside the program would remove the wake-ups.
+
+## Against 2262ee74
+
+`taskset -c 0-3 bench/tax/run --runs 1`, alternately with 814ce3a6, on a quiet virtual machine with Linux 6.18. Each cell has the three runs' ratios to Linux. All outputs were equal.
+The new build also traps fewer reads and writes. *Alike* is away from the model with `--farm alike`. That machine has no Blender, povray, oiiotool or ffmpeg.
+
+| | Old, home | New, home | Old, far | New, far | New, alike |
+|---|---|---|---|---|---|
+| Python's imports | 2.7, 2.8, 2.3 | 1.06, 0.97, 1.07 | 2.7, 2.9, 2.1 | 3.4, 2.5, 2.8 | 0.93, 1.25, 0.79 |
+| `make` | 12, 11, 13 | 2.8, 2.4, 2.7 | 12, 9.7, 13 | **20, 19, 20** | 2.4, 3.0, 2.7 |
+| `find` | 37, 38, 36 | 2.8, 2.8, 3.4 | 38, 40, 36 | 19, 17, 19 | 4.1, 3.8, 3.2 |
+| `tar` | 26, 25, 25 | 1.5, 1.5, 2.1 | 26, 24, 26 | **103, 86, 110** | 1.8, 1.5, 1.6 |
+| `git status` | 96, 84, 91 | 1.8, 2.8, 2.5 | 100, 79, 96 | 27, 37, 39 | 3.3, 3.7, 3.1 |
+| Bash loop | 6.9, 6.7, 7.6 | 3.5, 3.2, 3.3 | 6.8, 6.5, 7.9 | 5.9, 6.1, 6.4 | 3.6, 4.1, 3.4 |
+| Textures | 34, 42, 41 | 1.8, 2.1, 1.8 | 34, 43, 39 | 19, 21, 21 | 1.7, 2.0, 1.9 |
+| `stat` | 89, 85, 106 | 1.1, 1.1, 1.1 | 82, 83, 102 | 22, 22, 28 | |
+| Fork, exec and wait | 3.5, 3.3, 2.9 | 2.7, 3.1, 2.7 | 2.7, 3.7, 2.9 | 3.5, 3.5, 2.9 | |
+| `vp run true` | 18, 19, 16 | 16, 22, 22 | 20, 22, 19 | **24, 33, 35** | |
+| `need true` | 7.3, 7.8, 7.0 | 8.1, 7.5, 7.3 | 8.7, 10, 7.7 | 11, 9.6, 11 | |
+| `zip` | | 1.1, 1.2, 1.4 | | 51, 54, 54 | |
+| `grep -r` | | 1.9, 2.1, 1.8 | | 122, 123, 133 | |
+| CMake | | 1.8, 1.8, 1.6 | | 6.4, 5.0, 4.9 | |
+| Perl's imports | | 1.0, 1.2, 0.8 | | 5.7, 3.7, 4.4 | |
+| SQLite, 500 transactions | | 19, 19, 22 | | 21, 23, 24 | |
+
+**The bold rows are slower than they were.** The old build compared no paths with the model's. The benchmark's folder counts as each machine's own disk, so each small file that is read there [costs a question](unlike-machines.md#every-path), which one on a file server would not.
+We did not find why `make` is so slow under the screen: it gave 16 in one run at home with `--farm nfs`, where nothing is compared. SQLite's locks are still ptrace stops.
