@@ -90,7 +90,7 @@ Services::~Services() { regulars->dismiss_all(); }
 Tracer& Services::tracer() {
   if (tracer_) return *tracer_;
   if (const auto kept = agent.start_keeper(); !kept)
-    throw Refusal(fmt::format("cannot start a process: {}", describe_errno(kept.error())));
+    throw FailedStart(fmt::format("cannot start a process: {}", describe_errno(kept.error())), kept.error());
   return tracer_.emplace(agent.loop(), [this] { turn_soon(); });
 }
 

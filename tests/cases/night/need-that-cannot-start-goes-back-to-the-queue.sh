@@ -14,13 +14,15 @@ for f in 1 2 3 4 5 6; do need /bin/sh -c 'kill -USR1 $$; echo $0' $f || echo fai
 need -t tight /bin/echo tight || echo failed $? &
 wait
 END
+uid=$((70000 + RANDOM)) # The kernel counts the processes of a user across all cases.
+as_user=(setpriv --reuid "$uid" --regid "$uid" --clear-groups)
 mkfifo -m 666 gate
-start shot on 1 victim vp run shot
-start late on 3 victim vp run -c 'sleep 600 & echo $!; wait; need -t tight /bin/echo late'
+start shot on 1 "${as_user[@]}" vp run shot
+start late on 3 "${as_user[@]}" vp run -c 'sleep 600 & echo $!; wait; need -t tight /bin/echo late'
 await said shot ready
 await said late .
-for n in $(seq 32); do start "hog$n" victim sleep 600; done
-await eval '(($(pgrep -cxu 61102 sleep) == 32))'
+for n in $(seq 32); do start "hog$n" "${as_user[@]}" sleep 600; done
+await eval '(($(pgrep -cxu "$uid" sleep) == 32))'
 touch short
 within 30 eval '(($(grep -c "[0-9]" shot.out) >= 6))' || fail "the frames have not run elsewhere: $(xargs <shot.out)"
 on 1 vp kill "$(cat late.out)"
