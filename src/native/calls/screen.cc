@@ -250,10 +250,10 @@ bool maps_at_once(files::SharedPaths& shared, pid_t tid, const Registers& call) 
   return verdict && !verdict->keeps_pages;
 }
 
-// For a call that was asked, and needed nothing.
+// For a call that was asked, and needed nothing. Only the loop notices a look in the machine's /proc.
 void offer_listener(const Syscall& call) {
   Services& services = call.process.services();
-  if (call.process.traits.has_changed_user) return;
+  if (call.process.traits.has_changed_user || services.agent.proc_root() < 0) return;
   services.regulars->admit(call.tracee.tid(), call.self.key());
   services.tracer().listeners().offer_to_lend(
       call.tracee.last_stop().question,
