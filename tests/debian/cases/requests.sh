@@ -2,10 +2,11 @@
 # Each limit is 1.5 times, or 50 more than, what one refresh of each inode takes without vproc.
 # The third run is judged. In the second, the kernel fetches each file's attributes once more, with or without vproc.
 # NFS 3 needs lookupcache=none, which asks for every name. It has no limit here.
+# The frame runs on the machine that has no coordinator, since one of those writes the history of every job through the same mount.
 declare -A limits=([/v4 imports]=354 [/v4 textures]=56)
 
 requests() {
-	FOLDER=/ on 2 awk -v mount="$1" '/^device/ { ours = $5 == mount; table = 0 } ours && table { sum += $2 } /per-op/ { table = 1 }
+	FOLDER=/ on 4 awk -v mount="$1" '/^device/ { ours = $5 == mount; table = 0 } ours && table { sum += $2 } /per-op/ { table = 1 }
 		END { print sum }' /proc/self/mountstats
 }
 
@@ -31,12 +32,12 @@ for mount in $mounts; do
 	for load in imports textures; do
 		for cache in cold warm warm; do
 			before=$(requests "$mount")
-			check "$load, on $mount" '0: True' "$(outcome ann timeout 300 vp run need -t second python3 -SB $load.py)"
+			check "$load, on $mount" '0: True' "$(outcome ann timeout 300 vp run need -t fourth python3 -SB $load.py)"
 			made=$(($(requests "$mount") - before))
 			echo "$load, on $mount, $cache: $made requests"
 		done
 		before=$(requests "$mount")
-		on 2 setpriv --reuid ann --regid ann --init-groups python3 -SB $load.py
+		on 4 setpriv --reuid ann --regid ann --init-groups python3 -SB $load.py
 		echo "$load, on $mount, without vproc: $(($(requests "$mount") - before)) requests"
 		limit=${limits[$mount $load]:-}
 		[ -z "$limit" ] || ((made <= limit)) || fault "$load, on $mount: $made requests, where $limit are allowed"
