@@ -3,10 +3,11 @@
 # The third run is judged. In the second, the kernel fetches each file's attributes once more, with or without vproc.
 # NFS 3 needs lookupcache=none, which asks for every name. It has no limit here.
 # The frame runs on the machine that has no coordinator, since one of those writes the history of every job through the same mount.
+# Returns of delegations do not count: the kernel makes them by a timer, for the files of the frames before.
 declare -A limits=([/v4 imports]=354 [/v4 textures]=56)
 
 requests() {
-	FOLDER=/ on 4 awk -v mount="$1" '/^device/ { ours = $5 == mount; table = 0 } ours && table { sum += $2 } /per-op/ { table = 1 }
+	FOLDER=/ on 4 awk -v mount="$1" '/^device/ { ours = $5 == mount; table = 0 } ours && table && $1 != "DELEGRETURN:" { sum += $2 } /per-op/ { table = 1 }
 		END { print sum }' /proc/self/mountstats
 }
 
