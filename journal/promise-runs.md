@@ -487,3 +487,30 @@ These were run by someone who wrote none of the product's changes, on three or f
 - *P11* (call 23). A workstation's `vp events` gave 1 in the last step of a change of the secret, and said that its ticket was too old. A new one had been in its file for 4 s.
 - *P47* (`canaries-33`) and *P177* (call 14326) were late. A killed daemon's programs were reported after 3.0 s, and `vp drain --deadline 3` returned after 5.4 s. We suspect a want of processors.
 - `torrent-13095` of seed 1110110 had not ended 32 s after the machine of its `cat` got its TCP back. The run's other torrents took 11 to 45 s, so it may only have been slow. It prints no progress.
+
+## With steering
+
+**What changed in the check.**
+- `wrangled` pauses, limits and requeues a job whose frames take devices. `outranked` has a rush job park lower frames, and `accountant` changes a weight (P171, P176, P181 to P183).
+  Their frames mark each step in one file, so what ran together needs no clock. The selftest plants 13 errors for the nine new judges.
+- An attempt may be missing from the history if a node failed and `vp frames` says so. That is counted as an excuse.
+- **Loosened:** the folder `history` may stay in `scratch`, and each node may keep one idle spawner. The second came after the last run below.
+- Nothing judges shares by weight, `vp usage`, `vp limit --memory`, `VP_RESUME`, `--on memory`, `reconnects` or P173.
+
+Builds were at -O1, and the load average was 30 to 145. Full runs had `--workers 400`.
+
+| Seed | Build | Options | Faults | Jobs | Result |
+|---|---|---|---|---|---|
+| 1210101 | About 60854bda | Machines, 7x1, only the new clients | 38 | 31 | P119 had a false alarm, for `history`. Eight frames were parked and went on. This record is the selftest's `sample-of-steering` |
+| 1210102 | 60854bda | Machines, 7x2, `--seconds 40` | 75 | 3,735 | **P18** (membership-7) and **P177** (the deadline) broke |
+| 1210102 | 60854bda | One machine, 14 nodes, `--seconds 40` | 55 | 2,863 | Nothing broke. The two runs together are valid |
+| 1210103 | 814ce3a6 | Machines, 10x1, `--seconds 40`, on four cores that a guest and other tests shared | 70 | 4,998 | **P13, P18, P52, P90, P106 and P177 broke** (below). It is **also void,** since `the_side_with_the_majorities_lives` saw nothing |
+| 1210104 | 814ce3a6 | One machine, 14 nodes, `--seconds 45` | 57 | 2,309 | It is valid, and nothing broke |
+
+P181 to P183 held in all five, and none lost confirmed data. The breaches were read from the records, and not staged.
+- *The deadline* (P177) is **a real fault, and not settled.** `vp drain --deadline 3` returned after 5.6 s, and in seed 1210103 after 22.6 s (call 18776), with no other fault. Its node had no process after about 3.5 s. Streams and clients are handed over only then.
+- *Four steered jobs* (P13, P18) had not ended in time. Their priority was below 0, while the farm's 20 cores were nearly always held and dozens of needs waited. We take that for a fault of the new client, which is unchanged.
+  `vp jobs` blamed their limit for the wait, although they held no core.
+- *Three logs* (P13, P18) had 2,400 to 3,911 lines when the check gave up. Earlier runs found such logs slow and not stuck.
+- *The reader* (P106) was killed aloud after several nodes had failed together, as in earlier runs.
+- P52 broke for the ten idle spawners. P90 broke for a Ctrl-C that was explained after 2.1 s, while every node was stalled.

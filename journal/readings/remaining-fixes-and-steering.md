@@ -33,6 +33,9 @@ On 1c6d9aaa. The first row ran on plain Linux, on a farm's machine and on a work
 | Parking | 14 scripts | A need that had read from a pipe was ended and not parked, aloud but with no reason |
 | Priorities, limits, accounts, devices | About 45 uses | `vp limit --memory 16` was taken for 16 bytes. `vp ps` did not name a limit as the reason for a wait |
 | The history | 3,000 frames, seven kinds of end, odd names, `--log` on a file server, a crash | Nothing |
+| Output through real pipes, before it was to land | 15 comparisons with plain Linux | **`cat part && rm part` lost the part** behind a reader that had gone, and a terminal killed the agent. The design was dropped |
+| Calls on paths without a stop | 26 scripts | Two older faults. **A small file with other bytes and the same size and time was used,** which 4b7d8e0a mended. And [clients-920](../bugs/clients-920.md) |
+| Traps by a descriptor's number, and logs that are handed to a frame | 33 scripts, with passed descriptors, parking and crashes | Nothing. `pidfd_getfd` is refused aloud |
 
 ## Changed tests
 
@@ -42,7 +45,10 @@ On 1c6d9aaa. The first row ran on plain Linux, on a farm's machine and on a work
 | `workers-stop-within-1-s-though-the-workstations-node-is-silent` | The same limit. Its old form showed something real, which stays: a handler that first uses a path on its own disk waits for a silent model |
 | `LossyLinks.TheSteadySeatStaysWhenTheStoresLeaderMoves` | As strict, once the first naming was put back |
 | `endings_test` | It refused `--evict park` only because that was not built |
-| `Progress`, with the history | Stricter. `RecordedStore.HasItsJobs` lost three lines with their field, so an upgrade forgets old jobs' lists of failures |
+| `Progress`, with the history | Stricter. `RecordedStore.HasItsJobs` had lost three lines, which are back |
+| The fixtures of `Placer` and `ShotCrossings`, five cases that encode a request, `faults/devices.py` | The same inputs and limits |
+| The page's requeue in `e2e_watch` | It still demands the frame's old place in the queue, which is all that is promised |
+| The census of the campaigns | **Loosened** by one idle spawner for each daemon that has a file server. So is the promise check's |
 
 ## The cases of `answers/`, three times running
 
