@@ -19,3 +19,6 @@ The case is `job-gets-its-turn-at-a-lock-on-a-log-that-another-jobs-workers-shar
 A user saw: on a mount with local locks, a job may never get the `flock` of a log that it has opened with `>>`, while another job's workers pass that lock among themselves.
 
 **Ended: refused aloud.** The emulation of locks is gone ([why](../one-tmp.md#locks)). A lock on a mount that keeps locks local gives `ENOLCK` and fails the job, which `lock-on-a-mount-with-local-locks-fails-aloud` shows. Its own case now runs with locks at the server, and passes.
+
+**A chance failure.** The case with a log later failed in about one run of five. The imitation of NFS woke its own mount's waiters at a release, while other machines' polled.
+All poll now, and the wait fell from over 4 s in 7 runs of 12 to at most 0.8 s. The case is unchanged. We have not timed this on real NFS.

@@ -46,6 +46,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <thread>
 #include <vector>
 
 namespace {
@@ -545,7 +546,10 @@ void change_lock(const Call& call, bool waits, const auto& attempt) {
   while (attempt() < 0) {
     if (errno != EAGAIN || (!waits && Clock::now() > patience)) throw Refusal{errno};
     if (fuse_req_interrupted(call.request) != 0) throw Refusal{waits ? EINTR : EAGAIN};
-    released.wait_for(call.guard, 5ms);
+    // Nothing wakes it sooner, or this mount's waiters would always beat another machine's.
+    call.guard.unlock();
+    std::this_thread::sleep_for(5ms);
+    call.guard.lock();
   }
   fetch(call.node);
   call.guard.unlock();  // The kernel may wait for a read or a write before it forgets a page.

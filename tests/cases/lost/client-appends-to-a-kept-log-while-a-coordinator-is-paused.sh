@@ -6,7 +6,7 @@ set -- $(on 1 vp nodes --json | jq '.[] | select(.role != "coordinator").node')
 seats=$(on 1 vp nodes --json | jq '.[] | select(.role == "coordinator").node')
 made=0
 for seat in $seats; do
-	until : >"server/log$((made += 1))" && ((($(stat -c %i "server/log$made") + 1 - seat) % 3 == 0)); do :; done
+	until ((made += 1)) && : >"server/log$made" && ((($(stat -c %i "server/log$made") + 1 - seat) % 3 == 0)); do :; done
 	log=log$made
 	start other on "$1" vp run --place here -c "exec >>files/$log; : >ready$seat; until [ -e go$seat ]; do sleep 0.02; done; echo other"
 	await test -e "ready$seat"
