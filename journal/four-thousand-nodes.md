@@ -96,7 +96,9 @@ With the turnstile, the 159 shots launch in 14 s, the longest stall is 0.5 s, an
 | 55201e85 | 1,000 | 21.4 | 25.0 | 35 | 67 |
 | 55201e85 | 4,000 | 46.0 | 83.1 | 200 | 217 |
 
-In one run of `--mode views` at that commit, five deaths took 173 to 197 ms and five joins 100 to 132. Nothing was changed to make a view cheaper, so that is under the limit by no more than the noise.
+The larger run took 223 s. A second, at cfefaa17, had not ended when our limit of 270 s stopped it. Its virtual machine had waited 1,957 s for its host's processors, against 15 s in the first. We do not know whether it was only slow.
+
+In one run of `--mode views` at 55201e85, five deaths took 173 to 197 ms and five joins 100 to 132. Nothing was changed to make a view cheaper, so that is under the limit by no more than the noise.
 
 **The 99th percentile misses twice that at 1,000 nodes.** In a profile, a Ctrl-C and the work beside it took about 1.4 s of processor time, which is 44 ms of 32 cores, so the median is bound by the processors. The shot must be on at least 2,000 nodes, each of which wakes with cold caches,
 four times as many moves are under way, and the sleeping farm alone takes a fifth of the machine. The profile is flat: switching and waking are 13%, and no function of ours has 4%. We did not find what the slowest trials wait for.
