@@ -7,7 +7,7 @@ No licence was granted for as long as a firewall stopped a busy machine's TCP, t
 **Cause.** The coordinator beside etcd's leader becomes the first, and the last one is the matcher. So a change that is made only for speed could seat a new matcher,
 which [grants no counted thing](membership-7.md) until every node has told it what it holds.
 
-**Fix.** A new farm looks for etcd's leader at once, and not after 2 s of calm. A later change of order waits while any node is suspected or has no data path.
+**Fix.** A new farm looks for etcd's leader at once, and not after 2 s of calm. The coordinator that finds it does not wait its turn to say so: that second's wait still failed 4 runs of 12. A later change of order waits while any node is suspected or has no data path.
 If the leader moves just before a firewall is noticed, licences still wait, as they do for any new matcher.
 
 **Rejected: to leave the matcher where it is.** That put it beside etcd's leader on a third of all farms. When that machine lost packets, the view that relieves it had to wait for etcd's election.

@@ -176,7 +176,10 @@ void Coordinator::propose() {
   std::optional<Charter> next = next_charter();
   if (!next) return wanted_since_.reset();
   if (!wanted_since_) wanted_since_ = context_.now();
-  if (context_.now() - *wanted_since_ < deference()) return;
+  // No other coordinator would name us, and a new farm should have its order before it has work.
+  const bool is_first_naming = next->nearest_to_store == context_.here() && is_beside_stores_leader_ &&
+                               !context_.charter.is_coordinator(context_.charter.nearest_to_store);
+  if (!is_first_naming && context_.now() - *wanted_since_ < deference()) return;
   if (next->term != term_ && !mandate_.begin_attempt_to_end_term()) return;
   charter_sync_.commit(std::move(*next));
 }
