@@ -1,7 +1,7 @@
 # A job's own /proc
 
 **The problem.** `getpid` and `fork` gave cluster PIDs, and `/proc` was the machine's. `pkill -P $$` killed nothing and psutil could not find its own process. Worse, `[ -d /proc/$! ]` and Java's
-`isAlive` said "ended" of a living child, with no message. [The result](../docs/proc.md) is a FUSE file system for each job and node.
+`isAlive` said "ended" of a living child, with no message. [The result](../docs/internals/proc.md) is a FUSE file system for each job and node.
 
 ## Choices
 

@@ -300,7 +300,7 @@ P16, P34, P61 and P142 have judges, each in part. P17, P144, P146 and P149 have 
 
 **Three bugs were not on the list,** and each was then staged on 7e866212 with a control that passes.
 - *The lock.* A frame that has been moved away from its log's node cannot take an open file's record lock once its own node has inherited the log. It gets `ENOLCK`.
-- *The counts.* If all the coordinators die together, the needs that ran on the dead nodes leave a job's `done` and `failed` for good, with no notice. `docs/progress.md` admitted that, and the known issues did not.
+- *The counts.* If all the coordinators die together, the needs that ran on the dead nodes leave a job's `done` and `failed` for good, with no notice. `docs/internals/progress.md` admitted that, and the known issues did not.
 - *The attachment.* If `vp attach` is begun during a stall of every node, and a real program is moved as the stall ends, its first line after the stall can go to both clients.
 
 **Not settled.**

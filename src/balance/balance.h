@@ -1,5 +1,5 @@
 // One node's part in deciding where processes run: placement, the balancer and drains. It touches no
-// socket, clock or thread. See docs/balancing.md.
+// socket, clock or thread. See docs/internals/balancing.md.
 #pragma once
 
 #include "balance/balancer.h"

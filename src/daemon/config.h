@@ -47,8 +47,8 @@ struct Config {
   // For needs' memory limits, or empty. As read it is the operator's subtree, and once prepared this node's
   // part.
   // With `cgroup`, the kernel enforces those limits; without it a program can exceed its limit for up to a
-  // second, or by files in /dev/shm (docs/progress.md). It is off here because a subtree must be delegated,
-  // which the packaged service does (journal/bugs/room-73.md).
+  // second, or by files in /dev/shm (docs/internals/progress.md). It is off here because a subtree must be
+  // delegated, which the packaged service does (journal/bugs/room-73.md).
   std::filesystem::path cgroup;
   // Licence servers whose connections a drain may cut, so that their clients can move. It is empty because a
   // client might exit or watermark its frame. List a server once its clients have been seen to connect again

@@ -1,4 +1,5 @@
-// The agent's part of a job's /proc: docs/proc.md. It has no thread until somebody first looks there.
+// The agent's part of a job's /proc: docs/internals/proc.md. It has no thread until somebody first looks
+// there.
 #pragma once
 
 #include <boost/asio/posix/stream_descriptor.hpp>

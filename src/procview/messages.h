@@ -1,4 +1,5 @@
-// What a job's /proc is made from, and how an agent and its daemon ask each other for it: docs/proc.md.
+// What a job's /proc is made from, and how an agent and its daemon ask each other for it:
+// docs/internals/proc.md.
 #pragma once
 
 #include <array>

@@ -1,4 +1,5 @@
-// Gives a job's programs on this node a mount namespace, in which /proc is their agent's: docs/proc.md.
+// Gives a job's programs on this node a mount namespace, in which /proc is their agent's:
+// docs/internals/proc.md.
 #pragma once
 
 #include <string>

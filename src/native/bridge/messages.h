@@ -1,5 +1,5 @@
-// All that a daemon and a job's agent say to each other about real programs. docs/native.md, "Inside", tells
-// the story.
+// All that a daemon and a job's agent say to each other about real programs. docs/internals/native.md,
+// "Inside", tells the story.
 //
 // The daemon never waits. It sends a process's State whenever that changes, and the agent acts on the latest.
 // The agent sends most calls one way. A message that names an `Answer` is a question: the agent then does
