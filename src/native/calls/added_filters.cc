@@ -42,8 +42,9 @@ Task inject_closes_filter(Syscall& call) {
   co_await make_return(call);
   bool is_added = false;
   co_await inject_filter(call, call.stash(closes_filter), closes_filter.size(), is_added);
-  Traits& traits = call.process.traits;
-  if (is_added && std::exchange(traits.has_closes_filter, true)) ++traits.added_filters;
+  if (!is_added) co_return;
+  call.process.traits.filters.closes = true;
+  ++call.process.traits.filters.count;
 }
 
 bool writes_to_pipe_in_doubt(const Process& process, pid_t tid, const Registers& call) {

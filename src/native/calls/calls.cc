@@ -20,12 +20,12 @@ constexpr int ioprio_who_process = 1;  // <linux/ioprio.h> is not valid C++.
 Task let_run() { co_return; }
 
 Task note_semaphore(Syscall& call) {
-  call.process.traits.may_have_semaphore = true;
+  call.process.traits.hints.semaphore = true;
   co_return;
 }
 
 Task note_advice(Syscall& call) {
-  call.process.traits.has_advised = true;
+  call.process.traits.hints.advice = true;
   co_return;
 }
 

@@ -99,7 +99,7 @@ rusage plus(rusage used, const Usage& more) {
 
 // Leaves `child` empty after an error, which it answers, or if there is nothing to report yet.
 Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>& child) {
-  if (call.process.accounts.is_handing_over && (options & WNOHANG) == 0) {
+  if (call.process.accounts.job_control == JobControl::handing_over && (options & WNOHANG) == 0) {
     co_await finish_handing_over(call, Pgid{});
     co_return call.restart();
   }
@@ -121,7 +121,9 @@ Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>
   if (is_unsure()) co_return call.restart();
   if (!found) co_return call.fail(errno_for(found.error()));
   child = *found;
-  call.process.accounts.has_seen_child_stop |= child && child->status.kind == Status::Kind::stopped;
+  JobControl& control = call.process.accounts.job_control;
+  if (child && child->status.kind == Status::Kind::stopped)
+    control = std::max(control, JobControl::has_seen_stop);
   call.answer(child || (options & WNOHANG) != 0 ? 0 : restart_if_asked);
   if (!child || !child->status.is_final()) co_return;
   call.process.services().pid_files.on_ended(child->pid);

@@ -232,7 +232,7 @@ Task lock_database(Syscall& call, Task (*take)(Syscall&)) {
   std::optional<Error> held;
   co_await seek(call, database, held);
   const Instant now = call.process.services().timers.now();
-  std::optional<Instant>& until = call.process.awaits_database_until;
+  std::optional<Instant>& until = call.process.file_quest.awaits_database_until;
   if (held) {
     until = until.value_or(now + database_patience);
     if (now < *until) co_return co_await try_later(call, restart_always);
@@ -280,7 +280,7 @@ Task lock_record_here(Syscall& call) {
     if (proxy->stream()->kind() == Description::Kind::client)
       co_await lock_record_of_clients_file(call, proxy->stream());
     else if ((command != F_OFD_SETLK && command != F_OFD_SETLKW) ||
-             call.process.traits.log_filters.writable_file)
+             call.process.traits.filters.logs.writable_file)
       co_await take_log_back(call, proxy->stream());
     if (!call.is_answered()) co_await go_home(call, proxy->stream(), ENOLCK, "take a record lock on a file");
     co_return;
@@ -315,7 +315,7 @@ std::optional<bool> is_written_since_job_began(const Syscall& call, int fd) {
 // A descriptor that stays behind brings the program back, so its trips are counted.
 Task join_mappers(Syscall& call, std::string path, bool is_locked, bool is_output) {
   int& trips = call.process.accounts.trips_to_map;
-  const bool may_go = is_output && (trips < most_trips_to_map || call.process.is_leaving_to_map);
+  const bool may_go = is_output && (trips < most_trips_to_map || call.process.file_quest.is_leaving_to_map);
   const Sought mapping{.aim = Aim::map,
                        .thing = Thing::at(std::move(path)),
                        .cannot_move = is_locked,
@@ -324,8 +324,8 @@ Task join_mappers(Syscall& call, std::string path, bool is_locked, bool is_outpu
   co_await seek(call, mapping, error);
   const bool is_moving = error == Error::interrupted;
   if (!is_moving) trips = 0;
-  if (is_moving && !call.process.is_leaving_to_map) ++trips;
-  call.process.is_leaving_to_map = is_moving;
+  if (is_moving && !call.process.file_quest.is_leaving_to_map) ++trips;
+  call.process.file_quest.is_leaving_to_map = is_moving;
   if (is_moving) co_await await_departure(call);
   if (error == Error::refused) call.fail(ENODEV);
 }

@@ -51,11 +51,11 @@ Task replace_copies(Syscall& call, procfs::Inode proxy, int fd) {
 
 // Unless the program has that filter already.
 Task trap_use_of_logs(Syscall& call, bool DistantKinds::*kind, bool& has_failed) {
-  if (call.process.traits.log_filters.*kind) co_return;
+  if (call.process.traits.filters.logs.*kind) co_return;
   Traps traps{.level = TrapLevel::streams, .is_added = true};
   traps.distant.*kind = true;
-  co_await inject_long_filter(call, traps, call.process.traits.log_filters.*kind);
-  has_failed |= !(call.process.traits.log_filters.*kind);
+  co_await inject_long_filter(call, traps, call.process.traits.filters.logs.*kind);
+  has_failed |= !(call.process.traits.filters.logs.*kind);
 }
 
 // The program's own filter might kill it for the calls that this takes.
@@ -327,7 +327,7 @@ Task inject_long_filter(Syscall& call, Traps traps, bool& is_added) {
   if (!is_added) {  // Another thread may have been quicker.
     co_await call.inject(add);
     is_added |= add.result == 0;
-    call.process.traits.added_filters += add.result == 0 ? 1 : 0;
+    call.process.traits.filters.count += add.result == 0 ? 1 : 0;
   }
   co_await call.inject(unmap);
 }
@@ -341,7 +341,7 @@ Task gather_log(Syscall& call, int fd, int flags) { return gather(call, fd, flag
 
 bool appends_to_far_log(const Syscall& call) {
   const std::set<procfs::Inode>& logs = call.process.services().far_logs;
-  if (logs.empty() || !call.process.traits.log_filters.writable_file) return false;
+  if (logs.empty() || !call.process.traits.filters.logs.writable_file) return false;
   const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
   if (!file || !logs.contains(*file)) return false;
   const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", call.int_arg(0)));

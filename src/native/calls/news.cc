@@ -56,7 +56,7 @@ bool sends_news(const Syscall& call) {
     case SYS_close_range:
     case SYS_exit_group:
     case SYS_execve:
-    case SYS_execveat: return call.process.traits.has_closes_filter || call.process.traits.uses_fifo;
+    case SYS_execveat: return call.process.traits.filters.closes || call.process.traits.uses_fifo;
     case SYS_tkill:
     case SYS_pidfd_send_signal: return true;
     default: return is_lock(call);
@@ -86,15 +86,14 @@ Task follow_lock(Syscall& call) {
   if (verdict && verdict->coherence == mounts::Coherence::local) co_return;
   services.locked_shared_files.insert(*file);
   const Traits& traits = call.process.traits;
-  if (traits.has_closes_filter || traits.has_own_filter) co_return;
+  if (traits.filters.closes || traits.has_own_filter) co_return;
   co_await inject_closes_filter(call);
 }
 
 // A child may have taken a lock for its parent, as `flock 9` does.
 Task follow_wait(Syscall& call) {
   const Traits& traits = call.process.traits;
-  if (traits.has_closes_filter || traits.has_own_filter ||
-      call.process.services().locked_shared_files.empty())
+  if (traits.filters.closes || traits.has_own_filter || call.process.services().locked_shared_files.empty())
     co_return;
   bool may_hold = false;
   look_at_descriptors(call.process, [&](pid_t /*tid*/, int fd) { may_hold |= is_closing_news(call, fd); });

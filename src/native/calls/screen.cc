@@ -194,7 +194,7 @@ Task watch_fifo(Syscall& call) {
   bool has_failed = false;
   co_await watch(call, every_descriptor(), has_failed);
   if (has_failed) call.self.add_notice({"a program could not be made ready for a FIFO to another node"});
-  if (!traits.has_closes_filter) co_await inject_closes_filter(call);
+  if (!traits.filters.closes) co_await inject_closes_filter(call);
 }
 
 // For an open of a shared file, which itself fetches the attributes that tell whether this is needed.

@@ -147,7 +147,7 @@ std::string routine_for(long number, Address entry, std::string_view code) {
 }
 
 bool may_have_shortcuts(const Process& process) {
-  if (process.traits.log_filters.writable_file && !process.services().far_logs.empty()) return false;
+  if (process.traits.filters.logs.writable_file && !process.services().far_logs.empty()) return false;
   return process.threads().size() == 1 && !process.lineage.shares_state && !process.lineage.loan &&
          !process.traits.has_own_filter && !process.traits.uses_signalfd && !process.traits.uses_fifo;
 }

@@ -83,7 +83,7 @@ Task kill(Syscall& call) {
   const bool is_own = target.kind == Scope::Kind::group ? target.id.number == call.self.pgid().number
                                                         : target.id == call.self.pid();
   if (is_own) call.process.signals().deliver_at_once(call.thread, signal);
-  if (signal == SIGCONT && call.process.accounts.is_handing_over)
+  if (signal == SIGCONT && call.process.accounts.job_control == JobControl::handing_over)
     co_await finish_handing_over(call, Pgid{target.id.number});
 }
 

@@ -141,7 +141,7 @@ bool has_descriptors(const Tracee& tracee, Address header) {
 
 Task show_senders(Syscall& call, std::uint64_t earlier) {
   if (call.result() < 0) co_return;
-  call.process.traits.may_have_semaphore |= is_batch(call) || has_descriptors(call.tracee, call.arg(1));
+  call.process.traits.hints.semaphore |= is_batch(call) || has_descriptors(call.tracee, call.arg(1));
   co_await trap_if_given_proxy(call);
   const std::vector<Part> parts = is_batch(call)
                                       ? parts_of(call, SCM_CREDENTIALS, earlier, earlier + call.result())

@@ -68,11 +68,13 @@ Io request_for(const Syscall& call, const Stream& terminal) {
     case TIOCSPGRP: {
       const auto group = call.tracee.load<std::uint32_t>(argument);
       if (!group) return {};
-      Accounts& accounts = call.process.accounts;
-      accounts.is_handing_over = accounts.has_seen_child_stop && *group != call.self.pgid().number;
-      return Io::set_foreground(
-          terminal, *group, accounts.is_handing_over ? ForegroundStep::before_continue : ForegroundStep::only,
-          is_interactive_shell(call));
+      JobControl& control = call.process.accounts.job_control;
+      const bool hands_over = control != JobControl::unused && *group != call.self.pgid().number;
+      if (control != JobControl::unused)
+        control = hands_over ? JobControl::handing_over : JobControl::has_seen_stop;
+      return Io::set_foreground(terminal, *group,
+                                hands_over ? ForegroundStep::before_continue : ForegroundStep::only,
+                                is_interactive_shell(call));
     }
     default: return Io::get_terminal(terminal);
   }
@@ -95,10 +97,12 @@ void report(Syscall& call, const TerminalState& state) {
 // Has the call made again, if it adds a filter.
 Task trap_opens(Syscall& call) {
   Traits& traits = call.process.traits;
-  if (traits.traps >= TrapLevel::terminal || traits.has_opens_filter) co_return;
+  if (traits.traps >= TrapLevel::terminal || traits.filters.opens) co_return;
   co_await add_filter(call, call.stash(opens_filter), opens_filter.size());
-  traits.has_opens_filter = call.result() == 0;
-  if (traits.has_opens_filter) call.restart();
+  if (call.result() != 0) co_return;
+  traits.filters.opens = true;
+  ++traits.filters.count;
+  call.restart();
 }
 
 // Has the call made again, if it adds a filter.
@@ -344,7 +348,7 @@ Task finish_handing_over(Syscall& call, Pgid continued) {
     co_await call.perform(
         Io::set_foreground(terminal->stream(), continued.number, ForegroundStep::after_continue, false), true,
         result);
-  call.process.accounts.is_handing_over = result.error == EINTR;
+  if (result.error != EINTR) call.process.accounts.job_control = JobControl::has_seen_stop;
 }
 
 Task open(Syscall& call, int path_index) {

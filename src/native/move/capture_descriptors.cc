@@ -371,7 +371,7 @@ class Capture {
     if (!EventFile::is_named(held.name)) return nameless_opening(held);
     if (held.is_shared)
       throw Refusal(fmt::format("it shares {} (descriptor {}) with another process", held.name, held.fd()));
-    return EventFile::of(pid_, held.fd(), held.name, held.flags, process_.traits.may_have_semaphore);
+    return EventFile::of(pid_, held.fd(), held.name, held.flags, process_.traits.hints.semaphore);
   }
 
   Source cut_socket(const Held& held) const {

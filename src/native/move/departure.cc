@@ -47,7 +47,7 @@ bool complete(Mappings& brief, const Mappings& were_locked, const Process& proce
   }
   const std::string status = procfs::read(process.real_pid(), "status");
   const auto stack = std::ranges::find(brief, "[stack]", &procfs::Mapping::name);
-  return !process.traits.has_advised && procfs::field(status, "\nVmLck:") << 10 == locked &&
+  return !process.traits.hints.advice && procfs::field(status, "\nVmLck:") << 10 == locked &&
          stack != brief.end() && procfs::field(status, "\nVmStk:") << 10 == stack->size();
 }
 

@@ -54,9 +54,7 @@ void check_rights(const Process& process, std::string_view status) {
       (uid == 0 &&
        std::ranges::any_of(std::array{"\nCapEff:", "\nCapPrm:", "\nCapInh:", "\nCapAmb:"}, differs)))
     throw Refusal("it has given up capabilities");
-  const int our_filters = 1 + (process.traits.has_bare_filter ? 1 : 0) +
-                          (process.traits.has_opens_filter ? 1 : 0) +
-                          (process.traits.has_closes_filter ? 1 : 0) + process.traits.added_filters;
+  const int our_filters = 1 + process.traits.filters.count;
   if (procfs::field(status, "Seccomp_filters:") > procfs::field(agents, "Seccomp_filters:") + our_filters)
     throw Refusal("it has a seccomp filter of its own");
 }

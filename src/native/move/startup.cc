@@ -316,11 +316,7 @@ SpawnRequest Startup::prepare_request() {
   request.traps.lets_looks_by = !request.traps.looks && !request.traps.opens_for_reading &&
                                 !request.traps.devices && services.unseen_looks.allow();
   process_.traits.looks = request.traps.lets_looks_by ? LookState::unseen : LookState::seen;
-  process_.traits.has_opens_filter = false;
-  process_.traits.has_closes_filter = false;
-  process_.traits.log_filters = {};
-  process_.traits.added_filters = 0;
-  process_.traits.has_bare_filter = furnishing_.has_value();
+  process_.traits.filters = {.count = furnishing_.has_value()};  // A bare one is beneath its main one.
   process_.traits.uses_signalfd = !blueprint_->descriptors.event_files<SignalReader>().empty();
   return request;
 }

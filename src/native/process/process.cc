@@ -114,8 +114,9 @@ void Process::run() {
     errand_ = Errand::reporting_exec;
     ask([this] { self_->report_exec(); });
   }
-  if (traits.is_to_be_managed && !stopped_ && !departure_ && can_ask() && open_files.flush_to_leave()) {
-    traits.is_to_be_managed = false;
+  if (traits.role == Role::to_be_managed && !stopped_ && !departure_ && can_ask() &&
+      open_files.flush_to_leave()) {
+    traits.role = Role::ordinary;
     if (!become_shell(*this)) self_->wake();
   }
 }
@@ -220,12 +221,12 @@ void Process::check_program() {
   const auto is_one_of = [&](const auto& names) {
     return std::ranges::any_of(names, [&](const char* name) { return program.ends_with(name); });
   };
-  traits.lists_processes =
-      services_->agent.proc_root() < 0 && !traits.is_in_pid_namespace && is_one_of(process_listers);
-  if (traits.lists_processes)
+  if (services_->agent.proc_root() < 0 && !traits.is_in_pid_namespace && is_one_of(process_listers)) {
+    if (traits.role == Role::ordinary) traits.role = Role::lists_processes;
     complain(
         "sees only this machine's processes, under PIDs that mean nothing in a job: use `vp ps` and `vp "
         "kill`");
+  }
   if (procfs::program_wants_other_rights(real_pid(), static_cast<uid_t>(self_->job().uid)))
     complain("is a set-user-ID program, and ran without that privilege");
 }
@@ -341,7 +342,8 @@ Pproc::Freeze Process::freeze(NodeId /*to*/) {
   if (startup_ && !startup_->failure().empty()) return {Freeze::State::refused, startup_->failure()};
   if (end_) return {not_yet};
   if (startup_) take_over_from_startup();
-  if (traits.lists_processes) return {Freeze::State::refused, "it is listing this machine's processes"};
+  if (traits.role == Role::lists_processes)
+    return {Freeze::State::refused, "it is listing this machine's processes"};
   if (!freezing_ && has_own_terminal())
     return {Freeze::State::refused, "its session has a terminal of this node's"};
   if (std::string why = traits.why_pinned(); !why.empty() && !freezing_)
@@ -457,7 +459,7 @@ bool Process::has_own_terminal() const {
 
 std::uint32_t Process::own_pid() const {
   if (traits.is_in_pid_namespace) return threads_.front()->id;
-  return traits.lists_processes ? real_pid() : self_->pid().number;
+  return traits.role == Role::lists_processes ? real_pid() : self_->pid().number;
 }
 
 Thread* Process::find_thread(std::int64_t id) const {
@@ -535,7 +537,7 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   child->circle = circle;
   child->open_files.note_fork(open_files);
   child->signals_.maybe_ignored = signals_.maybe_ignored;
-  child->traits.lists_processes = false;
+  child->traits.role = Role::ordinary;
   child->traits.pins.erase(PinScope::process);
   Lineage& born = child->lineage;
   born.is_forked = true;
@@ -564,7 +566,7 @@ void Process::on_executed() {
   open_files.mapped().clear();
   traits.shortcuts = {};
   traits.own_answers = {};
-  traits.has_advised = false;
+  traits.hints.advice = false;
   traits.pins.erase(PinScope::program);
   traits.devices = {};
   traits.protection_keys = 0;
@@ -572,7 +574,7 @@ void Process::on_executed() {
   accounts.copied_again = 0;
   traits.command = bridge::command_line(procfs::strings_in(real_pid(), "cmdline"));
   const bool waits_for_room = is_need(*this) || !under_job_need(*this).empty();
-  traits.is_to_be_managed = waits_for_room || runs_vsh(*this);
+  traits.role = waits_for_room || runs_vsh(*this) ? Role::to_be_managed : Role::ordinary;
   self_->note_exec();
   if (accounts.known_as == Accounts::KnownAs::clone) accounts.known_as = Accounts::KnownAs::executed_clone;
   if (traits.has_changed_user) self_->set_user(procfs::user_ids(real_pid()));  // The saved one has changed.
@@ -588,7 +590,7 @@ void Process::on_executed() {
   const NodeId seat = accounts.has_set_timer || has_own_terminal() ? self_->node() : seats.own();
   const bool may_differ = services_->places && !traits.is_in_pid_namespace &&
                           (!services_->is_on_jobs_model || seat != self_->node());
-  if (may_differ && !traits.is_to_be_managed) accounts.uncompared = execution_of(*this);
+  if (may_differ && traits.role != Role::to_be_managed) accounts.uncompared = execution_of(*this);
   if (!before.missing_program.empty()) {
     accounts.uncompared = {.path = before.missing_program, .is_missing = true};
     return;
@@ -606,7 +608,7 @@ bool Process::note_program(const Lineage& before, bool may_leave) {
   const std::string binary = procfs::read_link(real_pid(), "exe");
   Executed program{.environment = procfs::strings_in(real_pid(), "environ"),
                    .is_parents_binary = binary == before.parents_binary};
-  if (!traits.is_to_be_managed) program.arguments = procfs::strings_in(real_pid(), "cmdline");
+  if (traits.role != Role::to_be_managed) program.arguments = procfs::strings_in(real_pid(), "cmdline");
   if (!program.arguments.empty()) program.arguments.erase(program.arguments.begin());
   self_->note(std::move(program));
   if (!may_leave) return true;

@@ -59,29 +59,44 @@ struct PseudoTerminals {
 // Whether a program's stats and opens for reading pass the screen: see process/unseen_looks.h.
 enum class LookState : std::uint8_t { seen, unseen, wanted };
 
+// Those of ours that a real process has besides its main one. A copy that a move makes begins without them.
+struct ExtraFilters {
+  std::uint8_t count = 0;
+  bool opens = false;   // Its session may have its own terminal: calls/terminal.cc.
+  bool closes = false;  // It has locked a shared file: calls/added_filters.cc.
+  DistantKinds logs;    // It has opened a log that is kept elsewhere: calls/logs.cc.
+};
+
+// What a move must look for, since /proc shows it too slowly or not at all. The calls that cause it note it.
+struct MoveHints {
+  bool semaphore = false;  // An eventfd of that kind. Before Linux 6.5, /proc does not tell.
+  bool advice = false;     // On some mapping, since the last exec.
+};
+
+// What a process's program has turned out to be. Process decides at each exec.
+enum class Role : std::uint8_t {
+  ordinary,
+  to_be_managed,    // It is vsh, or must wait for room, and none of it has run.
+  lists_processes,  // It is a tool that does so, and /proc is not the job's own.
+};
+
 // What a child inherits.
 struct Traits {
   TrapLevel traps = TrapLevel::processes;
   ChildHandling children;
   LookState looks = LookState::seen;
   std::string command;
-  // It has executed vsh, or a program that must wait for room, and has run none of it.
-  bool is_to_be_managed = false;
-  bool lists_processes = false;     // It is a tool that does so, and /proc is not the job's own.
-  bool uses_signalfd = false;       // Or its ancestor did.
-  bool uses_fifo = false;           // To another node, so all its transfers and closes are trapped.
-  bool may_have_semaphore = false;  // An eventfd of that kind. Before Linux 6.5, /proc does not tell.
-  bool has_changed_user = false;
-  bool has_own_filter = false;
-  bool is_in_pid_namespace = false;     // Of the job's making: see calls/pid_namespaces.cc.
+  Role role = Role::ordinary;
+  // Each of these holds for good once it or an ancestor has done so, and the file that is named sets it.
+  bool uses_signalfd = false;  // calls/signals.cc
+  bool uses_fifo = false;  // To another node, so all its transfers and closes are trapped: calls/screen.cc
+  bool has_changed_user = false;        // calls/identity.cc
+  bool has_own_filter = false;          // calls/added_filters.cc
+  bool is_in_pid_namespace = false;     // Of the job's making: calls/family.cc
   std::array<Shortcut, 2> shortcuts{};  // By the call's number.
-  bool has_advised = false;             // Some mapping may have advice that a move must keep.
-  bool has_bare_filter = false;         // Beneath its real one, since its memory was copied ahead.
-  bool has_opens_filter = false;        // Above its real one, since its session may have its own terminal.
-  bool has_closes_filter = false;       // Above its real one, since it has locked a shared file.
+  MoveHints hints;
+  ExtraFilters filters;
   PseudoTerminals terminals;
-  DistantKinds log_filters;        // Above its real one, since it has opened a log that is kept elsewhere.
-  std::uint8_t added_filters = 0;  // For those.
   Watched watched;
   OwnAnswers own_answers;
   SignalMask unmasked_handlers = 0, handlers_on_own_stack = 0;  // SA_NODEFER and SA_ONSTACK.
@@ -115,6 +130,19 @@ struct Execution {
   bool is_missing = false;        // So another file has been executed in its place, which must never begin.
 };
 
+// How far a real shell has got with `fg`: calls/terminal.cc.
+enum class JobControl : std::uint8_t {
+  unused,
+  has_seen_stop,  // Of a child.
+  handing_over,   // It has given the terminal to a group that it may be about to continue.
+};
+
+// A call that waits for a file which is in use on another machine. Only calls/file_locks.cc uses this.
+struct FileQuest {
+  std::optional<Instant> awaits_database_until;
+  bool is_leaving_to_map = false;  // So this node's trip is among its accounts.
+};
+
 // What the real kernel does not know of a process. A child inherits none of it.
 struct Accounts {
   Usage before_moves, children;
@@ -124,10 +152,9 @@ struct Accounts {
   // and the new program does not begin until the parent knows.
   enum class KnownAs : std::uint8_t { child, clone, executed_clone } known_as = KnownAs::child;
   std::optional<Execution> uncompared;  // With that of the job's model, on whichever machine it is to begin.
-  bool has_seen_child_stop = false;
-  bool is_handing_over = false;  // It has given the terminal to a group that it may be about to continue.
-  bool has_set_timer = false;    // Of a kind that outlives an exec, and that a placement would lose.
-  std::optional<Alarm> alarm;    // As it was last set.
+  JobControl job_control = JobControl::unused;
+  bool has_set_timer = false;  // Of a kind that outlives an exec, and that a placement would lose.
+  std::optional<Alarm> alarm;  // As it was last set.
   std::array<Duration, 2> used_at_timers{};  // The processor time when those of `alarm` were set.
   bool has_unseen_interrupt = false;  // Ctrl-C's SIGINT has left the core, and the program has not had it.
   std::map<int, FastTimer> fast_timers;
@@ -189,12 +216,11 @@ class Process final : public Pproc {
   CutConnections cut_connections;
   OpenFiles open_files{*this};
   Circle circle = Circle::none;
-  int clones_under_way =
-      0;  // Until they have returned, which after vfork is when the child has executed a program.
-  int solitary_calls = 0;                        // While one is under way, the other threads are held.
-  std::optional<int> connecting_socket;          // Goes along if the process is moved to a listener.
-  std::optional<Instant> awaits_database_until;  // That is open on another machine.
-  bool is_leaving_to_map = false;                // So this node's trip is among its accounts.
+  // Until they have returned, which after vfork is when the child has executed a program.
+  int clones_under_way = 0;
+  int solitary_calls = 0;                // While one is under way, the other threads are held.
+  std::optional<int> connecting_socket;  // Goes along if the process is moved to a listener.
+  FileQuest file_quest;
 
   Services& services() const { return *services_; }
   RemoteVproc& self() const { return *self_; }
@@ -222,7 +248,7 @@ class Process final : public Pproc {
   bool is_freezing() const { return freezing_; }
   // While held, a thread parks as soon as it can, and starts no trapped call.
   bool is_held() const {
-    return stopped_ || freezing_ || errand_ != Errand::none || traits.is_to_be_managed ||
+    return stopped_ || freezing_ || errand_ != Errand::none || traits.role == Role::to_be_managed ||
            throttle_.is_paused() || accounts.known_as == Accounts::KnownAs::executed_clone ||
            accounts.uncompared || solitary_calls != 0;
   }
