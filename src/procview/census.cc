@@ -19,6 +19,7 @@ struct Census::WantPortraits {
   std::vector<Pid> pids;
   std::optional<Adjustment> adjustment;
   bool is_brief = true;
+  std::string link;
 };
 
 struct Census::Portraits {
@@ -54,6 +55,7 @@ void Census::on_ask(agent::AgentLink& link, const Ask& ask) {
     return link.dismiss("it asked too much at once about its job's processes");
   if (ask.adjustment && ask.adjustment->input.size() > Adjustment::longest_input)
     return link.dismiss("it asked for an impossible call on another process");
+  if (ask.link.size() > Ask::longest_link) return link.dismiss("it asked about an impossible link");
   const std::uint64_t id = ++last_id_;
   queries_[id] = {link.weak_from_this(), ask, link.job().id, node_.timers().now() + patience};
   review_timer_.set_within(review_period);
@@ -84,7 +86,7 @@ void Census::on_listed(std::uint64_t id, Result<Listing> listing) {
       batches_[batch] = {id, at, {some.begin(), some.end()}};
       ++query.awaited;
       node_.post().send(at, WantPortraits{query.job, batch, batches_[batch].pids, query.ask.adjustment,
-                                          query.ask.pid == 0});
+                                          query.ask.pid == 0, query.ask.link});
     }
   }
   end_step(id);
@@ -162,7 +164,7 @@ void Census::review() {
 void Census::on_wanted(Incarnation from, const WantPortraits& want) {
   const auto agent = agents_.find(want.job);
   Sitting sitting{agent.get(), from, want.batch};
-  Portray question{.id = ++last_id_, .is_brief = want.is_brief};
+  Portray question{.id = ++last_id_, .is_brief = want.is_brief, .link = want.link};
   for (const Pid pid : want.pids) {
     Vproc* resident = node_.kernel().find(pid);
     if (resident == nullptr) {

@@ -1,6 +1,7 @@
 // The real programs of one agent, under both their kinds of ID. Any thread may use it.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 
@@ -18,6 +19,8 @@ class Directory {
   std::optional<Program> with_thread(std::int32_t real) const;
   std::vector<Program> with_pids(std::vector<std::uint32_t> pids) const;
 
+  // As native::Proxies::translate_link. For the agent's loop.
+  std::function<void(const std::string& text, std::function<void(std::string)> done)> translate_link;
   Duration jobs_boot_time{};  // JobClock::zero. It is set before any other thread runs.
   bool has_been_asked_of_others =
       false;  // Some program here has looked at another process. For the agent's loop.

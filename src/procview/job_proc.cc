@@ -40,7 +40,10 @@ JobProc::JobProc(agent::Agent& agent, Directory& directory)
       doorbell_(agent.loop()),
       retry_timer_(agent.loop()) {
   agent.on_proc_mounted(std::bind_front(&JobProc::await_first_request, this));
-  agent.channel().on<Portray>(std::bind_front(&JobProc::portray_programs, this));
+  agent.channel().on<Portray>([this](const Portray& question) {
+    if (question.link.empty()) return portray_programs(question, std::nullopt);
+    directory_.translate_link(question.link, std::bind_front(&JobProc::portray_programs, this, question));
+  });
   agent.channel().on<Told>([this](Told told) {
     mail_.answers.put(std::move(told));
     send(doorbell_.native_handle(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
@@ -95,12 +98,14 @@ void JobProc::pass_on_asks() {
 }
 
 // With no thread to be had, the programs are shown as the core knows them.
-void JobProc::portray_programs(const Portray& question) {
-  const auto portray_all = [programs = directory_.with_pids(question.pids), is_brief = question.is_brief] {
+void JobProc::portray_programs(const Portray& question, const std::optional<std::string>& link) {
+  const auto portray_all = [programs = directory_.with_pids(question.pids), is_brief = question.is_brief,
+                            link] {
     OrErrno<std::vector<Portrait>> portraits;
     for (const Program& program : programs) {
       if (auto portrait = portray(program, is_brief)) portraits->push_back(std::move(*portrait));
     }
+    for (Portrait& portrait : *portraits) portrait.link = link;
     return portraits;
   };
   agent_.workers().run(0, portray_all, [this, id = question.id](OrErrno<std::vector<Portrait>> portraits) {

@@ -21,7 +21,7 @@ class JobProc {
   void start_server();
   bool try_to_start_server();
   void pass_on_asks();
-  void portray_programs(const Portray& question);
+  void portray_programs(const Portray& question, const std::optional<std::string>& link);
 
   agent::Agent& agent_;
   Directory& directory_;

@@ -36,6 +36,7 @@ struct Portrait {
   std::string machine;  // Agents for which this is the same see the same real PIDs.
   std::string stat, statm, cmdline, exe, cwd;
   bool is_cmdline_cut = false;
+  std::optional<std::string> link;  // The answer to Ask::link. It has no text if that cannot be told.
 };
 
 struct Entry {
@@ -67,11 +68,13 @@ struct Outcome {
 // An agent asks for one process of its job, or with PID 0 for all.
 struct Ask {
   static constexpr std::size_t most_outstanding = 32;  // With an adjustment, and as many without.
+  static constexpr std::size_t longest_link = 32;
 
   std::uint64_t id = 0;
   std::uint32_t pid = 0;
   std::optional<Adjustment> adjustment;  // To be made on each of them. The answer is then Adjusted.
   std::uint32_t group = 0;               // If it is not 0, only its members count.
+  std::string link;  // The kernel's text for a link to a file's proxy, if that file's path is wanted.
 };
 
 // A program has tried to list descriptors that /proc cannot show.
@@ -97,6 +100,7 @@ struct Portray {
   std::uint64_t id = 0;
   std::vector<std::uint32_t> pids;
   bool is_brief = true;
+  std::string link;
 };
 
 // Or else it asks for this, which is also answered by Portrayed.

@@ -52,6 +52,12 @@ std::uint32_t real_mode(const std::string& path) {
   return lstat(("/proc/" + path).c_str(), &found) == 0 ? found.st_mode : 0;
 }
 
+bool is_files_proxy(const std::string& link_to_pipe) {
+  struct stat pipe {};
+  return stat(("/proc/" + link_to_pipe).c_str(), &pipe) == 0 &&
+         (pipe.st_mode & ALLPERMS) == mode_of_files_proxy;
+}
+
 const std::string& this_machine() {
   static const std::string name = read_real("sys/kernel/random/boot_id") + read_real_link("self/ns/pid");
   return name;

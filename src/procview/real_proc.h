@@ -14,6 +14,10 @@ std::string read_real_link(const std::string& path);
 std::vector<std::string> list_real(const std::string& path);
 std::uint32_t real_mode(const std::string& path);  // A link's own.
 
+// By this, any agent of the machine can tell a pipe that stands for a file from a program's own.
+inline constexpr std::uint32_t mode_of_files_proxy = 01600;
+bool is_files_proxy(const std::string& link_to_pipe);
+
 const std::string& this_machine();
 
 // The fields of a "stat" file, numbered from 1 as in proc(5).

@@ -206,7 +206,7 @@ void Server::ask(Request request) {
     return;
   }
   ++last_id_;
-  unsent_.push_back({last_id_, request.needed});
+  unsent_.push_back({.id = last_id_, .pid = request.needed, .link = request.link});
   waiting_[last_id_] = std::move(request);
 }
 
@@ -268,11 +268,19 @@ void Server::answer(const Request& request, const Known& known) {
   const Depth depth = depth_of(opcode, request.path);
   OrErrno<Item> item = find(request.path, depth, request.caller, *known);
   if (depth == Depth::contents) walks_.erase(request.caller.thread);
-  if (!item && item.error() == EAGAIN && request.needed != 0 && request.retries < most_retries) {
+  const bool lacks_path = item && item->names_proxy;
+  const bool is_out_of_date = !item && item.error() == EAGAIN && request.needed != 0;
+  if ((lacks_path || is_out_of_date) && request.retries < most_retries) {
     Request again = request;
+    if (lacks_path) {
+      again.needed = std::stoul(request.path.front());
+      again.link = item->text;
+    }
     ++again.retries;
     again.told.clear();
     ask(std::move(again));
+  } else if (lacks_path) {
+    reply(request.header, EAGAIN);
   } else if (!item && item.error() == hidden_descriptors) {
     // A search of all processes passes over those that refuse it. Whoever asks about one is told by the
     // error.

@@ -28,6 +28,7 @@ class Server {
     Path path;
     fuse_read_in read{};
     std::uint32_t needed = 0;  // As needs_of gave it.
+    std::string link;          // For its Ask.
     Entries told;
     int retries = 0;
   };

@@ -177,7 +177,7 @@ class Finder {
     if (!is_here && name == "fd") return far_descriptors(entry, steps.subspan(1));
     if (!is_here) return out_of_reach(entry, name);
     is_copy_ = wants_contents_ && name == "fd";
-    if (name == "fd") return in_descriptors(real, steps.subspan(1));
+    if (name == "fd") return in_descriptors(entry, real, steps.subspan(1));
     if (name == "exe" || name == "cwd" || name == "root") return magic_link(real);
     is_copy_ = std::ranges::count(copied_files, name) != 0 && !caller_.is(entry.row.pid.number) &&
                has_our_rights(caller_);
@@ -223,8 +223,16 @@ class Finder {
     return in_subject({process.entry, caller_, thread->id, true, real}, steps.subspan(1));
   }
 
-  Found in_descriptors(const std::string& real, Steps steps) const {
-    if (!steps.empty()) return magic_link(fmt::format("{}/{}", real, steps.front()));
+  Found descriptor(const Entry& entry, const std::string& real) const {
+    Found item = magic_link(real);
+    if (!item || !item->text.starts_with("pipe:") || !is_files_proxy(real)) return item;
+    item->names_proxy = !entry.portrait || !entry.portrait->link;
+    if (!item->names_proxy) item->text = *entry.portrait->link;
+    return item->text.empty() ? tl::unexpected(EIO) : item;
+  }
+
+  Found in_descriptors(const Entry& entry, const std::string& real, Steps steps) const {
+    if (!steps.empty()) return descriptor(entry, fmt::format("{}/{}", real, steps.front()));
     Item item{S_IFDIR | 0500, owner_};
     if (!wants_contents_) return item;
     if (!may_pry_) return tl::unexpected(EACCES);

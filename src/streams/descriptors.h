@@ -1,6 +1,8 @@
 // Open streams, and the table that gives them numbers in a process.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -17,6 +19,8 @@ class Description {
   enum class Kind : std::uint8_t { null, pipe, file, client };
 
   Kind kind() const { return kind_; }
+  // Whether it takes a FileCall, if it has these S_IFMT bits.
+  bool has_path(std::uint32_t type) const { return kind_ == Kind::file || S_ISREG(type); }
   bool is_readable() const { return readable_; }
   bool is_writable() const { return writable_; }
   bool is_terminal() const { return terminal_; }

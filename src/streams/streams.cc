@@ -327,6 +327,10 @@ void Streams::write_stray(JobId job, Stream stream, std::string data, std::funct
   parts_->strays.write(job, std::move(stream), std::move(data), std::move(done));
 }
 
+void Streams::describe(JobId job, Stream file, const FileCallback<OpenFileStatus>& done) {
+  parts_->strays.describe(job, std::move(file), done);
+}
+
 void Streams::note_becoming_shell(Vproc& program) {
   if (parts_->may_write_unseen(program))
     parts_->homes.exposure().on_becoming_shell(program.job().id, program.pid());

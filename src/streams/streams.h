@@ -92,7 +92,8 @@ class Streams {
   void note_unseen_read(JobId job, int descriptor);
   // Output of a program that is not known, and so cannot be told of an error. The job waits for it.
   void write_stray(JobId job, Stream stream, std::string data, std::function<void()> done);
-  void note_becoming_shell(Vproc& program);  // Just before it does.
+  void describe(JobId job, Stream file, const FileCallback<OpenFileStatus>& done);  // For no process.
+  void note_becoming_shell(Vproc& program);                                         // Just before it does.
   // The place of the last shared output in the job's backlog, or 0. Its host must hold back whatever follows.
   Debt debt_of_programs(JobId job) const;
   // How much more may be written behind now. From the first such question on, each answer on that stream

@@ -258,6 +258,16 @@ struct StrayTaken {
 };
 inline constexpr std::size_t longest_stray = 8 << 10;
 
+// Asks for the path of the file for which a proxy stands.
+struct NameFile {
+  std::uint64_t id = 0;
+  StreamKey stream = 0;
+};
+struct FileNamed {
+  std::uint64_t id = 0;
+  std::string path;  // Empty if its home cannot tell.
+};
+
 // ---- Input that is borrowed from a pipe. An agent has one such loan at a time, and numbers them.
 
 struct Borrow {

@@ -71,6 +71,7 @@ Task dispatch(Syscall& call) {
   if (call.number() == SYS_recvmsg || call.number() == SYS_recvmmsg) return receive_message(call);
   if (call.number() == SYS_sendmsg || call.number() == SYS_sendmmsg) return send_message(call);
   if (is_look(call) && std::ranges::count(altering_calls, call.number()) != 0) return alter_by_name(call);
+  if (call.number() == SYS_readlink || call.number() == SYS_readlinkat) return read_link(call);
   if (is_look(call)) return status_or_look(call);
   if (std::ranges::count(socket_calls, call.number()) != 0) return use_socket(call);
   if (std::ranges::count(file_changing_calls, call.number()) != 0) return change_file(call);

@@ -208,6 +208,7 @@ bool may_meet_far_file(const Syscall& call);
 // For an open that has returned. If a link has led it to a far file's proxy, has it made again.
 Task undo_open_of_far_file(Syscall& call, int path_index);
 Task alter_by_name(Syscall& call);  // For one of altering_calls.
+Task read_link(Syscall& call);
 std::string string_read_by(const std::function<bool(Address, std::span<char>)>& read, Address at);
 std::string string_at(const Tracee& tracee, Address at);
 inline std::string string_at(const Syscall& call, Address at) { return string_at(call.tracee, at); }

@@ -10,6 +10,7 @@
 #include <sys/sysmacros.h>
 
 #include <boost/asio/steady_timer.hpp>
+#include <cctype>
 
 #include "files/same_file.h"
 #include "native/calls/calls.h"
@@ -430,6 +431,29 @@ Task alter_by_name(Syscall& call) {
   if (call.result() == -ENOENT || is_restart(call.result())) co_return;
   co_await find_proxy_by_opening(call, folder, path, proxy);
   if (is_file(proxy)) restart_knowing(call, path_index, proxy);
+}
+
+// The machine's own /proc gives a descriptor's link the name of its proxy. The job's does not.
+Task read_link(Syscall& call) {
+  const int path_index = takes_folder(call.number()) ? 1 : 0;
+  Proxies& proxies = call.process.services().proxies;
+  const std::string path = proxies.empty() ? "" : string_at(call, call.arg(path_index));
+  if (path.empty() || std::isdigit(static_cast<unsigned char>(path.back())) == 0) co_return;
+  co_await call.run();
+  const Address buffer = call.arg(path_index + 1);
+  std::string kernels(std::max(call.result(), 0L), '\0');
+  if (!call.tracee.read(buffer, kernels) || !kernels.starts_with("pipe:")) co_return;
+  const auto text = std::make_shared<std::string>();
+  const auto ask = [&](const std::function<void()>& done) {
+    proxies.translate_link(kernels, [text, done](std::string found) {
+      *text = std::move(found);
+      done();
+    });
+  };
+  co_await call.await(ask);
+  if (text->empty()) co_return call.fail(EIO);
+  text->resize(std::min<std::size_t>(text->size(), call.int_arg(path_index + 2)));
+  call.answer(call.tracee.write(buffer, *text) ? std::ssize(*text) : -EFAULT);
 }
 
 // A program that takes a file for one without O_APPEND may seek over a hole, and so lose it.

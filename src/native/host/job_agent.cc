@@ -191,6 +191,13 @@ void JobAgent::on(const bridge::SeekKeeper& question) {
                                  });
 }
 
+void JobAgent::on(const bridge::NameFile& question) {
+  const auto reply = [link = std::weak_ptr(link_), id = question.id](const OrErrno<OpenFileStatus>& file) {
+    if (const auto asker = link.lock()) asker->send(bridge::FileNamed{id, file ? file->path : ""});
+  };
+  services_->streams.describe(job(), stream(question.stream), reply);
+}
+
 void JobAgent::describe_log(std::uint64_t inode, const FileCallback<OpenFileStatus>& done) {
   if (logs_sought_.size() >= most_looks) return done(tl::unexpected(EAGAIN));
   const std::uint64_t id = services_->new_key();

@@ -68,6 +68,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
 
   void on(const bridge::Probe& probe);
   void on(const bridge::SeekKeeper& question);
+  void on(const bridge::NameFile& question);
   void on(const bridge::NoteLock& message);
   void on(const bridge::Mounted& message);
   void on(const bridge::ProbeLock& probe);

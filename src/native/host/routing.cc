@@ -111,7 +111,7 @@ void route_messages(Services& services) {
             b::Wait, b::VisitHome, b::FetchFile, b::WhichEnded, b::Probe, b::Call, b::BecomeShell, b::Exit,
             b::AddUsage, b::Halted, b::Finished, b::MoveReply, b::WantAllowance, b::WroteBehind,
             b::WroteAstray, b::Borrow, b::ReadBorrowed, b::PipeUsers, b::LogDescribed, b::WantChunk, b::Chunk,
-            b::Copied, b::CouldNotStart, b::Taping>(services);
+            b::NameFile, b::Copied, b::CouldNotStart, b::Taping>(services);
   route_pages(services);
   services.streams.hooks().is_without_pipes = [&services](const Vproc& program) {
     const auto found = services.started.find(&program);

@@ -1,11 +1,13 @@
 #include "native/process/proxies.h"
 
+#include <fmt/format.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <termios.h>
 
 #include "native/remote/streams.h"
+#include "procview/real_proc.h"
 
 namespace vproc::native {
 namespace {
@@ -25,6 +27,8 @@ bool goes_both_ways(const Stream& stream) {
   return stream->is_readable() && stream->is_writable() && (type == S_IFIFO || type == S_IFREG);
 }
 
+bool has_path(const Stream& stream) { return stream->has_path(RemoteStreams::type_of(stream)); }
+
 RealFd open_pipe_end(Direction direction, int pages) {
   auto [reader, writer] = RealFd::pipe();
   const int size = pages * static_cast<int>(page_size);
@@ -42,6 +46,7 @@ Proxy::Proxy(boost::asio::io_context& loop, Stream stream, Direction direction)
   if (is_pty_ || is_two_way_) direction_ = Direction::in;
   if (!is_pty_)
     ours = open_pipe_end(direction_ == Direction::in ? Direction::out : Direction::in, is_two_way_ ? 2 : 1);
+  if (!is_pty_ && has_path(stream_)) fchmod(ours.get(), procview::mode_of_files_proxy);
   boost::system::error_code error;
   if (!ours || our_end_.assign(ours.get(), error)) return;
   ours.release();
@@ -200,6 +205,19 @@ void Proxies::on(const bridge::StrayTaken& taken) {
     proxy->has_sent_strays_ = false;
     watch_for_strays(proxy);
   }
+}
+
+void Proxies::translate_link(const std::string& text, std::function<void(std::string)> done) {
+  const auto named = std::ranges::find_if(by_inode_, [&](const auto& entry) {
+    return has_path(entry.second->stream()) && text == fmt::format("pipe:[{}]", entry.first.number);
+  });
+  if (named == by_inode_.end()) return done(text);
+  names_sought_[++last_question_] = std::move(done);
+  daemon_.tell(bridge::NameFile{last_question_, RemoteStreams::key_of(named->second->stream())});
+}
+
+void Proxies::on(const bridge::FileNamed& answer) {
+  if (const auto sought = names_sought_.extract(answer.id)) sought.mapped()(answer.path);
 }
 
 void Proxies::hang_up(Proxy& proxy) {

@@ -110,6 +110,10 @@ class Proxies {
   void send_strays(Proxy& proxy);
   void send_strays();
   void on(const bridge::StrayTaken& taken);
+  // Gives what a link in /proc would read as on Linux, if the kernel has `text` for it: the path of the file
+  // for which that pipe stands, or else `text`. Empty if the file's home cannot tell.
+  void translate_link(const std::string& text, std::function<void(std::string)> done);
+  void on(const bridge::FileNamed& answer);
 
   std::function<void(const Proxy&)> on_last_close = [](const Proxy&) {};
 
@@ -126,6 +130,8 @@ class Proxies {
   std::map<procfs::Inode, std::shared_ptr<Proxy>> by_inode_;
   std::vector<std::weak_ptr<Proxy>> folders_;
   std::vector<std::shared_ptr<Proxy::Lookup>> guessed_;
+  std::map<std::uint64_t, std::function<void(std::string)>> names_sought_;
+  std::uint64_t last_question_ = 0;
 };
 
 }  // namespace vproc::native

@@ -31,6 +31,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
       files_(files),
       alarm_(agent.loop()) {
   directory.jobs_boot_time = agent.job().clock.zero;
+  directory.translate_link = std::bind_front(&Proxies::translate_link, &proxies);
   files.on_lock = lifetime_.guard([this](int fd, int how, int& error) {
     error = unlisted_locks.note_served(fd, how);
     const auto file = procfs::inode_behind(procfs::self, fd);
@@ -58,6 +59,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
     process->on(std::move(start));
   });
   channel.on<bridge::StrayTaken>([this](const bridge::StrayTaken& taken) { proxies.on(taken); });
+  channel.on<bridge::FileNamed>([this](const bridge::FileNamed& answer) { proxies.on(answer); });
   channel.on<bridge::KeeperFound>([this](const bridge::KeeperFound& found) { streams.on(found); });
   channel.on_urgent<bridge::State>(to_process<bridge::State>());
   channel.on_urgent<bridge::Hold>(to_process<bridge::Hold>());

@@ -45,8 +45,7 @@ std::optional<int> local_verdict(Call& call) {
                                },
                                [&](const FileCall& op) -> std::optional<int> {
                                  if (op.takes_input() && !stream->is_readable()) return EBADF;
-                                 const bool is_file = stream->kind() == Description::Kind::file ||
-                                                      S_ISREG(Descriptions::type_of(*stream));
+                                 const bool is_file = stream->has_path(Descriptions::type_of(*stream));
                                  return is_file ? std::nullopt : std::optional(ESPIPE);
                                },
                                [&]<class Op>(const Op&) -> std::optional<int> {

@@ -18,13 +18,31 @@ void Strays::write(JobId job, Stream stream, std::string data, std::function<voi
     kernel_.add_notice(job, loss);
     return done();
   }
-  const auto call = std::make_shared<Call>();
   // Their writer is not known, and may have given up root.
-  call->task.what = Operation(Write{std::move(data), {.maker = Maker{}}});
+  add(job, std::move(stream), Write{std::move(data), {.maker = Maker{}}},
+      [this, job, release_job = kernel_.expect_notice(job), done = std::move(done)](const IoResult& result) {
+        if (result.error != 0 && result.error != EPIPE) kernel_.add_notice(job, loss);
+        release_job();
+        done();
+      });
+}
+
+void Strays::describe(JobId job, Stream file, const FileCallback<OpenFileStatus>& done) {
+  if (file == nullptr || !file->has_path(Descriptions::type_of(*file))) return done(tl::unexpected(ESPIPE));
+  if (writes_[job].size() >= most_waiting) return done(tl::unexpected(ENOMEM));
+  add(job, std::move(file), FileCall{FileCall::Kind::describe}, [done](const IoResult& result) {
+    const auto status = result.error == 0 ? decode<OpenFileStatus>(result.data) : std::nullopt;
+    done(status ? OrErrno<OpenFileStatus>(*status) : tl::unexpected(EIO));
+  });
+}
+
+void Strays::add(JobId job, Stream stream, Operation what, std::function<void(const IoResult&)> done) {
+  const auto call = std::make_shared<Call>();
+  call->task.what = std::move(what);
   call->stream = std::move(stream);
   call->job = job;
   call->wake = [this] { timer_.set_within(0s); };
-  writes_[job].push_back({call, kernel_.expect_notice(job), std::move(done)});
+  writes_[job].push_back({call, std::move(done)});
   advance();
 }
 
@@ -33,10 +51,7 @@ void Strays::advance() {
     while (!strays.empty() && advance(strays.front().call)) {
       const Stray ended = std::move(strays.front());
       strays.pop_front();
-      if (const int error = ended.call->result.error; error != 0 && error != EPIPE)
-        kernel_.add_notice(job, loss);
-      ended.release_job();
-      ended.done();
+      ended.done(ended.call->result);
     }
   }
   std::erase_if(writes_, [](const auto& entry) { return entry.second.empty(); });

@@ -1,4 +1,4 @@
-// Makes the writes that no process is waiting for: see Streams::write_stray. Those of one job keep their
+// Makes the calls that no process is waiting for: see Streams::write_stray. Those of one job keep their
 // order.
 #pragma once
 
@@ -14,13 +14,15 @@ class Strays {
   Strays(Timers& timers, Kernel& kernel, Holdings& holdings, ClientRoutes& clients);
 
   void write(JobId job, Stream stream, std::string data, std::function<void()> done);
+  void describe(JobId job, Stream file, const FileCallback<OpenFileStatus>& done);
   std::size_t size() const { return writes_.size(); }
 
  private:
   struct Stray {
     std::shared_ptr<Call> call;
-    std::function<void()> release_job, done;
+    std::function<void(const IoResult&)> done;
   };
+  void add(JobId job, Stream stream, Operation what, std::function<void(const IoResult&)> done);
   void advance();
   bool advance(const std::shared_ptr<Call>& call);
 
