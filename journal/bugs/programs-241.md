@@ -5,7 +5,10 @@
 **A partial fix.** For `sendfile` from a real file, the agent reads the source and writes to the stream. It moves the offset only afterwards, so a call that a stop or a move sets aside can begin again.
 The case is `program-can-sendfile-to-the-jobs-output`.
 
-**Still open.** Bytes that are taken from a pipe cannot be put back if the write is short, and a real target may block. So the trap refuses the other forms. The failure is loud, and most programs then read and write.
-`program-can-splice-to-the-jobs-output` shows it.
+**The trouble with the other forms.** Bytes that are taken from a pipe cannot be put back if the write is short, and a real target may block. To copy them with `tee` and take them afterwards would give two readers the same bytes.
 
-A user sees: `splice` gives `EINVAL` on the job's own streams and on another node's pipes, and so does `sendfile` from them.
+**Mended** (`native/calls/splices.cc`). The call first waits for room, where a signal or a move may interrupt it. Then it takes the bytes, and from there on is not interrupted. A real target is written by the program itself,
+from pages that are mapped for the purpose, so its own rights and limits hold. A real pipe gets `PIPE_BUF` bytes a call, which is all that `POLLOUT` promises.
+The cases are `program-can-splice-to-the-jobs-output` and `program-can-splice-between-any-of-its-streams`.
+
+**Refused aloud.** `tee` from such a stream, since no home lets a reader look without taking; and a splice from one to a real descriptor in a program with a seccomp filter of its own. Both give `EINVAL`, and `vp run` says why.

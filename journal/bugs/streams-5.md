@@ -14,6 +14,5 @@ Tests: the cases `stdout-passed-to-the-jobs-own-server-works`, `output-opened-th
 Such a program could still not read from a proxy that it was passed, and waited for ever. Every `recvmsg` is trapped, so one that brings a proxy now adds the filter that traps all reads and writes.
 The case is `stdin-passed-to-the-jobs-own-server-can-be-read`.
 
-**Still open.** A program with no traps that opens another's proxy through `/proc` cannot read it. The case is `stdin-opened-through-proc-can-be-read`.
-
-A user sees: a program that was started with all of its streams redirected to files hangs if it reads another program's stdin through `/proc/PID/fd/0`, and that is the job's stdin or a pipe from another node.
+Nor could one that opened another's proxy through `/proc`, since its opens are not trapped. But the agent serves that `/proc`. It now holds back the text of a link to another's pipe or terminal until its loop has
+interrupted the thread that is following it. Before its next call, that thread adds a filter for every proxy that it holds. The case is `stdin-opened-through-proc-can-be-read`.

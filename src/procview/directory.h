@@ -24,6 +24,8 @@ class Directory {
   Duration jobs_boot_time{};  // JobClock::zero. It is set before any other thread runs.
   bool has_been_asked_of_others =
       false;  // Some program here has looked at another process. For the agent's loop.
+  // Called on the agent's loop, before that thread can open another process's pipe or terminal through /proc.
+  std::function<void(std::int32_t real)> on_link_to_stream = [](std::int32_t) {};
 
  private:
   mutable std::mutex mutex_;

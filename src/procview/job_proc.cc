@@ -90,6 +90,11 @@ void JobProc::pass_on_asks() {
   std::array<char, 4096> rings{};
   if (recv(doorbell_.native_handle(), rings.data(), rings.size(), MSG_DONTWAIT) == 0) return;
   if (mail_.has_hidden_descriptors.exchange(false)) agent_.channel().send(DescriptorsHidden{});
+  for (HeldLink& link : mail_.held_links.take_all()) {
+    directory_.on_link_to_stream(link.thread);
+    mail_.released_links.put(std::move(link));
+    send(doorbell_.native_handle(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+  }
   for (const Ask& ask : mail_.asks.take_all()) {
     directory_.has_been_asked_of_others = true;
     agent_.channel().send(ask);

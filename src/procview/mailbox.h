@@ -4,6 +4,7 @@
 #include <atomic>
 #include <deque>
 #include <mutex>
+#include <string>
 #include <utility>
 
 #include "procview/messages.h"
@@ -27,10 +28,18 @@ class Mailbox {
   std::deque<Message> messages_;
 };
 
+// The answer to a thread that follows a link to a stream. It is given once the agent's loop has heard of it.
+struct HeldLink {
+  std::int32_t thread = 0;
+  std::uint64_t request = 0;
+  std::string text;
+};
+
 // Whoever puts something in then writes a byte to a socket, to wake the other.
 struct Mail {
   Mailbox<Ask> asks;
   Mailbox<Told> answers;
+  Mailbox<HeldLink> held_links, released_links;
   std::atomic<bool> has_hidden_descriptors = false;
 };
 

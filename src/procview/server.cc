@@ -236,6 +236,7 @@ void Server::send_asks() {
 void Server::take_answers() {
   std::array<char, 256> rings{};
   recv(doorbell_.get(), rings.data(), rings.size(), MSG_DONTWAIT);
+  for (const HeldLink& link : mail_.released_links.take_all()) reply({.unique = link.request}, 0, link.text);
   for (Told& told : mail_.answers.take_all()) {
     if (told.is_last) --outstanding_;
     const auto waiting = waiting_.find(told.id);
@@ -291,6 +292,9 @@ void Server::answer(const Request& request, const Known& known) {
     reply(request.header, opcode == FUSE_READ && item.error() == ENOENT ? ESRCH : item.error());
   } else if (opcode == FUSE_LOOKUP) {
     answer_lookup(request, *item);
+  } else if (opcode == FUSE_READLINK && item->may_lead_to_stream) {
+    mail_.held_links.put({request.caller.thread, request.header.unique, std::move(item->text)});
+    send(doorbell_.get(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
   } else if (opcode == FUSE_READLINK) {
     reply(request.header, S_ISLNK(item->mode) ? 0 : ESTALE, item->text);
   } else if (opcode == FUSE_OPEN || opcode == FUSE_OPENDIR) {

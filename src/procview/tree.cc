@@ -103,6 +103,9 @@ class Finder {
     const bool is_plain = text.starts_with('/') && !text.ends_with(" (deleted)");
     const auto is_reading = caller_.program ? is_reading_link(caller_.thread) : std::nullopt;
     if (!text.empty() && is_reading.value_or(is_plain)) item->text = text;
+    item->may_lead_to_stream = caller_.program && !caller_.is(number_in(path_.front())) &&
+                               is_reading != true &&
+                               (text.starts_with("pipe:") || text.starts_with("/dev/pts/"));
     return item;
   }
 

@@ -19,7 +19,8 @@ struct Item {
   std::string text;  // Of a file or a link.
   // In a folder: each name, and its S_IFMT bits or 0.
   std::vector<std::pair<std::string, std::uint32_t>> names;
-  bool names_proxy = false;  // The link's text is not for the caller, but for Ask::link.
+  bool names_proxy = false;         // The link's text is not for the caller, but for Ask::link.
+  bool may_lead_to_stream = false;  // The caller is following this link to a pipe or terminal of another's.
 };
 
 enum class Depth : std::uint8_t { attributes, contents };

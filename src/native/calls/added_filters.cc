@@ -9,13 +9,6 @@ namespace {
 
 constexpr Duration doubt_interval = 20ms;
 
-// For a call that has its answer. Another can be made only once this one has returned.
-Task make_return(Syscall& call) {
-  call.doze();
-  if (call.is_running()) call.tracee.interrupt();
-  while (call.is_running()) co_await call.changed();
-}
-
 // There must be room for a sock_fprog below `filter`.
 Task inject_filter(Syscall& call, Address filter, unsigned short length, bool& is_added) {
   const Address program = filter - sizeof(sock_fprog);
@@ -27,6 +20,19 @@ Task inject_filter(Syscall& call, Address filter, unsigned short length, bool& i
 }
 
 }  // namespace
+
+Task make_return(Syscall& call) {
+  call.doze();
+  if (call.is_running()) call.tracee.interrupt();
+  while (call.is_running()) co_await call.changed();
+}
+
+// The program's own filter might kill it for what this takes, and a child under way would not get the new
+// one.
+bool may_add_filter_before(const Process& process, const Registers& call) {
+  return !process.traits.has_own_filter && process.clones_under_way == 0 && call.call() != SYS_rt_sigreturn &&
+         call.call() != SYS_restart_syscall;
+}
 
 Task add_filter(Syscall& call, Address filter, unsigned short length) {
   const Address program = filter - sizeof(sock_fprog);

@@ -197,10 +197,10 @@ Task dispatch(Syscall& call) {
     case SYS_lseek: return lseek(call);
     case SYS_flock: return flock(call);
     case SYS_io_submit: return io_submit(call);
-    case SYS_vmsplice: return splice(call, {0, 0});
+    case SYS_vmsplice: return vmsplice(call);
     case SYS_sendfile:
-    case SYS_tee: return splice(call, {0, 1});
-    case SYS_splice: return splice(call, {0, 2});
+    case SYS_tee:
+    case SYS_splice: return splice(call);
 
     case SYS_close:
     case SYS_close_range: return let_run();

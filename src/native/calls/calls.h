@@ -168,9 +168,17 @@ Task read_file_at(Syscall& call, Stream file, Registers asked);
 Task write_file_at(Syscall& call, Stream file, Registers asked);
 Task lseek(Syscall& call);
 Task count_input(Syscall& call);
-Task splice(Syscall& call, std::array<int, 2> descriptor_arguments);
+// With the O_NONBLOCK of the descriptor that is the call's argument `index`.
+Io as_opened(const Syscall& call, const Stream& stream, Io io, int index = 0);
+WriteTerms terms_of(const Syscall& call);
+long failure(int error, const Stream& stream);  // The result of a call whose Io has ended so.
 // Of a thread at a signal: its call shows as interrupted, though on Linux it would not have waited.
 bool was_only_asking(const Process& process, const Tracee& tracee, const Registers& registers);
+
+// splices.cc
+Task splice(Syscall& call);  // Also tee and sendfile.
+Task vmsplice(Syscall& call);
+bool splices_without_waiting(const Syscall& call);
 
 // aio.cc
 Task io_submit(Syscall& call);
@@ -271,6 +279,8 @@ Task create(Syscall& call, int path_index, int flags);
 bool may_lead_through_link(const Syscall& call, int folder_index, int path_index);
 
 // added_filters.cc
+Task make_return(Syscall& call);  // For a call that has its answer. Only then can another be injected.
+bool may_add_filter_before(const Process& process, const Registers& call);
 Task add_filter(Syscall& call, Address filter, unsigned short length);  // In place of the call.
 Task add_own_filter(Syscall& call);
 Task inject_closes_filter(Syscall& call);  // Once the call has been answered.
@@ -283,6 +293,8 @@ Task watch(Syscall& call, Watched wanted, bool& has_failed);   // Once the call 
 Task watch_if_proxy(Syscall& call, int fd, bool& has_failed);  // The same.
 Task watch_result(Syscall& call);                              // Of a call that gives a descriptor.
 Task watch_first(Syscall& call, Watched wanted);  // Has the call made again, if it adds a filter.
+bool must_watch_held_proxies(const Process& process, const Thread& thread, const Registers& call);
+Task watch_held_proxies(Syscall& call);  // And then has the call made again.
 Task duplicate(Syscall& call);
 Task open_and_watch(Syscall& call, Task open, int path_index);
 

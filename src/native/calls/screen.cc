@@ -321,12 +321,8 @@ bool must_be_caught(const Process& process, const Registers& call) {
          (is_light_call(call) || may_begin_to_see_looks(process, call));
 }
 
-// The program's own filter might kill it for what this takes, and a child under way would not get the new
-// one.
 bool may_begin_to_see_looks(const Process& process, const Registers& call) {
-  return process.traits.looks == LookState::wanted && !process.traits.has_own_filter &&
-         process.clones_under_way == 0 && call.call() != SYS_rt_sigreturn &&
-         call.call() != SYS_restart_syscall;
+  return process.traits.looks == LookState::wanted && may_add_filter_before(process, call);
 }
 
 Task begin_to_see_looks(Syscall& call) {

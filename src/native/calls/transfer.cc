@@ -95,22 +95,6 @@ bool has_offset(const Syscall& call) {
   return (call.number() == SYS_preadv2 || call.number() == SYS_pwritev2) && call.arg(3) != ~Address{0};
 }
 
-Io as_opened(const Syscall& call, const Stream& stream, Io io) {
-  if (RemoteStreams::type_of(stream) != S_IFREG) {
-    const int flags = procfs::flags_of(call.tracee.tid(), call.int_arg(0));
-    if ((flags & O_NONBLOCK) != 0) io = std::move(io).without_waiting();
-    if ((flags & shares_mode) != 0) io = std::move(io).heeding_mode();
-  }
-  // SIGPIPE is for the thread that wrote, so we raise it ourselves.
-  return stream->is_terminal() ? std::move(io) : std::move(io).without_sigpipe();
-}
-
-// Linux interrupts no call on a regular file, and stdio would drop its buffer.
-long failure(int error, const Stream& stream) {
-  if (error != EINTR) return -error;
-  return RemoteStreams::type_of(stream) == S_IFREG ? restart_always : restart_if_asked;
-}
-
 void write_behind(Syscall& call, const Stream& stream, const Buffers& buffers) {
   std::string data(buffers.size(), '\0');
   if (!buffers.gather(0, data)) return call.fail(EFAULT);
@@ -166,8 +150,6 @@ Task read_much(Syscall& call, Stream file, Buffers buffers) {
   range.size = std::min(range.size, buffers.size());
   if (range.size != 0) co_await read_range(call, file, buffers, range, /*is_claimed=*/true);
 }
-
-WriteTerms terms_of(const Syscall& call) { return {file_size_limit(call), maker_of(call)}; }
 
 // The file's home makes it with one call, so that it is never torn. All but its first piece is sent ahead.
 Task write_much(Syscall& call, Stream file, Buffers buffers) {
@@ -250,6 +232,24 @@ Task read_signals(Syscall& call) {
 }
 
 }  // namespace
+
+Io as_opened(const Syscall& call, const Stream& stream, Io io, int index) {
+  if (RemoteStreams::type_of(stream) != S_IFREG) {
+    const int flags = procfs::flags_of(call.tracee.tid(), call.int_arg(index));
+    if ((flags & O_NONBLOCK) != 0 || splices_without_waiting(call)) io = std::move(io).without_waiting();
+    if ((flags & shares_mode) != 0) io = std::move(io).heeding_mode();
+  }
+  // SIGPIPE is for the thread that wrote, so we raise it ourselves.
+  return stream->is_terminal() ? std::move(io) : std::move(io).without_sigpipe();
+}
+
+// Linux interrupts no call on a regular file, and stdio would drop its buffer.
+long failure(int error, const Stream& stream) {
+  if (error != EINTR) return -error;
+  return RemoteStreams::type_of(stream) == S_IFREG ? restart_always : restart_if_asked;
+}
+
+WriteTerms terms_of(const Syscall& call) { return {file_size_limit(call), maker_of(call)}; }
 
 std::optional<std::uint64_t> file_size_limit(const Syscall& call) {
   rlimit limit{};
@@ -440,54 +440,6 @@ Task lseek(Syscall& call) {
   co_await call.perform(Io::seek(proxy->stream(), static_cast<std::int64_t>(call.arg(1)), call.int_arg(2)),
                         false, result);
   call.answer(result.error != 0 ? failure(result.error, proxy->stream()) : static_cast<long>(result.count));
-}
-
-namespace {
-
-// For sendfile from a real file to a proxy. The offset moves only at the end, so the call can begin again.
-Task send_real_file(Syscall& call, std::shared_ptr<Proxy> target) {
-  const Stream& stream = target->stream();
-  const auto source = std::make_shared<RealFd>(RealFd::borrow(call.process.real_pid(), call.int_arg(1)));
-  const std::optional<off_t> given = call.arg(2) != 0 ? call.tracee.load<off_t>(call.arg(2)) : std::nullopt;
-  if (call.arg(2) != 0 && !given) co_return call.fail(EFAULT);
-  const auto fetch = [source, given, size = std::min<std::size_t>(call.arg(3), largest_piece)] {
-    std::string bytes(size, '\0');
-    const ssize_t count =
-        pread(source->get(), bytes.data(), size, given ? *given : ::lseek(source->get(), 0, SEEK_CUR));
-    return std::optional(count < 0 ? OrErrno<std::string>(tl::unexpected(errno)) : bytes.substr(0, count));
-  };
-  const std::string path = procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", call.int_arg(1)));
-  std::optional<OrErrno<std::string>> data;
-  co_await on_worker(call, path, fetch, data);
-  if (!data || !*data) co_return call.fail(data ? data->error() : ENOMEM);
-
-  call.process.services().proxies.send_strays(*target);
-  const WriteTerms terms = RemoteStreams::type_of(stream) == S_IFREG ? terms_of(call) : WriteTerms{};
-  IoResult result;
-  co_await call.perform(as_opened(call, stream, Io::write(stream, std::move(**data), terms)),
-                        stream->is_terminal(), result);
-  if (result.needs_sigpipe && !stream->is_terminal()) call.process.signals().send_to(call.thread, SIGPIPE);
-  if (result.count == 0) co_return call.answer(failure(result.error, stream));
-  const auto count = static_cast<off_t>(result.count);
-  if (given) {
-    call.tracee.store(call.arg(2), *given + count);
-  } else {
-    ::lseek(source->get(), count, SEEK_CUR);
-  }
-  call.answer(count);
-}
-
-}  // namespace
-
-// Programs take EINVAL to mean that they should read and write instead.
-Task splice(Syscall& call, std::array<int, 2> descriptor_arguments) {
-  if (const auto target = call.number() == SYS_sendfile ? proxy_in(call) : nullptr) {
-    const auto source = procfs::inode_behind(call.tracee.tid(), call.int_arg(1));
-    if (source && source->type == S_IFREG) co_return co_await send_real_file(call, target);
-  }
-  for (const int index : descriptor_arguments) {
-    if (proxy_in(call, index) != nullptr) co_return call.fail(EINVAL);
-  }
 }
 
 }  // namespace vproc::native::calls

@@ -30,6 +30,15 @@ Watched needs_of_copy(const Syscall& call, int fd, int copy) {
   return wanted;
 }
 
+Watched needs_of_all(const Syscall& call) {
+  Watched wanted;
+  for (const int fd : procfs::numbers_in(call.tracee.tid(), "fd")) {
+    if (const auto proxy = call.process.services().proxies.behind(call.tracee.tid(), fd))
+      add_needs(wanted, fd, *proxy);
+  }
+  return wanted;
+}
+
 }  // namespace
 
 Watched every_descriptor() { return {.is_all = true}; }
@@ -70,6 +79,24 @@ Task watch_result(Syscall& call) {
   auto close_it = RemoteCall::to(SYS_close, call.result());
   co_await call.inject(close_it);
   call.fail(ENOMEM);
+}
+
+bool must_watch_held_proxies(const Process& process, const Thread& thread, const Registers& call) {
+  return thread.may_hold_unwatched_proxy && may_add_filter_before(process, call);
+}
+
+// Another thread may copy one meanwhile, so we look until nothing is new.
+Task watch_held_proxies(Syscall& call) {
+  co_await skip(call);
+  bool has_failed = false;
+  while (!has_failed) {
+    const Watched wanted = lacking(call.process.traits, needs_of_all(call));
+    if (wanted.empty()) break;
+    co_await watch(call, wanted, has_failed);
+  }
+  if (has_failed) call.self.add_notice({"a program could not be made ready for a stream that it holds"});
+  call.thread.may_hold_unwatched_proxy = false;
+  call.restart();
 }
 
 Task duplicate(Syscall& call) {

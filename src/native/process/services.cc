@@ -32,6 +32,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
       alarm_(agent.loop()) {
   directory.jobs_boot_time = agent.job().clock.zero;
   directory.translate_link = std::bind_front(&Proxies::translate_link, &proxies);
+  directory.on_link_to_stream = std::bind_front(&Services::expect_proxy, this);
   files.on_lock = lifetime_.guard([this](int fd, int how, int& error) {
     error = unlisted_locks.note_served(fd, how);
     const auto file = procfs::inode_behind(procfs::self, fd);
@@ -137,6 +138,18 @@ void Services::find_users(const bridge::FindPipeUsers& question) {
   if (question.is_about_leavers) proxies.drop_closed_files();
   daemon.tell(bridge::PipeUsers{question.id, ends.contains(Direction::in), ends.contains(Direction::out),
                                 has_leavers});
+}
+
+// The thread's opens may not be trapped.
+void Services::expect_proxy(pid_t tid) const {
+  if (proxies.empty()) return;
+  for (const auto& [self, process] : processes) {
+    for (const auto& thread : process->threads()) {
+      if (thread->tracee.tid() != tid || process->is_starting()) continue;
+      thread->may_hold_unwatched_proxy = true;
+      if (!thread->is_in_hand()) thread->hold();
+    }
+  }
 }
 
 RemoteVproc& Services::add_child() {

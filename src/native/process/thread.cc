@@ -96,7 +96,7 @@ void Thread::end_call() {
 
 bool Thread::must_be_watched() const {
   return process_.traits.looks == LookState::wanted || process_.signals().keeps_back() ||
-         !process_.services().pipes_in_doubt.empty();
+         may_hold_unwatched_proxy || !process_.services().pipes_in_doubt.empty();
 }
 
 void Thread::hold() const {
@@ -176,6 +176,7 @@ void Thread::on_boundary(Stop::Kind kind) {
   if (is_entry && std::exchange(shows_next_call, false))
     calls::note_call_after_action(process_, tracee, registers);
   if (is_entry && (!is_watched_ || calls::must_be_caught(process_, registers) ||
+                   calls::must_watch_held_proxies(process_, *this, registers) ||
                    calls::writes_to_pipe_in_doubt(process_, tracee.tid(), registers)))
     return on_trap(false);
   // A watched thread parks after each call, since this stop may have used up an interruption.
@@ -207,11 +208,18 @@ void Thread::on_trap(bool is_asked) {
     wants_trap = false;
     io = std::move(unanswered);
   }
-  const bool adds_filter = is_watched_ && !is_asked && calls::may_begin_to_see_looks(process_, call_->entry);
-  handler_.emplace(process_.is_held() ? calls::put_off(*call_)
-                   : adds_filter      ? calls::begin_to_see_looks(*call_)
-                                      : calls::handle(*call_));
+  handler_.emplace(choose_handler());
   handler_->start();
+}
+
+Task Thread::choose_handler() {
+  if (process_.is_held()) return calls::put_off(*call_);
+  if (is_watched_ && !call_->was_asked()) {
+    if (calls::may_begin_to_see_looks(process_, call_->entry)) return calls::begin_to_see_looks(*call_);
+    if (calls::must_watch_held_proxies(process_, *this, call_->entry))
+      return calls::watch_held_proxies(*call_);
+  }
+  return calls::handle(*call_);
 }
 
 void Thread::on_signal(int signal) {

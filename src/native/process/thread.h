@@ -68,6 +68,7 @@ class Thread {
   // call blocks signals that its own mask would let in meanwhile.
   bool wants_trap = false;
   bool shows_next_call = false;  // To calls::note_call_after_action, whether the filter traps it or not.
+  bool may_hold_unwatched_proxy = false;  // So calls::watch_held_proxies comes before its next call.
   // From its call of execve to its next stop. Many kernels close the descriptors that do not survive under a
   // lock which a look at the process needs too, and a close may wait for a file server.
   bool may_be_executing = false;
@@ -98,6 +99,7 @@ class Thread {
   void complete_birth();
   void on_boundary(Stop::Kind kind);
   void on_trap(bool is_asked);
+  Task choose_handler();
   void end_call();
   void park_after_call();
   void note_news();
