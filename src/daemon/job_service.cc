@@ -71,7 +71,8 @@ void add_progress(JobRow& row, const progress::Collector::Summaries* summaries) 
   row.activity = summary.activity;
   if (row.waiting_for.empty()) row.waiting_for = summary.hindrance;
   const std::optional<std::uint32_t> limit = row.record.settings.cores.value;
-  if (row.waiting_for.empty() && limit && summary.activity.queued != 0 && summary.activity.cores_held == 0)
+  if (row.waiting_for.empty() && limit && summary.activity.queued != 0 && summary.activity.cores_held == 0 &&
+      *limit < std::max(summary.activity.narrowest, 1U))
     row.waiting_for = fmt::format("room within its limit of {} cores; see 'vp limit'", *limit);
 }
 

@@ -16,21 +16,13 @@ Witness::Witness(Roster& roster, Timers& timers, Post& post, Kernel& kernel, roo
         tell_uses();
       }) {
   room::RoomHooks& hooks = room.hooks();
-  add_listener(hooks.began, std::bind_front(&Witness::on_began, this));
+  add_listener(hooks.began, [this](Vproc& process, const std::string&) { on_began(process); });
   add_listener(hooks.arrived, [this](Vproc& process, const std::string&) { on_arrived(process); });
   add_listener(hooks.departed, std::bind_front(&Witness::on_departed, this));
   add_listener(hooks.ended,
                [this](Vproc& process, const std::string&, Status status) { on_ended(process, status); });
-  add_listener(hooks.refused,
-               [this](const Vproc& process, const std::string& command, const NeedFacts& need) {
-                 tell_end(process.job(), {.pid = process.pid().number,
-                                          .need = need,
-                                          .command = command,
-                                          .as_of = room_.wall_time(),
-                                          .node = roster_.here(),
-                                          .machine = roster_.machine(),
-                                          .status = Status::exited(1)});
-               });
+  add_listener(hooks.unmet,
+               [this](const Vproc& process, const Attempt& attempt) { tell_end(process.job(), attempt); });
   // A program may have been at its largest between two readings, or have ended before the first.
   add_listener(hooks.tenant_ended, [this](const Vproc& tenant) {
     if (Running* running = find(tenant)) note_use(*running, 0, Kernel::usage_of(tenant).max_rss_kib << 10);
@@ -46,10 +38,9 @@ Witness::Witness(Roster& roster, Timers& timers, Post& post, Kernel& kernel, roo
   greet_new_coordinators();
 }
 
-void Witness::on_began(Vproc& process, const std::string& command) {
+void Witness::on_began(Vproc& process) {
   Attempt& attempt = Kernel::attempt_of(process);
-  attempt = {
-      .pid = process.pid().number, .need = attempt.need, .command = command, .started = room_.wall_time()};
+  attempt.started = room_.wall_time();
   attempt.as_of = *attempt.started;
   follow(process);
 }

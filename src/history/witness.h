@@ -25,7 +25,7 @@ class Witness {
     bool has_untold_use = false;
   };
 
-  void on_began(Vproc& process, const std::string& command);
+  void on_began(Vproc& process);
   void on_arrived(Vproc& process);
   void on_departed(Vproc& process);
   void on_ended(Vproc& process, Status status);

@@ -30,6 +30,7 @@ void Activity::add(const Activity& more) {
   cores_held += more.cores_held;
   memory_held += more.memory_held;
   memory += more.memory;
+  narrowest = std::min(narrowest, more.narrowest);
 }
 
 }  // namespace vproc

@@ -48,6 +48,7 @@ struct Activity {
   std::uint64_t queued = 0;
   std::uint64_t cores_held = 0, memory_held = 0;  // By its needs.
   std::uint64_t memory = 0;                       // Resident bytes of its real programs.
+  std::uint32_t narrowest = UINT32_MAX;           // The fewest cores that any of the queued needs wants.
 
   void add(const Activity& more);
   bool operator==(const Activity&) const = default;

@@ -28,9 +28,9 @@ Reporter::Reporter(Roster& roster, Timers& timers, Post& post, Kernel& kernel, r
     ++change(process.job().id, 0s).share.tally.begun;
     note_running(process);
   });
-  add_listener(hooks.refused, [this](const Vproc& process, const std::string&, const NeedFacts&) {
-    ++change(process.job().id, 0s).share.tally.begun;
-    note_end(process, Status::exited(1));
+  add_listener(hooks.unmet, [this](const Vproc& process, const Attempt& attempt) {
+    if (!attempt.started) ++change(process.job().id, 0s).share.tally.begun;
+    note_end(process, *attempt.status);
   });
   add_listener(hooks.ended, [this](const Vproc& process, const std::string&, Status status) {
     note_gone(process);
@@ -101,7 +101,8 @@ void Reporter::look_at_room(JobId job, Activity& activity) const {
   for (const auto& [id, hold] : room_.holds().all()) {
     if (hold.demand.job == job && !hold.tenants.empty()) held = held + hold.amount;
   }
-  activity = {room_.queue().size_of(job), held.cores, held.memory, activity.memory};
+  activity = {room_.queue().size_of(job), held.cores, held.memory, activity.memory,
+              room_.queue().narrowest_of(job)};
 }
 
 bool Reporter::is_blocked(const room::Hold& hold) const {

@@ -59,6 +59,14 @@ std::size_t Queue::size_of(JobId job) const {
   return size;
 }
 
+std::uint32_t Queue::narrowest_of(JobId job) const {
+  std::uint32_t cores = UINT32_MAX;
+  for (auto line = lines_.lower_bound(before_all_of(job)); line != lines_.end() && line->first.job == job;
+       ++line)
+    cores = std::min(cores, line->first.need.cores);
+  return cores;
+}
+
 std::map<Pid, StandardPipes> Queue::first_on_pipes(JobId job) const {
   constexpr std::size_t most = 64;
   std::map<Pid, StandardPipes> found;

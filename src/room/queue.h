@@ -63,6 +63,7 @@ class Queue {
   std::size_t size() const { return size_; }
   bool has_any_of(JobId job) const;
   std::size_t size_of(JobId job) const;
+  std::uint32_t narrowest_of(JobId job) const;  // In cores. UINT32_MAX if none of the job's waits here.
   // Those among the first of the job's in each line that read or write a pipe.
   std::map<Pid, StandardPipes> first_on_pipes(JobId job) const;
 

@@ -108,12 +108,20 @@ Room::Answer Room::ask(Place& place, Vproc& process, const Request& request) {
   if (place.range() != Place::Range::farm) demand.reach.machine = roster_.machine();
   if (place.range() == Place::Range::node) demand.reach.node = roster_.here();
   if (std::string reason = obstacle(demand, request.is_first); !reason.empty()) {
-    if (hooks_.refused) hooks_.refused(process, request.command(), request.record().need);
+    give_up(process, request.record(), Status::exited(1));
     return {State::failed, std::move(reason)};
   }
   place.pipes = request.pipes;
   queue_.join(place, process, demand, request.seniority);
   return {};
+}
+
+void Room::give_up(Vproc& process, Attempt record, Status status) const {
+  record.as_of = std::max(wall_time(), record.as_of);
+  record.node = roster_.here();
+  record.machine = roster_.machine();
+  record.status = status;
+  if (hooks_.unmet) hooks_.unmet(process, record);
 }
 
 const Member* Room::latest_of(NodeId node) const {
@@ -155,14 +163,14 @@ Room::Answer Room::begin(Vproc& process, Tenancy tenancy, const Request& request
   const Hold* hold = holds_.find(tenancy.hold);
   if (hold == nullptr) return {};
   tenancy.is_on_its_way = false;
-  tenancy.command = request.command();
   tenancy.pipes = request.pipes;
   tenancy.attempt = request.record();
+  tenancy.command = tenancy.attempt->command;
   tenancy.attempt->need.memory = hold->amount.memory;
   tenancy.asker = process.pid().number;
   lease(process, tenancy, request);
   if (hooks_.entered) hooks_.entered(process, tenancy.hold, *hold);
-  if (const auto& hook = request.was_put_back ? hooks_.arrived : hooks_.began)
+  if (const auto& hook = tenancy.attempt->started ? hooks_.arrived : hooks_.began)
     hook(process, *tenancy.command);
   Devices devices = hold->devices;
   for (const auto& [kind, count] : roster_.find(roster_.here())->capacity.devices.or_blank())

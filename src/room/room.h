@@ -28,8 +28,9 @@ struct RoomHooks {
   // The same process has moved here, or away.
   std::function<void(Vproc& process, const std::string& command)> arrived;
   std::function<void(Vproc& process)> departed;
-  // No node could meet it.
-  std::function<void(Vproc& process, const std::string& command, const NeedFacts& need)> refused;
+  // An attempt has ended with no room: no node could meet it, or it had been put back, and did not begin
+  // again.
+  std::function<void(Vproc& process, const Attempt& attempt)> unmet;
   std::function<void(Vproc& tenant)> tenant_ended;  // For each of a need's processes, and before `ended`.
   // Another node, or this one, has room for a need that is waiting or running here.
   std::function<void(JobId job, Incarnation host)> granted;
@@ -62,14 +63,12 @@ class Room final : private RoomKeeper {
     int niceness = 0;
     Seniority seniority;  // Of the process itself, or of the parent that retries it.
     bool is_attempt = false;
-    bool is_first = false;  // The process has not waited before, on any node.
-    std::function<std::string()> command;
-    std::function<Attempt()> record = [] { return Attempt(); };
+    bool is_first = false;            // The process has not waited before, on any node.
+    std::function<Attempt()> record;  // It has started if the need has been put back.
     StandardPipes pipes;
     std::set<std::string> avoided;       // Machines.
     std::vector<std::string> failed_on;  // As in Reach.
     Terms terms;
-    bool was_put_back = false;
   };
   struct Answer {
     enum class State : std::uint8_t { waiting, granted, failed } state = State::waiting;
@@ -89,6 +88,8 @@ class Room final : private RoomKeeper {
   // Sends it back to the queue, if it has a way and that could help with the error. Its pproc is then
   // replaced.
   bool put_back(Vproc& process, int error);
+  // For a process that waits for room no longer, and has none. `record` is that of its request.
+  void give_up(Vproc& process, Attempt record, Status status) const;
   // Has the needs that are queued beside a tenant's parent pass over this machine for a while.
   void warn_of_this_machine(const Vproc& tenant);
   // Only a few are woken at a time, so that thousands may poll in this way.

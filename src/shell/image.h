@@ -37,9 +37,8 @@ struct Wish {
   bool is_attempt = false;             // That process is its parent, and may retry it.
   NodeId followed = no_node;           // Where its parent was when it last looked.
   bool has_asked = false;
-  bool was_put_back = false;      // It has had room where its program could not be started.
-  Box<Attempt> record;            // From that time.
-  bool may_resume = false;        // An earlier attempt was cut short, and may have left a checkpoint.
+  Box<Attempt> record;      // If it has had room where its command could not be started, and was put back.
+  bool may_resume = false;  // An earlier attempt was cut short, and may have left a checkpoint.
   Box<std::string> first_inputs;  // Their stamps from before the first attempt, empty if they had none.
   Dependence dependence = Dependence::none;
   std::vector<UnlikeMachine> passed_over;

@@ -148,7 +148,7 @@ std::optional<std::string> Waiter::waits_for() const {
 // One inside another is no attempt of its own, and one that was put back is in the history already.
 std::optional<NeedFacts> Waiter::queued_need() const {
   const bool is_inner = room::room_of(*self_) && !Kernel::tenancy_of(*self_)->is_on_its_way;
-  return is_inner || wish_.was_put_back ? std::nullopt : std::optional(facts());
+  return is_inner || wish_.record ? std::nullopt : std::optional(facts());
 }
 
 NeedFacts Waiter::facts() const {
@@ -156,6 +156,16 @@ NeedFacts Waiter::facts() const {
   const std::string& folder = state_.settings->folder.path;
   if (!log.empty() && !log.starts_with('/')) log = fmt::format("{}/{}", folder == "/" ? "" : folder, log);
   return {name, log.substr(0, PATH_MAX), wish_.number, wish_.queued, wish_.need.cores, wish_.need.memory};
+}
+
+Attempt Waiter::record() const {
+  return wish_.record ? *wish_.record : Attempt{self_->pid().number, facts(), command_words()};
+}
+
+void Waiter::give_up(Status status) {
+  place_.leave();
+  if (std::optional<Attempt> begun = wish_.record.take())
+    services_.room.give_up(*self_, std::move(*begun), status);
 }
 
 bool Waiter::settle_in() {
@@ -254,16 +264,15 @@ void Waiter::run() {
   const bool is_first = !std::exchange(wish_.has_asked, true);
   const StandardPipes pipes{Streams::pipe_number(state_.descriptors.get(0)),
                             Streams::pipe_number(state_.descriptors.get(1))};
-  const room::Room::Answer answer =
-      services_.room.ask(place_, *self_,
-                         {wish_.need, std::clamp(state_.settings->niceness, -20, 19), wish_.seniority,
-                          wish_.is_attempt, is_first, [this] { return command_words(); },
-                          [this] { return wish_.record ? *wish_.record : Attempt{.need = facts()}; }, pipes,
-                          std::move(avoided), wish_.failed_on, wish_.terms, wish_.was_put_back});
+  const room::Room::Answer answer = services_.room.ask(
+      place_, *self_,
+      {wish_.need, std::clamp(state_.settings->niceness, -20, 19), wish_.seniority, wish_.is_attempt,
+       is_first, [this] { return record(); }, pipes, std::move(avoided), wish_.failed_on, wish_.terms});
+  if (answer.state == room::Room::Answer::State::waiting) return;
+  const bool was_put_back = wish_.record.take().has_value();  // The room answers for that attempt now.
   if (answer.state == room::Room::Answer::State::failed && !wish_.passed_over.empty())
     return fail(wish_.passed_over.back().why + ", and no other can meet the need", 1);
   if (answer.state == room::Room::Answer::State::failed) return fail(answer.reason, 1);
-  if (answer.state != room::Room::Answer::State::granted) return;
   if (is_outermost && wish_.dependence == Dependence::folder_and_program) open_way_back();
   for (const auto& [name, value] : room::variables_for(answer.devices)) {
     const Name variable(name);
@@ -272,7 +281,7 @@ void Waiter::run() {
   const bool follows_lost_attempt = self_->job().attempt > 1 && wish_.deed && wish_.deed->may_resume == true;
   if (are_inputs_same_ == true || follows_lost_attempt)
     state_.variables.put({resume_name.text, Text::of(1), resume_name.hash, true, true});
-  if (wish_.deed && !wish_.was_put_back) DeedChecks::pledge(as_subject(), *wish_.deed);
+  if (wish_.deed && !was_put_back) DeedChecks::pledge(as_subject(), *wish_.deed);
   if (const std::string& log = wish_.labels.or_blank().log; !log.empty()) put_first(state_, log);
   self_->exec(std::make_unique<Shell>(services_, std::move(state_)));
 }
@@ -287,7 +296,6 @@ State Waiter::copy_of_state() {
 // A real program's host takes over all signals before it knows that the program can be started.
 void Waiter::open_way_back() {
   const auto kept = std::make_shared<NeedState>(copy_of_state(), wish_);
-  kept->wish.was_put_back = true;
   kept->wish.record = Kernel::attempt_of(*self_);
   kept->wish.record->is_away = true;
   kept->wish.followed = no_node;
@@ -306,7 +314,7 @@ void Waiter::open_way_back() {
 }
 
 void Waiter::fail(std::string_view reason, int status) {
-  place_.leave();
+  give_up(Status::exited(status));
   const std::string message = fmt::format("need: {}: {}", join(state_.arguments.list().first(1), 80), reason);
   self_->exec(speaker(services_, std::move(state_), message, status));
 }
@@ -322,7 +330,7 @@ void Waiter::on_found_tied() {
 }
 
 bool Waiter::finish() {
-  place_.leave();
+  give_up(Kernel::death_of(*self_));
   return Shell::finish();
 }
 

@@ -44,6 +44,8 @@ class Waiter : public Shell {
 
  private:
   NeedFacts facts() const;
+  Attempt record() const;
+  void give_up(Status status);
   bool may_begin_here();
   bool has_room_here() const;
   bool has_stamped_inputs();

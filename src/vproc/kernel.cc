@@ -175,6 +175,10 @@ bool Kernel::is_stopped(const Vproc& resident) {
   return static_cast<const Resident&>(resident).pv.stopped_by != 0;
 }
 
+Status Kernel::death_of(const Vproc& dead) {
+  return static_cast<const Resident&>(dead).state.death().value();
+}
+
 bool Kernel::has_died(const Vproc& resident) {
   return static_cast<const Resident&>(resident).state.has_died();
 }

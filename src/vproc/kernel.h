@@ -211,6 +211,7 @@ class Kernel {
   static bool is_running(const Vproc& resident);
   static bool is_stopped(const Vproc& resident);
   static bool has_died(const Vproc& resident);
+  static Status death_of(const Vproc& dead);
   // To whom the SIGSTOP that holds the process was sent, if one does.
   static std::optional<SignalInfo::Audience> sigstop_of(const Vproc& resident);
   static const Tenancy* tenancy_of(const Vproc& resident);  // Null for most processes.

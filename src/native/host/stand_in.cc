@@ -160,7 +160,10 @@ void StandIn::send_start(Image image) {
 }
 
 void StandIn::fail_to_start(int error) {
-  if (may_act() && services_->node.room().put_back(*self_, error)) return;
+  if (may_act() && services_->node.room().put_back(*self_, error)) {
+    state_.order = Order::finish;  // What else the agent has sent must not change the process that now waits.
+    return;
+  }
   const std::string why = fmt::format("a program could not be started: {}", describe_errno(error));
   if (state_.order == Order::run)
     services_->node.kernel().add_notice(self_->job().id,
