@@ -51,9 +51,9 @@ That left another job's appends to the same log ([streams-600](bugs/streams-600.
 | **The gateway watches the inode, and gives permits of 250 ms** | A new keeper waits for one permit at most, and never for a client. The client then compares the keeper's file with its own, and sends its appends there |
 
 The path comes from the keeper, and the client's own job opens it, so no right is gained. If it cannot, or the gateway is lost with an append in flight, the job fails aloud.
-A first version awaited the registrar for ever, and so hung beside a machine with no data path, whose muster never ended. If the registrar lists no keeper and has awaited its muster for 1 s, the gateway now gives permits on trust, and the job fails if a keeper is then named. That leaves [streams-610](bugs/streams-610.md).
+For a while the gateway gave permits on trust, once a new registrar had awaited its muster for 1 s. That lost lines ([streams-610](bugs/streams-610.md)), so the client now waits.
 Each of its own appends is flushed as it is made. If one returns after its permit has run out, the client asks again before it answers, and the job fails if a keeper has come.
-A client whose job has been killed while it was stopped writes what it still holds with no permit. Two clients that append to one file with no keeper are as on NFS.
+It goes on asking for permits after its job has ended. Two clients that append to one file with no keeper are as on NFS.
 
 ## Times
 

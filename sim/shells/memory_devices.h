@@ -4,7 +4,9 @@
 #include <cerrno>
 #include <limits>
 
+#include "sim/shells/memory_files.h"
 #include "streams/client_streams.h"
+#include "streams/protocol.h"
 
 namespace vproc::sim {
 
@@ -29,8 +31,25 @@ struct MemoryDevices final : ClientDevices {
     data = data.substr(0, room);
     room -= data.size();
     (channel == Channel::error ? errors : output).append(data);
+    if (is_file(channel)) {
+      log->write(log_size_seen, data);
+      log_size_seen += data.size();
+    }
     return data.size();
   }
+
+  std::optional<streams::Answer> perform(const streams::ClientRequest& request) override {
+    if (!is_file(request.channel)) return ClientDevices::perform(request);
+    log_size_seen = log->bytes.size();
+    return streams::Answer{.data = encode(OpenFileStatus{log->status()})};
+  }
+  bool is_file(Channel channel) const override { return log != nullptr && channel == Channel::output; }
+  bool appends(Channel channel, std::uint32_t) const override { return is_file(channel); }
+  std::uint64_t inode_of_file(Channel channel) const override { return is_file(channel) ? log->number : 0; }
+  bool lead_to_one_place(Channel first, Channel second) const override {
+    return is_file(first) == is_file(second);
+  }
+  Instant now() const override { return clock(); }
 
   bool is_terminal(Channel) const override { return on_terminal; }
   TerminalModes modes() override { return terminal.modes; }
@@ -45,6 +64,10 @@ struct MemoryDevices final : ClientDevices {
   int write_error = 0;
   bool on_terminal = false;
   TerminalState terminal;
+  std::function<Instant()> clock = [] { return Instant(); };
+  // If it is set, the output is appended to it too, at the size that this machine saw last.
+  std::shared_ptr<Disk::Inode> log;
+  std::size_t log_size_seen = 0;
 };
 
 }  // namespace vproc::sim

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/callbacks.h"
+#include "streams/protocol.h"
 
 namespace vproc::sim {
 namespace {
@@ -19,6 +20,16 @@ std::string normal(const std::string& path) {
 }
 
 }  // namespace
+
+FileStatus Disk::Inode::status() const {
+  return {.mode = S_IFREG | 0644, .size = bytes.size(), .inode = number, .modified_ns = changes};
+}
+
+void Disk::Inode::write(std::size_t offset, std::string_view data) {
+  bytes.resize(std::max(bytes.size(), offset));
+  bytes.replace(offset, data.size(), data);
+  ++changes;
+}
 
 std::shared_ptr<Disk::Inode> Disk::find(const std::string& path) const {
   const auto found = files_.find(normal(path));
@@ -57,11 +68,9 @@ class MemoryFiles::OpenFile final : public File {
   }
 
   void write(std::string data, FileCallback<std::size_t> done) override {
-    std::string& bytes = inode_->bytes;
     if ((place_.flags & O_APPEND) != 0)
-      place_.offset = files_.shared_.caches_sizes ? size_seen() : bytes.size();
-    bytes.resize(std::max(bytes.size(), place_.offset));
-    bytes.replace(place_.offset, data.size(), data);
+      place_.offset = files_.shared_.caches_sizes ? size_seen() : inode_->bytes.size();
+    inode_->write(place_.offset, data);
     place_.offset += data.size();
     size_seen() = std::max(size_seen(), place_.offset);
     files_.answer(std::move(done), data.size());
@@ -76,6 +85,9 @@ class MemoryFiles::OpenFile final : public File {
   }
 
   void call(FileCall call, FileCallback<std::string> done) override {
+    if (call.kind == FileCall::Kind::describe)
+      return files_.answer(std::move(done),
+                           encode(OpenFileStatus{inode_->status(), place_.flags, place_.path}));
     if (call.kind != FileCall::Kind::set_aside) return File::call(std::move(call), std::move(done));
     if (std::string& bytes = aside_[call.size]; bytes.size() >= call.offset)
       bytes.replace(call.offset, bytes.npos, call.data);
@@ -123,8 +135,7 @@ void MemoryFiles::open(const Job&, std::string path, int flags, std::uint32_t,
 
 OrErrno<FileStatus> MemoryFiles::status_of(const std::string& path) const {
   if (path.ends_with('/') && disk_for(path).find(path)) return tl::unexpected(ENOTDIR);
-  if (const auto inode = disk_for(path).find(path))
-    return FileStatus{.mode = S_IFREG | 0644, .size = inode->bytes.size(), .inode = inode->number};
+  if (const auto inode = disk_for(path).find(path)) return inode->status();
   if (disk_for(path).list(path)) return FileStatus{.mode = S_IFDIR | 0755};
   if (path == "/dev/null") return FileStatus{.mode = S_IFCHR | 0666};
   return tl::unexpected(ENOENT);

@@ -14,6 +14,10 @@ class Disk {
     std::uint64_t number = 0;
     std::string bytes;
     std::map<const Disk*, std::size_t> size_seen;  // By each machine, which is named by its own disk.
+    std::int64_t changes = 0;
+
+    FileStatus status() const;
+    void write(std::size_t offset, std::string_view data);
   };
 
   std::shared_ptr<Inode> find(const std::string& path) const;

@@ -66,7 +66,7 @@ std::shared_ptr<ShellCluster::Layers> ShellCluster::equip(Node& node) {
   hooks.moved = [this](const Vproc&, NodeId) { ++moves_; };
   hooks.noticed = [this](JobId, const Notice& notice, const auto&...) { notices_.add(notice); };
   hooks.leader_exited = [this, &streams = layers->streams](const LeaderExit& exit) {
-    status_ = exit.status;
+    if (exit.job == job_) status_ = exit.status;
     streams.leader_exited(exit);
   };
   layers->streams.hooks().locate_client = [this](JobId, const auto& done) { done(place_); };
@@ -95,6 +95,16 @@ void ShellCluster::start(const MakeLeader& make_leader, NodeId node) {
     reconnect(node, Attaching::first);
   });
   cluster_.run_until([&] { return job_ != JobId{}; }, 10s);
+}
+
+void ShellCluster::start_another(std::string script, NodeId node) {
+  INVARIANT(cluster_.await_ready(), "the simulated cluster does not start");
+  cluster_.on(node, [this, node, script = std::move(script)](Node& here) {
+    ShellHost& shell = cluster_.layers<Layers>(node).shell;
+    auto leader = shell.start({.arguments = {"vsh", "-c", script}, .directory = "/tmp"});
+    INVARIANT(here.kernel().start_job({.uid = Uid{1000}}, std::move(leader)).has_value(),
+              "a job does not start");
+  });
 }
 
 void ShellCluster::reconnect(NodeId node, Attaching attaching) {

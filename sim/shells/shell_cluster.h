@@ -31,6 +31,7 @@ class ShellCluster {
   void start(std::string script, NodeId node = NodeId{1});
   using MakeLeader = std::function<std::unique_ptr<Pproc>(Streams&, ShellHost&, Descriptors)>;
   void start(const MakeLeader& make_leader, NodeId node = NodeId{1});
+  void start_another(std::string script, NodeId node);  // A further job, which has no client.
   JobId job() const { return job_; }
   const std::optional<Status>& status() const { return status_; }  // The leader's, unless it was lost.
   const Notices& notices() const { return notices_; }

@@ -82,10 +82,10 @@ Foreground::Foreground(client::Client& cluster, Keys keys)
 }
 
 int Foreground::run_to_end() {
-  bool has_left_gateway = false;
+  bool seeks_permits = false;
   while (!is_done()) {
-    if (status_ && !std::exchange(has_left_gateway, true)) {
-      streams_.leave_gateway();
+    if (status_ && streams_.awaits_gateway() && !std::exchange(seeks_permits, true)) {
+      seek_permits();
     } else if (devices_.wants_line()) {
       devices_.edit_line();
     } else {
@@ -96,6 +96,13 @@ int Foreground::run_to_end() {
   const int status = finish();
   pass_on_ctrl_c();
   return status;
+}
+
+// A job may end before its output is in our file: if it is killed while we are stopped, or its node is lost.
+void Foreground::seek_permits() {
+  cluster_.start(
+      client::SeekPermits{}, [this](const client::StreamFrame& frame) { streams_.receive(frame.bytes); },
+      [this](const Answer<client::Done>&) { streams_.leave_gateway(); }, client::IfLost::repeat);
 }
 
 // The record of a job that has ended for want of its first process, once its next attempt has been decided.
@@ -432,6 +439,8 @@ void Foreground::on_suspending(bool has_begun) {
 }
 
 std::string Foreground::reason_for_waiting() const {
+  if (streams_.awaits_gateway() && !cluster_.is_out_of_touch())
+    return "the cluster to say whether another job appends to the file that takes this one's output";
   if (status_) return "the job's last output to be read. Another Ctrl-C drops it";
   if (cluster_.is_out_of_touch()) return "";
   return relay_.awaits_record_of_stop() ? "the cluster to record that the job is stopped, so that it is kept"

@@ -45,6 +45,7 @@ class Foreground {
   void follow_output();
   void copy_output();
   void await_output_file();
+  void seek_permits();
   void change_node(std::function<void()> then);
   void take(const Notices& notices);
   void on_frame(std::string_view frame);

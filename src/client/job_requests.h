@@ -124,6 +124,13 @@ struct ResumeJob {
   JobId job;
 };
 
+// For a client whose job has ended, and that still has output to append to a file. It is not answered.
+struct SeekPermits {
+  static constexpr std::string_view name = "seek permits";
+  using Item = StreamFrame;
+  using Reply = Done;
+};
+
 // On a further connection, to the client's own node or to another. For as long as that is open, the client
 // has not vanished, though it may be stopped, and its own connection reset or its node dead. It is not
 // answered.

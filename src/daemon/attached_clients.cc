@@ -85,16 +85,16 @@ AttachedClients::AttachedClients(Sessions& sessions, Ledger& ledger, Streams& st
       terminals_(node_.roster(), node_.timers(), node_.post(), ledger) {
   sessions.on<client::StreamFrame>(
       [this](Session& session, client::StreamFrame frame, const auto&) {
-        const auto& clients = retiring_.contains(&session) ? retiring_ : attachments_;
-        const auto attachment = clients.find(&session);
-        if (attachment == clients.end() || attachment->second->streams == nullptr) return;
-        if (attachment->second->streams->receive(frame.bytes)) return;
+        Attachment* streams = streams_of(session);
+        if (streams == nullptr || streams->receive(frame.bytes)) return;
         session.dismiss({Error::invalid, "the node got a damaged stream frame"});
       },
       Sessions::notices_only);
   sessions.on<client::ClientStops>([this](Session& session, auto request, const auto& call) {
     note_stop(session, request.stopped, call);
   });
+  sessions.on<client::SeekPermits>(
+      [this](Session& session, auto, const auto& call) { give_permits(session, call); }, 1);
   sessions.on<client::StandBy>(std::bind_front(&AttachedClients::stand_by, this), 1);
   sessions.on<client::ClientExited>(
       [this](Session& session, auto, const auto& call) { note_exit(session, call); }, 1);
@@ -120,6 +120,20 @@ AttachedClients::AttachedClients(Sessions& sessions, Ledger& ledger, Streams& st
 }
 
 AttachedClients::~AttachedClients() = default;
+
+Attachment* AttachedClients::streams_of(const Session& session) const {
+  if (const auto seeker = permit_seekers_.find(&session); seeker != permit_seekers_.end())
+    return seeker->second.get();
+  const auto& clients = retiring_.contains(&session) ? retiring_ : attachments_;
+  const auto client = clients.find(&session);
+  return client != clients.end() ? client->second->streams.get() : nullptr;
+}
+
+void AttachedClients::give_permits(const Session& session, const ClientCall<client::SeekPermits>& call) {
+  permit_seekers_[&session] = streams_.attach(
+      {}, [call](std::string bytes) { call.send(client::StreamFrame{bytes}); }, Attaching::after_the_end);
+  call.on_abandoned([this, &session] { permit_seekers_.erase(&session); });
+}
 
 void AttachedClients::serve_terminals(Sessions& sessions) {
   sessions.on<client::NoteTerminal>(

@@ -65,6 +65,8 @@ class AttachedClients {
   bool has_witness(const JobRecord& job) const;
   void turn_out(const Session& session, client::ClientToken successor, NodeId its_node);
   void detach(const Session& session, const ClientCall<client::DetachJob>& call);
+  Attachment* streams_of(const Session& session) const;  // Or null.
+  void give_permits(const Session& session, const ClientCall<client::SeekPermits>& call);
   void note_exit(const Session& witness, const ClientCall<client::ClientExited>& call);
   void vacate(const Session& session);
   void add_vacancy(const JobRecord& job, bool fell_silent, Duration delay);
@@ -85,6 +87,7 @@ class AttachedClients {
   std::map<const Session*, std::unique_ptr<Client>> attachments_;
   // Those that have been replaced, and have yet to say what output they have taken.
   std::map<const Session*, std::unique_ptr<Client>> retiring_;
+  std::map<const Session*, std::unique_ptr<Attachment>> permit_seekers_;
   std::list<Vacancy> vacancies_;
 };
 

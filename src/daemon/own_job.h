@@ -34,7 +34,7 @@ bool keeps_to_own_job(const Request& request, std::optional<JobId> own) {
     return own && request.scope.kind == Scope::Kind::group;
   } else {
     return is_one_of<Request, Ping, StreamFrame, ClientStops, NoteInput, NoteTerminal, DetachJob,
-                     ClientExited, ListNodes>;
+                     ClientExited, ListNodes, SeekPermits>;
   }
 }
 

@@ -52,8 +52,8 @@ struct StreamHooks {
 };
 
 // A job's first connection has had all its output, in order. A later one may find some of it still on its
-// way.
-enum class Attaching : std::uint8_t { first, again };
+// way. One that is made after the job's end names no job, and only gives permits: see own_appends.h.
+enum class Attaching : std::uint8_t { first, again, after_the_end };
 
 // A client's connection to this node, for one job. Destroy it when the connection ends or the client is
 // replaced, and before the Streams.

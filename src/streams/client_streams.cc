@@ -779,6 +779,10 @@ void ClientStreams::treat_outputs_as_pipes() { home_->serves_files_ = false; }
 bool ClientStreams::receive(std::string_view frame) { return home_->receive(frame); }
 void ClientStreams::on_ready() { home_->on_ready(); }
 
+bool ClientStreams::awaits_gateway() const {
+  return std::ranges::any_of(home_->places_, &Home::Place::awaits_gateway);
+}
+
 void ClientStreams::leave_gateway() {
   for (Home::Place& place : home_->places_) place.appends.leave_gateway();
   home_->flush();

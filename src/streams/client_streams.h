@@ -94,7 +94,8 @@ class ClientStreams {
   // Takes a frame from the Attachment. False if it is damaged.
   bool receive(std::string_view frame);
   void on_ready();
-  void leave_gateway();  // No more frames will come.
+  bool awaits_gateway() const;  // An append to a file cannot go on without its answer.
+  void leave_gateway();         // No more frames will come.
 
   // Whether the devices have taken all the output accepted so far. Once the job has ended no more can come,
   // and the client may exit as soon as this is true.

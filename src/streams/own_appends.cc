@@ -34,7 +34,8 @@ OwnAppends::Way OwnAppends::route(ClientDevices& devices, const Write& write, co
   if (kept != nullptr) return go_by_keeper(devices, write, ask, *kept);
 
   const auto* permit = std::get_if<Permitted>(&state_);
-  if (has_left_gateway_ || (permit != nullptr && devices.now() < permit->until)) return ByItself{};
+  if (permit != nullptr && devices.now() < permit->until) return ByItself{};
+  if (has_left_gateway_) return appends::Appended{EIO};
   return ask_for_permit(devices, write.channel, ask);
 }
 
@@ -44,7 +45,8 @@ OwnAppends::Way OwnAppends::confirm(ClientDevices& devices, const Write& write, 
     has_overrun_ =
         permit != nullptr && devices.now() >= permit->until && devices.appends(write.channel, write.opening);
   }
-  if (!has_overrun_ || has_left_gateway_) return ByItself{};
+  if (!has_overrun_) return ByItself{};
+  if (has_left_gateway_) return appends::Appended{EIO};
   const auto* asking = std::get_if<Asking>(&state_);
   if (asking == nullptr) return ask_for_permit(devices, write.channel, ask);
   if (const auto wait = weigh_answer(devices, write.channel, *asking)) return *wait;
@@ -56,7 +58,7 @@ OwnAppends::Way OwnAppends::ask_for_permit(ClientDevices& devices, Channel chann
   const std::optional<FileStatus> before = status_of(devices, channel);
   if (!before) return AwaitsDevice{};
   const appends::AskPermit question{devices.inode_of_file(channel), life_,
-                                    std::holds_alternative<Permitted>(state_)};
+                                    std::holds_alternative<Permitted>(state_), ++last_question_};
   state_ = Asking{*before, devices.now()};
   ask(question);
   return AwaitsGateway{};
@@ -100,7 +102,7 @@ void OwnAppends::on(const appends::News& news) {
   auto* kept = std::get_if<Kept>(&state_);
   const bool is_appending = kept != nullptr && kept->has_asked;
   const Overloaded take{[&](const appends::Permit& permit) {
-                          if (asking != nullptr) asking->answer = permit;
+                          if (asking != nullptr && permit.question == last_question_) asking->answer = permit;
                         },
                         [&](const appends::Appended& appended) {
                           if (appended.error == ask_again) {

@@ -29,7 +29,7 @@ class OwnAppends {
   // AwaitsDevice until it is known whether a keeper has come, and an error if one has.
   Way confirm(ClientDevices& devices, const Write& write, const Ask& ask);
   void on(const appends::News& news);
-  void leave_gateway();
+  void leave_gateway();  // For good. An append that needs a permit then fails.
 
  private:
   struct Unasked {};
@@ -53,6 +53,7 @@ class OwnAppends {
 
   std::variant<Unasked, Asking, Permitted, Kept> state_;
   Duration life_ = appends::shortest_permit;
+  Token last_question_ = 0;
   bool has_left_gateway_ = false;
   bool has_overrun_ = false;
 };

@@ -374,6 +374,7 @@ struct AskPermit {
   std::uint64_t inode = 0;
   Duration life{};
   bool is_renewal = false;  // The client's file was none of the last answer's `logs`.
+  Token number = 0;
 };
 struct AskKeeper {
   std::uint32_t log = 0;  // Among the last answer's.
@@ -388,6 +389,7 @@ struct Question {
 struct Permit {
   std::vector<FileStatus> logs;  // Those with that inode which have keepers. The permit is not for them.
   bool is_endless = false;
+  Token question = 0;
 };
 struct Appended {
   int error = 0;

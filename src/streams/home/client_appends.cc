@@ -9,9 +9,7 @@
 namespace vproc::streams {
 namespace {
 
-constexpr Duration job_patience = 250ms, registrar_patience = 1s;
-// A registrar that is silent for longer has heartbeats but no data path.
-constexpr Duration longest_verdict = 11s;
+constexpr Duration job_patience = 250ms;
 constexpr int most_job_questions = 40;
 
 }  // namespace
@@ -42,14 +40,13 @@ class ClientAppends::Place {
 
   void on(const appends::AskPermit& question) {
     if (call_ != nullptr) return;
-    if (!owner_.logs_.are_machines_apart()) return tell(appends::Permit{.is_endless = true});
+    if (!owner_.logs_.are_machines_apart())
+      return tell(appends::Permit{.is_endless = true, .question = question.number});
     const bool is_watched = ticket_ != 0 && !question_ && !recall_timer_.is_set();
     question_ = question;
     if (question.is_renewal && is_watched) return permit({});
     inode_ = question.inode;
-    asked_at_ = owner_.timers_.now();
     begin_watch();
-    registrar_timer_.set(registrar_patience);
   }
 
   void on(appends::AskKeeper append) {
@@ -78,29 +75,10 @@ class ClientAppends::Place {
   void begin_watch() {
     end_watch();
     const auto recalled = [this] {
-      if (question_ || is_on_trust_) return begin_watch();
+      if (question_) return begin_watch();
       recall_timer_.set(std::max(permitted_until_ - owner_.timers_.now(), Duration()));
     };
-    ticket_ = owner_.logs_.watch(inode_, {std::bind_front(&Place::on_found, this), recalled});
-  }
-
-  // Nearly no such file has a keeper, and a job's output must not wait for nodes that it has nothing to do
-  // with. So the client goes ahead, and its job fails if there turns out to be one.
-  void permit_on_trust() {
-    if (!question_ || !logs_.empty()) return;
-    const Logs::Awaited awaited = owner_.logs_.awaited_by(ticket_);
-    const bool has_no_path =
-        awaited == Logs::Awaited::registrar && owner_.timers_.now() - asked_at_ >= longest_verdict;
-    if (awaited != Logs::Awaited::muster && !has_no_path) return registrar_timer_.set(registrar_patience);
-    is_on_trust_ = true;
-    permit({});
-  }
-
-  void on_found(std::vector<OpenFileStatus> logs) {
-    const bool was_wrong = std::exchange(is_on_trust_, false) && !logs.empty();
-    if (was_wrong) owner_.logs_.tell_of_risk(client_.job, "the output of vp run");
-    if (question_) return permit(std::move(logs));
-    if (was_wrong) recall_timer_.set(0s);
+    ticket_ = owner_.logs_.watch(inode_, {std::bind_front(&Place::permit, this), recalled});
   }
 
   void end_watch() {
@@ -109,11 +87,11 @@ class ClientAppends::Place {
   }
 
   void permit(std::vector<OpenFileStatus> logs) {
-    const Duration life = std::exchange(question_, std::nullopt)->life;
-    permitted_until_ = owner_.timers_.now() + std::clamp(life, Duration(), appends::longest_permit);
+    const appends::AskPermit question = *std::exchange(question_, std::nullopt);
+    permitted_until_ = owner_.timers_.now() + std::clamp(question.life, Duration(), appends::longest_permit);
     logs_ = std::move(logs);
     if (call_ == nullptr) opening_ = nullptr;
-    appends::Permit answer;
+    appends::Permit answer{.question = question.number};
     for (const OpenFileStatus& log : logs_) answer.logs.push_back(log.file);
     tell(std::move(answer));
   }
@@ -131,7 +109,7 @@ class ClientAppends::Place {
   }
 
   void ask_for_job() {
-    if (++job_questions_ > most_job_questions) return finish(EIO);
+    if (client_.job == JobId{} || ++job_questions_ > most_job_questions) return finish(EIO);
     for (const Incarnation node : client_.askers()) owner_.post_.send(node, AskJob{number_, client_.job});
     timer_.set(job_patience);
   }
@@ -161,10 +139,7 @@ class ClientAppends::Place {
 
   std::optional<appends::AskPermit> question_;  // Until it is answered.
   std::uint64_t inode_ = 0;
-  Instant asked_at_;
   Token ticket_ = 0;
-  bool is_on_trust_ = false;  // Permits have been given before the registrar was sure.
-  Timer registrar_timer_{owner_.timers_, [this] { permit_on_trust(); }};
   Instant permitted_until_;
   std::vector<OpenFileStatus> logs_;
   Timer recall_timer_{owner_.timers_, [this] { end_watch(); }};

@@ -13,7 +13,7 @@ namespace vproc::streams {
 class ClientAppends {
  public:
   struct Client {
-    JobId job;
+    JobId job;  // None once it has ended.
     std::function<void(const appends::News&)> tell;
     std::function<std::vector<Incarnation>()> askers;  // The nodes that await its answers.
   };

@@ -515,6 +515,11 @@ void Gateway::send_frames() {
 
 std::unique_ptr<Attachment> Gateway::attach(JobId job, std::function<void(std::string)> send,
                                             Attaching attaching) {
+  if (attaching == Attaching::after_the_end) {
+    auto client = std::make_unique<Client>(*this, JobId{}, std::move(send), attaching);
+    client->tell({.what = appends::NewGateway{}});
+    return client;
+  }
   if (const auto previous = clients_.find(job); previous != clients_.end()) previous->second->detach();
   auto client = std::make_unique<Client>(*this, job, std::move(send), attaching);
   clients_[job] = client.get();

@@ -17,7 +17,6 @@ struct Logs::Watched {
   static constexpr std::string_view name = "LogsWatched";
   BeginWatch watch;
   std::vector<std::pair<Key, NodeId>> keepers;
-  bool is_partial = false;  // None is listed so far. Another answer follows when the table is whole.
 };
 struct Logs::EndWatch {
   static constexpr std::string_view name = "EndWatchOfLogs";
@@ -67,13 +66,6 @@ void Logs::end_watch(Token ticket) {
   if (ended) post_.send(registrar_of({ended.mapped().inode}), EndWatch{ended.mapped().inode, ticket});
 }
 
-Logs::Awaited Logs::awaited_by(Token ticket) const {
-  const auto watch = watches_.find(ticket);
-  if (watch == watches_.end() || watch->second.stage != Watch::Stage::asking || watch->second.unheard != 0)
-    return Awaited::other;
-  return watch->second.awaits_muster ? Awaited::muster : Awaited::registrar;
-}
-
 void Logs::give_up_watch(Token ticket) {
   const auto watch = watches_.find(ticket);
   if (watch == watches_.end()) return;
@@ -100,13 +92,11 @@ void Logs::on(Incarnation from, const BeginWatch& begin) {
   if (begin.is_repeat) watchers_.insert(name);
   if (begin.view != roster_.view().number) return;
   if (begin.is_repeat) return post_.send(from, Watched{begin});
+  if (awaits_whole_table([this, from, begin] { on(from, begin); })) return;
   Watched answer{begin};
   for (auto log = table_.lower_bound({begin.inode}); log != table_.end() && log->first.inode == begin.inode;
        ++log)
     answer.keepers.emplace_back(log->first, log->second.keeper);
-  // A keeper that is listed already must be named before the gateway goes ahead on trust.
-  if (answer.keepers.empty() && awaits_whole_table([this, from, begin] { on(from, begin); }))
-    return post_.send(from, Watched{.watch = begin, .is_partial = true});
   watchers_.insert(name);
   post_.send(from, answer);
 }
@@ -133,8 +123,6 @@ void Logs::on(Incarnation from, const Watched& watched) {
     return finish_recovery();
   }
   if (watch == watches_.end()) return;
-  watch->second.awaits_muster = watched.is_partial;
-  if (watched.is_partial) return;
   watch->second.unheard = watched.keepers.size();
   for (const auto& [key, keeper] : watched.keepers) post_.send(keeper, Describe{begun.ticket, key});
   conclude(watch->second);

@@ -45,12 +45,6 @@ class Logs {
   };
   Token watch(std::uint64_t inode, Watcher watcher);
   void end_watch(Token ticket);
-  // With `muster`, the registrar lists no keeper, but cannot yet be sure.
-  enum class Awaited : std::uint8_t { registrar, muster, other };
-  Awaited awaited_by(Token ticket) const;
-  void tell_of_risk(JobId job, std::string_view path) const {
-    hooks_.notify(job, risk_to_appends(path, ETIMEDOUT));
-  }
 
  private:
   static constexpr Duration retry_interval = 10ms;
@@ -76,7 +70,6 @@ class Logs {
     Stage stage = Stage::asking;
     std::size_t unheard = 0;  // Of the keepers.
     std::vector<OpenFileStatus> logs;
-    bool awaits_muster = false;
   };
   using WatchName = std::pair<std::uint64_t, RequestName>;  // With its inode.
   struct Recalled {
