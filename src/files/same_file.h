@@ -14,4 +14,8 @@ struct SameFile {
 // Empty unless the path leads to that very file. `shared` may be null. It may wait for a file server.
 std::optional<SameFile> find_same_file(SharedPaths* shared, const OpenFileStatus& wanted);
 
+// A file's home goes on giving it `path` after another machine has renamed it. ESTALE if it has left that
+// folder. It may wait for a file server.
+OrErrno<std::string> present_name(SharedPaths& shared, const std::string& path, std::uint64_t inode);
+
 }  // namespace vproc::files

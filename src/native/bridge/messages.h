@@ -266,6 +266,7 @@ struct NameFile {
 struct FileNamed {
   std::uint64_t id = 0;
   std::string path;  // Empty if its home cannot tell.
+  std::uint64_t inode = 0;
 };
 
 // ---- Input that is borrowed from a pipe. An agent has one such loan at a time, and numbers them.

@@ -193,7 +193,8 @@ void JobAgent::on(const bridge::SeekKeeper& question) {
 
 void JobAgent::on(const bridge::NameFile& question) {
   const auto reply = [link = std::weak_ptr(link_), id = question.id](const OrErrno<OpenFileStatus>& file) {
-    if (const auto asker = link.lock()) asker->send(bridge::FileNamed{id, file ? file->path : ""});
+    const OpenFileStatus found = file.value_or(OpenFileStatus{});
+    if (const auto asker = link.lock()) asker->send(bridge::FileNamed{id, found.path, found.file.inode});
   };
   services_->streams.describe(job(), stream(question.stream), reply);
 }

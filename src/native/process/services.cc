@@ -2,6 +2,7 @@
 
 #include <boost/asio/post.hpp>
 
+#include "files/same_file.h"
 #include "native/process/open_logs.h"
 #include "native/process/process.h"
 #include "native/process/sharers.h"
@@ -60,7 +61,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
     process->on(std::move(start));
   });
   channel.on<bridge::StrayTaken>([this](const bridge::StrayTaken& taken) { proxies.on(taken); });
-  channel.on<bridge::FileNamed>([this](const bridge::FileNamed& answer) { proxies.on(answer); });
+  channel.on<bridge::FileNamed>(std::bind_front(&Services::check_name, this));
   channel.on<bridge::KeeperFound>([this](const bridge::KeeperFound& found) { streams.on(found); });
   channel.on_urgent<bridge::State>(to_process<bridge::State>());
   channel.on_urgent<bridge::Hold>(to_process<bridge::Hold>());
@@ -105,6 +106,16 @@ void Services::listen_to(RealFd listener) {
 RemoteVproc* Services::find(bridge::Key process) const {
   const auto found = vprocs_.find(process);
   return found == vprocs_.end() ? nullptr : found->second.get();
+}
+
+void Services::check_name(const bridge::FileNamed& answer) {
+  if (shared_paths() == nullptr || !answer.path.starts_with('/')) return proxies.on(answer);
+  agent.workers().run(
+      std::hash<std::string>()(answer.path),
+      [shared = shared_paths(), answer] { return files::present_name(*shared, answer.path, answer.inode); },
+      lifetime_.guard([this, id = answer.id](const OrErrno<std::string>& path) {
+        proxies.on(bridge::FileNamed{id, path.value_or("")});
+      }));
 }
 
 const ties::Places& Services::local_places() const {

@@ -110,6 +110,7 @@ struct Services {
   template <class Message>
   auto to_process();
   void expect_proxy(pid_t tid) const;
+  void check_name(const bridge::FileNamed& answer);
   void find_users(const bridge::FindPipeUsers& question);
   bool may_be_shared(std::string_view path) const;
   bool may_have_flock(const local::TestLock& test) const;

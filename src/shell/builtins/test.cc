@@ -165,7 +165,20 @@ class Tester {
     const Answer b = process_.stat(right);
     if (a.error != 0 || b.error != 0) return op == Binary::newer && a.error == 0;
     if (op == Binary::newer) return a.status.modified_ns > b.status.modified_ns;
-    return a.status.device == b.status.device && a.status.inode == b.status.inode;
+    if (a.status.inode != b.status.inode) return false;
+    if (a.status.device == b.status.device) return true;
+    const std::uint64_t device = device_here(left, a.status);
+    return device == device_here(right, b.status);
+  }
+
+  // A descriptor's file may be open on another machine, which has its own number for that device.
+  std::uint64_t device_here(std::string_view path, const FileStatus& status) {
+    const Stream file = process_.state.descriptors.get(descriptor_named_by(path).value_or(-1));
+    if (file == nullptr) return status.device;
+    const auto at_home = decode<OpenFileStatus>(process_.ask([&] { return Io::on_file(file, {}); }).data);
+    if (!at_home || !at_home->path.starts_with('/')) return status.device;
+    const Answer& named = process_.stat(at_home->path);
+    return named.error == 0 && named.status.inode == status.inode ? named.status.device : status.device;
   }
 
   Process& process_;

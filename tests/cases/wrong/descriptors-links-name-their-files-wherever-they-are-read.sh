@@ -28,6 +28,13 @@ reads others 'vp run --place here $LINKS <scene >log' on 1
 reads others 'vp run --place here -c "migrate 3; $LINKS" <scene >log' on 1
 reads others 'vp run --place here -c "exec <scene >log; (migrate 3; $LINKS); :"' on 1
 
+# On a file server, the file is renamed by a machine that does not have it open.
+caching='' file_server 1 2
+: >server/scene
+try renamed 20 on 1 sh -c "$(either 'vp run --place here' sh) -c 'exec 5>files/a; $(either 'migrate 3' :)
+	mv files/a files/b; readlink /proc/self/fd/5; [ /dev/stdin -ef files/scene ] && ! [ /dev/stdin -ef files/b ]' <files/scene"
+expect 0 /mnt/files/b
+
 # The reader has none of the files, and is on another node of the machine.
 : >scene
 try neighbour 20 on 1 sh -c "$(either 'vp run --place here' 'env PATH=/mnt/lib/plain:$PATH sh') -c '
