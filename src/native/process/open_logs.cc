@@ -1,6 +1,7 @@
 #include "native/process/open_logs.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "files/operations.h"
 #include "files/redirected_file.h"
@@ -29,6 +30,15 @@ OrErrno<RealFd> find_log(const Services& services, std::uint64_t inode) {
   return tl::unexpected(has_seen_all ? ENOENT : EAGAIN);
 }
 
+// Through a new opening, so that the program's own still learns of an error.
+void send_to_server(files::Descriptor& log) {
+  if (!log.may_be_remote()) return;
+  for (const int access : {O_RDONLY, O_WRONLY | O_APPEND}) {
+    const RealFd anew = RealFd::open(fmt::format("/proc/self/fd/{}", log.fd()), access);
+    if (anew && fdatasync(anew.get()) == 0) return;
+  }
+}
+
 }  // namespace
 
 void describe_log(Services& services, const bridge::DescribeLog& question) {
@@ -41,7 +51,9 @@ void describe_log(Services& services, const bridge::DescribeLog& question) {
   const auto describe = [log =
                              std::make_shared<files::Descriptor>(found->release(), std::uint32_t{S_IFREG})] {
     files::refresh(*log);
-    return files::describe(*log);
+    OrErrno<OpenFileStatus> status = files::describe(*log);
+    send_to_server(*log);  // A client that compares its own file must find all that the size counts.
+    return status;
   };
   services.agent.workers().run(question.inode, describe, answer);
 }

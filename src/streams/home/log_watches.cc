@@ -142,12 +142,8 @@ void Logs::on(Incarnation from, const Describe& question) {
     return entry.second->has_regular_file() && entry.second->open->log == kept->second.use;
   });
   if (opening == homes_.all().end()) return describe_lent(question.key, answer);
-  File& file = *opening->second->open->file;
   find_size_anew(opening->second);
-  file.call({FileCall::Kind::describe}, [answer](const OrErrno<std::string>& status) {
-    answer(status.map(
-        [](const std::string& bytes) { return decode<OpenFileStatus>(bytes).value_or(OpenFileStatus{}); }));
-  });
+  describe(opening->second, answer);
 }
 
 // One job that has it open is enough, and one that cannot tell outweighs those that have not.

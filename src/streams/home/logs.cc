@@ -323,17 +323,33 @@ bool Logs::heed_client(const std::shared_ptr<Home>& home, const Request& request
     return false;
   }
   const auto descriptor = static_cast<std::uint64_t>(clients_descriptor_of(log.job, log.log_name));
-  log.file->call({FileCall::Kind::describe}, [give, descriptor](const OrErrno<std::string>& status) {
-    give(status ? Answer{maybe_clients_log, descriptor, *status} : Answer{.error = status.error()});
+  describe(home, [give, descriptor](const OrErrno<OpenFileStatus>& status) {
+    give(status ? Answer{maybe_clients_log, descriptor, encode(*status)} : Answer{.error = status.error()});
   });
   return true;
 }
 
 // And its last change, before any later call on it.
-void Logs::find_size_anew(const std::shared_ptr<Home>& home) {
-  home->open->file->locate(
-      lifetime_.guard([this, weak = std::weak_ptr(home)](const OrErrno<FilePlace>& place) {
+void Logs::find_size_anew(const std::shared_ptr<Home>& home, std::function<void()> then) {
+  home->open->file->locate(lifetime_.guard(
+      [this, weak = std::weak_ptr(home), then = std::move(then)](const OrErrno<FilePlace>& place) {
         if (const auto still_open = weak.lock()) homes_.deputies().check_flush(*still_open, place);
+        then();
+      }));
+}
+
+// For a client to compare with its own file. The size may count real programs' writes that the server has not
+// seen, so those are flushed before it is given out.
+void Logs::describe(const std::shared_ptr<Home>& home, const FileCallback<OpenFileStatus>& done) {
+  home->open->file->call(
+      {FileCall::Kind::describe},
+      lifetime_.guard([this, done, weak = std::weak_ptr(home)](const OrErrno<std::string>& bytes) {
+        if (!bytes) return done(tl::unexpected(bytes.error()));
+        const auto give = [done, status = decode<OpenFileStatus>(*bytes).value_or(OpenFileStatus{})] {
+          done(status);
+        };
+        const auto log = weak.lock();
+        log != nullptr && log->has_regular_file() ? find_size_anew(log, give) : give();
       }));
 }
 

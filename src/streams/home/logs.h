@@ -104,7 +104,9 @@ class Logs {
   bool give_back(const std::shared_ptr<Home>& home, Incarnation locker, std::function<void()> again);
   bool heed_client(const std::shared_ptr<Home>& home, const Request& request,
                    const std::function<void(Answer)>& give);
-  void find_size_anew(const std::shared_ptr<Home>& home);
+  void find_size_anew(
+      const std::shared_ptr<Home>& home, std::function<void()> then = [] {});
+  void describe(const std::shared_ptr<Home>& home, const FileCallback<OpenFileStatus>& done);
   void warn_other_jobs(const OpenFile& log);
   void settle_here(Home& home);
   bool keeps(const Key& key, NodeId asker);
