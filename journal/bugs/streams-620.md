@@ -1,6 +1,6 @@
 # streams-620: a client took a busy keeper's log for another file
 
-**How it showed.** Under load, `clients-file-is-appended-to-by-busy-frames` lost lines with status 0 in 3 runs of 24.
+**How it showed.** Under load, `clients-file-is-appended-to-by-busy-frames` lost lines. This cause was found by reading, and staged. That case went on failing, because of [streams-621](streams-621.md).
 
 **Cause.** A client knows its own file among the kept logs by inode, size and last change. The keeper's size counted lines that a real program had written and its machine had not yet sent to the server. So the sizes differed, and the client appended by itself beside the keeper.
 

@@ -53,6 +53,26 @@ TEST(Permits, KeepAClientApartFromKeepersThatComeAndGo) {
   });
 }
 
+// The first keeper wants the log back while the client has a permit, and finds it unused before that is over.
+TEST(Permits, LeaveALogOneKeeperThoughTheyHoldItsClaimUp) {
+  for_seeds(10, [](const ClusterOptions& options) {
+    LoggingFarm farm(options);
+    const auto lines = [](std::string_view who) {
+      return fmt::format("exec >>log; for i in 0 1 2 3 4; do echo {} $i; sleep 0.5; done", who);
+    };
+    const std::string together = "until [ -e go ]; do sleep 0.01; done; ";
+    farm.start_another(together + ": >>log; sleep 0.4; " + lines("first"), farm.workers[0]);
+    farm.start_another(together + "sleep 1; " + lines("second"), farm.workers[2]);
+    farm.start(together + "sleep 0.32; echo own 0", farm.workers[1]);
+    farm.cluster().run_for(2s);
+    farm.disk.create("/tmp/go");
+    expect_clean_end(farm);
+    auto logged = by_writer(farm.devices.log->bytes);
+    EXPECT_EQ(logged["own"], numbered("own", 1));
+    for (const std::string who : {"first", "second"}) EXPECT_EQ(logged[who], numbered(who, 5));
+  });
+}
+
 TEST(Permits, WaitForAKeeperThatStallsAsACoordinatorDies) {
   for_seeds(10, [](ClusterOptions options) {
     options.obituary_percent = 100;

@@ -399,9 +399,10 @@ bool Logs::is_lent(const Kept& kept, const absl::btree_set<JobId>& jobs_with_pro
                              [&](JobId job) { return jobs_with_programs.contains(job); });
 }
 
+// A withdrawal would undo a claim that is under way, whose answer would still make us the keeper.
 void Logs::withdraw(const Key& key) {
   kept_.erase(key);
-  post_.send(registrar_of(key), Withdraw{key});
+  if (!seekers_.contains(key)) post_.send(registrar_of(key), Withdraw{key});
 }
 
 // A real program that was given the kernel's descriptor is not counted as a holder.
