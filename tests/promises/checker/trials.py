@@ -4,11 +4,12 @@ import itertools
 import os
 import shutil
 import signal
+import socket
 import threading
 import time
 
-from .clients import canaries
-from .farm import ARTIST, ETCD, ETCD_PORT, STRANGER
+from .clients import canaries, output_of
+from .farm import ARTIST, CUT_PORT, ETCD, ETCD_PORT, KEPT_PORT, LICENCE_SERVER, STRANGER
 from .nemesis import Nemesis
 from .record import now
 from .tap import Tap
@@ -74,6 +75,12 @@ class Trials(Nemesis):
     def plot_transient(self, draw):
         return [(0, self.reclaim_a_node, {})]
 
+    def plot_licences(self, draw):
+        return [(0, self.drain_licensees, {})] * (self.farm.rig == "machines")
+
+    def plot_stopped_script(self, draw):
+        return [(0, self.lose_a_stopped_script, {})]
+
     def add_canaries(self, draw):
         """A signal can be timed only if the node of its job's client is known."""
         self.world.lingering.append(self.world.thread(canaries, self.world, draw, "stay", self.world.place(draw, 0, 1)))
@@ -101,12 +108,14 @@ class Trials(Nemesis):
         job.press(signal.SIGINT)
         end = now() + seconds
         while True:
-            listing = self.world.ask(draw, "ps", "--json", place=(job.machine, None), seconds=max(1, end - now()))
+            listing = self.world.ask(draw, "ps", "--json", place=(job.machine, None), seconds=max(1, end - now()), trial=number)
             if listing.status == 0 or now() > end:
                 break
             time.sleep(0.3)
         listing.note("served", trial=number, wish="a listing", in_time=listing.status == 0)
         job.note("served", trial=number, wish="Ctrl-C", in_time=job.wait(max(0, end - now())))
+        if listing.status != 0:
+            self.world.ask(draw, "ps", "--json", "--partial", place=(job.machine, None), seconds=seconds, trial=number)
 
     def lasting_fault(self, draw, kind, machine, strike, spent=()):
         """`strike` is a generator that makes the fault, yields when it has lasted a while, and mends it."""
@@ -274,9 +283,9 @@ class Trials(Nemesis):
                 return
 
     def close_by_a_deadline(self, draw):
-        """The nodes of two frames that cannot move are emptied in turn. Each stays closed through a restart with an empty disk."""
-        for frame in ("evicted", "requeued"):
-            job = Job(self.world, draw, "tries", 8, movable=None)
+        """The nodes of three frames that cannot move are emptied in turn. Each stays closed through a restart with an empty disk."""
+        for frame in ("evicted", "requeued", "spent"):
+            job = Job(self.world, draw, "tries", 8, *[frame] * (frame == "spent"), movable=None)
             if job.until(lambda: any(line.startswith(f"= {frame} home") for line in job.lines), PATIENCE_SECONDS):
                 node = int(next(line for line in job.lines if line.startswith(f"= {frame} home")).split()[-1])
                 with self.fault("deadline", drained=[node], doomed=[node], out=[node]):
@@ -285,6 +294,51 @@ class Trials(Nemesis):
                         self.world.ask(draw, "nodes", "--json", closed=node)
                     self.world.insist(draw, "undrain", node)
             self.finish_later(job)
+
+    def drain_licensees(self, draw):
+        """The machines of two frames that hold licences are drained, just as another node crashes. Only one connection may be cut."""
+        farm = self.farm
+        with socket.create_server((LICENCE_SERVER, CUT_PORT)), socket.create_server((LICENCE_SERVER, KEPT_PORT)):
+            job = Job(self.world, draw, "licensed", LICENCE_SERVER, CUT_PORT, KEPT_PORT, files={"stay": ""}, options=["--place", "here"],
+                      movable=None, place=(place := self.world.place(draw, 0, 1)))
+
+            def hosts():
+                return [int(line.rpartition("render")[2]) for line in job.lines if " connected " in line]
+
+            if job.until(lambda: len(hosts()) >= 2, PATIENCE_SECONDS):
+                nodes = [node for machine in set(hosts()) for node in farm.nodes_on(machine)]
+                victim = draw.choice([node for node in farm.nodes if node not in (*nodes, place[1])])
+                with self.fault("drain", drained=nodes), self.fault("crash", out=[victim], doomed=[victim], crashed=[victim]):
+                    farm.crash(victim)
+                    job.note("draining")
+                    for call in [self.world.begin(draw, "drain", "--timeout", 20, node) for node in nodes]:
+                        self.world.see_through(call)
+                    job.until(lambda: len(hosts()) > 2, PATIENCE_SECONDS)
+                    farm.restart(victim, "--no-wait")
+                with self.fault("drain", drained=nodes):
+                    for node in nodes:
+                        self.world.insist(draw, "undrain", node)
+            (job.folder / "stay").unlink()
+            job.wait(PATIENCE_SECONDS)
+        self.finish_later(job)
+
+    def lose_a_stopped_script(self, draw):
+        job = Job(self.world, draw, "dormant", options=["--retry", 2, "--place", "here", "--detach", "--output", "OUTPUT"], movable=None)
+        if job.wait(PATIENCE_SECONDS) and job.status == 0:
+            job.begun(int(job.lines[0]))
+            end = now() + PATIENCE_SECONDS
+            while not output_of(job) and now() < end:
+                time.sleep(0.2)
+            node = int(output_of(job).split()[3])
+            if job.kill("STOP").status == 0:
+                with self.fault("crash", out=[node], doomed=[node], crashed=[node]):
+                    self.farm.crash(node)
+                    time.sleep(SETTLING_SECONDS)
+                    self.farm.restart(node, "--no-wait")
+                job.note("still stopped", attempts=output_of(job).count("begins"))
+                job.kill("CONT")
+                self.world.ask(draw, "wait", "--json", job.job, about=job.number, seconds=PATIENCE_SECONDS)
+        job.finish(5, "output")
 
     def reclaim_a_node(self, draw):
         """A coordinator's node comes back as a transient one, starts shots, and loses power under them."""
@@ -302,6 +356,7 @@ class Trials(Nemesis):
             for job in jobs:
                 job.until(lambda: job.job, PATIENCE_SECONDS)
             self.world.ask(draw, "nodes", "--json", transient=node)
+            self.world.ask(draw, "ps", "--json", transient=node)
             farm.crash(node)
             for job in jobs:
                 job.finish(30)

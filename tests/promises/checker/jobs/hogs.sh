@@ -5,7 +5,7 @@ crowded() {
 	be crowded
 	hello
 	small mate &
-	{ be hog; become swell 48; } &
+	{ be hog; become swell 48 0; } &
 	collect
 	leave 0
 }

@@ -6,7 +6,7 @@ hello
 read -r go
 k=0
 while [ $((k += 1)) -le "$frames" ]; do
-	need --retry 20 --name "$prefix$k" --log "$WORK/$prefix$k" "$@" frame "$prefix$k" 3>&- &
+	need --retry "$RETRIES" --name "$prefix$k" --log "$WORK/$prefix$k" "$@" frame "$prefix$k" 3>&- &
 	say frame "$prefix$k" $!
 done
 collect

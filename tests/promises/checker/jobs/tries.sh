@@ -1,4 +1,5 @@
-# tries.sh SECONDS: needs that fail, overrun or are evicted, with retries to spare. Each subshell says the status that was due, and the one that came.
+# tries.sh SECONDS [spent]: needs that fail, overrun or are evicted, with retries to spare. Each subshell says the status that was due, and the one that came.
+# With "spent", one more has no retry, and is there to meet a deadline.
 seconds=$1
 hello
 try() {
@@ -23,5 +24,6 @@ finish() { if [ -e "$WORK/$me" ]; then say picture whole; else say picture missi
 { try punctual 7 --retry 20 --timeout 60 /bin/sh -c 'sleep 1; exit 7'; leave 0; } &
 { try evicted 0 --retry 20 --local-tmp --evict TERM:1 meek; finish; leave 0; } &
 { try requeued 0 --retry 20 --local-tmp meek; finish; leave 0; } &
+if [ $# = 2 ]; then { try spent 143 --local-tmp meek; finish; leave 0; } & fi
 collect
 leave 0

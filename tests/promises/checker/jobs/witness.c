@@ -543,14 +543,16 @@ static void run_talk(char** unused) {
   leave(0);
 }
 
-// swell MIB: it ends only if it is killed.
+// swell MIB MS: with an MS of 0, it stays until it is killed.
 static void run_swell(char** arguments) {
   const size_t size = (size_t)atoi(arguments[0]) << 20;
   hello();
   volatile char* bytes = malloc(size);
   for (size_t k = 0; k < size; k += 4096) bytes[k] = 1;
   say("swollen");
-  for (;;) pause();
+  while (atoi(arguments[1]) == 0) pause();
+  nap(atoi(arguments[1]));
+  _exit(0);
 }
 
 // span MS

@@ -1,4 +1,5 @@
 """Work that lasts: receipts, resumed jobs, further tries, evictions and closed nodes."""
+from ..farm import CUT_PORT, KEPT_PORT
 from . import judge
 
 
@@ -43,6 +44,94 @@ def attempts_never_overlap(story, findings):
                                 f"{job}: a frame of attempt {begun_in[who]} ended in attempt {attempt}" + ending_of(story, job))
 
 
+@judge(179, between_machines=True)
+def running_frames_outlive_their_script(story, findings):
+    for job in story.of_script("receipts"):
+        struck = {f"render{story.machine_of[node]}" for fault in story.faults_in(job.start, job.gone) for node in fault.of("drained")}
+        struck |= {f"render{story.machine_of[node]}" for node in story.doomed_in(job)}
+        for who, _, frame, host in (words for words in job.data if words[1] == "renders" and len(words) == 4):
+            if host not in struck and job.data[-1][1] == "ends":
+                findings.expect(179, [who, "rendered", frame] in job.data,
+                                lambda: f"{job}: frame {frame} was cut short on {host}, which no fault struck" + ending_of(story, job))
+
+
+@judge(185)
+def stopped_jobs_are_not_run_again(story, findings):
+    for job in story.of_script("dormant"):
+        for note in job.noted("still stopped"):
+            findings.expect(185, (note["attempts"], len(job.data)) == (1, 2),
+                            f"{job}: {note['attempts']} attempts began before SIGCONT, and {len(job.data)} in all" + ending_of(story, job))
+
+
+@judge(174, 184)
+def needs_are_skipped_only_if_all_is_the_same(story, findings):
+    for job in story.of_script("whims"):
+        for name, word, value in job.data:
+            if word in ("runs", "gave"):
+                findings.expect(184, value == ("0" if word == "runs" else "2"), f"{job}: '{name} {word} {value}'" + ending_of(story, job))
+        if job.data and job.data[-1][1:] == ["ends", "new"]:
+            resumed = [words[1:] for words in job.data].index(["begins", "new"])
+            ran = {name for name, word, _ in job.data[resumed:] if word == "runs"}
+            is_spared = "steady" not in ran or story.faults_in(job.start, job.gone)
+            findings.expect(174, ran >= {"argument", "variable", "directory"} and is_spared and ["signalled", "ended", "124"] in job.data[resumed:],
+                            f"{job}: once resumed, it printed {job.data[resumed:]}" + ending_of(story, job))
+
+
+@judge(173)
+def helpers_keep_only_their_counts(story, findings):
+    """A helper stays until its successor has had all the node's cores and memory. If it kept those, the job would be stuck."""
+    for job in story.of_script("stayers"):
+        marks = (job.file("marks") or "").split()
+        if job["root"].said("left") and "perched" in marks:
+            findings.expect(173, "successor" in marks[:len(marks) - marks[::-1].index("perched")] or not job.noted("stuck"),
+                            lambda: f"{job}: no need got the node of a helper" + ending_of(story, job))
+        for helper, later in ("perched", "rival"), ("failed", "retry"):
+            if helper in marks and later in marks:
+                findings.expect(173, helper not in marks[marks.index(later):],
+                                lambda: f"{job}: the {later} began while the helper '{helper}' still ran" + ending_of(story, job))
+
+
+@judge(186)
+def only_the_same_scene_is_resumed(story, findings):
+    """Any doubt means beginning afresh, so that is right beside a fault."""
+    for job in story.of_script("checkpoints"):
+        is_calm, seen = not story.faults_in(job.start, job.end), set()
+        for name, _, attempt, resume, scene in (words for words in job.data if words[1] == "attempt"):
+            evidence = f"{job}: attempt {attempt} of '{name}' had VP_RESUME={resume}, and the {scene} scene" + ending_of(story, job)
+            if scene != "old" or attempt == "1" and name not in seen:
+                findings.expect(186, resume == "0", evidence)
+            elif name == "overruns" and is_calm:
+                findings.expect(186, resume == "1", evidence)
+            seen.add(name)
+
+
+@judge(175)
+def retries_get_more_memory_elsewhere(story, findings):
+    for job in story.of_script("growth"):
+        for report in job.reports:
+            findings.expect(175, report.status == 0 or any(fault.kind == "deadline" for fault in story.faults_in(job.start, job.end)),
+                            f"{job}: its frame was {report.reason}, with {report.status}" + ending_of(story, job))
+        for call in (call for call in job.about if call.words[0] == "frames" and call.status == 0 and job.status == 0):
+            rows = sorted(call.rows, key=lambda row: row["attempt"])
+            for last, row in zip(rows, rows[1:]):
+                outgrew = last["reason"] == "killed for memory"
+                if outgrew or not story.doomed_in(job):
+                    is_elsewhere = row["machine"] != last["machine"] or story.settings["rig"] == "local" or story.faults_in(job.start, job.end)
+                    findings.expect(175, outgrew and row["memory"] == 2 * last["memory"] and is_elsewhere,
+                                    f"{job}: after {last} came {row}" + ending_of(story, job))
+
+
+@judge(177, between_machines=True)
+def only_listed_connections_are_cut(story, findings):
+    for job in story.of_script("licensed"):
+        for note in job.noted("draining") if len(story.doomed_in(job)) == 1 else ():
+            cut, kept = ([words[2:] for words in job.data if words[0] == str(port)] for port in (CUT_PORT, KEPT_PORT))
+            early = sum(moment < note["t"] and " connected " in line for moment, line in job.out)
+            has_moved = [count for count, _ in cut] == ["1", "2"] and cut[0][1] != cut[1][1]
+            findings.expect(177, early == 2 and has_moved and len(kept) == 1 and [report.status for report in job.reports] == [0, 0],
+                            f"{job}: the listed port had the connections {cut}, and the other {kept}" + ending_of(story, job))
+
+
 @judge(175, 176)
 def needs_are_tried_as_asked(story, findings):
     for job in story.of_script("tries"):
@@ -51,7 +140,9 @@ def needs_are_tried_as_asked(story, findings):
                 due, status = frame.said("tried").rest
                 if status == "137" and job.facts.get("is_shuffled") and story.doomed_in(job):
                     continue  # The mover may have taken `need` itself away from its script.
-                findings.expect(176 if frame.name in ("evicted", "requeued") else 175, status == due,
+                if frame.name == "spent" and frame.said("picture") and frame.said("picture").rest == ["whole"]:
+                    continue  # It had finished before the deadline.
+                findings.expect(176 if frame.name in ("evicted", "requeued", "spent") else 175, status == due,
                                 lambda: f"{job}: the need '{frame.name}' gave {status}, and not {due}" + ending_of(story, job))
                 if frame.said("picture") and status == "0":
                     findings.expect(176, frame.said("picture").rest == ["whole"],
@@ -78,6 +169,9 @@ def transient_nodes_keep_only_needs(story, findings):
                 findings.expect(178, not alone or call.status in (0, 75), f"{call}, which was sent through node {node}" + ending_of(story, call))
             elif call.words[0] == "run" and call.out:
                 findings.expect(178, str(node) not in [text for _, text in call.out], f"{call}: something that was no need ran on node {node}")
+            elif call.words[0] == "ps" and call.rows:
+                waiting = [row for row in call.rows if row.node == node and row.state == "queued"]
+                findings.expect(178, not waiting, f"{call}: these waited on node {node}: {waiting[:3]}")
             elif call.rows:
                 findings.expect(178, not any(row[0] == node and row[2] == "coordinator" for row in call.rows), f"{call}: node {node} had a seat")
 

@@ -11,6 +11,15 @@ def was_starved(story, start, end):
     return any(fault.kind == "starvation" for fault in story.faults_in(start, end))
 
 
+def is_refused_for_nodes_that_must_stay(story, fault):
+    """Only one node or a tenth may be removed for want of a data path (P43), and a listing may not leave the others out (P11)."""
+    if fault.kind != "lasting lack of TCP" or len(fault.of("out")) <= max(1, len(story.nodes) // 10):
+        return False
+    *whole, partial = [call for call in story.commands("ps") if call.facts.get("trial") == fault.victims["fault"]] or [None]
+    gaps = named_gaps(partial.complaints) if whole and partial.status == 0 else set()
+    return {call.status for call in whole if not call.was_killed} == {75} and gaps and gaps <= set(fault.of("out"))
+
+
 @judge(12, 13, 18, 53, 160)
 def healthy_nodes_are_served(story, findings):
     faults = {fault.victims.get("fault"): fault for fault in story.faults}
@@ -20,6 +29,8 @@ def healthy_nodes_are_served(story, findings):
             promises = {"stalled files": 53, "endless failures": 160}.get(fault.kind, (12, 13) if note["wish"] == "Ctrl-C" else 18)
             if not note["in_time"] and was_starved(story, note["t"] - 10, note["t"]):
                 findings.excuse(promises, "a daemon or the check got no processor")
+            elif not note["in_time"] and note["wish"] == "a listing" and is_refused_for_nodes_that_must_stay(story, fault):
+                findings.excuse(promises, "more nodes had no TCP than may be removed: the listing gave 75, and --partial named them (a stated limit)")
             else:
                 findings.expect(promises, note["in_time"], f"{call}: {note['wish']} waited too long for {fault}, in which it had no share. {call.complaints[-200:]}")
 

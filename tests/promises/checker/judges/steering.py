@@ -1,6 +1,7 @@
 """Priorities, limits, accounts, devices, parking and the history, by the marks that frames left in one file (jobs/steps)."""
 import collections
 import dataclasses
+import math
 
 from . import judge
 from .cluster import peak
@@ -92,6 +93,68 @@ def higher_work_goes_first(story, findings):
                 findings.expect(181, not early, f"{job}: {early} began while its frames waited")
 
 
+@judge(176)
+def evicted_frames_keep_their_places(story, findings):
+    """So the third frame gets neither of the two ranks before one of the others has finished."""
+    for job, attempts in attempts_of(story).items():
+        if "--evict" in job.words and len(statuses_of(job)) == 3 and not story.doomed_in(job):
+            third = next(one for one in attempts if one.frame.endswith("3"))
+            findings.expect(176, any(len(one.steps) == 20 and one.last < third.first for one in attempts),
+                            lambda: f"{job}: its attempts were {[(one.span, len(one.steps)) for one in attempts]}" + ending_of(story, job))
+
+
+def contests(story):
+    """Yields each pair of weighed jobs, and the attempts that each began from when both had begun until either had none waiting."""
+    attempts = attempts_of(story)
+    for heavy in attempts:
+        for light in (story.calls[note["rival"]] for note in heavy.noted("outweighs")):
+            if heavy.status == light.status == 0:
+                start, end = max(attempts[job][0].first for job in (heavy, light)), min(attempts[job][-1].first for job in (heavy, light))
+                yield heavy, light, [[one for one in attempts[job] if start < one.first <= end] for job in (heavy, light)]
+
+
+@judge(181)
+def accounts_share_by_weight(story, findings):
+    """At 3 to 1 the lighter is due a quarter of the frames. It may be off by one round of the four slices, and by two more beside a fault,
+    which may bring a new matcher. With equal shares it would be off by about seven."""
+    for heavy, light, (many, few) in contests(story):
+        faults = story.faults_in(heavy.start, heavy.end)
+        struck = {node for fault in faults for node in fault.of("out") + fault.of("strained") + fault.of("drained")}
+        is_fair = abs(len(few) - (len(many) + len(few)) / 4) <= 4 + 2 * bool(struck)
+        if not is_fair and struck & {heavy.facts["via"], light.facts["via"]}:
+            findings.excuse(181, "shares were off while a fault struck the node of a waiting job")
+        else:
+            findings.expect(181, is_fair, f"{heavy} began {len(many)} frames, while {light} began {len(few)}" + ending_of(story, heavy))
+
+
+def is_sum_of(total, rows):
+    held, used = sum(row["cores"] * (row["seconds"] or 0) for row in rows), sum(row["cpu_seconds"] or 0 for row in rows)
+    return (total["attempts"], total["failed"]) == (len(rows), sum(row["state"] == "failed" for row in rows)) \
+        and all(math.isclose(total[field] * 3600, seconds, abs_tol=0.01 * (1 + len(rows)))
+                for field, seconds in (("core_hours_held", held), ("core_hours_used", used)))
+
+
+@judge(182)
+def usage_adds_up(story, findings):
+    """A job's usage is the sum of its attempts, and no less than their marks took. An account's is the sum of its jobs'."""
+    attempts = attempts_of(story)
+    listed = {job: call for job in attempts for call in confirmed(job, "frames")}
+    for call in (call for call in story.commands("usage") if call.rows is not None):
+        totals = {row[call.words[-1]]: row for row in call.rows}
+        if call.words[-1] == "job":
+            groups = {job.id: [job] for job in listed if attempts[job]}
+        else:
+            groups = {name: [job for job in attempts if name in job.words and job.start < call.end] for name in ("heavy", "light")}
+        for name, jobs in groups.items():
+            if jobs and all(job in listed and listed[job].end < call.start for job in jobs):
+                rows = [row for job in jobs for row in listed[job].rows]
+                done = {row["pid"] for row in rows if row["state"] == "done"}
+                least = sum(0.2 * len(one.steps) for job in jobs if "park" not in job.words for one in attempts[job] if one.pid in done)
+                total = totals.get(name)
+                findings.expect(182, total and is_sum_of(total, rows) and total["core_hours_held"] * 3600 >= least,
+                                lambda: f"{call} has {total} for {name}, whose marks took {least:.1f} s, and whose attempts were {rows}"[:900])
+
+
 @judge(181)
 def requeued_frames_run_again(story, findings):
     for job, attempts in attempts_of(story).items():
@@ -112,6 +175,8 @@ def parked_frames_miss_no_step(story, findings):
             own = [one for one in attempts if one.frame == frame]
             if status in (137, 143) and any(fault.kind == "deadline" for fault in story.faults_in(job.start, job.gone)):
                 continue  # The script's own node may have been emptied.
+            if status == 137 and job.facts["variables"].get("RETRIES") == "0" and "node failure" in job.complaints:
+                continue
             findings.expect(176, status == 0 and own and len(own[-1].steps) == whole and peak(one.span for one in own)[0] == 1,
                             lambda: f"{job}: {frame} gave {status}, after {[(one.span, len(one.steps)) for one in own]}" + ending_of(story, job))
 
