@@ -97,8 +97,8 @@ def higher_work_goes_first(story, findings):
 def evicted_frames_keep_their_places(story, findings):
     """So the third frame gets neither of the two ranks before one of the others has finished."""
     for job, attempts in attempts_of(story).items():
-        if "--evict" in job.words and len(statuses_of(job)) == 3 and not story.doomed_in(job):
-            third = next(one for one in attempts if one.frame.endswith("3"))
+        third = next((one for one in attempts if one.frame.endswith("3")), None)
+        if "--evict" in job.words and third and not story.doomed_in(job):
             findings.expect(176, any(len(one.steps) == 20 and one.last < third.first for one in attempts),
                             lambda: f"{job}: its attempts were {[(one.span, len(one.steps)) for one in attempts]}" + ending_of(story, job))
 
@@ -108,7 +108,7 @@ def contests(story):
     attempts = attempts_of(story)
     for heavy in attempts:
         for light in (story.calls[note["rival"]] for note in heavy.noted("outweighs")):
-            if heavy.status == light.status == 0:
+            if heavy.status == light.status == 0 and attempts[heavy] and attempts[light]:
                 start, end = max(attempts[job][0].first for job in (heavy, light)), min(attempts[job][-1].first for job in (heavy, light))
                 yield heavy, light, [[one for one in attempts[job] if start < one.first <= end] for job in (heavy, light)]
 
