@@ -287,6 +287,20 @@ void Room::give_back(Vproc& process) {
   leave_hold(process);
 }
 
+void Room::extend_way_back(const Vproc& caller, const Vproc& program) {
+  if (has_way_back(caller)) ways_back_[program.pid()] = {.caller = caller.pid()};
+}
+
+int Room::take_trouble(const Vproc& caller) {
+  const auto way = ways_back_.find(caller.pid());
+  return way != ways_back_.end() ? std::exchange(way->second.trouble, 0) : 0;
+}
+
+void Room::close_way_back(const Vproc& process) {
+  const auto way = ways_back_.extract(process.pid());
+  if (way && way.mapped().caller) ways_back_.erase(*way.mapped().caller);
+}
+
 bool Room::put_back(Vproc& process, int error) {
   if (error == 0 || error == wrong_user || !has_way_back(process) || Kernel::has_died(process) ||
       fate_of(process))
@@ -297,6 +311,13 @@ bool Room::put_back(Vproc& process, int error) {
   };
   const bool may_pass = is_machines_trouble(error);
   if (!may_pass && std::ranges::none_of(roster_.view().members, would_do)) return false;
+  if (const std::optional<Pid> caller = ways_back_.at(process.pid()).caller) {
+    if (!ways_back_.contains(*caller)) return false;
+    ways_back_.erase(process.pid());
+    ways_back_.at(*caller).trouble = error;
+    process.exit(Status::exited(126));
+    return true;
+  }
   const std::string defect =
       fmt::format("machine {} cannot start it: {}", roster_.machine(), describe_errno(error));
   process.add_notice(
@@ -307,7 +328,7 @@ bool Room::put_back(Vproc& process, int error) {
   liaison_.tell(TurnedAway{roster_.here(), process.job().uid});
   give_back(process);
   Kernel::set_parked(process, std::nullopt);
-  ways_back_.extract(process.pid()).mapped()(process, may_pass ? "" : defect);
+  ways_back_.extract(process.pid()).mapped().go(process, may_pass ? "" : defect);
   process.wake();
   return true;
 }
@@ -359,7 +380,10 @@ void Room::on_entered(Vproc& tenant) {
     hooks_.entered(tenant, tenancy.hold, *holds_.find(tenancy.hold));
 }
 
-Status Room::on_dying(Vproc& tenant, Status status) { return leases_->on_dying(tenant, status); }
+Status Room::on_dying(Vproc& tenant, Status status) {
+  close_way_back(tenant);  // It has a copy of each descriptor, and those must close before the exit is told.
+  return leases_->on_dying(tenant, status);
+}
 
 bool Room::awaits_remains(Vproc& tenant, Status status, std::function<void()> then) {
   return leases_->awaits_remains(tenant, status, std::move(then));

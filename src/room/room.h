@@ -79,11 +79,15 @@ class Room final : private RoomKeeper {
   Answer ask(Place& place, Vproc& process, const Request& request);
   // For a process that has been granted room here and cannot begin. It must then ask again.
   void give_back(Vproc& process);
-  // A need has a *way back* from its grant until its program exists. That makes it a waiting process again.
-  // It is given this machine's defect, or nothing if the trouble may pass.
+  // A need has a *way back* from its grant until its program exists, or its function has done anything that
+  // shows. That makes it a waiting process again. It is given this machine's defect, or nothing if the
+  // trouble may pass.
   using WayBack = std::function<void(Vproc&, std::string defect)>;
-  void open_way_back(const Vproc& process, WayBack way) { ways_back_[process.pid()] = std::move(way); }
-  void close_way_back(const Vproc& process) { ways_back_.erase(process.pid()); }
+  void open_way_back(const Vproc& process, WayBack way) { ways_back_[process.pid()] = {std::move(way)}; }
+  // For the first program that a function runs. If that cannot start, it ends, and `take_trouble` says why.
+  void extend_way_back(const Vproc& caller, const Vproc& program);
+  int take_trouble(const Vproc& caller);
+  void close_way_back(const Vproc& process);
   bool has_way_back(const Vproc& process) const { return ways_back_.contains(process.pid()); }
   // Sends it back to the queue, if it has a way and that could help with the error. Its pproc is then
   // replaced.
@@ -124,6 +128,12 @@ class Room final : private RoomKeeper {
   std::size_t size() const;
 
  private:
+  struct Way {
+    WayBack go;
+    std::optional<Pid> caller;  // In place of `go`, for a function's first program.
+    int trouble = 0;            // That its first program has had.
+  };
+
   void on_entered(Vproc& tenant) override;
   Status on_dying(Vproc& tenant, Status status) override;
   bool awaits_remains(Vproc& tenant, Status status, std::function<void()> then) override;
@@ -176,7 +186,7 @@ class Room final : private RoomKeeper {
   std::deque<Pid> sleepers_;         // See `wake_soon`.
   std::map<Pid, NodeId> kept_from_;  // Waiting processes, and their parents' draining nodes.
   std::vector<std::function<void(Result<Occupancy>)>> surveys_;
-  std::map<Pid, WayBack> ways_back_;
+  std::map<Pid, Way> ways_back_;
   std::uint64_t survey_round_ = 0;
   Timer wake_timer_, survey_timer_;
 };

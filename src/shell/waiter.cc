@@ -273,7 +273,7 @@ void Waiter::run() {
   if (answer.state == room::Room::Answer::State::failed && !wish_.passed_over.empty())
     return fail(wish_.passed_over.back().why + ", and no other can meet the need", 1);
   if (answer.state == room::Room::Answer::State::failed) return fail(answer.reason, 1);
-  if (is_outermost && wish_.dependence == Dependence::folder_and_program) open_way_back();
+  if (is_outermost) open_way_back();
   for (const auto& [name, value] : room::variables_for(answer.devices)) {
     const Name variable(name);
     state_.variables.put({variable.text, Text(value), variable.hash, true, true});

@@ -169,6 +169,7 @@ Flow run_instruction(Process& process) {
 }
 
 Flow apply_effect(Process& process) {
+  process.services.room.close_way_back(process.self);
   std::vector<Effect>& effects = process.scratch().effects;
   const std::optional<IoResult> result = process.services.streams.poll(effects.front().io, process.self);
   if (!result) return Flow::blocked;

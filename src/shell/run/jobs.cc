@@ -54,6 +54,8 @@ Vproc& fork_member(Process& process, std::unique_ptr<Pproc> child, ShellJob& job
   options.follows_sibling = !job.members.empty();
   if (grouped) options.group = job.group == 0 ? ForkOptions::Group::lead : ForkOptions::Group::join;
   options.join = job.group;
+  const bool is_real = child->kind() == HostKind::native;
+  if (!is_real) process.services.room.close_way_back(process.self);
   const Result<Vproc*> forked = process.self.fork(std::move(child), options, process.state.in_handler);
   if (!forked && forked.error() == Error::interrupted) {
     process.self.wake();  // The core has a default action to take first.
@@ -63,6 +65,7 @@ Vproc& fork_member(Process& process, std::unique_ptr<Pproc> child, ShellJob& job
   if (!forked && forked.error() == Error::unavailable && job.members.empty()) throw Suspended{};
   if (!forked) raise_error("Cannot fork: {}", describe(forked.error()));
   Vproc& member = **forked;
+  if (is_real) process.services.room.extend_way_back(process.self, member);
   reset_dispositions(process, member);
   job.members.push_back({member.pid().number});
   if (grouped && job.group == 0) job.group = member.pid().number;
@@ -312,6 +315,9 @@ Flow await_foreground(Process& process) {
   if (job_state != ShellJob::State::done && !has_stopped) return Flow::blocked;
 
   auto [job, number, role] = std::move(*std::exchange(state.foreground, nullptr));
+  if (const int trouble = process.services.room.take_trouble(process.self); trouble != 0)
+    throw ShellError{fmt::format("a program could not be started: {}", describe_errno(trouble)), 126,
+                     /*is_fatal=*/true, trouble};
   const Status status = job.status();
   if (role == Role::command) state.status = status.shell_code();
   if (role == Role::substitution) process.scratch().substitution_status = status.shell_code();
