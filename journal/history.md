@@ -28,13 +28,31 @@ So each term has its own file, and copies the earlier ones into it. `models/hist
 An attempt whose node dies is *presumed* lost after 2 s. It may have just moved, so its true end replaces that line.
 
 **Known to be rough.**
-- An attempt that is lost between two nodes, or while parked, shows as queued until its job ends. One that was put back in the queue for want of a process, and is killed there, is then called lost, with `exact` false.
+- An attempt that is lost between two nodes, or while parked, shows as queued until its job ends.
 - Time held ends with the command, though its descendants may keep the room longer.
 - While a need moves, what its last programs use on the old node is not counted.
 
 ## Who reads
 
 The client asks the scribe for what is not yet written, and then reads the files. So a question waits for no write, and costs a daemon no parsing. A workstation that lacks the folder copies the files through a node, and runs the same code on the copy. Queued frames come from the listing of processes, which is exact while they move.
+
+## Where root is squashed
+
+At first a file was believed for its owner. Most file servers give root's files to `nobody`, so whoever ran as that user could rewrite the bills. We then found that a link of `nobody`'s in the folder
+made a daemon read any of root's files for a client ([room-705](bugs/room-705.md)).
+
+| Option | Why not, or why |
+|---|---|
+| A MAC on each line | Clients read the files, and must not have the key. Daemons would have to read 630 MB for each `vp usage` |
+| A signature on each write, by itself | Frames end one at a time, so most writes are one line. At roughly 0.1 ms each, 1.4 million would take minutes to check |
+| Each job's digest in etcd | It must last a year, and a job's record lasts a day. It would also cost a write there for each frame |
+| A file of seals beside the lines | A second sync for each write, and a reader can find the two out of step |
+| **A signature of the whole file so far, in its last line** | One check for a file. If that fails, a binary search finds the last seal that holds |
+
+Only the last was built. Seals are checked only where `nobody` owns a folder. Otherwise a new cluster on an old `scratch` would call all of its history forged.
+
+A seal cannot show that a whole job has gone, so each job's end names the job that ended before it. A coordinator remembers that, and after a restart finds it among the records.
+An index file was rejected, since it can be cut short as easily as a folder is removed. To prune old jobs looks the same as an attack, so without `--since` that is a warning.
 
 ## What it costs
 

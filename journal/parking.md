@@ -42,4 +42,3 @@ To let the rest into a draining node would break what a drain promises. So the h
 - A tape is written by one thread while the program is frozen. 100 frames of 16 GiB would take 23 minutes at 10 Gbit/s.
 - A parked frame dies with its script's machine. Its tape could be played only under a new PID.
 - A file that a shell redirected for it is a stream, and is not compared unless `-i` names it.
-- On a cluster of one machine with no `scratch`, a tape stays in `/var/tmp` if the node where its process waits is killed.

@@ -1,22 +1,32 @@
 #include "annals/excerpt.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <algorithm>
-#include <fstream>
 
 #include "annals/volume.h"
+#include "os/fd.h"
 
 namespace vproc::annals {
 namespace {
 
 namespace fs = std::filesystem;
 
-std::vector<std::string> files_of(const history::Shelfmark& book, std::uint32_t job, WallTime since) {
-  std::vector<std::string> files;
-  const auto add = [&](const fs::path& path) {
-    if (is_there_and_trusted(path, book.writer)) files.push_back(path.lexically_relative(book.folder));
-  };
+struct File {
+  std::string path;
+  bool is_exposed = false;
+};
+
+std::vector<File> files_of(const history::Shelfmark& book, std::uint32_t job, WallTime since) {
+  std::vector<File> files;
   for (const auto& [began, volume] : Volume::list(book, job)) {
     if (!volume.was_written_since(since)) continue;
+    const auto add = [&, is_exposed = volume.is_exposed](const fs::path& path) {
+      if (is_there_and_trusted(path, book.writer))
+        files.push_back({path.lexically_relative(book.folder), is_exposed});
+    };
     add(volume.path_of_reckoning());  // First, so that a copy has all the attempts that it counts.
     for (const ViewNumber term : volume.terms) add(volume.path_of(term));
   }
@@ -33,7 +43,8 @@ std::string list_files(const history::Shelfmark& book, const history::Excerpt& w
   std::string list;
   for (auto job = std::ranges::upper_bound(jobs, wanted.offset);
        job != jobs.end() && list.size() < history::Excerpt::longest; ++job) {
-    for (const std::string& file : files_of(book, *job, wanted.since)) list += file + '\n';
+    for (const File& file : files_of(book, *job, wanted.since))
+      list.append(file.path).append(file.is_exposed ? history::Excerpt::exposed_mark : "").append("\n");
   }
   return list;
 }
@@ -43,15 +54,21 @@ std::string list_files(const history::Shelfmark& book, const history::Excerpt& w
 std::string read_excerpt(const history::Shelfmark& book, const history::Excerpt& wanted) {
   if (wanted.file.empty()) return list_files(book, wanted);
   if (!is_there_and_trusted(book.folder, book.writer) ||
-      std::ranges::count(files_of(book, wanted.job, {}), wanted.file) == 0)
+      std::ranges::count(files_of(book, wanted.job, {}), wanted.file, &File::path) == 0)
     throw std::runtime_error("the history has no such file, or another coordinator has just taken it over");
   const fs::path path = fs::path(book.folder) / wanted.file;
-  std::ifstream file(path);
-  std::string text(history::Excerpt::longest, '\0');
-  if (!file.seekg(static_cast<std::streamoff>(wanted.offset)) ||
-      file.read(text.data(), std::ssize(text)).bad())
+  // It may have been replaced since, and the client is given only what anybody may read.
+  const os::Fd file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  struct stat found {};
+  if (::fstat(file.get(), &found) != 0 || (found.st_mode & S_IROTH) == 0)
     throw std::runtime_error("cannot read " + path.native());
-  text.resize(file.gcount());
+  std::string text(history::Excerpt::longest, '\0');
+  std::size_t size = 0;
+  for (ssize_t count = 1; count != 0 && size < text.size(); size += count) {
+    count = ::pread(file.get(), &text[size], text.size() - size, static_cast<off_t>(wanted.offset + size));
+    if (count < 0) throw std::runtime_error("cannot read " + path.native());
+  }
+  text.resize(size);
   return text;
 }
 

@@ -162,18 +162,27 @@ std::optional<WallTime> time_in(const std::string& text) {
 }
 
 std::string line_of(const history::JobFacts& job, const history::Reckoning& reckoning) {
-  return dump({{"job", job.id.number},
-               {"name", reckoning.name},
-               {"attempts", reckoning.attempts},
-               {"in_doubt", reckoning.is_in_doubt},
-               {"lost_witnesses", reckoning.lost_witnesses}});
+  Json json{{"job", job.id.number},
+            {"name", reckoning.name},
+            {"attempts", reckoning.attempts},
+            {"in_doubt", reckoning.is_in_doubt},
+            {"lost_witnesses", reckoning.lost_witnesses}};
+  if (const auto& earlier = reckoning.forerunner)
+    json["after"] = {
+        {"job", earlier->job}, {"started", text_of(earlier->started)}, {"ended", text_of(earlier->ended)}};
+  return dump(json);
 }
 
 std::optional<history::Reckoning> reckoning_in(std::string_view line) {
   try {
     const Json json = Json::parse(line);
-    return history::Reckoning{json.at("name"), json.at("attempts"), json.at("in_doubt"),
-                              json.at("lost_witnesses")};
+    history::Reckoning reckoning{json.at("name"), json.at("attempts"), json.at("in_doubt"),
+                                 json.at("lost_witnesses")};
+    if (!json.contains("after")) return reckoning;
+    const Json& earlier = json.at("after");
+    const auto time = [&](const char* name) { return time_in(earlier.at(name)).value_or(WallTime()); };
+    reckoning.forerunner = {earlier.at("job"), time("started"), time("ended")};
+    return reckoning;
   } catch (const Json::exception&) {
     return std::nullopt;
   }

@@ -21,6 +21,7 @@ constexpr Duration complaint_interval = 1min;
 
 struct WritePage {
   history::Shelfmark book;
+  SealKey secret{};
   ViewNumber term = 0;
   history::Page page;
 };
@@ -61,7 +62,7 @@ void Pen::run() {
       agent::Channel::open(loop, os::Fd(channel_fd), {.failed = [](agent::Channel::Failure) { ::_exit(0); }});
   std::optional<Writer> writer;
   channel->on<WritePage>([&](const WritePage& order) {
-    if (!writer) writer.emplace(order.book);
+    if (!writer) writer.emplace(order.book, order.secret);
     channel->send(try_to([&] {
       writer->write(order.term, order.page);
       return std::string();
@@ -74,13 +75,20 @@ void Pen::run() {
   ::_exit(0);
 }
 
-Pen::Pen(boost::asio::io_context& loop, agent::Deliver deliver, std::string folder,
+Pen::Pen(boost::asio::io_context& loop, agent::Deliver deliver, std::string folder, const SealKey& secret,
          std::function<void(std::string_view)> complain)
-    : loop_(loop), deliver_(std::move(deliver)), folder_(std::move(folder)), complain_(std::move(complain)) {}
+    : loop_(loop),
+      deliver_(std::move(deliver)),
+      folder_(std::move(folder)),
+      secret_(secret),
+      complain_(std::move(complain)) {}
 
 Pen::~Pen() { rest(); }
 
-history::Shelfmark Pen::shelfmark() const { return {folder_, Uid{::geteuid()}}; }
+history::Shelfmark Pen::shelfmark() const {
+  if (!public_key_) public_key_ = public_key_of(secret_);
+  return {folder_, Uid{::geteuid()}, *public_key_};
+}
 
 template <class Order>
 void Pen::ask(const Order& order, std::function<void(Text)> done) {
@@ -92,7 +100,7 @@ void Pen::ask(const Order& order, std::function<void(Text)> done) {
 }
 
 void Pen::write(ViewNumber term, const history::Page& page, std::function<void(Outcome)> done) {
-  ask(WritePage{shelfmark(), term, page}, [this, done = std::move(done)](const Text& result) {
+  ask(WritePage{shelfmark(), secret_, term, page}, [this, done = std::move(done)](const Text& result) {
     if (result) return done({});
     if (const auto now = std::chrono::steady_clock::now(); now >= next_complaint_) {
       next_complaint_ = now + complaint_interval;

@@ -16,7 +16,7 @@ class Pen final : public history::Book {
   [[noreturn]] static void run();
 
   Pen(boost::asio::io_context& loop, agent::Deliver deliver, std::string folder,
-      std::function<void(std::string_view)> complain);
+      const history::SealKey& secret, std::function<void(std::string_view)> complain);
   Pen(const Pen&) = delete;
   ~Pen();
 
@@ -36,6 +36,8 @@ class Pen final : public history::Book {
   boost::asio::io_context& loop_;
   agent::Deliver deliver_;
   std::string folder_;
+  history::SealKey secret_;
+  mutable std::optional<history::SealKey> public_key_;  // Most nodes never need it.
   std::function<void(std::string_view)> complain_;
   std::shared_ptr<agent::Channel> channel_;
   os::Fd process_;

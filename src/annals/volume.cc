@@ -3,9 +3,12 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <fstream>
+#include <sstream>
 #include <system_error>
 
+#include "annals/seal.h"
 #include "base/numbers.h"
 
 namespace vproc::annals {
@@ -20,11 +23,27 @@ std::system_error cannot_read(const fs::path& path) {
   return {errno, std::generic_category(), "cannot read " + path.native()};
 }
 
+bool is_nobodys(const struct stat& found) { return found.st_uid == nobody || found.st_uid == nfs_nobody; }
+
+bool is_nobodys(const fs::path& path) {
+  struct stat found {};
+  return ::stat(path.c_str(), &found) != 0 || is_nobodys(found);
+}
+
+bool is_farms(const struct stat& found, Uid writer) {
+  return found.st_uid == 0 || Uid{found.st_uid} == writer;
+}
+
+// A link of nobody's could lead a daemon to any file, and a FIFO would hold up its reader.
+bool is_a_users(const struct stat& found, Uid writer) {
+  return !is_farms(found, writer) &&
+         !(is_nobodys(found) && (S_ISREG(found.st_mode) || S_ISDIR(found.st_mode)));
+}
+
 void require_trusted(const fs::path& path, const struct stat& found, Uid writer) {
-  const uid_t owner = found.st_uid;
-  if (owner != 0 && Uid{owner} != writer && owner != nobody && owner != nfs_nobody)
+  if (is_a_users(found, writer))
     throw std::runtime_error(
-        fmt::format("{} is user {}'s, and not the farm's: remove it", path.native(), owner));
+        fmt::format("{} is user {}'s, and not the farm's: remove it", path.native(), found.st_uid));
   const bool is_sticky_folder = S_ISDIR(found.st_mode) && (found.st_mode & S_ISVTX) != 0;
   if ((found.st_mode & (S_IWGRP | S_IWOTH)) != 0 && !is_sticky_folder && !S_ISLNK(found.st_mode))
     throw std::runtime_error(fmt::format("users could change {0}: run `chmod go-w {0}`", path.native()));
@@ -43,7 +62,24 @@ std::optional<std::vector<std::ifstream>> open_all(const Volume& volume) {
   return files;
 }
 
+// Gives the part that is sealed, and adds the other lines to `damaged`, unless they may be a write under way.
+std::string read_sealed(const Volume& volume, std::istream& file, bool has_ended, std::size_t& damaged) {
+  std::string text;
+  for (std::array<char, 1 << 16> piece{}; file.read(piece.data(), piece.size()).gcount() > 0;)
+    text.append(piece.data(), file.gcount());
+  const Inspection found = inspect(text, volume.book.public_key, volume.subject_of_attempts());
+  if (has_ended || found.has_false_seal)
+    damaged += std::ranges::count(std::string_view(text).substr(found.sound), '\n');
+  text.resize(found.sound);
+  return text;
+}
+
 }  // namespace
+
+bool is_a_users(const fs::path& path, Uid writer) {
+  struct stat found {};
+  return ::lstat(path.c_str(), &found) == 0 && is_a_users(found, writer);
+}
 
 bool is_there_and_trusted(const fs::path& path, Uid writer) {
   struct stat found {};
@@ -82,19 +118,24 @@ std::map<WallTime, Volume> Volume::list(const history::Shelfmark& book, std::uin
   std::map<WallTime, Volume> volumes;
   const fs::path folder = Volume{book, job}.folder();
   if (!is_there_and_trusted(folder, book.writer)) return volumes;
+  const bool is_exposed = book.is_exposed || is_nobodys(book.folder) || is_nobodys(folder);
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
     const fs::path name = entry.path().stem();
     if (entry.path().extension() != ".jsonl" || !name.has_extension()) continue;
     const auto began = parse_number<std::int64_t>(name.stem().native());
     const auto term = parse_number<ViewNumber>(name.extension().native().substr(1));
     if (began && term)
-      volumes.try_emplace(WallTime(*began), Volume{book, job, WallTime(*began)})
+      volumes.try_emplace(WallTime(*began), Volume{book, job, WallTime(*began), {}, is_exposed})
           .first->second.terms.insert(*term);
   }
   return volumes;
 }
 
-void Volume::list_again() { terms = list(book, job)[began].terms; }
+void Volume::list_again() {
+  const Volume listed = list(book, job)[began];
+  terms = listed.terms;
+  is_exposed |= listed.is_exposed;
+}
 
 fs::path Volume::folder() const { return fs::path(book.folder) / std::to_string(job); }
 fs::path Volume::path_of(ViewNumber term) const {
@@ -102,23 +143,32 @@ fs::path Volume::path_of(ViewNumber term) const {
 }
 fs::path Volume::path_of_reckoning() const { return folder() / fmt::format("{}.end", began.count()); }
 
+std::string Volume::subject_of_attempts() const { return fmt::format("{} {}", job, began.count()); }
+
 std::optional<history::Reckoning> Volume::reckoning() const {
   if (!is_there_and_trusted(path_of_reckoning(), book.writer)) return std::nullopt;
   std::string line;
   std::getline(std::ifstream(path_of_reckoning()), line);
+  line += '\n';
+  if (is_exposed && inspect(line, book.public_key, subject_of_reckoning()).sound != line.size())
+    return std::nullopt;
   return reckoning_in(line);
 }
 
 bool Volume::was_written_since(WallTime time) const {
   constexpr auto greatest_skew = 1h;  // Of the file server's clock.
-  return std::ranges::any_of(terms, [&](ViewNumber term) {
-    struct stat found {};
-    return ::stat(path_of(term).c_str(), &found) != 0 || found.st_mtime * 1s + greatest_skew >= time;
-  });
+  struct stat found {};
+  const auto is_recent = [&] { return found.st_mtime * 1s + greatest_skew >= time; };
+  const auto may_be_recent = [&](ViewNumber term) {
+    return ::stat(path_of(term).c_str(), &found) != 0 || is_recent();
+  };
+  return std::ranges::any_of(terms, may_be_recent) ||
+         (::stat(path_of_reckoning().c_str(), &found) == 0 && is_recent());
 }
 
 std::size_t Volume::read(std::vector<Frame> known, const std::function<void(Frame)>& visit) {
   constexpr int most_tries = 5;
+  const bool has_ended = is_there_and_trusted(path_of_reckoning(), book.writer);
   auto files = open_all(*this);
   for (int tries = 1; !files; ++tries) {
     if (tries == most_tries) throw std::runtime_error("the files keep changing in " + folder().native());
@@ -132,8 +182,8 @@ std::size_t Volume::read(std::vector<Frame> known, const std::function<void(Fram
     if (is_new || frame.is_better_than(kept->second)) kept->second = std::move(frame);
   };
   for (Frame& frame : known) keep(std::move(frame));
-  std::size_t damaged = 0;
-  for (std::ifstream& file : *files) {
+  std::size_t damaged = has_ended && !reckoning() ? 1 : 0;
+  const auto take_lines = [&](std::istream& file) {
     // A last line with no newline is still being written.
     for (std::string line; std::getline(file, line) && !file.eof();) {
       std::optional<Frame> frame = Frame::parse(line);
@@ -144,6 +194,14 @@ std::size_t Volume::read(std::vector<Frame> known, const std::function<void(Fram
       } else {
         visit(std::move(*frame));
       }
+    }
+  };
+  for (std::ifstream& file : *files) {
+    if (is_exposed) {
+      std::istringstream sealed(read_sealed(*this, file, has_ended, damaged));
+      take_lines(sealed);
+    } else {
+      take_lines(file);
     }
     if (file.bad()) throw cannot_read(folder());
   }

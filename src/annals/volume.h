@@ -20,6 +20,9 @@ namespace vproc::annals {
 // False if there is no such file or folder. Throws if users could have made or changed it.
 bool is_there_and_trusted(const std::filesystem::path& path, Uid writer);
 
+// Whether it is there, and belongs to a user whom no file server takes root for.
+bool is_a_users(const std::filesystem::path& path, Uid writer);
+
 // Removes every job's files, and the folder unless it has others. It never throws.
 void remove_book(const history::Shelfmark& book);
 
@@ -28,6 +31,7 @@ struct Volume {
   std::uint32_t job = 0;
   WallTime began{};
   std::set<ViewNumber> terms;  // Those that had files when it was listed.
+  bool is_exposed = false;     // The user `nobody` could change them, so only what is sealed counts: seal.h.
 
   static std::vector<std::uint32_t> jobs_in(const history::Shelfmark& book);
   // Of each job that has had this number.
@@ -37,11 +41,14 @@ struct Volume {
   std::filesystem::path folder() const;
   std::filesystem::path path_of(ViewNumber term) const;
   std::filesystem::path path_of_reckoning() const;
+  // What the seals vouch for.
+  std::string subject_of_attempts() const;
+  std::string subject_of_reckoning() const { return subject_of_attempts() + " end"; }
 
   std::optional<history::Reckoning> reckoning() const;
   bool was_written_since(WallTime time) const;
   // Shows `visit` each attempt once, whether it is in the files or among those that are `known`. Gives the
-  // number of lines that are damaged.
+  // number of lines that are damaged or forged.
   std::size_t read(std::vector<Frame> known, const std::function<void(Frame)>& visit);
 };
 

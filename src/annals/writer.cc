@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <random>
 #include <system_error>
 
 #include "os/accounts.h"
@@ -53,6 +54,15 @@ void provide_folder(const fs::path& path, Uid writer) {
   sync_name(path);
 }
 
+// In a folder such as `scratch`, anybody may have taken the name. What they have put there is kept.
+void set_aside_if_a_users(const fs::path& path, Uid writer) {
+  if (!is_a_users(path, writer) ||
+      (fs::status(path.parent_path()).permissions() & fs::perms::sticky_bit) == fs::perms::none)
+    return;
+  std::error_code ignored;  // A server that squashes root refuses, and the folder is then refused by name.
+  fs::rename(path, fmt::format("{}.not-the-farms.{:08x}", path.native(), std::random_device()()), ignored);
+}
+
 // Lists the volume anew.
 void require_latest(Volume& volume, ViewNumber term) {
   volume.list_again();
@@ -76,11 +86,17 @@ void Writer::write(ViewNumber term, const history::Page& page) {
   if (!is_known || !append(volume, contents, frames)) rewrite(volume, contents, std::move(frames));
   require_latest(volume, term);
   if (volume.terms.size() > 1) rewrite(volume, contents, {});  // An earlier term's write has landed late.
-  if (page.reckoning) return replace(volume.path_of_reckoning(), term, line_of(page.job, *page.reckoning));
-  open_[page.job.id] = std::move(contents);
+  if (!page.reckoning) {
+    open_[page.job.id] = std::move(contents);
+    return;
+  }
+  history::Reckoning reckoning = *page.reckoning;
+  reckoning.attempts = std::max(reckoning.attempts, contents.is_exact.size());
+  replace(volume.path_of_reckoning(), term,
+          Sealer(secret_, volume.subject_of_reckoning()).seal(line_of(page.job, reckoning)));
 }
 
-// False if a presumed end has to be corrected, or the file has been removed.
+// False if a presumed end has to be corrected, or somebody has removed, cut or added to the file.
 bool Writer::append(const Volume& volume, Contents& contents, const std::vector<Frame>& frames) {
   std::string lines;
   for (const Frame& frame : frames) {
@@ -91,11 +107,15 @@ bool Writer::append(const Volume& volume, Contents& contents, const std::vector<
   const fs::path path = volume.path_of(contents.term);
   const os::Fd file = open_to_write(path, O_APPEND);
   if (!file && errno == ENOENT) return false;
-  write_and_sync(file, path, lines);
+  if (struct stat found{};
+      ::fstat(file.get(), &found) == 0 && std::cmp_not_equal(found.st_size, contents.sealer->size()))
+    return false;
+  write_and_sync(file, path, contents.sealer->seal(std::move(lines)));
   return true;
 }
 
-void Writer::rewrite(Volume& volume, Contents& contents, std::vector<Frame> frames) {
+void Writer::rewrite(Volume& volume, Contents& contents, std::vector<Frame> frames) const {
+  set_aside_if_a_users(volume.book.folder, volume.book.writer);
   provide_folder(volume.book.folder, volume.book.writer);
   provide_folder(volume.folder(), volume.book.writer);
   require_latest(volume, contents.term);
@@ -109,7 +129,8 @@ void Writer::rewrite(Volume& volume, Contents& contents, std::vector<Frame> fram
     contents.is_exact[frame.key()] = frame.exact;
     lines += frame.line();
   });
-  replace(path, contents.term, lines);
+  contents.sealer.emplace(secret_, volume.subject_of_attempts());
+  replace(path, contents.term, contents.sealer->seal(std::move(lines)));
   for (const ViewNumber earlier : volume.terms) {
     if (earlier < contents.term) fs::remove(volume.path_of(earlier));
   }

@@ -9,13 +9,14 @@
 
 #include <map>
 
+#include "annals/seal.h"
 #include "annals/volume.h"
 
 namespace vproc::annals {
 
 class Writer {
  public:
-  explicit Writer(history::Shelfmark book) : book_(std::move(book)) {}
+  Writer(history::Shelfmark book, const SealKey& secret) : book_(std::move(book)), secret_(secret) {}
 
   void write(ViewNumber term, const history::Page& page);
 
@@ -25,12 +26,14 @@ class Writer {
     ViewNumber term = 0;
     std::string user;
     absl::flat_hash_map<Frame::Key, bool> is_exact;
+    std::optional<Sealer> sealer;
   };
 
   static bool append(const Volume& volume, Contents& contents, const std::vector<Frame>& frames);
-  static void rewrite(Volume& volume, Contents& contents, std::vector<Frame> frames);
+  void rewrite(Volume& volume, Contents& contents, std::vector<Frame> frames) const;
 
   history::Shelfmark book_;
+  SealKey secret_;
   std::map<JobId, Contents> open_;
 };
 

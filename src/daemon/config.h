@@ -77,6 +77,7 @@ struct Config {
   // No settings: the daemon finds them. See spawner/farm_tmp.h and agent::StartAgent.
   std::shared_ptr<const spawner::FarmTmp> farm_tmp;
   std::string name_of_cluster;
+  std::array<std::uint8_t, 32> history_key{};
   std::string remark;  // For `vp nodes`.
   // Whether other nodes may have other local places. Without ties, nine small cases on four machines gave
   // wrong results. They are off only on a loopback address, where all nodes share one machine, since they

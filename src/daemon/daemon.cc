@@ -79,7 +79,8 @@ net::Outcome<std::unique_ptr<Daemon>> Daemon::open(Config config, bool replace_c
   auto lifeline = os::Lifeline::make();
   if (!lifeline) return net::system_failure("cannot make a pipe");
 
-  config.name_of_cluster = fmt::format("{:016x}", credentials->fingerprint());
+  config.name_of_cluster = credentials->name_of_cluster();
+  config.history_key = credentials->lasting_name("the history's seal");
   if (config.places.has_farms_tmp) provide_farm_tmp(config);
   config.folder_of_need = provide_need(config.folder);
   std::unique_ptr<Daemon> daemon(new Daemon(

@@ -6,7 +6,8 @@ using client::ReadHistory;
 
 HistoryReader::HistoryReader(boost::asio::io_context& loop, Node& node, Sessions& sessions,
                              std::string folder)
-    : pen_(loop, std::bind_front(&Node::submit, &node), std::move(folder), [](std::string_view) {}),
+    : pen_(loop, std::bind_front(&Node::submit, &node), std::move(folder), /*secret=*/{},
+           [](std::string_view) {}),
       rest_timer_(node.timers(), [this] { pen_.rest(); }) {
   const auto serve = [this](Session&, ReadHistory request, const ClientCall<ReadHistory>& call) {
     constexpr std::size_t longest_name = 100;

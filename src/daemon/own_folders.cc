@@ -6,6 +6,7 @@
 
 #include <filesystem>
 
+#include "base/job_names.h"
 #include "spawner/job_view.h"
 
 namespace vproc {
@@ -14,7 +15,6 @@ namespace {
 namespace fs = std::filesystem;
 using spawner::OwnFolder;
 
-constexpr Duration sweep_period = 2s;
 constexpr off_t size_of_empty_folder = 40;  // On tmpfs.
 
 bool is_roots_folder(const std::string& path) {
@@ -26,7 +26,7 @@ void sweep_store(const std::string& store, const std::set<JobId>& ended, std::se
   if (!is_roots_folder(store)) return;
   std::error_code error, ignored;
   for (fs::directory_iterator entry(store, error), end; !error && entry != end; entry.increment(error)) {
-    const std::optional<JobId> job = spawner::job_of_folder(entry->path().filename());
+    const std::optional<JobId> job = job_named(entry->path().filename().native());
     const os::Fd folder(open(entry->path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     struct stat found {};
     // Another node may have removed it since the open, and an agent made a new one.
@@ -40,12 +40,20 @@ void sweep_store(const std::string& store, const std::set<JobId>& ended, std::se
   }
 }
 
+// Gives the jobs whose folders no agent holds, and are not empty.
+std::set<JobId> sweep(const std::string& cluster, const std::set<JobId>& ended) {
+  std::set<JobId> kept;
+  for (const OwnFolder& kind : {spawner::own_shared_memory, spawner::own_disk})
+    sweep_store(kind.of_cluster(cluster), ended, kept);
+  return kept;
+}
+
 }  // namespace
 
 OwnFolders::OwnFolders(Timers& timers, Ledger& ledger, std::string cluster)
-    : ledger_(ledger), cluster_(std::move(cluster)), timer_(timers, [this] { sweep(); }) {
-  timer_.set(sweep_period);
-}
+    : cluster_(std::move(cluster)),
+      sweeper_(
+          timers, ledger, [] { return true; }, std::bind_front(sweep, cluster_)) {}
 
 bool OwnFolders::may_have_shared_memory(JobId job) const {
   const std::string path =
@@ -53,33 +61,6 @@ bool OwnFolders::may_have_shared_memory(JobId job) const {
   if (!is_roots_folder(spawner::own_shared_memory.of_cluster(cluster_))) return false;
   struct stat folder {};
   return stat(path.c_str(), &folder) == 0 ? folder.st_size != size_of_empty_folder : errno != ENOENT;
-}
-
-// The work is another thread's, since a disk may be slow and a folder large.
-void OwnFolders::sweep() {
-  timer_.set(sweep_period);
-  if (sweeping_.valid()) {
-    if (sweeping_.wait_for(0s) != std::future_status::ready) return;
-    for (const JobId job : sweeping_.get()) {
-      if (ended_.contains(job) || !awaited_.insert(job).second) continue;
-      ledger_.await_end(job, lifetime_.guard([this, job](const Result<JobRecord>& record) {
-        awaited_.erase(job);
-        if (record || record.error() == Error::no_such_process) ended_.insert(job);
-      }));
-    }
-  }
-  std::packaged_task<std::set<JobId>()> task([cluster = cluster_, ended = std::exchange(ended_, {})] {
-    std::set<JobId> kept;
-    for (const OwnFolder& kind : {spawner::own_shared_memory, spawner::own_disk})
-      sweep_store(kind.of_cluster(cluster), ended, kept);
-    return kept;
-  });
-  std::future<std::set<JobId>> result = task.get_future();
-  try {
-    std::thread(std::move(task)).detach();
-    sweeping_ = std::move(result);
-  } catch (const std::system_error&) {  // The machine is out of threads. The next sweep finds the same.
-  }
 }
 
 }  // namespace vproc

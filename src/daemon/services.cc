@@ -55,7 +55,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
               .can_run_programs = [this](const Job& job) { return agents_.permits().would_grant(job); },
               .likeness = &likeness_,
               .local_tmp = std::bind_front(&NeedFolders::provide, &need_folders_)}),
-      pen_(loop, std::bind_front(&Node::submit, &node_), config.history,
+      pen_(loop, std::bind_front(&Node::submit, &node_), config.history, config.history_key,
            [](std::string_view trouble) { spdlog::error("the history is not being written: {}", trouble); }),
       clients_(node_, store_, ledger_, streams_, directory_, shell_, scratch_,
                {boost::asio::ip::host_name(), config.places, config.farm_tmp != nullptr}),
@@ -71,11 +71,14 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
     });
   programs_.hooks().likeness = &likeness_;
   programs_.allow_cutting(config.reconnects);
+  programs_.name_cluster(config.name_of_cluster);
   if (config.farm_tmp) {
     agents_.give_farm_tmp(config.farm_tmp->space.get(), config.name_of_cluster);
     own_folders_ = std::make_unique<OwnFolders>(node_.timers(), ledger_, config.name_of_cluster);
     locality_->may_have_shared_memory =
         std::bind_front(&OwnFolders::may_have_shared_memory, own_folders_.get());
+  } else {
+    tape_sweeper_ = make_tape_sweeper(node_.roster(), node_.timers(), ledger_, config.name_of_cluster);
   }
   node_.room().name_devices(config.devices);
   directory_.remark(config.remark);

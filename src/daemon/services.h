@@ -63,6 +63,7 @@ class Services {
   ScratchFolders scratch_;
   NeedFolders need_folders_;
   Receipts receipts_{node_.kernel(), ledger_, files_};
+  std::unique_ptr<Sweeper> tape_sweeper_;
   std::unique_ptr<OwnFolders> own_folders_;  // Null unless jobs have the farm's /tmp.
   NodeDirectory directory_;
   likeness::Likeness likeness_;

@@ -1,6 +1,7 @@
 // The history as the deciding code sees it: something to which a job's attempts can be added.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <optional>
 #include <string>
@@ -23,12 +24,19 @@ struct JobFacts {
   }
 };
 
+// The job with attempts that ended last before another. Each names its own, so none can be removed unnoticed.
+struct Forerunner {
+  std::uint32_t job = 0;
+  WallTime started{}, ended{};  // As on its record.
+};
+
 // What a job's record says of its attempts, by which a reader can tell whether any is missing.
 struct Reckoning {
   std::string name;
   std::uint64_t attempts = 0;  // At least so many have begun.
   bool is_in_doubt = false;    // A node failed, whose last word may have been lost.
   bool lost_witnesses = false;
+  std::optional<Forerunner> forerunner;
 
   static Reckoning of(const JobRecord& job) {
     const Progress& progress = job.progress.or_blank();
@@ -44,10 +52,14 @@ struct Page {
   std::optional<Reckoning> reckoning;  // Once the job has ended.
 };
 
+using SealKey = std::array<std::uint8_t, 32>;
+
 // Where the history is, and who writes it.
 struct Shelfmark {
   std::string folder;  // Empty if the farm keeps none.
   Uid writer{};
+  SealKey public_key{};
+  bool is_exposed = false;  // Only seals count, whoever seems to own the files.
 };
 
 class Book {
@@ -68,6 +80,8 @@ class Book {
 // For a client whose machine lacks the folder. Paths are relative to that.
 struct Excerpt {
   static constexpr std::size_t longest = 1 << 20;
+  static constexpr std::string_view exposed_mark =
+      " exposed";            // In a list, after a file that `nobody` could change.
   std::uint32_t job = 0;     // In a list, 0 stands for all.
   WallTime since{};          // A list leaves out the jobs that had ended by then.
   std::string file;          // If it is empty, the text is the list of the job's files, one a line.

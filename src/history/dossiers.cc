@@ -13,6 +13,10 @@ constexpr Duration closing_delay = 500ms, closing_patience = 3s;
 constexpr Duration memory_span = 30s;  // Of what the scribe has written for a closed job. Others may yet ask.
 constexpr Duration ledger_patience = 10s;
 
+Forerunner as_forerunner(const JobRecord& job) {
+  return {job.id.number, job.started, job.ended.value_or(job.started)};
+}
+
 }  // namespace
 
 Attempt Dossier::Running::as_of(Instant now) const {
@@ -133,6 +137,10 @@ void Dossiers::on_view_change(const ViewChange& change) {
   const auto is_dead = [this](Incarnation host) { return host.node != no_node && !roster_.is_alive(host); };
   std::set<Incarnation> newcomers = find_new_coordinators(roster_, coordinators_);
   newcomers.erase(roster_.self());
+  if (!has_seat()) {
+    forerunner_.reset();
+    has_sought_forerunner_ = false;
+  }
   for (auto& [job, dossier] : jobs_) {
     if (change.died.any()) presume_lost(dossier, presumption_delay, is_dead);
     if (!has_seat()) dossier.running.clear();  // We would not hear of their ends.
@@ -159,6 +167,22 @@ void Dossiers::await_end(Dossier& dossier) {
     if (Dossier* ended = find(job); ended != nullptr && ended->closing) ended->closing->set(closing_delay);
   };
   ledger_.await_end(job, on_end, Urgency::lazy);
+  if (!std::exchange(has_sought_forerunner_, true)) seek_forerunner({}, std::nullopt);
+}
+
+// For the first job that this coordinator sees end, among those that ended before it had its seat.
+void Dossiers::seek_forerunner(JobId from, std::optional<Forerunner> latest) {
+  ledger_.list(from, ledger_patience, [this, latest](const Result<JobPage>& page) mutable {
+    if (forerunner_) return;
+    has_sought_forerunner_ = page && has_seat();
+    if (!has_sought_forerunner_) return;
+    for (const JobRecord& job : page->records) {
+      if (!job.ended || Reckoning::of(job).attempts == 0 || jobs_.contains(job.id)) continue;
+      if (!latest || *job.ended > latest->ended) latest = as_forerunner(job);
+    }
+    if (page->next) return seek_forerunner(*page->next, latest);
+    forerunner_ = latest;
+  });
 }
 
 // An attempt that left one node and never came to another was lost on its way. One that seems to run on a
@@ -172,7 +196,11 @@ void Dossiers::reckon(JobId job) {
     const bool adds_up = total.begun != 0 && total.begun == total.done + total.failed;
     if (!adds_up && ++dossier->closings * closing_delay < closing_patience)
       return dossier->closing->set(closing_delay);
-    if (record && !dossier->closed) dossier->reckoning = Reckoning::of(*record);
+    if (record && !std::exchange(dossier->is_reckoned, true)) {
+      Reckoning reckoning = Reckoning::of(*record);
+      reckoning.forerunner = std::exchange(forerunner_, as_forerunner(*record));
+      if (!dossier->closed) dossier->reckoning = std::move(reckoning);
+    }
     if (!record) dossier->closed = timers_.now();
     presume_lost(*dossier, {}, [](Incarnation host) { return host.node == no_node; });
   });

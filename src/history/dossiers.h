@@ -31,6 +31,7 @@ struct Dossier {
   std::optional<Reckoning> reckoning;
   std::optional<Timer> closing;   // Only on a node that is, or has been, a coordinator.
   int closings = 0;               // That found its record behind.
+  bool is_reckoned = false;       // By this node.
   std::optional<Instant> closed;  // When its reckoning was known to be written.
   // Those that this node has written, and whether each was presumed.
   absl::flat_hash_map<Attempt::Key, bool> written;
@@ -62,6 +63,7 @@ class Dossiers {
   void presume_lost(Dossier& dossier, Duration delay, IsLost is_lost);
   void await_end(Dossier& dossier);
   void reckon(JobId job);
+  void seek_forerunner(JobId from, std::optional<Forerunner> latest);
   void on_view_change(const ViewChange& change);
   void copy_to(Incarnation coordinator, const Dossier& dossier);
   void ask_scribe(const Dossier& dossier);
@@ -74,6 +76,8 @@ class Dossiers {
   std::map<JobId, Dossier> jobs_;
   std::set<Incarnation> coordinators_;
   std::size_t held_ = 0;
+  std::optional<Forerunner> forerunner_;  // Of the next job to end.
+  bool has_sought_forerunner_ = false;    // Since this node got its seat.
   Timer review_timer_;
 };
 

@@ -24,6 +24,8 @@ ProgramHooks& NativeHost::hooks() { return services_->hooks; }
 
 void NativeHost::allow_cutting(std::vector<HostPort> servers) { services_->reconnects = std::move(servers); }
 
+void NativeHost::name_cluster(std::string name) { services_->cluster = std::move(name); }
+
 bool NativeHost::can_copy_ahead() { return native::WriteTracker::is_supported(); }
 
 OrErrno<std::unique_ptr<Pproc>> NativeHost::launch(Program program) {

@@ -185,6 +185,8 @@ std::optional<Key> Credentials::tls_key(std::string_view name) const {
   return std::nullopt;
 }
 
+std::string Credentials::name_of_cluster() const { return fmt::format("{:016x}", fingerprint()); }
+
 std::uint64_t Credentials::fingerprint() const {
   return boost::endian::load_little_u64(lasting_name("fingerprint").data());
 }

@@ -90,10 +90,11 @@ class Credentials {
   // Empty unless the name ends with the ID of a secret that is accepted.
   std::optional<Key> tls_key(std::string_view name) const;
 
-  // These two stay the same when the secret changes, and prove nothing. The first is for naming things so
-  // that nobody can guess the name, and take it first. The second differs between clusters.
+  // These stay the same when the secret changes, so they must open nothing to whoever had an old one. The
+  // first is for names that nobody can guess, and for the history's seal. The others differ between clusters.
   Key lasting_name(std::string_view name) const { return Signer(names_).sign(name); }
   std::uint64_t fingerprint() const;
+  std::string name_of_cluster() const;
 
   Ticket issue(Identity identity, std::uint32_t stamp) const;
   JobTicket issue_for_job(Identity identity, JobId job, std::uint64_t client) const;

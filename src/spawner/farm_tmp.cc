@@ -120,6 +120,9 @@ FarmTmp make_namespace(const std::string& scratch, const mounts::Declarations& d
               fmt::format("mount {}", path));
     }
   }
+  // A squashed root could not set aside a user's folder of this name later.
+  if (struct stat tmp{}; !scratch.empty() && stat("/tmp", &tmp) == 0 && tmp.st_uid != 0)
+    mkdir((scratch + "/history").c_str(), 0755);
   return {std::move(space), is_remounted};
 }
 

@@ -10,7 +10,7 @@
 
 #include <filesystem>
 
-#include "base/numbers.h"
+#include "base/job_names.h"
 #include "spawner/proc_mount.h"
 
 namespace vproc::spawner {
@@ -61,13 +61,7 @@ std::string OwnFolder::of_cluster(std::string_view cluster) const {
 }
 
 std::string OwnFolder::of_job(std::string_view cluster, JobId job) const {
-  return fmt::format("{}/{}.{}", of_cluster(cluster), job.number, job.birth);
-}
-
-std::optional<JobId> job_of_folder(const std::string& name) {
-  const auto number = parse_number<std::uint32_t>(name.substr(0, name.find('.')));
-  const auto birth = parse_number<std::uint32_t>(name.substr(name.find('.') + 1));
-  return number && birth ? std::optional(JobId{*number, *birth}) : std::nullopt;
+  return fmt::format("{}/{}", of_cluster(cluster), file_name_of(job));
 }
 
 OrErrno<std::vector<os::Fd>> enter_job_view(int farm_tmp, std::string_view cluster, JobId job) {

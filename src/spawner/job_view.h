@@ -26,8 +26,6 @@ struct OwnFolder {
 inline constexpr OwnFolder own_shared_memory{"/dev/shm", ties::shared_memory},
     own_disk{"/var/tmp", ties::jobs_disk};
 
-std::optional<JobId> job_of_folder(const std::string& name);
-
 // For a new agent that is still root. Takes it into a mount namespace of its own, whose later copies share
 // all their mounts with it. `farm_tmp` is from mount_farm_tmp. Gives the locks that the agent must keep.
 OrErrno<std::vector<os::Fd>> enter_job_view(int farm_tmp, std::string_view cluster, JobId job);

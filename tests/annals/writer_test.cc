@@ -20,7 +20,7 @@ class Annals : public testing::Test {
     umask(022);
     std::string name = testing::TempDir() + "annals-XXXXXX";
     top = mkdtemp(name.data());
-    book = {top / "history", Uid{geteuid()}};
+    book = {top / "history", Uid{geteuid()}, public_key_of(secret)};
   }
   ~Annals() override { fs::remove_all(top); }
 
@@ -48,12 +48,13 @@ class Annals : public testing::Test {
     return text;
   }
 
+  static constexpr SealKey secret{1};
   fs::path top;
   history::Shelfmark book;
 };
 
 TEST_F(Annals, ARepeatIsDroppedInOneTermAndAcrossTwo) {
-  Writer first(book), second(book);
+  Writer first(book, secret), second(book, secret);
   first.write(1, page({ended(1)}));
   first.write(1, page({ended(1), ended(2)}));
   second.write(2, page({ended(2), ended(3)}));
@@ -62,7 +63,7 @@ TEST_F(Annals, ARepeatIsDroppedInOneTermAndAcrossTwo) {
 }
 
 TEST_F(Annals, AScribeThatHasBeenReplacedIsNotToldThatItHasWritten) {
-  Writer first(book), second(book);
+  Writer first(book, secret), second(book, secret);
   first.write(1, page({ended(1)}));
   second.write(2, page({ended(2)}));
   EXPECT_THROW(first.write(1, page({ended(2), ended(3)})), std::runtime_error);
@@ -73,7 +74,7 @@ TEST_F(Annals, AScribeThatHasBeenReplacedIsNotToldThatItHasWritten) {
 }
 
 TEST_F(Annals, AnAttemptInTwoTermsFilesIsReadOnceAndTidiedAway) {
-  Writer writer(book);
+  Writer writer(book, secret);
   writer.write(2, page({ended(1)}));
   fs::copy(volume().path_of(2), volume().path_of(1));
   int count = 0;
@@ -84,17 +85,17 @@ TEST_F(Annals, AnAttemptInTwoTermsFilesIsReadOnceAndTidiedAway) {
 }
 
 TEST_F(Annals, ATrueEndReplacesAPresumedOneAndNeverTheReverse) {
-  Writer writer(book);
+  Writer writer(book, secret);
   writer.write(1, page({ended(1, Status::node_failure()), ended(2)}));
   writer.write(1, page({ended(3), ended(1), ended(2, Status::node_failure())}));
   EXPECT_EQ(lines(), "1:0 2:0 3:0 ");
 }
 
 TEST_F(Annals, ATornLastLineIsNoDamageAndIsWrittenAgain) {
-  Writer(book).write(1, page({ended(1), ended(2)}));
+  Writer(book, secret).write(1, page({ended(1), ended(2)}));
   fs::resize_file(volume().path_of(1), fs::file_size(volume().path_of(1)) - 9);
   EXPECT_EQ(volume().read({}, [](const Frame& frame) { EXPECT_EQ(frame.pid, 1U); }), 0U);
-  Writer(book).write(1, page({ended(2)}));
+  Writer(book, secret).write(1, page({ended(2)}));
   EXPECT_EQ(lines(), "1:0 2:0 ");
   std::ofstream(volume().path_of(1), std::ios::app)
       << "{\"pid\":\"x\"}\n[]\n{\"pid\":3,\"later\":{\"pid\":[]}}\n";
@@ -105,7 +106,7 @@ TEST_F(Annals, AUsersTextStaysInItsOwnField) {
   Attempt attempt = ended(1);
   attempt.need.name = "\"}\n{\"pid\":9,\"status\":0}\n";
   attempt.command = "caf\xe9";
-  Writer(book).write(1, page({attempt}));
+  Writer(book, secret).write(1, page({attempt}));
   EXPECT_EQ(lines(), "1:0 ");
   volume().read({}, [&](const Frame& frame) { EXPECT_EQ(frame.name, attempt.need.name); });
 }
@@ -113,7 +114,7 @@ TEST_F(Annals, AUsersTextStaysInItsOwnField) {
 TEST_F(Annals, AClientIsGivenAJobsFilesInPiecesAndNoOtherFile) {
   std::vector<Attempt> many;
   for (std::uint32_t pid = 1; pid <= 3000; ++pid) many.push_back(ended(pid));
-  Writer(book).write(4, page(many));
+  Writer(book, secret).write(4, page(many));
   ASSERT_EQ(read_excerpt(book, {}), "7/1000.4.jsonl\n");
   const std::size_t first = read_excerpt(book, {7, {}, "7/1000.4.jsonl"}).size();
   EXPECT_EQ(first, history::Excerpt::longest);
@@ -125,11 +126,76 @@ TEST_F(Annals, AClientIsGivenAJobsFilesInPiecesAndNoOtherFile) {
 }
 
 TEST_F(Annals, WhatUsersCouldHaveChangedIsNeitherWrittenNorRead) {
-  Writer(book).write(1, page({ended(1)}));
+  Writer(book, secret).write(1, page({ended(1)}));
   fs::permissions(volume().path_of(1), fs::perms::others_write, fs::perm_options::add);
   EXPECT_THROW(volume().read({}, [](const Frame&) {}), std::runtime_error);
   fs::permissions(book.folder, fs::perms::all);
-  EXPECT_THROW(Writer(book).write(1, {{JobId{8, 1}}}), std::runtime_error);
+  EXPECT_THROW(Writer(book, secret).write(1, {{JobId{8, 1}}}), std::runtime_error);
+}
+
+class ExposedAnnals : public Annals {
+ protected:
+  ExposedAnnals() {
+    book.is_exposed = true;
+    writer.emplace(book, secret);
+    for (const std::uint32_t pid : {1, 2, 3}) writer->write(1, page({ended(pid)}));
+    std::ifstream file(volume().path_of(1));
+    for (std::string each; std::getline(file, each);) line.push_back(each + '\n');
+  }
+
+  void end_job() {
+    history::Page last = page({});
+    last.reckoning.emplace();
+    writer->write(1, last);
+  }
+  // The PIDs that a reader is given, and how many lines it is told are damaged.
+  static std::string believed(Volume volume) {
+    std::string pids;
+    const std::size_t damaged =
+        volume.read({}, [&](const Frame& frame) { pids += std::to_string(frame.pid); });
+    return pids + "/" + std::to_string(damaged);
+  }
+  std::string believed_of(const std::string& text) const {
+    std::ofstream(volume().path_of(1)) << text;
+    return believed(volume());
+  }
+
+  const std::string forged = Frame::of(page({}).job, "", ended(9)).line();
+  std::optional<Writer> writer;
+  std::vector<std::string> line;
+};
+
+TEST_F(ExposedAnnals, NoLineThatIsAddedChangedRepeatedOrOutOfPlaceIsBelieved) {
+  end_job();
+  std::string changed = line[1];
+  changed.replace(changed.find("\"cores\":0"), 9, "\"cores\":9");
+  EXPECT_EQ(believed_of(line[0] + line[1] + line[2]), "123/0");
+  EXPECT_EQ(believed_of(line[0] + line[1] + line[2] + forged), "123/1");
+  EXPECT_EQ(believed_of(line[0] + line[1] + line[2] + line[2]), "123/1");
+  EXPECT_EQ(believed_of(line[0] + changed + line[2]), "1/2");
+  EXPECT_EQ(believed_of(line[0] + line[2]), "1/1");
+  EXPECT_EQ(believed_of(forged + line[0]), "/2");
+  EXPECT_EQ(believed_of(line[0]), "1/0");
+  EXPECT_EQ(volume().reckoning().value().attempts, 3U);
+}
+
+TEST_F(ExposedAnnals, ASealHoldsForOneJobOfOneFarm) {
+  end_job();
+  fs::copy(volume().folder(), fs::path(book.folder) / "8");
+  EXPECT_EQ(believed(Volume::list(book, 8).at(1s)), "/4");
+  book.public_key = public_key_of({2});
+  EXPECT_EQ(believed(volume()), "/4");
+  EXPECT_FALSE(volume().reckoning());
+}
+
+TEST_F(ExposedAnnals, NoScribeSealsWhatAnotherHasAdded) {
+  std::ofstream(volume().path_of(1), std::ios::app) << forged;
+  EXPECT_EQ(believed(volume()), "123/0");  // It might be the start of a write.
+  writer->write(1, page({ended(4)}));
+  EXPECT_EQ(believed(volume()), "1234/0");
+  std::ofstream(volume().path_of(1), std::ios::app) << forged;
+  Writer(book, secret).write(2, page({ended(5)}));
+  EXPECT_EQ(believed(volume()), "12345/0");
 }
 
 }  // namespace

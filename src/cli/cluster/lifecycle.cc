@@ -12,6 +12,7 @@
 #include "cli/history/inquiry.h"
 #include "cli/report.h"
 #include "cli/table.h"
+#include "files/own_tapes.h"
 #include "net/dialer.h"
 #include "net/mailboxes.h"
 #include "obituary/watcher.h"
@@ -242,6 +243,7 @@ Outcome<> stop_all(const Folder& folder, bool keep) {
   if (const auto credentials = net::Credentials::load(folder.secret("credentials"))) {
     net::Mailboxes::remove(*credentials);
     obituary::await_watchers_end(*credentials);
+    files::sweep_own_tapes(credentials->name_of_cluster(), [](JobId) { return true; });
   }
   for (const Server server : folder.planned()) {
     if (server.is_node()) continue;

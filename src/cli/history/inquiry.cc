@@ -117,12 +117,12 @@ Answer<Recent> Recent::ask(client::Client& cluster, std::uint32_t job, WallTime 
                            "this farm keeps no history: its operator must set `scratch` or `history`");
   if (annals::is_there_and_trusted(recent.book.folder, recent.book.writer)) return recent;
   recent.copy = std::make_unique<LocalCopy>();
-  recent.book = recent.copy->book();
   Answer<void> fetched = recent.copy->fetch(cluster, job, since);
   for (const auto& [key, page] : recent.pages) {  // An open job is read whole, however old its files are.
-    if (fetched && since != WallTime() && Volume::list(recent.book, key.first).empty())
+    if (fetched && since != WallTime() && Volume::list(recent.copy->book(), key.first).empty())
       fetched = recent.copy->fetch(cluster, key.first, {});
   }
+  recent.book = recent.copy->book(recent.book.public_key);
   return fetched.map([&] { return std::move(recent); });
 }
 
@@ -149,7 +149,8 @@ std::vector<Gap> Recent::read(Volume& volume, const JobRecord* record,
 
   std::vector<Gap> gaps;
   if (damaged != 0)
-    gaps.push_back({fmt::format("{} of the lines in {} are damaged", damaged, volume.folder().native())});
+    gaps.push_back({fmt::format("{} of the lines in {} are damaged, or lack the farm's seal", damaged,
+                                volume.folder().native())});
   const std::optional<history::Reckoning> written = volume.reckoning();
   const history::Reckoning reckoning =
       record != nullptr ? history::Reckoning::of(*record) : written.value_or(history::Reckoning());
@@ -170,8 +171,10 @@ std::vector<Gap> Recent::read(Volume& volume, const JobRecord* record,
 }
 
 // One node gave both times, in one turn. An earlier owner of the number was listed for much longer.
+bool is_same_start(WallTime began, WallTime on_record) { return std::chrono::abs(began - on_record) < 1min; }
+
 bool is_volume_of(const Volume& volume, const JobRecord& record) {
-  return volume.job == record.id.number && std::chrono::abs(volume.began - record.started) < 1min;
+  return volume.job == record.id.number && is_same_start(volume.began, record.started);
 }
 
 Answer<JobsFrames> frames_of(client::Client& cluster, JobId job, bool with_queued) {

@@ -39,6 +39,7 @@ class Recent {
   std::map<JobKey, history::Page> pages;
 };
 
+bool is_same_start(WallTime began, WallTime on_record);
 bool is_volume_of(const annals::Volume& volume, const JobRecord& record);
 
 struct JobsFrames {

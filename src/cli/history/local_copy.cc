@@ -25,14 +25,20 @@ LocalCopy::~LocalCopy() {
   fs::remove_all(folder_, ignored);
 }
 
-history::Shelfmark LocalCopy::book() const { return {folder_, Uid{::geteuid()}}; }
+history::Shelfmark LocalCopy::book(const history::SealKey& public_key) const {
+  return {folder_, Uid{::geteuid()}, public_key, is_exposed_};
+}
 
-client::Answer<void> LocalCopy::fetch(client::Client& cluster, std::uint32_t job, WallTime since) const {
+client::Answer<void> LocalCopy::fetch(client::Client& cluster, std::uint32_t job, WallTime since) {
   for (std::uint32_t last = 0;;) {
     const auto list = cluster.call(client::ReadHistory{{job, since, "", last}});
     if (!list) return tl::unexpected(list.error());
     std::istringstream lines(*list);
     for (std::string file; std::getline(lines, file);) {
+      if (file.ends_with(Excerpt::exposed_mark)) {
+        is_exposed_ = true;
+        file.resize(file.size() - Excerpt::exposed_mark.size());
+      }
       last = parse_number<std::uint32_t>(fs::path(file).parent_path().native()).value_or(0);
       if (auto fetched = fetch_file(cluster, {.job = last, .file = file}); !fetched) return fetched;
     }

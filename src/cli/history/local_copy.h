@@ -14,13 +14,14 @@ class LocalCopy {
   LocalCopy(const LocalCopy&) = delete;
   ~LocalCopy();
 
-  client::Answer<void> fetch(client::Client& cluster, std::uint32_t job, WallTime since) const;
-  history::Shelfmark book() const;
+  client::Answer<void> fetch(client::Client& cluster, std::uint32_t job, WallTime since);
+  history::Shelfmark book(const history::SealKey& public_key = {}) const;
 
  private:
   client::Answer<void> fetch_file(client::Client& cluster, history::Excerpt wanted) const;
 
   std::filesystem::path folder_;
+  bool is_exposed_ = false;  // Some file was, where it came from.
 };
 
 }  // namespace vproc::cli

@@ -63,7 +63,9 @@ struct JobsUse {
   Uid uid{};
   std::string name, account;
   Sum sum;
+  bool is_in_period = false;
   std::vector<Gap> gaps;
+  std::optional<history::Forerunner> forerunner;
 };
 
 class Survey {
@@ -87,6 +89,7 @@ class Survey {
     for (auto& worker : workers) worker.get();
     std::vector<JobsUse> all;
     for (std::vector<JobsUse>& some : uses) std::ranges::move(some, std::back_inserter(all));
+    account_for_forerunners(all);
     std::ranges::stable_sort(all, {}, &JobsUse::began);
     return all;
   }
@@ -103,6 +106,30 @@ class Survey {
     return jobs;
   }
 
+  // A job whose files have been removed, or made to look old, is still named by the next. With no period,
+  // that may be where the history was cut short on purpose. A job that was open when the scribe answered may
+  // name one that began since.
+  void account_for_forerunners(std::vector<JobsUse>& all) const {
+    std::multimap<std::uint32_t, std::size_t> places;
+    for (std::size_t i = 0; i < all.size(); ++i) places.emplace(all[i].job, i);
+    for (std::size_t i = 0; i < all.size(); ++i) {
+      const std::optional<history::Forerunner> earlier = all[i].forerunner;
+      if (!earlier || earlier->ended < since_) continue;
+      const auto [first, last] = places.equal_range(earlier->job);
+      const auto place = std::find_if(first, last, [&](const auto& entry) {
+        return is_same_start(all[entry.second].began, earlier->started);
+      });
+      if (place != last) {
+        all[place->second].is_in_period = true;
+      } else if (!recent_.pages.contains({all[i].job, all[i].began})) {
+        const Gap gap{fmt::format("it ended at {}, and is not in the history", local_time(earlier->ended)),
+                      since_ == WallTime() ? Gap::Kind::possible : Gap::Kind::sure};
+        places.emplace(earlier->job, all.size());
+        all.push_back({.job = earlier->job, .began = earlier->started, .is_in_period = true, .gaps = {gap}});
+      }
+    }
+  }
+
   bool has_attempts_in_period(const JobRecord& record) const {
     return history::Reckoning::of(record).attempts != 0 && record.ended.value_or(since_) >= since_;
   }
@@ -113,15 +140,19 @@ class Survey {
     if (volumes.empty() && record != nullptr) volumes[record->started] = {recent_.book, job, record->started};
     std::vector<JobsUse> uses;
     for (auto& [began, volume] : volumes) {
-      if (volume.terms.empty() || recent_.pages.contains({job, began}) || volume.was_written_since(since_))
-        uses.push_back(use_in(volume, record != nullptr && is_volume_of(volume, *record) ? record : nullptr));
+      const JobRecord* own = record != nullptr && is_volume_of(volume, *record) ? record : nullptr;
+      if (volume.terms.empty() || recent_.pages.contains({job, began}) ||
+          (own != nullptr && has_attempts_in_period(*own)) || volume.was_written_since(since_))
+        uses.push_back(use_in(volume, own));
     }
     return uses;
   }
 
   JobsUse use_in(Volume& volume, const JobRecord* record) const {
     JobsUse use{volume.job, volume.began};
-    use.name = record != nullptr ? record->name : volume.reckoning().value_or(history::Reckoning()).name;
+    const history::Reckoning written = volume.reckoning().value_or(history::Reckoning());
+    use.name = record != nullptr ? record->name : written.name;
+    use.forerunner = written.forerunner;
     use.gaps = recent_.read(volume, record, [&](const Frame& frame) {
       if (frame.status && frame.ended < since_text_) return;
       use.uid = static_cast<Uid>(frame.uid);
@@ -130,9 +161,8 @@ class Survey {
       use.sum.add({1, frame.state == "failed" ? 1 : 0,
                    part * frame.seconds * static_cast<double>(frame.cores), part * frame.cpu_seconds});
     });
-    if (use.sum.attempts == 0 && volume.began < since_ &&
-        (record == nullptr || !has_attempts_in_period(*record)))
-      use.gaps.clear();
+    use.is_in_period = use.sum.attempts != 0 || volume.began >= since_ ||
+                       (record != nullptr && has_attempts_in_period(*record));
     return use;
   }
 
@@ -189,6 +219,7 @@ int show_usage(const Options& options) try {
   }
   bool is_short = false;
   for (const JobsUse& use : uses) {
+    if (!use.is_in_period) continue;
     for (const Gap& gap : use.gaps) {
       is_short |= gap.kind == Gap::Kind::sure;
       if (gap.kind != Gap::Kind::slight) warn(fmt::format("job {}: {}", use.job, gap.text));

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <random>
 
+#include "files/own_tapes.h"
 #include "files/real_files.h"
 #include "native/host/stand_in.h"
 
@@ -14,11 +15,12 @@ namespace {
 
 // A job's TMPDIR is shared, and is removed with the job. Only on a single machine is /var/tmp writable
 // without one.
-std::string choose_tape(const Vproc& process) {
+std::string choose_tape(const Vproc& process, std::string_view cluster) {
   std::random_device random;
-  const std::string& tmpdir = process.job().tmpdir;
-  return fmt::format("{}/.vp-parked-{}-{:08x}{:08x}", tmpdir.empty() ? "/var/tmp" : tmpdir,
-                     process.pid().number, random(), random());
+  const Job& job = process.job();
+  const std::string start = job.tmpdir.empty() ? files::own_tapes_of(cluster, job.id)
+                                               : fmt::format("{}/{}", job.tmpdir, files::tape_prefix);
+  return fmt::format("{}{}-{:08x}{:08x}", start, process.pid().number, random(), random());
 }
 
 }  // namespace
@@ -26,7 +28,7 @@ std::string choose_tape(const Vproc& process) {
 Pproc::Freeze StandIn::park() {
   if (!is_unstarted() && state_.order != bridge::Order::freeze && !objection_to_leaving()) {
     run_again();
-    state_.tape = tape_.path = choose_tape(*self_);
+    state_.tape = tape_.path = choose_tape(*self_, services_->cluster);
   }
   return freeze(no_node);
 }

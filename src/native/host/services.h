@@ -35,6 +35,7 @@ struct Services {
   ProgramHooks hooks;
   bool may_copy_ahead = false;
   std::vector<HostPort> reconnects;
+  std::string cluster;
   ChunkQueues chunks;
 
   absl::flat_hash_map<JobId, JobAgent*> jobs;           // Those whose agents are not lost.
