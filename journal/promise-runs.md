@@ -526,7 +526,7 @@ These were run by someone who wrote none of the product's changes, on four cores
 | P90, the Ctrl-C | **Real.** With every node stalled, ten clients explained a Ctrl-C after up to 2.7 s | Staged as `ctrl-c-is-explained-at-once-while-no-node-answers` |
 | `vp jobs` blamed a limit | **Real** | Staged as `job-that-waits-for-a-full-farm-does-not-blame-its-limit` |
 | P13 and P18, four steered jobs | The check was wrong. Both nodes with a GPU were full in most listings of their last 25 s, and all other work was higher | The job still gets a priority below 0. If it has not ended 5 s after its requeue it is raised to 1, and must then end in the same time as before |
-| P13 and P18, three logs | The check was wrong. Each had written 20 lines in its last 2 s, and no speed is promised | Past the old limit, a `log` or `sums` job is stuck as soon as it makes no step for 5 s. Both have a fixed number of steps. Each such delay is counted |
+| P13 and P18, three logs | **Slow, and not stuck.** Each had written 20 lines in its last 2 s, at about 25 ms an append | The judge is unchanged. One that let a job go on while it made a step every 5 s was refused by its reader, since it only extended a limit that had failed |
 | P106, the reader | The check was wrong. Four failures overlapped, the reader was killed for lost input, and `vp run` said so. The script passed over that, and so gave 0 | That now counts as loud. In return the overlap must come before the loss, and the loss of one machine with several nodes is no longer an overlap |
 | P52, idle spawners | As designed: [a spawner keeps a table](bugs/files-700.md) | The allowance of one a node is now counted for each machine |
 | The void | Starvation struck the one episode that a judge needs | A rare plot that starvation strikes is played once more |
@@ -548,9 +548,10 @@ So it is now excused, and counted, if the listing gave 75 and `vp ps --partial` 
 | P185 | `stopped_script` | A stopped `--retry` job loses its node |
 | P186 | `checkpoints` | `VP_RESUME`, with scenes that are saved again on a cached mount |
 
-Nothing judges `vp limit --memory`, a need whose streams keep it from being evicted, or one that goes back to the queue because it cannot start. Cases do, without random faults.
+Nothing judges `vp limit --memory`, a need whose streams keep it from being evicted, or one that goes back to the queue because it cannot start.
 
 | Seed | Build | Options | Faults | Jobs | Result |
 |---|---|---|---|---|---|
 | 1310101 | 5b4ec642 | Machines, 7x1, only the new clients | 10 | 86 | Nothing broke. This record is the selftest's `sample-of-attempts` |
-| 1310102 | 5b4ec642 | Machines, 7x2 | 76 | 6,159 | It is valid. **P177** broke twice: a deadline of 3 s took 5.9 s. **P13 and P18** broke for a `sums` job that had made a step 0.5 s before the check gave up. Only then was the rule for logs extended to it |
+| 1310102 | 5b4ec642 | Machines, 7x2 | 76 | 6,159 | It is valid. **P177** broke twice: a deadline of 3 s took 5.9 s. **P13 and P18** broke for a `sums` job that had made a step 0.5 s before the check gave up. Four slow logs would have broken them too, but this run had the rule that was refused. One took 289 s |
+| 1310102 | 5b4ec642 | One machine, 14 nodes | 53 | 2,884 | It is valid. P179 had a false alarm: its new judge goes by host names, and now looks only at separate machines |

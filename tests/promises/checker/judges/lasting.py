@@ -46,7 +46,7 @@ def attempts_never_overlap(story, findings):
 
 @judge(179, between_machines=True)
 def running_frames_outlive_their_script(story, findings):
-    for job in story.of_script("receipts"):
+    for job in story.of_script("receipts") if story.settings["rig"] == "machines" else ():
         struck = {f"render{story.machine_of[node]}" for fault in story.faults_in(job.start, job.gone) for node in fault.of("drained")}
         struck |= {f"render{story.machine_of[node]}" for node in story.doomed_in(job)}
         for who, _, frame, host in (words for words in job.data if words[1] == "renders" and len(words) == 4):
