@@ -17,6 +17,7 @@ LINES = 20_000
 COUNT = "n=0; while read -r line; do n=$((n + 1)); done"
 LOOPS = {  # The script, and how it is given the list.
     "print": (f"i=0; while [ $i -lt {LINES} ]; do echo frame $i; i=$((i + 1)); done", None),
+    "print under set -e": (f"set -e; i=0; while [ $i -lt {LINES} ]; do echo frame $i; i=$((i + 1)); done", None),
     "read stdin, a file": (f"{COUNT}; echo $n", "file"),
     "read stdin, a pipe": (f"{COUNT}; echo $n", "pipe"),
     "read and print": ('while read -r line; do echo "$line"; done', "pipe"),

@@ -82,6 +82,15 @@ To make every `echo` wait would cost a round trip for each line, as the last row
 So the write returns at once with an *unconfirmed* status, and the interpreter asks the client just before an instruction that reads it. Most are overwritten unread, and all of the main job's are.
 A shell that ends with an `echo` to a pipe or file now waits for the client, and its exit no longer carries the line.
 
+`set -e` reads every status, so each line then cost a round trip. But a refusal ends such a shell, and nobody can tell how far it had computed. So it now runs ahead through assignments, tests, functions and more output to the same stream, and asks before anything else.
+
+| 10,000 far `echo` under `set -e`, ms: median of five (range) | 2262ee74 | Asking each time | Running ahead, at -O1 |
+|---|--:|--:|--:|
+| To a file | 674 (659-729) | 711 (576-744) | 61 (60-75) |
+| To a pipe | 48 (35-64) | 870 (792-960) | 56 (54-91) |
+
+Without `set -e` all took 46 to 60. A shell with a trap still asks each time, since the trap could see variables that were set too late. To keep a copy of them for it was not built. So does a loop with `read`, which takes input from others.
+
 After a Ctrl-C, a write to a stalled server was told that it had succeeded, so that traps could finish. It now fails after half the grace, which lets them finish too.
 
 ## `/dev/stdout`

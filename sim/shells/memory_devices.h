@@ -27,7 +27,8 @@ struct MemoryDevices final : ClientDevices {
   }
 
   OrErrno<std::size_t> write(Channel channel, std::string_view data) override {
-    if (write_error != 0 || room == 0) return tl::unexpected(write_error != 0 ? write_error : EAGAIN);
+    const int error = channel == Channel::error && is_piped ? 0 : write_error;
+    if (error != 0 || room == 0) return tl::unexpected(error != 0 ? error : EAGAIN);
     data = data.substr(0, room);
     room -= data.size();
     (channel == Channel::error ? errors : output).append(data);
@@ -51,6 +52,7 @@ struct MemoryDevices final : ClientDevices {
   }
   Instant now() const override { return clock(); }
 
+  bool is_pipe(Channel channel) const override { return is_piped && channel == Channel::output; }
   bool is_terminal(Channel) const override { return on_terminal; }
   TerminalModes modes() override { return terminal.modes; }
   void set_modes(const TerminalModes& modes) override { terminal.modes = modes; }
@@ -62,6 +64,7 @@ struct MemoryDevices final : ClientDevices {
   std::string output, errors;
   std::size_t room = std::numeric_limits<std::size_t>::max();  // How much more output is taken.
   int write_error = 0;
+  bool is_piped = false;  // The output goes to a pipe, and `write_error` is only for that.
   bool on_terminal = false;
   TerminalState terminal;
   std::function<Instant()> clock = [] { return Instant(); };

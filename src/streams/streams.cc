@@ -383,6 +383,11 @@ Io Streams::confirm_output(Channel channel) {
   return io;
 }
 
+std::optional<Channel> Streams::channel_of(const Stream& stream) {
+  const Plain* plain = stream != nullptr ? as_plain(*stream) : nullptr;
+  return plain != nullptr && plain->fields.opening == 0 ? plain->fields.channel : std::nullopt;
+}
+
 std::string_view Streams::path_of(const Stream& stream) {
   if (stream == nullptr || stream->kind() != Description::Kind::file) return {};
   return static_cast<const Holding&>(*stream).reference.path;

@@ -56,6 +56,7 @@ class Streams {
   bool are_machines_apart() const;
   // Descriptors 0, 1 and 2 for a job's first process. They lead to the client of whichever job uses them.
   Descriptors client_descriptors(const ClientLayout& layout);
+  static std::optional<Channel> channel_of(const Stream& stream);  // If it is one of the client's own.
   // Ends as a write whose result was `unconfirmed` would have, had it waited.
   Io confirm_output(Channel channel);
 

@@ -553,6 +553,46 @@ TEST(Behind, OnceAWriteHasFoundTheClientsPipeClosedThoseThatFollowItOnOtherNodes
       << farm.disk.find("/tmp/statuses")->bytes;
 }
 
+TEST(Behind, ErrexitCostsNoRoundTripForEachLine) {
+  for_seeds(4, [](const ClusterOptions& options) {
+    ShellCluster farm(options);
+    int requests = 0;
+    farm.cluster().observe([&](const Sent& sent) { requests += sent.name == "ToClient" ? 1 : 0; });
+    farm.start(
+        "set -e; say() { echo \"a $1\"; }; i=0; while [ $i -lt 5000 ]; do say $i; i=$((i + 1)); done; : "
+        ">done");
+    farm.shuffle(5ms);
+    expect_clean_end(farm);
+    EXPECT_EQ(farm.devices.output, numbered("a", 5000));
+    EXPECT_NE(farm.disk.find("/tmp/done"), nullptr);
+    EXPECT_TRUE(0 < requests && requests < 500) << requests;
+  });
+}
+
+TEST(Behind, UnderErrexitNothingThatFollowsARefusedLineIsSeen) {
+  for (const std::string_view script :
+       {"echo y; : >seen", "echo y; x=1; echo z; (: >seen)", "echo y; echo seen >&2; :", "echo y; read x",
+        "echo y; [ seen -eq 1 ] || :", "echo y; : ${x?seen}", "echo y; set +e; true", "echo y; exit 0",
+        "echo y; true", "echo y; while :; do :; done", "echo y; echo z || :; : >seen", "echo y; kill $$",
+        "f() { echo y; return 0; }; f; command : >seen", "echo y; trap ': >seen' EXIT",
+        "trap '[ -z \"$x\" ] || : >seen' EXIT; echo y; x=1"}) {
+    for (const int error : {EPIPE, ENOSPC}) {
+      SCOPED_TRACE(fmt::format("{}, with errno {}", script, error));
+      ShellCluster farm({.nodes = 3});
+      farm.devices.write_error = error;
+      farm.devices.is_piped = true;
+      farm.devices.input = "line\n";
+      farm.start(fmt::format("set -e; {}", script));
+      farm.shuffle(1ms);
+      expect_clean_end(farm);
+      EXPECT_EQ(farm.status(), error == EPIPE ? Status::killed(SIGPIPE) : Status::exited(1));
+      EXPECT_EQ(farm.disk.find("/tmp/seen"), nullptr);
+      EXPECT_EQ(farm.devices.errors.find("seen"), std::string::npos) << farm.devices.errors;
+      EXPECT_EQ(farm.devices.input, "line\n");
+    }
+  }
+}
+
 TEST(Behind, AWriterThatSeldomWritesStillGetsSigpipe) {
   ShellCluster farm({.nodes = 3});
   farm.devices.write_error = EPIPE;

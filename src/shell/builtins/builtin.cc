@@ -1,5 +1,7 @@
 #include "shell/builtins/builtin.h"
 
+#include "shell/run/unconfirmed.h"
+
 namespace vproc::shell {
 namespace {
 
@@ -93,8 +95,8 @@ Outcome run_builtin(Process& process, const Builtin& builtin, std::size_t first,
     outcome = error.status;
   }
   if (!call.errors.empty()) process.write(2, std::move(call.errors));
-  const bool is_tested =
-      instruction.has(Instruction::tested) || process.state.tested || process.has(Option::errexit);
+  const bool is_tested = instruction.has(Instruction::tested) || process.state.tested ||
+                         (process.has(Option::errexit) && !may_run_ahead(process));
   if (!call.out.empty()) process.write(1, std::move(call.out), builtin.name, is_tested);
   if (outcome.kind == Outcome::Kind::finished) process.state.status = outcome.status;
   return outcome;

@@ -87,17 +87,18 @@ Outcome fail(Invocation& /*call*/) { return 1; }
 }  // namespace
 
 std::span<const Builtin> control_builtins() {
+  using enum Builtin::Reach;
   static constexpr auto table = std::to_array<Builtin>({
-      {":", succeed, true, 0},
+      {":", succeed, true, 0, own_shell},
       {".", dot, true},
-      {"break", leave_loops, true},
-      {"continue", leave_loops, true},
+      {"break", leave_loops, true, 8, own_shell},
+      {"continue", leave_loops, true, 8, own_shell},
       {"eval", eval, true, 0},
       {"exec", exec, true, 0},
       {"exit", exit_builtin, true},
-      {"return", return_builtin, true},
-      {"true", succeed, false, 0},
-      {"false", fail, false, 0},
+      {"return", return_builtin, true, 8, own_shell},
+      {"true", succeed, false, 0, own_shell},
+      {"false", fail, false, 0, own_shell},
   });
   return table;
 }

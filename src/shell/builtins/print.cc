@@ -197,8 +197,9 @@ Outcome printf(Invocation& call) {
 }  // namespace
 
 std::span<const Builtin> output_builtins() {
+  using enum Builtin::Reach;
   static constexpr auto table =
-      std::to_array<Builtin>({{"echo", echo, false, 0}, {"printf", printf, false, 0}});
+      std::to_array<Builtin>({{"echo", echo, false, 0, own_shell}, {"printf", printf, false, 0, own_shell}});
   return table;
 }
 

@@ -196,7 +196,9 @@ Outcome bracket(Invocation& call) {
 }  // namespace
 
 std::span<const Builtin> test_builtins() {
-  static constexpr auto table = std::to_array<Builtin>({{"test", test, false, 1}, {"[", bracket, false, 1}});
+  using enum Builtin::Reach;
+  static constexpr auto table =
+      std::to_array<Builtin>({{"test", test, false, 1, own_shell}, {"[", bracket, false, 1, own_shell}});
   return table;
 }
 

@@ -176,13 +176,14 @@ Outcome getopts(Invocation& call) {
 }  // namespace
 
 std::span<const Builtin> variable_builtins() {
+  using enum Builtin::Reach;
   static constexpr auto table = std::to_array<Builtin>({
       {"export", declare, true},
       {"readonly", declare, true},
-      {"local", local, true},
+      {"local", local, true, 8, own_shell},
       {"unset", unset, true},
       {"set", set, true, 0},
-      {"shift", shift, true},
+      {"shift", shift, true, 8, own_shell},
       {"getopts", getopts, false, 0},
   });
   return table;

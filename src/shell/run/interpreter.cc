@@ -7,6 +7,7 @@
 #include "shell/run/jobs.h"
 #include "shell/run/start.h"
 #include "shell/run/traps.h"
+#include "shell/run/unconfirmed.h"
 
 namespace vproc::shell {
 namespace {
@@ -175,6 +176,8 @@ Flow apply_effect(Process& process) {
   if (!result) return Flow::blocked;
   const Text builtin = effects.front().builtin;
   effects.erase(effects.begin());
+  const bool has_run_ahead = process.state.ahead && process.state.ahead->has_asked;
+  if (has_run_ahead) process.state.ahead.reset();
   if (result->unconfirmed && !builtin.empty() && process.state.status == 0)
     process.state.status = unconfirmed_success(*result->unconfirmed);
   if (result->error == 0) return Flow::again;
@@ -183,42 +186,17 @@ Flow apply_effect(Process& process) {
   process.state.status = 1;
   Progress& progress = process.scratch().progress;
   if (progress.begun) progress.status = 1;  // The builtin has more to write, and sets $? when it ends.
+  if (has_run_ahead) effects.clear();
   process.complain(fmt::format("{}: write error: {}", builtin.view(), describe_errno(result->error)));
-  return Flow::again;
-}
-
-// Whether what the shell does next depends on $?.
-bool reads_status(const Process& process) {
-  const State& state = process.state;
-  if (state.at.code == nullptr) return state.frames.empty();
-  const Code& code = *state.at.code;
-  require_intact(state.at.next < code.instructions.size());
-  const Instruction& i = code.instructions[state.at.next];
-  const auto is_status = [](const Parameter& parameter) { return parameter.kind == Parameter::Kind::status; };
-  switch (i.op) {
-    case Op::push_parameter:
-    case Op::add_parameter:
-    case Op::add_trimmed: return is_status(code.parameters[i.a]);
-    case Op::add_formula: return std::ranges::any_of(code.formulas[i.a].holes, is_status);
-    case Op::check: return process.has(Option::errexit);
-    case Op::negate:
-    case Op::jump_if_success:
-    case Op::jump_if_failure: return true;
-    default: return false;
-  }
-}
-
-Flow confirm_status(Process& process) {
-  const Channel written = channel_to_confirm(std::exchange(process.state.status, 0));
-  process.scratch().effects.push_back({process.services.streams.confirm_output(written), Text("output")});
+  if (has_run_ahead) exit_shell(process, 1);
   return Flow::again;
 }
 
 Flow step(Process& process) {
   const State& state = process.state;
+  if (state.ahead || is_unconfirmed(state.status)) confirm_if_needed(process);
   if (!process.scratch().effects.empty()) return apply_effect(process);
   if (state.foreground != nullptr) return await_foreground(process);
-  if (is_unconfirmed(state.status) && reads_status(process)) return confirm_status(process);
   if (state.at.code != nullptr) return run_instruction(process);
   return state.started ? resume_frame(process) : start_shell(process);
 }

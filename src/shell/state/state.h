@@ -46,6 +46,13 @@ constexpr int unconfirmed_success(Channel written) { return -1 - static_cast<int
 constexpr bool is_unconfirmed(int status) { return status < 0; }
 constexpr Channel channel_to_confirm(int status) { return static_cast<Channel>(-1 - status); }
 
+// Under `set -e`, output has yet to be confirmed: see run/unconfirmed.h.
+struct RunAhead {
+  Channel written = Channel::output;
+  bool has_asked = false;  // The first effect is the question.
+  std::uint16_t rounds = 0;
+};
+
 struct State {
   Position at;
   std::vector<Frame> frames;
@@ -65,6 +72,7 @@ struct State {
   std::uint32_t last_background = 0;
   std::uint32_t most_kib =
       0;  // The most that it has been weighed at, on any node, since it last shrank by half.
+  std::optional<RunAhead> ahead;
   std::uint8_t due_signal = 0;  // Taken by `wait`; its trap runs next.
   bool started = false;
   bool tested = false;      // Inside a command whose failure does not count for `set -e`.
