@@ -268,7 +268,12 @@ Task setsid(Syscall& call) {
 
 Task set_user(Syscall& call) {
   co_await call.run();
-  if (call.result() == 0) note_rights(call);
+  if (call.result() != 0) co_return;
+  // posix_spawn may set the IDs that the process has already, as it does for make.
+  const UserIds ids = procfs::user_ids(call.tracee.tid());
+  const Uid jobs = call.self.job().uid;
+  if (ids.real != jobs || ids.effective != jobs || ids.saved != jobs || !has_jobs_rights(call))
+    note_rights(call);
 }
 
 Task set_capabilities(Syscall& call) {
