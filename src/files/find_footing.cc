@@ -76,6 +76,7 @@ OrErrno<likeness::Footing> FindFooting::perform() const {
     const OrErrno<std::uint64_t> digest = is_digested ? digest_of_file(next) : 0;
     if (!digest) return tl::unexpected(digest.error());
     program->digest = *digest;
+    if (!program->is_served) program->end = fs::canonical(next, leads_nowhere);
     const OrErrno<std::string> bytes = Load{next, longest_first_line}.perform();
     if (!bytes && is_no_answer(bytes.error())) return tl::unexpected(bytes.error());
     footing.programs.push_back(std::move(*program));

@@ -126,6 +126,10 @@ std::optional<std::string> difference(const Footing& here, const Footing& model)
     if (i == here.programs.size()) return fmt::format("lacks {}", wanted.path);
     if (here.programs[i].is_own) return std::nullopt;
     if (!is_same_program(here.programs[i], wanted)) return fmt::format("has another {}", wanted.path);
+    // A launcher may be the same in every version, and finds the rest beside itself.
+    if (const std::string& end = here.programs[i].end;
+        !end.empty() && !wanted.end.empty() && end != wanted.end)
+      return fmt::format("has a link to {}, and not to {}", end, wanted.end);
   }
   if (const std::size_t next = model.programs.size();
       next < here.programs.size() && counts_as_extra(here.programs[next]))

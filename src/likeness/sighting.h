@@ -19,6 +19,7 @@ struct Stamp {
   std::int64_t modified_ns = 0;
   std::uint64_t digest = 0;  // Of a file's bytes, a link's text or a listed folder's names. Otherwise 0.
   bool is_recent = false;    // It has changed since the job began.
+  std::string end;           // Of a program that is not served: its path with no links.
 };
 
 // A path is followed name by name, until one is missing or leads to a file server.

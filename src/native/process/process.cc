@@ -129,6 +129,8 @@ void Process::compare_program() {
     comparison_ = Comparison::asked;
     return execute_elsewhere(*this, *accounts.uncompared);
   }
+  NodeId& resolved_on = accounts.uncompared->resolved_on;
+  if (resolved_on != no_node && resolved_on != self_->node()) comparison_ = Comparison::differs;  // It may.
   if (comparison_ == Comparison::unasked && !services_->is_on_jobs_model) {
     const std::string directory = procfs::read_link(real_pid(), "cwd");
     compared_ = {self_->key(), directory, directory, accounts.uncompared->path};
@@ -142,6 +144,8 @@ void Process::compare_program() {
     comparison_ = Comparison::asked;
     return execute_elsewhere(*this, *accounts.uncompared);
   }
+  resolved_on = no_node;
+  if (seat_) return take_seat(*std::exchange(seat_, std::nullopt));
   accounts.uncompared.reset();
   self_->wake();
 }
@@ -591,6 +595,7 @@ void Process::on_executed() {
   const bool may_differ = services_->places && !traits.is_in_pid_namespace &&
                           (!services_->is_on_jobs_model || seat != self_->node());
   if (may_differ && traits.role != Role::to_be_managed) accounts.uncompared = execution_of(*this);
+  if (accounts.uncompared && !services_->is_on_jobs_model) accounts.uncompared->resolved_on = self_->node();
   if (!before.missing_program.empty()) {
     accounts.uncompared = {.path = before.missing_program, .is_missing = true};
     return;
@@ -598,6 +603,14 @@ void Process::on_executed() {
   const bool is_tied = services_->places && note_program(before, seat != self_->node());
   if (is_tied || seat == self_->node() || stopped_ || freezing_ || !can_ask()) return;
   if (waits_for_room) return;  // It waits beside its parent.
+  if (accounts.uncompared && accounts.uncompared->resolved_on != no_node) {
+    seat_ = seat;
+  } else {
+    take_seat(seat);
+  }
+}
+
+void Process::take_seat(NodeId seat) {
   errand_ = Errand::placing;
   ask([&] { self_->migrate(0, seat); });
 }

@@ -128,6 +128,8 @@ struct Execution {
   std::string path;
   std::uint32_t words_added = 0;  // By the kernel, ahead of a script's path: its interpreter, and an option.
   bool is_missing = false;        // So another file has been executed in its place, which must never begin.
+  // The node whose links and `#!` lines have chosen the binary, until they are known to be the model's.
+  NodeId resolved_on = no_node;
 };
 
 // How far a real shell has got with `fg`: calls/terminal.cc.
@@ -292,6 +294,7 @@ class Process final : public Pproc {
   bool take_over_from_startup();
   void check_program();
   void compare_program();
+  void take_seat(NodeId seat);
   bool may_report_end();
   void give_up_databases();
   void hold_threads();
@@ -327,6 +330,7 @@ class Process final : public Pproc {
   std::set<std::string, std::less<>> complaints_;  // Each is made once.
   enum class Comparison : std::uint8_t { unasked, asked, alike, differs } comparison_ = Comparison::unasked;
   bridge::Compare compared_;
+  std::optional<NodeId> seat_;  // It is placed there once `compared_` has been found alike.
   bool is_killed_ = false;
   bool is_sent_kill_ = false;
   bool stopped_ = false;
