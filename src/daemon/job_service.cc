@@ -336,7 +336,6 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   if (!earlier_output.empty()) request.output = earlier_output;
   if (has_prologue) add_prologue(request, has_default_output);
 
-  const bool is_model = (plan.home.empty() || plan.home == node_.roster().machine()) && takes_work();
   const Job owner{.uid = caller.uid,
                   .gid = caller.gid,
                   .groups = caller.groups,
@@ -352,8 +351,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                   .attempt = job.attempt,
                   .receipts = plan.receipts,
                   .added_to_path = has_added_to_path ? folder_of_need_ : "",
-                  .account = request.account,
-                  .homes_disks = is_model ? disks_() : 0};
+                  .account = request.account};
   std::vector<std::string>& environment = request.launch.environment;
   if (!owner.tmpdir.empty() || host_.places.has_farms_tmp)
     std::erase_if(environment, [](const std::string& variable) { return variable.starts_with("TMPDIR="); });

@@ -34,7 +34,6 @@ class JobService {
   void provide(ProgramNeeds needs, std::string folder_of_need, const net::Farm& farm);
   // `start` is called for a job that is sure to need its agent here, while its record is being stored.
   void start_agents_early(std::function<void(const Job&)> start) { start_agent_ = std::move(start); }
-  void name_disks_by(std::function<std::uint64_t()> disks) { disks_ = std::move(disks); }
 
  private:
   using Starter = std::pair<Uid, client::ClientToken>;
@@ -94,7 +93,6 @@ class JobService {
   std::string folder_of_need_;
   net::Farm farm_;
   std::function<void(const Job&)> start_agent_ = [](const Job&) {};
-  std::function<std::uint64_t()> disks_ = [] { return 0; };
   std::size_t starts_expected_ = 0;  // Of clients that were told that they may.
   Instant starts_expected_until_{};
   std::map<Starter, Starting> starting_;  // Detached starts that are under way.

@@ -6,7 +6,6 @@
 #include <random>
 
 #include "daemon/drain_duties.h"
-#include "files/sight.h"
 #include "net/socket.h"
 #include "os/machine.h"
 #include "os/self.h"
@@ -71,12 +70,6 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
       link.send(files::ShareMounts{declared, nodes_here > 1});
     });
   programs_.hooks().likeness = &likeness_;
-  likeness_.twins().own_disks = [this] {
-    look_at_mounts();
-    return disks_;
-  };
-  likeness_.twins().on_doubt = std::bind_front(&NativeHost::review_models, &programs_);
-  clients_.jobs().name_disks_by(likeness_.twins().own_disks);
   programs_.allow_cutting(config.reconnects);
   programs_.name_cluster(config.name_of_cluster);
   if (config.farm_tmp) {
@@ -129,8 +122,6 @@ void Services::extend_lease(Instant end) {
 void Services::look_at_mounts() {
   if (!config_.heeds_ties || !mount_changes_.take()) return;
   OrErrno<os::Mounts> all = os::read_mounts();
-  const bool are_known = all && !all->empty() && !files::boot_id().empty();
-  disks_ = are_known ? likeness::digest_of_disks(*all, files::boot_id(), config_.places) : 0;
   if (!all) {
     mount_changes_ = {};  // So that it is tried again.
     return;
@@ -142,7 +133,6 @@ void Services::look_at_mounts() {
   node_.submit([this, all = std::move(*all)] {
     likeness_.farms_mounts().note_own(all,
                                       likeness::shared_mount_points(all, config_.mounts, config_.places));
-    likeness_.twins().note_own_change();
   });
 }
 

@@ -78,7 +78,6 @@ class Services {
   AgentReports agent_reports_;
   procview::Census census_;
   os::MountChanges mount_changes_;
-  std::uint64_t disks_ = 0;  // See likeness/twins.h.
   unsigned heartbeats_ = 0;
 };
 

@@ -45,13 +45,12 @@ struct Comparer::Remember {
 };
 
 Comparer::Comparer(const Roster& roster, Timers& timers, Post& post, Kernel& kernel,
-                   const FarmsMounts& mounts, Twins& twins, ties::Places places, Look look, TagsOf tags_of)
+                   const FarmsMounts& mounts, ties::Places places, Look look, TagsOf tags_of)
     : roster_(roster),
       timers_(timers),
       post_(post),
       kernel_(kernel),
       mounts_(mounts),
-      twins_(twins),
       places_(std::move(places)),
       look_(std::move(look)),
       tags_of_(std::move(tags_of)) {
@@ -91,18 +90,8 @@ bool Comparer::is_in_own_tmp(const Question& question) const {
   return keeps_own_tmp_ && ties::is_replaced(path) && !path.starts_with(ties::shared_memory);
 }
 
-bool Comparer::is_beyond_doubt(const Job& job) const {
-  return mounts_.lacked().empty() && (is_model_for(job) || (!keeps_own_tmp_ && twins_.is_twin_of_model(job)));
-}
-
-bool Comparer::has_doubt(const Vproc& process, bool runs_command) const {
-  return !is_beyond_doubt(process.job()) ||
-         (runs_command && !is_model_for(process.job()) && !tags_that_count(process).empty());
-}
-
-bool Comparer::is_needless(const Vproc& process, const Question& question) const {
-  const Job& job = process.job();
-  if (!has_doubt(process, !question.command.empty())) return true;
+bool Comparer::is_needless(const Job& job, const Question& question) const {
+  if (is_beyond_doubt(job)) return true;
   if (!question.is_about_file() || is_in_own_tmp(question)) return false;
   const std::string path = ties::normal_path(question.file.path);
   if (!is_compared(path, places_)) return true;
@@ -134,7 +123,7 @@ Tags Comparer::tags_that_count(const Vproc& process) const {
 }
 
 void Comparer::compare(const Vproc& process, const Question& question, Done done) {
-  if (is_needless(process, question)) return done({});
+  if (is_needless(process.job(), question)) return done({});
   const Key key = inquire(process, question);
   if (const auto inquiry = inquiries_.find(key); inquiry != inquiries_.end())
     return inquiry->second.callbacks.push_back(std::move(done));
@@ -142,7 +131,7 @@ void Comparer::compare(const Vproc& process, const Question& question, Done done
 }
 
 std::optional<Verdict> Comparer::poll(Vproc& process, const Question& question) {
-  if (is_needless(process, question)) return Verdict{};
+  if (is_needless(process.job(), question)) return Verdict{};
   const Key key = inquire(process, question);
   const auto inquiry = inquiries_.find(key);
   if (inquiry == inquiries_.end()) return findings_.at(key).verdict;
@@ -208,7 +197,6 @@ void Comparer::on_looked(const Key& key, OrErrno<Footing> here) {
   if (question.file.is_deep && inquiry.here->file.last.digest == 0)
     return conclude(key, {Verdict::Kind::differs});
   if (is_sure && !is_in_own_tmp(question)) return conclude(key, {});
-  if (is_beyond_doubt(inquiry.job) && !lacks_program(question, *inquiry.here)) return conclude(key, {});
   if (is_model_for(inquiry.job)) inquiry.source = Source::holder_of_mount;
   ask(key);
 }

@@ -11,7 +11,6 @@
 #include "base/lifetime.h"
 #include "likeness/farms_mounts.h"
 #include "likeness/known_programs.h"
-#include "likeness/twins.h"
 #include "vproc/kernel.h"
 
 namespace vproc::likeness {
@@ -34,12 +33,10 @@ class Comparer {
   using TagsOf = std::function<Tags(const Vproc&)>;  // Those that its needs have asked for.
 
   Comparer(const Roster& roster, Timers& timers, Post& post, Kernel& kernel, const FarmsMounts& mounts,
-           Twins& twins, ties::Places places, Look look, TagsOf tags_of);
+           ties::Places places, Look look, TagsOf tags_of);
 
   // Whether nothing on this machine need be compared.
-  bool is_beyond_doubt(const Job& job) const;
-  // A twin of the model may still lack a command that other machines with the process's tags have.
-  bool has_doubt(const Vproc& process, bool runs_command) const;
+  bool is_beyond_doubt(const Job& job) const { return is_model_for(job) && mounts_.lacked().empty(); }
   // Processes of a job get the same verdicts if this is the same: see Question::tags.
   Tags tags_that_count(const Vproc& process) const;
   // For a node that was set up as a cluster's only machine. Its /tmp then differs from every other machine's.
@@ -83,7 +80,7 @@ class Comparer {
   void on(Incarnation from, const Ask& ask);
   bool is_model_for(const Job& job) const { return job.home.empty() || job.home == roster_.machine(); }
   bool is_in_own_tmp(const Question& question) const;
-  bool is_needless(const Vproc& process, const Question& question) const;
+  bool is_needless(const Job& job, const Question& question) const;
   void find(const Job& job, Question question, std::function<void(OrErrno<Footing>)> done);
   const Member* choose_model(const Inquiry& inquiry) const;
   const Member* first_with(const Tags& tags) const;
@@ -106,7 +103,6 @@ class Comparer {
   Post& post_;
   Kernel& kernel_;
   const FarmsMounts& mounts_;
-  Twins& twins_;
   const ties::Places places_;
   Look look_;
   TagsOf tags_of_;

@@ -16,7 +16,6 @@ class Likeness {
 
   Comparer& comparer() { return comparer_; }
   FarmsMounts& farms_mounts() { return farms_mounts_; }
-  Twins& twins() { return twins_; }
   OwnMounts& own_mounts() { return own_mounts_; }
   LockWitnesses& lock_witnesses() { return lock_witnesses_; }
 
@@ -44,7 +43,6 @@ class Likeness {
   Kernel& kernel_;
   room::Room& room_;
   FarmsMounts farms_mounts_;
-  Twins twins_;
   Comparer comparer_;
   OwnMounts own_mounts_;
   LockWitnesses lock_witnesses_;

@@ -1,7 +1,5 @@
 #include "native/native_host.h"
 
-#include "likeness/likeness.h"
-#include "native/host/job_agent.h"
 #include "native/host/routing.h"
 #include "native/host/stand_in.h"
 #include "native/trace/job_clock.h"
@@ -23,13 +21,6 @@ NativeHost::NativeHost(Node& node, Streams& streams, agent::Agents& agents, Real
 NativeHost::~NativeHost() = default;
 
 ProgramHooks& NativeHost::hooks() { return services_->hooks; }
-
-void NativeHost::review_models() {
-  for (const auto& [job, agent] : services_->jobs) {
-    if (!services_->hooks.likeness->comparer().is_beyond_doubt(agent->link().job()))
-      agent->link().send(bridge::Compared{.is_model = false});
-  }
-}
 
 void NativeHost::allow_cutting(std::vector<HostPort> servers) { services_->reconnects = std::move(servers); }
 

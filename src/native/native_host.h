@@ -47,7 +47,6 @@ class NativeHost final : public Host, public Launcher {
   ~NativeHost() override;
 
   ProgramHooks& hooks();
-  void review_models();  // Tells each agent if it must compare files with its job's model.
   // A drain, or a move by force, may cut programs' connections to these.
   void allow_cutting(std::vector<HostPort> servers);
   void name_cluster(std::string name);  // For files/own_tapes.h.

@@ -45,11 +45,10 @@ struct Job {
   JobClock clock;             // Of the node that began it.
   // The inodes of its first client's stdout and stderr, if they are regular files and machines are apart.
   std::array<std::uint64_t, 2> clients_files{};
-  std::uint32_t attempt = 0;      // From 1 under `vp run --retry`, and otherwise 0.
-  std::string receipts;           // If it has attempts: the folder that they share for `need -o`.
-  std::string added_to_path;      // The folder of `need`, if the node that began it has put that on its PATH.
-  std::string account;            // Whose share of the farm its needs use. Empty for the default one.
-  std::uint64_t homes_disks = 0;  // If its home began it and takes work: see likeness/twins.h.
+  std::uint32_t attempt = 0;  // From 1 under `vp run --retry`, and otherwise 0.
+  std::string receipts;       // If it has attempts: the folder that they share for `need -o`.
+  std::string added_to_path;  // The folder of `need`, if the node that began it has put that on its PATH.
+  std::string account;        // Whose share of the farm its needs use. Empty for the default one.
 };
 
 constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }

@@ -422,7 +422,7 @@ struct Compare {
 struct Compared {
   Key process = 0;
   bool is_alike = true;
-  bool is_model = false;  // See Comparer::is_beyond_doubt. The agent need not ask again.
+  bool is_model = false;  // This machine is the job's and lacks no mount, so the agent need not ask again.
 };
 
 // The process is about to use that path. If this machine differs there, the daemon sends it away if it

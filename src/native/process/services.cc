@@ -69,7 +69,6 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
       [this](const bridge::TerminalSignalled&) { own_terminals.on_signalled(); });
   channel.on<bridge::Compared>([this](const bridge::Compared& answer) {
     note_if_on_model(answer.is_model);
-    turn_soon();
     const auto process = processes.find(find(answer.process));
     if (process != processes.end()) process->second->on_compared(answer.is_alike);
   });

@@ -7,10 +7,10 @@ namespace {
 
 constexpr std::uint8_t most_machines_passed = 3;  // Then it goes to the model.
 
-likeness::Likeness* likeness_for(const Process& process, bool runs_command = false) {
+likeness::Likeness* likeness_for(const Process& process) {
   likeness::Likeness* likeness = process.services.options.likeness;
-  return likeness != nullptr && likeness->comparer().has_doubt(process.self, runs_command) ? likeness
-                                                                                           : nullptr;
+  return likeness != nullptr && !likeness->comparer().is_beyond_doubt(process.self.job()) ? likeness
+                                                                                          : nullptr;
 }
 
 void require_like(Process& process, likeness::Likeness& likeness, const likeness::Question& question,
@@ -31,7 +31,7 @@ void require_like(Process& process, likeness::Likeness& likeness, const likeness
 
 void require_like(Process& process, const WorkingFolder& folder, std::string_view command,
                   std::string_view search_path) {
-  likeness::Likeness* likeness = likeness_for(process, !command.empty());
+  likeness::Likeness* likeness = likeness_for(process);
   if (likeness == nullptr || (command.empty() && folder.grip.shared->is_like_models)) return;
   require_like(process, *likeness, likeness::Question::about(folder, command, search_path),
                &folder == &process.state.settings->folder);
