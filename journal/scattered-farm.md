@@ -55,5 +55,4 @@ we suspect the comparison of each machine's files with the model's, and did not 
 About 145 s into the first run, the client's host stopped being heard, and its 25 nodes were declared dead. We do not know why. That is about when the benchmark begins to stop the other shots, which no later run did.
 The nodes joined again after 25 s. But ten minutes later the median host was 92% busy, a host had 27,000 TCP sockets, which is one from each of its nodes to every other, and there had been more verdicts. `vp nodes` did not answer within 3 s.
 
-From reading only: after about 10 s of silence, `Links::probe` tries a peer directly and through about ten new relays, every 2 s. Nothing limits that for a node as a whole, and each new first hop is a TLS handshake, so the load keeps up the silence that causes it.
-The likely mend is a ration of new first hops for each node. It is not built. The old build's second run may have met the same, but we did not look.
+Work that silence caused kept up the load that caused the silence. [That is mended](overload.md). The old build's second run may have met the same, but we did not look.

@@ -95,6 +95,7 @@ class Cluster {
   Membership& membership(NodeId id) const;
   Store& store(NodeId id) const;
   std::size_t keys_read() const;  // From the store, by all nodes.
+  std::size_t path_probes() const { return path_probes_; }
 
   // Faults; see also network(). From inside a node's turn they take effect when it ends, and a crash then
   // loses a random part of what the turn sent.
@@ -132,6 +133,7 @@ class Cluster {
   Random random_;
   Network network_;
   Duration skipped_{};
+  std::size_t path_probes_ = 0;
   View view_;
   std::vector<ViewNumber> admitted_;  // By node: its incarnation in view_, or 0.
   std::vector<std::function<void(const Sent&)>> observers_;

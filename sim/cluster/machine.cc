@@ -69,6 +69,7 @@ MembershipHooks Machine::membership_hooks() {
     }
   };
   hooks.data_path.send = [this](NodeId to, std::string_view probe) {
+    ++cluster_.path_probes_;
     outbox_.push_back({to, false, wrap_path_probe(probe)});
   };
   hooks.data_path.is_blocked = [this](NodeId to) { return cluster_.network().blocks_data(id_, to); };

@@ -94,6 +94,10 @@ class Stage {
       return settle();
     }
     if (first == "run") return testbed_.run_for(words.number() * 1ms);
+    if (first == "struck") {
+      cluster_.run_until([this] { return trigger_.empty(); }, 1s);
+      return;
+    }
     if (first == "count") return sent_.clear();
     if (first == "report") return report(words.rest());
     if (first == "expect") {

@@ -40,6 +40,7 @@ ClusterOptions draw_options(Random& random, Climate climate) {
   options.node.links.piece_size = random.one_of({48, 60'000, 60'000});
   if (options.seed % 2 == 0)
     options.node.links.grid = {.width = 2 + options.seed / 2 % 2, .least_machines = 0};
+  if (options.seed % 11 == 0) options.node.links.probes = {.at_once = 8, .each = 5ms};
   options.node.kernel.fanout = random.one_of({2, 2, 32});
   if (options.seed % 2 == 0 || options.seed % 8 == 1) {
     options.node.kernel.most_machines = 0;

@@ -229,7 +229,8 @@ void Uplink::hurry(std::string_view frame) {
 
 void Uplink::await_urgent_check() {
   if (std::exchange(is_check_due_, true)) return;
-  urgent_timer_.expires_after(urgent_period + dialer_.round_trip());
+  urgent_timer_.expires_after(urgent_period * (1 << std::clamp(side_lines_ - 1, 0, 6)) +
+                              dialer_.round_trip());
   urgent_timer_.async_wait([this](boost::system::error_code cancelled) {
     if (!cancelled) check_urgently();
   });
@@ -237,7 +238,10 @@ void Uplink::await_urgent_check() {
 
 void Uplink::check_urgently() {
   is_check_due_ = false;
-  if (listener_.urgent_frames().empty()) return;
+  if (listener_.urgent_frames().empty()) {
+    side_lines_ = 0;
+    return;
+  }
   if (doubt_ == Doubt::none) {
     doubt_ = Doubt::pinged;
     send(request_frame(ping_call, Ping{}));
@@ -251,6 +255,7 @@ void Uplink::check_urgently() {
 void Uplink::open_side_line() {
   auto dialed = dialer_.connect({.avoid = nodes_tried(), .timeout = dial_timeout, .yield_to = yield_to_});
   if (!dialed || dialed->node == node_) return;
+  ++side_lines_;
   side_line_ = std::make_shared<Line>(loop_, std::move(dialed->channel));
   for (const std::string_view frame : listener_.urgent_frames()) side_line_->channel->send(frame);
   await_side_input();

@@ -81,6 +81,7 @@ class Uplink {
   std::shared_ptr<Line> side_line_;  // For hurried requests, until our own node speaks.
   enum class Doubt : std::uint8_t { none, pinged, went_aside } doubt_ = Doubt::none;
   bool is_check_due_ = false;
+  int side_lines_ = 0;  // For the present urgent calls. Each one repeats them to the whole job.
   // Lines that we left stay open. Closing one would tell its node that we had vanished, and it might hang
   // up our job before it learned that we are elsewhere.
   std::deque<net::Dialed> former_;

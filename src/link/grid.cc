@@ -37,4 +37,22 @@ NodeId Grid::corner(const Roster& roster, NodeId to, NodeId avoided) const {
   return together(in_column, to) && !together(in_row, here) ? in_column : in_row;
 }
 
+Way Grid::zigzag(const Roster& roster, NodeId to, std::size_t attempt) const {
+  const std::size_t side = width_for(roster), own = number_of(roster.here()), other = number_of(to);
+  const auto at = [side](std::size_t row, std::size_t column) {
+    return static_cast<NodeId>(row * side + column);
+  };
+  const auto will_do = [&](NodeId node) {
+    return node != roster.here() && node != to && roster.is_up(node) && !roster.is_suspect(node);
+  };
+  for (std::size_t i = 0; i < side; ++i) {
+    const std::size_t line = (other / side + other + attempt + i) % side;
+    const bool shares_column = own % side == other % side;
+    const NodeId first = shares_column ? at(line, own % side) : at(own / side, line);
+    const NodeId second = shares_column ? first : at(other / side, line);
+    if (will_do(first) && will_do(second)) return {first, second == first ? no_node : second};
+  }
+  return {};
+}
+
 }  // namespace vproc

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "link/roster.h"
+#include "link/way.h"
 
 namespace vproc {
 
@@ -19,6 +20,9 @@ struct Grid {
 
   // The corner to take from here to a live node, other than `avoided`. None if the packet should go directly.
   NodeId corner(const Roster& roster, NodeId to, NodeId avoided) const;
+  // Two relays that are in line with each other and with the ends, or one if the ends are in line. Each
+  // attempt has others. Direct if there are none.
+  Way zigzag(const Roster& roster, NodeId to, std::size_t attempt) const;
   std::size_t width_for(const Roster& roster) const;
   // Whether it shares a row or a column with this node.
   bool is_in_line(const Roster& roster, NodeId node) const;

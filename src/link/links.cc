@@ -15,7 +15,12 @@ namespace {
 constexpr std::size_t most_held = 32 << 20;  // Beyond it packets are dropped, and so sent again later.
 constexpr std::size_t small_piece = 2 << 10;
 constexpr std::uint32_t patient_probes = 9;  // They take about 10 s.
+constexpr std::uint32_t single_detours = 3;  // Up to this probe, one is tried at a time.
+constexpr std::uint32_t free_probes = 2;     // Enough to go round two silent corners.
 constexpr Duration search_pause = 250ms;
+constexpr std::size_t small_probe = 16 << 10;
+constexpr Duration longest_usual_wait = 5s;
+constexpr Duration strain_span = 5s;
 
 struct Piece {
   PacketKind kind;
@@ -30,7 +35,7 @@ std::size_t cost_of(std::string_view piece) { return piece.size() + sizeof(Piece
 struct Links::Peer {
   Peer(Links& links, Incarnation incarnation)
       : who(incarnation),
-        probe_timer(links.timers_, [this, &links] { links.probe(*this); }),
+        probe_timer(links.timers_, [this, &links] { links.on_silence(*this); }),
         ack_timer(links.timers_, [this, &links] { links.acknowledge(*this); }) {}
 
   Incarnation who;
@@ -43,6 +48,9 @@ struct Links::Peer {
   Timer probe_timer;        // Set while anything is in flight.
   Instant waiting_since{};  // For an acknowledgement, while anything is in flight.
   std::uint32_t silent_probes = 0;
+  std::uint32_t searches = 0;
+  std::size_t spent = 0;  // Of the ration, on those probes.
+  PlaceInLine place{};
   std::uint64_t round = 0;        // Of the latest probe.
   std::uint64_t first_open = 1;   // Answers to earlier rounds are stale.
   std::uint64_t sent_before = 0;  // How many pieces had been sent before round `first_open`.
@@ -79,12 +87,13 @@ void Links::forget_the_dead(const ViewChange& change) {
   for (auto& peer : peers_) {
     if (peer != nullptr && change.has_died(peer->who.node)) {
       in_flight_ -= peer->in_flight;
+      end_silence(*peer);
       peer.reset();
     }
     if (peer == nullptr) continue;
     if (!has_died(peer->detour) && !has_died(peer->shared)) continue;
     peer->detour = peer->doubted = {};
-    peer->silent_probes = 0;
+    end_silence(*peer);
     if (peer->in_flight != 0) peer->probe_timer.set(0s);
   }
 }
@@ -117,6 +126,13 @@ Duration Links::patience_with(const Peer& peer) const {
   return timers_.now() < peer.wary_until ? options_.wary_patience : options_.patience;
 }
 
+// Many probes have lately been in vain. If that is because all peers are slow, the next ones wait for them.
+Duration Links::extra_patience() const {
+  return timers_.now() < strained_until_ ? 2 * usual_wait_ : Duration();
+}
+
+bool Links::is_farm_slow() const { return extra_patience() > 2 * options_.patience; }
+
 std::size_t Links::unacknowledged() const {
   std::size_t count = 0;
   for (const auto& peer : peers_) count += peer ? peer->queue.size() : 0;
@@ -128,19 +144,23 @@ std::vector<Stall> Links::stalls(Instant now, Duration least) const {
   if (in_flight_ == 0) return stalls;
   for (const auto& peer : peers_) {
     if (peer == nullptr || peer->in_flight == 0 || now - peer->waiting_since < least) continue;
-    stalls.push_back({peer->who.node, now - peer->waiting_since});
+    const NodeId hop = peer->shared.is_direct() ? peer->doubted.first : peer->shared.first;
+    stalls.push_back({peer->who.node, now - peer->waiting_since, hop, peer->is_blocked});
   }
   return stalls;
 }
 
 void Links::flush() {
   post_.flush([this](NodeId to, std::string batch) { enqueue(peer_at(to), std::move(batch)); });
-  for (const NodeId node : post_.take_expected()) {
-    // Gateways add no crossing, and a corner does. The probe makes the transport connect.
-    if (node != roster_.here() && roster_.is_up(node) && options_.grid.is_used(roster_) &&
-        !hooks_.is_connected(node))
-      emit(peer_at(node), PacketKind::probe, {}, 0);
-  }
+  std::vector<NodeId> expected = post_.take_expected();
+  std::erase(expected, roster_.here());
+  if (options_.grid.is_used(roster_))
+    expected_.add(expected);  // Gateways add no crossing, and a corner does.
+}
+
+// The probe makes the transport connect.
+void Links::connect_to(NodeId node) {
+  if (roster_.is_up(node)) emit(peer_at(node), PacketKind::probe, {}, 0);
 }
 
 void Links::enqueue(Peer& peer, std::string batch) {
@@ -150,8 +170,10 @@ void Links::enqueue(Peer& peer, std::string batch) {
   peer.queue.push_back({PacketKind::last_piece, offset == 0 ? std::move(batch) : batch.substr(offset)});
   fill_window(peer);
 
-  if (!peer.detour.is_direct() && timers_.now() >= peer.retry_direct) {
+  if (!peer.detour.is_direct() && timers_.now() >= peer.retry_direct && may_explore()) {
     peer.retry_direct = timers_.now() + options_.longest_back_off;
+    pay_for_probe(options_.piece_size);
+    pay_for_dial(peer.who.node);
     // Round 0 tests the way, and says nothing of losses.
     emit(peer, PacketKind::probe, {}, 0, padding(options_.piece_size));
   }
@@ -160,13 +182,14 @@ void Links::enqueue(Peer& peer, std::string batch) {
 void Links::fill_window(Peer& peer) {
   if (peer.in_flight == 0) peer.waiting_since = timers_.now();
   for (; peer.in_flight < peer.queue.size() && peer.bytes_in_flight < options_.window; ++peer.in_flight) {
-    const Way shared = peer.bytes_in_flight < options_.most_by_shared_way ? shared_way_to(peer) : Way{};
+    const Way shared = peer.bytes_in_flight < options_.most_by_shared_way ? way_for_piece(peer) : Way{};
     send_piece(peer, peer.in_flight, shared);
     peer.bytes_in_flight += cost_of(peer.queue[peer.in_flight].bytes);
     ++counters_.pieces_sent;
     ++in_flight_;
   }
-  if (peer.in_flight != 0 && !peer.probe_timer.is_set()) set_loosely(peer.probe_timer, patience_with(peer));
+  if (peer.in_flight != 0 && !peer.probe_timer.is_set())
+    set_loosely(peer.probe_timer, patience_with(peer) + extra_patience());
 }
 
 bool Links::is_open(Way way) const {
@@ -183,6 +206,14 @@ Way Links::shared_way_to(const Peer& peer) const {
   return way_by_gateways(roster_, to, is_doubted ? peer.doubted : Way{});
 }
 
+// If both corners are suspects, so are many nodes, and each that has a word for all would connect to most.
+Way Links::way_for_piece(const Peer& peer) const {
+  const Way shared = shared_way_to(peer);
+  const bool lacks_corner = shared.is_direct() && peer.detour.is_direct() && options_.grid.is_used(roster_) &&
+                            needs_dial(peer.who.node);
+  return lacks_corner ? options_.grid.zigzag(roster_, peer.who.node, 0) : shared;
+}
+
 void Links::send_piece(Peer& peer, std::size_t index, Way shared) {
   const Piece& piece = peer.queue[index];
   emit(peer, piece.kind, shared.is_direct() ? peer.detour : shared, peer.acknowledged + index, piece.bytes);
@@ -192,7 +223,7 @@ void Links::send_piece(Peer& peer, std::size_t index, Way shared) {
   pay_toll(peer, piece.bytes.size());
 }
 
-// The probe makes the transport connect. Pieces keep to the shared way until it has.
+// Pieces keep to the shared way until the transport has connected.
 void Links::pay_toll(Peer& peer, std::size_t bytes) {
   if (timers_.now() >= peer.toll_ends) {
     peer.toll = 0;
@@ -201,7 +232,7 @@ void Links::pay_toll(Peer& peer, std::size_t bytes) {
   const std::size_t before = std::exchange(peer.toll, peer.toll + 1 + bytes / small_piece);
   if (before >= options_.worth_a_connection || peer.toll < options_.worth_a_connection) return;
   RARE("link: a busy pair connects");
-  emit(peer, PacketKind::probe, {}, 0);
+  connect_to(peer.who.node);
 }
 
 void Links::take_ack(Peer& peer, std::uint64_t acknowledged) {
@@ -213,11 +244,22 @@ void Links::take_ack(Peer& peer, std::uint64_t acknowledged) {
   if (peer.queue.empty() && peer.queue.capacity() > 4) peer.queue.shrink_to_fit();
   peer.in_flight -= count;
   in_flight_ -= count;
-  peer.waiting_since = timers_.now();
-  peer.silent_probes = 0;
-  peer.is_blocked = false;
-  peer.probe_timer.cancel();
+  const Duration waited = timers_.now() - std::exchange(peer.waiting_since, timers_.now());
+  usual_wait_ += (std::min(waited, longest_usual_wait) - usual_wait_) / 8;
+  if (is_farm_slow()) strained_until_ = timers_.now() + strain_span;
+  if (timers_.now() >= peer.wary_until) peer.spent = 0;  // It was only slow, and its probes were in vain.
+  end_silence(peer);
   fill_window(peer);
+}
+
+void Links::end_silence(Peer& peer) {
+  peer.probe_timer.cancel();
+  peer.is_blocked = false;
+  if (std::exchange(peer.silent_probes, 0) == 0) return;
+  peer.searches = 0;
+  line_.erase(std::exchange(peer.place, {}));
+  probes_.give_back(std::exchange(peer.spent, 0));
+  if (!line_.empty()) line_timer_.set_within(0s);
 }
 
 void Links::connection_lost(NodeId node) {
@@ -228,31 +270,45 @@ void Links::connection_lost(NodeId node) {
   }
 }
 
+// The first probes never wait, nor take the last of the ration. Their number is bounded by that of pieces and
+// answers.
+void Links::on_silence(Peer& peer) {
+  if (peer.silent_probes < free_probes || (line_.empty() && probes_.is_available())) return probe(peer);
+  RARE("link: a probe waits for the ration");
+  peer.place = {std::min(peer.silent_probes, patient_probes), ++last_ticket_};
+  line_.emplace(peer.place, &peer);
+  line_timer_.set_within(probes_.wait());
+}
+
+void Links::probe_those_in_line() {
+  while (!line_.empty() && probes_.is_available()) probe(*line_.extract(line_.begin()).mapped());
+  if (!line_.empty()) line_timer_.set(std::max(probes_.wait(), options_.shared_patience));
+}
+
 void Links::probe(Peer& peer) {
+  const NodeId to = peer.who.node;
   if (peer.silent_probes == 0) {
     peer.first_open = peer.round + 1;
     peer.sent_before = peer.acknowledged + peer.in_flight;
   }
   ++peer.round;
   ++counters_.probes_sent;
-  post_.recorder().note(Recorder::Kind::moment, "no acknowledgement", peer.who.node, peer.silent_probes);
+  post_.recorder().note(Recorder::Kind::moment, "no acknowledgement", to, peer.silent_probes);
   if (!peer.shared.is_direct()) change_shared_way(peer);
-  std::vector<Way> detours;
-  if (peer.shared.is_direct()) {
-    // No relay would reach a node that has crashed, and its many callers would all be connecting to them.
-    const bool seems_dead = roster_.is_suspect(peer.who.node) && peer.silent_probes < patient_probes;
-    const bool patient = peer.silent_probes == 0 || seems_dead || is_only_slow(peer, peer.who.node);
-    if (!patient) detours = detours_to(peer, peer.silent_probes);
-    if (patient && !peer.detour.is_direct()) detours = {peer.detour};
-  }
-  const bool doubts_the_way = !detours.empty() || timers_.now() < peer.wary_until;
+  const std::vector<Way> ways = peer.shared.is_direct() ? ways_to_probe(peer) : std::vector{peer.shared};
+  const bool doubts_the_way = ways.size() > 1 || timers_.now() < peer.wary_until;
   const std::string filler = padding(doubts_the_way ? peer.bytes_in_flight : 0);
-  emit(peer, PacketKind::probe, peer.shared, peer.round, filler);
-  for (const Way detour : detours) emit(peer, PacketKind::probe, detour, peer.round, filler);
+  for (const Way way : ways) {
+    emit(peer, PacketKind::probe, way, peer.round, filler);
+    if (peer.silent_probes >= free_probes || probes_.share_left() > 0.25)
+      peer.spent += pay_for_probe(filler.size());
+    if (peer.shared.is_direct()) pay_for_dial(way.is_direct() ? to : way.first);
+  }
 
   const int doublings = static_cast<int>(std::min(peer.silent_probes++ / 2, 8U));
-  set_loosely(peer.probe_timer,
-              std::min(patience_with(peer) / 2 * (1 << doublings), options_.longest_back_off));
+  set_loosely(
+      peer.probe_timer,
+      std::min(patience_with(peer) / 2 * (1 << doublings), options_.longest_back_off) + extra_patience());
 }
 
 std::string Links::padding(std::size_t size) const {
@@ -277,12 +333,64 @@ void Links::doubt(Peer& peer, Way way) {
   peer.doubted_at = timers_.now();
 }
 
+// For a peer that has no shared way, or none that seems well.
+std::vector<Way> Links::ways_to_probe(Peer& peer) {
+  const NodeId to = peer.who.node;
+  // No relay would reach a node that has crashed, and its many callers would all be connecting to them.
+  const bool seems_dead = roster_.is_suspect(to) && peer.silent_probes < patient_probes;
+  std::vector<Way> ways(1);
+  if (needs_dial(to) && (seems_dead || !may_explore())) {
+    RARE("link: a probe keeps to the connections that there are");
+    if (is_open(peer.doubted)) ways.front() = peer.doubted;
+    if (ways.front().is_direct() || peer.silent_probes % 2 == 0) ways.front() = way_for_piece(peer);
+  }
+  const bool patient = peer.silent_probes == 0 || seems_dead || is_only_slow(peer, to);
+  for (const Way detour : patient ? std::vector{peer.detour} : detours_to(peer, peer.silent_probes)) {
+    if (!detour.is_direct() && detour != ways.front()) ways.push_back(detour);
+  }
+  return ways;
+}
+
 // The way by which the peer's own data has come is the likeliest.
-std::vector<Way> Links::detours_to(const Peer& peer, std::size_t attempt) const {
-  std::vector<Way> ways = choose_detours(roster_, peer.who.node, attempt);
+std::vector<Way> Links::detours_to(Peer& peer, std::size_t attempt) {
+  const NodeId to = peer.who.node;
+  Way single = cheap_detour(roster_, options_.grid, to, attempt);
+  if (single.is_direct() && may_explore()) single = any_detour(roster_, to, attempt);
+  std::vector<Way> ways;
+  if ((attempt > single_detours || single.is_direct()) && may_explore()) {
+    ways = search(peer);
+  } else if (!single.is_direct()) {
+    ways = {single};
+  }
   const bool is_new = !peer.way_back.is_direct() && std::ranges::count(ways, peer.way_back) == 0;
   if (is_new && is_open(peer.way_back)) ways.push_back(peer.way_back);
   return ways;
+}
+
+// Counts only the searches that were made, so that the ration leaves no relay untried.
+std::vector<Way> Links::search(Peer& peer) {
+  return search_for_detours(roster_, peer.who.node, single_detours + ++peer.searches);
+}
+
+// Half of the probes are kept for the cheap ways.
+bool Links::may_explore() { return dials_.is_available() && probes_.share_left() > 0.5 && !is_farm_slow(); }
+
+// Whether a packet for that live node would open a connection which no shared way uses.
+bool Links::needs_dial(NodeId hop) const {
+  if (hooks_.is_connected(hop)) return false;
+  if (options_.grid.is_used(roster_)) return !options_.grid.is_in_line(roster_, hop);
+  return !way_by_gateways(roster_, hop, {}).is_direct();
+}
+
+void Links::pay_for_dial(NodeId hop) {
+  if (needs_dial(hop)) dials_.spend(1);
+}
+
+std::size_t Links::pay_for_probe(std::size_t bytes) {
+  const std::size_t price = 1 + bytes / small_probe;
+  probes_.spend(price);
+  if (probes_.share_left() < 0.75) strained_until_ = timers_.now() + strain_span;
+  return price;
 }
 
 // If only the way back is blocked, the prober's transport sees nothing wrong. So we look for a detour for it.
@@ -291,8 +399,11 @@ void Links::answer(Peer& peer, const PacketHeader& probe) {
   peer.probed_by = probe.way.reversed();
   emit(peer, PacketKind::answer, peer.probed_by, probe.sequence);
   if (!probe.way.is_direct() || probe.sequence == 0 || !hooks_.is_blocked(peer.who.node)) return;
-  for (const Way detour : detours_to(peer, single_detours + probe.sequence))
+  for (const Way detour : detours_to(peer, single_detours + probe.sequence)) {
     emit(peer, PacketKind::answer, detour, probe.sequence);
+    pay_for_probe(0);
+    pay_for_dial(detour.first);
+  }
 }
 
 void Links::take_answer(Peer& peer, const PacketHeader& answer) {
@@ -305,13 +416,11 @@ void Links::take_answer(Peer& peer, const PacketHeader& answer) {
   if (!fresh) return;
   if (is_shared && way != usual) doubt(peer, usual);
   peer.first_open = peer.round + 1;
-  peer.silent_probes = 0;
-  peer.is_blocked = false;
+  end_silence(peer);
   if (!peer.detour.is_direct()) {
     RARE("link: relaying round a silent link");
     peer.retry_direct = timers_.now() + options_.longest_back_off;
   }
-  peer.probe_timer.cancel();
   if (peer.acknowledged < peer.sent_before) {
     RARE("link: resending lost pieces");
     for (std::size_t i = 0; i < peer.in_flight; ++i) send_piece(peer, i, is_shared ? way : Way{});
@@ -379,9 +488,9 @@ void Links::pass_on(const PacketHeader& header, std::string_view packet) {
 void Links::lengthen_way(PacketHeader probe, std::string_view packet) {
   Peer& target = peer_at(probe.to.node);
   std::vector<Way> onward{target.detour};
-  if (timers_.now() >= next_search_) {
+  if (timers_.now() >= next_search_ && may_explore()) {
     next_search_ = timers_.now() + search_pause;
-    std::ranges::copy(choose_detours(roster_, probe.to.node, probe.sequence), std::back_inserter(onward));
+    std::ranges::copy(search(target), std::back_inserter(onward));
   }
   Reader in(packet);
   in.take<PacketHeader>();
@@ -389,6 +498,10 @@ void Links::lengthen_way(PacketHeader probe, std::string_view packet) {
     if (way.is_direct() || way.second != no_node || way.first == probe.from.node || !is_open(way)) continue;
     RARE("link: a probe is given a second relay");
     probe.way.second = way.first;
+    if (way != target.detour) {
+      pay_for_probe(in.rest().size());
+      pay_for_dial(way.first);
+    }
     std::string bytes = encode(probe);
     outgoing_.push(way.first, bytes.append(in.rest()));
   }

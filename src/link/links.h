@@ -8,16 +8,24 @@
 // A connection costs as much as dozens of packets. So a peer to which we have none is reached by a *shared
 // way*, until it has been sent enough to be worth one. That is through the gateways of the two machines, or,
 // among very many machines, through a corner of the grid.
+//
+// On an overloaded farm every peer is silent, and looking for ways to all of them would keep it so. Probes
+// that are in vain are therefore rationed for the node as a whole, and so are the connections that probes
+// open.
 #pragma once
+
+#include <absl/container/btree_map.h>
 
 #include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "link/expected_peers.h"
 #include "link/grid.h"
 #include "link/packet.h"
 #include "link/post.h"
+#include "link/ration.h"
 #include "link/stall.h"
 
 namespace vproc {
@@ -40,6 +48,9 @@ struct LinkOptions {
   std::size_t most_by_shared_way = 256 << 10;  // Bytes in flight. The rest wait for a connection.
   std::size_t worth_a_connection = 32;         // So many small pieces
   Duration toll_span = 2s;                     // within this long.
+
+  Ration::Size probes{256, 25ms};  // In small probes. Those that find a loss are given back.
+  Ration::Size dials{32, 1s};      // Connections for probes, other than those of shared ways.
 };
 
 struct LinkCounters {
@@ -88,15 +99,21 @@ class Links {
   Peer& peer_at(NodeId node);
   void emit(Peer& peer, PacketKind kind, Way way, std::uint64_t sequence, std::string_view payload = {});
   void set_loosely(Timer& timer, Duration from_now) const;
+  Duration extra_patience() const;
+  bool is_farm_slow() const;
   Duration patience_with(const Peer& peer) const;
 
   void enqueue(Peer& peer, std::string batch);
   void fill_window(Peer& peer);
   bool is_open(Way way) const;
   Way shared_way_to(const Peer& peer) const;
+  Way way_for_piece(const Peer& peer) const;
   void send_piece(Peer& peer, std::size_t index, Way shared);
   void pay_toll(Peer& peer, std::size_t bytes);
   void take_ack(Peer& peer, std::uint64_t acknowledged);
+  void end_silence(Peer& peer);
+  void on_silence(Peer& peer);
+  void probe_those_in_line();
   void probe(Peer& peer);
   std::string padding(std::size_t size) const;
   bool is_only_slow(const Peer& peer, NodeId hop) const;
@@ -104,7 +121,14 @@ class Links {
   void doubt(Peer& peer, Way way);
   void answer(Peer& peer, const PacketHeader& probe);
   void take_answer(Peer& peer, const PacketHeader& answer);
-  std::vector<Way> detours_to(const Peer& peer, std::size_t attempt) const;
+  std::vector<Way> ways_to_probe(Peer& peer);
+  std::vector<Way> detours_to(Peer& peer, std::size_t attempt);
+  std::vector<Way> search(Peer& peer);
+  bool may_explore();
+  bool needs_dial(NodeId hop) const;
+  void pay_for_dial(NodeId hop);
+  std::size_t pay_for_probe(std::size_t bytes);
+  void connect_to(NodeId node);
 
   void pass_on(const PacketHeader& header, std::string_view packet);
   void lengthen_way(PacketHeader probe, std::string_view packet);
@@ -122,6 +146,19 @@ class Links {
   LinkCounters counters_;
   std::size_t in_flight_ = 0;  // To all peers.
   Instant next_search_{};      // For a second relay.
+
+  Duration usual_wait_{};  // For an acknowledgement, from any peer.
+  Instant strained_until_{};
+  Ration probes_{timers_, options_.probes}, dials_{timers_, options_.dials};
+  // The peers whose probes wait for the ration: those that have had fewest, and then in order of arrival.
+  using PlaceInLine = std::pair<std::uint32_t, std::uint64_t>;
+  absl::btree_map<PlaceInLine, Peer*> line_;
+  std::uint64_t last_ticket_ = 0;
+  Timer line_timer_{timers_, [this] { probe_those_in_line(); }};
+
+  ExpectedPeers expected_{timers_,
+                          {hooks_.is_connected, hooks_.reaches, [this] { return is_farm_slow(); },
+                           [this](NodeId node) { connect_to(node); }}};
 };
 
 }  // namespace vproc

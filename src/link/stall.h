@@ -9,6 +9,8 @@ namespace vproc {
 struct Stall {
   NodeId peer{};
   Duration length{};
+  NodeId hop = no_node;     // The first on a shared way to it, if one was taken.
+  bool is_blocked = false;  // A node on the way has said so.
 };
 
 }  // namespace vproc

@@ -192,6 +192,17 @@ Duration Coordinator::deference() const {
          });
 }
 
+// Every view makes every node pass a barrier. So joiners gather for longer the larger the cluster is, and the
+// more views it is behind.
+Duration Coordinator::time_to_gather() const {
+  const auto size = static_cast<int>(watch_.members().size() + applicants_.size());
+  const auto unsettled =
+      static_cast<int>(std::min<ViewNumber>(context_.charter.number - context_.settled, 16));
+  const int weight = std::min(size, 2 * size_that_gathers_for_a_beat) * std::max(unsettled / 2, 1);
+  return context_.timing().heartbeat * std::min(weight, 4 * size_that_gathers_for_a_beat) /
+         size_that_gathers_for_a_beat;
+}
+
 std::optional<Charter> Coordinator::next_charter() {
   Charter next = context_.charter.successor();
   std::erase_if(next.former, [this](const FormerTerm& term) { return former_terms_.has_expired(term); });
@@ -207,13 +218,7 @@ std::optional<Charter> Coordinator::next_charter() {
     next.name_nearest_to_store(context_.here());
     wanted = true;
   }
-  // Every view makes every node pass a barrier, so joiners gather for longer the larger the cluster is.
-  const auto size = std::min(static_cast<int>(watch_.members().size() + applicants_.size()),
-                             2 * size_that_gathers_for_a_beat);
-  if (wanted ||
-      context_.now() - view_seen_ >= context_.timing().heartbeat * size / size_that_gathers_for_a_beat) {
-    wanted |= apply_joins(next);
-  }
+  if (wanted || context_.now() - view_seen_ >= time_to_gather()) wanted |= apply_joins(next);
   if (awaits_heir) {
     RARE("a coordinator that leaves only silent nodes keeps its seat");
     next.amend(context_.here()).member.draining = true;  // Or they would give their seats back to us.

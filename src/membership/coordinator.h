@@ -57,6 +57,7 @@ class Coordinator {
   bool is_admissible(NodeId node, const Applicant& applicant) const;
   bool may_change_seats_by_choice() const;
   Duration deference() const;
+  Duration time_to_gather() const;
 
   Context& context_;
   CharterSync& charter_sync_;

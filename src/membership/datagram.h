@@ -101,7 +101,8 @@ struct Complaint {
     of_machine,  // Passed on by a node of the receiver's machine.
   };
   Kind kind{};
-  bool is_stuck = false;  // It has waited so long that there seems to be no way round.
+  bool is_stuck = false;    // It has waited so long that there seems to be no way round.
+  bool is_blocked = false;  // TCP is not getting through somewhere on its way.
 };
 
 // Not a datagram: it goes by the data path, and its answer comes back as one.

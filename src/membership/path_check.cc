@@ -21,6 +21,7 @@ constexpr Duration heard_for_good = 1500ms;
 constexpr Duration longest_gap = 800ms;
 constexpr Duration longest_check = 4s;  // Then other witnesses are tried, unless these have decided.
 constexpr Duration rest_after_a_pass = 500ms;
+constexpr Duration calm_spell = 5s;  // With no complaint, which ends the back-off.
 
 }  // namespace
 
@@ -33,11 +34,16 @@ PathCheck::PathCheck(Context& context, std::function<NodeSet()> suspects, std::f
 
 void PathCheck::complain() {
   std::vector<Stall> stalls = context_.hooks.data_path.stalls(worth_a_complaint);
-  std::ranges::stable_sort(stalls, std::greater(), &Stall::length);
+  std::ranges::stable_sort(stalls, std::greater(),
+                           [](const Stall& stall) { return std::pair(stall.is_blocked, stall.length); });
   stalls.resize(std::min(stalls.size(), most_complaints));
   for (const Stall& stall : stalls) {
     if (context_.charter.find_alive(stall.peer) == nullptr) continue;
-    context_.send(stall.peer, Complaint{Complaint::Kind::first_hand, stall.length >= time_to_find_a_way});
+    const auto& is_blocked = context_.hooks.data_path.is_blocked;
+    const bool has_grounds =
+        stall.is_blocked || is_blocked(stall.peer) || (stall.hop != no_node && is_blocked(stall.hop));
+    context_.send(stall.peer,
+                  Complaint{Complaint::Kind::first_hand, stall.length >= time_to_find_a_way, has_grounds});
   }
 }
 
@@ -49,8 +55,9 @@ void PathCheck::seek_proof() {
 void PathCheck::on(const Complaint& complaint, const Peer& from) {
   if (context_.charter.find_alive(context_.here()) == nullptr) return;
   if (complaint.kind == Complaint::Kind::first_hand) {
-    context_.send(from, Complaint{Complaint::Kind::returned, complaint.is_stuck});
+    context_.send(from, Complaint{Complaint::Kind::returned, complaint.is_stuck, complaint.is_blocked});
   }
+  if (context_.now() - calm_spell > accused_until_) checks_in_vain_ = 0;
   const Instant until = context_.now() + complaint_holds;
   if (complaint.kind == Complaint::Kind::of_machine) {
     warned_until_ = until;
@@ -58,6 +65,7 @@ void PathCheck::on(const Complaint& complaint, const Peer& from) {
     accused_until_ = until;
   }
   if (complaint.is_stuck) stuck_until_ = until;
+  if (complaint.is_blocked) blocked_until_ = until;
   if (!ticker_.is_set()) ticker_.set(0s);
 }
 
@@ -88,21 +96,25 @@ void PathCheck::on_tick() {
     return set_cut_off(false);
   }
   ticker_.set(tick);
-  if (witnesses_.empty()) return begin();
+  if (witnesses_.empty()) {
+    if (context_.now() - backed_off(rest_after_a_pass) >= passed_at_) begin();
+    return;
+  }
 
   const Duration elapsed = context_.now() - began_;
   if (!asks_all_) {
     const Witness& first = witnesses_.front();
     if (works_with(first)) return pass();
-    if (!is_heard(first) && elapsed >= 2 * tick) return begin();
+    if (!is_heard(first) && elapsed >= backed_off(2 * tick)) return begin();
     asks_all_ = blocked_with(first) > 0s;
   }
+  if (asks_all_) checks_in_vain_ = 0;
   const auto working = std::ranges::count_if(witnesses_, [&](const Witness& one) { return works_with(one); });
   if (static_cast<std::size_t>(working) >= majority_of(witnesses_.size())) return pass();
 
   const bool has_failed = fails_with_most();
   set_cut_off(has_failed && context_.now() < stuck_until_);
-  if (!has_failed && elapsed >= longest_check) return begin();
+  if (!has_failed && elapsed >= std::max(longest_check, backed_off(rest_after_a_pass))) return begin();
   ask_witnesses();
 }
 
@@ -112,14 +124,23 @@ void PathCheck::begin() {
   if (witnesses_.empty()) return pass();
   check_ = context_.random();
   began_ = context_.now();
+  ++checks_in_vain_;
   asks_all_ = is_seeking_proof() || context_.now() < warned_until_;
   ask_witnesses();
+}
+
+// On an overloaded farm every node hears complaints without end, and each check costs a connection. But a
+// node whose path then fails must still be removed within 10 s.
+Duration PathCheck::backed_off(Duration first) const {
+  if (is_seeking_proof() || context_.now() < warned_until_) return first;
+  const int most_doublings = context_.now() < blocked_until_ ? 2 : 5;
+  return first * (1 << std::clamp(checks_in_vain_ - 2, 0, most_doublings));
 }
 
 // The path works, or there is nobody to test it with.
 void PathCheck::pass() {
   witnesses_.clear();
-  ticker_.set(rest_after_a_pass);
+  passed_at_ = context_.now();
   set_cut_off(false);
   if (is_seeking_proof()) proof_lasts_until_ = context_.now() + 2s;
 }

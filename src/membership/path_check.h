@@ -48,6 +48,7 @@ class PathCheck {
   void set_cut_off(bool cut_off);
 
   bool is_seeking_proof() const { return context_.now() < seeks_proof_until_; }
+  Duration backed_off(Duration first) const;
   bool is_heard(const Witness& witness) const;
   bool works_with(const Witness& witness) const;
   Duration blocked_with(const Witness& witness) const;
@@ -64,12 +65,15 @@ class PathCheck {
   Instant accused_until_ = Instant::min();
   Instant warned_until_ = Instant::min();
   Instant stuck_until_ = Instant::min();
+  Instant blocked_until_ = Instant::min();  // And those for which TCP vouches.
   Instant seeks_proof_until_ = Instant::min();
   Instant proof_lasts_until_ = Instant::min();
 
   std::vector<Witness> witnesses_;  // Empty between checks.
   std::uint64_t check_ = 0;         // Names this one, so that no old report is believed.
   Instant began_{};
+  Instant passed_at_ = Instant::min();
+  int checks_in_vain_ = 0;  // In a row, while complaints went on. The transport saw nothing wrong in them.
   bool asks_all_ = false;
   bool is_cut_off_ = false;
   Timer ticker_;

@@ -37,10 +37,12 @@ void PathProbes::on(const ProbeAnswer& answer, NodeId from) {
   if (sent <= target.answered || sent > target.sent_at) return;
   target.answered = sent;
   target.blocked = 0s;
+  target.late = 0;
 }
 
 void PathProbes::send(NodeId node, Target& target) {
   target.sent_at = context_.now();
+  ++target.late;
   const Probe probe{context_.now().time_since_epoch(), std::string(probe_size, '\0')};
   context_.hooks.data_path.send(node, context_.sealed(probe));
 }
@@ -53,7 +55,8 @@ void PathProbes::on_tick() {
     const bool is_blocked = target.answered < target.sent_at && context_.hooks.data_path.is_blocked(node);
     if (is_blocked && target.blocked == 0s) target.first_blocked = context_.now();
     if (is_blocked) target.blocked = context_.now() - target.first_blocked + tick;
-    if (context_.now() < target.sent_at + probe_interval) continue;
+    const int doublings = target.blocked == 0s ? std::clamp(target.late - 1, 0, 3) : 0;  // It is only slow.
+    if (context_.now() < target.sent_at + probe_interval * (1 << doublings)) continue;
     // A connection that is backing off would stay silent for seconds after the path has healed.
     if (is_blocked && target.blocked > tick) context_.hooks.data_path.disconnect(node);
     send(node, target);

@@ -28,6 +28,7 @@ class PathProbes {
     // looks well for a moment, so only an answer ends that.
     Instant first_blocked{};
     Duration blocked{};
+    int late = 0;  // How many probes have gone since the last answer.
   };
 
   void send(NodeId node, Target& target);

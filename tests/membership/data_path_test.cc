@@ -241,6 +241,25 @@ TEST(DataPath, ABusyNodeIsNotRemoved) {
   EXPECT_EQ(farm.removed(), std::vector<NodeId>());
 }
 
+// Each check costs a connection and 128 KiB.
+TEST(DataPath, ChecksBackOffOnASlowFarmButAPathThatThenFailsIsFoundInTime) {
+  for_each_seed(Seeds::fixed(10), [](std::uint64_t seed, bool trace) {
+    Farm farm({.nodes = 8, .seed = seed, .trace = trace});
+    const NodeId busy{2}, caller{3};
+    farm.cluster.network().slow_data(caller, busy, 1h);
+    for (const NodeId other : farm.all_but({busy})) farm.cluster.network().slow_data(busy, other, 1h);
+    farm.send(caller, busy);
+    farm.cluster.run_for(1min);
+    const std::size_t before = farm.cluster.path_probes();
+    farm.cluster.run_for(farm.cluster.random().between(60s, 80s));
+    EXPECT_LT(farm.cluster.path_probes() - before, 200U);
+
+    farm.cut_data({caller}, farm.all_but({caller}));
+    farm.send(NodeId{4}, caller);
+    EXPECT_TRUE(farm.removes({caller}, promised - 500ms));
+  });
+}
+
 // TCP backs off, so data stays blocked for a moment after datagrams pass again.
 TEST(DataPath, ALossOfAllTrafficThatTheLeaseSurvivesRemovesNobody) {
   for_each_seed(Seeds::fresh(40), [](std::uint64_t seed, bool trace) {

@@ -10,8 +10,7 @@ namespace {
 constexpr Duration after_launch = 200ms, after_move = 50ms;
 constexpr Duration routine = 5min;       // Half of the time for which the transport keeps an idle connection.
 constexpr std::size_t most_nodes = 384;  // Corners gather the exits of a wider family into fewer writes.
-constexpr std::size_t connections_at_a_time = 16;
-constexpr Duration connect_interval = 10ms;
+constexpr Duration least_between_reviews = 10ms;
 
 }  // namespace
 
@@ -20,12 +19,9 @@ struct FamilyLinks::KeepInTouch {
 };
 
 FamilyLinks::FamilyLinks(const Roster& roster, Timers& timers, Post& post, const Residents& residents)
-    : roster_(roster),
-      timers_(timers),
-      post_(post),
-      residents_(residents),
-      review_timer_(timers, [this] { review_families(); }),
-      connect_timer_(timers, [this] { connect_some(); }) {
+    : roster_(roster), timers_(timers), post_(post), residents_(residents), review_timer_(timers, [this] {
+        review_families();
+      }) {
   post.on<KeepInTouch>([](Incarnation, KeepInTouch) {});
 }
 
@@ -54,27 +50,15 @@ void FamilyLinks::review_families() {
         forgotten.push_back(pid);
         continue;
       }
-      unconnected_ |= nodes;
-      if (review.is_routine) {
-        for (const NodeId node : nodes_in(nodes))
-          post_.send(node, KeepInTouch{}, Urgency::lazy, Bearing::none());
+      for (const NodeId node : nodes_in(nodes)) {
+        post_.expect(node);
+        if (review.is_routine) post_.send(node, KeepInTouch{}, Urgency::lazy, Bearing::none());
       }
       review = {now + routine, true};
     }
-    review_timer_.set_within(std::max<Duration>(review.due - now, connect_interval));
+    review_timer_.set_within(std::max<Duration>(review.due - now, least_between_reviews));
   }
   for (const Pid pid : forgotten) reviews_.erase(pid);
-  if (unconnected_.any() && !connect_timer_.is_set()) connect_some();
-}
-
-void FamilyLinks::connect_some() {
-  std::vector<NodeId> nodes = nodes_in(unconnected_);
-  nodes.resize(std::min(nodes.size(), connections_at_a_time));
-  for (const NodeId node : nodes) {
-    unconnected_.reset(number_of(node));
-    post_.expect(node);
-  }
-  if (unconnected_.any()) connect_timer_.set(connect_interval);
 }
 
 }  // namespace vproc

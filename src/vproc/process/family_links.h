@@ -28,15 +28,13 @@ class FamilyLinks {
   };
 
   void review_families();
-  void connect_some();
 
   const Roster& roster_;
   const Timers& timers_;
   Post& post_;
   const Residents& residents_;
   absl::btree_map<Pid, Review> reviews_;  // By parent.
-  NodeSet unconnected_;
-  Timer review_timer_, connect_timer_;
+  Timer review_timer_;
 };
 
 }  // namespace vproc

@@ -22,12 +22,14 @@ bool may_repeat(const request::Any& request) {
 }
 
 // Whether it is worth a broadcast. Children hear of their parent's moves, so if the parent's node is silent
-// there is nothing to find, and hundreds of nodes would be looking.
-bool worth_seeking(const request::Any& request, bool has_lead) {
+// or dead there is nothing to find, and hundreds of nodes would be looking. One `is_astray` if it had not
+// heard, and the tracker is a suspect.
+bool worth_seeking(const request::Any& request, bool has_lead, bool is_astray) {
   if (std::holds_alternative<request::Reparent>(request) ||
       std::holds_alternative<request::AskParent>(request)) {
     return false;
   }
+  if (request::is_from_child(request) && !is_astray) return false;
   return !has_lead || std::holds_alternative<request::Signal>(request);
 }
 
@@ -170,7 +172,10 @@ void Courier::retry_due() {
       locate(token, errand);
       if (!errand.asked.empty()) ++errand.silences;
     } else {
-      if (worth_seeking(errand.request, !errand.asked.empty())) seeker_.seek(Scope::of(errand.target));
+      const bool is_astray =
+          errand.bounces != 0 && roster_.is_suspect(tracker_.tracker_of(errand.target.origin()));
+      if (worth_seeking(errand.request, !errand.asked.empty(), is_astray))
+        seeker_.seek(Scope::of(errand.target), errand.seeks++);
       retry_in(errand, doubled(patience, errand.silences++));
     }
   }

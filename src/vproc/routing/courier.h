@@ -73,6 +73,7 @@ class Courier {
     Instant retry_at;
     std::uint16_t bounces = 0;
     std::uint16_t silences = 0;
+    std::uint16_t seeks = 0;
     bool locating = false;
   };
 

@@ -87,7 +87,7 @@ void Resolver::seek_due() {
   const Instant now = timers_.now();
   for (auto& [token, question] : questions_) {
     if (question.seek_at <= now) {
-      seeker_.seek(question.scope);
+      seeker_.seek(question.scope, question.seeks++);
       question.seek_at = now + seek_interval;
     }
     seek_timer_.set_within(std::max<Duration>(question.seek_at - now, 2ms));

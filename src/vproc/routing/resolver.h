@@ -44,6 +44,7 @@ class Resolver {
     Done done;
     Seeker::Broadcast asked_after = 0;  // What earlier broadcasts find may be a predecessor.
     Instant seek_at;
+    unsigned seeks = 0;
   };
 
   std::optional<Pid> known_here(Scope scope) const;

@@ -1,12 +1,16 @@
 #include "vproc/routing/seeker.h"
 
+#include <bit>
+
 #include "base/invariant.h"
 #include "vproc/routing/relays.h"
 
 namespace vproc {
 namespace {
 
-constexpr Duration least_gap = 100ms;  // Between one node's broadcasts.
+constexpr Duration least_gap = 100ms;       // Between one node's broadcasts.
+constexpr std::size_t highest_price = 256;  // Of a broadcast, which costs one for each node.
+constexpr Ration::Size allowance{8 * highest_price, Duration(1s) / highest_price};
 
 }  // namespace
 
@@ -34,21 +38,28 @@ Seeker::Seeker(const Roster& roster, Timers& timers, Post& post, const KernelOpt
       presences_(presences),
       residents_(residents),
       child_tables_(child_tables),
+      ration_(timers, allowance),
       timer_(timers, [this] { broadcast(); }) {
   post.on<Seek>([this](Incarnation, const Seek& seek) { on(seek); });
   post.on<Found>([this](Incarnation from, const Found& news) {
     RARE("found without the tracker");
+    if (news.broadcast > last_fruitful_) ration_.give_back(price());
+    last_fruitful_ = std::max(last_fruitful_, news.broadcast);
     found(news.scopes, from.node, news.broadcast);
   });
 }
 
-void Seeker::seek(Scope scope) {
+std::size_t Seeker::price() const { return std::min(roster_.view().members.size(), highest_price); }
+
+void Seeker::seek(Scope scope, unsigned before) {
+  if (before != 0 && (!std::has_single_bit(before) || ration_.share_left() < 0.5)) return;
   wanted_.insert(scope);
-  timer_.set_within(quiet_until_ - timers_.now());
+  timer_.set_within(std::max(quiet_until_ - timers_.now(), ration_.wait()));
 }
 
 void Seeker::broadcast() {
   quiet_until_ = timers_.now() + least_gap;
+  ration_.spend(price());
   Seek seek{roster_.self(), ++last_broadcast_, {wanted_.begin(), wanted_.end()}};
   // The tracker that we are going round may not be a suspect yet, and must not be a relay.
   NodeSet doubtful;

@@ -6,6 +6,7 @@
 #include "base/event.h"
 #include "base/timers.h"
 #include "link/post.h"
+#include "link/ration.h"
 #include "link/roster.h"
 #include "vproc/kernel.h"
 #include "vproc/process/child_tables.h"
@@ -24,8 +25,9 @@ class Seeker {
          const Tracker& tracker, const Presences& presences, const Residents& residents,
          const ChildTables& child_tables);
 
-  // Seeks made close together share one broadcast.
-  void seek(Scope scope);
+  // Seeks made close together share one broadcast. The more often a caller has asked `before`, the fewer of
+  // its calls are heeded, and none are if many broadcasts have lately been in vain.
+  void seek(Scope scope, unsigned before);
   Broadcast last_broadcast() const { return last_broadcast_; }
 
   Event<const std::vector<Scope>&, NodeId, Broadcast> found;  // That node has those, says this broadcast.
@@ -33,6 +35,7 @@ class Seeker {
  private:
   struct Seek;
   struct Found;
+  std::size_t price() const;
   void broadcast();
   void on(const Seek& seek);
 
@@ -45,7 +48,8 @@ class Seeker {
   const Residents& residents_;
   const ChildTables& child_tables_;
   absl::btree_set<Scope> wanted_;
-  Broadcast last_broadcast_ = 0;
+  Broadcast last_broadcast_ = 0, last_fruitful_ = 0;
+  Ration ration_;
   Timer timer_;
   Instant quiet_until_;
 };
