@@ -127,8 +127,11 @@ int become(const Job& job, char* title, const char* name) {
 }
 
 bool is_within_process_limit() {
-  const auto probe = static_cast<pid_t>(syscall(SYS_clone, 0L, 0L, 0L, 0L, 0L));
-  if (probe == 0) _exit(0);
+  alignas(16) std::array<char, 16 << 10> stack;
+  const auto end_at_once = [](void*) { return 0; };
+  pid_t probe = clone(end_at_once, stack.end(), CLONE_VM | CLONE_VFORK, nullptr);
+  // An older kernel shares no memory across time namespaces.
+  if (probe < 0 && errno == EINVAL) probe = clone(end_at_once, stack.end(), 0, nullptr);
   return probe > 0 && waitpid(probe, nullptr, __WALL) == probe;
 }
 

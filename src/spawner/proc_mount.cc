@@ -114,12 +114,12 @@ os::Fd JobMounts::prepare() {
   return std::move(makers);
 }
 
-std::vector<os::Fd> JobMounts::make(const os::Fd& socket) {
+std::vector<os::Fd> JobMounts::make(const os::Fd& socket, bool are_all_shared) {
   os::Fd device(open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC));
   const os::Fd machines(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC));
   const os::Fd top(open("/", O_PATH | O_CLOEXEC));
-  if (!device || !machines || !top || !may_change_namespaces() || would_miss_automounts() ||
-      unshare(CLONE_NEWNS) != 0)
+  if (!device || !machines || !top || !may_change_namespaces() ||
+      (!are_all_shared && would_miss_automounts()) || unshare(CLONE_NEWNS) != 0)
     return {};
   os::Fd jobs(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC));
   os::Fd root(jobs && keeps_root(jobs) && mount_proc(device) ? open("/proc", O_PATH | O_CLOEXEC) : -1);

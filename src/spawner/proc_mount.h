@@ -28,7 +28,7 @@ class JobMounts {
 
   // In the first helper, which it moves into the new namespace. Gives what the agent must have, as
   // agent/orders.h lists it. If that is nothing, the job sees the machine's /proc.
-  static std::vector<os::Fd> make(const os::Fd& socket);
+  static std::vector<os::Fd> make(const os::Fd& socket, bool are_all_shared);
   // Instead of that, in a child that has made a namespace for itself.
   static bool hand_in(const os::Fd& socket);
   // In any other child. False if there is no namespace to enter.

@@ -207,9 +207,9 @@ class Spawner {
     int error = shift_clocks(request.clock_lead);
     take_limits(ward.order);
     os::Parcel word;
-    ward.view.enter();
+    const bool is_in_view = ward.view.enter();
     if (for_mounts) {
-      word.descriptors = JobMounts::make(for_mounts);
+      word.descriptors = JobMounts::make(for_mounts, /*are_all_shared=*/is_in_view);
     } else {
       ward.mounts.enter();
     }

@@ -41,6 +41,7 @@ Task compare_file(Syscall& call, files::Route route, std::size_t index, likeness
 Task with_sweeps(Syscall& call, Task (*handler)(Syscall&));
 
 // family.cc
+Task set_word_to_clear(Syscall& call);  // See Thread::word_to_clear. It then has the call made again.
 Task clone(Syscall& call);
 Task wait4(Syscall& call);
 Task waitid(Syscall& call);

@@ -112,6 +112,7 @@ Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>
   const auto is_unsure = [&] { return !found && found.error() == Error::unavailable; };
   const auto must_wait = [&] { return what.must_be_sure ? is_unsure() : found && !*found; };
   for (found = call.self.wait(what); must_wait() && !call.was_interrupted(); found = call.self.wait(what)) {
+    if (call.was_asked()) co_return call.restart_trapped();
     call.doze();
     co_await call.changed();
     // The handler of a signal that also killed the children should find them unreaped, as make's expects.
@@ -197,6 +198,12 @@ constexpr int which_threads = __WALL | __WCLONE | __WNOTHREAD;
 
 }  // namespace
 
+Task set_word_to_clear(Syscall& call) {
+  call.rewrite(RemoteCall::to(SYS_set_tid_address, *std::exchange(call.thread.word_to_clear, std::nullopt)));
+  co_await call.run();
+  call.restart();
+}
+
 Task clone(Syscall& call) {
   const OrErrno<clone_args> asked = clone_arguments(call);
   if (!asked) co_return call.fail(asked.error());
@@ -208,6 +215,8 @@ Task clone(Syscall& call) {
   if ((flags & CLONE_PIDFD) != 0 && (is_thread || is_one_place_for_two)) co_return call.fail(EINVAL);
   if (asked->exit_signal > max_signal) co_return call.fail(EINVAL);
   if (!is_thread && call.process.signals().is_due(call.thread)) co_return co_await give_way_to_signal(call);
+  if ((flags & (CLONE_VM | CLONE_VFORK)) == CLONE_VM && call.thread.word_to_clear)
+    co_return co_await set_word_to_clear(call);
   if ((flags & CLONE_VFORK) != 0) note_spawn(call);
   const bool shares_state = (flags & CLONE_FILES) != 0 || (flags & (CLONE_VM | CLONE_VFORK)) == CLONE_VM;
   if (shares_state) remove_shortcuts(call);
@@ -310,6 +319,9 @@ Task prctl(Syscall& call) {
     }
     case PR_GET_CHILD_SUBREAPER:
       co_return call.answer_with(call.arg(1), call.process.accounts.is_subreaper ? 1 : 0);
+    case PR_GET_TID_ADDRESS:
+      if (call.thread.word_to_clear) call.answer_with(call.arg(1), *call.thread.word_to_clear);
+      co_return;
     case PR_SET_DUMPABLE:  // Only root could still see the process's memory and descriptors.
       if (geteuid() == 0)
         co_return co_await pin(call, PinScope::program, "it has closed its memory to other processes");

@@ -235,7 +235,15 @@ Task own_id(Syscall& call) {
 }
 
 Task set_tid_address(Syscall& call) {
-  co_await call.run();
+  const Process& process = call.process;
+  if (process.threads().size() == 1 && !process.lineage.shares_state && !process.lineage.loan &&
+      !process.traits.has_own_filter) {
+    call.thread.word_to_clear = call.arg(0);
+  } else {
+    if (call.was_asked()) co_return call.restart_trapped();
+    call.thread.word_to_clear.reset();
+    co_await call.run();
+  }
   call.answer(call.thread.id);
 }
 

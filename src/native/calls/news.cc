@@ -91,10 +91,12 @@ Task follow_lock(Syscall& call) {
 }
 
 // A child may have taken a lock for its parent, as `flock 9` does.
+bool may_be_handed_lock(const Process& process) {
+  const Traits& traits = process.traits;
+  return !traits.filters.closes && !traits.has_own_filter && !process.services().locked_shared_files.empty();
+}
+
 Task follow_wait(Syscall& call) {
-  const Traits& traits = call.process.traits;
-  if (traits.filters.closes || traits.has_own_filter || call.process.services().locked_shared_files.empty())
-    co_return;
   bool may_hold = false;
   look_at_descriptors(call.process, [&](pid_t /*tid*/, int fd) { may_hold |= is_closing_news(call, fd); });
   if (may_hold) co_await inject_closes_filter(call);
@@ -120,10 +122,13 @@ Task with_sweeps(Syscall& call, Task (*handler)(Syscall&)) {
     co_await sweep_files(call, Sweep::flush);
   const bool reads = call.number() == SYS_read || call.number() == SYS_readv;
   if (reads && is_fifo_to_neighbour(call, call.int_arg(0))) handler = read_fifo;
+  const bool waits = call.number() == SYS_wait4 || call.number() == SYS_waitid;
+  if (waits && call.was_asked() && may_be_handed_lock(call.process)) co_return call.restart_trapped();
   co_await handler(call);
   if (is_lock(call)) co_await follow_lock(call);
-  const bool waits = call.number() == SYS_wait4 || call.number() == SYS_waitid;
-  if (waits && call.is_answered() && has_brought_news(call)) co_await follow_wait(call);
+  if (waits && !call.was_asked() && may_be_handed_lock(call.process) && call.is_answered() &&
+      has_brought_news(call))
+    co_await follow_wait(call);
   if (call.is_answered() && services.circles.is_due(call.process, Sweep::refresh) && has_brought_news(call))
     co_await sweep_files(call, Sweep::refresh);
 }

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include "native/calls/calls.h"
@@ -417,8 +418,9 @@ bool was_only_asking(const Process& process, const Tracee& tracee, const Registe
   const long number = registers.call();
   if (registers.result() != restart_if_asked) return false;
   if (std::ranges::count(identity_questions, number) != 0 || number == SYS_lseek ||
-      number == SYS_rt_sigaction)
+      number == SYS_rt_sigaction || number == SYS_set_tid_address)
     return true;
+  if (number == SYS_wait4) return (registers.int_arg(2) & WNOHANG) != 0;
   if (std::ranges::count(stream_questions, number) == 0) return false;
 
   const auto inode = procfs::inode_behind(tracee.tid(), registers.int_arg(0));

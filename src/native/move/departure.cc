@@ -432,6 +432,8 @@ Task Departure::ask_process(Injector& injector, Snapshot& snapshot) {
   }
 
   questions.note(table, snapshot.threads.front());
+  if (const auto word = process_.threads().front()->word_to_clear)
+    snapshot.threads.front().cleared_at_exit = *word;
   snapshot.actions = table.get<decltype(snapshot.actions)>(actions);
   snapshot.timers = table.get<decltype(snapshot.timers)>(timers);
   snapshot.layout.value.brk = table.result(brk);

@@ -162,8 +162,13 @@ void Startup::begin() {
 Task Startup::walk_paths() {
   const auto shared = process_.services().shared_paths();
   if (shared == nullptr) co_return;
-  const auto work = [shared, routes = routes_in(*blueprint_),
-                     originals = digested_in(*blueprint_)]() -> OrErrno<void> {
+  const std::vector<files::Route> routes = routes_in(*blueprint_);
+  const auto originals = digested_in(*blueprint_);
+  const auto is_prompt = [&](const files::Route& route) {
+    return files::walk_at_once(*shared, route).has_value();
+  };
+  if (originals.empty() && std::ranges::all_of(routes, is_prompt)) co_return;
+  const auto work = [shared, routes, originals]() -> OrErrno<void> {
     for (const files::Route& route : routes) {
       const auto reached = files::walk(*shared, route);
       if (!reached) return tl::unexpected(reached.error());
@@ -275,6 +280,7 @@ SpawnRequest Startup::prepare_request() {
   request.traps.making = services.places.has_value();
   if (blueprint_->stage == Blueprint::Stage::unstarted) {
     request.setting.niceness = std::min(setting.niceness + services.added_niceness(), PRIO_MAX - 1);
+    request.may_share_listener = !process_.self().is_tenant();
     request.setting.ignored = ignored_by(self);
     process_.signals().maybe_ignored = request.setting.ignored;
     request.setting.blocked = self.blocked();
@@ -296,9 +302,12 @@ SpawnRequest Startup::prepare_request() {
     process_.traits.devices.on_arriving();
     request.traps.devices = process_.traits.devices.differ();
   }
-  if (self.job().has_terminal || services.own_terminals.of_session(self.sid().number) != nullptr)
+  // Only the daemon knows its session.
+  const bool has_own_terminal =
+      !services.own_terminals.empty() && services.own_terminals.of_session(self.sid().number) != nullptr;
+  if (self.job().has_terminal || has_own_terminal)
     request.traps.level = TrapLevel::terminal;  // Any program may open /dev/tty.
-  request.traps.watched.is_all = services.own_terminals.of_session(self.sid().number) != nullptr;
+  request.traps.watched.is_all = has_own_terminal;
   open_descriptors(process_, *blueprint_, request);
   process_.traits.uses_fifo = std::ranges::any_of(request.opens, [&](const SpawnRequest::Open& open) {
     const auto* lent = std::get_if<LentFd>(&open.source);

@@ -38,6 +38,7 @@ class OwnTerminals {
   static unsigned device_of(const RealFd& fd);
   // Makes `slave` the session's terminal, unless that fails. Calls `done` later, or at once.
   void take(std::uint32_t session, const RealFd& slave, std::string path, std::function<void()> done);
+  bool empty() const { return terminals_.empty(); }
   Terminal* of_session(std::uint32_t session) const;
   Terminal* on_device(unsigned device) const;
   // Gives a number for `has_passed_on`, which says whether the signals that the terminal had raised by now

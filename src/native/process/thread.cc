@@ -151,6 +151,7 @@ void Thread::handle(const Stop& stop) {
     case Stop::Kind::executed:
       forget_call();
       progress = {};
+      word_to_clear.reset();
       tracee.watch_exit(false);
       parked_ = true;
       return process_.on_executed();

@@ -91,6 +91,8 @@ class Thread {
     Address id_word = 0;
   };
   std::optional<Birth> birth;
+  // From a set_tid_address that the kernel has yet to see. That matters only once another shares its memory.
+  std::optional<Address> word_to_clear;
   std::optional<TriedLock> claimed_lock;  // While its call is in the kernel.
   bool has_final_result = false;  // If its call has done only a part, so would Linux. It is about to park.
 

@@ -70,19 +70,39 @@ long send_descriptor(int socket, int fd) {
   std::memcpy(message.control.data(), &rights, sizeof rights);
   std::memcpy(message.descriptors(), &fd, sizeof fd);
   message.header.msg_controllen = CMSG_SPACE(sizeof fd);
-  return raw_call(SYS_sendmsg, socket, &message.header, MSG_DONTWAIT | MSG_NOSIGNAL, 0, 0, free_pass);
+  return raw_call(SYS_sendmsg, socket, &message.header, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
 }  // namespace
+
+PlannedFilter::PlannedFilter(const Plan& plan)
+    : steps_(plan.filter.size() / sizeof(sock_filter)), wants_listener_(plan.has_listener) {
+  std::memcpy(steps_.data(), plan.filter.data(), steps_.size() * sizeof(sock_filter));
+}
+
+// A process can have only one listener, and a container's runtime may have taken that. The calls that would
+// have been asked are then trapped.
+long PlannedFilter::load() {
+  if (const long result = raw_call(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1); result < 0) return result;
+  if (wants_listener_) listener_ = static_cast<int>(load(true));
+  if (listener_ >= 0) return 0;
+  for (sock_filter& step : steps_) {
+    if (step.code == (BPF_RET | BPF_K) && step.k == SECCOMP_RET_USER_NOTIF) step.k = SECCOMP_RET_TRACE;
+  }
+  return load(false);
+}
+
+long PlannedFilter::load(bool has_listener) {
+  const sock_fprog program{static_cast<unsigned short>(steps_.size()), steps_.data()};
+  return raw_call(SYS_seccomp, SECCOMP_SET_MODE_FILTER, filter_flags(has_listener), &program);
+}
 
 Child::Child(Plan plan, int channel, pid_t agent)
     : plan_(std::move(plan)),
       channel_(channel),
       agent_(agent),
       arguments_(pointers_to(setting_.arguments)),
-      environment_(pointers_to(setting_.environment)),
-      filter_(plan_.filter.size() / sizeof(sock_filter)) {
-  std::memcpy(filter_.data(), plan_.filter.data(), filter_.size() * sizeof(sock_filter));
+      environment_(pointers_to(setting_.environment)) {
   for (const Plan::Open& open : plan_.opens) {
     wanted_.insert(wanted_.end(), open.numbers.begin(), open.numbers.end());
     if (!open.file) received_.push_back(-1);
@@ -102,9 +122,7 @@ void Child::become() {
   set_signals();
   set_filter();
   set_limits();
-  require(
-      raw_call(SYS_execve, setting_.path.c_str(), arguments_.data(), environment_.data(), 0, 0, free_pass),
-      "");
+  require(raw_call(SYS_execve, setting_.path.c_str(), arguments_.data(), environment_.data()), "");
   leave();
 }
 
@@ -130,12 +148,14 @@ void Child::require(long result, std::string_view what) const {
 // It keeps none of the zygote's descriptors. The agent may not be our ancestor, so a kernel with Yama must be
 // told that it may trace us.
 void Child::greet() {
-  raw_call(SYS_close_range, channel_ + 1, ~0U);
-  if (channel_ > 0) raw_call(SYS_close_range, 0, channel_ - 1);
   raw_call(SYS_prctl, PR_SET_PTRACER, agent_);
   raw_call(SYS_prctl, PR_SET_DUMPABLE, 1);
-  const Greeting greeting{.pid = static_cast<std::int32_t>(raw_call(SYS_getpid))};
+  const Greeting greeting{.pid = static_cast<std::int32_t>(raw_call(SYS_getpid)),
+                          .shared_filter = inherited_ != nullptr ? plan_.shared_filter : 0};
   raw_call(SYS_sendto, channel_, &greeting, sizeof greeting, MSG_NOSIGNAL);
+  if (inherited_ != nullptr) pass_on_listener(*inherited_);
+  raw_call(SYS_close_range, channel_ + 1, ~0U);
+  if (channel_ > 0) raw_call(SYS_close_range, 0, channel_ - 1);
 }
 
 // False if there was no room for them all.
@@ -238,21 +258,15 @@ void Child::set_signals() const {
   raw_call(SYS_rt_sigprocmask, SIG_SETMASK, &setting_.blocked, 0, sizeof(SignalMask));
 }
 
-// A process can have only one listener, and a container's runtime may have taken that. The calls that would
-// have been asked are then trapped.
 void Child::set_filter() {
-  require(raw_call(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1), "cannot give up privileges");
-  if (const long listener = plan_.has_listener ? load_filter(true) : -1; listener >= 0)
-    return require(send_descriptor(channel_, static_cast<int>(listener)), "cannot pass on its listener");
-  for (sock_filter& step : filter_) {
-    if (step.code == (BPF_RET | BPF_K) && step.k == SECCOMP_RET_USER_NOTIF) step.k = SECCOMP_RET_TRACE;
-  }
-  require(load_filter(false), "real programs need seccomp filters, which this machine forbids");
+  if (inherited_ != nullptr) return;
+  require(filter_.load(), "real programs need seccomp filters, which this machine forbids");
+  pass_on_listener(filter_);
 }
 
-long Child::load_filter(bool has_listener) {
-  const sock_fprog program{static_cast<unsigned short>(filter_.size()), filter_.data()};
-  return raw_call(SYS_seccomp, SECCOMP_SET_MODE_FILTER, filter_flags(has_listener), &program);
+void Child::pass_on_listener(const PlannedFilter& loaded) const {
+  if (loaded.listener() >= 0)
+    require(send_descriptor(channel_, loaded.listener()), "cannot pass on its listener");
 }
 
 // Through the raw call, since glibc hides two signals.

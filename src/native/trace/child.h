@@ -1,7 +1,7 @@
 // A zygote's child, from its birth to its execve. It does all that might block.
 //
 // On its socket it sends a Greeting, receives the descriptors that its Plan needs, and waits for one more
-// byte, which says that it is traced. It then sends its listener, if it has one, and a Failure if it fails.
+// byte, which says that it is traced. It also sends its listener, if it has one, and a Failure if it fails.
 //
 // A child runs in the zygote's memory, beside the zygote and its other children, and may be killed at any
 // point. So it allocates nothing, takes no lock and never touches errno: the constructor, which runs in the
@@ -20,6 +20,7 @@ namespace vproc::native {
 struct Greeting {
   int error = 0;  // From the zygote, if it could not make the child.
   std::int32_t pid = 0;
+  std::uint32_t shared_filter = 0;  // As in its Plan, if it has inherited that.
 };
 
 struct Failure {
@@ -36,7 +37,25 @@ struct Plan {
   std::vector<Open> opens;
   bool has_listener = false;
   std::string filter;
+  std::uint64_t setup_pass = 0;  // That the filter admits. It is the same in all of an agent's plans.
+  // Children with the same number may inherit one filter, and so share a listener. With 0 it loads its own.
+  std::uint32_t shared_filter = 0;
   bool is_agents_child = false;  // Otherwise it is the zygote's.
+};
+
+class PlannedFilter {
+ public:
+  explicit PlannedFilter(const Plan& plan);
+
+  long load();                                // For the calling thread alone. Gives 0 or an errno negated.
+  int listener() const { return listener_; }  // Negative if it has none.
+
+ private:
+  long load(bool has_listener);
+
+  std::vector<sock_filter> steps_;
+  bool wants_listener_;
+  int listener_ = -1;
 };
 
 class Child {
@@ -45,6 +64,7 @@ class Child {
   Child(Plan plan, int channel, pid_t agent);
   Child(const Child&) = delete;
 
+  void inherit(const PlannedFilter& loaded) { inherited_ = &loaded; }  // Before its birth.
   [[noreturn]] void become();
 
  private:
@@ -63,14 +83,15 @@ class Child {
   void set_signals() const;
   void set_limits() const;
   void set_filter();
-  long load_filter(bool has_listener);
+  void pass_on_listener(const PlannedFilter& loaded) const;
 
   const Plan plan_;
   const Setting& setting_ = plan_.setting;
   int channel_;
   pid_t agent_;
   std::vector<char*> arguments_, environment_;
-  std::vector<sock_filter> filter_;
+  PlannedFilter filter_{plan_};
+  const PlannedFilter* inherited_ = nullptr;
   std::vector<int> wanted_;    // The numbers that the program will use, in order.
   std::vector<int> received_;  // With room for all that are to come.
   int next_spare_ = 0;

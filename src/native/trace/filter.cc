@@ -5,7 +5,6 @@
 #include <linux/audit.h>
 #include <linux/futex.h>
 #include <linux/sockios.h>
-#include <seccomp.h>
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
@@ -15,17 +14,18 @@
 #include <sys/shm.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <time.h>
+#include <unistd.h>
 
 #include <array>
 #include <map>
-#include <memory>
 #include <span>
 
 #include "native/trace/light_calls.h"
 #include "native/trace/path_calls.h"
 #include "native/trace/pins.h"
-#include "native/trace/real_fd.h"
+#include "native/trace/rules.h"
 
 #include "native/trace/name_calls.h"
 
@@ -39,65 +39,19 @@ constexpr scmp_arg_cmp int_is(unsigned arg, std::uint32_t value) {
 constexpr scmp_arg_cmp is_set(unsigned arg) { return {arg, SCMP_CMP_NE, 0, 0}; }
 constexpr scmp_arg_cmp has_no_pass{5, SCMP_CMP_NE, free_pass, 0};
 
-class Rules {
- public:
-  explicit Rules(bool has_listener) : question_(has_listener ? SCMP_ACT_NOTIFY : SCMP_ACT_TRACE(0)) {
-    // The calls of other ABIs have other numbers, and would pass unseen.
-    seccomp_attr_set(rules_.get(), SCMP_FLTATR_ACT_BADARCH, SCMP_ACT_ERRNO(ENOSYS));
-    // A tree, not a list: whenever a filter is loaded, the kernel runs it once for every call that exists.
-    seccomp_attr_set(rules_.get(), SCMP_FLTATR_CTL_OPTIMIZE, 2);
-  }
-
-  void trap(std::initializer_list<int> calls, std::initializer_list<scmp_arg_cmp> only_if = {}) {
-    add(SCMP_ACT_TRACE(0), calls, only_if);
-  }
-  void ask(std::span<const int> calls, std::initializer_list<scmp_arg_cmp> only_if = {}) {
-    for (const int call : calls) add(question_, {call}, only_if);
-  }
-  void deny(int error, std::initializer_list<int> calls, std::initializer_list<scmp_arg_cmp> only_if = {}) {
-    add(SCMP_ACT_ERRNO(error), calls, only_if);
-  }
-
-  // Through a pipe, since a limit on the size of files would bind even one in memory.
-  std::vector<sock_filter> compile() const {
-    std::array<int, 2> ends{};
-    if (failed_ || pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return {};
-    const RealFd out(ends[0]), in(ends[1]);
-    if (seccomp_export_bpf(rules_.get(), in.get()) != 0) return {};
-    std::vector<sock_filter> program(BPF_MAXINSNS);
-    const ssize_t size = read(out.get(), program.data(), program.size() * sizeof(sock_filter));
-    program.resize(std::max<ssize_t>(size, 0) / sizeof(sock_filter));
-    return program;
-  }
-
- private:
-  void add(std::uint32_t action, std::initializer_list<int> calls,
-           std::initializer_list<scmp_arg_cmp> only_if) {
-    for (const int call : calls) {
-      failed_ |= seccomp_rule_add_array(rules_.get(), action, call, only_if.size(), only_if.begin()) != 0;
-    }
-  }
-
-  std::unique_ptr<void, decltype(&seccomp_release)> rules_{seccomp_init(SCMP_ACT_ALLOW), seccomp_release};
-  std::uint32_t question_;
-  bool failed_ = false;
-};
-
 void trap_processes(Rules& rules) {
   rules.ask(identity_questions);
-  rules.trap({SYS_getppid,       SYS_getpgrp,         SYS_getpgid,
-              SYS_setpgid,       SYS_getsid,          SYS_setsid,
-              SYS_fork,          SYS_vfork,           SYS_clone,
-              SYS_wait4,         SYS_waitid,          SYS_times,
-              SYS_kill,          SYS_tkill,           SYS_tgkill,
-              SYS_rt_sigreturn,  SYS_rt_sigtimedwait, SYS_getpriority,
-              SYS_ioprio_get,    SYS_ioprio_set,      SYS_nanosleep,
-              SYS_alarm,         SYS_timer_create,    SYS_timer_settime,
-              SYS_timer_gettime, SYS_timer_delete,    SYS_getitimer,
-              SYS_ptrace,        SYS_timer_getoverrun});
+  rules.trap({SYS_getppid,         SYS_getpgrp,      SYS_getpgid,         SYS_setpgid,       SYS_getsid,
+              SYS_setsid,          SYS_fork,         SYS_vfork,           SYS_clone,         SYS_waitid,
+              SYS_times,           SYS_kill,         SYS_tkill,           SYS_tgkill,        SYS_rt_sigreturn,
+              SYS_rt_sigtimedwait, SYS_getpriority,  SYS_ioprio_get,      SYS_ioprio_set,    SYS_nanosleep,
+              SYS_alarm,           SYS_timer_create, SYS_timer_settime,   SYS_timer_gettime, SYS_timer_delete,
+              SYS_getitimer,       SYS_ptrace,       SYS_timer_getoverrun});
   rules.trap({SYS_mount, SYS_move_mount, SYS_umount2});
-  rules.trap({SYS_set_tid_address, SYS_getrusage, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo, SYS_setpriority,
-              SYS_setitimer},
+  rules.ask(std::array{SYS_set_tid_address}, {has_no_pass});
+  rules.ask(std::array{SYS_wait4}, {{2, SCMP_CMP_MASKED_EQ, WNOHANG, WNOHANG}});
+  rules.trap({SYS_wait4}, {{2, SCMP_CMP_MASKED_EQ, WNOHANG, 0}});
+  rules.trap({SYS_getrusage, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo, SYS_setpriority, SYS_setitimer},
              {has_no_pass});
   rules.trap({SYS_sched_setparam, SYS_sched_getparam, SYS_sched_setscheduler, SYS_sched_getscheduler,
               SYS_sched_rr_get_interval, SYS_sched_setaffinity, SYS_sched_getaffinity, SYS_sched_setattr,
@@ -124,8 +78,8 @@ void trap_processes(Rules& rules) {
   for (const int command : {IPC_STAT, MSG_STAT, MSG_STAT_ANY}) rules.trap({SYS_msgctl}, {int_is(1, command)});
   rules.trap({SYS_sendmsg, SYS_recvmsg, SYS_sendmmsg, SYS_recvmmsg},
              {has_no_pass});  // For the PIDs in credentials.
-  for (const int option :
-       {PR_SET_PDEATHSIG, PR_GET_PDEATHSIG, PR_SET_CHILD_SUBREAPER, PR_GET_CHILD_SUBREAPER})
+  for (const int option : {PR_SET_PDEATHSIG, PR_GET_PDEATHSIG, PR_SET_CHILD_SUBREAPER, PR_GET_CHILD_SUBREAPER,
+                           PR_GET_TID_ADDRESS})
     rules.trap({SYS_prctl}, {int_is(0, option)});
   rules.trap({SYS_seccomp}, {has_no_pass});
   rules.trap({SYS_prctl}, {int_is(0, PR_SET_SECCOMP)});

@@ -132,7 +132,6 @@ inline constexpr unsigned map_droppable = 8;  // A type of mapping, from Linux 6
 
 unsigned filter_flags(bool has_listener);  // For the seccomp call.
 
-// Empty if libseccomp fails.
 const std::vector<sock_filter>& filter_for(const Traps& traps);
 
 }  // namespace vproc::native

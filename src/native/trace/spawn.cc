@@ -4,6 +4,7 @@
 #include <sys/ptrace.h>
 #include <sys/socket.h>
 
+#include <cstdlib>
 #include <cstring>
 
 #include "base/lifetime.h"
@@ -23,11 +24,34 @@ namespace {
 constexpr std::string_view cannot_start = "cannot start a process";
 constexpr Duration longest_jump = 1s;
 
+// Whatever the filter would not allow is first looked at for the pass.
+std::vector<sock_filter> with_setup_pass(std::vector<sock_filter> filter, std::uint64_t pass) {
+  constexpr std::uint32_t place = offsetof(seccomp_data, args[5]);
+  std::map<std::uint32_t, std::size_t> endings;  // By the action.
+  for (std::size_t i = 0, size = filter.size(); i < size; ++i) {
+    const sock_filter step = filter[i];
+    if (step.code != (BPF_RET | BPF_K) || step.k == SECCOMP_RET_ALLOW) continue;
+    const auto [ending, is_new] = endings.try_emplace(step.k, filter.size());
+    filter[i] = BPF_STMT(BPF_JMP | BPF_JA, static_cast<std::uint32_t>(ending->second - i - 1));
+    if (!is_new) continue;
+    filter.insert(filter.end(),
+                  {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place),
+                   BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<std::uint32_t>(pass), 0, 3),
+                   BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place + sizeof place),
+                   BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<std::uint32_t>(pass >> 32), 0, 1),
+                   BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW), step});
+  }
+  return filter;
+}
+
 Plan plan_for(SpawnRequest& request, std::vector<int>& descriptors) {
-  const std::vector<sock_filter>& filter = filter_for(request.traps);
+  // Not a constant, since this agent may itself be a program of another's.
+  static const std::uint64_t pass = std::uint64_t{arc4random()} << 32 | arc4random() | 1;
+  const std::vector<sock_filter> filter = with_setup_pass(filter_for(request.traps), pass);
   Plan plan{.setting = std::move(request.setting),
             .has_listener = request.traps.has_listener,
-            .filter = {reinterpret_cast<const char*>(filter.data()), filter.size() * sizeof(sock_filter)}};
+            .filter = {reinterpret_cast<const char*>(filter.data()), filter.size() * sizeof(sock_filter)},
+            .setup_pass = pass};
   for (SpawnRequest::Open& open : request.opens) {
     plan.opens.push_back({.numbers = std::move(open.numbers)});
     if (auto* file = std::get_if<FileAtPath>(&open.source)) plan.opens.back().file = std::move(*file);
@@ -48,7 +72,10 @@ Task Spawned::start(Zygote& zygote, SpawnRequest request) {
   std::vector<int> descriptors;
   Plan plan = plan_for(request, descriptors);
   plan.is_agents_child = zygote.gives_children_to_agent();
+  if (request.may_share_listener && request.clock_lead == zygote.jobs_lead())
+    plan.shared_filter = zygote.share_filter(request.traps);
   make_child(zygote, encode(plan), childs, request.clock_lead);
+  heard_filters_ = zygote.heard_filters();
   childs = os::Fd();
   co_await send_descriptors(descriptors);
   request.opens.clear();
@@ -102,6 +129,7 @@ Task Spawned::seize(bool is_hurried) {
         errno);
   }
   pid_ = greeting.pid;
+  shared_filter_ = greeting.shared_filter;
   if (is_hurried) set_hurried(pid_, true);
   send(channel_.get(), "", 1, MSG_NOSIGNAL | MSG_DONTWAIT);
 }
@@ -113,6 +141,13 @@ Task Spawned::until_ready(boost::asio::posix::descriptor_base::wait_type how) {
   Rendezvous ready;
   watched.async_wait(how, wait.guard([&ready](const boost::system::error_code&) { ready.notify(); }));
   co_await ready.wait();
+}
+
+std::optional<RealFd> Spawned::take_listener() const {
+  if (shared_filter_ != 0 && heard_filters_->contains(shared_filter_)) return std::nullopt;
+  std::optional<RealFd> listener = RealFd::receive(channel_.get());
+  if (shared_filter_ != 0 && listener && *listener) heard_filters_->insert(shared_filter_);
+  return listener;
 }
 
 std::optional<SpawnError> Spawned::failure() const {

@@ -56,6 +56,8 @@ struct SpawnRequest {
   std::vector<Open> opens;
   Traps traps;
   bool is_hurried = false;
+  // With the job's other programs. It then starts sooner, but one thread screens the paths of them all.
+  bool may_share_listener = false;
   // How far its monotonic clocks are to be ahead of ours.
   Duration clock_lead{};
 };
@@ -73,8 +75,9 @@ class Spawned {
   Task start(Zygote& zygote, SpawnRequest request);
 
   pid_t pid() const { return pid_; }
-  // Once it has executed the program. Empty if it has had to do without.
-  std::optional<RealFd> take_listener() const { return RealFd::receive(channel_.get()); }
+  // Once it has executed the program. Empty if it has had to do without, or shares one that was taken
+  // already.
+  std::optional<RealFd> take_listener() const;
   // Once it has ended without executing the program. Empty if something else killed it.
   std::optional<SpawnError> failure() const;
 
@@ -88,6 +91,8 @@ class Spawned {
   boost::asio::io_context& loop_;
   pid_t pid_ = 0;
   RealFd channel_;
+  std::uint32_t shared_filter_ = 0;
+  Zygote::HeardFilters heard_filters_;
 };
 
 }  // namespace vproc::native

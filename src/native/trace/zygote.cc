@@ -13,6 +13,7 @@
 #include "base/wire.h"
 #include "native/trace/child.h"
 #include "native/trace/job_clock.h"
+#include "native/trace/raw_call.h"
 
 namespace vproc::native {
 namespace {
@@ -69,32 +70,88 @@ pid_t peer_of(int socket) {
 // The memory that one child uses.
 class Berth {
  public:
-  Berth(Plan plan, int channel)
+  Berth(Plan plan, os::Fd channel)
       : parent_(plan.is_agents_child ? CLONE_PARENT : 0),
-        child_(std::move(plan), channel, peer_of(channel)) {}
+        channel_(channel.release()),
+        child_(std::move(plan), channel_, peer_of(channel_)) {}
 
-  // False, with errno set, if there is no child. An older kernel shares no memory across time namespaces.
-  bool start() {
-    if (may_share_memory && start_in_our_memory()) return true;
+  // An older kernel shares no memory across time namespaces.
+  void start() {
+    long child = may_share_memory ? start_in_our_memory() : -ENOSYS;
+    if (child > 0) return conclude(channel_, child);
     is_occupied_ = 0;
     // With a copy of the memory, the child stays on this stack, which is the only one that a sanitizer knows.
-    const long child = syscall(SYS_clone, parent_ | SIGCHLD, nullptr, nullptr, nullptr, nullptr);
+    child = raw_call(SYS_clone, parent_ | SIGCHLD);
     if (child == 0) child_.become();
-    return child > 0;
+    conclude(channel_, child);
   }
+
+  // On the thread that has loaded `filter`. The berth may be gone as soon as it is vacant.
+  void start_with(const PlannedFilter& filter) {
+    const int channel = channel_;
+    child_.inherit(filter);
+    const long child = start_in_our_memory();
+    if (child < 0) is_occupied_ = 0;
+    conclude(channel, child);
+  }
+
   bool is_vacant() const { return is_occupied_ == 0; }
 
  private:
-  bool start_in_our_memory() {
-    const auto enter = [](void* child) -> int { static_cast<Child*>(child)->become(); };
-    const int flags = CLONE_VM | CLONE_CHILD_CLEARTID | parent_ | SIGCHLD;
-    return clone(enter, stack_.end(), flags, &child_, nullptr, nullptr, &is_occupied_) > 0;
+  long start_in_our_memory() {
+    return raw_clone<&Child::become>(CLONE_VM | CLONE_CHILD_CLEARTID | parent_ | SIGCHLD, stack_.end(),
+                                     &child_, &is_occupied_);
   }
 
-  int parent_;
+  static void conclude(int channel, long child) {
+    const Greeting refusal{.error = static_cast<int>(-child)};
+    if (child < 0) raw_call(SYS_sendto, channel, &refusal, sizeof refusal, MSG_DONTWAIT | MSG_NOSIGNAL);
+    raw_call(SYS_close, channel);
+  }
+
+  int parent_, channel_;
   Child child_;
   std::atomic<pid_t> is_occupied_ = 1;  // The kernel clears it when the child executes a program or ends.
   alignas(16) std::array<char, 64 << 10> stack_;
+};
+
+// A thread that has loaded a filter, and makes the children that are to have it. The kernel would take longer
+// to compile that for each than to execute its program. The thread keeps to the same rules as a Child.
+class Nursery {
+ public:
+  explicit Nursery(const Plan& plan) : filter_(plan) {
+    constexpr long thread = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD;
+    std::tie(ours_, its_) = os::socket_pair(SOCK_SEQPACKET);
+    long loaded = -1;
+    if (ours_ && raw_clone<&Nursery::serve>(thread, stack_.end(), this, nullptr) > 0)
+      raw_call(SYS_read, ours_.get(), &loaded, sizeof loaded);
+    is_open_ = loaded == 0;
+  }
+  Nursery(const Nursery&) = delete;
+
+  // False if the berth is still the caller's to start.
+  bool take(Berth& berth) const {
+    const Order order{&berth};
+    return is_open_ && raw_call(SYS_write, ours_.get(), &order, sizeof order) > 0;
+  }
+
+ private:
+  struct Order {
+    Berth* berth = nullptr;
+  };
+
+  [[noreturn]] void serve() {
+    const long loaded = filter_.load();
+    raw_call(SYS_write, its_.get(), &loaded, sizeof loaded);
+    for (Order order; loaded == 0 && raw_call(SYS_read, its_.get(), &order, sizeof order) > 0;)
+      order.berth->start_with(filter_);
+    for (;;) raw_call(SYS_exit, 0);
+  }
+
+  PlannedFilter filter_;
+  os::Fd ours_, its_;
+  bool is_open_ = false;
+  alignas(16) std::array<char, 16 << 10> stack_;
 };
 
 }  // namespace
@@ -110,7 +167,15 @@ OrErrno<void> Zygote::start() {
   }
   if (!helper) return tl::unexpected(helper.error());
   socket_ = std::move(helper->socket);
+  heard_filters_ = std::make_shared<std::set<std::uint32_t>>();
   return {};
+}
+
+std::uint32_t Zygote::share_filter(const Traps& traps) {
+  constexpr std::size_t most = 8;  // Each takes a thread.
+  if (shared_filters_.size() < most) shared_filters_.try_emplace(traps, shared_filters_.size() + 1);
+  const auto known = shared_filters_.find(traps);
+  return known == shared_filters_.end() ? 0 : known->second;
 }
 
 // Any other clock than the job's takes a zygote of its own, which ends once it has made the child.
@@ -138,16 +203,19 @@ void Zygote::run(int agent) {
   sigprocmask(SIG_SETMASK, &all, nullptr);
   for (int signal = 1; signal <= max_signal; ++signal) set_ignoring(signal, signal == SIGCHLD);
   std::list<Berth> berths;
+  std::map<std::uint32_t, Nursery> nurseries;
   for (;;) {
-    const os::Parcel order = receive_order(agent);
+    os::Parcel order = receive_order(agent);
     std::optional<Plan> plan = decode<Plan>(order.bytes);
     if (!plan) _exit(0);
     if (order.descriptors.empty()) continue;
-    const int channel = order.descriptors.front().get();
+    if (setup_pass == 0) setup_pass = plan->setup_pass;
+    const Nursery* nursery = nullptr;
+    if (may_share_memory && plan->shared_filter != 0)
+      nursery = &nurseries.try_emplace(plan->shared_filter, *plan).first->second;
     std::erase_if(berths, [](const Berth& berth) { return berth.is_vacant(); });
-    if (berths.emplace_back(std::move(*plan), channel).start()) continue;
-    const Greeting refusal{.error = errno};
-    send(channel, &refusal, sizeof refusal, MSG_DONTWAIT | MSG_NOSIGNAL);
+    Berth& berth = berths.emplace_back(std::move(*plan), std::move(order.descriptors.front()));
+    if (nursery == nullptr || !nursery->take(berth)) berth.start();
   }
 }
 

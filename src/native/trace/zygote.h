@@ -1,14 +1,18 @@
-// Programs are started by a zygote: a helper of the agent's with one thread, little memory and no files. So a
+// Programs are started by a zygote: a helper of the agent's with little memory and no files. So a
 // start is cheap whatever the agent holds, and never has to close a file on a mount that has stalled.
 //
 // A child shares the zygote's memory until it executes its program, which spares the kernel a copy. Unlike
 // vfork's, it has a stack of its own, and the zygote does not wait for it.
 #pragma once
 
+#include <map>
+#include <memory>
+#include <set>
 #include <string_view>
 
 #include "agent/agent.h"
 #include "base/timers.h"
+#include "native/trace/filter.h"
 
 namespace vproc::native {
 
@@ -26,6 +30,11 @@ class Zygote {
   // The program's monotonic clocks are `clock_lead` ahead of ours.
   OrErrno<void> make_child(std::string_view plan, const os::Fd& channel, Duration clock_lead);
 
+  std::uint32_t share_filter(const Traps& traps);  // Gives a Plan's `shared_filter`.
+  // Those of the present zygote's shared filters whose listeners the agent has.
+  using HeardFilters = std::shared_ptr<std::set<std::uint32_t>>;
+  HeardFilters heard_filters() const { return heard_filters_; }
+
   // With no spawner above it, the agent adopts the children, so that their times count in its own.
   bool gives_children_to_agent() const { return !agent_.is_fenced(); }
 
@@ -37,6 +46,8 @@ class Zygote {
   os::Fd socket_;
   Duration jobs_lead_;
   bool lacks_jobs_clock_ = false;
+  std::map<Traps, std::uint32_t> shared_filters_;
+  HeardFilters heard_filters_;
 };
 
 }  // namespace vproc::native
