@@ -37,9 +37,7 @@ void set_in_background(const Process& process, bool is_in) {
   process.self().set_disposition(SIGINT, is_in ? Disposition::ignored_in_background : Disposition::caught);
 }
 
-bool runs(const Syscall& call, std::string_view program) {
-  return procfs::read_link(call.tracee.tid(), "exe").ends_with(program);
-}
+bool runs(const Syscall& call, std::string_view program) { return call.process.binary().ends_with(program); }
 
 template <class T>
 T part_of(std::string_view file, std::uint64_t at) {

@@ -522,7 +522,7 @@ Task map(Syscall& call) {
       co_return co_await reopen_or_go_home(call, proxy->stream(), 4, ENODEV, "map a file");
     co_return co_await go_home(call, proxy->stream(), ENODEV, "map a file");
   }
-  if ((flags & MAP_SHARED) != 0) co_await share_memory(call);
+  if ((flags & MAP_SHARED) != 0 && call.int_arg(2) != PROT_READ) co_await share_memory(call);
   if ((flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED && (call.int_arg(2) & PROT_WRITE) != 0)
     co_await map_shared_file(call);
 }

@@ -83,7 +83,7 @@ void hand_over_to_shell(Process& process, std::vector<std::string> arguments) {
 }  // namespace
 
 bool runs_vsh(const Process& process) {
-  const std::string program = procfs::read_link(process.real_pid(), "exe");
+  const std::string& program = process.binary();
   return program.ends_with("/vsh") || program.ends_with("/vsh (deleted)");
 }
 

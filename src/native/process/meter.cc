@@ -85,7 +85,11 @@ bool Meter::has_run(pid_t pid) {
 }
 
 void Meter::measure(pid_t tid, const GivenFiles& given) {
-  const std::string status = procfs::read(tid, "status");
+  std::string status = procfs::read(tid, "status");
+  if (status.find("RssAnon:") == status.npos) {
+    tid = living_thread(tid);
+    status = procfs::read(tid, "status");
+  }
   std::uint64_t in_files = 0;
   for (const auto& [inode, bytes] : files_in_memory(tid, given)) in_files += bytes;
   anonymous_bytes_ = procfs::field(status, "RssAnon:") << 10;
@@ -97,7 +101,7 @@ void Meter::look(pid_t pid, const GivenFiles& given, Instant now) {
   if (next_flush_ == Instant()) next_flush_ = now + flush_period;
   if (latest_ > time_) {
     time_ = latest_;
-    measure(living_thread(pid), given);
+    measure(pid, given);
     owes_flush_ = true;
   }
   if (!owes_flush_ || is_flushing_ || now < next_flush_) return;

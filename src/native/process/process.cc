@@ -221,7 +221,7 @@ void Process::check_program() {
     kill_real();
     return self_->exit(Status::exited(cannot_execute));
   }
-  const std::string program = procfs::read_link(real_pid(), "exe");
+  const std::string& program = binary();
   const auto is_one_of = [&](const auto& names) {
     return std::ranges::any_of(names, [&](const char* name) { return program.ends_with(name); });
   };
@@ -466,6 +466,11 @@ std::uint32_t Process::own_pid() const {
   return traits.role == Role::lists_processes ? real_pid() : self_->pid().number;
 }
 
+const std::string& Process::binary() const {
+  if (binary_.empty()) binary_ = procfs::read_link(real_pid(), "exe");
+  return binary_;
+}
+
 Thread* Process::find_thread(std::int64_t id) const {
   const auto found = std::ranges::find_if(threads_, [id](const auto& thread) { return thread->id == id; });
   return found == threads_.end() ? nullptr : found->get();
@@ -539,6 +544,7 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   child->traits = traits;
   services_->circles.join_by_pipes(*this);
   child->circle = circle;
+  child->binary_ = binary_;
   child->open_files.note_fork(open_files);
   child->signals_.maybe_ignored = signals_.maybe_ignored;
   child->traits.role = Role::ordinary;
@@ -552,7 +558,7 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   lineage.shares_state |= born.shares_state;
   seats.before_fork();
   if (services_->places) {
-    born.parents_binary = procfs::read_link(real_pid(), "exe");
+    born.parents_binary = binary();
     // A child that may be placed inherits what this finds.
     if (seats.offer() != self_->node() || self_->job().place == PlacePolicy::random) look_around();
   }
@@ -561,6 +567,7 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
 
 void Process::on_executed() {
   while (threads_.size() > 1) retire(*threads_.back());
+  binary_.clear();
   threads_.front()->io = {};
   threads_.front()->unanswered = {};
   threads_.front()->wants_trap = false;
@@ -618,9 +625,8 @@ void Process::take_seat(NodeId seat) {
 // True if it is plain already that the program should start here.
 bool Process::note_program(const Lineage& before, bool may_leave) {
   const ties::Places& places = *services_->places;
-  const std::string binary = procfs::read_link(real_pid(), "exe");
   Executed program{.environment = procfs::strings_in(real_pid(), "environ"),
-                   .is_parents_binary = binary == before.parents_binary};
+                   .is_parents_binary = binary() == before.parents_binary};
   if (traits.role != Role::to_be_managed) program.arguments = procfs::strings_in(real_pid(), "cmdline");
   if (!program.arguments.empty()) program.arguments.erase(program.arguments.begin());
   self_->note(std::move(program));

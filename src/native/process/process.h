@@ -240,6 +240,7 @@ class Process final : public Pproc {
   // What getpid gives. A tool that lists processes must find itself in /proc, or `pgrep -f` would match
   // itself.
   std::uint32_t own_pid() const;
+  const std::string& binary() const;  // Its path when that was first wanted.
   Thread* find_thread(std::int64_t id) const;
   Thread& add_thread(std::uint32_t id, pid_t tid);
   void on_thread_ended(Thread& thread, const Stop& end);
@@ -327,6 +328,7 @@ class Process final : public Pproc {
   Reply awaited_reply_;
   std::vector<Io> orphaned_calls_;  // In flight when their threads ended.
   std::optional<Stop> end_;
+  mutable std::string binary_;
   std::set<std::string, std::less<>> complaints_;  // Each is made once.
   enum class Comparison : std::uint8_t { unasked, asked, alike, differs } comparison_ = Comparison::unasked;
   bridge::Compare compared_;

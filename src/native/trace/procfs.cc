@@ -1,6 +1,7 @@
 #include "native/trace/procfs.h"
 
 #include <absl/strings/str_split.h>
+#include <dirent.h>
 #include <linux/capability.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -8,7 +9,6 @@
 
 #include <algorithm>
 #include <charconv>
-#include <filesystem>
 #include <sstream>
 
 #include "agent/orders.h"
@@ -100,13 +100,19 @@ std::string read_link(pid_t tid, std::string_view name) {
 }
 
 std::optional<std::vector<int>> all_numbers_in(pid_t tid, std::string_view name) {
+  const RealFd folder = RealFd::open(path(tid, name), O_RDONLY | O_DIRECTORY);
+  if (!folder) return std::nullopt;
   std::vector<int> numbers;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(path(tid, name), error), end; entry != end;
-       entry.increment(error)) {
-    numbers.push_back(static_cast<int>(number(entry->path().filename().native(), 10)));
+  alignas(dirent64) std::array<char, 4 << 10> entries;
+  for (ssize_t size = 0; (size = getdents64(folder.get(), entries.data(), entries.size())) != 0;) {
+    if (size < 0 && errno == ENOENT) break;  // It has ended.
+    if (size < 0) return std::nullopt;
+    for (ssize_t at = 0; at < size;) {
+      const auto& entry = reinterpret_cast<const dirent64&>(entries[at]);
+      if (entry.d_name[0] != '.') numbers.push_back(static_cast<int>(number(entry.d_name, 10)));
+      at += entry.d_reclen;
+    }
   }
-  if (error) return std::nullopt;
   std::ranges::sort(numbers);
   return numbers;
 }

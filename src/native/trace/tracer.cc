@@ -1,8 +1,8 @@
 #include "native/trace/tracer.h"
 
-#include <sys/eventfd.h>
 #include <sys/ptrace.h>
 #include <sys/resource.h>
+#include <sys/signalfd.h>
 #include <sys/wait.h>
 
 #include <atomic>
@@ -10,12 +10,26 @@
 namespace vproc::native {
 namespace {
 
-std::atomic<int> sigchld_event{-1};
+std::atomic<pid_t> tracing_thread = 0;
 
-void on_sigchld(int) {
+// For another thread that does not block the signal.
+void pass_on_sigchld(int) {
   const int saved = errno;
-  eventfd_write(sigchld_event, 1);
+  tgkill(getpid(), tracing_thread, SIGCHLD);
   errno = saved;
+}
+
+int read_sigchld_from_descriptor() {
+  sigset_t sigchld;
+  sigemptyset(&sigchld);
+  sigaddset(&sigchld, SIGCHLD);
+  pthread_sigmask(SIG_BLOCK, &sigchld, nullptr);
+  tracing_thread = gettid();
+  struct sigaction action {};
+  action.sa_handler = pass_on_sigchld;
+  action.sa_flags = SA_RESTART;
+  sigaction(SIGCHLD, &action, nullptr);
+  return signalfd(-1, &sigchld, SFD_CLOEXEC | SFD_NONBLOCK);
 }
 
 Status decode_end(int status) {
@@ -58,35 +72,24 @@ void kill_if_leader(pid_t tid) { tgkill(tid, tid, SIGKILL); }
 
 Tracer::Tracer(boost::asio::io_context& io, std::function<void()> on_ready)
     : on_ready_(std::move(on_ready)),
-      children_changed_(io, eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      children_changed_(io, read_sigchld_from_descriptor()),
       listeners_(io, [this](pid_t tid, Question question) {
         stops_.emplace_back(tid, Stop{.kind = Stop::Kind::asked, .question = std::move(question)});
         on_ready_();
       }) {
-  sigchld_event = children_changed_.native_handle();
-  // Not Asio's signal_set, which lacks SA_RESTART and so would fail other threads' calls.
-  struct sigaction action {};
-  action.sa_handler = on_sigchld;
-  action.sa_flags = SA_RESTART;
-  sigaction(SIGCHLD, &action, nullptr);
-  sigset_t sigchld;
-  sigemptyset(&sigchld);
-  sigaddset(&sigchld, SIGCHLD);
-  pthread_sigmask(SIG_UNBLOCK, &sigchld, nullptr);
   await_children();
 }
 
 Tracer::~Tracer() {
   dismiss_strangers();
   signal(SIGCHLD, SIG_DFL);
-  sigchld_event = -1;
 }
 
 void Tracer::await_children() {
   children_changed_.async_wait(children_changed_.wait_read, [this](const boost::system::error_code& error) {
     if (error) return;
-    eventfd_t count = 0;
-    eventfd_read(children_changed_.native_handle(), &count);
+    std::array<signalfd_siginfo, 2> taken;  // The process's, and this thread's.
+    std::ignore = read(children_changed_.native_handle(), taken.data(), sizeof taken);
     has_child_news_ = true;
     await_children();
     on_ready_();
