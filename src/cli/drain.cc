@@ -32,10 +32,12 @@ int drain(const DrainNode& request, double timeout, bool outwaits) {
   const auto will_wait = [&](const balance::DrainProgress& so_far) {
     return outwaits && !so_far.stuck.empty() && !so_far.needs_another_node;
   };
-  auto next_word = Clock::now() + 2s;
+  const auto began = Clock::now();
+  auto next_word = began + 2s;
   std::set<std::string> named;
   const auto progress = follow(request, timeout, [&](const balance::DrainProgress& so_far) {
-    if (!so_far.waiting_for.empty() && Clock::now() > next_word && isatty(STDERR_FILENO) != 0) {
+    const bool is_late = request.wish.deadline && Clock::now() - began > *request.wish.deadline + 2s;
+    if (!so_far.waiting_for.empty() && Clock::now() > next_word && (is_late || isatty(STDERR_FILENO) != 0)) {
       warn(fmt::format("{} is waiting for {}", node, so_far.waiting_for));
       next_word = Clock::now() + 2s;
     }

@@ -333,10 +333,10 @@ void Kernel::shrink_to_fit() {
 
 bool Kernel::is_dispensable() const {
   const Core& core = *core_;
-  return core.residents.size() + core.arrivals.size() + core.departures.size() + core.courier.errands() +
-             core.resolver.size() + core.wave_sender.size() + core.in_flight.size() + core.newborns.size() +
-             core.kept_jobs.size() ==
-         0;
+  const std::size_t held = core.residents.size() + core.arrivals.size() + core.departures.size() +
+                           core.in_flight.size() + core.newborns.size() + core.kept_jobs.size();
+  // Clients may go on asking through this node for ever, and turn to another if it stops.
+  return held == 0 && !core.courier.carries_news() && core.wave_sender.has_only_listings();
 }
 
 std::map<std::string, std::size_t> Kernel::census() const {

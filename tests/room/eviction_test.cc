@@ -42,6 +42,26 @@ TEST(Deadline, MovesWhatFitsThoughItWantsMoreGraceThanThereIs) {
   EXPECT_EQ(night.attempts.size(), 1U);
 }
 
+// Each request is made as the last is answered, so the node always has one under way.
+TEST(Deadline, IsNotHeldUpByWhatClientsAskThroughTheNode) {
+  for (const bool moves : {false, true}) {
+    std::function<void(Node&)> ask;
+    Night night({.nodes = 4, .capacity = one_gpu});
+    const JobId job = night.ready().start("sleep 999");
+    ask = [&, turn = 0](Node& node) mutable {
+      const auto again = [&](const auto&) { ask(node); };
+      if (moves) return node.kernel().migrate(root_uid, leader_of(job), NodeId(1 + ++turn % 2), again);
+      node.kernel().list(Scope::of(job), 10s, false, again);
+    };
+    night.cluster.on(gpu, std::ref(ask));
+    for (int look = 0; look < 20; ++look) {
+      night.drain(gpu, {.deadline = 2s});
+      night.cluster.run_for(100ms);
+    }
+    EXPECT_EQ(night.progress.waiting_for, "") << moves;
+  }
+}
+
 TEST(Deadline, EndsTheRestInTimeAndCostsNoRetry) {
   Night night({.nodes = 4, .capacity = one_gpu});
   const JobId plain = night.ready().start("need -t gpu vsh -c 'trap \"exit 0\" TERM; sleep 999 & wait'");

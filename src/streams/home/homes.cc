@@ -72,7 +72,10 @@ Homes::Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier, std::
                       if (const auto pipe = find(id)) wake_for_pipe(*pipe, true);
                     }
                   }),
-      forward_timer_(timers, [this] { age_forwards(); }) {
+      forward_timer_(timers, [this] { age_forwards(); }),
+      linger_timer_(timers, [this] {
+        if (--seconds_to_linger_ > 0) linger_timer_.set(1s);
+      }) {
   post.on<Request>([this](Incarnation from, Request request) { serve(from, std::move(request)); });
   post.on<Hold>([this](Incarnation from, Hold message) {
     hold(from, message);
@@ -728,6 +731,8 @@ void Homes::depart(Home& home, const Address& address) {
   // The timer's next second may be a short one, so it does not count.
   forwards_[home.id] = {address, forward_timer_.is_set() ? -1 : 0};
   forward_timer_.set_within(1s);
+  seconds_to_linger_ = linger;
+  linger_timer_.set(1s);
   announce(home, address);
   remove(home);
   for (const auto& handle : std::exchange(home.deferred, {})) handle();
@@ -753,8 +758,6 @@ void Homes::age_forwards() {
   if (!forwards_.empty()) forward_timer_.set(1s);
 }
 
-bool Homes::is_lingering() const {
-  return std::ranges::any_of(forwards_, [](const auto& entry) { return entry.second.age < linger; });
-}
+bool Homes::is_lingering() const { return linger_timer_.is_set(); }
 
 }  // namespace vproc::streams

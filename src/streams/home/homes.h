@@ -203,7 +203,8 @@ class Homes {
     int age = 0;  // In seconds.
   };
   absl::btree_map<StreamId, Forward> forwards_;
-  Timer forward_timer_;
+  int seconds_to_linger_ = 0;
+  Timer forward_timer_, linger_timer_;
   static constexpr Duration close_patience = 1s;
   std::deque<std::pair<Instant, std::shared_ptr<std::vector<RequestName>>>> closing_;  // Each until then.
   Timer close_timer_{timers_, [this] { tell_of_slow_closes(); }};

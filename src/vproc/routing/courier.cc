@@ -1,5 +1,7 @@
 #include "vproc/routing/courier.h"
 
+#include <algorithm>
+
 #include <absl/container/btree_set.h>
 
 #include "base/invariant.h"
@@ -134,6 +136,15 @@ NodeId Courier::hint_for(Pid target) const {
 void Courier::remember(Pid process, NodeId node) {
   hints_[process.number] = node;
   forget_timer_.set_within(hint_lifetime);
+}
+
+bool Courier::carries_news() const {
+  return std::ranges::any_of(errands_, [](const auto& entry) {
+    const request::Any& request = entry.second.request;
+    return !std::holds_alternative<request::Move>(request) &&
+           !std::holds_alternative<request::Requeue>(request) &&
+           !std::holds_alternative<request::Inspect>(request);
+  });
 }
 
 void Courier::dispatch(std::uint64_t token, Errand& errand, NodeId node) {

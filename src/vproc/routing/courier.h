@@ -51,6 +51,8 @@ class Courier {
   void remember(Pid process, NodeId node);
   void on_found(const std::vector<Scope>& scopes, NodeId node);
   std::size_t errands() const { return errands_.size(); }
+  // Whether any would be missed. An order or a question is not, since whoever still wants it asks again.
+  bool carries_news() const;
   std::size_t hints() const { return hints_.size(); }
 
   void on_view(const ViewChange& change);

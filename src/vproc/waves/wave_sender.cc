@@ -1,5 +1,7 @@
 #include "vproc/waves/wave_sender.h"
 
+#include <algorithm>
+
 #include "base/callbacks.h"
 #include "base/invariant.h"
 #include "vproc/routing/relays.h"
@@ -73,6 +75,12 @@ WaveSender::WaveSender(const Roster& roster, Timers& timers, Post& post, const B
 }
 
 // Bit 62 sets these apart from a process's, which is its PID, and a client's, which has the top bit.
+bool WaveSender::has_only_listings() const {
+  return std::ranges::all_of(sendings_, [](const std::pair<const Key, Sending>& entry) {
+    return entry.second.wave.is<purpose::List>();
+  });
+}
+
 RequestId WaveSender::fresh_id() {
   const auto [node, since] = roster_.self();
   constexpr int view_bits = 30 - node_bits;

@@ -41,6 +41,7 @@ class WaveSender {
   // For signals that the cluster itself sends.
   RequestId fresh_id();
   std::size_t size() const { return sendings_.size(); }
+  bool has_only_listings() const;
 
   void on_view(const ViewChange& change);
 
