@@ -12,4 +12,5 @@ We first suspected views that did not settle. The node's log had only stopped sa
 **Fix.** Listings, lookups and orders to move or requeue no longer count, since whoever wants one asks again through another node. Signals and exit reports still do. The stay is exactly 2 s.
 A drain that is 2 s past its deadline now says what it waits for, on a terminal or not. The test is `Deadline.IsNotHeldUpByWhatClientsAskThroughTheNode`.
 
-A drain still waits for what its node's end would harm, such as the grace of a Ctrl-C that came through it, or 2 s for a stopped client to leave.
+With that (seed 760543), eleven drains took 2.6 to 4.7 s, and one 6.9 s, while Ctrl-Cs were in their graces. A drain waited for the whole grace of any that had come through its node, though that might be an hour.
+At its deadline it now leaves those that are on their jobs' records to the coordinators, as a crash would. The case is `long-grace-holds-up-no-deadline`.

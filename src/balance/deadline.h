@@ -22,6 +22,7 @@ class Deadline {
   void set_for_stop(Duration left);
   void cancel();
   bool is_set() const { return times_.has_value(); }
+  bool is_at_hand() const { return is_set() && timers_.now() >= times_->kill; }
   bool has_signalled(Pid pid) const { return terminated_.contains(pid); }
 
  private:

@@ -39,10 +39,11 @@ void add_drain_duties(Node& node, Streams& streams, const Ledger& ledger, const 
     if (!node.roster().is_draining(node.roster().here())) stream_duty->homes.clear();
   });
   drain.add_duty([&]() -> DrainProgress {
-    if (jobs.is_idle()) return {};
+    const std::string_view duty = jobs.unfinished_duty(node.balance().deadline().is_at_hand());
+    if (duty.empty()) return {};
     if (node.balance().placer().next_peer() == no_node)
       return {.stuck = {"its clients: no other node can take them"}, .needs_another_node = true};
-    return {.waiting_for = "its clients to go to other nodes"};
+    return {.waiting_for = std::string(duty)};
   });
   drain.add_duty([&] { return DrainProgress{ledger.is_flushed() ? "" : "job records to be stored"}; });
 }

@@ -165,6 +165,14 @@ void JobService::provide(ProgramNeeds needs, std::string folder_of_need, const n
   farm_ = farm;
 }
 
+std::string_view JobService::unfinished_duty(bool is_late) const {
+  if (clients_.is_needed()) return "its clients to go to other nodes";
+  if (is_late ? interrupts_.has_unrecorded_grace() : interrupts_.graces_running() != 0)
+    return "the grace of a job that was interrupted through it";
+  if (expects_start()) return "a client that is about to start a job";
+  return reporter_.is_flushed() ? "" : "its jobs' progress to be reported";
+}
+
 std::optional<std::string> JobService::reason_to_start_elsewhere() {
   const auto here = number_of(node_.roster().here());
   if (node_.roster().is_draining(node_.roster().here())) return fmt::format("node {} is draining", here);

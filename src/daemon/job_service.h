@@ -21,11 +21,10 @@ class JobService {
   JobService(Sessions& sessions, Ledger& ledger, Streams& streams, ShellHost& shell, ScratchFolders& scratch,
              HostFacts host);
 
-  // False while stopping this node would leave a job without its client, or cut its grace short.
-  bool is_idle() const {
-    return !clients_.is_needed() && interrupts_.graces_running() == 0 && reporter_.is_flushed() &&
-           !expects_start();
-  }
+  // A phrase for what stopping this node would cut short, or nothing. If it `is_late`, a grace that is on its
+  // job's record does not count, since a coordinator would take that up again.
+  std::string_view unfinished_duty(bool is_late) const;
+  bool is_idle() const { return unfinished_duty(false).empty(); }
   std::size_t progress_entries() const { return reporter_.size() + collector_.size(); }
   Stalls& stalls() { return stalls_; }
   Reruns& reruns() { return reruns_; }

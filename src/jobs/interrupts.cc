@@ -29,7 +29,7 @@ struct Interrupts::Grace {
   Timer timer;
   Instant roll_began{};
   int refunds = 0;
-  bool is_recorded = false;
+  bool is_to_be_recorded = false, is_recorded = false;
 };
 
 Interrupts::Interrupts(const Roster& roster, Timers& timers, Kernel& kernel, Ledger& ledger)
@@ -70,11 +70,18 @@ void Interrupts::record_kill_after(Target target, Duration grace) {
   ledger_.get(target.job, ledger_patience, [=, this](Result<JobRecord> record) {
     if (!record && is_retryable(record.error()) && graces_.contains(target))
       return record_kill_after(target, grace);
-    if (!record || record->ended || record->kill_after) return;
+    if (!record || record->ended) return;
     if (target.as != root_uid && target.as != record->uid) return;  // A recorded grace is resumed as root.
+    if (const auto running = graces_.find(target); running != graces_.end())
+      running->second->is_recorded = true;
+    if (record->kill_after) return;
     record->kill_after = std::chrono::ceil<WallTime>(grace);
     ledger_.amend(*record);
   });
+}
+
+bool Interrupts::has_unrecorded_grace() const {
+  return std::ranges::any_of(graces_, [](const auto& entry) { return !entry.second->is_recorded; });
 }
 
 void Interrupts::take_roll(Grace& grace) {
@@ -89,7 +96,7 @@ void Interrupts::on_roll(Grace& grace, Result<> answer) {
     return;
   }
   // No sooner, so that the end of a job that stops at once does not queue behind this in the store.
-  if (!std::exchange(grace.is_recorded, true)) record_kill_after(target, grace.left);
+  if (!std::exchange(grace.is_to_be_recorded, true)) record_kill_after(target, grace.left);
 
   if (timers_.now() - grace.roll_began >= slow_roll && grace.refunds++ < max_refunds) {
     RARE("a silent node stops the grace");

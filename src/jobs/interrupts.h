@@ -32,6 +32,7 @@ class Interrupts {
   void hang_up(JobRecord job);
 
   std::size_t graces_running() const { return graces_.size(); }
+  bool has_unrecorded_grace() const;
 
  private:
   struct Grace;
