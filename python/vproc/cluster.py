@@ -1,4 +1,5 @@
 """The calls, each of which runs vp once."""
+import datetime
 import json
 import os
 import subprocess
@@ -7,7 +8,7 @@ import warnings
 from typing import Any, Iterator, Optional, Sequence, Union
 
 from .errors import TryAgain, UsageError, error_for
-from .records import Account, Frame, Job, Node, Process, Usage
+from .records import Account, Count, Frame, Job, Node, Process, Usage
 
 Command = Union[str, Sequence[object]]  # Shell text, or a script or program and its arguments.
 NodeName = Union[int, str]  # A node's number, or a machine's name.
@@ -81,8 +82,8 @@ class Cluster:
     def failures(self, job: int) -> list[Frame]:
         return self.frames(job, "failed")
 
-    def usage(self, since: Optional[str] = None, by: str = "user") -> list[Usage]:
-        """Core-hours by user, account or job, since a time such as "12h" or "2027-01-31". It warns as `frames` does."""
+    def usage(self, since: Union[str, datetime.date, None] = None, by: str = "user") -> list[Usage]:
+        """Core-hours by user, account or job, since a time such as "12h", or a date or datetime. It warns as `frames` does."""
         return self._recall(Usage, "usage", *_options(since=since, by=by))
 
     def priority(self, job: int, priority: int) -> None:
@@ -101,6 +102,19 @@ class Cluster:
 
     def share(self, account: str, weight: int, group: Optional[str] = None) -> None:
         self._output(["share", account, weight, *_options(group=group)])
+
+    def remove_account(self, account: str) -> None:
+        self._output(["share", account, "--remove"])
+
+    def counts(self) -> list[Count]:
+        return self._list(Count, "count")
+
+    def count(self, name: str, count: int) -> None:
+        """Sets how many the farm has of something counted, such as a licence."""
+        self._output(["count", name, count])
+
+    def remove_count(self, name: str) -> None:
+        self._output(["count", name, "--remove"])
 
     def kill(self, pid: Optional[int] = None, *, group: Optional[int] = None, session: Optional[int] = None,
              job: Optional[int] = None, signal: Union[int, str] = "TERM", request_id: Optional[str] = None,

@@ -39,10 +39,10 @@ class Node(Record):
     cores_held: Optional[int]  # By `need`. None while that is not known.
     memory_held: Optional[int]
     tags: str  # Separated by commas.
-    devices: str  # Such as "gpu=2".
+    devices: str  # Such as "gpu:2".
     devices_held: Optional[str]
-    role: str  # worker, coordinator or no-work
-    why: str  # It is suspect or down.
+    role: str  # worker, coordinator, transient or no-work
+    why: str  # It is suspect, down or closed.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -123,3 +123,10 @@ class Account(Record):
     cores_held: Optional[int]
     memory_held: Optional[int]
     jobs_waiting: Optional[int]
+
+
+@dataclasses.dataclass(frozen=True)
+class Count(Record):
+    name: str
+    count: int
+    held: int

@@ -40,7 +40,8 @@ CLI::Option* add_seconds(CLI::App& app, const std::string& name, Duration& span,
 
 std::int64_t whole_number(const std::string& name, std::string_view text, std::int64_t least,
                           std::int64_t most) {
-  const std::optional<std::int64_t> number = parse_number<std::int64_t>(text);
+  const std::optional<std::int64_t> number =
+      parse_number<std::int64_t>(text.substr(text.starts_with('+') && !text.starts_with("+-") ? 1 : 0));
   if (number && *number >= least && *number <= most) return *number;
   throw CLI::ValidationError(name,
                              fmt::format("'{:.40}' is not a whole number from {} to {}", text, least, most));

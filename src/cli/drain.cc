@@ -138,14 +138,17 @@ Action set_up_drain(CLI::App& app, bool draining) {
           const bool fits = !text.empty() && text.size() <= DrainWish::longest_reason;
           return fits ? "" : fmt::format("a reason has from 1 to {} bytes", DrainWish::longest_reason);
         });
-    const auto take_deadline = [wish](double seconds) {
-      if (!(seconds >= 0 && seconds * 1s <= DrainWish::longest_deadline))
+    const auto take_deadline = [wish](const std::string& text) {
+      double seconds = 0;
+      if (!(CLI::detail::lexical_cast(text, seconds) && seconds >= 0 &&
+            seconds * 1s <= DrainWish::longest_deadline))
         throw CLI::ValidationError("--deadline", "it must be a number of seconds, and at most a year");
       wish->deadline = std::chrono::duration_cast<Duration>(seconds * 1s);
     };
-    app.add_option_function<double>(
-        "--deadline", take_deadline,
-        "Seconds until the node must be empty. What cannot move is ended in time");
+    app.add_option_function<std::string>(
+           "--deadline", take_deadline,
+           "Seconds until the node must be empty. What cannot move is ended in time")
+        ->type_name("SECONDS");
   }
   return [=] {
     const double seconds = timeout->value_or(*outwaits ? std::numeric_limits<double>::infinity()

@@ -9,6 +9,8 @@
 #include <charconv>
 #include <cmath>
 
+#include "base/numbers.h"
+
 namespace vproc::room {
 namespace {
 
@@ -103,6 +105,8 @@ Parsed<void> set_text(std::string& text, std::string_view value, std::size_t lon
 Parsed<void> apply(NeedOptions& options, std::string_view option, std::string_view value) {
   Need& need = options.need;
   if (option == "-c") return parse_whole(value, 1).map([&](std::uint32_t cores) { need.cores = cores; });
+  if (option == "-m" && parse_number<std::uint32_t>(value).value_or(UINT32_MAX) < 1U << 20 && value != "0")
+    return complain("no program could run in {} bytes: give a unit, as in 16G", value);
   if (option == "-m") return parse_size(value).map([&](std::uint64_t bytes) { need.memory = bytes; });
   if (option == "-r") return add_count(need.counts, value);
   if (option == "-t") return parse_label(value).map([&](const std::string& tag) { need.tags.insert(tag); });

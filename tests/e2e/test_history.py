@@ -1,4 +1,5 @@
 """need --name and --log, vp frames, vp failures and vp usage."""
+import datetime
 import json
 import os
 import sys
@@ -85,6 +86,32 @@ class History(ClusterTest):
         ended = self.client.wait(job)
         self.assertEqual((ended.account, ended.priority, ended.cores_limit), ("ocean", -7, 0))
         self.assertIn(("ocean", 1), [(use.account, use.attempts) for use in self.client.usage(by="account")])
+
+    def test_a_time_or_size_that_could_be_misread_is_refused(self):
+        for since in "7", "2027", "20270108", "08-01-27", "2027-02-31", "2027-01-08-12", "2027-01-08 18:00.5":
+            self.assertRan(self.cluster.vp("usage", "--since", since), 2)
+        self.assertRan(self.cluster.vp("run", "-c", "need -m 16 true"), 2)
+        job = self.finished("need true", "--priority", "+0")
+        for zone in datetime.timezone(datetime.timedelta(hours=-7)), datetime.timezone(datetime.timedelta(hours=5.5)), None:
+            for minutes, expected in (-10, True), (10, False):
+                uses = self.client.usage(since=datetime.datetime.now(zone) + datetime.timedelta(minutes=minutes), by="job")
+                self.assertEqual(job in [use.job for use in uses], expected, (zone, minutes))
+
+    def test_the_frames_of_a_job_that_was_run_again_name_its_successor(self):
+        job = self.client.start("need false", retry=1, output="/dev/null")
+        self.client.wait(job)
+        successor = self.client.resume(job)
+        self.client.wait(successor)
+        with self.assertWarnsRegex(RuntimeWarning, f"run again as job {successor}"):
+            self.assertEqual(len(self.client.failures(job)), 1)
+
+    def test_python_sets_and_removes_counts_and_accounts(self):
+        self.client.count("nuke", 3)
+        self.client.share("gone", 1)
+        self.assertEqual(self.client.counts(), [vproc.Count("nuke", 3, 0)])
+        self.client.remove_count("nuke")
+        self.client.remove_account("gone")
+        self.assertEqual((self.client.counts(), "gone" in [account.name for account in self.client.accounts()]), ([], False))
 
     def test_failures_have_no_cap_and_outlast_the_cluster_and_a_gap_is_named(self):
         job = self.finished("for i in $(seq 700); do need false & done; wait")

@@ -52,9 +52,12 @@ int list_frames(const Options& options) {
       [&](const auto& cluster) { return frames_of(*cluster, job_led_by(*options.job), with_queued); });
   if (!found) return report(found.error(), std::to_string(options.job->number));
   print(found->frames, options);
-  if (options.state == "failed" && found->has_every_failure) return success;
-  for (const Gap& gap : found->gaps) warn(fmt::format("job {}: {}", options.job->number, gap.text));
-  return std::ranges::count(found->gaps, Gap::Kind::sure, &Gap::kind) == 0 ? success : final_no;
+  const bool is_whole = options.state == "failed" && found->has_every_failure;
+  for (const Gap& gap : found->gaps) {
+    if (!is_whole || gap.kind == Gap::Kind::sequel)
+      warn(fmt::format("job {}: {}", options.job->number, gap.text));
+  }
+  return is_whole || std::ranges::count(found->gaps, Gap::Kind::sure, &Gap::kind) == 0 ? success : final_no;
 }
 
 std::shared_ptr<Options> add_options(CLI::App& app) {

@@ -198,6 +198,10 @@ Answer<JobsFrames> frames_of(client::Client& cluster, JobId job, bool with_queue
   if (record != nullptr) {
     add_queued(*found, *record, *queued);
     add_failures_on_record(cluster, *found, *record);
+    if (const std::optional<JobId> next = record->successor)
+      found->gaps.push_back(
+          {fmt::format("it was run again as job {}, which has its own frames", next->number),
+           Gap::Kind::sequel});
   }
   std::ranges::sort(found->frames, {},
                     [](const Frame& frame) { return std::tie(frame.queued, frame.pid, frame.started); });

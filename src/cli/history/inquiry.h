@@ -14,7 +14,8 @@
 namespace vproc::cli {
 
 struct Gap {
-  enum class Kind : std::uint8_t { sure, possible, slight };  // A slight one is a failed node's last moment.
+  // A slight one is a failed node's last moment, and a sequel is the job's next attempt.
+  enum class Kind : std::uint8_t { sure, possible, slight, sequel };
   std::string text;
   Kind kind = Kind::sure;
 };

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <atomic>
+#include <charconv>
 #include <ctime>
 #include <future>
 
@@ -23,26 +24,44 @@ struct Options {
   bool json = false;
 };
 
-// A time ago, such as "12h"; seconds since 1970; or a date and perhaps a time, which is local unless it ends
-// in Z.
+constexpr std::string_view times = "12h, 7d, 2027-01-31 or '2027-01-31 18:00'";
+
+// It is local unless it ends in Z or an offset. A year has four digits, since 08-01-27 could be any of three
+// days.
+std::optional<WallTime> parse_date(const std::string& text) {
+  if (text.find('-') != 4) return std::nullopt;
+  for (const char* format : {"%FT%T", "%F %T", "%FT%R", "%F %R", "%F"}) {
+    std::tm parts{.tm_isdst = -1};
+    const char* rest = ::strptime(text.c_str(), format, &parts);
+    if (rest == nullptr) continue;
+    if (!(std::chrono::year(1900 + parts.tm_year) / (parts.tm_mon + 1) / parts.tm_mday).ok())
+      return std::nullopt;
+    double fraction = 0;
+    if (*rest == '.' && std::string_view(format).ends_with("%T"))
+      rest = std::from_chars(rest, text.data() + text.size(), fraction, std::chars_format::fixed).ptr;
+    const auto and_a_bit = std::chrono::round<WallTime>(fraction * 1s);
+    if (*rest == '\0') return std::mktime(&parts) * 1s + and_a_bit;
+    rest = ::strptime(rest, "%z", &parts);
+    if (rest == nullptr || *rest != '\0' || std::string_view(format) == "%F") return std::nullopt;
+    const auto offset = parts.tm_gmtoff * 1s;
+    return ::timegm(&parts) * 1s - offset + and_a_bit;
+  }
+  return std::nullopt;
+}
+
+// A time ago, such as "12h"; a date; or seconds since 1970. Without "@" those have ten digits, unlike 7 and
+// 20270131.
 std::optional<WallTime> parse_time(const std::string& text) {
-  if (const auto seconds =
-          parse_number<std::uint32_t>(std::string_view(text).substr(text.starts_with('@') ? 1 : 0)))
-    return *seconds * 1s;
+  const bool is_marked = text.starts_with('@');
+  const auto seconds = parse_number<std::uint32_t>(std::string_view(text).substr(is_marked ? 1 : 0));
+  if (seconds && (is_marked || *seconds == 0 || text.size() == 10)) return *seconds * 1s;
   const auto now = std::chrono::floor<WallTime>(std::chrono::system_clock::now().time_since_epoch());
   const auto count = parse_number<std::uint32_t>(std::string_view(text).substr(0, text.size() - 1));
   for (const auto& [letter, unit] :
        {std::pair('s', 1s), {'m', 1min}, {'h', 1h}, {'d', 24h}, {'w', 7 * 24h}}) {
     if (count && text.ends_with(letter)) return std::max<WallTime>(now - *count * unit, {});
   }
-  if (const auto exact = text.ends_with('Z') ? annals::time_in(text) : std::nullopt) return exact;
-  for (const char* format : {"%FT%T", "%F %T", "%FT%R", "%F %R", "%F"}) {
-    std::tm parts{.tm_isdst = -1};
-    const char* end = ::strptime(text.c_str(), format, &parts);
-    if (end != nullptr && std::string_view(end) == "Z") return ::timegm(&parts) * 1s;
-    if (end != nullptr && *end == '\0') return std::mktime(&parts) * 1s;
-  }
-  return std::nullopt;
+  return parse_date(text);
 }
 
 struct Sum {
@@ -234,12 +253,10 @@ int show_usage(const Options& options) try {
 const Command usage(
     "usage", "Show the core-hours that needs have held and used", [](CLI::App& app) -> Action {
       const auto options = std::make_shared<Options>();
-      app.add_option("--since", options->since,
-                     "Count only from then: such as 12h, 7d, 2027-01-31 or '2027-01-31 18:00'")
+      app.add_option("--since", options->since, fmt::format("Count only from then: such as {}", times))
           ->type_name("TIME")
           ->check([](const std::string& text) {
-            return parse_time(text) ? ""
-                                    : "it is not a time, such as 12h, 7d, 2027-01-31 or '2027-01-31 18:00'";
+            return parse_time(text) ? "" : fmt::format("'{:.40}' is not a time, such as {}", text, times);
           });
       app.add_option("--by", options->by, "What each row is. The default is user")
           ->check(CLI::IsMember({"user", "account", "job"}));
