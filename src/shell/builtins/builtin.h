@@ -53,8 +53,9 @@ struct Builtin {
   // Of the Effort of one call, for each operand. 0 if they cost next to nothing, or it takes a few in each
   // step.
   std::uint8_t operand_cost = 8;
-  // What it can change, besides by its output.
-  enum class Reach : std::uint8_t { anything, own_shell } reach = Reach::anything;
+  // What it can change, besides by its output. With `own_process`, that is only what the process goes on to
+  // do, so a need that has run it can still begin again elsewhere.
+  enum class Reach : std::uint8_t { anything, own_process, own_shell } reach = Reach::anything;
 };
 
 const Builtin* find_builtin(std::string_view name);

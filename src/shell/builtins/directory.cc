@@ -131,7 +131,8 @@ Outcome pwd(Invocation& call) {
 }  // namespace
 
 std::span<const Builtin> directory_builtins() {
-  static constexpr auto table = std::to_array<Builtin>({{"cd", cd}, {"pwd", pwd}});
+  using enum Builtin::Reach;
+  static constexpr auto table = std::to_array<Builtin>({{"cd", cd, false, 8, own_process}, {"pwd", pwd}});
   return table;
 }
 

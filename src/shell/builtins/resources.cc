@@ -166,8 +166,10 @@ Outcome times(Invocation& call) {
 }  // namespace
 
 std::span<const Builtin> resource_builtins() {
-  static constexpr auto table =
-      std::to_array<Builtin>({{"umask", umask}, {"ulimit", ulimit}, {"times", times, true}});
+  using enum Builtin::Reach;
+  static constexpr auto table = std::to_array<Builtin>({{"umask", umask, false, 8, own_process},
+                                                        {"ulimit", ulimit, false, 8, own_process},
+                                                        {"times", times, true}});
   return table;
 }
 

@@ -345,6 +345,7 @@ Outcome output(Invocation& call) {
 }  // namespace
 
 std::span<const Builtin> signal_builtins() {
+  using enum Builtin::Reach;
   static constexpr auto table = std::to_array<Builtin>({
       {"trap", trap, true},
       {"kill", kill, false, 0},
@@ -353,7 +354,7 @@ std::span<const Builtin> signal_builtins() {
       {"migrate", migrate},
       {"whereami", whereami},
       {"vpnotice", notice},
-      {"vptmp", local_tmp},
+      {"vptmp", local_tmp, false, 8, own_process},
       {"vpoutput", output},
   });
   return table;

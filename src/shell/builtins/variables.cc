@@ -178,13 +178,13 @@ Outcome getopts(Invocation& call) {
 std::span<const Builtin> variable_builtins() {
   using enum Builtin::Reach;
   static constexpr auto table = std::to_array<Builtin>({
-      {"export", declare, true},
-      {"readonly", declare, true},
+      {"export", declare, true, 8, own_process},
+      {"readonly", declare, true, 8, own_process},
       {"local", local, true, 8, own_shell},
-      {"unset", unset, true},
-      {"set", set, true, 0},
+      {"unset", unset, true, 8, own_process},
+      {"set", set, true, 0, own_process},
       {"shift", shift, true, 8, own_shell},
-      {"getopts", getopts, false, 0},
+      {"getopts", getopts, false, 0, own_process},
   });
   return table;
 }

@@ -1,7 +1,6 @@
 #include "shell/run/commands.h"
 
 #include <algorithm>
-#include <array>
 
 #include "room/room.h"
 #include "shell/builtins/builtin.h"
@@ -77,15 +76,6 @@ void clear_command(Process& process) {
   process.scratch().substitution_status = 0;
 }
 
-// Unless they print, these change only their own shell, so a need that has run them can still begin again.
-bool leaves_no_trace(const Builtin& builtin) {
-  constexpr auto names = std::to_array<std::string_view>(
-      {":",      "[",     "break",   "cd",     "continue", "eval",   "exec",
-       "export", "false", "getopts", "local",  "readonly", "return", "set",
-       "shift",  "test",  "true",    "ulimit", "umask",    "unset",  "vptmp"});
-  return std::ranges::find(names, builtin.name) != names.end();
-}
-
 Flow dispatch(Process& process, const Instruction instruction) {
   const std::vector<Text>& words = process.scratch().words;
   const Builtin* builtin = find_builtin(words.front());
@@ -100,8 +90,7 @@ Flow dispatch(Process& process, const Instruction instruction) {
   if (prefix.length > 0) builtin = find_builtin(words[prefix.length]);
   if (builtin == nullptr) return run_external(process, instruction, prefix);
 
-  if (room::Room& room = process.services.room; room.has_way_back(process.self) && !leaves_no_trace(*builtin))
-    room.close_way_back(process.self);
+  if (builtin->reach == Builtin::Reach::anything) process.services.room.close_way_back(process.self);
   const bool is_special = builtin->is_special && prefix.length == 0;
   if (is_special && instruction.has(Instruction::scoped)) {
     keep_assignments(process,
