@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "agent/agent.h"
+#include "files/digests.h"
 #include "files/file_server.h"
 #include "files/stall_watch.h"
 #include "native/native_agent.h"
@@ -17,7 +18,8 @@ void run_agent(Job job, os::Fd daemon, os::Fd spawner, os::SharedWords users) {
   boost::asio::io_context loop(1);
   agent::Agent self(loop, std::move(job), std::move(daemon),
                     {.spawner = std::move(spawner), .on_end = [] { _exit(0); }});
-  files::FileServer files(self, users);
+  files::share_digests(users.first(users.size() / 8));
+  files::FileServer files(self, users.subspan(users.size() / 8));
   NativeAgent programs(self, files);
   procview::JobProc proc(self, programs.directory());
   files::StallWatch stalls(self, files, [&programs] { return programs.real_threads(); });

@@ -8,12 +8,15 @@
 #include <string>
 
 #include "base/errnos.h"
+#include "os/users_memory.h"
 
 namespace vproc::files {
 
-// A larger file is read only if its size is like another machine's and its time is not.
-inline constexpr std::size_t largest_digested = 1 << 20;
+// It changes whenever the thing does. 0 if that has changed so lately that a second change might not show.
+std::uint64_t settled_version(const struct statx& thing);
 
+// Has them outlast this process. Call it before any other thread runs.
+void share_digests(os::SharedWords words);
 // 0 if it may not be read.
 OrErrno<std::uint64_t> digest_of_file(const std::string& path);
 // 0 unless it is known already. It reads nothing.

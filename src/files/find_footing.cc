@@ -11,6 +11,7 @@
 #include "files/digests.h"
 #include "files/operations.h"
 #include "files/sight.h"
+#include "likeness/marks.h"
 #include "os/mountinfo.h"
 
 namespace vproc::files {
@@ -72,7 +73,7 @@ OrErrno<likeness::Footing> FindFooting::perform() const {
     std::optional<Stamp> program = stamp_of(next, S_IFREG, all, question.job_began_ns);
     if (!program) break;
     const bool is_digested =
-        !program->is_served && (program->size <= largest_digested || question.reads_large_files);
+        !program->is_served && (program->size <= likeness::largest_digested || question.reads_large_files);
     const OrErrno<std::uint64_t> digest = is_digested ? digest_of_file(next) : 0;
     if (!digest) return tl::unexpected(digest.error());
     program->digest = *digest;

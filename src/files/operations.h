@@ -12,6 +12,7 @@
 #include "files/bookmark.h"
 #include "files/descriptor.h"
 #include "files/find_footing.h"
+#include "files/marking.h"
 #include "files/walk.h"
 
 namespace vproc::files {
@@ -53,7 +54,8 @@ struct Tend {        // See local_things.cc.
   static Tend of(local::Request request);
   OrErrno<local::Reply> perform() const;
 };
-using PathOperation = std::variant<Stat, Access, List, Resolve, Load, HomeOf, Tend, Identify, FindFooting>;
+using PathOperation =
+    std::variant<Stat, Access, List, Resolve, Load, HomeOf, Tend, Identify, FindFooting, TakeStock>;
 
 struct Read {
   std::uint64_t limit = 0;

@@ -89,6 +89,12 @@ void RealFiles::find_footing(const Job& job, const likeness::Question& question,
   });
 }
 
+void RealFiles::take_stock(const Job& job, const likeness::Stocktaking& order,
+                           FileCallback<std::vector<likeness::Line>> done) {
+  const auto agent = agents_->of(job, agent::Purpose::frames);
+  ask(job, TakeStock{order}, decoding<std::vector<likeness::Line>>(std::move(done)));
+}
+
 void RealFiles::within(const WorkingFolder& folder, const std::function<void()>& make_call) {
   folder_ = &folder;
   make_call();

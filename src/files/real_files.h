@@ -49,6 +49,8 @@ class RealFiles final : public FileSystem {
   }
 
   void find_footing(const Job& job, const likeness::Question& question, FileCallback<likeness::Footing> done);
+  void take_stock(const Job& job, const likeness::Stocktaking& order,
+                  FileCallback<std::vector<likeness::Line>> done);
 
   bool is_local(std::string_view path) const override { return is_in_local_place(path); }
   std::function<bool(std::string_view)> is_in_local_place = [](std::string_view) { return false; };

@@ -45,6 +45,11 @@ class SharedPaths {
   OrErrno<bool> is_cached(const struct statx& thing, pid_t thread, int fd);
   void refuse(const mounts::Verdict& verdict) const { on_refusal_(verdict.objection); }
 
+  // For WalkMemo: the calls that may have changed the way to a folder, and whether some process may have
+  // another root or other mounts than the agent.
+  std::atomic<std::uint64_t> changes_of_shape = 0;
+  std::atomic<bool> has_other_views = false;
+
   Epoch epoch() const { return Epoch{epoch_.load()}; }
   void begin_epoch() { ++epoch_; }
   bool is_fresh(const struct statx& thing);

@@ -12,7 +12,7 @@
 
 #include "files/digests.h"
 #include "files/mount_table.h"
-#include "files/survey.h"
+#include "likeness/marks.h"
 #include "os/mountinfo.h"
 
 namespace vproc::files {
@@ -112,20 +112,11 @@ class Sight {
     if (seen_.type != S_IFREG) return {};
     seen_.is_runnable = (thing_.stx_mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
     if (question_.file.kind == FileUse::Kind::change) return {};
-    if (last.size > largest_digested && !question_.reads_large_files) return {};
+    if (last.size > likeness::largest_digested && !question_.reads_large_files) return {};
     return digest_of_file(way).map([&](std::uint64_t digest) { last.digest = digest; });
   }
 
-  void survey(const std::string& way) {
-    const auto is_below = [this](const mounts::Mount& mount) {
-      return mount.path != seen_.last.path && mounts::is_at_or_below(mount.path, seen_.last.path);
-    };
-    if (!question_.file.is_deep || std::ranges::none_of(mounts_, is_below))
-      seen_.last.digest = digest_of_folder(way, question_.file.is_deep);
-  }
-
   OrErrno<void> describe_folder(const std::string& way) {
-    if (question_.file.kind == FileUse::Kind::survey && seen_.names_left == 0) survey(way);
     const bool is_listed = question_.file.kind == FileUse::Kind::list && seen_.names_left == 0;
     seen_.is_mount_top = (thing_.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
     seen_.is_bare = !seen_.is_mount_top && access(way.c_str(), R_OK) == 0;

@@ -50,7 +50,7 @@ class Walk {
 
   OrErrno<Reached> run() {
     shared_.mounts().forget_if_changed();
-    OrErrno<void> progress = route_.path.starts_with('/') ? OrErrno<void>() : jump(link_to_folder());
+    OrErrno<void> progress = route_.path.starts_with('/') ? OrErrno<void>() : jump(route_.link_to_folder());
     if (progress) progress = take_up(route_.path);
     way_ = way_ahead();
     std::optional<SharedPaths::Wait> wait;
@@ -61,13 +61,15 @@ class Walk {
     if (!progress && !is_fault_of_path(progress.error())) return tl::unexpected(progress.error());
     Reached reached{.path = destination(),
                     .is_cached = is_cached_,
-
-                    .ends_on_own_disk = is_local_};
+                    .ends_on_own_disk = is_local_,
+                    .is_prompt = is_local_ && is_on_disk_,
+                    .has_more_names = ahead_.size() > 1,
+                    .has_passed_proc = has_passed_proc_};
     if (!is_local_ && !own_links_.empty()) reached.own_way = own_links_.back();
     if (is_local_) {
       reached.own_way = way_;
       reached.own_steps = std::move(own_links_);
-      reached.own_steps.push_back(ahead_.empty() ? path_ : path_ + '/' + ahead_.back());
+      reached.own_steps.push_back(ahead_.empty() ? reached.path : path_ + '/' + ahead_.back());
     }
     if (!progress) return reached;
     reached.type = thing_.stx_mode & std::uint32_t{S_IFMT};
@@ -87,10 +89,6 @@ class Walk {
   }
 
  private:
-  std::string link_to_folder() const {
-    return route_.folder == AT_FDCWD ? "cwd" : fmt::format("fd/{}", route_.folder);
-  }
-
   bool is_nameless() const { return !path_.empty() && !path_.starts_with('/'); }  // As a pipe is.
 
   // If no more links are on the way.
@@ -113,7 +111,7 @@ class Walk {
     ahead_.insert(ahead_.end(), names.rbegin(), names.rend());
     may_leap_ = true;
     if (!path.starts_with('/')) return {};
-    return jump(route_.is_folder_root ? link_to_folder() : "root");
+    return jump(route_.is_folder_root ? route_.link_to_folder() : "root");
   }
 
   // Through one of the thread's links in /proc.
@@ -132,6 +130,7 @@ class Walk {
 
   // /proc is the job's own, and `self` there would mean us. A process leaves it by its own links.
   OrErrno<void> leave_proc() {
+    has_passed_proc_ = true;
     const auto name = [this](std::size_t i) {
       return i < ahead_.size() ? ahead_[ahead_.size() - 1 - i] : "";
     };
@@ -254,7 +253,7 @@ class Walk {
   std::string way_;   // See Reached::own_way.
   std::vector<std::string> own_links_;
   bool has_come_by_name_ = false, is_local_ = true, is_cached_ = false;
-  bool is_on_disk_ = false, needs_no_refresh_ = false, may_leap_ = false;
+  bool is_on_disk_ = false, needs_no_refresh_ = false, may_leap_ = false, has_passed_proc_ = false;
 };
 
 OrErrno<Reached> walk_with_interpreters(SharedPaths& shared, const Route& route, bool may_wait, int depth) {
@@ -278,6 +277,10 @@ OrErrno<Reached> walk_with_interpreters(SharedPaths& shared, const Route& route,
 }
 
 }  // namespace
+
+std::string Route::link_to_folder() const {
+  return folder == AT_FDCWD ? "cwd" : fmt::format("fd/{}", folder);
+}
 
 OrErrno<Reached> walk(SharedPaths& shared, const Route& route) {
   return walk_with_interpreters(shared, route, /*may_wait=*/true, 0);

@@ -3,8 +3,10 @@
 #pragma once
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -32,6 +34,8 @@ struct Route {
   int folder = AT_FDCWD;  // Where a relative path starts.
   bool is_folder_root = false;
   std::optional<Maker> maker;  // A file server may let this user in where it keeps root out.
+
+  std::string link_to_folder() const;  // In the thread's folder of /proc.
 };
 
 struct Reached {
@@ -47,6 +51,11 @@ struct Reached {
   // If so, the names there that decided where: each link, and then the last that was looked up.
   std::vector<std::string> own_steps;
   bool lacks_interpreter = false;
+  bool is_prompt = false;       // It ends on a disk that is worth waiting for.
+  bool has_more_names = false;  // After the last that was looked up.
+  bool has_passed_proc = false;
+  std::optional<OrErrno<struct statx>>
+      status;  // All of the last step's, if the walk has happened to get that.
 };
 
 // It fails only if the call must fail too: with `refused_mount`, for a shortage, or as the server did. A path

@@ -44,6 +44,12 @@ struct Comparer::Remember {
   Footing footing;
 };
 
+struct Comparer::RememberMarks {
+  static constexpr std::string_view name = "ModelsMarks";
+  JobId job;
+  Marks marks;
+};
+
 Comparer::Comparer(const Roster& roster, Timers& timers, Post& post, Kernel& kernel,
                    const FarmsMounts& mounts, ties::Places places, Look look, TagsOf tags_of)
     : roster_(roster),
@@ -56,6 +62,8 @@ Comparer::Comparer(const Roster& roster, Timers& timers, Post& post, Kernel& ker
       tags_of_(std::move(tags_of)) {
   post.on<Ask>([this](Incarnation from, const Ask& ask) { on(from, ask); });
   post.on<Told>([this](Incarnation from, const Told& told) { on(from.node, told); });
+  post.on<RememberMarks>(
+      [this](Incarnation, const RememberMarks& news) { remember(news.job, news.marks, no_node); });
   post.on<Remember>([this](Incarnation, const Remember& news) {
     known_.note(news.job, news.file, news.footing);
     review_timer_.set_within(idle_review_period);
@@ -139,15 +147,31 @@ std::optional<Verdict> Comparer::poll(Vproc& process, const Question& question) 
   return std::nullopt;
 }
 
+NodeId Comparer::node_of_ancestors(const Vproc& process) const {
+  return kernel_.node_of_parent(kernel_.eldest_ancestor_here(process));
+}
+
+NodeId Comparer::source_of_marks(const Vproc& process, bool is_for_tags) const {
+  if (!is_for_tags && is_model_for(process.job())) return roster_.here();
+  const Member* source = is_for_tags ? first_with(tags_that_count(process))
+                                     : choose_model(process.job(), node_of_ancestors(process));
+  return source != nullptr && roster_.is_up(source->node) ? source->node : roster_.here();
+}
+
+void Comparer::remember(JobId job, const Marks& marks, NodeId ancestors) {
+  known_.note(job, marks);
+  review_timer_.set_within(idle_review_period);
+  if (roster_.is_up(ancestors)) post_.send(ancestors, RememberMarks{job, marks});
+}
+
 // Null if this node must stand in.
-const Member* Comparer::choose_model(const Inquiry& inquiry) const {
-  const Job& job = inquiry.job;
+const Member* Comparer::choose_model(const Job& job, NodeId ancestors) const {
   if (const NodeId heard = roster_.peer_on(job.home, job.id.number); heard != no_node)
     return roster_.find(heard);
   for (const Member& member : roster_.view().members) {
     if (member.is_open() && member.machine == job.home) return &member;
   }
-  return roster_.is_on_this_machine(inquiry.ancestors) ? nullptr : roster_.find(inquiry.ancestors);
+  return roster_.is_on_this_machine(ancestors) ? nullptr : roster_.find(ancestors);
 }
 
 const Member* Comparer::first_with(const Tags& tags) const {
@@ -170,8 +194,7 @@ Comparer::Key Comparer::inquire(const Vproc& process, Question question) {
   question.tags = tags_that_count(process);
   Key key{process.job().id, encode(question)};
   if (!findings_.contains(key) && !inquiries_.contains(key)) {
-    inquiries_[key] = {process.job(), question,
-                       kernel_.node_of_parent(kernel_.eldest_ancestor_here(process))};
+    inquiries_[key] = {process.job(), question, node_of_ancestors(process)};
     review_timer_.set_within(review_period);
     find(process.job(), question, std::bind_front(&Comparer::on_looked, this, key));
   }
@@ -194,8 +217,6 @@ void Comparer::on_looked(const Key& key, OrErrno<Footing> here) {
                            ? here->file.last.is_own || is_plainly_served(question.file, here->file)
                            : inquiry.is_folder_sure && question.command.empty();
   inquiry.here = std::move(*here);
-  if (question.file.is_deep && inquiry.here->file.last.digest == 0)
-    return conclude(key, {Verdict::Kind::differs});
   if (is_sure && !is_in_own_tmp(question)) return conclude(key, {});
   if (is_model_for(inquiry.job)) inquiry.source = Source::holder_of_mount;
   ask(key);
@@ -218,7 +239,7 @@ void Comparer::ask(const Key& key) {
 
 void Comparer::ask_model(const Key& key) {
   Inquiry& inquiry = inquiries_.at(key);
-  const Member* model = choose_model(inquiry);
+  const Member* model = choose_model(inquiry.job, inquiry.ancestors);
   const FileUse& file = inquiry.question.file;
   const Footing as_known = known_.as_on_model(key.first, file, *inquiry.here);
   if (model == nullptr) return judge(key, as_known, no_node);
@@ -242,7 +263,6 @@ void Comparer::ask_holder_of_mount(const Key& key) {
   Inquiry& inquiry = inquiries_.at(key);
   const NodeId holder = holder_of_lacked_mount(inquiry);
   if (holder == no_node) return conclude(key, {});
-  if (inquiry.question.file.kind == FileUse::Kind::survey) return conclude(key, {Verdict::Kind::differs});
   inquiry.here->is_very_folder = false;  // The job may have been submitted in the bare folder.
   if (roster_.is_up(holder) && !roster_.is_on_this_machine(holder)) send_question(inquiry, holder);
 }
@@ -287,7 +307,6 @@ void Comparer::judge(const Key& key, const Footing& model, NodeId its_node) {
     return turn_to(key, Source::first_with_tags);
   if (!lack && inquiry.source != Source::holder_of_mount) return turn_to(key, Source::holder_of_mount);
   if (!lack) return conclude(key, {});
-  if (inquiry.question.file.kind == FileUse::Kind::survey) return conclude(key, {Verdict::Kind::differs});
   if (needs_digests(*inquiry.here, model) && !std::exchange(inquiry.reads_large_files, true)) {
     Question question = inquiry.question;
     question.reads_large_files = true;

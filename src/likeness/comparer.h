@@ -46,10 +46,17 @@ class Comparer {
   // The same for a process that asks again when it is woken.
   std::optional<Verdict> poll(Vproc& process, const Question& question);
 
+  // For the MarkExchange.
+  NodeId node_of_ancestors(const Vproc& process) const;
+  NodeId source_of_marks(const Vproc& process, bool is_for_tags) const;  // It may be this one.
+  void remember(JobId job, const Marks& marks, NodeId ancestors);        // They are the model's.
+  const KnownPrograms& known() const { return known_; }
+
  private:
   struct Ask;
   struct Told;
   struct Remember;
+  struct RememberMarks;
   using Key = std::pair<JobId, std::string>;                                     // With the encoded question.
   enum class Source : std::uint8_t { model, first_with_tags, holder_of_mount };  // In the order of asking.
   struct Inquiry {
@@ -82,7 +89,7 @@ class Comparer {
   bool is_in_own_tmp(const Question& question) const;
   bool is_needless(const Job& job, const Question& question) const;
   void find(const Job& job, Question question, std::function<void(OrErrno<Footing>)> done);
-  const Member* choose_model(const Inquiry& inquiry) const;
+  const Member* choose_model(const Job& job, NodeId ancestors) const;
   const Member* first_with(const Tags& tags) const;
   NodeId holder_of_lacked_mount(const Inquiry& inquiry) const;
   Key inquire(const Vproc& process, Question question);

@@ -13,13 +13,10 @@ struct FileUse {
     list,
     change,
     run,
-    survey,  // No use, but a short cut: if the folder is alike, so is each name in it. Otherwise nothing
-             // follows.
   };
   std::string path;  // Absolute, and with its links still in it.
   Kind kind = Kind::read;
   bool follows_last = true;
-  bool is_deep = false;  // Of a survey: it covers the folders below too.
 
   auto operator<=>(const FileUse&) const = default;
 };

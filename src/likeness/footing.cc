@@ -75,7 +75,6 @@ bool is_matter_of_tags(const Question& question, const Footing& here, const Foot
     if (model.file.last.is_served || here.file.place == model.file.place) return false;
     if (model.file.names_left != 0) return true;
     // A folder that both have may hold more on a machine with those tags.
-    if (question.file.kind == FileUse::Kind::survey) return !difference(question, here, model);
     return question.file.kind == FileUse::Kind::list && here.file.last.path == model.file.last.path &&
            here.file.entries > model.file.entries;
   }
@@ -91,10 +90,7 @@ bool depends_on_mount(const Question& question, const Footing& here, std::string
   };
   if (question.is_about_file()) {
     const Stamp& found = here.file.last;
-    const bool is_above =
-        question.file.kind == FileUse::Kind::survey && mounts::is_at_or_below(mount, found.path);
-    return !found.is_served &&
-           (is_above || is_inside(found.path + '/' + question.file.path.substr(here.file.length)));
+    return !found.is_served && is_inside(found.path + '/' + question.file.path.substr(here.file.length));
   }
   if (!has_sure_folder(here) && is_inside(question.folder.path)) return true;
   if (question.command.find('/') != std::string::npos) return is_inside(question.command);

@@ -10,13 +10,15 @@ constexpr Duration review_period = 100ms;
 }  // namespace
 
 Likeness::Likeness(Roster& roster, Timers& timers, Post& post, Kernel& kernel, room::Room& room,
-                   FileSystem& files, ties::Places places, Comparer::Look look)
+                   FileSystem& files, ties::Places places, Comparer::Look look,
+                   MarkExchange::TakeStock take_stock)
     : roster_(roster),
       kernel_(kernel),
       room_(room),
       farms_mounts_(roster, timers, post),
       comparer_(roster, timers, post, kernel, farms_mounts_, std::move(places), std::move(look),
                 std::bind_front(&Likeness::tags_of, this)),
+      marks_(roster, timers, post, comparer_, farms_mounts_, std::move(take_stock)),
       own_mounts_(timers, kernel),
       lock_witnesses_(roster, timers, post, files),
       review_timer_(timers, [this] { review(); }) {}

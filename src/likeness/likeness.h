@@ -4,6 +4,7 @@
 
 #include "likeness/comparer.h"
 #include "likeness/lock_witnesses.h"
+#include "likeness/mark_exchange.h"
 #include "likeness/own_mounts.h"
 #include "room/room.h"
 
@@ -12,9 +13,10 @@ namespace vproc::likeness {
 class Likeness {
  public:
   Likeness(Roster& roster, Timers& timers, Post& post, Kernel& kernel, room::Room& room, FileSystem& files,
-           ties::Places places, Comparer::Look look);
+           ties::Places places, Comparer::Look look, MarkExchange::TakeStock take_stock);
 
   Comparer& comparer() { return comparer_; }
+  MarkExchange& marks() { return marks_; }
   FarmsMounts& farms_mounts() { return farms_mounts_; }
   OwnMounts& own_mounts() { return own_mounts_; }
   LockWitnesses& lock_witnesses() { return lock_witnesses_; }
@@ -44,6 +46,7 @@ class Likeness {
   room::Room& room_;
   FarmsMounts farms_mounts_;
   Comparer comparer_;
+  MarkExchange marks_;
   OwnMounts own_mounts_;
   LockWitnesses lock_witnesses_;
   std::map<Pid, Trip> trips_;

@@ -40,12 +40,6 @@ bool has_more(const FileUse& use, const Sighting& one, const Sighting& other) {
   return decides_call && !may_be_lacking(ties::normal_path(use.path)) && !may_be_lacking(one.last.path);
 }
 
-// The distribution's folders list all its packages, most of which no frame uses.
-bool is_listing_compared(std::string_view path) {
-  return path != "/" && !may_be_lacking(path) && !mounts::is_at_or_below(path, "/usr") &&
-         !mounts::is_at_or_below(path, "/etc");
-}
-
 Difference difference_in_thing(const FileUse& use, const Sighting& here, const Sighting& model) {
   if (here.last.path != model.last.path) return other_link(here, model);
   const bool has_bytes = here.type == S_IFREG || here.type == S_IFLNK;
@@ -58,19 +52,11 @@ Difference difference_in_thing(const FileUse& use, const Sighting& here, const S
   return std::nullopt;
 }
 
-bool passes_survey(const FileUse& use, const Sighting& here, const Sighting& model) {
-  if (here.inodes.empty() || model.inodes.empty() || here.last.is_served || model.last.is_served)
-    return false;
-  if (!use.is_deep && is_machines_own(here.last.path)) return !here.is_bare;
-  return here.last.path == model.last.path && here.last.digest != 0 && here.last.digest == model.last.digest;
-}
-
 }  // namespace
 
 bool has_same_bytes(const Stamp& here, const Stamp& model) {
-  if (here.size != model.size) return false;
   if (here.digest != 0 && model.digest != 0) return here.digest == model.digest;
-  return here.modified_ns == model.modified_ns;
+  return here.size == model.size && here.modified_ns == model.modified_ns;
 }
 
 bool is_compared(std::string_view path, const ties::Places& places) {
@@ -114,6 +100,12 @@ bool may_be_lacking(std::string_view path) {
   return ties::matches_any(path, caches) || is_kept_by_each_machine(path);
 }
 
+// The distribution's folders list all its packages, most of which no frame uses.
+bool is_listing_compared(std::string_view path) {
+  return path != "/" && !may_be_lacking(path) && !mounts::is_at_or_below(path, "/usr") &&
+         !mounts::is_at_or_below(path, "/etc");
+}
+
 bool is_plainly_served(const FileUse& use, const Sighting& here) {
   return here.last.is_served && here.last.path == ties::normal_path(use.path.substr(0, here.length));
 }
@@ -121,8 +113,6 @@ bool is_plainly_served(const FileUse& use, const Sighting& here) {
 // What has changed here since the job began may be the job's own doing, which it must go on seeing. An
 // upgrade at that time would reach a job on one machine too.
 Difference difference(const FileUse& use, const Sighting& here, const Sighting& model) {
-  if (use.kind == Kind::survey)
-    return passes_survey(use, here, model) ? std::nullopt : Difference("may differ");
   if (here.inodes.empty() || model.inodes.empty() || here.last.is_own || model.last.is_own)
     return std::nullopt;
   if (model.last.is_served) return difference_from_mount(use, here, model);

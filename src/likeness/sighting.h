@@ -49,6 +49,7 @@ bool is_machines_own(std::string_view path);
 bool is_kept_by_each_machine(std::string_view path);
 // The same, or what may be a cache. One machine may lack that, but may not have other bytes in it.
 bool may_be_lacking(std::string_view path);
+bool is_listing_compared(std::string_view path);
 // Whether it is on a file server whatever another machine has.
 bool is_plainly_served(const FileUse& use, const Sighting& here);
 // How a machine fails to give what `model` does: the end of a sentence that begins with its name.

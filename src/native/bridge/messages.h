@@ -15,6 +15,7 @@
 #include "base/timers.h"
 #include "files/protocol.h"
 #include "likeness/file_use.h"
+#include "likeness/marks.h"
 #include "streams/launcher.h"
 #include "streams/terminal.h"
 #include "ties/places.h"
@@ -379,6 +380,7 @@ struct Start {
   bool has_way_back = false;   // To the queue. If this machine cannot start it, the agent says CouldNotStart.
   std::optional<Alarm> alarm;  // That a managed process had.
   bool is_model = false;       // As in Compared.
+  std::set<std::string> tags;  // As in FileCompared.
   // These are the same in every Start.
   std::optional<ties::Places> places;
   bool may_copy_ahead = false;
@@ -439,6 +441,17 @@ struct FileCompared {
   Outcome outcome = Outcome::alike;
   bool is_model = false;       // As in Compared.
   std::set<std::string> tags;  // The outcome holds for all processes that are given the same.
+};
+
+// A process has one of these under way at a time: see likeness/mark_exchange.h.
+struct WantMarks {
+  Key process = 0;
+  likeness::MarksWanted wanted;
+};
+struct MarksGiven {
+  Key process = 0;
+  bool is_for_tags = false;
+  likeness::Marks marks;
 };
 
 // The agent has locked a file of its own making: see likeness/lock_witnesses.h.

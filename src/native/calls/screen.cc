@@ -6,6 +6,7 @@
 #include <sys/un.h>
 
 #include "files/folder_name.h"
+#include "files/walk_memo.h"
 #include "native/calls/calls.h"
 #include "native/process/process.h"
 #include "native/trace/light_calls.h"
@@ -165,14 +166,20 @@ Task keep_removed_file(Syscall& call) {
   if (kept) call.process.services().removed_files.add(std::move(*kept));
 }
 
+// False if another machine may have renamed it.
+bool has_true_directory(files::SharedPaths& shared, pid_t tid) {
+  const auto verdict =
+      files::glance(AT_FDCWD, procfs::path(tid, "cwd").c_str()).and_then([&](const struct statx& folder) {
+        return shared.mounts().verdict_on(folder, tid);
+      });
+  return verdict && !verdict->keeps_pages;
+}
+
 // A program that is executed may be started again elsewhere, in the folder that has the present one's path.
 Task renew_directory(Syscall& call) {
   const auto shared = call.process.services().shared_paths();
   const std::string link = procfs::path(call.tracee.tid(), "cwd");
-  const auto verdict = files::glance(AT_FDCWD, link.c_str()).and_then([&](const struct statx& folder) {
-    return shared->mounts().verdict_on(folder, call.tracee.tid());
-  });
-  if (verdict && !verdict->keeps_pages) co_return;
+  if (has_true_directory(*shared, call.tracee.tid())) co_return;
   const auto renew = [shared, link] { return files::renew_name(*shared, RealFd::open(link, O_PATH).get()); };
   OrErrno<void> renewed;
   co_await on_thread(call, link, renew, renewed);
@@ -223,7 +230,8 @@ void release_removed_file(const Syscall& call) {
 }
 
 // Whether `screen` would only let the call go on. For a thread that has borrowed a listener.
-bool passes_at_once(Regulars& regulars, files::SharedPaths& shared, pid_t tid, const Registers& call) {
+bool passes_at_once(Regulars& regulars, files::SharedPaths& shared, files::WalkMemo& memo, pid_t tid,
+                    const Registers& call) {
   const PathCall* known = find_path_call(call.call());
   if (known == nullptr || known->paths().size() != 1 || !is_light_call(call)) return false;
   const PathArgument& given = known->paths().front();
@@ -231,7 +239,7 @@ bool passes_at_once(Regulars& regulars, files::SharedPaths& shared, pid_t tid, c
   std::string path = string_read_by(std::bind_front(read_memory, tid), call.arg(given.path));
   if (path.empty()) return false;
   const Route route = route_in(call, tid, given, std::move(path), how);
-  const OrErrno<files::Reached> reached = files::walk_at_once(shared, route);
+  const OrErrno<files::Reached> reached = memo.walk(shared, route);
   const likeness::FileUse::Kind kind = kind_of_use(call, route, how);
   if (!reached) return false;
   const bool may_remove = !how && kind == likeness::FileUse::Kind::change;
@@ -257,15 +265,29 @@ void offer_listener(const Syscall& call) {
   services.regulars->admit(call.tracee.tid(), call.self.key());
   services.tracer().listeners().offer_to_lend(
       call.tracee.last_stop().question,
-      [regulars = services.regulars, shared = services.shared_paths()](pid_t tid, const Registers& asked) {
-        return asked.call() == SYS_mmap ? maps_at_once(*shared, tid, asked)
-                                        : passes_at_once(*regulars, *shared, tid, asked);
+      [regulars = services.regulars, shared = services.shared_paths(), memo = files::WalkMemo()](
+          pid_t tid, const Registers& asked) mutable {
+        switch (asked.call()) {
+          case SYS_mmap: return maps_at_once(*shared, tid, asked);
+          case SYS_getcwd: return has_true_directory(*shared, tid);
+          default: return passes_at_once(*regulars, *shared, memo, tid, asked);
+        }
       });
+}
+
+void note_change_of_ways(const Syscall& call) {
+  constexpr std::array of_shape{SYS_rename,    SYS_renameat, SYS_renameat2, SYS_symlink,
+                                SYS_symlinkat, SYS_link,     SYS_linkat};
+  constexpr std::array of_view{SYS_chroot, SYS_mount, SYS_move_mount, SYS_umount2};
+  files::SharedPaths& shared = *call.process.services().shared_paths();
+  if (std::ranges::count(of_shape, call.number()) != 0) ++shared.changes_of_shape;
+  if (std::ranges::count(of_view, call.number()) != 0) shared.has_other_views = true;
 }
 
 }  // namespace
 
 Task screen(Syscall& call, Task (*handler)(Syscall&)) {
+  note_change_of_ways(call);
   bool opens_shared_file = false;
   if (const PathCall* known = find_path_call(call.number())) {
     const std::optional<open_how> how = opening_of(call);

@@ -134,6 +134,7 @@ void StandIn::send_start(Image image) {
                       std::move(image.origin)};
   likeness::Likeness* likeness = services_->hooks.likeness;
   start.is_model = likeness == nullptr || likeness->comparer().is_beyond_doubt(self_->job());
+  if (!start.is_model) start.tags = likeness->comparer().tags_that_count(*self_);
   std::map<Stream, std::uint64_t> numbers;
   for (std::size_t i = 0; i < image.streams.size(); ++i) numbers[image.streams[i]] = i + 1;
   // A call that was set aside alone knows how far it has got, so its stream must not be lent.
@@ -582,6 +583,18 @@ void StandIn::on(const bridge::CompareFile& question) {
     link->send(bridge::FileCompared{question.process, question.use, outcome, false, tags});
   };
   likeness->comparer().compare(*self_, likeness::Question::about(question.use), answer);
+}
+
+void StandIn::on(const bridge::WantMarks& question) {
+  likeness::Likeness* likeness = services_->hooks.likeness;
+  if (likeness == nullptr || !marks_wanted_.expired() || question.wanted.item.path.size() > PATH_MAX)
+    return agent_->reject("too many questions about files");
+  const auto asker = std::make_shared<std::weak_ptr<agent::AgentLink>>(agent_->link().weak_from_this());
+  marks_wanted_ = asker;
+  likeness->marks().fetch(*self_, question.wanted, [asker, question](const likeness::Marks& marks) {
+    if (const auto link = asker->lock())
+      link->send(bridge::MarksGiven{question.process, question.wanted.is_for_tags, marks});
+  });
 }
 
 // An honest agent has given the status already.

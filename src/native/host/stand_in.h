@@ -75,6 +75,7 @@ class StandIn final : public Pproc {
   void on(bridge::Note note);
   void on(const bridge::Compare& question);
   void on(const bridge::CompareFile& question);
+  void on(const bridge::WantMarks& question);
   void on(const bridge::Halted& halted);
   void on(const bridge::Finished& finished);
   void on(bridge::MoveReply reply);
@@ -180,6 +181,7 @@ class StandIn final : public Pproc {
   bool awaits_result_ = false;
   bool is_being_placed_ = false;
   std::shared_ptr<void> file_comparisons_ = std::make_shared<int>();  // Each that is under way has a copy.
+  std::weak_ptr<void> marks_wanted_;                                  // While they are being fetched.
   std::weak_ptr<void> comparison_;  // Lives until the agent has been answered.
   // A move that bridge::VisitHome began. Its refusal is kept until the agent next asks.
   struct Visit {

@@ -1,12 +1,12 @@
 #include "native/process/file_comparisons.h"
 
+#include "files/marking.h"
 #include "native/process/services.h"
 
 namespace vproc::native {
 namespace {
 
 constexpr Duration verdicts_life = 5s, expiry_period = 1s;
-constexpr std::size_t most_folders = 1 << 16;
 
 likeness::FileUse as_use(const bridge::Compare& execution) {
   return {execution.path + '\0' + execution.directory + '\0' + execution.logical_directory,
@@ -18,6 +18,7 @@ likeness::FileUse as_use(const bridge::Compare& execution) {
 FileComparisons::FileComparisons(Services& services)
     : services_(services), expiry_timer_(services.timers, [this] { forget_old_verdicts(); }) {
   services.agent.channel().on<bridge::FileCompared>(std::bind_front(&FileComparisons::on, this));
+  services.agent.channel().on<bridge::MarksGiven>(std::bind_front(&FileComparisons::take_marks, this));
 }
 
 FileComparisons::Outcome FileComparisons::known(bridge::Key process, const likeness::FileUse& use) const {
@@ -25,26 +26,70 @@ FileComparisons::Outcome FileComparisons::known(bridge::Key process, const liken
   const std::scoped_lock lock(mutex_);
   const auto its = verdicts_for_.find(process);
   if (its == verdicts_for_.end()) return Outcome::unknown;
-  const auto verdict = its->second->find(use);
-  return verdict != its->second->end() ? verdict->second.outcome : Outcome::unknown;
+  const auto verdict = its->second->uses.find(use);
+  return verdict != its->second->uses.end() ? verdict->second.outcome : Outcome::unknown;
 }
 
-bool FileComparisons::is_surveyed(bridge::Key process, std::string_view path, bool is_listed) const {
-  likeness::FileUse survey{std::string(is_listed ? path : ties::folder_of(path)),
-                           likeness::FileUse::Kind::survey};
-  if (known(process, {survey.path.empty() ? "/" : survey.path, survey.kind}) == Outcome::alike) return true;
-  for (survey.is_deep = true; !survey.path.empty(); survey.path.resize(survey.path.rfind('/'))) {
-    if (known(process, survey) == Outcome::alike) return true;
-  }
-  return false;
+FileComparisons::Marks& FileComparisons::Verdicts::marks_for(likeness::ItemKey item) {
+  if (!has_tags) return models_marks;
+  const auto models = models_marks.find(item);
+  return models != models_marks.end() && models->second.mark == likeness::mark_of_nothing ? marks_for_tags
+                                                                                          : models_marks;
 }
 
-std::optional<std::string> FileComparisons::tree_worth_surveying(std::string_view path) {
-  for (std::string_view tree = ties::folder_of(path); !ties::folder_of(tree).empty();
-       tree = ties::folder_of(tree)) {
-    if (++questions_below_[std::string(tree)] % questions_before_deep_survey == 0) return std::string(tree);
+likeness::Match FileComparisons::match(bridge::Key process, const likeness::Way& way,
+                                       const files::Reached& walked) const {
+  const std::scoped_lock lock(mutex_);
+  const auto its = verdicts_for_.find(process);
+  if (its == verdicts_for_.end()) return {};
+  const auto compare = [&](likeness::Item item) -> likeness::Match {
+    const likeness::ItemKey key = item.key();
+    Marks& marks = its->second->marks_for(key);
+    const auto found = marks.find(key);
+    if (found == marks.end()) return {.wanted = std::move(item)};
+    auto& [mark, is_same] = found->second;
+    if (!is_same)
+      is_same = mark != likeness::no_mark &&
+                (item.facet == likeness::Facet::disk || files::mark_of(item, walked) == mark);
+    return {*is_same};
+  };
+  return likeness::match(way, std::cref(compare), [this](const std::string& path) {
+    return files::has_changed_since(path, services_.agent.job().began_ns);
+  });
+}
+
+void FileComparisons::fetch_marks(bridge::Key process, const likeness::Item& item) {
+  using likeness::Inventory;
+  const std::scoped_lock lock(mutex_);
+  Verdicts& verdicts = *verdicts_for_.at(process);
+  if (!fetchers_.try_emplace(process, &verdicts).second) return;
+  verdicts.reach = std::clamp(2 * verdicts.reach, Inventory::least_reach, Inventory::most_reach);
+  const bool is_for_tags = &verdicts.marks_for(item.key()) == &verdicts.marks_for_tags;
+  services_.daemon.tell(bridge::WantMarks{process, {item, verdicts.reach, is_for_tags}});
+}
+
+void FileComparisons::take_marks(const bridge::MarksGiven& answer) {
+  const std::scoped_lock lock(mutex_);
+  const auto fetcher = fetchers_.extract(answer.process);
+  if (!fetcher) return;
+  Verdicts& verdicts = *fetcher.mapped();
+  if (verdicts.marks_good_until == Instant{})
+    verdicts.marks_good_until = std::chrono::steady_clock::now() + verdicts_life;
+  Marks& marks = answer.is_for_tags ? verdicts.marks_for_tags : verdicts.models_marks;
+  for (const auto& [item, mark] : answer.marks) {
+    if (Fetched& fetched = marks[item]; fetched.mark != mark) fetched = {mark};
   }
-  return std::nullopt;
+  expiry_timer_.set_within(expiry_period);
+  services_.wake(answer.process);
+}
+
+FileComparisons::Verdicts& FileComparisons::verdicts_by(const std::set<std::string>& tags) {
+  return verdicts_.try_emplace(tags, Verdicts{!tags.empty()}).first->second;
+}
+
+void FileComparisons::note_start(bridge::Key process, const std::set<std::string>& tags) {
+  const std::scoped_lock lock(mutex_);
+  verdicts_for_[process] = &verdicts_by(tags);
 }
 
 bool FileComparisons::is_alike(const bridge::Compare& execution) const {
@@ -55,7 +100,7 @@ void FileComparisons::note_alike(const bridge::Compare& execution) {
   const std::scoped_lock lock(mutex_);
   const auto its = verdicts_for_.find(execution.process);
   if (its == verdicts_for_.end()) return;
-  (*its->second)[as_use(execution)] = {Outcome::alike, services_.timers.now() + verdicts_life};
+  its->second->uses[as_use(execution)] = {Outcome::alike, services_.timers.now() + verdicts_life};
   expiry_timer_.set_within(expiry_period);
 }
 
@@ -70,9 +115,9 @@ std::optional<FileComparisons::Outcome> FileComparisons::poll(const bridge::Comp
 void FileComparisons::on(const bridge::FileCompared& answer) {
   const std::scoped_lock lock(mutex_);
   services_.note_if_on_model(answer.is_model);
-  Verdicts& verdicts = verdicts_[answer.tags];
+  Verdicts& verdicts = verdicts_by(answer.tags);
   if (answer.outcome != Outcome::unknown)
-    verdicts[answer.use] = {answer.outcome, services_.timers.now() + verdicts_life};
+    verdicts.uses[answer.use] = {answer.outcome, services_.timers.now() + verdicts_life};
   expiry_timer_.set_within(expiry_period);
   if (const auto asked = questions_.find(answer.process); asked != questions_.end()) {
     asked->second.erase(answer.use);
@@ -90,6 +135,7 @@ void FileComparisons::note_fork(bridge::Key parent, bridge::Key child) {
 void FileComparisons::forget(bridge::Key process) {
   const std::scoped_lock lock(mutex_);
   questions_.erase(process);
+  fetchers_.erase(process);
   verdicts_for_.erase(process);
 }
 
@@ -97,12 +143,12 @@ void FileComparisons::forget_old_verdicts() {
   const std::scoped_lock lock(mutex_);
   std::size_t left = 0;
   for (auto& [tags, verdicts] : verdicts_) {
-    std::erase_if(verdicts,
+    std::erase_if(verdicts.uses,
                   [this](const auto& entry) { return entry.second.until <= services_.timers.now(); });
-    left += verdicts.size();
+    if (verdicts.marks_good_until <= services_.timers.now())
+      verdicts = {verdicts.has_tags, std::move(verdicts.uses)};
+    left += verdicts.uses.size() + verdicts.models_marks.size() + verdicts.marks_for_tags.size();
   }
-  if (left == 0 || uses_.size() > most_folders) uses_.clear();
-  if (left == 0 || questions_below_.size() > most_folders) questions_below_.clear();
   if (left != 0) expiry_timer_.set(expiry_period);
 }
 

@@ -1,6 +1,8 @@
 // What the daemon has said of the paths that this agent's programs use: see likeness/sighting.h.
-// Any thread may call `known` and `is_surveyed`.
+// Any thread may call `known` and `match`.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include <map>
 #include <mutex>
@@ -8,6 +10,7 @@
 #include <set>
 
 #include "base/timers.h"
+#include "files/walk.h"
 #include "native/bridge/messages.h"
 
 namespace vproc::native {
@@ -21,38 +24,52 @@ class FileComparisons {
   explicit FileComparisons(Services& services);
 
   Outcome known(bridge::Key process, const likeness::FileUse& use) const;
-  // Counts a use of a name in that folder. A survey costs more than one question.
-  bool is_worth_surveying(const std::string& folder) { return ++uses_[folder] > uses_before_survey; }
-  // Whether a survey has shown that name to be alike. A folder's names need `is_listed`.
-  bool is_surveyed(bridge::Key process, std::string_view path, bool is_listed) const;
-  // Counts a question about that path. Gives the folder above it, if any, that is now worth a deep survey.
-  std::optional<std::string> tree_worth_surveying(std::string_view path);
+  // By the marks that have been fetched. It may read a small file on the machine's own disk.
+  likeness::Match match(bridge::Key process, const likeness::Way& way, const files::Reached& walked) const;
+  // Unless the process awaits some already. It is woken when they have come.
+  void fetch_marks(bridge::Key process, const likeness::Item& item);
+  bool awaits_marks(bridge::Key process) const { return fetchers_.contains(process); }
   // An execution that was alike needs no question for as long as any verdict lasts.
   bool is_alike(const bridge::Compare& execution) const;
   void note_alike(const bridge::Compare& execution);
   // Empty if it has had to ask the daemon. The process is woken once that is no longer awaited.
   std::optional<Outcome> poll(const bridge::CompareFile& question);
   bool is_awaited(const bridge::CompareFile& question) const;
+  void note_start(bridge::Key process, const std::set<std::string>& tags);
   void note_fork(bridge::Key parent, bridge::Key child);
   void forget(bridge::Key process);
 
  private:
-  static constexpr int uses_before_survey = 2, questions_before_deep_survey = 8;
   struct Verdict {
     Outcome outcome;
     Instant until;
   };
 
-  using Verdicts = std::map<likeness::FileUse, Verdict>;
+  struct Fetched {
+    likeness::Mark mark = likeness::no_mark;
+    std::optional<bool> is_same;  // As this machine's.
+  };
+  using Marks = absl::flat_hash_map<likeness::ItemKey, Fetched>;
+  struct Verdicts {
+    bool has_tags = false;
+    std::map<likeness::FileUse, Verdict> uses;
+    Marks models_marks, marks_for_tags;
+    Instant marks_good_until;
+    std::uint32_t reach = 0;  // Of the last question. It doubles with each.
+
+    Marks& marks_for(likeness::ItemKey item);
+  };
 
   void on(const bridge::FileCompared& answer);
+  void take_marks(const bridge::MarksGiven& answer);
+  Verdicts& verdicts_by(const std::set<std::string>& tags);
   void forget_old_verdicts();
 
   Services& services_;
   mutable std::mutex mutex_;                            // Guards the next two.
   std::map<std::set<std::string>, Verdicts> verdicts_;  // By FileCompared::tags.
-  std::map<bridge::Key, Verdicts*> verdicts_for_;       // Once the process has had an answer.
-  std::map<std::string, int> uses_, questions_below_;
+  std::map<bridge::Key, Verdicts*> verdicts_for_;       // Once the process's tags are known.
+  std::map<bridge::Key, Verdicts*> fetchers_;
   std::map<bridge::Key, std::set<likeness::FileUse>> questions_;
   Timer expiry_timer_;
 };

@@ -55,6 +55,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
   channel.on_urgent<bridge::Start>([this](bridge::Start start) {
     if (!places) places = std::move(start.places);
     note_if_on_model(start.is_model);
+    if (!start.is_model) file_comparisons.note_start(start.process, start.tags);
     may_copy_ahead = start.may_copy_ahead;
     auto& process = vprocs_[start.process];
     if (!process) process = std::make_unique<RemoteVproc>(*this, start.process);

@@ -22,7 +22,7 @@ constexpr unsigned long wake_on_same_processor = 1;         // SECCOMP_USER_NOTI
 constexpr unsigned repeats_to_share = 2;  // A processor.
 constexpr int offers_before_loan = 24, most_borrowers = 8;
 // A question that is passed on costs more than one that is let go on saves.
-constexpr int most_credit = 32, cost_of_passing_on = 2;
+constexpr int most_credit = 256, cost_of_passing_on = 2;
 constexpr std::chrono::milliseconds idle_loan = 50ms, stuck_loan = 10ms;
 
 struct Loan {

@@ -25,3 +25,5 @@ for program in script wrapper current/launcher; do
 	seen="$program: $seen"
 	expect 0 'new new new new'
 done
+try job 30 on 1 vp run --place here -c 'migrate 2; env /opt/current/launcher'
+expect 0 new
