@@ -58,7 +58,7 @@ struct Streams::Parts {
         unlocks(timers, core, holdings),
         spare_outputs(timers, post, files,
                       [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }),
-        sole_holders(roster, timers, post, homes, handover),
+        sole_holders(roster, timers, post, homes, holdings, handover),
         new_openings(timers, files, homes, descriptions) {
     homes.backlogs = &queues;
     homes.hooks = &hooks;
@@ -70,6 +70,7 @@ struct Streams::Parts {
     homes.deputies().on_failed_flush = [&core](JobId job, int error) {
       core.add_notice(job, refusal_of_bytes(error));
     };
+    deferral.on_frames_far_write = std::bind_front(&SoleHolders::note_far_write, &sole_holders);
     deferral.debt_of_write = [this](Vproc& writer, const Description& stream) {
       return debt_of_act(writer.job().id, &writer, &stream);
     };
@@ -288,8 +289,13 @@ std::vector<int> Streams::read_ends_in_doubt(JobId job) const {
   return parts_->descriptions.read_ends_in_doubt(job);
 }
 
-void Streams::ask_for_file(const Stream& file) {
-  if (home_of_file(file) != no_node) parts_->sole_holders.ask_for(std::static_pointer_cast<Holding>(file));
+bool Streams::fetch_own_files(std::span<const Stream> streams) {
+  bool must_wait = false;
+  for (const Stream& stream : streams) {
+    if (home_of_file(stream) != no_node)
+      must_wait |= parts_->sole_holders.fetch(static_cast<Holding&>(*stream));
+  }
+  return !must_wait;
 }
 
 bool Streams::prepare_for_program(JobId job, std::span<const Stream> streams) {
@@ -555,7 +561,7 @@ std::map<std::string, std::size_t> Streams::census() const {
       {"stream homes", parts_->homes.all().size()},
       {"stream forwards", parts_->homes.forward_count()},
       {"pipe writers", parts_->homes.exposure().size()},
-      {"file records", parts_->homes.deputies().size() + parts_->logs.size()},
+      {"file records", parts_->homes.deputies().size() + parts_->logs.size() + parts_->sole_holders.size()},
       {"stream cases", parts_->arbiter.size()},
       {"stream holdings", parts_->holdings.size() + parts_->left_copies.size() + parts_->lost_copies.size()},
       {"stream requests", parts_->holdings.unanswered() + parts_->hang_ups.size() + parts_->stops.size() +

@@ -81,8 +81,9 @@ class Streams {
   // An end of a kernel pipe, which must not block. Both ends have one home: `same_pipe` is a kernel
   // descriptor that it has, or -1 if there is none yet.
   Stream adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side, int same_pipe);
-  // Asks for the home of a regular file, which comes if no other node holds it.
-  void ask_for_file(const Stream& file);
+  // Call before a real program starts under `need`. If false, call again in a moment: a file that it alone is
+  // to write may be on its way here.
+  bool fetch_own_files(std::span<const Stream> streams);
   // Call before a real program starts with `streams`. If false, call again in a moment: they were read ahead.
   bool prepare_for_program(JobId job, std::span<const Stream> streams);
   // Output that a real program has written behind, and its debt. It is taken with or without credit. 0 unless

@@ -169,12 +169,9 @@ bridge::VisitHome::Answer StandIn::act(const bridge::VisitHome& visit) {
 
 bridge::FetchFile::Answer StandIn::act(const bridge::FetchFile& fetch) {
   const Stream file = agent_->stream(fetch.stream);
-  const NodeId home = Streams::home_of_file(file);
-  if (home == no_node || file->is_counted() || Kernel::tenancy_of(*self_) == nullptr) return {};
-  if (home != self_->node()) {
-    services_->streams.ask_for_file(file);
+  if (Streams::home_of_file(file) != self_->node() || file->is_counted() ||
+      Kernel::tenancy_of(*self_) == nullptr)
     return {};
-  }
   const LateLoan loan = services_->streams.lend_late(self_->job().id, file).value_or(LateLoan{});
   return {loan.is_far_log ? -1 : loan.descriptor};
 }

@@ -114,6 +114,9 @@ void StandIn::start() {
   }
   auto agent = JobAgent::of(services_, self_->job());
   if (agent && (*agent)->link().backlog() > longest_backlog) return timer_.set(start_delay);
+  if (state_.order == Order::run && Kernel::tenancy_of(*self_) != nullptr &&
+      !services_->streams.fetch_own_files(image_->streams))
+    return timer_.set(seek_delay);
   if (!services_->streams.prepare_for_program(self_->job().id, image_->streams))
     return timer_.set(seek_delay);
   Image image = *std::exchange(image_, std::nullopt);

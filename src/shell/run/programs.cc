@@ -222,6 +222,17 @@ Flow run_setsid(Process& process, std::size_t first) {
   return Flow::again;
 }
 
+// The files that a frame's own redirections have opened can then go to its node.
+void let_go_of_outputs(State& state) {
+  const auto* scope = state.frames.empty() ? nullptr : std::get_if<Scope>(&state.frames.back());
+  if (scope == nullptr || !scope->of_simple_command) return;
+  for (const auto& [descriptor, before] : scope->descriptors) {
+    const Stream stream = state.descriptors.get(descriptor);
+    if (Streams::home_of_file(stream) != no_node && !stream->is_readable())
+      state.descriptors.set(descriptor, before);
+  }
+}
+
 }  // namespace
 
 std::vector<Text> under_job_need(const Vproc& self, std::string_view program, std::span<const Text> command) {
@@ -280,6 +291,8 @@ Flow run_program(Process& process, std::size_t first, std::string_view path) {
   Vproc& forked = fork_program(process, std::move(child),
                                process.has(Option::monitor) ? join(words, max_listed_command) : "");
   if (is_real) note_program(process, forked, words.subspan(1));
+  if (words.front() == "need" || !under_job_need(process.self, words.front(), words).empty())
+    let_go_of_outputs(process.state);
   return Flow::next;
 }
 

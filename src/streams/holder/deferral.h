@@ -14,6 +14,7 @@ class Deferral {
 
   // What a process owes before anyone may see it write to that stream.
   std::function<Debt(Vproc&, const Description&)> debt_of_write;
+  std::function<void(Holding&)> on_frames_far_write;
 
   // For a call that is ready, and is not known to fail. True if it has been ended, or made to wait.
   bool intercept(Call& call, Vproc& self);

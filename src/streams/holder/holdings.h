@@ -39,6 +39,13 @@ struct Reference {
   }
 };
 
+// How far a node has got with asking for a file: see SoleHolders.
+struct WishForHome {
+  std::uint64_t writes = 0;
+  Instant first_write, next;
+  std::optional<Instant> awaited_until;  // By programs that are to start.
+};
+
 // A node's share of one end. A home counts nodes, not processes, so fork, dup and most closes send nothing.
 struct Holding final : Description, std::enable_shared_from_this<Holding> {
   Holding(Holdings& holdings, const Reference& to);
@@ -69,12 +76,16 @@ struct Holding final : Description, std::enable_shared_from_this<Holding> {
   bool is_recalled = false;
   std::size_t written_behind = 0;  // And not yet acknowledged.
   std::optional<Instant> last_answer;
+
+  WishForHome wish;  // For a file.
 };
 
 class Holdings {
  public:
   Holdings(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& homes);
   ~Holdings();
+
+  Holding* find(const End& end) const;
 
   // Gives the end of a job's backlog, which a close must not overtake.
   std::function<Debt(JobId)> end_of_backlog = [](JobId) { return Debt{}; };
@@ -165,7 +176,6 @@ class Holdings {
     std::function<void()> done;
   };
 
-  Holding* find(const End& end) const;
   KernelHooks::Confirm take_watched();
   void on_slow_close(Token token);
   void confirm(const std::vector<Token>& tokens, std::function<void()> done);

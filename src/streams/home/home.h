@@ -70,8 +70,9 @@ struct OpenFile {
   enum class Watchers : std::uint8_t { unknown, sought, none } watchers = Watchers::unknown;  // Of its close.
   FileRecord record;
   RecordCopies copies;
-  bool seeks_keeper = false;  // It is a log, and nothing is written until Logs has found its place.
-  bool is_for_lock = false;   // It has been sent back to its holder to be locked, and seeks no keeper.
+  bool seeks_keeper = false;      // It is a log, and nothing is written until Logs has found its place.
+  bool is_for_lock = false;       // It has been sent back to its holder to be locked, and seeks no keeper.
+  bool was_found_shared = false;  // So no program's start waits for it: see SoleHolders.
   std::shared_ptr<LogUse> log;
   LogName log_name;  // Kept, since a locked file cannot be located.
 

@@ -1,32 +1,115 @@
 #include "streams/home/sole_holders.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
 namespace vproc::streams {
 namespace {
 
+constexpr std::uint32_t writes_before_asking = 4;
 constexpr Duration shortest_pause = 2ms, longest_pause = 10s;
+constexpr Duration look_interval = std::chrono::microseconds(500);
+constexpr Duration homes_patience = 100ms, askers_patience = 250ms;
+
+bool can_be_handed_over(const Reference& file) {
+  return file.type == S_IFREG && file.writable && !file.is_locked && file.failure == 0;
+}
 
 }  // namespace
 
 struct SoleHolders::Want {
   static constexpr std::string_view name = "WantFile";
   StreamId file;
+  bool is_awaited = false;
+};
+struct SoleHolders::Kept {
+  static constexpr std::string_view name = "FileKept";
+  StreamId file;
 };
 
-SoleHolders::SoleHolders(Roster& roster, Timers& timers, Post& post, Homes& homes, Handover& handover)
-    : roster_(roster), timers_(timers), post_(post), homes_(homes), handover_(handover) {
-  post.on<Want>([this](Incarnation from, const Want& want) { look_for_watchers({want.file, from}); });
+SoleHolders::SoleHolders(Roster& roster, Timers& timers, Post& post, Homes& homes, Holdings& holdings,
+                         Handover& handover)
+    : roster_(roster),
+      timers_(timers),
+      post_(post),
+      homes_(homes),
+      handover_(handover),
+      timer_(timers, [this] { review_all(); }) {
+  post.on<Want>([this](Incarnation from, const Want& want) { on(from, want); });
+  post.on<Kept>([&holdings](Incarnation, const Kept& kept) {
+    Holding* file = holdings.find({kept.file, Direction::in});
+    if (file != nullptr) file->wish.awaited_until = Instant();
+  });
 }
 
-void SoleHolders::ask_for(const std::shared_ptr<Holding>& file) {
-  absl::erase_if(asked_, [](const auto& entry) { return entry.second.holding.expired(); });
-  const Reference& reference = file->reference;
+void SoleHolders::note_far_write(Holding& file) {
+  if (!can_be_handed_over(file.reference) || file.is_counted()) return;
+  WishForHome& wish = file.wish;
   const Instant now = timers_.now();
-  Asked& asked = asked_.try_emplace(reference.end.stream, Asked{file, now, now}).first->second;
-  if (now < asked.next || reference.is_locked) return;
-  asked.next = now + std::clamp((now - asked.first) / 2, shortest_pause, longest_pause);
-  post_.send(reference.address.home, Want{reference.end.stream});
+  if (wish.writes == 0) wish.first_write = now;
+  if (++wish.writes < writes_before_asking || now < wish.next) return;
+  wish.next = now + std::clamp((now - wish.first_write) / 2, shortest_pause, longest_pause);
+  post_.send(file.reference.address.home, Want{file.reference.end.stream});
+}
+
+// A file that is read may be removed at its home, where only NFS's renaming keeps it for its readers.
+bool SoleHolders::fetch(Holding& file) {
+  const Reference& reference = file.reference;
+  if (!can_be_handed_over(reference) || reference.readable || file.is_counted()) return false;
+  const auto home = homes_.find(reference.end.stream);
+  std::optional<Instant>& until = file.wish.awaited_until;
+  if (!until && home == nullptr) {
+    until = timers_.now() + askers_patience;
+    post_.send(reference.address.home, Want{reference.end.stream, /*is_awaited=*/true});
+  }
+  const bool has_come =
+      home != nullptr && home->is_serving() && !home->moved_from && !home->open->seeks_keeper;
+  return !has_come && timers_.now() < until.value_or(Instant());
+}
+
+void SoleHolders::on(Incarnation from, const Want& want) {
+  const Wish wish{want.file, from};
+  if (!want.is_awaited) return look_for_watchers(wish);
+  if (!awaited_.try_emplace(wish, Awaited{timers_.now() + homes_patience}).second) return;
+  timer_.set_within(look_interval);
+  review(wish);
+}
+
+// The asker's process has only just left this node, and what it has left here may still hold the file.
+void SoleHolders::review(const Wish& wish) {
+  const auto awaited = awaited_.find(wish);
+  if (awaited == awaited_.end()) return;
+  const bool is_late = timers_.now() >= awaited->second.until;
+  const auto home = homes_.find(wish.file);
+  if (awaited->second.is_under_way) {
+    if (is_late || home == nullptr) awaited_.erase(awaited);
+    return;
+  }
+  const auto is_third = [&](Incarnation node) { return node != wish.asker && node != roster_.self(); };
+  if (is_late || home == nullptr || !home->has_regular_file() || home->open->was_found_shared ||
+      std::ranges::any_of(home->holders.in, is_third))
+    return decline(wish);
+  if (!home->open->record.is_lent && home_if_ready(wish) != nullptr) return begin(wish);
+  homes_.hooks->if_leavers_have_ended(home->open->job.id, lifetime_.guard([this, wish] { begin(wish); }));
+}
+
+void SoleHolders::review_all() {
+  for (const auto& [wish, awaited] : decltype(awaited_)(awaited_)) review(wish);
+  if (!awaited_.empty()) timer_.set_within(look_interval);
+}
+
+void SoleHolders::begin(const Wish& wish) {
+  const auto awaited = awaited_.find(wish);
+  if (awaited != awaited_.end() && !std::exchange(awaited->second.is_under_way, true))
+    look_for_watchers(wish);
+}
+
+void SoleHolders::decline(const Wish& wish) {
+  if (awaited_.erase(wish) == 0) return;
+  const auto home = homes_.find(wish.file);
+  if (home != nullptr && home->open) home->open->was_found_shared = true;
+  post_.send(wish.asker, Kept{wish.file});
 }
 
 std::shared_ptr<Home> SoleHolders::home_if_ready(const Wish& wish) const {
@@ -45,35 +128,40 @@ std::shared_ptr<Home> SoleHolders::home_if_ready(const Wish& wish) const {
 // A hot folder would take a file that we close for a finished one.
 void SoleHolders::look_for_watchers(const Wish& wish) {
   const auto home = home_if_ready(wish);
-  if (home == nullptr) return;
+  if (home == nullptr) return decline(wish);
   home->open->file->call({FileCall::Kind::may_close_unseen},
                          lifetime_.guard([this, wish](const OrErrno<std::string>& may) {
-                           if (may || may.error() != close_is_watched) look_for_programs(wish);
+                           if (!may && may.error() == close_is_watched) return decline(wish);
+                           look_for_programs(wish);
                          }));
 }
 
 // Real programs here are not counted as holders.
 void SoleHolders::look_for_programs(const Wish& wish) {
   const auto home = home_if_ready(wish);
-  if (home == nullptr) return;
+  if (home == nullptr) return decline(wish);
   const OpenFile& open = *home->open;
   if (!open.record.is_lent && (open.log == nullptr || open.log->borrowers.empty())) return hand_over(wish);
   homes_.hooks->find_pipe_users(open.job.id, open.file->kernel_descriptor(),
                                 lifetime_.guard([this, wish](bool has_reader, bool has_writer) {
-                                  if (!has_reader && !has_writer) hand_over(wish);
+                                  if (has_reader || has_writer) return decline(wish);
+                                  hand_over(wish);
                                 }));
 }
 
 // A log then has no user here, so the new home becomes its keeper.
 void SoleHolders::hand_over(const Wish& wish) {
   const auto home = home_if_ready(wish);
-  if (home == nullptr) return;
+  if (home == nullptr) return decline(wish);
   if (home->open->log != nullptr) home->open->log->borrowers.clear();
   // A drain may yet find a node that can open it.
   const auto forget_refusal = lifetime_.guard([this, wish] {
-    if (const auto kept = homes_.find(wish.file)) kept->open->immovable = 0;
+    const auto kept = homes_.find(wish.file);
+    if (kept == nullptr) return;
+    kept->open->immovable = 0;
+    decline(wish);
   });
-  handover_.send_file(home, wish.asker.node, forget_refusal);
+  if (!handover_.send_file(home, wish.asker.node, forget_refusal)) decline(wish);
 }
 
 }  // namespace vproc::streams

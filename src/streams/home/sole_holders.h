@@ -1,5 +1,6 @@
-// Hands a file to the only node that holds it, when a real program there writes it much. The program then
-// gets the kernel's own descriptor. Any doubt leaves the file where it is, which costs only time.
+// Hands a file to the only node that holds it, when a frame there is to write it. Its writes then need no
+// round trip, and a real program gets the kernel's own descriptor. Any doubt leaves the file where it is,
+// which costs only time.
 #pragma once
 
 #include "streams/holder/holdings.h"
@@ -9,21 +10,33 @@ namespace vproc::streams {
 
 class SoleHolders {
  public:
-  SoleHolders(Roster& roster, Timers& timers, Post& post, Homes& homes, Handover& handover);
+  SoleHolders(Roster& roster, Timers& timers, Post& post, Homes& homes, Holdings& holdings,
+              Handover& handover);
 
-  void ask_for(const std::shared_ptr<Holding>& file);  // It does so ever more seldom.
+  // It asks for a regular file that is written much, but ever more seldom.
+  void note_far_write(Holding& file);
+  // For a program that is about to start. True while the file may yet come, and then call it again.
+  bool fetch(Holding& file);
+  std::size_t size() const { return awaited_.size(); }
 
  private:
   struct Want;
+  struct Kept;
   struct Wish {
     StreamId file;
     Incarnation asker;
+    auto operator<=>(const Wish&) const = default;
   };
-  struct Asked {
-    std::weak_ptr<Holding> holding;
-    Instant first, next;
+  struct Awaited {
+    Instant until;
+    bool is_under_way = false;  // Nothing that the asker has left here can be in its way any more.
   };
 
+  void on(Incarnation from, const Want& want);
+  void review(const Wish& wish);
+  void review_all();
+  void begin(const Wish& wish);
+  void decline(const Wish& wish);
   std::shared_ptr<Home> home_if_ready(const Wish& wish) const;
   void look_for_watchers(const Wish& wish);
   void look_for_programs(const Wish& wish);
@@ -34,7 +47,8 @@ class SoleHolders {
   Post& post_;
   Homes& homes_;
   Handover& handover_;
-  absl::btree_map<StreamId, Asked> asked_;
+  absl::btree_map<Wish, Awaited> awaited_;
+  Timer timer_;
   Lifetime lifetime_;  // File calls may outlast us.
 };
 
