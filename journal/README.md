@@ -68,6 +68,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Real programs that read and write a great deal](native-bulk.md)
 - [Busy streams between nodes, with no trap](conduits.md)
 - [Trapping reads and writes by descriptor number](watched-numbers.md)
+- [Giving a program its own log](own-files.md)
 - [Moving a real program](native-moves.md)
 - [getpid, and a program that signals itself](own-answers.md)
 - [Subreapers and pidfds across nodes](subreapers.md)

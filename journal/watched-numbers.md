@@ -9,7 +9,7 @@ A far frame's own log cost a round trip for each line.
 inotify would need no trap, but tells too late for a read that does not wait, and a user has only 128 instances.
 
 **A file goes to its only writer.** We first asked for it as the program started. That held each start up for the search for hot folders, and for the old node's close. It is now asked for after four writes, and exchanged under the running program.
-Its number stays watched, so each write still costs a question to the agent, until a shortcut is made. `vsh` keeps a foreground command's redirections open itself, so only `&` frames gain there.
+Its number stays watched, so each write still costs a question to the agent, until a shortcut is made. `vsh` keeps a foreground command's redirections open itself, so only `&` frames gained there. [It now comes before the start after all](own-files.md).
 
 Ratios to Linux from `bench/tax/run`, as medians of three, on four cores of a busy host. The builds ran one after the other, and the new one had less optimization. A row's runs differed by up to 1.7 times.
 

@@ -8,6 +8,9 @@ A frame opened a log and was moved. While the node that it had left was being dr
 
 **A partial fix.** The call waits up to 20 s for the home to leave that node, or for the drain to end. The test is `log-can-be-locked-while-its-node-drains`.
 
-**Still open.** The wait has a limit, since the drain may itself be waiting for this program, or for one that waits for it. The node would have to admit the program, as for [files-455](files-455.md). The case is `log-can-be-locked-while-its-nodes-drain-waits-for-that`.
+**Mended** for an opening that no program on the drained node has. The caller's node asks for the home, and the drained node compares its programs' descriptors with that opening, not just with that file. A log leaves its keeper as it does for `flock`, and its appends are still made there.
+The tests are `log-can-be-locked-while-its-nodes-drain-waits-for-that` and `log-that-is-locked-away-from-a-drained-keeper-loses-no-line`.
 
-A user sees: while the node on which a moved program opened a file is being drained, the program's record lock on that file fails with `ENOLCK` if the file has not left that node in 20 s, and `vp run` says why.
+To admit the program instead was rejected. A drain's end rests on no process arriving after its muster, and a frame's room would have to be granted there too.
+
+**Refused aloud** if a program that cannot leave that node shares the very opening. One opening cannot be in two kernels. After 20 s the call gives `ENOLCK`, and `vp run` says why, as it does for a caller that is tied. The second test has that too.

@@ -33,6 +33,8 @@ struct StreamHooks {
   // agent. It may answer at once, or never.
   using PipeUsers = std::function<void(bool has_reader, bool has_writer)>;
   std::function<void(JobId, int descriptor, PipeUsers)> find_pipe_users;
+  // The same for a regular file, whose other openings do not count.
+  std::function<void(JobId, int descriptor, PipeUsers)> find_users_of_opening;
   // Has that agent hold up its programs' writes to such a pipe, while it is among
   // Streams::read_ends_in_doubt.
   std::function<void(JobId, int descriptor)> doubt_pipe = [](JobId, int) {};

@@ -289,6 +289,10 @@ std::vector<int> Streams::read_ends_in_doubt(JobId job) const {
   return parts_->descriptions.read_ends_in_doubt(job);
 }
 
+void Streams::summon(const Stream& file) {
+  if (home_of_file(file) != no_node) parts_->sole_holders.summon(static_cast<const Holding&>(*file));
+}
+
 bool Streams::fetch_own_files(std::span<const Stream> streams) {
   bool must_wait = false;
   for (const Stream& stream : streams) {

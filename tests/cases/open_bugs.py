@@ -26,7 +26,7 @@ def complaints():
     described = re.findall(r"^- .*\(([a-z]+-\d+)\)$", section, re.M)
     if described != list(bugs):
         yield f"The known issues are {described}, but the open bugs are {list(bugs)}."
-    if f"{len(bugs)} known bugs" not in readme.partition("\n## ")[0]:
+    if f"{len(bugs)} known bug{'.' if len(bugs) == 1 else 's'}" not in readme.partition("\n## ")[0]:
         yield f"The top of the README does not say that there are {len(bugs)} known bugs."
     for bug, tests in bugs.items():
         if not tests:

@@ -295,6 +295,7 @@ struct FindPipeUsers {
   int descriptor = -1;
   bool is_about_leavers =
       false;  // See PipesInDoubt. The streams of those that have ended are given back first.
+  bool is_about_opening = false;  // Of a regular file. Any holder then counts as a writer.
 };
 
 struct PipeUsers {

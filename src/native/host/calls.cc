@@ -144,10 +144,11 @@ bridge::VisitHome::Answer StandIn::act(const bridge::VisitHome& visit) {
   if (stream != nullptr && stream->kind() == Description::Kind::client) return {"only vp has it open"};
   const NodeId home = Streams::home_of_file(stream);
   if (home == no_node) return {"that node has failed"};
-  // A node that is being drained takes no process, but will send the file on.
+  // A node that is being drained takes no process, so the file must come here.
   if (visit.takes_descriptor && home != self_->node() && services_->node.roster().is_draining(home)) {
     const Instant now = services_->node.timers().now();
     awaits_drain_until_ = awaits_drain_until_.value_or(now + drain_patience);
+    services_->streams.summon(stream);
     if (now < *awaits_drain_until_) return {};
   }
   awaits_drain_until_.reset();

@@ -117,14 +117,18 @@ void route_messages(Services& services) {
     const auto found = services.started.find(&program);
     return found != services.started.end() && found->second->is_without_pipes;
   };
-  services.streams.hooks().find_pipe_users =
-      services.lifetime.guard([&services](JobId job, int descriptor, const StreamHooks::PipeUsers& found) {
-        const auto agent = services.jobs.find(job);
-        if (agent == services.jobs.end()) return found(false, false);
-        agent->second->find_pipe_users({.descriptor = descriptor}, [found](const b::PipeUsers& users) {
-          found(users.has_reader, users.has_writer);
+  const auto find_users = [&services](bool of_opening) {
+    return services.lifetime.guard(
+        [&services, of_opening](JobId job, int descriptor, const StreamHooks::PipeUsers& found) {
+          const auto agent = services.jobs.find(job);
+          if (agent == services.jobs.end()) return found(false, false);
+          agent->second->find_pipe_users(
+              {.descriptor = descriptor, .is_about_opening = of_opening},
+              [found](const b::PipeUsers& users) { found(users.has_reader, users.has_writer); });
         });
-      });
+  };
+  services.streams.hooks().find_pipe_users = find_users(false);
+  services.streams.hooks().find_users_of_opening = find_users(true);
   services.streams.hooks().if_leavers_have_ended =
       services.lifetime.guard([&services](JobId job, const std::function<void()>& then) {
         const auto agent = services.jobs.find(job);

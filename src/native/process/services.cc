@@ -140,6 +140,9 @@ bool Services::is_fifo_to_neighbour(pid_t tid, int fd) const {
 // A program that is starting may be about to get an end. One that runs may be giving its end another number,
 // so we look twice.
 void Services::find_users(const bridge::FindPipeUsers& question) {
+  if (question.is_about_opening)
+    return daemon.tell(bridge::PipeUsers{
+        .id = question.id, .has_reader = false, .has_writer = may_have_opening(*this, question.descriptor)});
   const auto pipe = procfs::inode_behind(procfs::self, question.descriptor);
   std::set<Direction> ends;
   for (const auto& [self, process] : processes) {

@@ -1,5 +1,10 @@
 #include "native/process/sharers.h"
 
+#include <linux/kcmp.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
 #include <span>
 
 #include "native/process/process.h"
@@ -89,6 +94,23 @@ bool is_open_in_proc(const Process& process) {
     });
     return is_open;
   });
+}
+
+// kcmp would wait for an execve. A program may be giving its descriptor another number, so we look twice.
+bool may_have_opening(const Services& services, int ours) {
+  const auto file = procfs::inode_behind(procfs::self, ours);
+  const auto may_have_it = [&](const auto& entry) {
+    const Process& process = *entry.second;
+    if (process.is_starting()) return true;
+    bool has_it = false;
+    const auto look = [&](pid_t tid, int fd) {
+      has_it |= procfs::inode_behind(tid, fd) == file &&
+                (process.may_be_executing() || syscall(SYS_kcmp, getpid(), tid, KCMP_FILE, ours, fd) <= 0);
+    };
+    return process.is_running() &&
+           (!look_at_descriptors(process, look) || !look_at_descriptors(process, look) || has_it);
+  };
+  return !file || std::ranges::any_of(services.processes, may_have_it);
 }
 
 }  // namespace vproc::native

@@ -10,6 +10,7 @@
 namespace vproc::native {
 
 class Process;
+struct Services;
 
 // A thread that is ending shows no descriptors and no mappings. So `look` is given one thread after another,
 // until one has lasted throughout it. False if that look failed, and then the process may hold anything. A
@@ -25,5 +26,8 @@ bool is_mapped_elsewhere(const Process& process, std::uint64_t inode, std::strin
 // Whether another program has one of its files in the machine's /proc open, which would end with the
 // original.
 bool is_open_in_proc(const Process& process);
+
+// Whether any program has the very opening that is behind this descriptor of the agent's, or cannot be seen.
+bool may_have_opening(const Services& services, int ours);
 
 }  // namespace vproc::native

@@ -17,14 +17,19 @@ class SoleHolders {
   void note_far_write(Holding& file);
   // For a program that is about to start. True while the file may yet come, and then call it again.
   bool fetch(Holding& file);
+  // For a program that needs the kernel's descriptor, and may not go to it. Other nodes may hold the file
+  // too.
+  void summon(const Holding& file);
   std::size_t size() const { return awaited_.size(); }
 
  private:
+  enum class Reason : std::uint8_t { writes, start, call };
   struct Want;
   struct Kept;
   struct Wish {
     StreamId file;
     Incarnation asker;
+    Reason reason = Reason::writes;
     auto operator<=>(const Wish&) const = default;
   };
   struct Awaited {

@@ -1,0 +1,29 @@
+# Giving a program its own log
+
+**Problem.** A far frame's log was handed over after four writes, and exchanged under the running program. Its [number stayed watched](watched-numbers.md), so each line cost a question to the agent, and a renderer took 2.4 times as long as on Linux.
+A program that has started with a far file also stops at every `fstat` and `stat`, for good. A frame that was a shell script, or that `vsh` ran in the foreground, never got its file.
+
+## A frame's `>log`
+
+| Design | Verdict |
+|---|---|
+| Exchange it later, and patch glibc | It served no threaded program |
+| A pipe in its place | It tears appends, and cannot seek |
+| Each start waits for the file, for a fixed time | A shared log never comes, so all its frames would wait |
+| **The start waits for the home's answer** | Chosen |
+
+The home cannot answer at once, since the copy that the frame has left there still holds the file. It waits until such copies have ended, for 100 ms at most. It remembers a file that it had to keep, so later frames lose one round trip.
+A file that can be read is not fetched so: if the script removes it, NFS keeps it only for that machine. `vsh` now closes its own copy of a foreground frame's redirections.
+
+Milliseconds for 40 frames on three machines, which shared four cores of a busy host. These are medians of three, and the new build was at -O1.
+
+| | Before | Now | By |
+|---|--:|--:|---|
+| `need render >log$i &`, 2,000 lines each | 1,189 | 382 | Fetching before the start |
+| With `>>` | 1,233 | 451 | The same |
+| One line each | 329 | 303 | |
+| One after another, 2,000 lines each | 38,570 | 2,443 | `vsh`'s close |
+| Frames that are scripts, 500 `echo` each | 5,866 | 420 | Asking for shells too |
+| With `>>` | 5,153 | 483 | The same |
+
+Under `need --retry` the file stays, since `need` must count its bytes to take a lost attempt's back. That took 6,497 ms, against 119 with `--log`.
