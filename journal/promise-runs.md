@@ -555,3 +555,8 @@ Nothing judges `vp limit --memory`, a need whose streams keep it from being evic
 | 1310101 | 5b4ec642 | Machines, 7x1, only the new clients | 10 | 86 | Nothing broke. This record is the selftest's `sample-of-attempts` |
 | 1310102 | 5b4ec642 | Machines, 7x2 | 76 | 6,159 | It is valid. **P177** broke twice: a deadline of 3 s took 5.9 s. **P13 and P18** broke for a `sums` job that had made a step 0.5 s before the check gave up. Four slow logs would have broken them too, but this run had the rule that was refused. One took 289 s |
 | 1310102 | 5b4ec642 | One machine, 14 nodes | 53 | 2,884 | It is valid. P179 had a false alarm: its new judge goes by host names, and now looks only at separate machines |
+| 1310103 | acad8eb9 | Machines, 7x1, only `readers` and `lists`, under `lone_home` | 14 | 183 | Nothing broke, and nothing was excused: with one failure at a time, 106 files lasted |
+| 1310104 | acad8eb9 | Machines, 7x1, only the clients of lasting work and steering, for 240 s | 97 | 355 | **P179** broke for one job (the output, below) |
+
+- *The output.* A script's node and the node that had opened its job's output failed 0.6 s apart. All six frames, on healthy machines, then failed at their next line, and the next attempt rendered them again. The job's record said that output was lost.
+  Staged, either failure alone harms no frame, and both together do. That is the stated limit of one failure at a time, so the new judge now excuses and counts it. It does cost a shot all its running frames.

@@ -1,6 +1,8 @@
 """Work that lasts: receipts, resumed jobs, further tries, evictions and closed nodes."""
 from ..farm import CUT_PORT, KEPT_PORT
 from . import judge
+from .failures import final_rows
+from .streams import have_failures_overlapped
 
 
 def ending_of(story, job):
@@ -46,7 +48,11 @@ def attempts_never_overlap(story, findings):
 
 @judge(179, between_machines=True)
 def running_frames_outlive_their_script(story, findings):
+    rows = final_rows(story)
     for job in story.of_script("receipts") if story.settings["rig"] == "machines" else ():
+        if "output to a file was lost" in rows.get(job.id, {}).get("notices", "") and have_failures_overlapped(story, job.start, job.gone):
+            findings.excuse(179, "failures overlapped, and the job says that its frames lost their output (a stated limit)")
+            continue
         struck = {f"render{story.machine_of[node]}" for fault in story.faults_in(job.start, job.gone) for node in fault.of("drained")}
         struck |= {f"render{story.machine_of[node]}" for node in story.doomed_in(job)}
         for who, _, frame, host in (words for words in job.data if words[1] == "renders" and len(words) == 4):
