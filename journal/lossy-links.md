@@ -66,3 +66,17 @@ which was as lossy but not yet found. That made it the matcher for some seconds 
 
 **A mark after the weather had cleared.** A fresh seed of the random faults (3666939246) changed a seat 20.3 s after the network had healed. The limit is twice the median, so it fell faster than the worst nodes' losses,
 and three nodes were first found lossy 9 s after their last loss. A finding now needs a loss in the last 5 s.
+
+## A seat that flapped, and a run at 88%
+
+We ran `lossy-coordinator-gives-up-its-seat` 80 times with every node's log, and read the worst runs. They had three causes, each of which now has a seeded test in `tests/membership/lossy_links_test.cc`.
+
+| What happened | Cause | Mend | In the simulator |
+|---|---|---|---|
+| The seat went back after 0.5 s | One coordinator had found the loss. Another had not, nor had the finding reached the node. A new incarnation also began with a clean record | The view that unseats it marks it, which costs no view of its own. It then needs 15 s with no loss | Back in the second seed; now in none of 60 |
+| Every machine idled for 0.4 s | The lossy coordinator suspected healthy nodes, and the matcher believed the latest answer. That it was the script's node is inferred | A second coordinator must agree | The matcher had a false suspect 6.7% of the time, and a worker 7.9%. Now 0 and 1.1% |
+| A healthy coordinator lost its seat, and the lossy one became the matcher: 84% | It missed both others for 2 s, and took over | One that loses many nodes' heartbeats waits 4 s and not 0.75 | 53 runs of 300, and now 3 |
+
+A second opinion for every node was rejected by reasoning: coordinators answer workers in turn, so each real suspicion would come half a second later.
+What remains is the 0.3 to 0.8 s that it takes to hand on the matcher.
+With all three, 24 runs were 97 to 99% busy.

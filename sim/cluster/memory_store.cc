@@ -40,7 +40,9 @@ class MemoryStore::Client : public Store {
   }
   // It is asked only by daemons that take themselves to be beside a member.
   void ask_if_led_from_here(std::function<void(bool)> done) override {
-    store_.when_running([deliver = deliver_, done = std::move(done)] { deliver([done] { done(true); }); });
+    const bool is_led = store_.is_led_from(node_);
+    store_.when_running(
+        [deliver = deliver_, is_led, done = std::move(done)] { deliver([=] { done(is_led); }); });
   }
 
  private:

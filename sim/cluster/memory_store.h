@@ -22,6 +22,8 @@ class MemoryStore {
   using Deliver = std::function<void(std::function<void()> answer)>;
   std::unique_ptr<Store> connect(NodeId node, Deliver deliver);
 
+  std::function<bool(NodeId)> is_led_from = [](NodeId) { return true; };  // That node's machine.
+
  private:
   class Client;
   template <class T>

@@ -170,6 +170,7 @@ Enrolment& Charter::admit(Member member, std::uint64_t nonce, Duration wanted_le
                  .nonce = nonce,
                  .lease = wanted_lease,
                  .alive = true,
+                 .was_lossy = nodes[node].was_lossy,
                  .changed = number,
                  .drain_reason = std::move(drain_reason)};
   return nodes[node];

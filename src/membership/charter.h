@@ -20,6 +20,8 @@ struct Enrolment {
   // It has no data path. It gets no lease, and once dead cannot come back, until it has proved its path.
   bool cut_off = false;
   bool held_nothing = false;  // When it was found to be cut off.
+  // It was losing packets when it last lost a coordinator's seat. Its later incarnations are marked too.
+  bool was_lossy = false;
   ViewNumber changed = 0;
   std::string drain_reason;  // With one, it is draining, and so are its later incarnations.
 };

@@ -25,6 +25,14 @@ std::vector<NodeId> seats_with_the_silent(const Charter& next, NodeId leaver) {
   return seats;
 }
 
+// Those are passed over only if enough others remain.
+NodeSet preferably_without(const NodeSet& unwanted, const NodeSet& candidates, const Charter& next) {
+  if ((candidates & unwanted).none()) return candidates;
+  const NodeSet rest = candidates & ~unwanted;
+  const auto is_open = [&](NodeId node) { return next.nodes.at(node).member.is_open(); };
+  return std::cmp_less(std::ranges::count_if(nodes_in(rest), is_open), most_coordinators) ? candidates : rest;
+}
+
 }  // namespace
 
 Coordinator::Coordinator(Context& context, CharterSync& charter_sync)
@@ -82,9 +90,9 @@ bool Coordinator::on(const Heartbeat& heartbeat, ViewNumber view, const Peer& fr
   const Duration lease = granted ? std::min(context_.timing().lease, mandate_.remaining()) : 0s;
   if (lease > 0s && !watch_.take_turn_to_answer(from.node, is_behind())) return true;
   if (lease > 0s) watch_.note_grant(from.node, lease);
-  context_.send(
-      from, Acknowledgement{heartbeat.since, heartbeat.sent, term_, lease, mandate_.gives_word(),
-                            watch_.finds_lossy(from.node), watch_.packed_avoided(), watch_.sample_hints()});
+  context_.send(from, Acknowledgement{heartbeat.since, heartbeat.sent, term_, lease, mandate_.gives_word(),
+                                      watch_.finds_lossy(from.node), watch_.hears_badly(),
+                                      watch_.packed_avoided(), watch_.sample_hints()});
   return true;
 }
 
@@ -413,13 +421,25 @@ NodeSet Coordinator::stranded_coordinators(const Charter& next, const NodeSet& c
   return stranded.count() <= heirs ? stranded : NodeSet();
 }
 
-// Another bad link may not have been found yet. So those that have lately lost heartbeats are passed over, if
-// enough others remain.
-NodeSet Coordinator::without_the_doubtful(const Charter& next, const NodeSet& candidates) const {
-  const NodeSet clean = candidates & ~watch_.doubtful();
-  const auto is_open = [&](NodeId node) { return next.nodes.at(node).member.is_open(); };
-  return std::cmp_less(std::ranges::count_if(nodes_in(clean), is_open), most_coordinators) ? candidates
-                                                                                           : clean;
+// A node beside the store takes a seat whenever it seems well. That we do not find it lossy does not show
+// that: another coordinator may, or it may be a new incarnation, or have been lucky for some seconds.
+NodeSet Coordinator::on_probation(const Charter& next) const {
+  NodeSet nodes;
+  for (const auto& [node, enrolment] : next.nodes) {
+    if (enrolment.was_lossy)
+      nodes[number_of(node)] = !watch_.members().contains(node) || !watch_.has_clean_record(node);
+  }
+  return nodes;
+}
+
+void Coordinator::note_lossy_seats(Charter& next) const {
+  for (const NodeId node : context_.charter.coordinators) {
+    const bool is_lossy = watch_.lossy().test(number_of(node)) || watch_.has_repeated_losses(node);
+    if (is_lossy && !next.is_coordinator(node)) next.amend(node).was_lossy = true;
+  }
+  for (const NodeId node : next.coordinators) {
+    if (next.nodes.at(node).was_lossy) next.amend(node).was_lossy = false;
+  }
 }
 
 void Coordinator::apply_succession(Charter& next) const {
@@ -447,13 +467,16 @@ void Coordinator::apply_succession(Charter& next) const {
   }
   const NodeSet stranded = watch_.hears_coordinators() ? stranded_coordinators(next, candidates) : NodeSet();
   unfit |= stranded;
-  if (stranded.any()) candidates = without_the_doubtful(next, candidates);
+  candidates = preferably_without(on_probation(next), candidates, next);
+  // Another bad link may not have been found yet.
+  if (stranded.any()) candidates = preferably_without(watch_.doubtful(), candidates, next);
   // Nobody votes on itself, so of fewer than three, one that is to be removed must first give up its seat.
   if (next.coordinators.size() < most_coordinators) unfit |= next.cut_off();
   std::vector<NodeId> chosen = choose_coordinators(next, unfit, candidates, !may_change_seats_by_choice());
   // The last coordinator is leaving, and only silent nodes remain. One of them may yet come back.
   if (chosen.empty()) chosen = choose_coordinators(next, {}, NodeSet().set());
   next.appoint(std::move(chosen));
+  note_lossy_seats(next);
 }
 
 }  // namespace vproc::membership

@@ -51,7 +51,8 @@ class Coordinator {
   bool apply_joins(Charter& next) const;
   NodeSet suspects_to_unseat() const;
   NodeSet stranded_coordinators(const Charter& next, const NodeSet& candidates) const;
-  NodeSet without_the_doubtful(const Charter& next, const NodeSet& candidates) const;
+  NodeSet on_probation(const Charter& next) const;
+  void note_lossy_seats(Charter& next) const;
   void apply_succession(Charter& next) const;
   bool is_condemned(NodeId node) const;
   bool is_admissible(NodeId node, const Applicant& applicant) const;

@@ -56,9 +56,10 @@ struct Acknowledgement {
   ViewNumber since = 0;
   Duration sent{};
   ViewNumber term = 0;
-  Duration lease{};       // This coordinator's grant, from `sent`. It may be zero.
-  bool steady = false;    // It gives its word that this term has not ended.
-  bool is_lossy = false;  // Many of this node's heartbeats are going missing.
+  Duration lease{};          // This coordinator's grant, from `sent`. It may be zero.
+  bool steady = false;       // It gives its word that this term has not ended.
+  bool is_lossy = false;     // Many of this node's heartbeats are going missing.
+  bool hears_badly = false;  // So are many other nodes', and its suspects may be healthy.
   PackedNodes suspects;
   LoadHints hints;
 };

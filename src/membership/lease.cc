@@ -58,7 +58,7 @@ void Lease::on_new_charter() {
   // A new term must not make a deaf node look well.
   auto before = std::exchange(grantors_, {});
   for (const NodeId coordinator : context_.charter.coordinators)
-    grantors_[coordinator] = {.unanswered = before[coordinator].unanswered};
+    grantors_[coordinator] = {.unanswered = before[coordinator].unanswered, .suspects = suspects_};
   beat();
 }
 
@@ -77,7 +77,10 @@ void Lease::on(Acknowledgement ack, NodeId from) {
     context_.lossy_until = context_.now() + time_to_recover;
   }
   hints_ = std::move(ack.hints);
-  const NodeSet suspects = ack.suspects.unpack().reset(number_of(context_.here()));
+  grantor.suspects = ack.suspects.unpack().reset(number_of(context_.here()));
+  // A coordinator hears from all the others at each beat, so a second opinion costs it no time.
+  const bool wants_second_opinion = ack.hears_badly || context_.charter.is_coordinator(context_.here());
+  const NodeSet suspects = wants_second_opinion ? seconded_suspects_of(from) : grantor.suspects;
   if (std::exchange(suspects_, suspects) != suspects && context_.hooks.suspects_changed) {
     context_.hooks.suspects_changed(suspects_);
   }
@@ -88,6 +91,16 @@ void Lease::on(Acknowledgement ack, NodeId from) {
     // Ask again soon, but only of a coordinator that has time to refuse promptly.
     next_beat_.set_within(context_.timing().heartbeat / 4);
   }
+}
+
+// A coordinator that loses packets suspects healthy nodes, and work would wait for those.
+NodeSet Lease::seconded_suspects_of(NodeId coordinator) const {
+  std::optional<NodeSet> seconded;
+  for (const auto& [other, grantor] : grantors_) {
+    if (other != coordinator && grantor.unanswered <= 1)
+      seconded = seconded.value_or(NodeSet()) | grantor.suspects;
+  }
+  return grantors_.at(coordinator).suspects & seconded.value_or(NodeSet().set());
 }
 
 bool Lease::is_cut_from_coordinators() const {

@@ -34,9 +34,11 @@ class Lease {
   struct Grantor {
     Instant until = Instant::min();
     int unanswered = 0;
+    NodeSet suspects;  // In its latest answer.
     bool is_deaf_to() const { return unanswered >= 4; }
   };
 
+  NodeSet seconded_suspects_of(NodeId coordinator) const;
   void extend();
   bool is_cut_from_coordinators() const;
 

@@ -24,7 +24,7 @@ constexpr auto fields<Enrolment> = std::tuple{
     Field{1, &Enrolment::member},          Field{2, &Enrolment::nonce},        Field{3, &Enrolment::lease},
     Field{4, &Enrolment::is_beside_store}, Field{5, &Enrolment::alive},        Field{6, &Enrolment::fate},
     Field{7, &Enrolment::cut_off},         Field{8, &Enrolment::held_nothing}, Field{9, &Enrolment::changed},
-    Field{10, &Enrolment::drain_reason},
+    Field{10, &Enrolment::drain_reason},   Field{11, &Enrolment::was_lossy},
 };
 template <>
 constexpr auto fields<FormerTerm> = std::tuple{

@@ -71,7 +71,10 @@ void Takeover::look_for_rivals() {
 
 bool Takeover::is_due() const {
   if (watch_.hears_coordinators()) return false;
-  return alone_ >= context_.timing().heartbeat * 3 / 2 ||
+  // One that loses packets often misses both of the others, who should have time to unseat it.
+  const Duration long_enough =
+      watch_.hears_badly() ? context_.timing().verdict : context_.timing().heartbeat * 3 / 2;
+  return alone_ >= long_enough ||
          unrivalled_ >= (may_have_outlived_the_others() ? patience : patience_at_start);
 }
 

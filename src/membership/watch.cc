@@ -17,7 +17,9 @@ void Watch::on_new_charter() {
     if (enrolment.alive && known != members_.end() && known->second.since == enrolment.member.since) continue;
     suspects_.reset(number_of(node));
     members_.erase(node);
-    if (enrolment.alive) members_[node] = {.since = enrolment.member.since, .granted_at = context_.now()};
+    if (enrolment.alive)
+      members_[node] = {
+          .since = enrolment.member.since, .granted_at = context_.now(), .watched_since = context_.now()};
   }
   for (auto& [node, watched] : members_) watched.is_cut_off = context_.charter.nodes.at(node).cut_off;
   list_avoided();
@@ -82,6 +84,15 @@ bool Watch::finds_lossy(NodeId node) const {
   return watched.losses > most_losses_ && context_.now() - price_of_a_loss() / 2 < watched.lost_at;
 }
 
+bool Watch::has_repeated_losses(NodeId node) const {
+  return doubtful_.test(number_of(node)) && members_.at(node).losses > price_of_a_loss();
+}
+
+bool Watch::has_clean_record(NodeId node) const {
+  const Watched& watched = members_.at(node);
+  return context_.now() - price_of_a_loss() * 3 / 2 > std::max(watched.lost_at, watched.watched_since);
+}
+
 void Watch::list_lossy(Duration ran) {
   std::vector<Duration> all;
   all.reserve(members_.size());
@@ -91,6 +102,9 @@ void Watch::list_lossy(Duration ran) {
   }
   const auto median = all.begin() + std::ssize(all) / 2;
   std::ranges::nth_element(all, median);
+  const auto with_losses =
+      static_cast<std::size_t>(std::ranges::count_if(all, [](Duration lost) { return lost > 0s; }));
+  hears_badly_ = with_losses > std::max<std::size_t>(all.size() / 4, 1);
   most_losses_ = 2 * (price_of_a_loss() + *median);
   lossy_.reset();
   doubtful_.reset();

@@ -21,6 +21,7 @@ class Watch {
     Duration without_store{};          // By its own account, while we had the store.
     Duration losses{};                 // Each run of lost heartbeats adds to it, and time wears it away.
     Instant lost_at = Instant::min();  // When the last run showed.
+    Instant watched_since;
 
     bool is_leaving() const { return latest && latest->leaving; }
   };
@@ -58,6 +59,12 @@ class Watch {
   // The nodes that we or another coordinator find so. They stay members, but get no seat and few processes.
   const NodeSet& lossy() const { return lossy_; }
   const NodeSet& doubtful() const { return doubtful_; }  // They have lost more than most, if not yet so many.
+  // Whether more than one run of its heartbeats has lately been lost, and more than of most members'.
+  bool has_repeated_losses(NodeId node) const;
+  // Whether we have watched it for long enough to know, and have lost none of its heartbeats meanwhile.
+  bool has_clean_record(NodeId node) const;
+  // Whether so many members' heartbeats have lately been lost that our own link may be at fault.
+  bool hears_badly() const { return hears_badly_; }
   const NodeSet& votes() const { return votes_; }
   // Nodes that we voted on and then heard. They get no lease from us until a new view voids the vote.
   const NodeSet& regrets() const { return regrets_; }
@@ -77,6 +84,7 @@ class Watch {
   std::map<NodeId, Watched> members_;
   NodeSet suspects_, avoided_, lossy_, doubtful_, votes_, regrets_;
   Duration most_losses_{};
+  bool hears_badly_ = false;
   PackedNodes packed_avoided_;
   LoadHints survey_;  // All but the sample.
   std::vector<PeerLoad> light_;

@@ -59,6 +59,7 @@ void Fleet::start(NodeId node, bool replace_coordinators) {
   daemon.timers.set_now(clock(daemon));
   daemon.store =
       store_.connect(node, [this, node, boot = daemon.boot](auto answer) { input(node, boot, answer); });
+  const int machines_beside_store = options_.has_store_on_three ? 3 : int{options_.is_beside_store};
   const MembershipOptions options{
       .node = node,
       .machine = fmt::format("host{}", (number_of(node) - 1) / options_.per_machine),
@@ -67,7 +68,7 @@ void Fleet::start(NodeId node, bool replace_coordinators) {
       .replace_coordinators = replace_coordinators,
       .lease = options_.lease,
       .takes_work = node != options_.no_work,
-      .is_beside_store = options_.is_beside_store && number_of(node) <= options_.per_machine,
+      .is_beside_store = number_of(node) <= machines_beside_store * options_.per_machine,
       .protocol = protocol_};
   daemon.membership = std::make_unique<Membership>(options, daemon.timers, *daemon.store, hooks_for(daemon));
   turn(daemon);

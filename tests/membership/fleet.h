@@ -17,9 +17,10 @@ struct FleetOptions {
   std::uint64_t seed = 1;
   int drift_percent = 0;  // Each clock runs up to this much fast or slow.
   Duration lease = MembershipTiming().lease;
-  NodeId no_work = no_node;      // This one only serves clients.
-  bool is_beside_store = false;  // The first machine is, and has the store's leader.
-  bool is_in_demand = false;     // Whoever has the steady seat.
+  NodeId no_work = no_node;         // This one only serves clients.
+  bool is_beside_store = false;     // The first machine is, and has the store's leader.
+  bool is_in_demand = false;        // Whoever has the steady seat.
+  bool has_store_on_three = false;  // The first three machines are beside it, and any may have its leader.
   bool trace = false;
 };
 

@@ -116,7 +116,7 @@ TEST(LargeFarm, AGrantFitsADatagramWhoeverIsSuspectOrCrowded) {
   watch.advance(0s, 3500ms);
   EXPECT_EQ(watch.packed_avoided().unpack().count(), max_node / 3U);
   const Acknowledgement grant{
-      1U << 31, 10'000h, 1U << 31, 30s, true, true, watch.packed_avoided(), watch.sample_hints()};
+      1U << 31, 10'000h, 1U << 31, 30s, true, true, true, watch.packed_avoided(), watch.sample_hints()};
   EXPECT_EQ(grant.hints.light.size(), 4U);
   EXPECT_LE(context.sealed(grant).size(), Membership::max_datagram);
 }

@@ -39,6 +39,66 @@ TEST(LossyLinks, ACoordinatorWhoseLinkFlapsHasNoSeatUntilItIsWell) {
   });
 }
 
+// It may be declared dead and come back, or be restarted, and then neither it nor its watchers remember.
+TEST(LossyLinks, ACoordinatorThatLosesPacketsIsNotGivenItsSeatBackMeanwhile) {
+  for_each_seed(Seeds::fixed(60), [](std::uint64_t seed, bool trace) {
+    Fleet fleet({.nodes = 8, .seed = seed, .is_beside_store = true, .trace = trace});
+    form(fleet);
+    const NodeId sick{1};
+    fleet.set_tap([&](NodeId from, NodeId to, std::string_view) {
+      return (from != sick && to != sick) || fleet.random().percent(seed % 2 == 0 ? 50 : 65);
+    });
+    ASSERT_TRUE(fleet.run_until([&] { return !has_seat(fleet, sick); }, 60s));
+    if (seed % 3 == 0) fleet.after(20s, [&] { fleet.start(sick); });
+    EXPECT_FALSE(fleet.run_until([&] { return has_seat(fleet, sick); }, 2min));
+
+    fleet.set_tap([](NodeId, NodeId, std::string_view) { return true; });
+    EXPECT_TRUE(fleet.run_until([&] { return has_seat(fleet, sick); }, 40s));
+  });
+}
+
+// The matcher serves no queue on a suspect, so one false suspicion can idle the whole farm.
+TEST(LossyLinks, ALossyCoordinatorDoesNotMakeOthersSuspectHealthyNodes) {
+  int looks = 0, by_coordinators = 0, by_others = 0;
+  for_each_seed(Seeds::fixed(40), [&](std::uint64_t seed, bool) {
+    Fleet fleet({.nodes = 8, .seed = seed});
+    form(fleet);
+    const NodeId sick = fleet.view().coordinators.front(), matcher = fleet.view().coordinators.back();
+    const NodeId worker = fleet.any_bystander();
+    fleet.set_tap([&](NodeId from, NodeId to, std::string_view) {
+      return (from != sick && to != sick) || fleet.random().percent(50);
+    });
+    const auto is_misled = [&](NodeId node) {
+      return NodeSet(fleet.suspects_of(node)).reset(number_of(sick)).any();
+    };
+    for (; has_seat(fleet, sick) && fleet.now() < 1min; fleet.run_for(50ms)) {
+      ++looks;
+      by_coordinators += is_misled(matcher) ? 1 : 0;
+      by_others += is_misled(worker) ? 1 : 0;
+    }
+  });
+  fmt::print("of {} looks, the matcher was misled at {} and a worker at {}\n", looks, by_coordinators,
+             by_others);
+  EXPECT_EQ(by_coordinators, 0);
+  EXPECT_LT(by_others, looks / 20);
+}
+
+TEST(LossyLinks, ALossyCoordinatorSeldomTakesOverFromHealthyOnes) {
+  int takeovers = 0;
+  for_each_seed(Seeds::fixed(300), [&](std::uint64_t seed, bool) {
+    Fleet fleet({.nodes = 8, .seed = seed});
+    form(fleet);
+    const std::vector<NodeId> seats = fleet.view().coordinators;
+    fleet.set_tap([&](NodeId from, NodeId to, std::string_view) {
+      return (from != seats.back() && to != seats.back()) || fleet.random().percent(50);
+    });
+    ASSERT_TRUE(fleet.run_until([&] { return fleet.view().coordinators != seats; }, 60s));
+    takeovers += has_seat(fleet, seats.back()) ? 1 : 0;
+  });
+  fmt::print("{} takeovers\n", takeovers);
+  EXPECT_LE(takeovers, 3);
+}
+
 TEST(LossyLinks, TheSeatOfALossyCoordinatorGoesToNoOtherLossyNode) {
   for_each_seed(Seeds::fixed(20), [](std::uint64_t seed, bool) {
     Fleet fleet({.nodes = 8, .seed = seed});

@@ -63,12 +63,26 @@ void die_and_change_lease(Fleet& fleet) {
   fleet.after(random.any_scale(20s, 4), [&fleet, victim] { fleet.start(victim); });
 }
 
-void run(std::uint64_t seed, bool trace) {
+int machine_of(NodeId node) { return (number_of(node) - 1) / 2; }
+
+void move_stores_leader(Fleet& fleet) {
+  fleet.store().is_led_from = [machine = fleet.random().between(0, 2)](NodeId node) {
+    return machine_of(node) == machine;
+  };
+}
+
+void run(bool has_store_on_three, std::uint64_t seed, bool trace) {
   Fleet fleet({.nodes = static_cast<int>(1 + seed % 8),
                .per_machine = 2,
                .seed = seed,
                .drift_percent = 5,
+               .has_store_on_three = has_store_on_three,
                .trace = trace});
+  if (has_store_on_three) {
+    move_stores_leader(fleet);
+    for (int moves = 0; moves < 5; ++moves)
+      fleet.after(fleet.random().between(0s, storm), [&] { move_stores_leader(fleet); });
+  }
   for (int faults = fleet.random().between(1, 25); faults > 0; --faults) {
     fleet.after(fleet.random().between(0s, storm), [&] { strike(fleet); });
   }
@@ -87,7 +101,21 @@ void run(std::uint64_t seed, bool trace) {
 }
 
 TEST(Membership, NoLeaseOutlastsItsVerdictAndTheClusterHealsAfterRandomFaults) {
-  for_each_seed(Seeds::fresh(1000), run);
+  for_each_seed(Seeds::fresh(1000), std::bind_front(run, false));
+}
+
+TEST(Membership, SeatsThatFollowTheStoreComeToRestAfterRandomFaults) {
+  for_each_seed(Seeds::fixed(300), std::bind_front(run, true));
+}
+
+TEST(Membership, ANewFarmNamesTheStoresNeighbourWithoutWaitingForItsTurn) {
+  for_each_seed(Seeds::fixed(30), [](std::uint64_t seed, bool trace) {
+    Fleet fleet({.nodes = 3, .seed = seed, .has_store_on_three = true, .trace = trace});
+    const NodeId last_in_turn{3};
+    fleet.store().is_led_from = [=](NodeId node) { return node == last_in_turn; };
+    ASSERT_TRUE(fleet.run_until([&] { return fleet.view().coordinators.size() == 3; }, 10s));
+    EXPECT_TRUE(fleet.run_until([&] { return fleet.view().coordinators.front() == last_in_turn; }, 300ms));
+  });
 }
 
 // One daemon at a time dies and is started again. Others are drained and opened at any time.
