@@ -69,6 +69,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Busy streams between nodes, with no trap](conduits.md)
 - [Trapping reads and writes by descriptor number](watched-numbers.md)
 - [Giving a program its own log](own-files.md)
+- [Pumps that are plugged when idle](pumps.md)
 - [Moving a real program](native-moves.md)
 - [getpid, and a program that signals itself](own-answers.md)
 - [Subreapers and pidfds across nodes](subreapers.md)

@@ -10,6 +10,7 @@
 
 namespace vproc {
 
+class Description;
 // Where a job's client is, as the job ledger knows it.
 struct ClientPlace {
   enum class State : std::uint8_t {
@@ -38,6 +39,8 @@ struct StreamHooks {
   // Has that agent hold up its programs' writes to such a pipe, while it is among
   // Streams::read_ends_in_doubt.
   std::function<void(JobId, int descriptor)> doubt_pipe = [](JobId, int) {};
+  // Real programs must write no more behind to that end of a pipe, whose last reader may have gone.
+  std::function<void(const Description&)> credit_recalled = [](const Description&) {};
   // Calls `then`, perhaps at once, only if no real program that has moved away still has streams here.
   std::function<void(JobId, const std::function<void()>& then)> if_leavers_have_ended =
       [](JobId, const auto& then) { then(); };

@@ -16,6 +16,11 @@
 
 namespace vproc::streams {
 
+struct WrittenBytes {
+  std::string_view bytes;
+  bool is_paged = false;  // They are many writes, of which no small one crosses a multiple of PIPE_BUF.
+};
+
 class ByteQueue {
  public:
   std::string_view view() const { return std::string_view(bytes_).substr(head_); }
@@ -27,6 +32,13 @@ class ByteQueue {
     if (!data.empty() && last_piece < bytes_.size() && bytes_.size() - last_piece + data.size() > PIPE_BUF)
       starts_.push_back(bytes_.size());
     bytes_.append(data);
+  }
+
+  void push_written(WrittenBytes written) {
+    const std::size_t step = written.is_paged ? PIPE_BUF : written.bytes.size();
+    bytes_.reserve(bytes_.size() + written.bytes.size());
+    for (std::size_t start = 0; start < written.bytes.size(); start += step)
+      push(written.bytes.substr(start, step));
   }
 
   void push(const ByteQueue& other) { push(other.view(), other.pieces(other.size())); }
@@ -50,6 +62,14 @@ class ByteQueue {
   std::size_t size_of_pieces(std::size_t limit) const {
     const std::vector<std::uint32_t> sizes = pieces(limit);
     return std::accumulate(sizes.begin(), sizes.end(), std::size_t{0});
+  }
+
+  // What one write to a kernel's pipe may have. Others' writes come between its pages, so those must be
+  // pieces.
+  std::size_t size_for_pipe(std::size_t limit) const {
+    const std::vector<std::uint32_t> sizes = pieces(limit);
+    const auto other = std::ranges::find_if(sizes, [](std::uint32_t size) { return size != PIPE_BUF; });
+    return other == sizes.begin() ? size_of_pieces(PIPE_BUF) : (other - sizes.begin()) * PIPE_BUF;
   }
 
   void drop(std::size_t count) {

@@ -171,7 +171,9 @@ class ClientStreams::Home {
     if (fresh && !request.repeats) lend(from, request, given);
     const bool is_write = std::holds_alternative<Write>(request.operation);
     given.is_nonblocking = modes_[static_cast<int>(request.channel)];
-    if (is_write && !is_for_queue(request)) given.credit = credit();
+    const auto* await = std::get_if<Await>(&request.operation);
+    const bool awaits_room = await != nullptr && await->direction == Direction::out;
+    if ((is_write || awaits_room) && !is_for_queue(request)) given.credit = credit();
     if (request.repeats) kept_.try_emplace(*request.repeats, fresh ? given : *earlier);
     if (!request.repeats) asker.answers[request.token] = given;
     const Answer& answer = given;
@@ -214,7 +216,7 @@ class ClientStreams::Home {
       Token& last = askers_[call.name.node].last_deferred;
       if (call.name.token <= last || call.channel > Channel::terminal) continue;
       last = call.name.token;
-      if (!call.output.empty()) enqueue(call.channel, call.output);
+      if (!call.output.empty()) enqueue(call.channel, {call.output, call.is_paged});
       if (borrower_ != call.name.node) continue;
       consume(call.bytes_read);
       if (call.ends_loan) end_loan();
@@ -230,6 +232,7 @@ class ClientStreams::Home {
     }
     const bool has_failed = std::ranges::any_of(errors_, [](int error) { return error != 0; });
     if (has_failed) return {.is_closed = true};
+    if (use_.foreground && (devices_.modes().local & TOSTOP) != 0) return {};
     const auto bulk =
         static_cast<std::uint32_t>((bulk_capacity - std::min(queued, bulk_capacity)) / askers_.size());
     if (queued >= capacity) return {.bulk_bytes = bulk};
@@ -483,18 +486,18 @@ class ClientStreams::Home {
   Answer write(Channel channel, std::string_view data) {
     if (!data.empty() && await_room(channel).error != 0) return {.error = EAGAIN};
     if (error_of(channel) != 0) return {.error = error_of(channel)};
-    if (!data.empty()) enqueue(channel, data);
+    if (!data.empty()) enqueue(channel, {data});
     if (devices_.is_pipe(channel)) flush(place_of(channel));  // Its reader may have gone already.
     if (error_of(channel) != 0) return {.error = error_of(channel)};
     return {.count = data.size()};
   }
 
-  void enqueue(Channel channel, std::string_view data) {
+  void enqueue(Channel channel, WrittenBytes data) {
     Place& place = place_of(channel);
     if (place.output.empty() || place.output.back().channel != channel || place.output.back().call != nullptr)
       place.output.push_back({channel});
-    place.output.back().bytes.push(data);
-    place.queued += data.size();
+    place.output.back().bytes.push_written(data);
+    place.queued += data.bytes.size();
     place.is_file = devices_.is_file(channel);
   }
 
@@ -597,7 +600,7 @@ class ClientStreams::Home {
   // A pipe may have other writers, and keeps together only what it is given in one small write.
   std::optional<std::size_t> put(Channel channel, ByteQueue& bytes) {
     int& error = error_of(channel);
-    const std::size_t size = devices_.is_pipe(channel) ? bytes.size_of_pieces(PIPE_BUF) : bytes.size();
+    const std::size_t size = devices_.is_pipe(channel) ? bytes.size_for_pipe(chunk_size) : bytes.size();
     const auto written =
         error == 0 ? devices_.write(channel, bytes.view().substr(0, size)) : tl::unexpected(error);
     if (!written && written.error() == EAGAIN) return std::nullopt;

@@ -132,6 +132,7 @@ struct Deferred {
   std::uint64_t bytes_read = 0;  // Of that node's loan.
   bool ends_loan = false;
   bool shares_loan = false;  // The count is now complete, and the node counts every later read.
+  bool is_paged = false;     // As in WrittenBytes.
 };
 struct Deliver {              // A stretch of the sender's backlog.
   std::uint64_t follows = 0;  // Unless 0, the `last` of the stretch before it, which is not yet acknowledged.

@@ -89,6 +89,7 @@ struct Streams::Parts {
     };
     holdings.expect_damage = std::bind_front(&Kernel::expect_notice, &core);
     holdings.end_of_backlog = std::bind_front(&Queues::end_of, &queues);
+    holdings.on_credit_recalled = [this](const Holding& pipe) { hooks.credit_recalled(pipe); };
     holdings.on_damaged = std::bind_front(&Calls::tell_of_damage, &calls);
     clients.on_lost_output([&core](JobId job) { core.add_notice(job, {std::string(output_refused)}); });
     clients.find_job = [&core](JobId job) -> std::optional<Job> {
@@ -309,10 +310,30 @@ bool Streams::prepare_for_program(JobId job, std::span<const Stream> streams) {
   });
 }
 
-Debt Streams::write_behind(JobId job, Pid writer, const Stream& stream, std::string_view data,
-                           bool is_shared) {
-  if (stream == nullptr || stream->is_terminal() || !stream->is_writable()) return 0;
-  parts_->debt_of_act(job, parts_->kernel.find(writer), stream.get());  // It is ahead in the backlog.
+// The warnings that this calls for are ahead of the output in the backlog.
+void Streams::note_writer(JobId job, Pid writer, const Stream& stream) {
+  parts_->debt_of_act(job, parts_->kernel.find(writer), stream.get());
+}
+
+// A write that waits passes a backlog that has stalled. And a home on this node knows who makes it, and so
+// need not warn the pipe's readers.
+void Streams::check_output(JobId job, const Stream& stream, std::function<void(bool)> done) {
+  if (stream->kind() == Description::Kind::pipe) {
+    const Queues& queues = parts_->queues;
+    if (queues.standing(job, queues.end_of(job)) == Backlogs::Standing::stalled ||
+        parts_->homes.is_here(static_cast<Holding&>(*stream).reference.address))
+      return done(false);
+  } else if (stream->kind() != Description::Kind::client) {
+    return done(false);
+  }
+  credit_for_programs(job, stream);
+  parts_->queues.flush(job);
+  parts_->strays.check_output(job, stream, std::move(done));
+}
+
+Debt Streams::write_behind(JobId job, Pid writer, const Stream& stream, WrittenBytes data, bool is_shared) {
+  if (!stream->is_writable()) return 0;
+  if (is_shared && writer == Pid{}) note_writer(job, writer, stream);
   Queues& queues = parts_->queues;
   Debt debt = 0;
   if (stream->kind() == Description::Kind::pipe) {

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "streams/attachment.h"
+#include "streams/byte_queue.h"
 #include "streams/client_streams.h"
 #include "streams/intake.h"
 #include "streams/io.h"
@@ -88,9 +89,12 @@ class Streams {
   // Call before a real program starts with `streams`. If false, call again in a moment: they were read ahead.
   bool prepare_for_program(JobId job, std::span<const Stream> streams);
   // Output that a real program has written behind, and its debt. It is taken with or without credit. 0 unless
-  // `stream` is a pipe, or leads to the client and is no terminal. `is_shared` if other programs here may
-  // come to know of it unseen.
-  Debt write_behind(JobId job, Pid writer, const Stream& stream, std::string_view data, bool is_shared);
+  // `stream` is a pipe or leads to the client. `is_shared` if other programs here may come to know of it
+  // unseen.
+  Debt write_behind(JobId job, Pid writer, const Stream& stream, streams::WrittenBytes data, bool is_shared);
+  void note_writer(JobId job, Pid writer, const Stream& stream);  // First, for each that may have written it.
+  // Asks the home whether the stream has a reader and room just now. The answer brings credit_for_programs.
+  void check_output(JobId job, const Stream& stream, std::function<void(bool is_usable)> done);
   // Real programs may have read a file of StreamHooks::watch_offsets. That adds to debt_of_programs.
   void note_unseen_read(JobId job, int descriptor);
   // Output of a program that is not known, and so cannot be told of an error. The job waits for it.

@@ -1,4 +1,4 @@
-"""Programs that read and write a great deal: their shortcuts past the filter, and output that is written behind."""
+"""Programs that read and write a great deal: what passes the filter, and output that is written behind."""
 import contextlib
 import itertools
 import os
@@ -42,14 +42,14 @@ class Bulk(ProgramTest):
             self.cluster.vp("migrate", "-", input=moves)
 
     def test_a_stream_that_takes_a_real_descriptors_place_is_not_bypassed(self):
-        script = f"for way in {' '.join(WAYS)}; do {self.program('shortcut')} $way || exit; done"
+        script = f"for way in {' '.join(WAYS)}; do {self.program('replacing')} $way || exit; done"
         lines = "".join(f"{way}\n" for way in WAYS)
         for shell in ((), ("bash",)):
             done = self.cluster.vp("run", "--place", "here", *shell, "-c", script, input=lines)
             self.assertEqual((done.returncode, done.stderr), (0, lines))
 
     def test_nor_is_a_terminal(self):
-        terminal = self.terminal(VP, "run", str(self.program("shortcut")), "dup2")
+        terminal = self.terminal(VP, "run", str(self.program("replacing")), "dup2")
         terminal.type("typed\n")
         terminal.expect(r"typed\s+typed")
         self.assertEqual(terminal.status(), 0)

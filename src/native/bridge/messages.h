@@ -229,24 +229,34 @@ struct IoNews {
 
 // ---- Writes that have returned already
 
-inline constexpr std::size_t most_flows = 8;  // Of streams that an agent writes behind at one time.
+inline constexpr std::size_t most_flows = 16;  // Of streams that an agent writes behind at one time.
+inline constexpr std::size_t most_open_pumps = 32;
 inline constexpr std::size_t largest_write_behind = 256 << 10;
 
 struct WantAllowance {
   StreamKey stream = 0;
+  std::uint64_t check = 0;  // Unless 0, the stream's home is first asked whether it has a reader and room.
 };
 
 // The agent may write this much behind, beyond what it had when it asked.
 struct Allowance {
   StreamKey stream = 0;
   std::uint32_t bytes = 0;
+  std::uint64_t check = 0;  // The wish's.
 };
 
+// Those for pipes. It comes ahead of any news that a pipe's last reader has gone.
+struct RecallAllowances {};
+
 struct WroteBehind {
+  static constexpr std::size_t most_others = 16;
+
   Key writer = 0;  // 0 if the agent cannot tell.
   StreamKey stream = 0;
   std::string_view data;
-  bool is_shared = true;  // Other programs may come to know of it unseen.
+  bool is_shared = true;    // Other programs may come to know of it unseen.
+  bool is_paged = false;    // As in streams::Deferred.
+  std::vector<Key> others;  // Any of these may have written it instead.
 };
 
 // Bytes that a program has written into a proxy with no trap. More follow when the daemon has answered.
@@ -382,6 +392,7 @@ struct Start {
   std::optional<Alarm> alarm;  // That a managed process had.
   bool is_model = false;       // As in Compared.
   std::set<std::string> tags;  // As in FileCompared.
+  bool uses_job_control = false;
   // These are the same in every Start.
   std::optional<ties::Places> places;
   bool may_copy_ahead = false;

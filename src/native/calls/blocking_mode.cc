@@ -1,5 +1,6 @@
 // O_NONBLOCK belongs to an open description, so a stream's is kept at its home. A proxy's own flag is only
 // what its holders last set or saw. That serves if the home has been lost, or replaced as by `vp attach`.
+#include <absl/cleanup/cleanup.h>
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
 
@@ -7,6 +8,22 @@
 #include "native/process/process.h"
 
 namespace vproc::native::calls {
+namespace {
+
+Task await_unplugging(Syscall& call, std::shared_ptr<Proxy> proxy) {
+  const auto poller = proxy->pollers.insert(&call.self);
+  const absl::Cleanup is_over = [&] { proxy->pollers.erase(poller); };
+  while (!proxy->can_show()) co_await call.changed();
+}
+
+}  // namespace
+
+Task retire_if_pump(Syscall& call, int fd) {
+  const auto proxy = call.process.services().proxies.behind(call.tracee.tid(), fd);
+  if (proxy == nullptr || proxy->stream()->is_terminal()) co_return;
+  call.process.services().pumps.retire(*proxy);
+  co_await await_unplugging(call, proxy);
+}
 
 bool is_about_shared_mode(const Syscall& call) {
   const int command = call.int_arg(1);
@@ -32,6 +49,8 @@ Task blocking_mode(Syscall& call) {
   co_await call.perform(Io::blocking(proxy->stream(), wanted), false, result);
   if (result.error == EINTR) co_return call.restart();
   if (result.error == 0 && !wanted) wanted = result.count != 0;
+  if (wanted) call.process.services().pumps.note_mode(*proxy, *wanted);
+  if (wanted == true) co_await await_unplugging(call, proxy);
 
   const RealFd own = RealFd::borrow(call.process.real_pid(), call.int_arg(0));
   const int is_on = wanted.value_or(false) ? 1 : 0;

@@ -61,6 +61,13 @@ Task refuse_sigio(Syscall& call) {
   co_return;
 }
 
+// For F_SETFL or FIONBIO on a description that has a mode of its own.
+Task set_own_mode(Syscall& call) {
+  if (call.number() == SYS_ioctl || (call.int_arg(2) & O_NONBLOCK) != 0)
+    co_await retire_if_pump(call, call.int_arg(0));
+  if (call.number() == SYS_fcntl) co_await status_flags(call);
+}
+
 Task dispatch(Syscall& call) {
   if (writes_to_pipe_in_doubt(call.process, call.tracee.tid(), call.entry)) return await_end_of_doubt(call);
   if (is_resumed_in_kernel(call)) return resume_in_kernel(call);
@@ -126,7 +133,8 @@ Task dispatch(Syscall& call) {
       if (call.int_arg(1) == F_DUPFD || call.int_arg(1) == F_DUPFD_CLOEXEC) return duplicate(call);
       if (call.int_arg(1) == F_SETPIPE_SZ) return resize_pipe(call);
       if (is_about_shared_mode(call)) return blocking_mode(call);
-      if (call.int_arg(1) == F_GETFL || call.int_arg(1) == F_SETFL) return status_flags(call);
+      if (call.int_arg(1) == F_GETFL) return status_flags(call);
+      if (call.int_arg(1) == F_SETFL) return set_own_mode(call);
       return is_record_lock(call) ? lock_record(call) : owner_of_file(call);
 
     case SYS_futex: return futex(call);
@@ -215,7 +223,8 @@ Task dispatch(Syscall& call) {
 
     case SYS_ioctl:
       if (asks_stream_for_sigio(call)) return refuse_sigio(call);
-      if (call.int_arg(1) == FIONBIO) return is_about_shared_mode(call) ? blocking_mode(call) : let_run();
+      if (call.int_arg(1) == FIONBIO)
+        return is_about_shared_mode(call) ? blocking_mode(call) : set_own_mode(call);
       return call.int_arg(1) == FIONREAD ? count_input(call) : ioctl(call);
     case SYS_open: return open_and_watch(call, open(call, 0), 0);
     case SYS_openat: return open_and_watch(call, open(call, 1), 1);

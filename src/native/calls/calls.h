@@ -169,6 +169,8 @@ Task read_file_at(Syscall& call, Stream file, Registers asked);
 Task write_file_at(Syscall& call, Stream file, Registers asked);
 Task lseek(Syscall& call);
 Task count_input(Syscall& call);
+Task resize_pipe(Syscall& call);
+bool writes_to_shut_pump(const Process& process, pid_t tid, const Registers& call);
 // With the O_NONBLOCK of the descriptor that is the call's argument `index`.
 Io as_opened(const Syscall& call, const Stream& stream, Io io, int index = 0);
 WriteTerms terms_of(const Syscall& call);
@@ -263,6 +265,8 @@ Task run_on_opening(Syscall& call, RealFd file, int index);
 // blocking_mode.cc
 bool is_about_shared_mode(const Syscall& call);  // Of an fcntl or an ioctl.
 Task blocking_mode(Syscall& call);
+// For a descriptor that has a mode of its own, and is about to have O_NONBLOCK. Answers nothing.
+Task retire_if_pump(Syscall& call, int fd);
 
 // clients_files.cc. Each is for a call on the proxy of a client's `file`, and may leave it unanswered.
 std::optional<Maker> rights_at_client(const Syscall& call);
@@ -298,14 +302,6 @@ bool must_watch_held_proxies(const Process& process, const Thread& thread, const
 Task watch_held_proxies(Syscall& call);  // And then has the call made again.
 Task duplicate(Syscall& call);
 Task open_and_watch(Syscall& call, Task open, int path_index);
-
-// shortcuts.cc
-// For a read or write on a real descriptor, or on a busy stream. It may have the call made again.
-Task count_needless_trap(Syscall& call);
-bool may_use_shortcut(const Syscall& call);  // For its next read or write.
-void remove_shortcuts(Syscall& call);
-void take_back_pass(const Process& process, const Tracee& tracee);  // Of a thread that has stopped.
-Task resize_pipe(Syscall& call);
 
 // terminal.cc
 Task ioctl(Syscall& call);

@@ -24,15 +24,6 @@ class Counted {
   int& count_;
 };
 
-// The invariants of own_answers.cc and shortcuts.cc, for a process that has just cloned.
-void check_routines(const Process& process, bool shares_state) {
-  INVARIANT(process.traits.own_answers.knows == OwnAnswers::Knows::nothing,
-            "a child has been given a page that knows its parent's PID");
-  for (const Shortcut& shortcut : process.traits.shortcuts)
-    INVARIANT(!shares_state || shortcut.original == 0,
-              "a program shares its descriptors, and has a shortcut");
-}
-
 // The real child exists, but has not run. If the core will not have it, it is killed unseen.
 long adopt_child(Syscall& call, const clone_args& asked, const Thread::Birth& birth, Watched watched,
                  Pid& whole) {
@@ -218,8 +209,6 @@ Task clone(Syscall& call) {
   if ((flags & (CLONE_VM | CLONE_VFORK)) == CLONE_VM && call.thread.word_to_clear)
     co_return co_await set_word_to_clear(call);
   if ((flags & CLONE_VFORK) != 0) note_spawn(call);
-  const bool shares_state = (flags & CLONE_FILES) != 0 || (flags & (CLONE_VM | CLONE_VFORK)) == CLONE_VM;
-  if (shares_state) remove_shortcuts(call);
   // Another thread may add a filter too late for the child. Nor would one reach a process that shares our
   // table.
   const Watched watched = call.process.traits.watched;
@@ -238,7 +227,8 @@ Task clone(Syscall& call) {
     const Counted forking(call.process.signals().forks_under_way);
     co_await call.run();
     if (!call.has_cloned()) co_return;
-    check_routines(call.process, shares_state);
+    INVARIANT(call.process.traits.own_answers.knows == OwnAnswers::Knows::nothing,
+              "a child has been given a page that knows its parent's PID");
     const Thread::Birth birth{call.arg(0), call.arg(1),
                               (flags & CLONE_CHILD_SETTID) != 0 ? asked->child_tid : 0};
     id = is_thread ? adopt_thread(call, birth) : adopt_child(call, *asked, birth, watched, child);

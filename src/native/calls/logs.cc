@@ -79,7 +79,6 @@ Task watch_appends(Syscall& call, procfs::Inode log, bool& is_done) {
   if (!has_failed) co_await watch(call, every_descriptor(), has_failed);
   if (has_failed) co_return;
   call.process.services().far_logs.insert(log);
-  remove_shortcuts(call);
   is_done = true;
 }
 

@@ -197,7 +197,6 @@ Task watch_fifo(Syscall& call) {
       !call.process.services().is_fifo_to_neighbour(call.tracee.tid(), static_cast<int>(call.result())))
     co_return;
   traits.uses_fifo = true;
-  remove_shortcuts(call);
   bool has_failed = false;
   co_await watch(call, every_descriptor(), has_failed);
   if (has_failed) call.self.add_notice({"a program could not be made ready for a FIFO to another node"});

@@ -177,7 +177,6 @@ Task sigaction(Syscall& call) {
 // We must see what is read from it, under any number.
 Task signalfd(Syscall& call) {
   call.process.traits.uses_signalfd = true;
-  remove_shortcuts(call);
   co_await watch_first(call, every_descriptor());
 }
 

@@ -302,6 +302,8 @@ Task ioctl(Syscall& call) {
   if (error != 0) co_return call.fail(error);
   Io io = request_for(call, proxy->stream());
   if (!io) co_return call.fail(EFAULT);
+  if (request == TIOCSPGRP || (request == TIOCGPGRP && is_interactive_shell(call)))
+    call.process.services().outflow.note_job_control();
   IoResult result;
   co_await call.perform(std::move(io), true, result);
   if (result.error != 0) co_return call.answer(result.error == EINTR ? restart_if_asked : -result.error);

@@ -103,6 +103,19 @@ void write_behind(Syscall& call, const Stream& stream, const Buffers& buffers) {
   call.answer(std::ssize(data));
 }
 
+// Unless it answers the call, no loan of that pipe is left.
+Task read_borrowed(Syscall& call, std::shared_ptr<Proxy> proxy, Buffers buffers) {
+  Inflow& inflow = call.process.services().inflow;
+  while (!call.thread.io && inflow.serves(*proxy, call.self.key())) {
+    const std::string data = inflow.take(buffers.size());
+    if (!data.empty()) co_return call.answer(buffers.scatter(data) ? std::ssize(data) : -EFAULT);
+    if (call.process.is_held() || (procfs::flags_of(call.tracee.tid(), call.int_arg(0)) & O_NONBLOCK) != 0)
+      break;
+    co_await call.changed();
+  }
+  inflow.close(*proxy);
+}
+
 bool is_socket(const Proxy& proxy) { return RemoteStreams::type_of(proxy.stream()) == S_IFSOCK; }
 
 // For a call that was asked, and needs more than one short wait.
@@ -268,16 +281,14 @@ Task read(Syscall& call) {
   if (is_on_signalfd(call)) co_return co_await read_signals(call);
   if (is_on_own_terminal(call)) co_return co_await read_own_terminal(call);
   const auto proxy = proxy_in(call);
-  if (proxy == nullptr) co_return co_await count_needless_trap(call);
+  if (proxy == nullptr) co_return;
   if (has_offset(call)) co_return co_await read_at(call);
   if (!proxy->stream()->is_readable() && is_socket(*proxy)) co_return co_await turn_socket_round(call);
   const Buffers buffers(call.tracee, call.entry);
   if (!buffers.is_valid() || buffers.size() == 0) co_return;
   const Stream& stream = proxy->stream();
   if (claimed.size != 0) co_return co_await read_range(call, stream, buffers, claimed, /*is_claimed=*/true);
-  Inflow& inflow = call.process.services().inflow;
-  inflow.close(*proxy);
-  if (!call.thread.io && inflow.note_read(stream, 0)) co_await count_needless_trap(call);
+  co_await read_borrowed(call, proxy, buffers);
   if (call.is_answered()) co_return;
   const bool is_clients = stream->kind() == Description::Kind::client;
   if (RemoteStreams::type_of(stream) == S_IFREG &&
@@ -293,8 +304,7 @@ Task read(Syscall& call) {
                           stream->is_terminal(), result);
   }
   if (result.error != 0) co_return call.answer(failure(result.error, stream));
-  if (inflow.note_read(stream, result.data.size()) && call.number() == SYS_read && may_use_shortcut(call))
-    inflow.try_conduit(proxy, call.self.key());
+  call.process.services().inflow.note_read(proxy, call.self.key(), result.data.size());
   call.answer(buffers.scatter(result.data) ? std::ssize(result.data) : -EFAULT);
 }
 
@@ -305,7 +315,7 @@ Task write(Syscall& call) {
   if (proxy == nullptr && is_on_own_terminal(call)) co_return co_await write_own_terminal(call);
   if (proxy == nullptr && appends_to_far_log(call))
     co_return co_await append_at_keeper(call, !has_offset(call));
-  if (proxy == nullptr) co_return co_await count_needless_trap(call);
+  if (proxy == nullptr) co_return;
   if (call.number() == SYS_pwritev2 && (call.int_arg(5) & RWF_APPEND) != 0 && file_proxy_in(call) != nullptr)
     co_return co_await go_home(call, proxy->stream(), EOPNOTSUPP, "use RWF_APPEND on a file");
   if (has_offset(call)) {
@@ -319,11 +329,7 @@ Task write(Syscall& call) {
   const Stream& stream = proxy->stream();
   Outflow& outflow = call.process.services().outflow;
   const bool is_new = written == 0 && !call.thread.io;
-  if (is_new && outflow.is_busy(stream)) {
-    co_await count_needless_trap(call);
-    if (call.is_answered()) co_return;
-    if (call.number() == SYS_write && may_use_shortcut(call)) outflow.try_conduit(proxy);
-  }
+  if (call.process.pumps.is_untrapped(proxy->pump)) call.process.services().pumps.note_trapped_write(*proxy);
   if (is_new && outflow.admit(stream, buffers.size())) co_return write_behind(call, stream, buffers);
 
   const bool is_file = RemoteStreams::type_of(stream) == S_IFREG;
@@ -414,6 +420,21 @@ Task count_input(Syscall& call) {
   call.answer_with(call.arg(2), static_cast<int>(result.count));
 }
 
+// A program that was promised more room than a stream has could wait for ever.
+Task resize_pipe(Syscall& call) {
+  constexpr long capacity = 64 << 10;
+  const auto proxy = proxy_in(call);
+  if (proxy == nullptr || !proxy->path().empty()) co_return;
+  call.answer(call.int_arg(2) > capacity ? -EPERM : std::max<long>(call.int_arg(2), page_size));
+}
+
+bool writes_to_shut_pump(const Process& process, pid_t tid, const Registers& call) {
+  constexpr std::array writes{SYS_write, SYS_writev, SYS_pwritev2};
+  if (process.pumps.held.empty() || std::ranges::count(writes, call.call()) == 0) return false;
+  const auto proxy = process.services().proxies.behind(tid, call.int_arg(0));
+  return proxy != nullptr && process.services().pumps.must_catch(*proxy);
+}
+
 bool was_only_asking(const Process& process, const Tracee& tracee, const Registers& registers) {
   const long number = registers.call();
   if (registers.result() != restart_if_asked) return false;
@@ -429,6 +450,7 @@ bool was_only_asking(const Process& process, const Tracee& tracee, const Registe
                              : inode ? inode->type
                                      : S_IFREG;
   if (type == S_IFREG || type == S_IFDIR || type == S_IFBLK) return true;
+  if (proxy != nullptr && proxy->is_pumping() && (number == SYS_write || number == SYS_writev)) return true;
   const RealFd copy = RealFd::borrow(process.real_pid(), registers.int_arg(0));
   const bool reads = number == SYS_read || number == SYS_readv;
   pollfd ready{.fd = copy.get(), .events = static_cast<short>(reads ? POLLIN : POLLOUT)};

@@ -81,6 +81,7 @@ class Watches {
       if (!is_usable && RemoteStreams::type_of(stream) == S_IFSOCK) turned_socket = stream;
       proxy->pollers.insert(&call_.self);
       call_.process.services().inflow.close(*proxy);
+      if (!stream->is_terminal()) call_.process.services().pumps.watch(*proxy);
       watches_.push_back({proxy, direction});
     }
   }
@@ -94,11 +95,9 @@ class Watches {
     }
   }
   bool empty() const { return watches_.empty(); }
-  // One that was a conduit for input can show nothing until it has quite closed.
   bool can_show() const {
-    return std::ranges::none_of(watches_, [](const Watch& watch) {
-      return watch.proxy->is_conduit() && watch.proxy->direction() == Direction::in;
-    });
+    return std::ranges::all_of(
+        watches_, [](const Watch& watch) { return watch.only_hang_up || watch.proxy->can_show(); });
   }
 
   void ask_all() {

@@ -25,8 +25,10 @@ Watched lacking(const Traits& traits, Watched wanted) {
 // What a copy of `fd` would need under the number `copy`.
 Watched needs_of_copy(const Syscall& call, int fd, int copy) {
   Watched wanted;
-  if (const auto proxy = call.process.services().proxies.behind(call.tracee.tid(), fd))
-    add_needs(wanted, copy, *proxy);
+  const auto proxy = call.process.services().proxies.behind(call.tracee.tid(), fd);
+  if (proxy == nullptr) return wanted;
+  add_needs(wanted, copy, *proxy);
+  if (call.process.pumps.is_untrapped(proxy->pump)) wanted.writes.clear();
   return wanted;
 }
 
@@ -68,7 +70,12 @@ Task watch_first(Syscall& call, Watched wanted) {
 }
 
 Task watch_if_proxy(Syscall& call, int fd, bool& has_failed) {
-  return watch(call, needs_of_copy(call, fd, fd), has_failed);
+  const auto proxy = call.process.services().proxies.behind(call.tracee.tid(), fd);
+  if (proxy == nullptr) co_return;
+  if ((procfs::flags_of(call.tracee.tid(), fd) & (O_NONBLOCK | shares_mode)) == O_NONBLOCK)
+    co_await retire_if_pump(call, fd);
+  const Watched wanted = needs_of_copy(call, fd, fd);
+  co_await watch(call, wanted, has_failed);
 }
 
 Task watch_result(Syscall& call) {
@@ -82,7 +89,8 @@ Task watch_result(Syscall& call) {
 }
 
 bool must_watch_held_proxies(const Process& process, const Thread& thread, const Registers& call) {
-  return thread.may_hold_unwatched_proxy && may_add_filter_before(process, call);
+  const bool is_tired = process.pumps.steps > HeldPumps::most_steps && !process.pumps.are_watched;
+  return (thread.may_hold_unwatched_proxy || is_tired) && may_add_filter_before(process, call);
 }
 
 // Another thread may copy one meanwhile, so we look until nothing is new.
@@ -96,6 +104,7 @@ Task watch_held_proxies(Syscall& call) {
   }
   if (has_failed) call.self.add_notice({"a program could not be made ready for a stream that it holds"});
   call.thread.may_hold_unwatched_proxy = false;
+  call.process.pumps.are_watched = true;
   call.restart();
 }
 

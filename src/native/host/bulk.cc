@@ -26,22 +26,26 @@ Standing JobAgent::await(Debt debt, Vproc& process) {
 
 // A program counts as gone without its agent's word only if it was killed while the agent was not answering.
 void JobAgent::on(const bridge::WroteBehind& write) {
-  if (write.data.empty() || write.data.size() > may_write_behind_)
+  if (write.data.empty() || write.data.size() > may_write_behind_ || write.others.size() > write.most_others)
     return reject("output that it was not allowed");
   may_write_behind_ -= write.data.size();
-  StandIn* writer = find(write.writer);
+  std::vector<StandIn*> writers{find(write.writer)};
+  for (const bridge::Key other : write.others) writers.push_back(find(other));
+  std::erase_if(writers, [](const StandIn* writer) { return writer == nullptr || !writer->may_write(); });
   const auto may_write = [](const auto& entry) { return entry.second->may_write(); };
-  if (write.writer == 0 ? std::ranges::none_of(processes_, may_write)
-                        : writer == nullptr || !writer->may_write()) {
+  if (write.writer == 0 ? std::ranges::none_of(processes_, may_write) : writers.empty()) {
     const std::string text = "the last output of a killed program was lost, as its agent was not answering";
     if (admit_notice(text)) services_->node.kernel().add_notice(job(), {text, true});
     return;
   }
-  const Debt debt =
-      services_->streams.write_behind(job(), writer != nullptr ? writer->vproc().pid() : Pid{},
-                                      stream(write.stream), write.data, write.is_shared || writer == nullptr);
+  const Stream target = stream(write.stream);
+  if (target == nullptr) return reject("output for a stream that it does not have");
+  for (const StandIn* writer : writers) services_->streams.note_writer(job(), writer->vproc().pid(), target);
+  const Debt debt = services_->streams.write_behind(
+      job(), writers.size() == 1 ? writers.front()->vproc().pid() : Pid{}, target,
+      {write.data, write.is_paged}, write.is_shared || writers.empty());
   if (debt == 0) return reject("output for a stream that cannot be written behind");
-  if (writer != nullptr) writer->add_own_debt(debt);
+  for (StandIn* writer : writers) writer->add_own_debt(debt);
   granted_.at(write.stream).unacknowledged.push_back(debt);
   forget_acknowledged(granted_.at(write.stream));
 }
@@ -65,28 +69,37 @@ void JobAgent::forget_acknowledged(Granted& granted) const {
 
 void JobAgent::on(const bridge::WantAllowance& wish) {
   const auto found = granted_.find(wish.stream);
-  if (found != granted_.end() && !std::exchange(found->second.is_owed_allowance, true)) allow(wish.stream);
+  if (found == granted_.end() || std::exchange(found->second.is_owed_allowance, true)) return;
+  if (wish.check == 0) return allow(wish, /*is_usable=*/true);
+  services_->streams.check_output(job(), found->second.stream,
+                                  [weak = weak_from_this(), wish](bool is_usable) {
+                                    if (const auto agent = weak.lock()) agent->allow(wish, is_usable);
+                                  });
+}
+
+void JobAgent::recall_allowance(const Description& pipe) {
+  if (keys_.contains(&pipe)) link_->send(bridge::RecallAllowances{});
 }
 
 // While acknowledgements are due, each of them may bring more credit.
-void JobAgent::allow(bridge::StreamKey key) {
-  const auto found = granted_.find(key);
+void JobAgent::allow(bridge::WantAllowance wish, bool is_usable) {
+  const auto found = granted_.find(wish.stream);
   if (found == granted_.end()) return;
   Granted& granted = found->second;
   forget_acknowledged(granted);
-  const std::uint32_t bytes = services_->streams.credit_for_programs(job(), granted.stream);
-  if (bytes < bridge::largest_write_behind / 4 && !granted.unacknowledged.empty()) {
+  const std::uint32_t bytes = is_usable ? services_->streams.credit_for_programs(job(), granted.stream) : 0;
+  if (is_usable && bytes < bridge::largest_write_behind / 4 && !granted.unacknowledged.empty()) {
     return services_->node.kernel().hooks().backlogs->await(job(), granted.unacknowledged.front(),
-                                                            [weak = weak_from_this(), key] {
+                                                            [weak = weak_from_this(), wish] {
                                                               if (const auto agent = weak.lock())
-                                                                agent->allow(key);
+                                                                agent->allow(wish, /*is_usable=*/true);
                                                             });
   }
   granted.is_owed_allowance = false;
   granted.has_had_allowance |= bytes != 0;
   if (bytes != 0)
     may_write_behind_ = std::min(may_write_behind_ + bytes + most_overdrawn, most_written_behind);
-  link_->send(bridge::Allowance{key, bytes});
+  link_->send(bridge::Allowance{wish.stream, bytes, wish.check});
 }
 
 void JobAgent::on(const bridge::Borrow& wish) {
@@ -145,8 +158,9 @@ std::uint64_t JobAgent::ask_for_answer() {
 }
 
 bool JobAgent::may_hold_output(std::uint64_t mark) const {
-  return answers_ == mark &&
-         std::ranges::any_of(granted_, [](const auto& entry) { return entry.second.has_had_allowance; });
+  return answers_ == mark && std::ranges::any_of(granted_, [](const auto& entry) {
+           return entry.second.has_had_allowance || entry.second.stream->is_terminal();
+         });
 }
 
 }  // namespace vproc::stand_in

@@ -49,6 +49,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   void on(const bridge::WroteBehind& write);
   void on(const bridge::WroteAstray& write);
   void on(const bridge::WantAllowance& wish);
+  void recall_allowance(const Description& pipe);
   void on(const bridge::Borrow& wish);
   void on(const bridge::ReadBorrowed& count);
   // Its exit or its move waits until what it did not read is on the way back.
@@ -84,8 +85,9 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
 
  private:
   // More than an honest agent can have been allowed and not yet have sent, even by an earlier JobAgent.
-  static constexpr std::uint64_t most_written_behind = 32 << 20;
-  static constexpr std::uint64_t most_overdrawn = 4 * bridge::largest_write_behind;  // Of one allowance.
+  static constexpr std::uint64_t most_written_behind = 64 << 20;
+  // Of one allowance.
+  static constexpr std::uint64_t most_overdrawn = 4 * bridge::most_open_pumps * bridge::largest_write_behind;
   static constexpr std::size_t most_looks = 64;
 
   struct Granted {
@@ -99,7 +101,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   void withdraw();
   bool may_search();
   void forget_acknowledged(Granted& granted) const;
-  void allow(bridge::StreamKey key);
+  void allow(bridge::WantAllowance wish, bool is_usable);
   void end_intake();
 
   std::shared_ptr<Services> services_;

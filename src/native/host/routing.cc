@@ -143,6 +143,9 @@ void route_messages(Services& services) {
         if (agent == services.jobs.end()) return done(tl::unexpected(ENOENT));
         agent->second->describe_log(inode, done);
       });
+  services.streams.hooks().credit_recalled = services.lifetime.guard([&services](const Description& pipe) {
+    for (const auto& [job, agent] : services.jobs) agent->recall_allowance(pipe);
+  });
   services.streams.hooks().doubt_pipe = services.lifetime.guard([&services](JobId job, int descriptor) {
     const auto agent = services.jobs.find(job);
     if (agent != services.jobs.end()) agent->second->link().send(b::DoubtPipe{descriptor});

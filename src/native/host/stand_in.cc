@@ -154,6 +154,7 @@ void StandIn::send_start(Image image) {
   start.places = services_->places;
   start.may_copy_ahead = services_->may_copy_ahead;
   start.has_way_back = services_->node.room().has_way_back(*self_);
+  start.uses_job_control = Kernel::uses_job_control(*self_);
   start.is_tenant = Kernel::tenancy_of(*self_) != nullptr;
   for (const Stream& stream : image.streams)
     start.streams.emplace_back(agent_->grant(stream),

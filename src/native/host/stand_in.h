@@ -53,8 +53,8 @@ class StandIn final : public Pproc {
   void on_agent_lost();
   // Whether the process may make calls: it is neither frozen, nor a copy that has not landed, nor ending.
   bool may_act() const;
-  bool may_write() const { return !is_gone_ && !is_in_transit(); }  // It may have, just before it was killed.
-  bool is_without_pipes = false;                                    // See StreamHooks.
+  bool may_write() const { return !is_gone_; }  // It may have, just before it was killed.
+  bool is_without_pipes = false;                // See StreamHooks.
   void add_own_debt(Debt debt) { own_debt_ = std::max(own_debt_, debt); }
   void on_intake_ended(Debt debt);
   const Vproc& vproc() const { return *self_; }

@@ -76,13 +76,41 @@ std::optional<Source> lend(Services& services, const Stream& stream, const Descr
   return std::move(*own);
 }
 
-void watch_proxy(const Services& services, const RealFd& end, const std::vector<int>& numbers, Traps& traps) {
-  const auto proxy = services.proxies.behind(procfs::self, end.get());
+void watch_proxy(const Process& process, const RealFd& end, const std::vector<int>& numbers, Traps& traps) {
+  const auto proxy = process.services().proxies.behind(procfs::self, end.get());
   if (proxy == nullptr) throw Refusal("cannot set up descriptors: a proxy cannot be looked at");
-  for (const int fd : numbers) add_needs(traps.watched, fd, *proxy);
+  for (const int fd : numbers) {
+    add_needs(traps.watched, fd, *proxy);
+    if (process.pumps.is_untrapped(proxy->pump)) traps.watched.writes.erase(fd);
+  }
   if (proxy->stream()->is_terminal()) return;  // Its level traps the opens.
   traps.opens_for_reading |= proxy->stream()->is_readable();
   traps.opens_for_writing |= proxy->stream()->is_writable();
+}
+
+// The stream of the program's stdout, or else of its stderr. The terminal's pump cannot make way for another,
+// so it is not for a program that has a pipe of the kernel's, or whose stdout is a pipe.
+Stream terminal_to_pump(const Blueprint& blueprint) {
+  std::map<int, Stream> streams;
+  for (const DescriptorImage::Open& open : blueprint.descriptors.opens) {
+    const auto* end = std::get_if<DescriptorImage::StreamEnd>(&open.source);
+    const Stream stream = end != nullptr ? item(blueprint.streams, end->stream) : nullptr;
+    const bool is_pipe = RemoteStreams::type_of(stream) == S_IFIFO;
+    if (is_pipe && RemoteStreams::may_be_lent(stream)) return nullptr;
+    if (stream == nullptr || !(is_pipe || stream->is_terminal())) continue;
+    for (const int fd : open.numbers) streams[fd] = stream;
+  }
+  const Stream& first = streams[streams.contains(STDOUT_FILENO) ? STDOUT_FILENO : STDERR_FILENO];
+  return first != nullptr && first->is_terminal() ? first : nullptr;
+}
+
+// Only one pump can keep the order of stdout and stderr on a terminal, where they are one opening on Linux
+// too.
+RealFd open_pump(Process& process, Stream stream, const Stream& terminal, const std::vector<int>& numbers) {
+  if (stream->is_terminal())
+    stream = stream == terminal || std::ranges::count(numbers, STDERR_FILENO) != 0 ? terminal : nullptr;
+  Pumps& pumps = process.services().pumps;
+  return stream != nullptr && pumps.could_serve(stream) ? pumps.open(process, stream, shares_mode) : RealFd();
 }
 
 }  // namespace
@@ -116,6 +144,8 @@ void open_descriptors(Process& process, const Blueprint& blueprint, SpawnRequest
   const auto is_in_use = [&](const Stream& stream) {
     return std::ranges::any_of(blueprint.unanswered, [&](const Io& io) { return io.is_on(stream); });
   };
+  const Stream terminal = terminal_to_pump(blueprint);
+  process.pumps = {};
   std::vector<RealFd> pipes;
   pipes.reserve(image.pipes.size());
   for (const auto& pipe : image.pipes) pipes.push_back(make_pipe(pipe));
@@ -142,8 +172,10 @@ void open_descriptors(Process& process, const Blueprint& blueprint, SpawnRequest
       const std::uint32_t type = RemoteStreams::type_of(stream);
       const bool has_homes_mode = !end.is_own_opening && type != S_IFREG && type != S_IFDIR;
       const int flags = (end.flags & O_NONBLOCK) | (has_homes_mode ? shares_mode : 0);
-      RealFd proxy = checked(services.proxies.open(stream, is_input ? Direction::in : Direction::out, flags));
-      watch_proxy(services, proxy, open.numbers, request.traps);
+      RealFd proxy = flags == shares_mode ? open_pump(process, stream, terminal, open.numbers) : RealFd();
+      if (!proxy)
+        proxy = checked(services.proxies.open(stream, is_input ? Direction::in : Direction::out, flags));
+      watch_proxy(process, proxy, open.numbers, request.traps);
       return proxy;
     };
     const auto open_file = [](const FileAtPath& file) -> Source { return file; };

@@ -1,7 +1,5 @@
 #include "native/process/inflow.h"
 
-#include <sys/ioctl.h>
-
 #include "native/process/services.h"
 
 namespace vproc::native {
@@ -11,121 +9,91 @@ namespace {
 constexpr std::uint64_t least_streak = 256 << 10;
 constexpr Duration streak_time = 100ms;
 constexpr Duration refusal_life = 50ms;
-constexpr std::size_t capacity = Conduit::largest;
-constexpr std::size_t usual_capacity = 64 << 10;
+constexpr Duration idle_life = 20ms;
 constexpr std::uint64_t worth_telling = 128 << 10;
 
 }  // namespace
 
-Inflow::Inflow(Services& services) : services_(services) {
+Inflow::Inflow(Services& services)
+    : services_(services), timer_(services.timers, [this] { close_if_idle(); }) {
   services.agent.channel().on<bridge::Borrowed>([this](const bridge::Borrowed& block) { on(block); });
 }
 
-bool Inflow::note_read(const Stream& stream, std::size_t count) {
-  if (stream->kind() != Description::Kind::pipe) return false;
+void Inflow::note_read(const std::shared_ptr<Proxy>& proxy, bridge::Key reader, std::size_t count) {
+  if (proxy->stream()->kind() != Description::Kind::pipe) return;
   const Instant now = services_.timers.now();
-  const bridge::StreamKey key = RemoteStreams::key_of(stream);
+  const bridge::StreamKey key = RemoteStreams::key_of(proxy->stream());
   if (key != candidate_ || now - streak_began_ > streak_time) {
     candidate_ = key;
     streak_began_ = now;
     streak_ = 0;
   }
   streak_ += count;
-  return streak_ >= least_streak && !conduit_ && (key != refused_ || now - refused_at_ > refusal_life);
-}
-
-void Inflow::try_conduit(const std::shared_ptr<Proxy>& proxy, bridge::Key reader) {
-  // A read of another process may be under way, and would have to wait for the loan's end.
-  if (conduit_ || proxy->direction() != Direction::in || proxy->readers != 0) return;
+  if (streak_ < least_streak || loan_ || (key == refused_ && now - refused_at_ <= refusal_life)) return;
+  if (proxy->readers != 0 || !proxy->pollers.empty()) return;  // They would have to wait for the loan's end.
   streak_ = 0;
-  RealFd read_end = proxy->open(O_NONBLOCK);
-  if (!read_end || !Conduit::enlarge(*proxy, capacity)) return;
-  read_end_ = std::move(read_end);
-  ++loan_;
-  fed_ = seen_read_ = told_read_ = 0;
-  is_last_ = has_given_back_ = false;
-  const auto on_closed = [this] {
-    const std::multiset<Vproc*> pollers = conduit_->proxy().pollers;
-    conduit_.reset();
-    read_end_ = RealFd();
-    std::ranges::for_each(pollers, &Vproc::wake);
-  };
-  conduit_.emplace(
-      services_, proxy,
-      Conduit::Hooks{
-          .pump = [this] { return pump(); }, .empty = [this] { take_back(); }, .closed = on_closed});
-  services_.daemon.tell(bridge::Borrow{loan_, RemoteStreams::key_of(proxy->stream()), reader});
+  loan_ = {proxy, reader, now};
+  timer_.set(idle_life);
+  services_.daemon.tell(bridge::Borrow{++last_loan_, key, reader});
 }
 
-void Inflow::close(const Proxy& proxy) {
-  if (conduit_ && &conduit_->proxy() == &proxy) conduit_->close();
-}
-
-void Inflow::close() {
-  if (conduit_) conduit_->close();
+bool Inflow::serves(const Proxy& proxy, bridge::Key reader) const {
+  return loan_ && loan_->proxy.get() == &proxy && loan_->reader == reader;
 }
 
 void Inflow::on(const bridge::Borrowed& block) {
-  if (!conduit_) return;
-  services_.circles.after(
-      files::Sweep::refresh, conduit_->proxy().inode(),
-      [this, loan = block.loan, data = std::string(block.data)]() mutable { take(loan, std::move(data)); });
-}
-
-void Inflow::take(std::uint64_t loan, std::string block) {
-  if (loan != loan_ || !conduit_ || !conduit_->is_open()) return;
-  if (block.empty()) {
-    is_last_ = true;
-    if (fed_ != 0) return;
-    refused_ = RemoteStreams::key_of(conduit_->proxy().stream());
+  if (!loan_ || block.loan != last_loan_) return;
+  services_.wake(loan_->reader);
+  if (!block.data.empty()) return void(loan_->blocks.emplace_back(block.data));
+  loan_->is_last = true;
+  if (!loan_->blocks.empty()) return;
+  if (loan_->read == 0) {
+    refused_ = RemoteStreams::key_of(loan_->proxy->stream());
     refused_at_ = services_.timers.now();
-    return;
   }
-  waiting_.push_back(std::move(block));
-  feed();
+  close();
 }
 
-// Each block ends where a write ended. So does each read, if the pipe has no more than one of Linux's would.
-void Inflow::feed() {
-  for (; !waiting_.empty(); waiting_.pop_front()) {
-    const std::uint64_t unread = fed_ - bytes_read();
-    if (unread != 0 && unread + waiting_.front().size() > usual_capacity) return;
-    std::string& next = waiting_.front();
-    const std::size_t taken =
-        std::max<ssize_t>(write(conduit_->proxy().our_end(), next.data(), next.size()), 0);
-    fed_ += taken;
-    if (taken == next.size()) continue;
-    next.erase(0, taken);
-    return;
+// Each block ends where a write ended, and so does a read that comes out short.
+std::string Inflow::take(std::size_t limit) {
+  Loan& loan = *loan_;
+  if (loan.blocks.empty()) return {};
+  std::string data = loan.blocks.front().substr(loan.taken, limit);
+  loan.last_used = services_.timers.now();
+  loan.read += data.size();
+  loan.taken += data.size();
+  if (loan.taken == loan.blocks.front().size()) {
+    loan.blocks.pop_front();
+    loan.taken = 0;
   }
-}
-
-// A program may have opened the pipe again and written to it, which harms only its own input.
-std::uint64_t Inflow::bytes_read() const {
-  int unread = 0;
-  ioctl(read_end_.get(), FIONREAD, &unread);
-  return fed_ - std::min<std::uint64_t>(unread, fed_ - seen_read_);
-}
-
-std::size_t Inflow::pump() {
-  feed();
-  const std::uint64_t before = std::exchange(seen_read_, bytes_read());
-  if (is_last_ && seen_read_ == fed_ && waiting_.empty()) {
-    conduit_->close();
-  } else if (seen_read_ - told_read_ >= worth_telling) {
-    told_read_ = seen_read_;
-    services_.daemon.tell(bridge::ReadBorrowed{loan_, told_read_});
+  if (loan.is_last && loan.blocks.empty()) {
+    close();
+  } else if (loan.read - loan.told_read >= worth_telling) {
+    loan.told_read = loan.read;
+    services_.daemon.tell(bridge::ReadBorrowed{last_loan_, loan.read});
   }
-  return seen_read_ - before;
+  return data;
 }
 
-// One read takes all that is left, so the count is exact though a reader may be running.
-void Inflow::take_back() {
-  const auto left = std::make_unique_for_overwrite<char[]>(capacity);
-  const std::uint64_t unread = std::max<ssize_t>(read(read_end_.get(), left.get(), capacity), 0);
-  if (std::exchange(has_given_back_, true)) return;
-  services_.daemon.tell(bridge::ReadBorrowed{loan_, fed_ - std::min(unread, fed_ - seen_read_), true});
-  waiting_.clear();
+void Inflow::close(const Proxy& proxy) {
+  if (loan_ && loan_->proxy.get() == &proxy) close();
+}
+
+void Inflow::close(bridge::Key reader) {
+  if (loan_ && loan_->reader == reader) close();
+}
+
+void Inflow::close_if_idle() {
+  const Duration left = loan_->last_used + idle_life - services_.timers.now();
+  if (left <= 0s) return close();
+  timer_.set(left);
+}
+
+void Inflow::close() {
+  timer_.cancel();
+  services_.daemon.tell(bridge::ReadBorrowed{last_loan_, loan_->read, true});
+  services_.wake(loan_->reader);
+  loan_.reset();
 }
 
 }  // namespace vproc::native

@@ -1,34 +1,46 @@
-// Lets a program that reads a pipe in quick succession do so through a conduit. The daemon borrows the
-// bytes from the pipe's home, sends them here, and gives back those that were not read.
+// Answers the reads of a program that reads a pipe in quick succession with no round trip. The daemon borrows
+// the bytes from the pipe's home, sends them here, and gives back those that were not read.
 //
-// The kernel does not tell when a reader is waiting. So the conduit closes when it runs dry, and before any
-// call that needs the pipe's home. There is at most one.
+// The loan ends when the reader or the writers pause, and before any call that needs the pipe's home. There
+// is at most one.
 #pragma once
 
 #include <deque>
 
-#include "native/process/conduit.h"
-#include "native/remote/daemon.h"
+#include "base/timers.h"
+#include "native/process/proxies.h"
 
 namespace vproc::native {
+
+struct Services;
 
 class Inflow {
  public:
   explicit Inflow(Services& services);
 
-  // After each trapped read on a proxy. True if a conduit would be worth having.
-  bool note_read(const Stream& stream, std::size_t count);
-  void try_conduit(const std::shared_ptr<Proxy>& proxy, bridge::Key reader);
-  void close(const Proxy& proxy);  // If it is the conduit.
-  void close();
+  // After each read that the pipe's home has answered. It may begin a loan.
+  void note_read(const std::shared_ptr<Proxy>& proxy, bridge::Key reader, std::size_t count);
+  bool serves(const Proxy& proxy, bridge::Key reader) const;
+  // Empty if nothing has come yet. The reader is then woken when something has, or the loan is over.
+  std::string take(std::size_t limit);
+  // These end the loan, if it is that one's.
+  void close(const Proxy& proxy);
+  void close(bridge::Key reader);
 
  private:
+  struct Loan {
+    std::shared_ptr<Proxy> proxy;
+    bridge::Key reader = 0;
+    Instant last_used;
+    std::deque<std::string> blocks;
+    std::size_t taken = 0;  // Of the first.
+    std::uint64_t read = 0, told_read = 0;
+    bool is_last = false;  // No more is coming.
+  };
+
   void on(const bridge::Borrowed& block);
-  void take(std::uint64_t loan, std::string block);
-  void feed();
-  std::size_t pump();
-  void take_back();
-  std::uint64_t bytes_read() const;
+  void close_if_idle();
+  void close();
 
   Services& services_;
 
@@ -38,13 +50,9 @@ class Inflow {
   bridge::StreamKey refused_ = 0;    // One that could not be borrowed,
   Instant refused_at_;               // and when.
 
-  std::optional<Conduit> conduit_;
-  RealFd read_end_;  // Our own. It also keeps SIGPIPE from us.
-  std::uint64_t loan_ = 0;
-  std::deque<std::string> waiting_;  // For room in the pipe.
-  std::uint64_t fed_ = 0, seen_read_ = 0, told_read_ = 0;
-  bool is_last_ = false;  // No more is coming.
-  bool has_given_back_ = false;
+  std::optional<Loan> loan_;
+  std::uint64_t last_loan_ = 0;
+  Timer timer_;
 };
 
 }  // namespace vproc::native

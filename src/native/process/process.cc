@@ -157,7 +157,8 @@ void Process::on_compared(bool is_alike) {
 }
 
 bool Process::may_report_end() {
-  return services_->shared_watches.have_had_last_look(self_->pid()) && open_files.flush_to_leave();
+  return services_->shared_watches.have_had_last_look(self_->pid()) && !services_->pumps.hold_up(*this) &&
+         open_files.flush_to_leave();
 }
 
 void Process::pace() {
@@ -187,7 +188,6 @@ bool Process::take_over_from_startup() {
   startup_.reset();
   open_files.note_start();
   if (cut_connections.reset_soon()) complain("has been moved, and must connect to its licence server again");
-  if (has_shortcut(Direction::out)) services_->outflow.forget_sole_writer();
   set_child_handling(traits.children);
   return true;
 }
@@ -326,7 +326,7 @@ void Process::kill_by(int signal) {
 
 bool Process::finish() {
   give_up_databases();
-  if (has_shortcut(Direction::in)) services_->inflow.close();
+  services_->inflow.close(self_->key());
   if (is_running()) {
     kill_real();
     return false;
@@ -369,7 +369,7 @@ Pproc::Freeze Process::freeze(NodeId /*to*/) {
       return {not_yet};
     }
     freezing_ = true;
-    if (has_shortcut(Direction::in)) services_->inflow.close();
+    services_->inflow.close(self_->key());
     hurry(!is_placing());
     hold_threads();
   }
@@ -512,8 +512,9 @@ bool Process::holds_kernel_pipe() {
     const auto inode = procfs::inode_behind(real_pid(), fd);
     return inode && inode->type == S_IFIFO && services_->proxies.find(*inode) == nullptr;
   };
-  if (lineage.shares_state || !is_running()) return true;
+  if (lineage.shares_state) return true;
   if (!lineage.holds_kernel_pipe) {
+    if (!is_running() || startup_ || may_be_executing()) return true;
     const std::vector<int> open = procfs::numbers_in(real_pid(), "fd");
     lineage.holds_kernel_pipe = open.empty() || std::ranges::any_of(open, is_kernel_pipe);
   }
@@ -533,15 +534,11 @@ std::set<Direction> Process::ends_held_of(const procfs::Inode& pipe) const {
   return ends;
 }
 
-bool Process::has_shortcut(Direction direction) const {
-  return traits.shortcuts.at(direction == Direction::in ? SYS_read : SYS_write).routine != 0;
-}
-
 std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
-  if (has_shortcut(Direction::out)) services_->outflow.forget_sole_writer();
   lineage.holds_kernel_pipe.reset();
   auto child = std::make_unique<Process>(*services_, nullptr);
   child->traits = traits;
+  child->pumps = {.held = pumps.held, .are_watched = pumps.are_watched};
   services_->circles.join_by_pipes(*this);
   child->circle = circle;
   child->binary_ = binary_;
@@ -572,10 +569,10 @@ void Process::on_executed() {
   threads_.front()->unanswered = {};
   threads_.front()->wants_trap = false;
   threads_.front()->awaited_signals = 0;
-  if (has_shortcut(Direction::in)) services_->inflow.close();
+  services_->inflow.close(self_->key());
+  services_->pumps.shut(*this);
   give_up_databases();
   open_files.mapped().clear();
-  traits.shortcuts = {};
   traits.own_answers = {};
   traits.hints.advice = false;
   traits.pins.erase(PinScope::program);

@@ -31,14 +31,6 @@ struct ChildHandling {
   bool ignored = false, no_stop_signals = false, no_zombies = false;
 };
 
-// Of glibc's read or write: see calls/shortcuts.cc.
-struct Shortcut {
-  std::uint32_t needless_traps = 0;
-  bool is_tried = false;
-  Address entry = 0, routine = 0;
-  std::uint64_t original = 0;  // The function's first word, while that is replaced.
-};
-
 // Of the routine with which a program answers some calls itself: see calls/own_answers.cc.
 struct OwnAnswers {
   enum class Knows : std::uint8_t { nothing, pid, pid_and_only_thread };
@@ -90,10 +82,9 @@ struct Traits {
   // Each of these holds for good once it or an ancestor has done so, and the file that is named sets it.
   bool uses_signalfd = false;  // calls/signals.cc
   bool uses_fifo = false;  // To another node, so all its transfers and closes are trapped: calls/screen.cc
-  bool has_changed_user = false;        // calls/identity.cc
-  bool has_own_filter = false;          // calls/added_filters.cc
-  bool is_in_pid_namespace = false;     // Of the job's making: calls/family.cc
-  std::array<Shortcut, 2> shortcuts{};  // By the call's number.
+  bool has_changed_user = false;     // calls/identity.cc
+  bool has_own_filter = false;       // calls/added_filters.cc
+  bool is_in_pid_namespace = false;  // Of the job's making: calls/family.cc
   MoveHints hints;
   ExtraFilters filters;
   PseudoTerminals terminals;
@@ -217,6 +208,7 @@ class Process final : public Pproc {
   OutsideStop outside_stop{*this};
   CutConnections cut_connections;
   OpenFiles open_files{*this};
+  HeldPumps pumps;
   Circle circle = Circle::none;
   // Until they have returned, which after vfork is when the child has executed a program.
   int clones_under_way = 0;
@@ -260,7 +252,6 @@ class Process final : public Pproc {
   // from its next fork, since nobody shares it until then.
   bool holds_kernel_pipe();
   std::set<Direction> ends_held_of(const procfs::Inode& pipe) const;
-  bool has_shortcut(Direction direction) const;
   std::unique_ptr<Process> make_child(std::uint64_t clone_flags);
   void on_executed();
   void on_compared(bool is_alike);

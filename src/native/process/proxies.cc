@@ -61,23 +61,41 @@ RealFd Proxy::open(int flags) {
   return RealFd::reopen(ours, (direction_ == Direction::in ? O_RDONLY : O_WRONLY) | flags);
 }
 
-void Proxy::end_conduit() {
+void Proxy::set_pumping(bool is_pumping) {
+  is_pumping_ = is_pumping;
+  watch_for_strays_();
+  std::ranges::for_each(pollers, &Vproc::wake);
+}
+
+void Proxy::leave_loop() {
+  if (!unwatched_) unwatched_ = RealFd(our_end_.release());
+}
+
+void Proxy::rejoin_loop() {
+  if (!unwatched_) return;
   our_end_.assign(unwatched_.release());
   await_last_close_();
 }
 
+void Proxy::await_bytes(std::function<void()> then) {
+  our_end_.async_wait(our_end_.wait_read,
+                      [then = std::move(then)](const boost::system::error_code& cancelled) {
+                        if (!cancelled) then();
+                      });
+}
+
 std::string Proxy::path() {
   char name[32] = "";
-  if (is_pty_) ptsname_r(our_end_.native_handle(), name, sizeof name);
+  if (is_pty_) ptsname_r(our_end(), name, sizeof name);
   return name;
 }
 
 // Filled, a pipe of one page is readable and not writable. A whole page goes only into an empty one, and so
 // is never mixed with strays, which also fill it.
 void Proxy::show_ready(Direction direction, bool ready) {
-  if (is_conduit() || direction != direction_ || ready == shows_ready(direction)) return;
+  if (!can_show() || direction != direction_ || ready == shows_ready(direction)) return;
   const RealFd theirs = ready ? RealFd() : open(O_NONBLOCK);
-  const int end = ready ? our_end_.native_handle() : theirs.get();
+  const int end = ready ? our_end() : theirs.get();
   std::array<char, page_size> filling{};
   const std::size_t size = direction == Direction::out ? filling.size() : 1;
   const bool has_filled = !filled_ && write(end, filling.data(), size) > 0;
@@ -89,7 +107,7 @@ void Proxy::show_ready(Direction direction, bool ready) {
 
 std::string Proxy::take_strays() {
   const bool is_plain_output = direction_ == Direction::out && !filled_;
-  if (is_conduit() || is_hung_up() || !(is_plain_output || is_pty_ || is_two_way_)) return {};
+  if (is_pumping_ || is_hung_up() || !(is_plain_output || is_pty_ || is_two_way_)) return {};
   int held = 0;
   if (ioctl(our_end(), FIONREAD, &held) != 0 || held <= (is_two_way_ && filled_ ? 1 : 0)) return {};
   if (is_two_way_) show_ready(Direction::in, false);
@@ -103,17 +121,30 @@ std::string Proxy::take_strays() {
 RealFd Proxies::open(const Stream& stream, Direction direction, int flags) {
   if (const auto known = by_stream_.find(stream.get()); known != by_stream_.end())
     return known->second->open(flags);
-  const auto proxy = std::make_shared<Proxy>(loop_, stream, direction);
-  RealFd theirs = proxy->open(flags);
+  RealFd theirs;
+  const auto proxy = add(stream, direction, flags, theirs);
+  if (proxy == nullptr) return RealFd();
+  by_stream_[stream.get()] = proxy;
+  return theirs;
+}
+
+std::shared_ptr<Proxy> Proxies::add(const Stream& stream, Direction direction, int flags, RealFd& theirs) {
+  auto proxy = std::make_shared<Proxy>(loop_, stream, direction);
+  theirs = proxy->open(flags);
   const auto inode = procfs::inode_behind(procfs::self, theirs.get());
-  if (!inode) return RealFd();
+  if (!inode) return nullptr;
   proxy->inode_ = *inode;
-  by_stream_[stream.get()] = by_inode_[*inode] = proxy;
+  by_inode_[*inode] = proxy;
   if (RemoteStreams::type_of(stream) == S_IFDIR) folders_.push_back(proxy);
   proxy->await_last_close_ = [this, weak = std::weak_ptr(proxy)] { await_last_close(weak.lock()); };
   proxy->watch_for_strays_ = [this, weak = std::weak_ptr(proxy)] { watch_for_strays(weak.lock()); };
   await_last_close(proxy);
-  return theirs;
+  return proxy;
+}
+
+void Proxies::unlist(const Proxy& proxy) {
+  const auto listed = by_stream_.find(proxy.stream().get());
+  if (listed != by_stream_.end() && listed->second.get() == &proxy) by_stream_.erase(listed);
 }
 
 void add_needs(Watched& watched, int fd, const Proxy& proxy) {
@@ -149,23 +180,23 @@ std::uint64_t Proxies::device_as_shown(std::uint64_t device, std::uint64_t inode
 }
 
 void Proxies::await_last_close(const std::shared_ptr<Proxy>& proxy) {
-  const auto on_hang_up = [this, weak = std::weak_ptr(proxy)](const boost::system::error_code& error) {
+  const auto on_close = [this, weak = std::weak_ptr(proxy)](const boost::system::error_code& error) {
     const std::shared_ptr<Proxy> proxy = weak.lock();
-    if (error || proxy == nullptr || proxy->is_conduit() || proxy->is_hung_up()) return;
+    if (error || proxy == nullptr || proxy->unwatched_ || proxy->is_hung_up()) return;
     pollfd ours{.fd = proxy->our_end_.native_handle()};
     if (poll(&ours, 1, 0) != 1) return await_last_close(proxy);  // It has been opened again.
     send_strays(*proxy);
     on_last_close(*proxy);
-    by_stream_.erase(proxy->stream().get());
+    unlist(*proxy);
     by_inode_.erase(proxy->inode());
   };
-  proxy->our_end_.async_wait(proxy->our_end_.wait_error, on_hang_up);
+  proxy->our_end_.async_wait(proxy->our_end_.wait_error, on_close);
   watch_for_strays(proxy);
 }
 
 void Proxies::watch_for_strays(const std::shared_ptr<Proxy>& proxy) {
   const bool can_show = proxy->is_pty_ || (proxy->direction_ == Direction::out && !proxy->filled_);
-  if (!can_show || proxy->is_conduit() || proxy->is_hung_up() || proxy->has_sent_strays_ ||
+  if (!can_show || proxy->is_pumping_ || proxy->is_hung_up() || proxy->has_sent_strays_ ||
       std::exchange(proxy->awaits_strays_, true))
     return;
   const auto on_bytes = [this, weak = std::weak_ptr(proxy)](const boost::system::error_code&) {
@@ -221,10 +252,12 @@ void Proxies::on(const bridge::FileNamed& answer) {
 }
 
 void Proxies::hang_up(Proxy& proxy) {
-  if (proxy.is_hung_up() || proxy.is_conduit()) return;
+  if (proxy.is_hung_up() || proxy.unwatched_) return;
   proxy.show_ready(proxy.direction_, true);
   proxy.place_ = RealFd::reopen(proxy.handle(), O_PATH);
   if (!proxy.is_hung_up()) return;
+  on_hang_up(proxy);
+  proxy.set_pumping(false);
   proxy.our_end_.close();
   drop_hung_up_later();
 }
@@ -242,9 +275,10 @@ void Proxies::drop_hung_up_later() {
       const RealFd end = RealFd::reopen(
           proxy.handle(), (proxy.direction_ == Direction::in ? O_WRONLY : O_RDONLY) | O_NONBLOCK);
       pollfd ours{.fd = end.get()};
-      if (poll(&ours, 1, 0) == 1) return by_stream_.erase(proxy.stream().get()) != 0;
-      drop_hung_up_later();
-      return false;
+      const bool is_closed = poll(&ours, 1, 0) == 1;
+      if (is_closed) unlist(proxy);
+      if (!is_closed) drop_hung_up_later();
+      return is_closed;
     });
   });
 }
@@ -278,6 +312,7 @@ std::shared_ptr<Proxy> Proxies::behind(pid_t tid, int fd) const {
 std::shared_ptr<Proxy> Proxies::terminal() const {
   std::shared_ptr<Proxy> best;
   for (const auto& [stream, proxy] : by_stream_) {
+    if (stream->is_terminal() && proxy->pump != 0) return proxy;
     if (stream->is_terminal() && (!best || (stream->is_readable() && stream->is_writable()))) best = proxy;
   }
   return best;

@@ -1,8 +1,8 @@
 // Stand-ins for streams that have no real descriptor on this node.
 //
 // A program holds a real pipe or pseudo-terminal in the stream's place, so dup, fork, exec and close need no
-// help. Unless it is a conduit, no data passes through it: reads and writes are trapped and made on the
-// stream itself. We hold its other end, to learn of the last close and to sway poll. A program that was
+// help. Unless it is a pump (pumps.h), no data passes through it: reads and writes are trapped and made on
+// the stream itself. We hold its other end, to learn of the last close and to sway poll. A program that was
 // passed the descriptor, or opened it through /proc, may have no traps: the *strays* that it writes are sent
 // on.
 #pragma once
@@ -38,7 +38,7 @@ class Proxy {
   int our_end() { return unwatched_ ? unwatched_.get() : our_end_.native_handle(); }
   Direction direction() const { return direction_; }
   const procfs::Inode& inode() const { return inode_; }
-  // What poll is to say of it, unless it is a conduit.
+  // What poll is to say of it, unless it is a pipe that is pumping.
   void show_ready(Direction direction, bool ready);
   bool shows_ready(Direction direction) const {
     return is_hung_up() || direction != direction_ || filled_ == (direction == Direction::in);
@@ -58,10 +58,17 @@ class Proxy {
     std::vector<std::function<void()>> waiters;
   };
   std::shared_ptr<Lookup> lookup;
-  bool is_conduit() const { return static_cast<bool>(unwatched_); }
-  // The event loop does not watch a conduit, since each of its bytes would wake the agent.
-  void begin_conduit() { unwatched_ = RealFd(our_end_.release()); }
-  void end_conduit();
+
+  std::uint64_t pump = 0;  // Its number, if it is one.
+  // Its bytes are then the pump's and no strays, and if it is a pipe, poll cannot be swayed.
+  bool is_pumping() const { return is_pumping_; }
+  bool can_show() const { return !is_pumping_ || is_pty_; }
+  void set_pumping(bool is_pumping);
+  bool is_at_rest() const { return !has_sent_strays_ && (is_pty_ || (pollers.empty() && !filled_)); }
+  // The event loop would be woken by each write. Away from it, the last close is not noticed.
+  void leave_loop();
+  void rejoin_loop();
+  void await_bytes(std::function<void()> then);  // Or the last close.
 
  private:
   friend class Proxies;
@@ -77,7 +84,7 @@ class Proxy {
   procfs::Inode inode_;
   bool is_pty_ = false;
   bool is_two_way_ = false;  // Programs have both ends of the pipe, which is always writable.
-  bool filled_ = false;
+  bool filled_ = false, is_pumping_ = false;
   bool awaits_strays_ = false, has_sent_strays_ = false;  // The second until the daemon has taken them.
   std::function<void()> watch_for_strays_;
 };
@@ -91,6 +98,10 @@ class Proxies {
 
   // `direction` is how the program is likelier to use it.
   RealFd open(const Stream& stream, Direction direction, int flags);
+  // Makes a proxy for output that no other program will be given. Null if we are out of descriptors.
+  std::shared_ptr<Proxy> open_apart(const Stream& stream, int flags, RealFd& theirs) {
+    return add(stream, Direction::out, flags, theirs);
+  }
   std::shared_ptr<Proxy> find(const procfs::Inode& inode) const;
   std::shared_ptr<Proxy> behind(pid_t tid, int fd) const;
   std::shared_ptr<Proxy> terminal() const;
@@ -116,8 +127,11 @@ class Proxies {
   void on(const bridge::FileNamed& answer);
 
   std::function<void(const Proxy&)> on_last_close = [](const Proxy&) {};
+  std::function<void(const Proxy&)> on_hang_up = [](const Proxy&) {};
 
  private:
+  std::shared_ptr<Proxy> add(const Stream& stream, Direction direction, int flags, RealFd& theirs);
+  void unlist(const Proxy& proxy);
   void await_last_close(const std::shared_ptr<Proxy>& proxy);
   void watch_for_strays(const std::shared_ptr<Proxy>& proxy);
   void drop_hung_up_later();

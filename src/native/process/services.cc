@@ -44,18 +44,22 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
   };
   files.find_watcher = std::bind_front(&CloseWatchers::find_for, &close_watchers);
   files.after_sweep = [this](Sweep sweep, int pipe, std::function<void()> then) {
+    if (sweep == Sweep::flush) then = std::bind_front(&Pumps::after_sweep, &pumps, std::move(then));
     if (shared_paths() == nullptr || processes.empty()) return then();
     circles.after(sweep, procfs::inode_behind(procfs::self, pipe).value_or(procfs::Inode{}), std::move(then));
   };
   // Its readers see the end only when we let go of the stream.
   proxies.on_last_close = [this](const Proxy& proxy) {
+    pumps.forget(proxy);
     circles.after(Sweep::flush, proxy.inode(), [stream = proxy.stream()] {});
   };
+  proxies.on_hang_up = std::bind_front(&Pumps::forget, &pumps);
   agent::Channel& channel = agent.channel();
   channel.on_urgent<bridge::Start>([this](bridge::Start start) {
     if (!places) places = std::move(start.places);
     note_if_on_model(start.is_model);
     if (!start.is_model) file_comparisons.note_start(start.process, start.tags);
+    if (start.uses_job_control) outflow.note_job_control();
     may_copy_ahead = start.may_copy_ahead;
     auto& process = vprocs_[start.process];
     if (!process) process = std::make_unique<RemoteVproc>(*this, start.process);

@@ -21,6 +21,7 @@
 #include "native/process/pid_files.h"
 #include "native/process/pipes_in_doubt.h"
 #include "native/process/proxies.h"
+#include "native/process/pumps.h"
 #include "native/process/regulars.h"
 #include "native/process/removed_files.h"
 #include "native/process/shared_watches.h"
@@ -76,6 +77,7 @@ struct Services {
   Circles circles{*this};
   OffsetWatch offset_watch{agent.channel()};
   Outflow outflow{*this};
+  Pumps pumps{*this};
   Inflow inflow{*this};
   OwnTerminals own_terminals{agent.loop(), daemon};
   UnlistedLocks unlisted_locks{timers, [this] { return open_files(); },

@@ -96,7 +96,8 @@ void Thread::end_call() {
 
 bool Thread::must_be_watched() const {
   return process_.traits.looks == LookState::wanted || process_.signals().keeps_back() ||
-         may_hold_unwatched_proxy || !process_.services().pipes_in_doubt.empty();
+         may_hold_unwatched_proxy || process_.services().pumps.must_step(process_) ||
+         !process_.services().pipes_in_doubt.empty();
 }
 
 void Thread::hold() const {
@@ -136,10 +137,7 @@ void Thread::handle(const Stop& stop) {
   if (own_mask_ && stop.kind != Stop::Kind::executed) tracee.set_blocked(*own_mask_);
   own_mask_.reset();
   const bool is_final = stop.kind != Stop::Kind::call_boundary && std::exchange(has_final_result, false);
-  if (stop.kind == Stop::Kind::signalled || stop.kind == Stop::Kind::parked) {
-    is_watched_ = false;
-    calls::take_back_pass(process_, tracee);
-  }
+  if (stop.kind == Stop::Kind::signalled || stop.kind == Stop::Kind::parked) is_watched_ = false;
   switch (stop.kind) {
     case Stop::Kind::asked:
     case Stop::Kind::trapped: return on_trap(stop.kind == Stop::Kind::asked);
@@ -176,8 +174,10 @@ void Thread::on_boundary(Stop::Kind kind) {
   const bool is_entry = registers.call() != Registers::no_call && registers.result() == -ENOSYS;
   if (is_entry && std::exchange(shows_next_call, false))
     calls::note_call_after_action(process_, tracee, registers);
+  if (is_entry && process_.services().pumps.must_step(process_)) ++process_.pumps.steps;
   if (is_entry && (!is_watched_ || calls::must_be_caught(process_, registers) ||
                    calls::must_watch_held_proxies(process_, *this, registers) ||
+                   calls::writes_to_shut_pump(process_, tracee.tid(), registers) ||
                    calls::writes_to_pipe_in_doubt(process_, tracee.tid(), registers)))
     return on_trap(false);
   // A watched thread parks after each call, since this stop may have used up an interruption.

@@ -91,7 +91,7 @@ void RemoteVproc::wake() {
 bool RemoteVproc::step() {
   is_queued_ = false;
   if (strand_.is_waiting()) attend_to_wait();
-  if (!strand_.is_waiting() && !is_gone_) strand_.run([this] { is_gone_ = !advance(); });
+  if (!strand_.is_waiting() && !is_gone_ && !awaits_pump()) strand_.run([this] { is_gone_ = !advance(); });
   return strand_.is_waiting() || !is_gone_;
 }
 
@@ -107,6 +107,14 @@ void RemoteVproc::attend_to_wait() {
   process_->kill_real();
   if (strand_.time_waited() < memory_patience) return wait_timer_.set_within(memory_patience);
   strand_.give_up();
+}
+
+// It can still be signalled and killed, which may be what frees the pump.
+bool RemoteVproc::awaits_pump() {
+  if (process_ == nullptr || order_ == Order::forget || !services_.pumps.hold_up(*process_)) return false;
+  if (order_ == Order::finish || has_exited_) process_->kill_real();
+  if (order_ == Order::run && !awaits_state_ && !must_yield()) process_->take_signals_while_waiting();
+  return true;
 }
 
 bool RemoteVproc::advance() {

@@ -113,6 +113,7 @@ class RemoteVproc final : public Vproc {
 
   void adopt(std::unique_ptr<Process> process);
   void attend_to_wait();
+  bool awaits_pump();
   bool advance();
   void tell_if_halted();
   void obey();

@@ -53,6 +53,11 @@ std::optional<IoResult> RemoteStreams::poll(Io& io, RemoteVproc& self) {
   return io.poll(self.ios(), self.blocked());
 }
 
+bool RemoteStreams::may_be_lent(const Stream& stream) {
+  const bridge::Loan& loan = static_cast<const Granted&>(*stream).loan;
+  return loan.needs_pipe || loan.descriptor >= 0;
+}
+
 int RemoteStreams::lend(const Stream& stream) {
   auto& granted = static_cast<Granted&>(*stream);
   if (granted.loan.needs_pipe) {

@@ -21,6 +21,7 @@ class RemoteStreams {
   Stream accept(const bridge::Grant& grant, const bridge::Loan& loan);
   static bridge::StreamKey key_of(const Stream& stream);
   static std::uint32_t type_of(const Stream& stream);  // The S_IFMT bits.
+  static bool may_be_lent(const Stream& stream);
 
   // As Streams::poll.
   static std::optional<IoResult> poll(Io& io, RemoteVproc& self);

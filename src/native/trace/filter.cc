@@ -2,7 +2,6 @@
 
 #include <asm/termbits.h>
 #include <fcntl.h>
-#include <linux/audit.h>
 #include <linux/futex.h>
 #include <linux/sockios.h>
 #include <sys/eventfd.h>
@@ -206,13 +205,8 @@ void trap_distant(Rules& rules, const DistantKinds& held) {
   }
 }
 
-// But for the statx of a shortcut, which comes before each read or write and has the pass in its descriptor.
 void trap_status(Rules& rules) {
-  for (const int call : status_calls) {
-    if (call != SYS_statx) rules.trap({call});
-  }
-  rules.trap({SYS_statx}, {{0, SCMP_CMP_LT, std::uint64_t{transfer_pass} << 32, 0}});
-  rules.trap({SYS_statx}, {{0, SCMP_CMP_GE, (std::uint64_t{transfer_pass} + 1) << 32, 0}});
+  for (const int call : status_calls) rules.trap({call});
 }
 
 void trap_terminal(Rules& rules) {
@@ -253,23 +247,6 @@ void trap_paths(Rules& rules) {
   trap_status_of_paths(rules);
 }
 
-// Goes ahead of the rules, which have no way to make an exception.
-constexpr std::array<sock_filter, 7> admit_transfer_pass{{
-    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, arch)),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, AUDIT_ARCH_X86_64, 0, 5),
-    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-    BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, SYS_write, 3, 0),
-    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_transfer_pass),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, transfer_pass, 0, 1),
-    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
-}};
-
-std::vector<sock_filter> with_transfer_pass(std::vector<sock_filter> filter, const Traps& traps) {
-  if (!filter.empty() && !traps.watched.empty())
-    filter.insert(filter.begin(), admit_transfer_pass.begin(), admit_transfer_pass.end());
-  return filter;
-}
-
 std::vector<sock_filter> compile(const Traps& traps) {
   const TrapLevel level = traps.level;
   Rules rules(traps.has_listener);
@@ -284,7 +261,7 @@ std::vector<sock_filter> compile(const Traps& traps) {
   if (level >= TrapLevel::streams) trap_streams(rules);
   trap_watched(rules, traps.watched);
   trap_distant(rules, traps.distant);
-  if (traps.is_added) return with_transfer_pass(rules.compile(), traps);
+  if (traps.is_added) return rules.compile();
   trap_processes(rules);
   trap_locks(rules);
   trap_advice(rules);
@@ -308,7 +285,7 @@ std::vector<sock_filter> compile(const Traps& traps) {
   if (traps.closes)
     rules.trap({SYS_close, SYS_close_range, SYS_dup2, SYS_dup3, SYS_exit_group}, {has_no_pass});
   if (traps.looks && !traps.making) trap_looks(rules);
-  return with_transfer_pass(rules.compile(), traps);
+  return rules.compile();
 }
 
 }  // namespace

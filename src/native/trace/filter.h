@@ -25,10 +25,6 @@ enum class TrapLevel : std::uint8_t {
 // As the sixth argument of a call that takes fewer, it lets a call that we have injected go by untrapped.
 inline constexpr std::uint64_t free_pass = 0x7670'726f'6321'5aa5;
 
-// As the upper half of the descriptor of a read or write, which the kernel ignores, it lets that call go by.
-inline constexpr std::uint32_t transfer_pass = 0x7670'726f;
-inline constexpr std::uint32_t place_of_transfer_pass = offsetof(seccomp_data, args) + sizeof transfer_pass;
-
 inline constexpr std::array record_lock_commands{F_GETLK,     F_SETLK,     F_SETLKW,
                                                  F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW};
 

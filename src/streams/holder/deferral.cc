@@ -67,7 +67,7 @@ bool Deferral::defer(Call& call, Vproc& self, const Plain& stream) {
         (call.task.is_tested && !stream.is_terminal()) || (stream.fields.is_file && write->terms.size_limit);
     if (!may_defer || is_terminal_shared || needs_verdict || !queues_.has_credit(job, rest.size()))
       return false;
-    kernel_.add_debt(self, queues_.add_output(job, self.pid(), nullptr, channel, rest));
+    kernel_.add_debt(self, queues_.add_output(job, self.pid(), nullptr, channel, {rest}));
     if (!stream.is_terminal()) call.result.unconfirmed = channel;
     call.result.count = write->data.size();
     call.end(0);
@@ -89,7 +89,7 @@ bool Deferral::defer(Call& call, Vproc& self, const std::shared_ptr<Holding>& ho
     const std::string_view rest = std::string_view(write->data).substr(call.result.count);
     if (rest.size() > holdings_.credit_left(*holding) || !may_join_backlog()) return false;
     if (homes_.is_here(holding->reference.address)) return false;
-    kernel_.add_debt(self, queues_.add_output(job, self.pid(), holding, Channel::output, rest));
+    kernel_.add_debt(self, queues_.add_output(job, self.pid(), holding, Channel::output, {rest}));
     call.result.count = write->data.size();
     call.end(0);
     return true;

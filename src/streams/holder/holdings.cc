@@ -42,7 +42,10 @@ Holdings::Holdings(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
     if (Holding* holding = find(message.end)) holding->waiters.wake_all();
   });
   post.on<RecallCredit>([this](Incarnation from, RecallCredit message) {
-    if (Holding* holding = find({message.stream, Direction::out})) holding->is_recalled = true;
+    if (Holding* holding = find({message.stream, Direction::out})) {
+      holding->is_recalled = true;
+      on_credit_recalled(*holding);
+    }
     post_.send(from, CreditReturned{message.stream});
   });
   post.on<Assurance>([this](Incarnation, Assurance message) {
@@ -577,6 +580,7 @@ void Holdings::on_view_change() {
   for (const auto& [end, holding] : holdings_) all.push_back(holding->shared_from_this());
   for (const std::shared_ptr<Holding>& holding : all) {
     holding->credit = 0;  // Its readers may have been reported dead.
+    if (holding->window != 0) on_credit_recalled(*holding);
     if (!roster_.is_alive(holding->reference.address.home)) claim(*holding);
     resume_requests(*holding);
   }

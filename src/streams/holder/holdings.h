@@ -89,6 +89,7 @@ class Holdings {
 
   // Gives the end of a job's backlog, which a close must not overtake.
   std::function<Debt(JobId)> end_of_backlog = [](JobId) { return Debt{}; };
+  std::function<void(const Holding&)> on_credit_recalled = [](const Holding&) {};
 
   void set_keeper(BacklogKeeper& keeper) { keeper_ = &keeper; }
   using OnLoan = std::function<void(JobId, std::shared_ptr<Holding>, const Answer&)>;

@@ -100,7 +100,7 @@ Queues::Entry& Queues::append(JobId job, Queue& queue, Pid owner, Target target,
 }
 
 // A home applies an entry in one step, so one process's reads and writes may share one in any order. Its
-// output is one piece of a ByteQueue.
+// output is one piece of a ByteQueue, or one run of pages.
 Queues::Entry& Queues::open_entry(JobId job, Pid owner, const Target& target, std::optional<Channel> channel,
                                   std::size_t size) {
   Queue& queue = queue_for(job);
@@ -113,9 +113,10 @@ Queues::Entry& Queues::open_entry(JobId job, Pid owner, const Target& target, st
   return append(job, queue, owner, target, {.name = {roster_.self(), last_place_ + 1}});
 }
 
-Debt Queues::add_output(JobId job, Pid writer, const Target& target, Channel channel,
-                        std::string_view bytes) {
+Debt Queues::add_output(JobId job, Pid writer, const Target& target, Channel channel, WrittenBytes written) {
+  const std::string_view bytes = written.bytes;
   Entry& entry = open_entry(job, writer, target, channel, bytes.size());
+  entry.call.is_paged |= written.is_paged && bytes.size() > PIPE_BUF;
   entry.call.channel = channel;
   entry.call.output += bytes;
   std::size_t& unacknowledged = target != nullptr ? target->written_behind : queues_.at(job)->bytes;

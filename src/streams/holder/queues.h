@@ -9,6 +9,7 @@
 
 #include <deque>
 
+#include "streams/byte_queue.h"
 #include "streams/holder/client_routes.h"
 #include "streams/holder/holdings.h"
 
@@ -29,7 +30,7 @@ class Queues final : public Backlogs, private BacklogKeeper {
   // Whether an entry for `target` would be sent at once. Entries that change target cost a round trip each.
   bool is_only_for(JobId job, const Target& target) const;
   // Each gives the debt of the process that made the call. `channel` matters only to the client.
-  Debt add_output(JobId job, Pid writer, const Target& target, Channel channel, std::string_view bytes);
+  Debt add_output(JobId job, Pid writer, const Target& target, Channel channel, WrittenBytes written);
   Debt add_reading(JobId job, Pid reader, const Target& target, std::uint64_t count);
   Debt end_loan(JobId job, const Target& target, std::uint64_t untold);
   void share_loan(JobId job, const Target& target, std::uint64_t untold);    // It is the debt of images.

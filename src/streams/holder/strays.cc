@@ -14,7 +14,7 @@ Strays::Strays(Timers& timers, Kernel& kernel, Holdings& holdings, ClientRoutes&
 void Strays::write(JobId job, Stream stream, std::string data, std::function<void()> done) {
   const bool is_possible =
       stream != nullptr && stream->is_writable() && stream->kind() != Description::Kind::null;
-  if (!is_possible || writes_[job].size() >= most_waiting) {
+  if (!is_possible || writes_[{job, nullptr}].size() >= most_waiting) {
     kernel_.add_notice(job, loss);
     return done();
   }
@@ -29,25 +29,35 @@ void Strays::write(JobId job, Stream stream, std::string data, std::function<voi
 
 void Strays::describe(JobId job, Stream file, const FileCallback<OpenFileStatus>& done) {
   if (file == nullptr || !file->has_path(Descriptions::type_of(*file))) return done(tl::unexpected(ESPIPE));
-  if (writes_[job].size() >= most_waiting) return done(tl::unexpected(ENOMEM));
+  if (writes_[{job, nullptr}].size() >= most_waiting) return done(tl::unexpected(ENOMEM));
   add(job, std::move(file), FileCall{FileCall::Kind::describe}, [done](const IoResult& result) {
     const auto status = result.error == 0 ? decode<OpenFileStatus>(result.data) : std::nullopt;
     done(status ? OrErrno<OpenFileStatus>(*status) : tl::unexpected(EIO));
   });
 }
 
-void Strays::add(JobId job, Stream stream, Operation what, std::function<void(const IoResult&)> done) {
+void Strays::check_output(JobId job, Stream stream, std::function<void(bool)> done) {
+  const Description* lane = stream.get();
+  const auto answer = [done = std::move(done)](const IoResult& result) {
+    done(result.error == 0 && result.count == 0);
+  };
+  add(job, std::move(stream), Await{Direction::out}, answer, lane);
+}
+
+void Strays::add(JobId job, Stream stream, Operation what, std::function<void(const IoResult&)> done,
+                 const Description* lane) {
   const auto call = std::make_shared<Call>();
+  call->task.may_wait = !std::holds_alternative<Await>(what);
   call->task.what = std::move(what);
   call->stream = std::move(stream);
   call->job = job;
   call->wake = [this] { timer_.set_within(0s); };
-  writes_[job].push_back({call, std::move(done)});
+  writes_[{job, lane}].push_back({call, std::move(done)});
   advance();
 }
 
 void Strays::advance() {
-  for (auto& [job, strays] : writes_) {
+  for (auto& [lane, strays] : writes_) {
     while (!strays.empty() && advance(strays.front().call)) {
       const Stray ended = std::move(strays.front());
       strays.pop_front();

@@ -15,6 +15,8 @@ class Strays {
 
   void write(JobId job, Stream stream, std::string data, std::function<void()> done);
   void describe(JobId job, Stream file, const FileCallback<OpenFileStatus>& done);
+  void check_output(JobId job, Stream stream,
+                    std::function<void(bool is_usable)> done);  // It waits for no other.
   std::size_t size() const { return writes_.size(); }
 
  private:
@@ -22,14 +24,15 @@ class Strays {
     std::shared_ptr<Call> call;
     std::function<void(const IoResult&)> done;
   };
-  void add(JobId job, Stream stream, Operation what, std::function<void(const IoResult&)> done);
+  void add(JobId job, Stream stream, Operation what, std::function<void(const IoResult&)> done,
+           const Description* lane = nullptr);
   void advance();
   bool advance(const std::shared_ptr<Call>& call);
 
   Kernel& kernel_;
   Holdings& holdings_;
   ClientRoutes& clients_;
-  std::map<JobId, std::deque<Stray>> writes_;
+  std::map<std::pair<JobId, const Description*>, std::deque<Stray>> writes_;
   Timer timer_;
 };
 

@@ -17,7 +17,7 @@ Account::Effect Account::enter(Incarnation from, const Deliver& delivery) {
     if (call.name.token <= last) continue;
     last = call.name.token;
     if (!call.output.empty() && call.ends_loan) effect.unread = call.output;
-    if (!call.output.empty() && !call.ends_loan) effect.output.emplace_back(call.output);
+    if (!call.output.empty() && !call.ends_loan) effect.output.push_back({call.output, call.is_paged});
     if (!loan || loan->read.node != call.name.node) continue;
     const std::uint64_t count = std::min(call.bytes_read, loan->left);
     loan->left -= count;

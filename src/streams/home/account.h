@@ -7,6 +7,7 @@
 #include <optional>
 #include <utility>
 
+#include "streams/byte_queue.h"
 #include "streams/home/by_side.h"
 #include "streams/protocol.h"
 
@@ -45,7 +46,7 @@ struct Account {
 
   // What a stretch of a backlog does to the stream.
   struct Effect {
-    std::vector<std::string_view> output;
+    std::vector<WrittenBytes> output;
     std::uint64_t bytes_read = 0;
     std::string_view unread;  // An Intake's.
   };

@@ -39,9 +39,9 @@ void Homes::deliver_to_pipe(Home& pipe, Incarnation from, const Request& request
   // The writes returned before the last reader closed, or they would have had no credit.
   if (!pipe.is_broken()) {
     ByteQueue& queue = pipe.in_kernel ? pipe.in_kernel->inflow : pipe.bytes;
-    for (const std::string_view output : effect.output) {
-      queue.push(output);
-      buffered_ += output.size();
+    for (const WrittenBytes output : effect.output) {
+      queue.push_written(output);
+      buffered_ += output.bytes.size();
     }
   }
   pipe.charge.set(bytes_per_pipe + pipe.size());

@@ -1,7 +1,7 @@
 // usage: chatter LINES THEN [PID]
 // Prints numbered lines, one a call, on stdout and stderr by turns. Then it does what is named:
 //   exit; kill, which sends PID SIGUSR1; poke, which writes a line to descriptor 3; or trickle, for ever.
-// With 0 LINES it prints until one of the two has become a conduit, and then a few more.
+// With 0 LINES it prints until one of the two is an open pump, and then a few more.
 #include <signal.h>
 
 #include "check.h"
@@ -15,7 +15,7 @@ static void say(void) {
 int main(int count, char** arguments) {
   long left = atol(arguments[1]);
   if (left == 0) {
-    while (!is_conduit(STDOUT_FILENO) && !is_conduit(STDERR_FILENO)) say();
+    while (!is_open_pump(STDOUT_FILENO) && !is_open_pump(STDERR_FILENO)) say();
     left = 50;
   }
   for (; left > 0; --left) say();

@@ -18,9 +18,9 @@
 #define FAILS(call, error) CHECK((call) == -1 && errno == (error))
 
 // Its sizes are none that the agent gives a pipe which is the kernel's own.
-static inline int is_conduit(int fd) {
+static inline int is_open_pump(int fd) {
   const int size = fcntl(fd, F_GETPIPE_SZ);
-  return size == 256 << 10 || size == 1 << 20;
+  return size == 32 << 10 || size == 256 << 10;
 }
 
 // Tells the test which process to move.

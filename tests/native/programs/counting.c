@@ -2,8 +2,9 @@
 // One writes consecutive numbers, SIZE bytes a call, until there is a file "enough". The other checks them.
 // The writer first prints its PID on stderr.
 // The last two take only some numbers, and leave the next in a file "next" for the following reader. `gulp`
-// goes on until it reads through a conduit.
+// goes on until it has read so fast that the pipe is lent to it.
 #include <stdint.h>
+#include <time.h>
 
 #include "check.h"
 
@@ -27,17 +28,31 @@ static uint64_t first_expected(void) {
   return next;
 }
 
-static int take_some(int wants_conduit) {
+// Twice as much as a loan needs, within the time that it allows.
+static int has_read_fast(size_t count) {
+  static long began, total;
+  struct timespec clock;
+  clock_gettime(CLOCK_MONOTONIC, &clock);
+  const long now = clock.tv_sec * 1000 + clock.tv_nsec / 1000000;
+  if (now - began > 100) {
+    began = now;
+    total = 0;
+  }
+  total += count;
+  return total >= 512 << 10;
+}
+
+static int take_some(int wants_loan) {
   enum { at_once = 777 };
   uint64_t expected = first_expected();
-  for (int left = 20; left > 0; left -= !wants_conduit) {
+  for (int left = 20; left > 0; left -= !wants_loan) {
     for (size_t got = 0; got < at_once * sizeof expected;) {
       const ssize_t count = read(STDIN_FILENO, (char*)numbers + got, at_once * sizeof expected - got);
       CHECK(count > 0);
       got += count;
     }
     for (int i = 0; i < at_once; ++i) CHECK(numbers[i] == expected++);
-    wants_conduit &= !is_conduit(STDIN_FILENO);
+    wants_loan &= !has_read_fast(at_once * sizeof expected);
   }
   FILE* note = fopen("next", "w");
   return fwrite(&expected, sizeof expected, 1, note) != 1 || fclose(note) != 0;

@@ -1,4 +1,4 @@
-"""Busy streams between nodes, and to the client, pass through real pipes with no trap."""
+"""Output to other nodes and to the client passes through real pipes with no trap, and busy input is borrowed."""
 import random
 import signal
 import subprocess
@@ -14,7 +14,7 @@ print(sorted((bytes(set(record)), count) for record, count in counts.items()))
 """
 
 
-class Conduits(ProgramTest):
+class Pumps(ProgramTest):
     nodes = 4
 
     def setUp(self):

@@ -1,5 +1,5 @@
-// usage: shortcut WAY
-// Reads and writes a real descriptor until that is no longer trapped, and then puts a stream of the cluster
+// usage: replacing WAY
+// Reads and writes a real descriptor, which must not be trapped, and then puts a stream of the cluster
 // in its place in the way that is named. Copies a line of stdin to stderr.
 #include <fcntl.h>
 #include <linux/filter.h>

@@ -1,0 +1,32 @@
+# Pumps that are plugged when idle
+
+**The problem.** A renderer with four threads that logs a line for each tile took 1.8 times Linux's time to a pipe, 2.5 on another machine, and 4.8 and 6.1 to a terminal. Each write was trapped. Only a program with one thread could
+have a [conduit](conduits.md), and that by a patch in glibc's `write`. Bulk output went in messages of 4 KiB, and took 10 and 20 times Linux's time.
+
+## Why the first pumps lost data
+
+[They](paths/pumps.patch) were open from the program's start, so the kernel accepted a write before anybody had asked the stream's home. With the client's reader gone, `cat part && rm part` removed the part.
+The patch tried to mend that afterwards, by turning the writer's status into SIGPIPE. No mend afterwards can work: a shell's `echo x && rm part` acts on the result of the call, and has no exit in between.
+So the home must be asked while the write is under way, and something must tell the agent of a write that no filter traps.
+
+## Options
+
+| Option | Trouble | |
+|---|---|---|
+| Keep the trap, and answer it on the listener's thread | Some 8 µs a write, only from Linux 6.18, and bash's children keep a trapped number 1 | Reasoned only |
+| Open pumps, with a standing promise from the home to tell of a close | A round trip at each program's start, and state at the client for each node, through every reconnection | Reasoned only |
+| A pipe with no reader, and SIGPIPE as the trap | A thread that blocks signals gets `EPIPE` unseen | Reasoned only |
+| Move a busy writer to its own node, with a new filter | Copies its memory, and refuses whatever cannot move | Reasoned only |
+| **A full pipe with `O_ASYNC`** | A writer rings only once | Built |
+
+A toy showed that `write` and `writev` signal the reader's owner before they sleep at a full pipe. `splice`, `sendfile` and `vmsplice` do not, but those are trapped anyway. Nor does a `read` of an empty pipe, so input cannot be done this way.
+
+At the bell we could have found the writer, and trapped its call. That needs a look at every thread for each lone line, so the agent asks the home and pulls the plug instead. Only if the answer is no does it interrupt the holders.
+Every rare matter then goes the old way: SIGPIPE, a full pipe, a silent client, `O_NONBLOCK`, `poll`, and flushes on NFS. No message between nodes is new.
+
+## What went wrong
+
+- **A megabyte ahead.** The first answer allowed 1 MiB. One write of that size to `head -c 100000` then returned whole, where Linux cuts it short, and a test said so. A flow now begins with a pipe of 32 KiB and steps of 64 KiB.
+- **A lone second line.** A pump stayed open for 10 ms after any write, so a line written just after the client had been stopped was accepted, and its writer's SIGTERM waited for the client. Until a pump has been busy, it is now plugged after 0.5 ms.
+- **The lost bell** was foreseen, and the model refutes a design without the look in `/proc`. It showed in the very first trace of a bulk writer on a busy machine.
+- The benchmark's terminal got no pump at first, since its stderr is a pipe, and a program had either kind but not both.
