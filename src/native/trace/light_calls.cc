@@ -14,13 +14,16 @@ struct LightCall {
   Use use = Use::looks;
   int flags = 0;                  // The place of that argument.
   std::uint32_t heavy_flags = 0;  // With any of these, the call is not light.
+  bool only_reads = false;        // The entry is for a mapping with no other right.
 };
 
+constexpr int protection_argument = 2;
 constexpr std::uint32_t changing_flags = O_ACCMODE | O_CREAT | O_TRUNC;
 constexpr auto light_calls = std::to_array<LightCall>({
     {SYS_newfstatat, Use::looks, 3, AT_EMPTY_PATH},
     {SYS_openat, Use::opens, 2, O_APPEND},
     {SYS_statx, Use::looks, 2, AT_EMPTY_PATH},
+    {SYS_mmap, Use::looks, 3, MAP_ANONYMOUS, /*only_reads=*/true},
     {SYS_mmap, Use::looks, 3, MAP_SHARED | MAP_ANONYMOUS},
     {SYS_open, Use::opens, 1, O_APPEND},
     {SYS_access},
@@ -48,7 +51,11 @@ constexpr sock_filter load_argument(int place) {
   return BPF_STMT(BPF_LD | BPF_W | BPF_ABS,
                   static_cast<std::uint32_t>(offsetof(seccomp_data, args) + place * sizeof(std::uint64_t)));
 }
+constexpr sock_filter load_number = BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr));
 constexpr sock_filter give(std::uint32_t action) { return BPF_STMT(BPF_RET | BPF_K, action); }
+constexpr sock_filter unless_equal(std::uint32_t value, std::size_t skipped) {
+  return BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, 0, static_cast<std::uint8_t>(skipped));
+}
 
 // Decides for any call that the rules would trap.
 std::vector<sock_filter> ending_for(const Traps& traps) {
@@ -57,17 +64,24 @@ std::vector<sock_filter> ending_for(const Traps& traps) {
   const std::uint32_t for_reading = traps.level < TrapLevel::terminal ? for_look : ask;  // For /dev/tty.
   std::vector<sock_filter> ending{
       load_argument(5), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<std::uint32_t>(free_pass), 0, 1),
-      give(SECCOMP_RET_TRACE), BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr))};
+      give(SECCOMP_RET_TRACE), load_number};
   for (const LightCall& call : light_calls) {
     const std::uint32_t otherwise = call.use == Use::looks   ? for_look
                                     : call.use == Use::opens ? for_reading
                                                              : ask;
-    const auto decision = std::to_array<sock_filter>(
-        {load_argument(call.flags), BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, call.heavy_flags, 0, 1),
-         give(SECCOMP_RET_TRACE),
-         BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, call.use == Use::opens ? changing_flags : 0, 0, 1), give(ask),
-         give(otherwise)});
-    ending.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call.number, 0, decision.size()));
+    std::vector<sock_filter> decision{
+        load_argument(call.flags),
+        BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, call.heavy_flags, 0, 1),
+        give(SECCOMP_RET_TRACE),
+        BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, call.use == Use::opens ? changing_flags : 0, 0, 1),
+        give(ask),
+        give(otherwise)};
+    if (call.only_reads) {
+      decision.insert(decision.begin(),
+                      {load_argument(protection_argument), unless_equal(PROT_READ, decision.size())});
+      decision.push_back(load_number);
+    }
+    ending.push_back(unless_equal(call.number, decision.size()));
     ending.insert(ending.end(), decision.begin(), decision.end());
   }
   ending.push_back(give(SECCOMP_RET_TRACE));
@@ -77,7 +91,10 @@ std::vector<sock_filter> ending_for(const Traps& traps) {
 }  // namespace
 
 bool is_light_call(const Registers& call) {
-  const auto* known = std::ranges::find(light_calls, call.call(), &LightCall::number);
+  const auto* known = std::ranges::find_if(light_calls, [&](const LightCall& light) {
+    return light.number == call.call() &&
+           (!light.only_reads || call.int_arg(protection_argument) == PROT_READ);
+  });
   return known != light_calls.end() && (call.arg(known->flags) & known->heavy_flags) == 0;
 }
 
