@@ -19,7 +19,7 @@ namespace {
 constexpr unsigned long set_flags = SECCOMP_IOW(4, __u64);  // SECCOMP_IOCTL_NOTIF_SET_FLAGS
 constexpr unsigned long wake_on_same_processor = 1;         // SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP
 
-constexpr unsigned repeats_to_share = 2;  // A processor.
+constexpr unsigned repeats_to_share = 8;  // A processor. Askers that take turns would all be drawn onto one.
 constexpr int offers_before_loan = 24, most_borrowers = 8;
 // A question that is passed on costs more than one that is let go on saves.
 constexpr int most_credit = 256, cost_of_passing_on = 2;
@@ -79,15 +79,13 @@ void respond(Listener& listener, std::uint64_t id, std::optional<long> result, b
 void serve(Listener& listener, Loan& loan, const Listeners::Filter& filter,
            const std::function<void(seccomp_notif)>& pass_on) {
   std::uint32_t last_asker = 0;
-  Instant answered_at;
   unsigned in_a_row = 0;
   for (int credit = most_credit; credit > 0;) {
     pollfd state{.fd = listener.fd.get(), .events = POLLIN};
     if (poll(&state, 1, idle_loan.count()) != 1 || (state.revents & POLLIN) == 0) return;
     const std::optional<seccomp_notif> heard = receive(listener);
     if (!heard) continue;
-    const bool is_quick = std::chrono::steady_clock::now() - answered_at < Listeners::quick;
-    in_a_row = std::exchange(last_asker, heard->pid) == heard->pid && is_quick ? in_a_row + 1 : 0;
+    in_a_row = std::exchange(last_asker, heard->pid) == heard->pid ? in_a_row + 1 : 0;
     loan.state = Loan::State::filtering;
     const bool goes_on = filter(static_cast<pid_t>(heard->pid), registers_in(*heard));
     const bool is_over = loan.state.exchange(Loan::State::hearing) == Loan::State::over;
@@ -96,7 +94,6 @@ void serve(Listener& listener, Loan& loan, const Listeners::Filter& filter,
     } else {
       pass_on(*heard);
     }
-    answered_at = std::chrono::steady_clock::now();
     credit = is_over ? 0 : goes_on ? std::min(credit + 1, most_credit) : credit - cost_of_passing_on;
   }
 }
