@@ -57,19 +57,18 @@ likeness::Match match_marks(const Services& services, bridge::Key process, const
 Task await_marks(Syscall& call, const files::Route& route, const files::Reached& reached, Kind kind,
                  Outcome& outcome) {
   Services& services = call.process.services();
+  likeness::Match match = match_marks(services, call.self.key(), route, reached, kind);
   const std::function<bool()> is_awaited = [&] {
-    return services.file_comparisons.awaits_marks(call.self.key());
+    match = match_marks(services, call.self.key(), route, reached, kind);
+    return match.wanted && services.file_comparisons.awaits_marks(call.self.key());
   };
-  for (outcome = Outcome::unknown;;) {
-    const likeness::Match match = match_marks(services, call.self.key(), route, reached, kind);
-    if (!match.wanted) {
-      outcome = match.is_alike ? Outcome::alike : Outcome::differs;
-      co_return;
-    }
+  outcome = Outcome::unknown;
+  while (match.wanted) {
     services.file_comparisons.fetch_marks(call.self.key(), *match.wanted);
     co_await wait_while(call, is_awaited);
     if (is_awaited()) co_return;
   }
+  outcome = match.is_alike ? Outcome::alike : Outcome::differs;
 }
 
 // Only the daemon knows whether the machine's own /tmp is a difference.

@@ -1,5 +1,8 @@
 #include "native/process/file_comparisons.h"
 
+#include <bit>
+#include <utility>
+
 #include "files/marking.h"
 #include "native/process/services.h"
 
@@ -7,6 +10,7 @@ namespace vproc::native {
 namespace {
 
 constexpr Duration verdicts_life = 5s, expiry_period = 1s;
+constexpr std::uint32_t first_reach = 32, reach_for_a_use = 8;
 
 likeness::FileUse as_use(const bridge::Compare& execution) {
   return {execution.path + '\0' + execution.directory + '\0' + execution.logical_directory,
@@ -48,6 +52,7 @@ likeness::Match FileComparisons::match(bridge::Key process, const likeness::Way&
     const auto found = marks.find(key);
     if (found == marks.end()) return {.wanted = std::move(item)};
     auto& [mark, is_same] = found->second;
+    its->second->marks_used += is_same ? 0 : 1;
     if (!is_same)
       is_same = mark != likeness::no_mark &&
                 (item.facet == likeness::Facet::disk || files::mark_of(item, walked) == mark);
@@ -59,25 +64,30 @@ likeness::Match FileComparisons::match(bridge::Key process, const likeness::Way&
 }
 
 void FileComparisons::fetch_marks(bridge::Key process, const likeness::Item& item) {
-  using likeness::Inventory;
   const std::scoped_lock lock(mutex_);
+  if (fetchers_.contains(process)) return;
   Verdicts& verdicts = *verdicts_for_.at(process);
-  if (!fetchers_.try_emplace(process, &verdicts).second) return;
-  verdicts.reach = std::clamp(2 * verdicts.reach, Inventory::least_reach, Inventory::most_reach);
   const bool is_for_tags = &verdicts.marks_for(item.key()) == &verdicts.marks_for_tags;
-  services_.daemon.tell(bridge::WantMarks{process, {item, verdicts.reach, is_for_tags}});
+  const std::uint32_t reach = std::bit_floor(reach_for_a_use * std::exchange(verdicts.marks_used, 0));
+  fetchers_[process] = {&verdicts, {item, reach, is_for_tags}};
+  services_.daemon.tell(bridge::WantMarks{process, {item, first_reach, is_for_tags}});
 }
 
 void FileComparisons::take_marks(const bridge::MarksGiven& answer) {
   const std::scoped_lock lock(mutex_);
   const auto fetcher = fetchers_.extract(answer.process);
   if (!fetcher) return;
-  Verdicts& verdicts = *fetcher.mapped();
+  Verdicts& verdicts = *fetcher.mapped().verdicts;
   if (verdicts.marks_good_until == Instant{})
     verdicts.marks_good_until = std::chrono::steady_clock::now() + verdicts_life;
   Marks& marks = answer.is_for_tags ? verdicts.marks_for_tags : verdicts.models_marks;
   for (const auto& [item, mark] : answer.marks) {
     if (Fetched& fetched = marks[item]; fetched.mark != mark) fetched = {mark};
+  }
+  if (const auto& sequel = fetcher.mapped().sequel;
+      sequel.reach > 2 * first_reach && answer.marks.size() > first_reach) {
+    fetchers_[answer.process] = {&verdicts};
+    services_.daemon.tell(bridge::WantMarks{answer.process, sequel});
   }
   expiry_timer_.set_within(expiry_period);
   services_.wake(answer.process);

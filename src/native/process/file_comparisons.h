@@ -55,9 +55,14 @@ class FileComparisons {
     std::map<likeness::FileUse, Verdict> uses;
     Marks models_marks, marks_for_tags;
     Instant marks_good_until;
-    std::uint32_t reach = 0;  // Of the last question. It doubles with each.
+    std::uint32_t marks_used = 0;  // Since the last that was lacking.
 
     Marks& marks_for(likeness::ItemKey item);
+  };
+  // A process waits only for the nearest marks. If many were used before, more follow while it goes on.
+  struct Fetch {
+    Verdicts* verdicts = nullptr;
+    likeness::MarksWanted sequel;
   };
 
   void on(const bridge::FileCompared& answer);
@@ -69,7 +74,7 @@ class FileComparisons {
   mutable std::mutex mutex_;                            // Guards the next two.
   std::map<std::set<std::string>, Verdicts> verdicts_;  // By FileCompared::tags.
   std::map<bridge::Key, Verdicts*> verdicts_for_;       // Once the process's tags are known.
-  std::map<bridge::Key, Verdicts*> fetchers_;
+  std::map<bridge::Key, Fetch> fetchers_;
   std::map<bridge::Key, std::set<likeness::FileUse>> questions_;
   Timer expiry_timer_;
 };
