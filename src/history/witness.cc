@@ -12,9 +12,12 @@ constexpr Duration use_delay = 2s;
 }  // namespace
 
 Witness::Witness(Roster& roster, Timers& timers, Post& post, Kernel& kernel, room::Room& room)
-    : roster_(roster), timers_(timers), post_(post), room_(room), use_timer_(timers, [this] {
-        tell_uses();
-      }) {
+    : roster_(roster),
+      timers_(timers),
+      post_(post),
+      room_(room),
+      news_timer_(timers, [this] { tell_news(); }),
+      use_timer_(timers, [this] { tell_uses(); }) {
   room::RoomHooks& hooks = room.hooks();
   add_listener(hooks.began, [this](Vproc& process, const std::string&) { on_began(process); });
   add_listener(hooks.arrived, [this](Vproc& process, const std::string&) { on_arrived(process); });
@@ -22,7 +25,7 @@ Witness::Witness(Roster& roster, Timers& timers, Post& post, Kernel& kernel, roo
   add_listener(hooks.ended,
                [this](Vproc& process, const std::string&, Status status) { on_ended(process, status); });
   add_listener(hooks.unmet,
-               [this](const Vproc& process, const Attempt& attempt) { tell_end(process.job(), attempt); });
+               [this](const Vproc& process, const Attempt& attempt) { add_news(process.job(), attempt); });
   // A program may have been at its largest between two readings, or have ended before the first.
   add_listener(hooks.tenant_ended, [this](const Vproc& tenant) {
     if (Running* running = find(tenant)) note_use(*running, 0, Kernel::usage_of(tenant).max_rss_kib << 10);
@@ -55,13 +58,16 @@ void Witness::on_arrived(Vproc& process) {
 }
 
 void Witness::follow(Vproc& process) {
-  const Running& running = running_[Kernel::tenancy_of(process)->hold] = {&process, timers_.now()};
-  tell(coordinators_, News{{JobFacts::of(process.job()), {as_of_now(running)}}});
+  const HoldId hold = Kernel::tenancy_of(process)->hold;
+  running_[hold] = {&process, timers_.now()};
+  entered_.push_back(hold);
+  news_timer_.set_within(0s);
 }
 
 // A move has sent the record already, and so counts as time held. A need that is parked keeps it as left
 // here.
 void Witness::on_departed(Vproc& process) {
+  tell_news();  // The coordinators must know of it first.
   const auto running = running_.extract(Kernel::tenancy_of(process)->hold);
   if (!running) return;
   Attempt& attempt = Kernel::attempt_of(process) = as_of_now(running.mapped());
@@ -74,14 +80,29 @@ void Witness::on_ended(Vproc& process, Status status) {
   if (!running) return;
   Attempt attempt = as_of_now(running.mapped());
   attempt.status = status;
-  tell_end(process.job(), std::move(attempt));
+  add_news(process.job(), std::move(attempt));
 }
 
-void Witness::tell_end(const Job& job, Attempt attempt) {
-  News news{{JobFacts::of(job)}};
-  news.page.attempts.push_back(std::move(attempt));
-  tell(coordinators_, news);
-  if (!coordinators_.contains(roster_.self())) tell({roster_.self()}, news);
+void Witness::add_news(const Job& job, Attempt attempt) {
+  Page& page = news_[job.id].page;
+  if (page.attempts.empty()) page.job = JobFacts::of(job);
+  page.attempts.push_back(std::move(attempt));
+  news_timer_.set_within(0s);
+}
+
+// This node too holds an ended attempt until it is written.
+void Witness::tell_news() {
+  for (const HoldId hold : std::exchange(entered_, {})) {
+    const auto found = running_.find(hold);
+    if (found != running_.end()) add_news(found->second.process->job(), as_of_now(found->second));
+  }
+  news_timer_.cancel();
+  const auto has_ended = [](const Attempt& attempt) { return attempt.status.has_value(); };
+  for (const auto& [job, news] : std::exchange(news_, {})) {
+    tell(coordinators_, news);
+    if (!coordinators_.contains(roster_.self()) && std::ranges::any_of(news.page.attempts, has_ended))
+      tell({roster_.self()}, news);
+  }
 }
 
 Witness::Running* Witness::find(const Vproc& tenant) {

@@ -33,9 +33,10 @@ class Witness {
   Running* find(const Vproc& tenant);
   void note_use(Running& running, std::uint64_t more_cpu_us, std::uint64_t memory);
   Attempt as_of_now(const Running& running) const;
-  void tell_end(const Job& job, Attempt attempt);
+  void add_news(const Job& job, Attempt attempt);
   template <class Message>
   void tell(const std::set<Incarnation>& nodes, const Message& message);
+  void tell_news();
   void tell_uses();
   void greet_new_coordinators();
 
@@ -45,7 +46,10 @@ class Witness {
   const room::Room& room_;
   std::map<HoldId, Running> running_;
   std::set<Incarnation> coordinators_;  // Those that know of all in `running_`.
-  Timer use_timer_;
+  // The news of one turn goes together, and has only the end of an attempt that has also begun in it.
+  std::vector<HoldId> entered_;
+  std::map<JobId, News> news_;
+  Timer news_timer_, use_timer_;
 };
 
 }  // namespace vproc::history
