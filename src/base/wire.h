@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <boost/pfr/core.hpp>
 #include <chrono>
 #include <cstdint>
@@ -58,16 +59,25 @@ class Writer {
  public:
   explicit Writer(std::string& out) : out_(out) {}
 
-  void varint(std::uint64_t value) {
-    for (; value >= 0x80; value >>= 7) out_.push_back(static_cast<char>(value | 0x80));
-    out_.push_back(static_cast<char>(value));
-  }
+  void varint(std::uint64_t value) { (*this)(value); }
 
-  std::string_view written() const { return out_; }
+  std::string_view written() {
+    flush();
+    return out_;
+  }
 
   template <class... T>
   void operator()(const T&... values) {
+    ++depth_;
     (put(values), ...);
+    if (--depth_ == 0) flush();
+  }
+  // For many small writes. The string may lack their bytes until `write` has returned.
+  template <class Write>
+  void together(Write&& write) {
+    ++depth_;
+    write();
+    if (--depth_ == 0) flush();
   }
 
   // Writes an object that several images share once, and a reference to it thereafter, so that the
@@ -81,6 +91,26 @@ class Writer {
   }
 
  private:
+  static constexpr std::size_t longest_varint = 10;
+
+  // Bytes gather here first, since a string that grows by one at a time is several times slower.
+  void stage(std::uint64_t value) {
+    if (used_ > staged_.size() - longest_varint) flush();
+    std::size_t at = used_;
+    for (; value >= 0x80; value >>= 7) staged_[at++] = static_cast<char>(value | 0x80);
+    staged_[at] = static_cast<char>(value);
+    used_ = at + 1;
+  }
+  void stage(std::string_view text) {
+    if (text.size() <= staged_.size() - used_) {
+      used_ += text.copy(staged_.data() + used_, text.size());
+    } else {
+      flush();
+      out_.append(text);
+    }
+  }
+  [[gnu::noinline]] void flush() { out_.append(staged_.data(), std::exchange(used_, 0)); }
+
   template <class T>
   void put(const T& value) {
     if constexpr (requires { value.write(*this); }) {
@@ -88,31 +118,34 @@ class Writer {
     } else if constexpr (std::is_enum_v<T>) {
       put(static_cast<std::underlying_type_t<T>>(value));
     } else if constexpr (std::is_unsigned_v<T>) {
-      varint(value);
+      stage(value);
     } else if constexpr (std::is_integral_v<T>) {
       const std::int64_t wide = value;
-      varint(static_cast<std::uint64_t>(wide) << 1 ^ static_cast<std::uint64_t>(wide >> 63));
+      stage(static_cast<std::uint64_t>(wide) << 1 ^ static_cast<std::uint64_t>(wide >> 63));
     } else if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, std::string_view>) {
-      varint(value.size());
-      out_.append(value);
+      stage(value.size());
+      stage(std::string_view(value));
     } else if constexpr (wire::is_a<T, std::chrono::duration>) {
       put(value.count());
     } else if constexpr (wire::is_a<T, std::optional>) {
       put(value.has_value());
       if (value) put(*value);
     } else if constexpr (wire::is_a<T, std::variant>) {
-      varint(value.index());
+      stage(value.index());
       std::visit([this](const auto& held) { this->put(held); }, value);
     } else if constexpr (wire::is_a<T, std::pair>) {
       (*this)(value.first, value.second);
     } else if constexpr (wire::Array<T> || wire::Collection<T>) {
-      if constexpr (!wire::Array<T>) varint(value.size());
+      if constexpr (!wire::Array<T>) stage(value.size());
       for (const auto& item : value) put(item);
     } else if constexpr (!std::is_empty_v<T>) {
       boost::pfr::for_each_field(value, [this](const auto& field) { this->put(field); });
     }
   }
 
+  std::array<char, 512> staged_;
+  std::size_t used_ = 0;
+  int depth_ = 0;
   std::string& out_;
   // Holds each object, so that its address cannot pass to another while we write.
   absl::flat_hash_map<const void*, std::pair<std::size_t, std::shared_ptr<const void>>> shared_;

@@ -136,8 +136,10 @@ struct Loader {
 template <class... T>
 void save(Writer& image, ImageKind kind, Services& services, const T&... parts) {
   const std::size_t start = image.written().size();
-  image(image_version, kind);
-  (Saver{image, services}(parts), ...);
+  image.together([&] {
+    image(image_version, kind);
+    (Saver{image, services}(parts), ...);
+  });
   image(checksum(image.written().substr(start)));
 }
 
