@@ -35,6 +35,20 @@ TEST(Families, AreNotPartedByTheBalancerWhenNoFrameIsQueued) {
   EXPECT_EQ(night.finish(job), 0);
 }
 
+// The node is dead, and nobody knows that yet.
+TEST(Families, SubshellThatBeginsWithANeedIsNeverSentAway) {
+  for (const char* subshell : {"need true && sleep 1", "{ $command && sleep 1; }", "$command", "frame"}) {
+    Night night({.nodes = 6});
+    night.ready().cluster.crash(NodeId{6});
+    const JobId job = night.start(fmt::format(R"sh(
+        command='need -c 1 true'; frame() {{ local f=$n; $command; sleep 1; }}
+        while [ $((n += 1)) -le 200 ]; do {} & pids="$pids $!"; done
+        for pid in $pids; do wait $pid || exit; done)sh",
+                                              subshell));
+    EXPECT_EQ(night.finish(job), 0) << subshell;
+  }
+}
+
 TEST(Families, LeaveADrainingNodeTogether) {
   for (const char* options : {"", "--retry 1"}) {
     Night night({.nodes = 6, .capacity = Night::cores(8)});

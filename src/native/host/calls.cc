@@ -9,6 +9,7 @@ namespace vproc::stand_in {
 namespace {
 
 constexpr Duration drain_patience = 20s;
+constexpr int most_commands_beside_needs = 16;
 
 // A process names any group but its own by number, and never a session or the cluster. A pidfd names a
 // process by its whole ID.
@@ -92,6 +93,18 @@ bridge::Fork::Answer StandIn::act(const bridge::Fork& fork) {
 NodeId StandIn::place(Pid parent, NodeId seat) const {
   const auto& choose = services_->node.kernel().hooks().place;
   if (!choose || Kernel::tenancy_of(*self_) != nullptr || objection_to_leaving()) return self_->node();
+  // Under --retry, a command between needs is run again only if it is lost with its script. A crowd still
+  // spreads.
+  const auto is_such_a_command = [this](const auto& entry) {
+    const Vproc& other = *entry.first;
+    return other.job().id == self_->job().id && Kernel::tenancy_of(other) == nullptr &&
+           !Kernel::has_living_children(other);
+  };
+  if (self_->job().attempt != 0 && self_->job().place == PlacePolicy::automatic &&
+      services_->node.roster().accepts_work(self_->node()) &&
+      Kernel::waits_for_need(services_->node.kernel().eldest_ancestor_here(*self_)) &&
+      std::ranges::count_if(services_->started, is_such_a_command) <= most_commands_beside_needs)
+    return self_->node();
   return choose(*self_, {.parent = parent, .is_program = true, .seat = seat});
 }
 

@@ -158,8 +158,11 @@ void fork_stages(Process& process, const ForkSite& site, bool tested, ShellJob& 
       child.descriptors.set(1, std::move(pipe.write_end));
       input = std::move(pipe.read_end);
     }
-    const bool may_leave = background && !waits_for_room && may_start_elsewhere(process, child);
-    child.awaits_placement = may_leave && begins_by_appending(process, child.at);
+    const bool is_free = background && !waits_for_room;
+    const First first = is_free ? first_step_of(process, child.at) : First::work;
+    const bool may_leave = is_free && first != First::need && may_start_elsewhere(process, child);
+    child.awaits_placement =
+        may_leave && first == First::append && process.services.options.locality != nullptr;
     const bool place = may_leave && !child.awaits_placement;
     Vproc& member = fork_member(process, std::make_unique<Shell>(process.services, std::move(child)), job,
                                 grouped, {.place = place});

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <climits>
+
 #include "ties/locality.h"
 
 namespace vproc::shell {
@@ -55,8 +57,16 @@ bool only_prepares(std::string_view command) {
   return std::ranges::count(builtins, command) != 0;
 }
 
-// What the code comes to first, if it is read straight through, and into the functions that it calls.
-enum class First : std::uint8_t { append, work, end };
+std::string_view first_word_of(const State& state, const Parameter& parameter) {
+  const std::span<const Text> arguments = state.arguments.list();
+  const bool is_first =
+      parameter.is_list() || (parameter.kind == Parameter::Kind::positional && parameter.position == 1);
+  const Text* value = is_first && !arguments.empty() ? &arguments.front() : nullptr;
+  if (parameter.kind == Parameter::Kind::variable) value = state.variables.value(parameter.name);
+  const std::string_view start = value != nullptr ? value->view().substr(0, NAME_MAX) : "";
+  return start.substr(0, start.find_first_of(default_ifs));
+}
+
 First first_in(const Process& process, const Code& code, std::uint32_t at, int& budget) {
   std::optional<std::string_view> command;
   while (--budget > 0 && at < code.instructions.size()) {
@@ -69,6 +79,9 @@ First first_in(const Process& process, const Code& code, std::uint32_t at, int& 
     if (next.op == Op::check) command.reset();
     if (next.op == Op::assign) command = ":";
     if (next.op == Op::push_constant && !command) command = code.constants[next.a].view();
+    if ((next.op == Op::push_parameter || next.op == Op::add_parameter) && !command)
+      command = first_word_of(process.state, code.parameters[next.a]);
+    if (next.op == Op::call && command == "need") return First::need;
     if (next.op != Op::call || only_prepares(command.value_or(""))) continue;
     const Function* function = command ? process.state.functions->find(*command) : nullptr;
     if (function == nullptr) break;
@@ -90,10 +103,9 @@ std::string prepare_to_open(Process& process, std::string_view path) {
   return followed.names.empty() ? ties::normal_path(whole) : followed.names.front();
 }
 
-bool begins_by_appending(const Process& process, const Position& start) {
+First first_step_of(const Process& process, const Position& start) {
   int budget = 128;  // In instructions, which also bounds the depth of calls.
-  return process.services.options.locality != nullptr &&
-         first_in(process, *start.code, start.next, budget) == First::append;
+  return first_in(process, *start.code, start.next, budget);
 }
 
 void await_placement(Process& process) {
@@ -103,6 +115,7 @@ void await_placement(Process& process) {
     return;
   ties::Locality* locality = process.services.options.locality;
   process.state.awaits_placement = false;
+  if (words.front() == "need") return;
   note_surroundings(process.state, process.self, process.services);
   if (locality != nullptr && locality->place_late(process.self)) throw Suspended{};
 }

@@ -22,9 +22,17 @@ inline void refresh_ties(Process& process) {
     note_surroundings(process.state, process.self, process.services);
 }
 
-// Appends from two machines overwrite each other. So a child that opens a log before it does any work, as in
-// `./frame >>log &`, does so beside its parent, and is placed afterwards.
-bool begins_by_appending(const Process& process, const Position& start);
+// What a child's code comes to first, if it is read straight through, and into the functions that it calls.
+enum class First : std::uint8_t {
+  // Appends from two machines overwrite each other. So a child that opens a log before it does any work, as
+  // in
+  // `./frame >>log &`, does so beside its parent, and is placed afterwards.
+  append,
+  need,  // It would only come back to wait, and might be lost with another node meanwhile.
+  work,
+  end
+};
+First first_step_of(const Process& process, const Position& start);
 // Before each command of a shell that `awaits_placement`. Throws Suspended if it is being sent away.
 void await_placement(Process& process);
 
