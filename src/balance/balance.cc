@@ -39,6 +39,7 @@ Balance::Balance(Roster& roster, Timers& timers, Post& post, Barrier& barrier, K
   kernel.hooks().place = [this](const Vproc& child, const Birth& birth) {
     return placer_.place(child.job().place, birth);
   };
+  kernel.hooks().crowded = [this] { return placer_.crowded(); };
   roster.on_change([this](const ViewChange&) {
     const Settings settings = Settings::in(roster_.view());
     balancer_.configure(settings);

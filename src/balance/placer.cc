@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "link/grid.h"
+#include "vproc/moves/launch_plan.h"
 
 namespace vproc::balance {
 namespace {
@@ -163,6 +164,7 @@ NodeId Placer::partner_for(Pid parent) {
 }
 
 NodeId Placer::place_automatically(const Birth& birth) {
+  if (roster_.accepts_work(birth.plot)) return birth.plot;
   Run& run = run_of(birth.parent);
   if (is_churning(run, birth)) {
     if (const NodeId partner = partner_for(birth.parent); partner != no_node) return partner;
@@ -179,12 +181,11 @@ NodeId Placer::place_automatically(const Birth& birth) {
   const bool our_turn = run.placed++ == open_peers_.size() && birth.parent_share == whole_farm;
   if (our_turn && birth.family > open_peers_.size() && roster_.accepts_work(roster_.here()))
     return roster_.here();
-  if (run.placed <= kept_at_home(birth) && has_room(roster_.here())) return roster_.here();
   // A leader is likely to have many children, whose reports should not all go to one node.
   if (birth.leads_group || run.left == 0 || !still_good) {
     run.node = next_beside(run, birth);
     if (run.node == no_node) run.node = next_in_line(run, birth);
-    if (run.node == no_node) run.node = advance(run.tour);
+    if (run.node == no_node) run.node = next_in_lap(run, birth);
     run.left = birth.leads_group ? 1 : run_length(birth);
   }
   --run.left;
@@ -230,27 +231,30 @@ NodeId Placer::place_program(const Birth& birth) {
   return advance(run.tour);
 }
 
-// With runs of this length a launch has about as many runs as the farm has nodes, and uses two thirds of
-// those. It is 0 if the launch is small, or its size is not known.
-std::uint32_t Placer::fair_run(const Birth& birth) const {
-  const auto each = static_cast<std::uint32_t>(birth.launch * 11 / 10 / (open_peers_.size() + 1));
-  return birth.leads_group || each < harmless_run ? 0 : std::min(each, longest_run);
+// How many nodes the family keeps to, or 0 if it may use all.
+std::uint32_t Placer::lap_of(const Birth& birth) const {
+  const std::size_t nodes = open_peers_.size() + 1, lap = LaunchPlan::nodes_to_use(nodes);
+  const bool is_large = nodes >= LaunchPlan::least_nodes && birth.family >= lap * harmless_run;
+  return is_large && birth.parent_share == whole_farm && !birth.leads_group ? lap : 0;
 }
 
-// At most a third of a launch stays beside its parents.
-std::uint32_t Placer::kept_at_home(const Birth& birth) const {
-  const auto average_family =
-      static_cast<std::uint32_t>(std::uint64_t{birth.launch} * birth.parent_share / whole_farm);
-  return std::min(fair_run(birth), average_family / 3);
+NodeId Placer::next_in_lap(Run& run, const Birth& birth) {
+  if (const std::uint32_t lap = lap_of(birth); lap != 0) {
+    if (run.runs_in_lap >= lap) {
+      run.tour.position = run.lap_start;
+      run.runs_in_lap = 0;
+    }
+    if (run.runs_in_lap++ == 0) run.lap_start = run.tour.position;
+  }
+  return advance(run.tour);
 }
 
 std::uint32_t Placer::run_length(const Birth& birth) const {
-  if (const std::uint32_t fair = fair_run(birth); fair != 0) return fair;
+  if (const std::uint32_t lap = lap_of(birth); lap != 0) return std::min(birth.family / lap, 2 * longest_run);
   const double nodes = nodes_in_share(birth);
   const auto to_cover = static_cast<std::uint32_t>(std::lround(birth.family / std::max(nodes, 1.0)));
   // A small job must not be left with one node that holds much of it.
-  const std::uint32_t by_own_family = birth.launch == 0 ? birth.family / 64 : 0;
-  return std::clamp(to_cover, 1U, std::min(longest_run, harmless_run + by_own_family));
+  return std::clamp(to_cover, 1U, std::min(longest_run, harmless_run + birth.family / 64));
 }
 
 }  // namespace vproc::balance

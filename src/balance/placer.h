@@ -4,8 +4,8 @@
 // Runs are as short as it takes for a family to cover its parent's share of the farm, so a few busy
 // workers get a node each, and a large job uses few pairs of nodes.
 //
-// The parents of a large launch hear how large it is. Each run is then a node's fair part of the whole, and
-// the first stays at home.
+// On a large farm, the many parents of a launch are told where to place theirs (vproc/moves/launch_plan.h),
+// and a job's one large family goes round as many nodes as such a launch would use.
 //
 // A first and only child stays beside a worker whose generation already covers the farm several times. To
 // send it away would spread nothing, and would cost a batch each way for one process.
@@ -39,6 +39,7 @@ class Placer {
 
   // Nodes that carry well over their share. They are passed over while others are at hand.
   void set_crowded(const NodeSet& crowded) { crowded_ = crowded; }
+  const NodeSet& crowded() const { return crowded_; }
 
  private:
   struct Ring {
@@ -58,6 +59,8 @@ class Placer {
     std::uint16_t hurried = 0;       // How many only children in a row have come soon after the one before.
     std::uint16_t taken_beside = 0;  // Runs that went to the nodes that follow this one on its machine.
     std::uint16_t taken_in_line = 0;
+    std::uint16_t runs_in_lap = 0;
+    std::uint32_t lap_start = 0;  // A position of the tour.
     std::uint32_t placed = 0;
     Instant last_birth{};
   };
@@ -66,8 +69,8 @@ class Placer {
   NodeId advance(Tour& tour) { return advance(tour, open_peers_); }
   NodeId advance(Tour& tour, Ring& ring);
   NodeId next_in_line(Run& run, const Birth& birth);
-  std::uint32_t fair_run(const Birth& birth) const;
-  std::uint32_t kept_at_home(const Birth& birth) const;
+  std::uint32_t lap_of(const Birth& birth) const;
+  NodeId next_in_lap(Run& run, const Birth& birth);
   Run& run_of(Pid parent);
   NodeId next_beside(Run& run, const Birth& birth) const;
   double nodes_in_share(const Birth& birth) const;

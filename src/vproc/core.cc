@@ -44,7 +44,7 @@ void connect_events(Core& core) {
   core.signals.interrupted.connect(std::bind_front(&Moves::postpone, &core.moves));
   core.active_waves.hang_up_arrived.connect(std::bind_front(&Reviews::on_hang_up, &core.reviews));
   core.children.child_ended.connect(std::bind_front(&Calls::on_child_ended, &core.calls));
-  core.launch_sizes.wait_ended.connect(std::bind_front(&Newborns::look_again, &core.newborns));
+  core.launches.wait_ended.connect(std::bind_front(&Newborns::look_again, &core.newborns));
   core.arrivals.arrived.connect(std::bind_front(&Calls::restart_if_lost, &core.calls));
 }
 

@@ -18,7 +18,7 @@
 #include "vproc/moves/departures.h"
 #include "vproc/moves/full_nodes.h"
 #include "vproc/moves/large_images.h"
-#include "vproc/moves/launch_sizes.h"
+#include "vproc/moves/launches.h"
 #include "vproc/moves/moves.h"
 #include "vproc/moves/newborns.h"
 #include "vproc/process/child_tables.h"
@@ -128,16 +128,16 @@ struct Core {
   // moves/
   LargeImages large_images{roster, post, options.image_window};
   FullNodes full_nodes{timers, post, users, residents};
-  LaunchSizes launch_sizes{roster, timers, post, tracker};
+  Launches launches{roster, timers, post, hooks, tracker};
   Departures departures{roster, timers,    post,      barrier,      hooks,
                         claims, presences, residents, child_tables, in_flight,
                         debts,  kept_jobs, parents,   job_notices,  active_waves};
-  Arrivals arrivals{roster,       timers,    post,         options,    hooks,      hosts,   claims,
-                    users,        presences, scheduler,    residents,  debts,      parents, exits,
-                    active_waves, children,  large_images, full_nodes, job_notices};
-  Newborns newborns{roster,    timers,       hooks,        tracker,      claims,       presences,
-                    scheduler, residents,    child_tables, in_flight,    debts,        active_waves,
-                    row_gate,  large_images, full_nodes,   launch_sizes, family_links, departures};
+  Arrivals arrivals{roster,       timers,    post,         options,    hooks,    hosts,      claims,
+                    users,        presences, scheduler,    residents,  debts,    parents,    exits,
+                    active_waves, children,  large_images, full_nodes, launches, job_notices};
+  Newborns newborns{roster,    timers,       hooks,        tracker,   claims,       presences,
+                    scheduler, residents,    child_tables, in_flight, debts,        active_waves,
+                    row_gate,  large_images, full_nodes,   launches,  family_links, departures};
   Moves moves{roster,    timers,       post,      hooks,        claims,    presences,
               scheduler, parent_links, residents, in_flight,    debts,     courier,
               parents,   active_waves, row_gate,  large_images, departures};

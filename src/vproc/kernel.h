@@ -53,6 +53,8 @@ struct KernelHooks {
   std::function<void()> ready = [] {};
   // Where a placeable child should start.
   std::function<NodeId(const Vproc& child, const Birth&)> place;
+  // The nodes that carry well over their share.
+  std::function<NodeSet()> crowded = [] { return NodeSet(); };
   // A job's first process has its cause of death. Gives the status that it is to end with.
   std::function<Status(const Vproc& leader, Status)> leader_dying;
   // Runs on the node where the leader ended. A leader that is lost with its node causes no call.

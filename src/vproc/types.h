@@ -141,7 +141,7 @@ struct Birth {
   bool is_program = false;        // A real one, which travels alone.
   NodeId seat = no_node;          // Where the program that it succeeds ran, if there was one.
   bool is_workers_child = false;  // Its parent does not lead a process group.
-  std::uint32_t launch = 0;       // Its job is placing at least so many children just now. See LaunchSizes.
+  NodeId plot = no_node;          // Where its job's LaunchPlan has a place for it.
 };
 
 // The interval timers, which outlast an exec.

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "farm.h"
+#include "vproc/moves/launch_plan.h"
 
 namespace vproc::balance {
 namespace {
@@ -169,7 +170,7 @@ class Shots {
 
   void forget_sites() { sites_.clear(); }  // Each has a copy of the view.
 
-  // With `is_size_known`, the leaders have heard how many workers there are.
+  // With `is_size_known`, the leaders follow a LaunchPlan.
   Layout launch(int workers, int groups, bool is_size_known = false, double skew = 1) {
     Layout layout;
     const auto fork = [&](NodeId from, const Birth& birth) {
@@ -186,15 +187,27 @@ class Shots {
     // A parent forks about this many children in a turn, and placement knows of no later ones.
     const auto known = [](std::uint32_t k, std::uint32_t all) { return std::min(all, (k / 500 + 1) * 500); };
     std::uint32_t rank = 0;
+    LaunchPlan plan(sites_.try_emplace(entry, entry, view_).first->second.roster,
+                    NodeSet().set(number_of(entry)), serial_);
     for (const std::uint32_t size : sizes(workers, groups, skew)) {
       const std::uint32_t leaders = known(rank++, groups);
       const NodeId home = fork(entry, {root, true, leaders});
       const Pid leader{++serial_, 1};
       const auto share = static_cast<std::uint16_t>(whole_farm / leaders);
-      const std::uint32_t heard = is_size_known && groups >= 16 && size >= 8 ? workers : 0;
+      if (is_size_known && groups >= 16 && size >= 8) {
+        plan.add(leader, {home, 1}, share, size);
+        continue;
+      }
       for (std::uint32_t k = 0; k < size; ++k)
-        fork(home, {.parent = leader, .family = known(k, size), .parent_share = share, .launch = heard});
+        fork(home, {.parent = leader, .family = known(k, size), .parent_share = share});
     }
+    for (const LaunchPlan::Deal& deal : plan.deal()) {
+      for (const LaunchPlan::Plot& plot : deal.plots) {
+        for (std::uint32_t k = 0; k < plot.children; ++k)
+          fork(deal.home.node, {.parent = deal.parent, .plot = plot.node});
+      }
+    }
+    EXPECT_EQ(layout.processes, workers + groups);
     return layout;
   }
 
@@ -289,7 +302,9 @@ TEST(Placer, KeepsAShotOfKnownSizeOnFewerLinksAndMostOfThemInLine) {
   for (int trial = 0; trial < 300; ++trial) {
     const auto layout = shots.launch(20000, 300, true);
     expect_spread(layout, 1000);
-    EXPECT_LT(layout.links.size(), 1600U);
+    EXPECT_LT(layout.links.size(), 900U) << "of which 300 are within a node";
+    EXPECT_LT(layout.counts.size(), 600U);
+    EXPECT_LT(layout.fullest(), 60);
     EXPECT_LT(std::ranges::count_if(layout.links, needs_a_corner), 400)
         << "of which the leaders' are about 280";
   }

@@ -101,8 +101,8 @@ TEST_F(ShotCrossingsOnGrid, AreTwelveOrEightFromANodesOwnMachineWithFewPackets) 
   ASSERT_TRUE(cluster.await_ready());
   cluster.run_for(2s);
   EXPECT_LE(crossings_of_a_ctrl_c(0, false), 12);
-  EXPECT_LT(packets, 2500);
-  EXPECT_LT(packets_of_launch, 20000);
+  EXPECT_LT(packets, 1400);
+  EXPECT_LT(packets_of_launch, 11000);
   EXPECT_LE(crossings_of_a_ctrl_c(500, false), 13);
   EXPECT_LE(crossings_of_a_ctrl_c(0, true), 14);
   has_own_node = true;

@@ -31,11 +31,11 @@ class WideLaunch : public testing::Test {
   RoamingClient client{cluster};
 };
 
-TEST_F(WideLaunch, ParentsGoOnWithoutTheSizeIfTheTrackerIsSilent) {
+TEST_F(WideLaunch, ParentsGoOnWithoutPlotsIfTheTrackerIsSilent) {
   cluster.pause(entry);
   cluster.run_for(400ms);
   EXPECT_EQ(pairs["CountNewborns"].size(), 20U);
-  EXPECT_TRUE(pairs["LaunchSize"].empty());
+  EXPECT_TRUE(pairs["Plots"].empty());
   EXPECT_GT(pairs["CommitMove"].size(), 200U);
 }
 

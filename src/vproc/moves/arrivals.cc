@@ -22,7 +22,8 @@ Arrivals::Arrivals(const Roster& roster, Timers& timers, Post& post, const Kerne
                    const KernelHooks& hooks, const Hosts& hosts, Claims& claims, Users& users,
                    const Presences& presences, Scheduler& scheduler, Residents& residents, const Debts& debts,
                    Parents& parents, Exits& exits, ActiveWaves& active_waves, Children& children,
-                   LargeImages& large_images, FullNodes& full_nodes, JobNotices& job_notices)
+                   LargeImages& large_images, FullNodes& full_nodes, const Launches& launches,
+                   JobNotices& job_notices)
     : roster_(roster),
       timers_(timers),
       post_(post),
@@ -41,6 +42,7 @@ Arrivals::Arrivals(const Roster& roster, Timers& timers, Post& post, const Kerne
       children_(children),
       large_images_(large_images),
       full_nodes_(full_nodes),
+      launches_(launches),
       job_notices_(job_notices),
       timer_(timers, [this] { prepare_all(); }) {
   post.on<move::Propose>([this](Incarnation from, const move::Propose& proposal) {
@@ -230,7 +232,7 @@ void Arrivals::land_when_confirmed(Incarnation source, std::uint64_t token, std:
       --process->unconfirmed_arrivals;
       process->unlisted_up_to = active_waves_.latest();
     }
-    post_.send(source, move::Landed{token});
+    post_.send(source, move::Landed{token}, launches_.awaits(source.node) ? Urgency::lazy : Urgency::prompt);
     for (const auto& then : once_landed) then();
   });
   for (const auto& confirm : others) confirm(confirmed.add());

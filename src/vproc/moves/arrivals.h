@@ -11,6 +11,7 @@
 #include "vproc/kernel.h"
 #include "vproc/moves/full_nodes.h"
 #include "vproc/moves/large_images.h"
+#include "vproc/moves/launches.h"
 #include "vproc/moves/messages.h"
 #include "vproc/process/debts.h"
 #include "vproc/process/job_notices.h"
@@ -35,7 +36,8 @@ class Arrivals {
            const KernelHooks& hooks, const Hosts& hosts, Claims& claims, Users& users,
            const Presences& presences, Scheduler& scheduler, Residents& residents, const Debts& debts,
            Parents& parents, Exits& exits, ActiveWaves& active_waves, Children& children,
-           LargeImages& large_images, FullNodes& full_nodes, JobNotices& job_notices);
+           LargeImages& large_images, FullNodes& full_nodes, const Launches& launches,
+           JobNotices& job_notices);
 
   // Some copy may have finished preparing.
   void wake() { timer_.set_within(0ms); }
@@ -86,6 +88,7 @@ class Arrivals {
   Children& children_;
   LargeImages& large_images_;
   FullNodes& full_nodes_;
+  const Launches& launches_;
   JobNotices& job_notices_;
   absl::btree_map<Key, Arriving> arriving_;
   absl::btree_set<Key> unprepared_;  // May name some that have since been given up.

@@ -10,7 +10,7 @@ Newborns::Newborns(const Roster& roster, Timers& timers, const KernelHooks& hook
                    Claims& claims, const Presences& presences, Scheduler& scheduler,
                    const Residents& residents, const ChildTables& child_tables, const InFlight& in_flight,
                    Debts& debts, const ActiveWaves& active_waves, RowGate& row_gate,
-                   LargeImages& large_images, const FullNodes& full_nodes, LaunchSizes& launch_sizes,
+                   LargeImages& large_images, const FullNodes& full_nodes, Launches& launches,
                    FamilyLinks& family_links, Departures& departures)
     : roster_(roster),
       timers_(timers),
@@ -27,7 +27,7 @@ Newborns::Newborns(const Roster& roster, Timers& timers, const KernelHooks& hook
       row_gate_(row_gate),
       large_images_(large_images),
       full_nodes_(full_nodes),
-      launch_sizes_(launch_sizes),
+      launches_(launches),
       family_links_(family_links),
       departures_(departures),
       retry_(timers, [this] { has_news_ = true; }),
@@ -45,7 +45,7 @@ void Newborns::add(Resident& child, const Resident& parent, const ForkOptions& o
   has_news_ = true;
   ++added_;
   if (options.node == no_node && parent.job().place == PlacePolicy::automatic)
-    launch_sizes_.count_child_of(parent);
+    launches_.count_child_of(parent);
   if (const auto holdings = hooks_.unconfirmed_holdings(child.pv.job)) holdings(close_gate(waiting_.back()));
 }
 
@@ -60,7 +60,7 @@ std::function<void()> Newborns::close_gate(Newborn& newborn) {
 
 void Newborns::send() {
   const bool awaits_rest_of_burst = is_bursting() && waiting_.size() < most_held;
-  if (std::exchange(added_, 0) != 0) launch_sizes_.send_counts();
+  if (std::exchange(added_, 0) != 0) launches_.send_counts();
   if (awaits_rest_of_burst || !has_news_) return;
   has_news_ = false;
   absl::btree_map<NodeId, Batch> batches;
@@ -82,7 +82,7 @@ void Newborns::send() {
     } else if (child->must_wait_to_be_saved()) {
       retry_.set_within(landing_poll);
       unsent.push_back(newborn);
-    } else if (launch_sizes_.is_awaited_by(newborn.birth.parent) || waits_at_gate(*child, newborn) ||
+    } else if (launches_.is_awaited_by(newborn.birth.parent) || waits_at_gate(*child, newborn) ||
                awaits_debt(*child) || awaits_release(*child, newborn)) {
       unsent.push_back(newborn);
     } else if (const NodeId to = choose_node(*child, newborn);
@@ -100,7 +100,7 @@ void Newborns::send() {
   waiting_.insert(waiting_.begin(), unsent.begin(), unsent.end());
   for (const auto& [to, batch] : batches) send(to, batch);
   if (awaited.any()) await_confirmation(awaited);
-  if (waiting_.empty()) launch_sizes_.forget_counts();
+  if (waiting_.empty()) launches_.forget_counts();
 }
 
 // Rather than wait long for a node that may be silent, it starts beside its parent.
@@ -149,8 +149,8 @@ NodeId Newborns::choose_node(Resident& child, Newborn& newborn) {
     birth.family = std::max(birth.family, static_cast<std::uint32_t>(parent->children->entries().size()));
   }
   child.pv.share = static_cast<std::uint16_t>(birth.parent_share / birth.family);
-  birth.launch = launch_sizes_.known_to(birth.parent);
   NodeId wanted = newborn.to;
+  if (wanted == no_node) birth.plot = launches_.take_plot(birth.parent);
   if (wanted == no_node && newborn.follows_sibling && last_choice_.first == birth.parent)
     wanted = last_choice_.second;
   if (wanted == no_node) wanted = hooks_.place(child, birth);

@@ -13,7 +13,7 @@
 #include "vproc/moves/departures.h"
 #include "vproc/moves/full_nodes.h"
 #include "vproc/moves/large_images.h"
-#include "vproc/moves/launch_sizes.h"
+#include "vproc/moves/launches.h"
 #include "vproc/moves/messages.h"
 #include "vproc/process/child_tables.h"
 #include "vproc/process/debts.h"
@@ -36,7 +36,7 @@ class Newborns {
            Claims& claims, const Presences& presences, Scheduler& scheduler, const Residents& residents,
            const ChildTables& child_tables, const InFlight& in_flight, Debts& debts,
            const ActiveWaves& active_waves, RowGate& row_gate, LargeImages& large_images,
-           const FullNodes& full_nodes, LaunchSizes& launch_sizes, FamilyLinks& family_links,
+           const FullNodes& full_nodes, Launches& launches, FamilyLinks& family_links,
            Departures& departures);
 
   void add(Resident& child, const Resident& parent, const ForkOptions& options);
@@ -112,7 +112,7 @@ class Newborns {
   RowGate& row_gate_;
   LargeImages& large_images_;
   const FullNodes& full_nodes_;
-  LaunchSizes& launch_sizes_;
+  Launches& launches_;
   FamilyLinks& family_links_;
   Departures& departures_;
   std::deque<Newborn> waiting_;

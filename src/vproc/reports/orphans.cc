@@ -60,7 +60,7 @@ void Orphans::orphan_all(Resident& parent, std::function<void()> done) {
 // meanwhile.
 void Orphans::tell(Pid parent, const ChildTable::Entry& entry, JobId job) {
   const Child& child = entry.child;
-  families_[parent].unsettled[child.pid] = Step::telling;
+  families_[parent].unsettled[child.pid] = {Step::telling};
   std::function<void()> accounted_for = [] {};
   if (families_.at(parent).subreapers.empty()) {
     child_tables_.release(entry, false);
@@ -80,12 +80,16 @@ void Orphans::tell(Pid parent, const ChildTable::Entry& entry, JobId job) {
     }
     settle(parent, child.pid, Step::telling);
   };
-  courier_.send(child.pid, request::Reparent{parent}, told, child.where.likeliest());
+  families_.at(parent).unsettled.at(child.pid).errand =
+      courier_.send(child.pid, request::Reparent{parent}, told, child.where.likeliest());
 }
 
 void Orphans::on_exit(Pid parent, const request::Report& exit, std::function<void()> passed_on) {
-  if (is_at(parent, exit.child, Step::telling) && !families_.at(parent).subreapers.empty())
-    return hand_over(parent, {exit}, 0, std::move(passed_on));
+  if (is_at(parent, exit.child, Step::telling)) {
+    const Family& family = families_.at(parent);
+    if (!family.subreapers.empty()) return hand_over(parent, {exit}, 0, std::move(passed_on));
+    courier_.give_up(family.unsettled.at(exit.child).errand);
+  }
   passed_on();
   settle(parent, exit.child, Step::telling);
 }
@@ -95,7 +99,7 @@ void Orphans::hand_over(Pid parent, request::Adopt adoption, std::size_t subreap
                         std::function<void()> passed_on) {
   request::Report& exit = adoption.report;
   Family& family = families_.at(parent);
-  family.unsettled[exit.child] = Step::handing_over;
+  family.unsettled[exit.child] = {Step::handing_over};
   const auto finish = [this, parent, child = exit.child, passed_on] {
     passed_on();
     settle(parent, child, Step::handing_over);
@@ -118,7 +122,7 @@ bool Orphans::is_at(Pid parent, Pid child, Step step) const {
   const auto family = families_.find(parent);
   if (family == families_.end()) return false;
   const auto found = family->second.unsettled.find(child);
-  return found != family->second.unsettled.end() && found->second == step;
+  return found != family->second.unsettled.end() && found->second.step == step;
 }
 
 void Orphans::settle(Pid parent, Pid child, Step step) {

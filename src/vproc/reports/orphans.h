@@ -31,9 +31,13 @@ class Orphans {
 
  private:
   enum class Step : std::uint8_t { telling, handing_over };
+  struct Unsettled {
+    Step step;
+    std::uint64_t errand = 0;  // That tells the child.
+  };
   struct Family {
     std::vector<Pid> subreapers;
-    absl::btree_map<Pid, Step> unsettled;
+    absl::btree_map<Pid, Unsettled> unsettled;
     std::function<void()> done;
   };
 

@@ -102,7 +102,7 @@ Courier::Courier(const Roster& roster, Timers& timers, Post& post, Tracker& trac
   post.on<Located>([this](Incarnation, const Located& reply) { on(reply); });
 }
 
-void Courier::send(Pid target, request::Any request, Done done, NodeId hint, Bearing bearing) {
+std::uint64_t Courier::send(Pid target, request::Any request, Done done, NodeId hint, Bearing bearing) {
   const std::uint64_t token = ++next_token_;
   Errand& errand =
       errands_
@@ -114,6 +114,7 @@ void Courier::send(Pid target, request::Any request, Done done, NodeId hint, Bea
   } else {
     locate(token, errand);
   }
+  return token;
 }
 
 std::vector<NodeId> Courier::awaited_for(Pid target) const {

@@ -35,8 +35,11 @@ class Courier {
   Courier(const Roster& roster, Timers& timers, Post& post, Tracker& tracker, const ParentLinks& parent_links,
           const Residents& residents, const ChildTables& child_tables, Seeker& seeker);
 
-  // `done` never runs inside this call.
-  void send(Pid target, request::Any request, Done done, NodeId hint = no_node, Bearing bearing = {});
+  // `done` never runs inside this call. The result names the errand.
+  std::uint64_t send(Pid target, request::Any request, Done done, NodeId hint = no_node,
+                     Bearing bearing = {});
+  // Its `done` will not run, though a copy that has left may still be served.
+  void give_up(std::uint64_t errand) { errands_.erase(errand); }
 
   void answer(ReturnAddress to, const request::Answer& answer, Urgency urgency = Urgency::prompt,
               Bearing bearing = {});
