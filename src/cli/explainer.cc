@@ -19,14 +19,19 @@ Explainer::Explainer(client::Client& cluster, Hooks hooks)
     : cluster_(cluster),
       hooks_(std::move(hooks)),
       timer_(cluster.loop()),
-      has_terminal_(isatty(STDERR_FILENO) != 0) {}
+      has_terminal_(isatty(STDERR_FILENO) != 0) {
+  cluster.while_searching([this] { look_during_search(); });
+}
+
+Explainer::~Explainer() {
+  cluster_.while_searching([] {});
+}
 
 void Explainer::start() {
   if (is_running_ || !has_terminal_) return;
   is_running_ = true;
   said_.clear();
   pause_ = 1s;
-  // The search for a node would hold the timer up, and the reason is known already.
   look_in(cluster_.is_out_of_touch() ? 0ms : first_pause);
 }
 
@@ -42,14 +47,22 @@ void Explainer::look_in(Duration delay) {
   });
 }
 
+std::string Explainer::own_reason(bool is_node_silent) const {
+  if (std::string reason = hooks_.own_reason(); !reason.empty()) return reason;
+  if (cluster_.is_out_of_touch())
+    return "the cluster: no node answers this machine. Another Ctrl-C leaves at once";
+  if (!is_node_silent) return "";
+  return fmt::format("node {}, which vp talks to and which is not answering", number_of(cluster_.node()));
+}
+
+// The search for another node blocks the loop, and so the timer.
+void Explainer::look_during_search() {
+  if (is_running_ && timer_.expiry() <= std::chrono::steady_clock::now()) say(own_reason(true));
+}
+
 void Explainer::look() {
   const std::optional<JobId> job = hooks_.job();
-  std::string reason = hooks_.own_reason();
-  if (reason.empty() && cluster_.is_out_of_touch()) {
-    reason = "the cluster: no node answers this machine. Another Ctrl-C leaves at once";
-  } else if (reason.empty() && (is_asking_ || !job)) {
-    reason = fmt::format("node {}, which vp talks to and which is not answering", number_of(cluster_.node()));
-  }
+  const std::string reason = own_reason(is_asking_ || !job);
   if (!reason.empty()) {
     say(reason);
     return look_in(1s);

@@ -15,6 +15,7 @@ class Explainer {
   };
 
   Explainer(client::Client& cluster, Hooks hooks);
+  ~Explainer();
 
   // From 300 ms on, it says each new reason, until `stop`.
   void start();
@@ -23,6 +24,8 @@ class Explainer {
  private:
   void look_in(Duration delay);
   void look();
+  void look_during_search();
+  std::string own_reason(bool is_node_silent) const;
   void say(const std::string& reason);
 
   client::Client& cluster_;

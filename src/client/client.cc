@@ -51,6 +51,10 @@ void Client::move_on() { uplink_->move_on(); }
 bool Client::move_to(NodeId node) { return uplink_->move_to(node); }
 bool Client::is_out_of_touch() const { return uplink_->is_out_of_touch(); }
 void Client::yield_to(int fd) { uplink_->yield_to(fd); }
+
+void Client::while_searching(std::function<void()> listener) {
+  uplink_->while_searching(std::move(listener));
+}
 bool Client::send(std::string_view frame) { return uplink_->send(frame); }
 void Client::hurry(std::string_view frame) { uplink_->hurry(frame); }
 

@@ -118,6 +118,8 @@ class Client {
   void on_out_of_touch(std::function<void()> listener) { on_out_of_touch_ = std::move(listener); }
   // A search for a node blocks the loop, and gives way as soon as this descriptor can be read.
   void yield_to(int fd);
+  // Called every 100 ms of such a search. The listener must make no call.
+  void while_searching(std::function<void()> listener);
   // Called on reaching another node, before the unanswered calls are repeated there.
   void on_reconnect(std::function<void()> listener) { on_reconnect_ = std::move(listener); }
 

@@ -82,6 +82,7 @@ void hold(net::Dialer& dialer, net::Channel& channel, int lifeline) {
 // A silent connection is kept until there is another, since it may be our own link that is down.
 [[noreturn]] void stand_by(net::Dialer dialer, const net::DialOptions& wanted, const std::string& frame,
                            int lifeline) {
+  dialer.while_searching = [] {};  // That is the client's own.
   std::unique_ptr<net::Channel> channel;
   for (Duration pause = first_pause;; pause = std::min(2 * pause, longest_pause)) {
     auto dialed = dialer.connect(wanted);

@@ -50,6 +50,7 @@ class Uplink {
   void keep_elsewhere(const std::string& frame);
   bool is_out_of_touch() const { return is_out_of_touch_; }
   void yield_to(int fd) { yield_to_ = fd; }
+  void while_searching(std::function<void()> listener) { dialer_.while_searching = std::move(listener); }
 
  private:
   struct Line;

@@ -60,6 +60,7 @@ class Dialer::Search {
       while (!untried_.empty() && !call_next()) {
       }
       if (!calls_.empty()) listen();
+      if (!found_) dialer_.while_searching();
     }
     if (!options_.node) dialer_.has_searched_in_vain_ = !found_ && !has_time();
     if (found_) return std::move(*found_);

@@ -34,6 +34,9 @@ class Dialer {
  public:
   explicit Dialer(Directory directory = Directory::for_client());
 
+  // Called at least every 100 ms while a search has found nobody.
+  std::function<void()> while_searching = [] {};
+
   // Blocks until a node has welcomed us. A slow node is not given up, but others are tried beside it.
   tl::expected<Dialed, Refusal> connect(const DialOptions& options);
   const std::optional<Passport>& passport() const { return passport_; }
