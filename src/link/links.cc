@@ -169,14 +169,16 @@ void Links::enqueue(Peer& peer, std::string batch) {
     peer.queue.push_back({PacketKind::piece, batch.substr(offset, options_.piece_size)});
   peer.queue.push_back({PacketKind::last_piece, offset == 0 ? std::move(batch) : batch.substr(offset)});
   fill_window(peer);
+  if (!peer.detour.is_direct() && may_explore()) retry_direct_way(peer);
+}
 
-  if (!peer.detour.is_direct() && timers_.now() >= peer.retry_direct && may_explore()) {
-    peer.retry_direct = timers_.now() + options_.longest_back_off;
-    pay_for_probe(options_.piece_size);
-    pay_for_dial(peer.who.node);
-    // Round 0 tests the way, and says nothing of losses.
-    emit(peer, PacketKind::probe, {}, 0, padding(options_.piece_size));
-  }
+void Links::retry_direct_way(Peer& peer) {
+  if (timers_.now() < peer.retry_direct) return;
+  peer.retry_direct = timers_.now() + options_.longest_back_off;
+  pay_for_probe(options_.piece_size);
+  pay_for_dial(peer.who.node);
+  // Round 0 tests the way, and says nothing of losses.
+  emit(peer, PacketKind::probe, {}, 0, padding(options_.piece_size));
 }
 
 void Links::fill_window(Peer& peer) {
@@ -398,6 +400,9 @@ void Links::answer(Peer& peer, const PacketHeader& probe) {
   if (!is_open(probe.way)) return;
   peer.probed_by = probe.way.reversed();
   emit(peer, PacketKind::answer, peer.probed_by, probe.sequence);
+  // A peer that connects ahead of need would gain nothing while we kept to an old detour.
+  if (probe.way.is_direct() && probe.sequence == 0 && !peer.detour.is_direct() && probes_.is_available())
+    retry_direct_way(peer);
   if (!probe.way.is_direct() || probe.sequence == 0 || !hooks_.is_blocked(peer.who.node)) return;
   for (const Way detour : detours_to(peer, single_detours + probe.sequence)) {
     emit(peer, PacketKind::answer, detour, probe.sequence);

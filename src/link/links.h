@@ -104,6 +104,7 @@ class Links {
   Duration patience_with(const Peer& peer) const;
 
   void enqueue(Peer& peer, std::string batch);
+  void retry_direct_way(Peer& peer);
   void fill_window(Peer& peer);
   bool is_open(Way way) const;
   Way shared_way_to(const Peer& peer) const;
