@@ -310,6 +310,56 @@ TEST(Placer, KeepsAShotOfKnownSizeOnFewerLinksAndMostOfThemInLine) {
   }
 }
 
+TEST(Placer, KeepsOneLargeFamilyOnLittleOverHalfOfALargeFarm) {
+  EXPECT_NEAR(Site(NodeId{1}, view_of(1000)).place_children(50000).size(), 563, 1);
+  EXPECT_EQ(Site(NodeId{1}, view_of(1000)).place_children(1000).size(), 1000U);
+}
+
+TEST(LaunchPlan, SizesPlotsByCoresAndSharesNoNode) {
+  View view = view_of(1000);
+  for (Member& member : view.members) member.capacity.cores = number_of(member.node) % 2 == 0 ? 48 : 16;
+  Site site(NodeId{1}, view);
+  site.roster.set_suspects(NodeSet().set() << 900);
+  LaunchPlan plan(site.roster, NodeSet().set() << 800 & ~site.roster.suspects(), 1);
+  for (std::uint32_t parent = 1; parent <= 20; ++parent)
+    plan.add({parent, 1}, {NodeId(parent), 1}, whole_farm / 20, 1000);
+  std::map<NodeId, std::uint32_t> children;
+  std::array<std::uint32_t, 2> largest{};
+  for (const LaunchPlan::Deal& deal : plan.deal()) {
+    for (const auto [node, count] : deal.plots) {
+      EXPECT_TRUE(children.emplace(node, count).second);
+      largest[number_of(node) % 2] = std::max(largest[number_of(node) % 2], count);
+    }
+  }
+  EXPECT_LT(number_of(children.rbegin()->first), 800) << "it is avoided or suspect";
+  EXPECT_NEAR(largest[0], 3 * largest[1], 2);
+}
+
+TEST(LaunchPlan, StaysSpreadHoweverTheCountsAreBatched) {
+  Site site(NodeId{1}, view_of(1000));
+  for (const bool is_largest_first : {true, false}) {
+    for (const std::uint32_t batch : {1, 10, 100, 150}) {
+      LaunchPlan plan(site.roster, {}, batch);
+      Shots::Layout layout;
+      for (std::uint32_t parent = 1; parent <= 300; ++parent) {
+        plan.add({parent, 1}, {NodeId(parent), 1}, whole_farm / 300,
+                 3200 / (is_largest_first ? parent : 301 - parent));
+        if (parent % batch != 0) continue;
+        for (const LaunchPlan::Deal& deal : plan.deal()) {
+          for (const auto [node, count] : deal.plots) {
+            layout.counts[node] += static_cast<int>(count);
+            layout.processes += static_cast<int>(count);
+            if (node != deal.home.node) layout.away += static_cast<int>(count);
+          }
+        }
+      }
+      SCOPED_TRACE(testing::Message() << batch << " at a time, largest first: " << is_largest_first);
+      EXPECT_GT(layout.processes, 19900);
+      expect_spread(layout, 1000);
+    }
+  }
+}
+
 TEST(Placer, KeepsALargeShotOnFewLinks) {
   Shots shots(1000);
   for (int trial = 0; trial < 20; ++trial) EXPECT_LT(shots.launch(20000, 300).links.size(), 2800U);

@@ -27,7 +27,7 @@ class WideLaunch : public testing::Test {
   }
 
   std::map<std::string_view, std::set<std::pair<NodeId, NodeId>>> pairs;  // By message.
-  ServedCluster cluster{{.nodes = 300, .balancing = false, .membership_slowdown = 50}};
+  ServedCluster cluster{{.nodes = 400, .balancing = false, .membership_slowdown = 50}};
   RoamingClient client{cluster};
 };
 

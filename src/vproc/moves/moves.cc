@@ -93,9 +93,10 @@ void Moves::begin(Resident& process, const request::Move& request, ReturnAddress
   queue_.leave(pv.pid, back);
   if (answer) return courier_.answer(back, *answer);
   if (roster_.is_suspect(request.to) || is_in_its_grace(process)) return courier_.bounce(back);
-  // The user is waiting for it to end, and its children's exits would have to chase it.
+  // The user is waiting for it to end, and its children's exits would have to chase it. Nor should
+  // the asker's next tries compete with those exits.
   if (was_just_interrupted(process, timers_.now()) && !is_waiting_to_go_to(process, request.to))
-    return courier_.bounce(back);
+    return courier_.bounce(back, no_node, Urgency::lazy);
   // A subreaper would ignore the report of this move until it has the process in its table.
   if (process.awaits_adoption) return courier_.bounce(back);
   if (would_leave_its_room(process, request.purpose)) return move_with_need(process, request, back);
@@ -340,7 +341,8 @@ void Moves::refuse(Resident& process, const std::string& reason) {
 }
 
 void Moves::postpone(Resident& process) {
-  if (const auto back = undo(process)) courier_.bounce(*back);
+  const Urgency urgency = was_just_interrupted(process, timers_.now()) ? Urgency::lazy : Urgency::prompt;
+  if (const auto back = undo(process)) courier_.bounce(*back, no_node, urgency);
 }
 
 // The process runs on, rather than wait frozen for a silent node. But load alone can make a node a suspect,

@@ -229,7 +229,9 @@ std::function<void(std::optional<MoveResult>)> Courier::answerer(ReturnAddress t
   };
 }
 
-void Courier::bounce(ReturnAddress to, NodeId hint) { post_.send(to.asker, NotHere{to.token, hint}); }
+void Courier::bounce(ReturnAddress to, NodeId hint, Urgency urgency) {
+  post_.send(to.asker, NotHere{to.token, hint}, urgency);
+}
 
 void Courier::on(Incarnation from, const NotHere& reply) {
   const auto found = errands_.find(reply.token);

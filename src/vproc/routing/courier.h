@@ -44,7 +44,7 @@ class Courier {
   void answer(ReturnAddress to, const request::Answer& answer, Urgency urgency = Urgency::prompt,
               Bearing bearing = {});
   // "Not here", or with no hint also "not now". The asker tries again.
-  void bounce(ReturnAddress to, NodeId hint = no_node);
+  void bounce(ReturnAddress to, NodeId hint = no_node, Urgency urgency = Urgency::prompt);
   // Gives a function that answers with its argument, or bounces if that is empty.
   std::function<void(std::optional<MoveResult>)> answerer(ReturnAddress to);
 
