@@ -51,3 +51,29 @@ crowded, and tours pass those nodes over. Now only the worst eighth can be calle
 **Not "the lighter of two samples".** A node hears of only four others at each heartbeat, and a launch is over long before the
 next. So each parent walks its own tour of the farm, a stride that is coprime with its size, which needs no memory and never
 repeats a node early. Load enters as a 128-byte set of crowded nodes, which tours pass over.
+
+## One plan for a large launch
+
+**The problem.** On 40 hosts a host's tunnel passes 30 to 50 packets a millisecond, and a job's first node handled 6,300 in a launch. Parents that [knew only the launch's size](fewer-packets.md) chose nodes alone, so their runs overlapped:
+it took 1,245 pairs of nodes to cover 736, and 5,595 pairs to cover 3,117 of 4,000. The least is one pair for each node of half the farm.
+
+**Kept: the tracker deals plots** (`LaunchPlan`). It already hears every parent's count, so it names the nodes too. It aims at 9/16 of the farm, which leaves a margin above the benchmark's half.
+These are simulated, with one node a machine ([the program](paths/count-packets.patch)). A launch's packets include those of the next 600 ms.
+
+| | Nodes | Pairs | Fullest node | Launch: packets | at the first node | Ctrl-C: packets | after the prompt |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Before | 736 | 1,245 | 94 | 17,626 | 6,349 | 1,993 | 10,771 |
+| Plots | 564 | 564 | 62 | 9,833 | 4,430 | 1,155 | 4,988 |
+| And a leader's `Landed` waits for its plots | | | | 9,200 | 4,100 | | |
+
+| Also tried, or weighed | Result |
+|---|---|
+| Answer after any lull of 3 ms, as before | The 21 leaders in line with the tracker count first, and got a plan for a small launch. It now waits 15 ms until most parents have counted |
+| Deal each count as it comes | By our sums 1,450 plots, since early ones must be small. Not built |
+| All leaders in the first process's row and column | By our sums a quarter fewer packets there, and three crossings of the launch. But no group would be on one node, and a Ctrl-C would have twice the workers' reports. Not built |
+| Send `Landed` as soon as the plots come | No gain: the children that stay print one turn later. It now waits 2 ms for them |
+
+**One parent of 20,000** needs no plan. It goes round 9/16 of the farm in longer runs, which took `flat.sh` from 20,942 packets to 11,991 for a launch, and from 6,806 to 3,846 for a Ctrl-C.
+
+**What it costs.** Workers that compute, and ask for no room, start on 56% of the farm and not 74%, until the balancer moves them. The fullest node has a third fewer of them, and that is the one which finishes last.
+In return 229 of the 300 groups are each on one node, and a failure meets the job a quarter less often. A parent whose siblings fork nothing waits 15 ms for its plots, and not 3.
