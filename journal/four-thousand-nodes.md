@@ -102,3 +102,15 @@ In one run of `--mode views` at 55201e85, five deaths took 173 to 197 ms and fiv
 
 **The 99th percentile misses twice that at 1,000 nodes.** In a profile, a Ctrl-C and the work beside it took about 1.4 s of processor time, which is 44 ms of 32 cores, so the median is bound by the processors. The shot must be on at least 2,000 nodes, each of which wakes with cold caches,
 four times as many moves are under way, and the sleeping farm alone takes a fifth of the machine. The profile is flat: switching and waking are 13%, and no function of ours has 4%. We did not find what the slowest trials wait for.
+
+## The same, three times
+
+5b4ec642, with the two sizes in turn on one machine of 32 cores, and 100 trials each. Every status was right. Times are in ms.
+
+| Nodes | Ctrl-C: median | 99th percentile | Launch | The whole run, s | Waited for the host's processors, s |
+|--:|---|---|---|---|---|
+| 1,000 | 21.9, 20.8, 20.9 | 27.0, 25.6, 26.2 | 69, 66, 66 | 104, 101, 101 | 3, 1, 2 |
+| 4,000 | 45.1, 42.4, **74.8** | 53.7, 50.6, **310** | 208, 195, 453 | 213, 204, 308 | 3, 3, **1,017** |
+
+So the run that had not ended after 270 s was most likely only slow: one that waited half as long for its host took 308 s. In that run's eight slowest Ctrl-Cs, the host had taken 25 to 40% of the processors' time.
+In the other two the ratio was 1.99 and 1.98, and the cores were four fifths busy during a Ctrl-C. The shot was on 3,050 nodes, where 2,000 would do, which led to [a plan for each launch](placement.md#one-plan-for-a-large-launch).
