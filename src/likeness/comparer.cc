@@ -196,6 +196,11 @@ Comparer::Key Comparer::inquire(const Vproc& process, Question question) {
   if (!findings_.contains(key) && !inquiries_.contains(key)) {
     inquiries_[key] = {process.job(), question, node_of_ancestors(process)};
     review_timer_.set_within(review_period);
+    // The model must be asked about any command, and may have an agent to start, as this node may.
+    const Member* model = question.command.empty() || is_model_for(process.job())
+                              ? nullptr
+                              : choose_model(process.job(), inquiries_[key].ancestors);
+    if (model != nullptr) send_question(inquiries_[key], model->node);
     find(process.job(), question, std::bind_front(&Comparer::on_looked, this, key));
   }
   return key;
@@ -219,6 +224,9 @@ void Comparer::on_looked(const Key& key, OrErrno<Footing> here) {
   inquiry.here = std::move(*here);
   if (is_sure && !is_in_own_tmp(question)) return conclude(key, {});
   if (is_model_for(inquiry.job)) inquiry.source = Source::holder_of_mount;
+  if (const auto early = std::exchange(inquiry.early_answer, std::nullopt);
+      early && roster_.is_alive(*inquiry.asked))
+    return on(early->first, Told{key.first, question, early->second});
   ask(key);
 }
 
@@ -270,8 +278,8 @@ void Comparer::ask_holder_of_mount(const Key& key) {
 void Comparer::send_question(Inquiry& inquiry, NodeId to) {
   if (inquiry.asked && roster_.is_alive(*inquiry.asked)) return;
   inquiry.asked = roster_.incarnation_of(to);
-  const Sighting& seen = inquiry.here->file;
-  const auto bare_folder = static_cast<std::uint32_t>(seen.is_bare ? seen.inodes.size() - 1 : 0);
+  const bool is_bare = inquiry.here && inquiry.here->file.is_bare;
+  const auto bare_folder = static_cast<std::uint32_t>(is_bare ? inquiry.here->file.inodes.size() - 1 : 0);
   post_.send(*inquiry.asked, Ask{inquiry.job, inquiry.question, bare_folder, inquiry.reads_large_files,
                                  inquiry.source == Source::model});
 }
@@ -281,6 +289,10 @@ void Comparer::on(NodeId from, const Told& told) {
   const auto found = inquiries_.find(key);
   if (found == inquiries_.end() || !found->second.asked || found->second.asked->node != from) return;
   Inquiry& inquiry = found->second;
+  if (!inquiry.here && told.footing) {
+    inquiry.early_answer.emplace(from, *told.footing);
+    return;
+  }
   inquiry.asked.reset();
   if (!told.footing) return;  // It is asked again.
   if (inquiry.source == Source::holder_of_mount)

@@ -69,6 +69,7 @@ class Comparer {
     bool is_folder_sure = false;
     bool reads_large_files = false;
     std::optional<Incarnation> asked;
+    std::optional<std::pair<NodeId, Footing>> early_answer;  // It has come before `here`.
     std::vector<Done> callbacks;
     std::set<Pid> pollers;
   };
