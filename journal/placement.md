@@ -65,6 +65,8 @@ These are simulated, with one node a machine ([the program](paths/count-packets.
 | Before | 736 | 1,245 | 94 | 17,626 | 6,349 | 1,993 | 10,771 |
 | Plots | 564 | 564 | 62 | 9,833 | 4,430 | 1,155 | 4,988 |
 | And a leader's `Landed` waits for its plots | | | | 9,200 | 4,100 | | |
+| Of 4,000 nodes, before | 3,117 | 5,595 | 38 | 59,575 | 19,485 | 9,101 | 53,840 |
+| Of 4,000, with both | 2,366 | 2,366 | 13 | 34,262 | 11,517 | 4,760 | 22,882 |
 
 | Also tried, or weighed | Result |
 |---|---|

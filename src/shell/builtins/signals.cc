@@ -124,13 +124,18 @@ void send_signal(Process& process, Target target, int signal) {
   process.self.kill(target, signal);
 }
 
-constexpr std::size_t most_at_once = 4096;
+// Operands are taken in blocks, each of which is first cleared of ended children.
+std::size_t left_in_block(const Invocation& call) {
+  constexpr std::size_t block = 4096;
+  const std::size_t done = call.process.scratch().progress.done;
+  return std::min(call.operands.size() - done, block - done % block);
+}
 
 // As many of the first operands as are different PIDs, and not our own.
 std::vector<std::uint32_t> leading_pids(const Process& process, std::span<const Text> operands) {
   std::vector<std::uint32_t> pids;
   absl::flat_hash_set<std::uint32_t> seen{0, process.self.pid().number};
-  for (const Text& operand : operands.first(std::min(operands.size(), most_at_once))) {
+  for (const Text& operand : operands) {
     const auto pid = static_cast<std::uint32_t>(parse_count(operand).value_or(0));
     if (!is_cluster_pid(pid) || !seen.insert(pid).second) break;
     pids.push_back(pid);
@@ -162,14 +167,13 @@ Outcome kill_each(Invocation& call, const std::vector<std::uint32_t>& pids, int 
 }
 
 // The PID of a child that has ended may be a stranger's by now. So such operands are dealt with here, and
-// first.
-void refuse_ended_children(Invocation& call) {
+// first. False if the block has no others.
+bool refuse_ended_children(Invocation& call) {
   Process& process = call.process;
   Progress& progress = process.scratch().progress;
-  if (process.state.jobs == nullptr || progress.calling) return;
+  if (process.state.jobs == nullptr || progress.calling) return true;
   const auto operands = std::span(process.scratch().words).last(call.operands.size());
-  const auto next =
-      operands.subspan(progress.done).first(std::min(operands.size() - progress.done, most_at_once));
+  const auto next = operands.subspan(progress.done, left_in_block(call));
   process.effort.add(2 * next.size());
   const auto others = std::ranges::stable_partition(
       next, [&](const Text& operand) { return process.jobs().has_ended(parse_count(operand).value_or(0)); });
@@ -177,6 +181,7 @@ void refuse_ended_children(Invocation& call) {
     complain_of(call, operand.view(), Error::no_such_process);
     ++progress.done;
   }
+  return !others.empty();
 }
 
 // False unless the operand names a process or group of the machine's, for a shell that has no cluster.
@@ -200,8 +205,9 @@ Outcome kill(Invocation& call) {
   if (call.operands.empty())
     raise_error("Usage: kill [-s SIGNAL | -SIGNAL] [--] PID|-PGID|%JOB..., or kill -l [STATUS]");
   Progress& progress = process.scratch().progress;
-  if (progress.done < call.operands.size()) refuse_ended_children(call);
+  const bool has_target = progress.done < call.operands.size() && refuse_ended_children(call);
   if (progress.done >= call.operands.size()) return progress.status;
+  if (!has_target) return Outcome::Kind::again;
   const std::string_view operand = call.operands[progress.done];
   if (kill_outside(call, operand, signal)) {
     ++progress.done;
@@ -212,7 +218,7 @@ Outcome kill(Invocation& call) {
     return Outcome::Kind::again;
   }
   if (call.operands.size() - progress.done > 1) {
-    const auto pids = leading_pids(process, call.operands.subspan(progress.done));
+    const auto pids = leading_pids(process, call.operands.subspan(progress.done, left_in_block(call)));
     if (pids.size() > 1) return kill_each(call, pids, signal);
   }
 
