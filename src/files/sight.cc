@@ -71,7 +71,7 @@ class Sight {
     if (mount == mounts_.end()) return tl::unexpected(EAGAIN);  // It has just been mounted.
     mount_ = &*mount;
     thing_ = found;
-    seen_.last.is_served = mount->is_served();
+    seen_.last.is_served = mount->is_served() && !question_.enters_server;
     seen_.length = end;
     seen_.inodes.push_back(found.stx_ino);
     if (question_.bare_folder == 0 || question_.bare_folder + 1 != seen_.inodes.size() || mount->is_served())

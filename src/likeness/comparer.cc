@@ -102,11 +102,14 @@ bool Comparer::is_needless(const Job& job, const Question& question) const {
   if (is_beyond_doubt(job)) return true;
   if (!question.is_about_file() || is_in_own_tmp(question)) return false;
   const std::string path = ties::normal_path(question.file.path);
-  if (!is_compared(path, places_)) return true;
-  for (std::string_view folder = path; !folder.empty(); folder = ties::folder_of(folder)) {
-    if (served_.contains({job.id, std::string(folder)})) return true;
+  return !is_compared(path, places_) || !served_folder_of(job.id, path).empty();
+}
+
+std::string Comparer::served_folder_of(JobId job, std::string_view path) const {
+  for (std::string_view folder = path; folder.starts_with('/'); folder = ties::folder_of(folder)) {
+    if (served_.contains({job, std::string(folder)})) return std::string(folder);
   }
-  return false;
+  return {};
 }
 
 void Comparer::find(const Job& job, Question question, std::function<void(OrErrno<Footing>)> done) {
@@ -218,9 +221,10 @@ void Comparer::on_looked(const Key& key, OrErrno<Footing> here) {
   const Question& question = inquiry.question;
   inquiry.is_folder_sure = question.is_about_file() || has_sure_folder(*here) ||
                            (here->is_very_folder && folder.path == folder.logical_path);
-  const bool is_sure = question.is_about_file()
-                           ? here->file.last.is_own || is_plainly_served(question.file, here->file)
-                           : inquiry.is_folder_sure && question.command.empty();
+  const bool is_served_to_all =
+      is_plainly_served(question.file, here->file) && !mounts_.common_mount_of(here->file.last.path).empty();
+  const bool is_sure = question.is_about_file() ? here->file.last.is_own || is_served_to_all
+                                                : inquiry.is_folder_sure && question.command.empty();
   inquiry.here = std::move(*here);
   if (is_sure && !is_in_own_tmp(question)) return conclude(key, {});
   if (is_model_for(inquiry.job)) inquiry.source = Source::holder_of_mount;
@@ -228,6 +232,16 @@ void Comparer::on_looked(const Key& key, OrErrno<Footing> here) {
       early && roster_.is_alive(*inquiry.asked))
     return on(early->first, Told{key.first, question, early->second});
   ask(key);
+}
+
+void Comparer::look_again(const Key& key) {
+  Inquiry& inquiry = inquiries_.at(key);
+  Question question = inquiry.question;
+  question.reads_large_files = inquiry.reads_large_files;
+  question.enters_server = inquiry.enters_server;
+  inquiry.here.reset();
+  inquiry.asked.reset();
+  find(inquiry.job, std::move(question), std::bind_front(&Comparer::on_looked, this, key));
 }
 
 void Comparer::turn_to(const Key& key, Source source) {
@@ -310,6 +324,13 @@ void Comparer::on(NodeId from, const Told& told) {
 
 void Comparer::judge(const Key& key, const Footing& model, NodeId its_node) {
   Inquiry& inquiry = inquiries_.at(key);
+  if (inquiry.source == Source::model && !inquiry.has_rival && has_own_copy(model.file, inquiry.here->file)) {
+    inquiry.has_rival = true;
+    inquiry.enters_server = model.file.names_left == 0;
+    if (inquiry.enters_server) return look_again(key);
+  }
+  if (is_plainly_served(inquiry.question.file, inquiry.here->file) && !is_in_own_tmp(inquiry.question))
+    return conclude(key, {});
   std::optional<std::string> lack = difference(inquiry.question, *inquiry.here, model);
   if (is_in_own_tmp(inquiry.question) && its_node != no_node)
     lack = "has a /tmp of its own, since `single_machine` is set";
@@ -319,13 +340,8 @@ void Comparer::judge(const Key& key, const Footing& model, NodeId its_node) {
     return turn_to(key, Source::first_with_tags);
   if (!lack && inquiry.source != Source::holder_of_mount) return turn_to(key, Source::holder_of_mount);
   if (!lack) return conclude(key, {});
-  if (needs_digests(*inquiry.here, model) && !std::exchange(inquiry.reads_large_files, true)) {
-    Question question = inquiry.question;
-    question.reads_large_files = true;
-    inquiry.here.reset();
-    inquiry.asked.reset();
-    return find(inquiry.job, std::move(question), std::bind_front(&Comparer::on_looked, this, key));
-  }
+  if (needs_digests(*inquiry.here, model) && !std::exchange(inquiry.reads_large_files, true))
+    return look_again(key);
   const std::string& name = its_node != no_node ? roster_.find(its_node)->machine : inquiry.job.home;
   if (inquiry.source == Source::holder_of_mount) {
     const auto& answer = inquiry.models_answer;
@@ -355,7 +371,8 @@ void Comparer::conclude(const Key& key, const Verdict& verdict) {
   findings_[key] = {verdict, timers_.now() + life};
   const auto inquiry = inquiries_.extract(key);
   const std::optional<Footing>& here = inquiry.mapped().here;
-  if (verdict.kind == Verdict::Kind::alike && here && here->file.last.is_served) {
+  if (verdict.kind == Verdict::Kind::alike && here && here->file.last.is_served &&
+      !inquiry.mapped().has_rival) {
     const std::string top =
         ties::normal_path(inquiry.mapped().question.file.path.substr(0, here->file.length));
     served_[{key.first, top}] = timers_.now() + life;

@@ -46,6 +46,9 @@ class Comparer {
   // The same for a process that asks again when it is woken.
   std::optional<Verdict> poll(Vproc& process, const Question& question);
 
+  // The folder on a file server that holds the path, if nothing in it need be compared. Otherwise empty.
+  std::string served_folder_of(JobId job, std::string_view path) const;
+
   // For the MarkExchange.
   NodeId node_of_ancestors(const Vproc& process) const;
   NodeId source_of_marks(const Vproc& process, bool is_for_tags) const;  // It may be this one.
@@ -68,6 +71,8 @@ class Comparer {
     std::optional<std::pair<NodeId, Footing>> models_answer;  // Once another source is asked.
     bool is_folder_sure = false;
     bool reads_large_files = false;
+    bool has_rival = false;      // See has_own_copy.
+    bool enters_server = false;  // As in a Question.
     std::optional<Incarnation> asked;
     std::optional<std::pair<NodeId, Footing>> early_answer;  // It has come before `here`.
     std::vector<Done> callbacks;
@@ -95,6 +100,7 @@ class Comparer {
   NodeId holder_of_lacked_mount(const Inquiry& inquiry) const;
   Key inquire(const Vproc& process, Question question);
   void on_looked(const Key& key, OrErrno<Footing> here);
+  void look_again(const Key& key);
   void ask(const Key& key);
   void ask_model(const Key& key);
   void ask_first_with_tags(const Key& key);

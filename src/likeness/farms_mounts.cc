@@ -43,6 +43,7 @@ struct FarmsMounts::Report {
 struct FarmsMounts::List {
   static constexpr std::string_view name = "FarmsMounts";
   std::map<std::string, NodeId> holders;
+  std::set<std::string> common;
 };
 
 FarmsMounts::FarmsMounts(Roster& roster, Timers& timers, Post& post)
@@ -80,10 +81,16 @@ void FarmsMounts::report() {
 // A new keeper may not have heard from all yet, so its first list only adds to the old one.
 void FarmsMounts::on(Incarnation from, const List& list) {
   if (from != told_) return;
+  common_ = list.common;
   std::map<std::string, NodeId> earlier = std::exchange(farms_, list.holders);
   std::erase_if(earlier, [this](const auto& entry) { return !roster_.is_up(entry.second); });
   if (std::exchange(heard_, from) != from) farms_.merge(earlier);
   find_lacked();
+}
+
+std::string_view FarmsMounts::common_mount_of(std::string_view path) const {
+  const auto mount = std::ranges::find_if(common_, std::bind_front(mounts::is_at_or_below, path));
+  return mount != common_.end() ? std::string_view(*mount) : std::string_view();
 }
 
 void FarmsMounts::find_lacked() {
@@ -97,7 +104,16 @@ void FarmsMounts::announce() {
   for (const auto& [holder, paths] : reports_) {
     for (const std::string& path : paths) list.holders.try_emplace(path, holder.node);
   }
-  const bool is_news = std::exchange(announced_, list.holders) != list.holders;
+  for (const auto& holding : list.holders) {
+    const auto has_it = [&](const auto& report) {
+      return std::ranges::any_of(report.second,
+                                 std::bind_front(mounts::is_at_or_below, std::string_view(holding.first)));
+    };
+    if (std::ranges::all_of(reports_, has_it)) list.common.insert(holding.first);
+  }
+  const bool is_news = announced_ != list.holders || announced_as_common_ != list.common;
+  announced_ = list.holders;
+  announced_as_common_ = list.common;
   for (const auto& [node, paths] : reports_) {
     if (is_news || untold_.contains(node)) post_.send(node, list);
   }

@@ -27,6 +27,8 @@ class FarmsMounts {
   void note_own(std::vector<mounts::Mount> all, std::set<std::string> shared);
   // Each with a node that has it. They are only grounds for asking, since this machine may be the server.
   const std::map<std::string, NodeId>& lacked() const { return lacked_; }
+  // The mount that holds the path, if every machine that takes work has it. Otherwise empty.
+  std::string_view common_mount_of(std::string_view path) const;
 
  private:
   struct Report;
@@ -43,10 +45,12 @@ class FarmsMounts {
   std::optional<std::set<std::string>> shared_;
   Incarnation told_, heard_;  // The keeper that has `shared_`, and the one that last sent a list.
   std::map<std::string, NodeId> farms_, lacked_;
+  std::set<std::string> common_;
 
   // As the keeper.
   std::map<Incarnation, std::set<std::string>> reports_;
   std::map<std::string, NodeId> announced_;
+  std::set<std::string> announced_as_common_;
   std::set<Incarnation> untold_;
   Timer announcement_timer_;
 };

@@ -23,7 +23,8 @@ struct Question {
   // For the model: the asker has an empty folder after so many names, unless this is 0.
   std::uint32_t bare_folder = 0;
   bool reads_large_files = false;
-  Tags tags;  // Those of the asker's need, if the model lacks any.
+  Tags tags;                   // Those of the asker's need, if the model lacks any.
+  bool enters_server = false;  // The file is looked at as if it were on the machine's own disk.
 
   bool is_about_file() const { return !file.path.empty(); }
   static Question about(FileUse file);

@@ -110,6 +110,14 @@ bool is_plainly_served(const FileUse& use, const Sighting& here) {
   return here.last.is_served && here.last.path == ties::normal_path(use.path.substr(0, here.length));
 }
 
+bool has_own_copy(const Sighting& model, const Sighting& here) {
+  const std::size_t names = here.inodes.size();
+  if (!here.last.is_served || model.last.is_served || model.last.is_own || model.inodes.size() < names ||
+      names == 0)
+    return false;
+  return model.inodes[names - 1] != here.inodes.back() && !(model.is_bare && model.inodes.size() == names);
+}
+
 // What has changed here since the job began may be the job's own doing, which it must go on seeing. An
 // upgrade at that time would reach a job on one machine too.
 Difference difference(const FileUse& use, const Sighting& here, const Sighting& model) {

@@ -52,6 +52,8 @@ bool may_be_lacking(std::string_view path);
 bool is_listing_compared(std::string_view path);
 // Whether it is on a file server whatever another machine has.
 bool is_plainly_served(const FileUse& use, const Sighting& here);
+// Whether the model has files of its own where this machine has a file server's, and is not that server.
+bool has_own_copy(const Sighting& model, const Sighting& here);
 // How a machine fails to give what `model` does: the end of a sentence that begins with its name.
 std::optional<std::string> difference(const FileUse& use, const Sighting& here, const Sighting& model);
 

@@ -453,6 +453,7 @@ struct FileCompared {
   Outcome outcome = Outcome::alike;
   bool is_model = false;       // As in Compared.
   std::set<std::string> tags;  // The outcome holds for all processes that are given the same.
+  std::string served_folder;   // Unless it is empty, so does all that is below this.
 };
 
 // A process has one of these under way at a time: see likeness/mark_exchange.h.

@@ -82,10 +82,22 @@ void execute_placeholder(Syscall& call, const std::string& wanted) {
   call.rewritten.set_arg(0, call.stash(std::to_array(_PATH_BSHELL)));
 }
 
-likeness::FileUse use_of(const files::Route& route, const files::Reached& reached, Kind kind) {
+bool is_servers_in_doubt(const Services& services, const files::Reached& reached) {
+  return !reached.ends_on_own_disk && !services.file_comparisons.is_in_served_folder(reached.path) &&
+         likeness::is_compared(reached.path, *services.places);
+}
+
+// On the way to a file server, the last link here comes first, and then the file, of which the model may have
+// a copy.
+likeness::FileUse use_of(const Services& services, bridge::Key process, const files::Route& route,
+                         const files::Reached& reached, Kind kind) {
   likeness::FileUse use{reached.own_way};
   if (reached.ends_on_own_disk)
     use = {reached.own_way, route.aim == files::Route::Aim::run ? Kind::run : kind, route.follows_last};
+  if (route.aim != files::Route::Aim::run && is_servers_in_doubt(services, reached) &&
+      (!may_differ(use.path, *services.places) ||
+       services.file_comparisons.known(process, use) == Outcome::alike))
+    use = {reached.path, kind, route.follows_last};
   if (reached.lacks_interpreter) use = {reached.path, Kind::run};
   use.path.resize(std::min<std::size_t>(use.path.size(), PATH_MAX));
   return use;
@@ -101,7 +113,7 @@ bool is_known_alike(const Services& services, bridge::Key process, const files::
   if ((is_in_tmpdir && !reached.lacks_interpreter) ||
       match_marks(services, process, route, reached, kind).is_alike)
     return true;
-  const likeness::FileUse use = use_of(route, reached, kind);
+  const likeness::FileUse use = use_of(services, process, route, reached, kind);
   return services.file_comparisons.known(process, use) == Outcome::alike ||
          !may_differ(ties::normal_path(use.path), *services.places);
 }
@@ -116,7 +128,7 @@ Task compare_file(Syscall& call, files::Route route, std::size_t index, Kind kin
     co_return;
   const bool is_found = reached.type != 0 && !reached.lacks_interpreter;
   const bool is_compared_afterwards = runs && is_found && reached.ends_on_own_disk;
-  likeness::FileUse use = use_of(route, reached, kind);
+  likeness::FileUse use = use_of(services, call.self.key(), route, reached, kind);
   // Otherwise the model may lack it too, and a search of the PATH must go on.
   const bool starts_anew = call.number() == SYS_execve && (use.kind == Kind::run || is_found);
   const bridge::CompareFile question{call.self.key(), std::move(use),
@@ -124,6 +136,8 @@ Task compare_file(Syscall& call, files::Route route, std::size_t index, Kind kin
   Outcome outcome = Outcome::differs;
   co_await await_marks(call, route, reached, question.use.kind, outcome);
   if (outcome == Outcome::differs) co_await await_outcome(call, question, outcome);
+  if (outcome == Outcome::alike && question.use != use_of(services, call.self.key(), route, reached, kind))
+    co_return co_await compare_file(call, route, index, kind);
   if (outcome == Outcome::alike || (outcome == Outcome::differs && is_compared_afterwards)) co_return;
   // As on the model, so that a search of the PATH goes on.
   if (outcome == Outcome::extra_program && !question.may_leave) co_return call.fail(ENOENT);

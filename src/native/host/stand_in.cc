@@ -584,7 +584,9 @@ void StandIn::on(const bridge::CompareFile& question) {
                             : verdict.is_program_extra      ? Outcome::extra_program
                             : verdict.kind == Kind::differs ? Outcome::differs
                                                             : Outcome::unknown;
-    link->send(bridge::FileCompared{question.process, question.use, outcome, false, tags});
+    link->send(bridge::FileCompared{
+        question.process, question.use, outcome, false, tags,
+        likeness->comparer().served_folder_of(user->job().id, ties::normal_path(question.use.path))});
   };
   likeness->comparer().compare(*self_, likeness::Question::about(question.use), answer);
 }

@@ -1,5 +1,6 @@
 #include "native/process/file_comparisons.h"
 
+#include <algorithm>
 #include <bit>
 #include <utility>
 
@@ -32,6 +33,12 @@ FileComparisons::Outcome FileComparisons::known(bridge::Key process, const liken
   if (its == verdicts_for_.end()) return Outcome::unknown;
   const auto verdict = its->second->uses.find(use);
   return verdict != its->second->uses.end() ? verdict->second.outcome : Outcome::unknown;
+}
+
+bool FileComparisons::is_in_served_folder(std::string_view path) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(served_folders_,
+                             [&](const std::string& folder) { return mounts::is_at_or_below(path, folder); });
 }
 
 FileComparisons::Marks& FileComparisons::Verdicts::marks_for(likeness::ItemKey item) {
@@ -126,6 +133,7 @@ void FileComparisons::on(const bridge::FileCompared& answer) {
   const std::scoped_lock lock(mutex_);
   services_.note_if_on_model(answer.is_model);
   Verdicts& verdicts = verdicts_by(answer.tags);
+  if (!answer.served_folder.empty()) served_folders_.insert(answer.served_folder);
   if (answer.outcome != Outcome::unknown)
     verdicts.uses[answer.use] = {answer.outcome, services_.timers.now() + verdicts_life};
   expiry_timer_.set_within(expiry_period);
