@@ -7,7 +7,7 @@
 namespace vproc::native {
 namespace {
 
-enum class Use : std::uint8_t { looks, opens, changes };
+enum class Use : std::uint8_t { looks, looks_or_describes, opens, changes };
 
 struct LightCall {
   std::uint32_t number = 0;
@@ -20,9 +20,9 @@ struct LightCall {
 constexpr int protection_argument = 2;
 constexpr std::uint32_t changing_flags = O_ACCMODE | O_CREAT | O_TRUNC;
 constexpr auto light_calls = std::to_array<LightCall>({
-    {SYS_newfstatat, Use::looks, 3, AT_EMPTY_PATH},
+    {SYS_newfstatat, Use::looks_or_describes, 3},
     {SYS_openat, Use::opens, 2, O_APPEND},
-    {SYS_statx, Use::looks, 2, AT_EMPTY_PATH},
+    {SYS_statx, Use::looks_or_describes, 2},
     {SYS_mmap, Use::looks, 3, MAP_ANONYMOUS, /*only_reads=*/true},
     {SYS_mmap, Use::looks, 3, MAP_SHARED | MAP_ANONYMOUS},
     {SYS_open, Use::opens, 1, O_APPEND},
@@ -66,16 +66,18 @@ std::vector<sock_filter> ending_for(const Traps& traps) {
       load_argument(5), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<std::uint32_t>(free_pass), 0, 1),
       give(SECCOMP_RET_TRACE), load_number};
   for (const LightCall& call : light_calls) {
-    const std::uint32_t otherwise = call.use == Use::looks   ? for_look
+    const std::uint32_t otherwise = call.use == Use::changes ? ask
                                     : call.use == Use::opens ? for_reading
-                                                             : ask;
-    std::vector<sock_filter> decision{
-        load_argument(call.flags),
-        BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, call.heavy_flags, 0, 1),
-        give(SECCOMP_RET_TRACE),
-        BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, call.use == Use::opens ? changing_flags : 0, 0, 1),
-        give(ask),
-        give(otherwise)};
+                                                             : for_look;
+    const std::uint32_t asking_flags = call.use == Use::opens                ? changing_flags
+                                       : call.use == Use::looks_or_describes ? AT_EMPTY_PATH
+                                                                             : 0;
+    std::vector<sock_filter> decision{load_argument(call.flags),
+                                      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, call.heavy_flags, 0, 1),
+                                      give(SECCOMP_RET_TRACE),
+                                      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, asking_flags, 0, 1),
+                                      give(ask),
+                                      give(otherwise)};
     if (call.only_reads) {
       decision.insert(decision.begin(),
                       {load_argument(protection_argument), unless_equal(PROT_READ, decision.size())});
