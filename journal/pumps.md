@@ -30,3 +30,5 @@ Every rare matter then goes the old way: SIGPIPE, a full pipe, a silent client, 
 - **A lone second line.** A pump stayed open for 10 ms after any write, so a line written just after the client had been stopped was accepted, and its writer's SIGTERM waited for the client. Until a pump has been busy, it is now plugged after 0.5 ms.
 - **The lost bell** was foreseen, and the model refutes a design without the look in `/proc`. It showed in the very first trace of a bulk writer on a busy machine.
 - The benchmark's terminal got no pump at first, since its stderr is a pipe, and a program had either kind but not both.
+- **Torn lines on a terminal.** With two nodes flooding one, 2 or 3 lines in each run of 3,000 to 17,000 were mixed. A full pseudo-terminal had taken a part of a write, the pump was halted, and the rest went by a trap.
+  We had thought that too rare to matter, until we measured it. The part is now dropped, once it has been compared with the writer's memory, and the write is made again.

@@ -1,5 +1,6 @@
 """Output to other nodes and to the client passes through real pipes with no trap, and busy input is borrowed."""
 import random
+import re
 import signal
 import subprocess
 
@@ -11,6 +12,15 @@ TALLY = """
 import collections, sys
 counts = collections.Counter(iter(lambda: sys.stdin.buffer.read(4000), b""))
 print(sorted((bytes(set(record)), count) for record, count in counts.items()))
+"""
+# A thread writes 2,000 bytes one by one, and prints how often it has had to wait, as it would at each trap.
+WAITS = """
+import os, resource, threading
+def write():
+    waits = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+    for _ in range(1000): os.write(1, b"."), os.writev(1, [b"."])
+    print(f"<{resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw - waits}>")
+threading.Thread(target=write).start()
 """
 
 
@@ -26,6 +36,14 @@ class Pumps(ProgramTest):
         return subprocess.run([VP, "run", "--place", "here", "-c", script], cwd=self.cluster.files, timeout=240,
                               env=self.cluster.environment(1), stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
                               stderr=subprocess.STDOUT, text=True).stdout
+
+    def test_a_threads_writes_are_not_trapped(self):
+        self.write("waits.py", WAITS)
+        script = f"migrate 2; for turn in 1 2 3; do {PYTHON} waits.py; done"  # A home that is slow to answer brings traps.
+        terminal = self.terminal(VP, "run", "-c", script)
+        for output in (terminal.rest(), self.output_of(script)):
+            self.assertEqual(output.count("."), 3 * 2000)
+            self.assertLess(min(map(int, re.findall(r"<(\d+)>", output))), 200)
 
     def test_output_comes_before_what_it_caused(self):
         chatter = f"{self.program('chatter')} 0"

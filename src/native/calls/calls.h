@@ -169,6 +169,8 @@ Task read_file_at(Syscall& call, Stream file, Registers asked);
 Task write_file_at(Syscall& call, Stream file, Registers asked);
 Task lseek(Syscall& call);
 Task count_input(Syscall& call);
+// For a thread that has stopped. Empty unless its write to `proxy` has just returned short.
+std::string part_written(const Tracee& tracee, const Proxy& proxy);
 Task resize_pipe(Syscall& call);
 bool writes_to_shut_pump(const Process& process, pid_t tid, const Registers& call);
 // With the O_NONBLOCK of the descriptor that is the call's argument `index`.

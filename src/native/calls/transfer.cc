@@ -428,6 +428,17 @@ Task resize_pipe(Syscall& call) {
   call.answer(call.int_arg(2) > capacity ? -EPERM : std::max<long>(call.int_arg(2), page_size));
 }
 
+std::string part_written(const Tracee& tracee, const Proxy& proxy) {
+  const Registers call = tracee.registers();
+  if ((call.call() != SYS_write && call.call() != SYS_writev) || call.result() <= 0 || call.rip != call.rcx ||
+      procfs::inode_behind(tracee.tid(), call.int_arg(0)) != proxy.inode())
+    return {};
+  const Buffers buffers(tracee, call);
+  if (std::cmp_greater_equal(call.result(), buffers.size())) return {};
+  std::string part(call.result(), '\0');
+  return buffers.gather(0, part) ? part : "";
+}
+
 bool writes_to_shut_pump(const Process& process, pid_t tid, const Registers& call) {
   constexpr std::array writes{SYS_write, SYS_writev, SYS_pwritev2};
   if (process.pumps.held.empty() || std::ranges::count(writes, call.call()) == 0) return false;

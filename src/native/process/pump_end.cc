@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <termios.h>
 
 #include <algorithm>
 #include <array>
@@ -14,8 +15,7 @@ namespace {
 
 constexpr std::size_t page = PIPE_BUF, longest_run = 16 * page;
 constexpr int most_tries = 16;
-constexpr std::size_t terminals_step = 2 << 10;  // The kernel passes a write on in parts of this size.
-constexpr int writer_patience_ms = 50;
+constexpr int writer_patience_ms = 10;
 
 // A pipe through which another's pages are moved, so many at a time, with no copying.
 struct Sluice {
@@ -92,9 +92,13 @@ bool empty_and_shrink(int end, Taken& taken, Finish finish) {
   return false;
 }
 
+RealFd slave_of(int master) {
+  return RealFd(ioctl(master, TIOCGPTPEER, O_WRONLY | O_NOCTTY | O_NONBLOCK | O_CLOEXEC));
+}
+
 // A writer has the terminal's lock until its call is over.
 bool is_being_written(int master) {
-  const RealFd slave(ioctl(master, TIOCGPTPEER, O_WRONLY | O_NOCTTY | O_NONBLOCK | O_CLOEXEC));
+  const RealFd slave = slave_of(master);
   return slave && write(slave.get(), "", 0) < 0 && errno == EAGAIN;
 }
 
@@ -157,9 +161,9 @@ void widen(int end, std::size_t capacity) { fcntl(end, F_SETPIPE_SZ, capacity); 
 Taken empty_terminal(int master) {
   Taken taken{.runs = {{}}, .is_paged = false};
   std::string& bytes = taken.runs.front();
-  for (int waits = 0; bytes.size() < bulk_capacity && waits < writer_patience_ms;) {
-    const std::size_t size = read_more(master, 2 * terminal_capacity, bytes);
-    if (size < terminals_step && (size != 0 || bytes.empty())) return taken;
+  for (int waits = 0; bytes.size() < 4 * terminal_capacity && waits < writer_patience_ms;) {
+    read_more(master, 2 * terminal_capacity, bytes);
+    if (bytes.size() < terminals_step) return taken;
     const bool is_busy = is_being_written(master);
     if (await_bytes(master, is_busy ? 1 : 0)) continue;
     if (!is_busy) return taken;
@@ -167,6 +171,10 @@ Taken empty_terminal(int master) {
   }
   taken.was_full = true;
   return taken;
+}
+
+void pause_terminal(int master, bool is_paused) {
+  tcflow(slave_of(master).get(), is_paused ? TCOOFF : TCOON);
 }
 
 }  // namespace vproc::native::pump_end

@@ -10,6 +10,7 @@ namespace vproc::native::pump_end {
 // Of an open pipe.
 inline constexpr std::size_t first_capacity = 32 << 10, bulk_capacity = 256 << 10;
 inline constexpr std::size_t terminal_capacity = 16 << 10;  // Roughly.
+inline constexpr std::size_t terminals_step = 2 << 10;  // The kernel passes a write on in parts of this size.
 
 enum class Content : std::uint8_t { nothing, bytes, end };
 Content look_into(int end);
@@ -33,5 +34,6 @@ void unplug(int end);
 void widen(int end, std::size_t capacity);
 // `was_full` only if writers have kept it so full that no end of a write could be found.
 Taken empty_terminal(int master);
+void pause_terminal(int master, bool is_paused);  // It takes no bytes meanwhile.
 
 }  // namespace vproc::native::pump_end

@@ -2,9 +2,17 @@
 
 #include <sys/syscall.h>
 
+#include "native/calls/calls.h"
 #include "native/process/process.h"
 
 namespace vproc::native {
+namespace {
+
+std::string part_written_by(const Thread& thread, const Proxy& terminal) {
+  return thread.has_unhandled_return() ? calls::part_written(thread.tracee, terminal) : "";
+}
+
+}  // namespace
 
 // A thread that a file server keeps, or that has ended ahead of its process, does not stop. Nor does it
 // write.
@@ -72,6 +80,30 @@ Interruptions PumpHolders::interrupt() const {
     }
   }
   return interruptions;
+}
+
+bool PumpHolders::may_be_cut_short(const Proxy& terminal) const {
+  const auto may_be = [&](const auto& thread) {
+    return thread->is_in_hand() ? !part_written_by(*thread, terminal).empty()
+                                : thread->tracee.is_interrupted();
+  };
+  return std::ranges::any_of(
+      all_, [&](const Process* holder) { return std::ranges::any_of(holder->threads(), may_be); });
+}
+
+std::size_t PumpHolders::undo_last_write(const Proxy& terminal, std::string_view output) const {
+  for (const Process* holder : all_) {
+    for (const auto& thread : holder->threads()) {
+      const std::string part = part_written_by(*thread, terminal);
+      if (part.empty() || !output.ends_with(part)) continue;
+      Registers registers = thread->tracee.registers();
+      registers.set_result(restart_always);
+      thread->tracee.set_registers(registers);
+      thread->tracee.interrupt();  // Only in its signal path does the kernel understand that result.
+      return part.size();
+    }
+  }
+  return 0;
 }
 
 void PumpHolders::forget_steps() const {

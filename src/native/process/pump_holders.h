@@ -12,6 +12,7 @@
 namespace vproc::native {
 
 class Process;
+class Proxy;
 struct Services;
 
 using PumpId = std::uint64_t;
@@ -51,6 +52,10 @@ class PumpHolders {
   enum class Sleeper : std::uint8_t { none, possible, found };
   Sleeper seek_sleeper(const procfs::Inode& pipe) const;  // A thread that waits to write to it.
   Interruptions interrupt() const;
+  bool may_be_cut_short(
+      const Proxy& terminal) const;  // Some thread's write to it, whose stop has not been handled.
+  // If `output` ends with what such a write has written, has it made again, and gives the size of that.
+  std::size_t undo_last_write(const Proxy& terminal, std::string_view output) const;
   void forget_steps() const;
   void wake() const;
 

@@ -24,8 +24,12 @@ constexpr int most_empty_openings = 3;
 static_assert(pump_end::bulk_capacity == bridge::largest_write_behind);
 
 std::size_t capacity_for(const Flow& flow) {
-  if (flow.is_terminal) return pump_end::terminal_capacity;
   return flow.is_bulk() ? pump_end::bulk_capacity : pump_end::first_capacity;
+}
+
+Duration pause_after(const Taken& taken, std::size_t capacity, Duration last) {
+  if (taken.size() >= capacity / 2) return {};
+  return taken.size() >= capacity / 4 ? last / 2 : last;
 }
 
 }  // namespace
@@ -103,7 +107,10 @@ Pumps::Pump& Pumps::add(Proxy& proxy) {
 }
 
 void Pumps::forget(const Proxy& proxy) {
-  if (flowing_.contains(proxy.pump)) sweep(pumps_.at(proxy.pump));
+  if (flowing_.contains(proxy.pump) && proxy.pump == terminal_) {
+    Pump& terminal = pumps_.at(terminal_);
+    send(terminal, pump_end::empty_terminal(terminal.end));
+  }
   flowing_.erase(proxy.pump);
   pumps_.erase(proxy.pump);
 }
@@ -143,22 +150,31 @@ void Pumps::after_sweep(std::function<void()> then) {
 
 // Sweeps would let writers by for ever, so a pump that has overdrawn its allowance is shut.
 void Pumps::take(Pump& pump) {
+  if (pump.is_terminal()) return take_from_terminal(pump);
   const std::size_t capacity = pump.flow ? capacity_for(*pump.flow) : PIPE_BUF;
-  const auto empty = [is_terminal = pump.is_terminal(), capacity](int end) {
-    if (is_terminal) return pump_end::empty_terminal(end);
+  const auto empty = [capacity](int end) {
     Taken taken = pump_end::empty_pipe(end);
     if (taken.was_full && taken.size() < capacity / 2) pump_end::widen(end, capacity);
     return taken;
   };
   operate(pump, empty, [this, capacity](Pump& emptied, const Taken& taken) {
     if (emptied.state != State::open) return;
-    const bool is_overdrawn =
-        std::cmp_greater(-emptied.flow->allowed, 2 * std::max(capacity, pump_end::first_capacity));
-    if (emptied.is_terminal() && (is_overdrawn || taken.was_full)) return halt(emptied);
-    if (is_overdrawn) return plug(emptied);
-    if (taken.size() >= capacity / 4)
-      emptied.pause = taken.size() >= capacity / 2 ? Duration() : emptied.pause / 2;
+    if (std::cmp_greater(-emptied.flow->allowed, 2 * capacity)) return plug(emptied);
+    emptied.pause = pause_after(taken, capacity, emptied.pause);
   });
+}
+
+// An interruption ends a write where it is, and frees the terminal's lock.
+void Pumps::take_from_terminal(Pump& pump) {
+  Taken taken = pump_end::empty_terminal(pump.end);
+  if (taken.was_full ||
+      (taken.size() >= pump_end::terminals_step && holders_of(pump).may_be_cut_short(*pump.proxy))) {
+    pump.unfinished = std::move(taken.runs.front());
+    return halt(pump);
+  }
+  send(pump, taken);
+  if (std::cmp_greater(-pump.flow->allowed, 4 * pump_end::terminal_capacity)) return halt(pump);
+  pump.pause = pause_after(taken, pump_end::terminal_capacity, pump.pause);
 }
 
 // `then` is called at once, unless the pipe's lock is stuck.
@@ -172,17 +188,17 @@ void Pumps::operate(Pump& pump, std::function<Taken(int)> work, Then then) {
     then(pump, *taken);
     if (!*is_late) return;
     tend_after(pump, shortest_pause);
-    holders_of(pump).wake();
-    for (auto& held : std::exchange(held_up_, {})) after_sweep(std::move(held));
+    release_holders(pump);
   };
-  if (pump.is_terminal()) {
-    call();
-    return done();
-  }
   pump.is_stuck = true;
   pump.proxy->leave_loop();  // So the pump is not forgotten meanwhile.
   services_.agent.prompt_calls().run(pump.proxy->inode().number, call, lifetime_.guard(done));
   *is_late = true;
+}
+
+void Pumps::release_holders(const Pump& pump) {
+  holders_of(pump).wake();
+  for (auto& held : std::exchange(held_up_, {})) after_sweep(std::move(held));
 }
 
 void Pumps::send(Pump& pump, const Taken& taken) {
@@ -238,7 +254,7 @@ void Pumps::tend_all() {
 
 void Pumps::tend(Pump& pump) {
   pump.tend_at = Instant::max();
-  if (pump.is_stuck) return;
+  if (pump.is_stuck && !pump.is_terminal()) return;
   switch (pump.state) {
     case State::plugged: return tend_plugged(pump);
     case State::asking: return tend_asking(pump);
@@ -398,32 +414,54 @@ void Pumps::shut(const Process& holder) {
 void Pumps::halt(Pump& pump) {
   if (pump.state == State::halting || pump.state == State::watched) return;
   enter(pump, State::halting, shortest_pause);
+  if (pump.is_terminal()) {
+    pump.is_stuck = true;
+    pump.proxy->leave_loop();
+    pump_end::pause_terminal(pump.end, true);  // Or another writer could follow one that we have cut short.
+  }
   pump.interruptions = holders_of(pump).interrupt();
+  if (pump.is_terminal()) pump_end::pause_terminal(pump.end, false);
 }
 
 void Pumps::tend_halting(Pump& pump) {
   if (!pump.interruptions.are_over())
     return tend_after(pump, std::clamp(2 * pump.pause, shortest_pause, longest_pause));
-  const auto make_ordinary = [is_terminal = pump.is_terminal(), has_plug = pump.has_plug](int end) {
+  if (pump.is_terminal()) return finish_terminal(pump);
+  const auto make_ordinary = [has_plug = pump.has_plug](int end) {
     if (has_plug) pump_end::unplug(end);
-    return is_terminal ? pump_end::empty_terminal(end) : pump_end::narrow(end);
+    return pump_end::narrow(end);
   };
-  operate(pump, make_ordinary, [this](Pump& halted, const Taken&) {
-    halted.has_plug = false;
-    halted.empty_openings = 0;
-    halted.last_passed = {};
-    flowing_.erase(halted.id);
-    enter(halted, State::watched, watch_time);
-    halted.proxy->rejoin_loop();
-    halted.proxy->set_pumping(false);
-  });
+  operate(pump, make_ordinary, [this](Pump& halted, const Taken&) { begin_to_watch(halted); });
+}
+
+// The part of a write that has been cut short is dropped, and that write is made again as a whole.
+void Pumps::finish_terminal(Pump& pump) {
+  Taken taken = pump_end::empty_terminal(pump.end);
+  std::string& bytes = taken.runs.front();
+  bytes.insert(0, std::exchange(pump.unfinished, {}));
+  bytes.resize(bytes.size() - holders_of(pump).undo_last_write(*pump.proxy, bytes));
+  pump.is_stuck = false;
+  send(pump, taken);
+  begin_to_watch(pump);
+  release_holders(pump);
+}
+
+void Pumps::begin_to_watch(Pump& pump) {
+  pump.has_plug = false;
+  pump.empty_openings = 0;
+  pump.last_passed = {};
+  flowing_.erase(pump.id);
+  enter(pump, State::watched, pump.is_terminal() ? watch_review : watch_time);
+  pump.proxy->rejoin_loop();
+  pump.proxy->set_pumping(false);
 }
 
 void Pumps::tend_watched(Pump& pump) {
   if (pump.is_retired || pump.is_nonblocking) return;
   if (!pump.proxy->is_at_rest()) return tend_after(pump, watch_review);
   const bool is_busy = !pump.is_terminal() && pump.flow && pump.flow->is_busy() && !awaits_flush(pump);
-  if (!is_busy && Clock::now() - pump.since < watch_time) return tend_after(pump, watch_time);
+  if (!is_busy && !pump.is_terminal() && Clock::now() - pump.since < watch_time)
+    return tend_after(pump, watch_time);
   if (pump.is_terminal() && (pump.flow->allowed <= 0 || pump.flow->is_refused)) {
     services_.outflow.check(*pump.flow);
     return tend_after(pump, watch_review);
@@ -435,6 +473,7 @@ void Pumps::tend_watched(Pump& pump) {
   if (!pump.is_terminal()) return plug(pump);
   pump.proxy->set_pumping(true);
   pump.proxy->leave_loop();
+  pump.last_passed = pump.flow->last_write;
   flowing_.insert(pump.id);
   enter(pump, State::open, shortest_pause);
 }
@@ -467,6 +506,11 @@ void Pumps::retire(const Proxy& proxy) {
 
 void Pumps::retire_terminal() {
   if (const Pump* pump = find(terminal_)) retire(*pump->proxy);
+}
+
+void Pumps::note_interruption(const Process& process) {
+  Pump* pump = process.pumps.is_untrapped(terminal_) ? find(terminal_) : nullptr;
+  if (pump != nullptr && Clock::now() - pump->last_passed < patience) halt(*pump);
 }
 
 bool Pumps::must_step(const Process& process) const {

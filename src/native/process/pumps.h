@@ -53,6 +53,7 @@ class Pumps {
   void note_mode(const Proxy& proxy, bool is_nonblocking);
   void retire(const Proxy& proxy);  // For good.
   void retire_terminal();
+  void note_interruption(const Process& process);  // Before one that may cut a write short.
   bool must_step(
       const Process& process) const;          // It stops at each call, since a pump of its is being watched.
   bool must_catch(const Proxy& proxy) const;  // A write to it that is seen is to be trapped.
@@ -82,6 +83,8 @@ class Pumps {
     bool lacks_allowance = false;  // For the bytes that it holds.
     bool has_plug = false, is_stuck = false, is_nonblocking = false, is_retired = false;
     Interruptions interruptions;
+    std::string
+        unfinished;  // From a terminal that is halting, and so counts as stuck. It may end inside a write.
 
     bool is_terminal() const { return proxy->stream()->is_terminal(); }
     Duration quiet() const;
@@ -114,6 +117,10 @@ class Pumps {
   void halt(Pump& pump);
   void sweep(Pump& pump);
   void take(Pump& pump);
+  void take_from_terminal(Pump& pump);
+  void finish_terminal(Pump& pump);
+  void begin_to_watch(Pump& pump);
+  void release_holders(const Pump& pump);
   using Then = std::function<void(Pump&, const pump_end::Taken&)>;
   void operate(Pump& pump, std::function<pump_end::Taken(int end)> work, Then then);
   void send(Pump& pump, const pump_end::Taken& taken);

@@ -100,7 +100,14 @@ bool Thread::must_be_watched() const {
          !process_.services().pipes_in_doubt.empty();
 }
 
+bool Thread::has_unhandled_return() const {
+  using enum Stop::Kind;
+  return unhandled_ && !call_ &&
+         (unhandled_->kind == parked || unhandled_->kind == signalled || unhandled_->kind == call_boundary);
+}
+
 void Thread::hold() const {
+  if (!is_in_hand()) process_.services().pumps.note_interruption(process_);
   if (!parked_) tracee.interrupt();
 }
 
@@ -120,6 +127,7 @@ void Thread::stop_taking_lock() {
 
 void Thread::leave_kernel(std::shared_ptr<void> token) {
   if (is_in_hand()) return;
+  process_.services().pumps.note_interruption(process_);
   tokens_.push_back(std::move(token));
   tracee.interrupt();
 }

@@ -45,6 +45,8 @@ class Thread {
   bool is_parked() const { return parked_; }
   // It is stopped, or is in a call that stops when it returns.
   bool is_in_hand() const { return parked_ || unhandled_ || call_; }
+  // It has stopped, perhaps on its way out of a call that we have not seen, and has its registers from then.
+  bool has_unhandled_return() const;
   // It may yet finish a call, but runs no more of its program without our leave.
   bool is_caught() const { return is_in_hand() || tracee.is_interrupted(); }
   // For a thread that a task has left stopped.
