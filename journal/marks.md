@@ -53,4 +53,7 @@ What is left is the trap. A `stat` cost 18 µs, of which the walk's twelve syste
 | Always | 47 | 163 | 792 |
 | **After eight, however slow** | 24 | 162 | 529 |
 
+A program whose log is on another node has each `fstat` trapped. Those are now asked: 5.6 µs against 13.6 for a real descriptor, and 40 `cat`s in 171 ms against 189.
+One of the log itself must be made again under ptrace, and took 270 µs against 160. That second trip costs about 100 µs, and every open of a file on NFS still pays it.
+
 **A far frame still costs more than one at home,** and will for as long as its looks are trapped. `find` does little but `stat`, which takes Linux 0.4 µs. Only `uncompared = ["/*"]` removes the traps.

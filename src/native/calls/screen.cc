@@ -131,19 +131,16 @@ bool is_ordinary(const files::Reached& reached, const ties::Places& places) {
          !reached.path.starts_with("/dev/") && !places.ties_maker(reached.path);
 }
 
-// For a call with no path. An fstat is trapped for the sake of proxies, and none is a file or a folder.
-bool describes_real_file(pid_t tid, const Registers& call) {
-  if (call.call() != SYS_newfstatat && call.call() != SYS_statx) return false;
-  const std::uint32_t type = procfs::inode_behind(tid, call.int_arg(0)).value_or(procfs::Inode{}).type;
-  return type == S_IFREG || type == S_IFDIR;
-}
+// For a call with no path. It is trapped for the sake of the pipes that stand for files and sockets.
+bool is_fstat(const Registers& call) { return call.call() == SYS_newfstatat || call.call() == SYS_statx; }
 
 // Most calls on paths concern no stream and no tie, and so can run as soon as they have been walked.
 bool needs_handler(const Syscall& call, const PathCall& known, const std::optional<open_how>& how) {
   constexpr std::array always{SYS_execve,  SYS_execveat,         SYS_bind, SYS_connect, SYS_mknod,
                               SYS_mknodat, SYS_inotify_add_watch};
   if (std::ranges::count(always, call.number()) != 0 || shows_other_devices(call)) return true;
-  if (call.reached[0].path.empty() && describes_real_file(call.tracee.tid(), call.entry)) return false;
+  if (call.reached[0].path.empty() && is_fstat(call.entry))
+    return proxy_for(call, S_IFREG) != nullptr || proxy_for(call, S_IFSOCK) != nullptr;
   if (how && (how->flags & O_APPEND) != 0) return true;
   // Another machine may be making a FIFO of that name, at which the open would wait.
   if (how && call.reached[0].type == 0 && call.reached[0].is_cached) return true;
@@ -245,7 +242,9 @@ bool passes_at_once(Regulars& regulars, files::SharedPaths& shared, files::WalkM
   const std::optional<open_how> how = opening_in(call);
   std::string path = string_read_by(std::bind_front(read_memory, tid), call.arg(given.path));
   if (path.empty())
-    return describes_real_file(tid, call) &&
+    return is_fstat(call) &&
+           procfs::inode_behind(tid, call.int_arg(0)).value_or(procfs::Inode{.type = S_IFIFO}).type !=
+               S_IFIFO &&
            regulars.passes(tid, [](const Services&, bridge::Key) { return true; });
   const Route route = route_in(call, tid, given, std::move(path), how);
   const OrErrno<files::Reached> reached = memo.walk(shared, route);
