@@ -22,7 +22,7 @@ We suspected the probes for detours. They made the connections, but rationing th
 | Views for nodes that rejoin | 84 for 150 nodes | Joiners gather for longer the more views have not settled |
 | Connections from a parent's node to its children's | 1,600 a second, however slow they were | 16 at a time, and none while the farm is slow. We saw no sign that these mattered |
 
-A ration refills more slowly the longer it has been short, down to a thirty-second. What found a loss or a process is given back, so real faults are still worked through at the speed of the answers.
+A ration refills more slowly the longer it has been short, down to a thirty-second, until nobody has wanted it for 5 s. What found a loss or a process is given back, so real faults are still worked through at the speed of the answers.
 
 ## What each step gained
 

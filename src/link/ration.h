@@ -21,7 +21,7 @@ class Ration {
 
   // How much of it is left, up to 1. It is below 0 while it is overdrawn.
   double share_left();
-  bool is_available() { return share_left() > 0; }
+  bool is_available();
   // It is not available sooner than this, unless something is given back.
   Duration wait();
 
@@ -30,6 +30,7 @@ class Ration {
   void give_back(std::size_t units);
 
  private:
+  void refill_until(Instant time);
   void add(double units);
   Duration each() const;
 
@@ -37,7 +38,8 @@ class Ration {
   Size size_;
   double left_;
   Instant counted_at_{};
-  std::optional<Instant> short_since_;  // From when it ran out until half of it is back.
+  std::optional<Instant> short_since_;  // From when it ran out,
+  Instant short_until_{};  // until half of it is back, or nobody has wanted it in vain for a while.
 };
 
 }  // namespace vproc

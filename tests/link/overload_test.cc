@@ -9,6 +9,18 @@ namespace {
 constexpr int size = 144, side = 12;
 constexpr std::size_t connections_of_the_grid = std::size_t{size} * (side - 1);
 
+TEST(Ration, BacksOffOnlyWhileItIsWanted) {
+  Timers timers;
+  Ration ration(timers, {.at_once = 32, .each = 1s});
+  int spent = 0;
+  for (; timers.now() < Instant(2min); timers.set_now(timers.now() + 2s)) {
+    for (; ration.is_available(); ++spent) ration.spend(1);
+  }
+  EXPECT_LT(spent, 32 + 10);
+  timers.set_now(timers.now() + 40s);
+  EXPECT_EQ(ration.share_left(), 1);
+}
+
 // All nodes share one slow processor, which takes their packets in order. TCP sees nothing wrong.
 class OverloadTest : public LinksTest {
  protected:
