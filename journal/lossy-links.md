@@ -80,3 +80,5 @@ We ran `lossy-coordinator-gives-up-its-seat` 80 times with every node's log, and
 A second opinion for every node was rejected by reasoning: coordinators answer workers in turn, so each real suspicion would come half a second later.
 What remains is the 0.3 to 0.8 s that it takes to hand on the matcher.
 With all three, 24 runs were 97 to 99% busy.
+
+A lossy worker that was declared dead also came back with a clean record, and was given frames at once, in 3 seeds of 200. It now keeps its mark, and the coordinators keep it for it until its first heartbeat.

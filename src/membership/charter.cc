@@ -103,7 +103,7 @@ ViewNews Charter::news_of(const NodeSet& changed) const {
   return news;
 }
 
-View Charter::view() const { return news_of(NodeSet().set()).view; }
+View Charter::view() const { return news_of(changed_since(0)).view; }
 
 NodeSet Charter::changed_since(ViewNumber base) const {
   NodeSet changed;

@@ -18,7 +18,12 @@ Duration Context::jittered(Duration least, Duration spread) {
 }
 
 std::string Context::sealed(Body body) const {
-  return encode(Datagram{charter.cluster, charter.number, {here(), options.address}, std::move(body)});
+  constexpr std::size_t usual_size = 160;
+  std::string bytes;
+  bytes.reserve(usual_size);
+  Writer out(bytes);
+  out(Datagram{charter.cluster, charter.number, {here(), options.address}, std::move(body)});
+  return bytes;
 }
 
 void Context::send(const Peer& to, Body body) {

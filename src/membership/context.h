@@ -29,6 +29,7 @@ class Context {
   // It repeats a coordinator's finding for a while, so that all of them know of it, new ones too.
   Instant lossy_until = Instant::min();
 
+  void note_lossy() { lossy_until = now() + 10s; }
   bool is_lossy() const { return now() < lossy_until; }
   NodeId here() const { return options.node; }
   Instant now() const { return timers.now(); }

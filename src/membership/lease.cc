@@ -4,11 +4,6 @@
 #include "base/invariant.h"
 
 namespace vproc::membership {
-namespace {
-
-constexpr Duration time_to_recover = 10s;  // From being lossy.
-
-}  // namespace
 
 Lease::Lease(Context& context, ViewNumber since, const Wishes& wishes, std::function<void()> on_pulse)
     : context_(context),
@@ -74,7 +69,7 @@ void Lease::on(Acknowledgement ack, NodeId from) {
   }
   if (ack.is_lossy) {
     if (!context_.is_lossy()) context_.log("its heartbeats to node {} keep being lost", number_of(from));
-    context_.lossy_until = context_.now() + time_to_recover;
+    context_.note_lossy();
   }
   hints_ = std::move(ack.hints);
   grantor.suspects = ack.suspects.unpack().reset(number_of(context_.here()));

@@ -86,6 +86,7 @@ class Membership::Agent {
   std::uint64_t nonce_;
   bool may_replace_coordinators_;
   bool is_unanswered_ = false;  // As a joiner, for some seconds.
+  bool ended_lossy_ = false;    // Its last incarnation did.
   ViewNumber complained_of_ = 0;
   ViewNumber will_made_in_ = 0;
   std::function<void()> left_;
@@ -161,7 +162,9 @@ void Membership::Agent::follow_charter(NodeSet changed) {
 
   if (!lease) {
     context.log("joined in view {}", self->member.since);
-    changed.set();
+    changed = charter.changed_since(0);
+    if (std::exchange(ended_lossy_, false))
+      context.note_lossy();  // Until the coordinators have seen for themselves.
     join_timer_.cancel();
     may_replace_coordinators_ = is_unanswered_ = false;
     expect_coordinators();
@@ -226,7 +229,8 @@ void Membership::Agent::appeal() {
 void Membership::Agent::end_incarnation() {
   context.log("{} by view {}", wishes.leaving ? "released" : "declared dead", context.charter.number);
   if (is_cut_off()) context.log("it has no data path, and will come back once full-size probes pass");
-  invitations_.start_again(context.served == lease->since() && !context.is_lossy());
+  ended_lossy_ = context.is_lossy();
+  invitations_.start_again(context.served == lease->since() && !ended_lossy_);
   coordinator.reset();
   lease.reset();
   lost_timer_.cancel();

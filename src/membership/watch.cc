@@ -16,7 +16,8 @@ void Watch::on_new_charter() {
     const auto known = members_.find(node);
     if (enrolment.alive && known != members_.end() && known->second.since == enrolment.member.since) continue;
     suspects_.reset(number_of(node));
-    members_.erase(node);
+    if (members_.erase(node) != 0) ended_lossy_[number_of(node)] = lossy_[number_of(node)];
+    lossy_[number_of(node)] = enrolment.alive && ended_lossy_[number_of(node)];
     if (enrolment.alive)
       members_[node] = {
           .since = enrolment.member.since, .granted_at = context_.now(), .watched_since = context_.now()};
@@ -109,7 +110,8 @@ void Watch::list_lossy(Duration ran) {
   lossy_.reset();
   doubtful_.reset();
   for (const auto& [node, watched] : members_) {
-    lossy_[number_of(node)] = finds_lossy(node) || (watched.latest && watched.latest->is_lossy);
+    lossy_[number_of(node)] =
+        finds_lossy(node) || (watched.latest ? watched.latest->is_lossy : ended_lossy_[number_of(node)]);
     doubtful_[number_of(node)] = watched.losses > *median;
   }
 }

@@ -69,7 +69,7 @@ class Watch {
   // Nodes that we voted on and then heard. They get no lease from us until a new view voids the vote.
   const NodeSet& regrets() const { return regrets_; }
   bool hears_coordinators() const;
-  bool hears_half_the_members() const { return suspects_.count() * 2 <= members_.size(); }
+  bool hears_half_the_members() const { return suspects_.none() || suspects_.count() * 2 <= members_.size(); }
 
  private:
   void break_silence(NodeId node, Watched& watched);
@@ -83,6 +83,7 @@ class Watch {
   const ViewNumber first_view_;
   std::map<NodeId, Watched> members_;
   NodeSet suspects_, avoided_, lossy_, doubtful_, votes_, regrets_;
+  NodeSet ended_lossy_;  // The next incarnation counts as lossy until it has spoken for itself.
   Duration most_losses_{};
   bool hears_badly_ = false;
   PackedNodes packed_avoided_;
