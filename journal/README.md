@@ -122,6 +122,8 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Four thousand nodes](four-thousand-nodes.md)
 - [The main job with each node a machine of its own](scattered-farm.md)
 - [A slow farm must not make itself slower](overload.md)
+- [A verdict on one job, and a later verdict on its node](job-verdicts.md)
+- [What a campaign costs](campaign-cost.md)
 - [Machines that lose packets](lossy-links.md)
 - [Two scans that grew with the square of the queue](long-queues.md)
 - [The farm while nodes come and go](turnover.md)

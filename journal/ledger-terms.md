@@ -53,5 +53,5 @@ A bystander runs empty jobs one after another. Each figure is its slowest job ar
 The first thousand queued jobs took 2.5 s to submit, and the last 3.0 s. The matcher's changes were in this build too, and no change here was measured by itself.
 A second run, on a busier machine, had medians of 21, 25, 33 and 24 ms, and a worst of 57. `vp jobs` listed 73,000 jobs in 1.8 s.
 
-**The drain of a coordinator still misses 50 ms:** 142, 179, 241, 246 and 299. We did not profile it. By reading, a new term has every node repeat its open questions, of which the counting of frames keeps one for each queued job,
-and report each job's progress to the new coordinator. Coordinators that keep their seats could keep those questions too.
+**The drain of a coordinator then missed 50 ms:** 142, 179, 241, 246 and 299. We did not profile it. By reading, a new term has every node repeat its open questions, of which the counting of frames keeps one for each queued job,
+and report each job's progress to the new coordinator. Since 38bae1ac, questions that no client waits for are repeated 200 at a time, and the same case holds this drain to 50 ms too.

@@ -2,7 +2,7 @@
 foreach(folder cluster shells farm model probe trial scenario)
   add_subdirectory(${folder})
 endforeach()
-vproc_program(vpsim SOURCES main.cc USES vproc_sim_scenario)
+vproc_program(vpsim SOURCES main.cc free_lists.cc USES vproc_sim_scenario)
 
 add_test(NAME sim.random COMMAND vpsim random --runs 10000)
 add_test(NAME sim.job_control COMMAND vpsim random --job-control --runs 10000)

@@ -223,7 +223,7 @@ bool Machine::is_ready() const {
 
 Instant Machine::clock() const {
   const Duration now = cluster_.now();
-  const auto [whole, part] = std::div(now.count(), million);
+  const std::int64_t whole = now.count() / million, part = now.count() % million;
   return Instant(clock_offset_ + now + Duration(whole * drift_ppm_ + part * drift_ppm_ / million));
 }
 
@@ -231,8 +231,8 @@ Instant Machine::membership_clock() const {
   return Instant(clock().time_since_epoch() / cluster_.options().membership_slowdown);
 }
 
-void Machine::receive(bool is_datagram, const std::string& bytes) {
-  if (is_datagram) return enqueue([this, bytes] { membership_->receive(bytes); });
+void Machine::receive(bool is_datagram, std::string bytes) {
+  if (is_datagram) return enqueue([this, bytes = std::move(bytes)] { membership_->receive(bytes); });
   if (const auto probe = unwrap_path_probe(bytes)) return receive(true, std::string(*probe));
   if (node_ == nullptr) return;
   node_->receive(bytes);
@@ -260,7 +260,9 @@ void Machine::wake_within(Duration delay) {
 void Machine::turn() {
   in_turn_ = true;
   timers_.set_now(membership_clock());
-  for (const auto& input : std::exchange(inputs_, {})) input();
+  taken_inputs_.swap(inputs_);
+  for (const auto& input : taken_inputs_) input();
+  taken_inputs_.clear();
   timers_.fire_due();
   if (node_) node_->turn(clock());
   in_turn_ = false;
@@ -275,8 +277,8 @@ void Machine::transmit() {
     const bool is_datagram = outgoing.is_datagram;
     if (!is_datagram && cluster_.packet_observer_) cluster_.packet_observer_(id_, to);
     const std::size_t size = outgoing.bytes.size();
-    auto arrive = [&peer = cluster_.machine(to), outgoing = std::move(outgoing)] {
-      peer.receive(outgoing.is_datagram, outgoing.bytes);
+    auto arrive = [&peer = cluster_.machine(to), outgoing = std::move(outgoing)]() mutable {
+      peer.receive(outgoing.is_datagram, std::move(outgoing.bytes));
     };
     if (is_datagram) {
       cluster_.network().carry(id_, to, std::move(arrive));

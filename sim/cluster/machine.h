@@ -42,7 +42,7 @@ class Machine {
 
   Instant clock() const;
   Instant membership_clock() const;
-  void receive(bool is_datagram, const std::string& bytes);
+  void receive(bool is_datagram, std::string bytes);
   void enqueue(std::function<void()> input);
   void wake_soon();
   void wake_within(Duration delay);
@@ -61,7 +61,7 @@ class Machine {
   bool lapsed_ = false;               // Paused before its turn last checked the lease, and not after.
   std::function<void()> after_turn_;  // A crash that was called for during the turn.
   Duration wake_at_ = Duration::max();
-  std::vector<std::function<void()>> inputs_;
+  std::vector<std::function<void()>> inputs_, taken_inputs_;
   std::vector<Outgoing> outbox_;
   std::vector<Outgoing> will_;  // The obituary, for each coordinator.
   absl::flat_hash_map<NodeId, Duration> connected_until_;

@@ -9,6 +9,7 @@
 #include <atomic>
 #include <csignal>
 #include <cstdio>
+#include <cstdlib>
 #include <cstring>
 #include <map>
 #include <span>
@@ -69,8 +70,7 @@ class Scoreboard {
       if (branches[i]->count != 0) board.branch(i) += std::exchange(branches[i]->count, 0);
     }
   }
-  std::fflush(stdout);
-  _exit(0);
+  std::exit(0);  // A build that takes a profile writes it now.
 }
 
 }  // namespace

@@ -1,0 +1,31 @@
+# What a campaign costs
+
+**The problem.** A change to the core should be followed by three million schedules and every plant. That took 13 core-hours and more, and the plants left 5 GB, so it was put off. We aimed to make both several times cheaper, with the same schedules and checks.
+
+## Schedules: 1.5 times, which misses the aim
+
+The profile is flat. About half of the time is heartbeats and coordinators' ticks, which are part of each schedule, and no function has over a tenth.
+
+| Change | Gain |
+|---|---|
+| Free lists in place of `malloc`; fewer copies of datagrams; a joiner no longer looks up all 4,080 numbers | 1.16 times, in one run at -O1 |
+| And link-time optimization, for this processor and by a profile (`make vpsim-tuned`) | See below. The build takes 64 core-minutes against 40 |
+
+Processor milliseconds for each schedule, over 3,000 of each workload on 32 idle cores. The builds alternated, three times each. Every count of a rare branch was the same in both.
+
+| | Plain | Job control | Subreapers | A sick node | Churn |
+|---|---|---|---|---|---|
+| 211d9b64 | 13.8 to 15.4 | 13.1 to 15.8 | 12.8 to 15.7 | 13.9 to 15.9 | 41 to 47 |
+| Now | 8.3 to 9.8 | 8.4 to 10.1 | 8.4 to 10.1 | 9.3 to 10.9 | 30 to 35 |
+
+So `make sim-campaign RUNS=600000` is 12 core-hours, or 23 minutes on 32 cores after 3 of building. Churn is nearly half of that.
+
+Slower heartbeats in the calm parts might save a third, but make other schedules. Sets of 64 nodes in place of 4,080 would not be the code that ships. Neither was tried.
+
+## Plants
+
+Most of the cost was the control, in which the sound simulator ran 250,000 schedules: about 85 core-minutes. No plant needs over 500. It now runs each search that caught a plant, at least as far as the catch.
+Searches also go on from where they had stopped, the one that last caught a plant comes first, and a planted program is stripped, and removed when it has been caught.
+
+One plant, `adopted-by-two`, was not caught by its scenario, nor by over a thousand schedules of each workload. An ending parent keeps its claim until it has passed a lost child on, so `late-subreaper` does not reach that check.
+`late-offer` does, with a third subreaper.
