@@ -128,7 +128,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void send_later(const Message& message) {
     if (!is_closed_ && !is_overfull()) append_frame(unsent_, message);
   }
-  void flush();  // Writes at once as much as the socket will take.
+  void flush();                                         // Writes at once as much as the socket will take.
+  int descriptor() { return socket_.native_handle(); }  // To poll.
   void flush_if_due() {
     if (will_flush_) flush();
   }

@@ -586,6 +586,7 @@ struct Wait {
   struct Answer {
     std::optional<Error> error;
     std::optional<Waited> child;  // With neither, a State comes when it is worth asking again.
+    bool was_last = false;        // The process has no child left.
   };
   Key process = 0;
   WaitFor what;

@@ -293,7 +293,10 @@ Task handle(Syscall& call) {
   if (std::ranges::count(changes_of_rights, call.number()) != 0)
     call.process.services().regulars->dismiss(call.tracee.tid());
   const bool is_at_entry = call.tracee.last_stop().kind == Stop::Kind::call_boundary;
-  return is_at_entry && is_light_call(call.entry) ? handle_and_run(call) : choose_handler(call);
+  const bool tries_lock = call.number() == SYS_fcntl && call.int_arg(1) == F_SETLK;
+  if (tries_lock && call.was_asked()) return lock_at_once(call);
+  return is_at_entry && (tries_lock || is_light_call(call.entry)) ? handle_and_run(call)
+                                                                  : choose_handler(call);
 }
 
 }  // namespace vproc::native::calls

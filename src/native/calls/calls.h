@@ -200,6 +200,7 @@ Task resume_in_kernel(Syscall& call);
 Task map_shared_file(Syscall& call);
 Task flock(Syscall& call);
 bool is_record_lock(const Syscall& call);
+Task lock_at_once(Syscall& call);  // For an F_SETLK that was asked.
 Task lock_record(Syscall& call);
 
 // distant.cc

@@ -20,7 +20,6 @@ using Aim = Sought::Aim;
 constexpr Duration release_patience = 2s, database_patience = 20s;
 constexpr std::size_t most_refused_databases = 16;
 constexpr int most_trips_to_map = 3;
-constexpr off_t sqlite_first_lock = 0x4000'0000;
 constexpr std::string_view sqlite_memory_suffix = "-shm";
 
 std::shared_ptr<Proxy> file_proxy_in(const Syscall& call) {
@@ -174,14 +173,10 @@ bool may_have_lock(const Syscall& call) {
          procfs::read(tid, fmt::format("fdinfo/{}", call.int_arg(0))).find("\nlock:") != std::string::npos;
 }
 
-// On another thread, if it may wait for a file server. The file is opened anew, for NFS to look again.
+// On another thread, if it may wait for a file server.
 Task find_write_ahead_log(Syscall& call, const std::string& lane, bool& has_one) {
-  const auto look = [link = procfs::path(call.tracee.tid(), fmt::format("fd/{}", call.int_arg(0)))] {
-    constexpr std::size_t read_version_at = 19;
-    const RealFd file(::open(link.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-    std::string header(read_version_at + 1, '\0');
-    return OrErrno<bool>(pread(file.get(), header.data(), header.size(), 0) == std::ssize(header) &&
-                         header.starts_with("SQLite format 3") && header[read_version_at] == 2);
+  const auto look = [tid = call.tracee.tid(), fd = call.int_arg(0)] {
+    return OrErrno<bool>(has_write_ahead_log(tid, fd));
   };
   const auto verdict =
       call.process.services().shared_paths()->verdict_behind(call.tracee.tid(), call.int_arg(0));
@@ -404,6 +399,24 @@ Task flock(Syscall& call) {
 
 bool is_record_lock(const Syscall& call) {
   return std::ranges::count(record_lock_commands, call.int_arg(1)) != 0;
+}
+
+Task lock_at_once(Syscall& call) {
+  using Verdict = PlainLocks::Verdict;
+  const Services& services = call.process.services();
+  const pid_t tid = call.tracee.tid();
+  Verdict verdict = Verdict::needs_trap;
+  if (services.shared_paths() == nullptr) {
+    const auto file = procfs::inode_behind(tid, call.int_arg(0));
+    if (file && file->type == S_IFREG && !services.unlisted_locks.may_hide(*file, " POSIX "))
+      verdict = Verdict::goes_on;
+  } else if (const auto lock = call.tracee.load<struct flock>(call.arg(2))) {
+    services.shared_paths()->begin_epoch();
+    verdict = services.plain_locks->judge(tid, call.int_arg(0), *lock);
+  }
+  if (verdict == Verdict::needs_trap) call.restart_trapped();
+  if (verdict == Verdict::is_refused) call.fail(EAGAIN);
+  co_return;
 }
 
 Task lock_record(Syscall& call) {

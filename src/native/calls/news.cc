@@ -83,7 +83,11 @@ Task follow_lock(Syscall& call) {
   const auto verdict = services.shared_paths()->verdict_behind(call.tracee.tid(), call.int_arg(0));
   const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
   if (call.result() != 0 || !file || file->type != S_IFREG) co_return;
-  if (verdict && verdict->coherence == mounts::Coherence::local) co_return;
+  if (verdict && verdict->coherence == mounts::Coherence::local) {
+    if (services.unseen_looks.are_mounts_exact() && !services.unlisted_locks.may_hide(*file, " POSIX "))
+      services.plain_locks->add_device(file->device);
+    co_return;
+  }
   services.locked_shared_files.insert(*file);
   const Traits& traits = call.process.traits;
   if (traits.filters.closes || traits.has_own_filter) co_return;

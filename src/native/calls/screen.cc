@@ -266,6 +266,14 @@ bool maps_at_once(files::SharedPaths& shared, pid_t tid, const Registers& call) 
   return verdict && !verdict->keeps_pages;
 }
 
+bool locks_at_once(PlainLocks& locks, files::SharedPaths& shared, pid_t tid, const Registers& call) {
+  shared.begin_epoch();
+  struct flock lock {};
+  return call.int_arg(1) == F_SETLK &&
+         read_memory(tid, call.arg(2), {reinterpret_cast<char*>(&lock), sizeof lock}) &&
+         locks.judge(tid, call.int_arg(0), lock) == PlainLocks::Verdict::goes_on;
+}
+
 // For a call that was asked, and needed nothing. Only the loop notices a look in the machine's /proc.
 void offer_listener(const Syscall& call) {
   Services& services = call.process.services();
@@ -273,10 +281,11 @@ void offer_listener(const Syscall& call) {
   services.regulars->admit(call.tracee.tid(), call.self.key());
   services.tracer().listeners().offer_to_lend(
       call.tracee.last_stop().question,
-      [regulars = services.regulars, shared = services.shared_paths(), memo = files::WalkMemo()](
-          pid_t tid, const Registers& asked) mutable {
+      [regulars = services.regulars, shared = services.shared_paths(), locks = services.plain_locks,
+       memo = files::WalkMemo()](pid_t tid, const Registers& asked) mutable {
         switch (asked.call()) {
           case SYS_mmap: return maps_at_once(*shared, tid, asked);
+          case SYS_fcntl: return locks_at_once(*locks, *shared, tid, asked);
           case SYS_getcwd: return has_true_directory(*shared, tid);
           default: return passes_at_once(*regulars, *shared, memo, tid, asked);
         }

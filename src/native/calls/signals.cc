@@ -182,13 +182,20 @@ Task signalfd(Syscall& call) {
 
 // The next signal waits until the old mask is back, or it would look blocked.
 Task sigreturn(Syscall& call) {
+  if (call.was_asked()) {
+    const OwnAnswers& own = call.process.traits.own_answers;
+    if (!call.process.accounts.fast_timers.empty() || (own.has_signalled && !own.has_tried_restorer))
+      co_return call.restart_trapped();
+    call.thread.is_leaving_handler = true;
+    co_return;
+  }
   co_await ease_timers(call);
   if (call.is_answered()) co_return;
   divert_restorer(call);
   call.keep_registers();
   co_await call.run();
   note_late_ticks(call);
-  if (call.process.signals().state().thread == call.thread.id) call.process.signals().on_handler_returned();
+  call.process.signals().on_handler_returned(call.thread);
 }
 
 }  // namespace vproc::native::calls

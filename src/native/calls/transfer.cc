@@ -450,9 +450,10 @@ bool was_only_asking(const Process& process, const Tracee& tracee, const Registe
   const long number = registers.call();
   if (registers.result() != restart_if_asked) return false;
   if (std::ranges::count(identity_questions, number) != 0 || number == SYS_lseek ||
-      number == SYS_rt_sigaction || number == SYS_set_tid_address)
+      number == SYS_rt_sigaction || number == SYS_set_tid_address || number == SYS_rt_sigreturn)
     return true;
   if (number == SYS_wait4) return (registers.int_arg(2) & WNOHANG) != 0;
+  if (number == SYS_fcntl) return registers.int_arg(1) == F_SETLK;
   if (std::ranges::count(stream_questions, number) == 0) return false;
 
   const auto inode = procfs::inode_behind(tracee.tid(), registers.int_arg(0));

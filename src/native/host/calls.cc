@@ -131,7 +131,9 @@ bridge::Wait::Answer StandIn::act(const bridge::Wait& wait) {
   awaits_child_ |= !found && found.error() == Error::unavailable;
   if (!found) return {found.error()};
   awaits_child_ |= !*found;
-  return {std::nullopt, *found};
+  if (!*found) return {};
+  const auto next = self_->wait({.peek = true});
+  return {std::nullopt, *found, !next && next.error() == Error::no_children};
 }
 
 bridge::WhichEnded::Answer StandIn::act(const bridge::WhichEnded& question) {

@@ -324,6 +324,7 @@ SpawnRequest Startup::prepare_request() {
   process_.traits.watched = request.traps.watched;
   request.traps.lets_looks_by = !request.traps.looks && !request.traps.opens_for_reading &&
                                 !request.traps.devices && services.unseen_looks.allow();
+  request.traps.asks_locks = services.unseen_looks.are_mounts_exact();
   process_.traits.looks = request.traps.lets_looks_by ? LookState::unseen : LookState::seen;
   process_.traits.filters = {.count = furnishing_.has_value()};  // A bare one is beneath its main one.
   process_.traits.uses_signalfd = !blueprint_->descriptors.event_files<SignalReader>().empty();

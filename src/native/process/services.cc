@@ -240,6 +240,7 @@ void Services::turn_soon() {
 void Services::turn() {
   timers.set_now(std::chrono::steady_clock::now());
   unseen_looks.review();
+  if (!unseen_looks.are_mounts_exact()) plain_locks->clear();
   if (proxies.has_folders() || proxies.may_have_guessed_wrong()) regulars->dismiss_all();
   if (tracer_) tracer_->dispatch();
   timers.fire_due();
@@ -250,6 +251,7 @@ void Services::turn() {
   agent.channel().flush_if_due();
   will_turn_ = false;
   if (!runnable_.empty() || (tracer_ && tracer_->has_news())) turn_soon();
+  if (tracer_ && !will_turn_) tracer_->await_expected(agent.channel().descriptor());
   set_alarm();
 }
 

@@ -20,6 +20,7 @@
 #include "native/process/own_terminals.h"
 #include "native/process/pid_files.h"
 #include "native/process/pipes_in_doubt.h"
+#include "native/process/plain_locks.h"
 #include "native/process/proxies.h"
 #include "native/process/pumps.h"
 #include "native/process/regulars.h"
@@ -87,6 +88,7 @@ struct Services {
   std::map<procfs::Inode, std::optional<Instant>> lent_locks;
   std::set<procfs::Inode> once_locked;          // By flock, or by an open file's record lock.
   std::set<procfs::Inode> locked_shared_files;  // By a program, at any time.
+  const std::shared_ptr<PlainLocks> plain_locks = std::make_shared<PlainLocks>();
   std::set<procfs::Inode> far_logs;  // Kept elsewhere, though a program here has been left a real descriptor.
   std::set<procfs::Inode>
       given_to_strangers;  // Through a socket. We cannot see whether they still have them.

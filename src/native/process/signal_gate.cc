@@ -119,6 +119,8 @@ void SignalGate::deliver() {
     // A signal waits while one of its number is pending, lest they merge. SIGCHLDs may, as in Linux.
     if (!must_wait(status)) next = self.take_signal_in(~status.pending_for_process | bit_of(SIGCHLD));
     if (!next) {
+      const Thread* handler = process_.find_thread(state_.thread);
+      if (handler != nullptr && handler->is_leaving_handler && !handler->is_caught()) handler->hold();
       const Duration waited = process_.services().timers.now() - since_;
       return process_.wake_within(std::clamp<Duration>(waited / 2, 1ms, longest_poll));
     }
@@ -365,8 +367,8 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
   return Fate::dropped;
 }
 
-void SignalGate::on_handler_returned() {
-  if (state_.depth > 0) --state_.depth;
+void SignalGate::on_handler_returned(const Thread& thread) {
+  if (state_.depth > 0 && state_.thread == thread.id) --state_.depth;
 }
 
 void SignalGate::on_taken(siginfo_t& info) {

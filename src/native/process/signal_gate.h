@@ -50,7 +50,7 @@ class SignalGate {
 
   enum class Fate : std::uint8_t { dropped, handled, left_to_kernel, made_sigstop };
   Fate on_delivery(Thread& thread, int signal);
-  void on_handler_returned();
+  void on_handler_returned(const Thread& thread);
   void on_taken(siginfo_t& info);  // By sigwait.
   void on_taken(signalfd_siginfo& read);
   // It is about to be ignored. The kernel discards the one that it has, and we the rest.

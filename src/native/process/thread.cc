@@ -142,6 +142,7 @@ void Thread::forget_call() {
 
 void Thread::handle(const Stop& stop) {
   if (birth) complete_birth();
+  if (std::exchange(is_leaving_handler, false)) process_.signals().on_handler_returned(*this);
   if (own_mask_ && stop.kind != Stop::Kind::executed) tracee.set_blocked(*own_mask_);
   own_mask_.reset();
   const bool is_final = stop.kind != Stop::Kind::call_boundary && std::exchange(has_final_result, false);

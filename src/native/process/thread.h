@@ -74,7 +74,8 @@ class Thread {
   // From its call of execve to its next stop. Many kernels close the descriptors that do not survive under a
   // lock which a look at the process needs too, and a close may wait for a file server.
   bool may_be_executing = false;
-  bool may_be_opening = false;  // A file on NFS: from the trap of that call to the trap of its next.
+  bool is_leaving_handler = false;  // From an rt_sigreturn that it has only asked about, to its next stop.
+  bool may_be_opening = false;      // A file on NFS: from the trap of that call to the trap of its next.
   // The new program is there, but the process's traits are still the old one's.
   bool has_just_executed() const { return unhandled_ && unhandled_->kind == Stop::Kind::executed; }
   bool is_wound_back() const { return unanswered || wants_trap; }
@@ -95,7 +96,8 @@ class Thread {
   std::optional<Birth> birth;
   // From a set_tid_address that the kernel has yet to see. That matters only once another shares its memory.
   std::optional<Address> word_to_clear;
-  std::optional<TriedLock> claimed_lock;  // While its call is in the kernel.
+  std::optional<procfs::Inode> unchecked_database;  // See calls::lock_at_once.
+  std::optional<TriedLock> claimed_lock;            // While its call is in the kernel.
   bool has_final_result = false;  // If its call has done only a part, so would Linux. It is about to park.
 
  private:

@@ -20,6 +20,7 @@ class UnseenLooks {
 
   bool allow();   // For a program that is about to start. False if its looks must be seen.
   void review();  // At each turn, and so before any program gets news.
+  bool are_mounts_exact() const { return !are_forbidden_; }
   void forbid();  // From now on.
   // For a program that has run lately. Its open of a FIFO may have to be made on another machine.
   void look_for_wait_at_fifo(Process& process);

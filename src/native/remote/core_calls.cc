@@ -55,6 +55,7 @@ Result<Vproc*> RemoteVproc::fork(std::unique_ptr<Pproc> child, const ForkOptions
   process_->seats.give(*born.process_, answer.place, !options.as_sibling);
   born.wake();
   fruitless_wait_.reset();
+  is_childless_ = false;
   return &born;
 }
 
@@ -91,12 +92,14 @@ void RemoteVproc::set_subreaper(bool is_subreaper) {
 void RemoteVproc::set_user(const UserIds& user) { tell(bridge::SetUser{key_, user}); }
 
 Result<std::optional<Waited>> RemoteVproc::wait(const WaitFor& what) {
+  if (is_childless_) return fail(Error::no_children);
   std::string question = encode(what);
   if (fruitless_wait_ == question) return std::nullopt;
   const auto answer = ask(bridge::Wait{key_, what});
   if (answer.error) return fail(*answer.error);
   if (answer.child) services_.outflow.forget_pipes_allowances();
   fruitless_wait_ = answer.child ? std::nullopt : std::optional(std::move(question));
+  is_childless_ = answer.was_last;
   return answer.child;
 }
 

@@ -74,6 +74,7 @@ void RemoteVproc::on(bridge::State state) {
   wants_look_ |= state.wants_look;
   if (state.wants_weight) send_weight();
   fruitless_wait_.reset();
+  is_childless_ = false;
   may_have_news_of_children_ = true;
   awaits_state_ = false;
   wake();

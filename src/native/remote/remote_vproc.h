@@ -153,7 +153,8 @@ class RemoteVproc final : public Vproc {
   bool wants_look_ = true;
   bool may_have_news_of_children_ = true;
   mutable std::optional<bridge::Identify::Answer> identity_;  // For one step: others can change it.
-  std::optional<std::string> fruitless_wait_;                 // Encoded. It stays so until the next State.
+  bool is_childless_ = false;                  // Known from its last wait, until the next State.
+  std::optional<std::string> fruitless_wait_;  // Encoded. It stays so until the next State.
 
   // What the Process has been told.
   std::optional<std::uint64_t> frozen_for_;

@@ -40,14 +40,18 @@ constexpr scmp_arg_cmp has_no_pass{5, SCMP_CMP_NE, free_pass, 0};
 
 void trap_processes(Rules& rules) {
   rules.ask(identity_questions);
-  rules.trap({SYS_getppid,         SYS_getpgrp,      SYS_getpgid,         SYS_setpgid,       SYS_getsid,
-              SYS_setsid,          SYS_fork,         SYS_vfork,           SYS_clone,         SYS_waitid,
-              SYS_times,           SYS_kill,         SYS_tkill,           SYS_tgkill,        SYS_rt_sigreturn,
-              SYS_rt_sigtimedwait, SYS_getpriority,  SYS_ioprio_get,      SYS_ioprio_set,    SYS_nanosleep,
-              SYS_alarm,           SYS_timer_create, SYS_timer_settime,   SYS_timer_gettime, SYS_timer_delete,
-              SYS_getitimer,       SYS_ptrace,       SYS_timer_getoverrun});
+  rules.trap({SYS_getppid,       SYS_getpgrp,       SYS_getpgid,
+              SYS_setpgid,       SYS_getsid,        SYS_setsid,
+              SYS_fork,          SYS_vfork,         SYS_clone,
+              SYS_waitid,        SYS_times,         SYS_kill,
+              SYS_tkill,         SYS_tgkill,        SYS_rt_sigtimedwait,
+              SYS_getpriority,   SYS_ioprio_get,    SYS_ioprio_set,
+              SYS_nanosleep,     SYS_alarm,         SYS_timer_create,
+              SYS_timer_settime, SYS_timer_gettime, SYS_timer_delete,
+              SYS_getitimer,     SYS_ptrace,        SYS_timer_getoverrun});
   rules.trap({SYS_mount, SYS_move_mount, SYS_umount2});
   rules.ask(std::array{SYS_set_tid_address}, {has_no_pass});
+  rules.ask(std::array{SYS_rt_sigreturn});
   rules.ask(std::array{SYS_wait4}, {{2, SCMP_CMP_MASKED_EQ, WNOHANG, WNOHANG}});
   rules.trap({SYS_wait4}, {{2, SCMP_CMP_MASKED_EQ, WNOHANG, 0}});
   rules.trap({SYS_getrusage, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo, SYS_setpriority, SYS_setitimer},
@@ -263,6 +267,7 @@ std::vector<sock_filter> compile(const Traps& traps) {
   trap_distant(rules, traps.distant);
   if (traps.is_added) return rules.compile();
   trap_processes(rules);
+  if (traps.asks_locks) rules.ask(std::array{SYS_fcntl}, {int_is(1, F_SETLK)});
   trap_locks(rules);
   trap_advice(rules);
   trap_pins(rules);

@@ -211,20 +211,25 @@ void Listeners::watch_loans() {
 void Listeners::answer(const Question& question, std::optional<long> result, bool expects_another) {
   respond(*question.listener, question.id, result, expects_another);
   if (!expects_another || std::ranges::count(expected_, question.listener) != 0) return;
-  if (expected_.empty()) boost::asio::post(loop_, lifetime_.guard([this] { await_expected(); }));
   expected_.push_back(question.listener);
 }
 
-void Listeners::await_expected() {
+void Listeners::await_expected(std::array<int, 2> others) {
+  if (!expected_.empty())
+    boost::asio::post(loop_, lifetime_.guard([this, others] { poll_expected(others); }));
+}
+
+void Listeners::poll_expected(std::array<int, 2> others) {
   auto listeners = std::exchange(expected_, {});
   std::erase_if(listeners, [](const auto& listener) { return listener->loan != nullptr; });
   if (listeners.empty()) return;
   std::vector<pollfd> states;
-  states.reserve(listeners.size());
+  states.reserve(listeners.size() + others.size());
   for (const auto& listener : listeners) states.push_back({.fd = listener->fd.get(), .events = POLLIN});
+  for (const int other : others) states.push_back({.fd = other, .events = POLLIN});
   const timespec patience{.tv_nsec = quick.count()};
   ppoll(states.data(), states.size(), &patience, nullptr);
-  for (std::size_t i = 0; i < states.size(); ++i) {
+  for (std::size_t i = 0; i < listeners.size(); ++i) {
     if ((states[i].revents & POLLIN) != 0) hear(listeners[i]);
   }
 }

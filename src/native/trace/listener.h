@@ -11,6 +11,7 @@
 // took.
 #pragma once
 
+#include <array>
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <functional>
@@ -47,6 +48,8 @@ class Listeners {
   void add(RealFd listener);
   // Without a result, the kernel runs the call.
   void answer(const Question& question, std::optional<long> result, bool expects_another);
+  // After a turn that has left no work. The wait also ends when any of `others` can be read.
+  void await_expected(std::array<int, 2> others);
   // Whether the call may go on. It is called on another thread, and may block.
   using Filter = std::function<bool(pid_t tid, const Registers& call)>;
   // Counts a question that `filter` would have let go on. After enough of them, the listener is lent.
@@ -56,7 +59,7 @@ class Listeners {
   struct Mail;
   void listen(const std::shared_ptr<Listener>& listener);
   void hear(const std::shared_ptr<Listener>& listener);
-  void await_expected();
+  void poll_expected(std::array<int, 2> others);
   void take_back(const std::shared_ptr<Listener>& listener);
   void watch_loans();
 

@@ -23,7 +23,9 @@ Address head_of(const Tracee& tracee) {
 RobustList::RobustList(const Tracee& tracee, std::uint32_t id) : tracee_(tracee), id_(id) {
   const Address head = head_of(tracee);
   if (head == 0) return;
-  const long word_offset = tracee.load<long>(head + offsetof(robust_list_head, futex_offset)).value_or(0);
+  const robust_list_head start = tracee.load<robust_list_head>(head).value_or(robust_list_head{});
+  if (std::bit_cast<Address>(start.list.next) == head && start.list_op_pending == nullptr) return;
+  const long word_offset = start.futex_offset;
   follow(head + offsetof(robust_list_head, list_op_pending), word_offset);
   Address link = head;
   std::set<Address> visited;  // A program's list may run in a circle that misses its head.

@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::size_t most_extended_state = 16 << 10;
 // A thread that computes between its calls is better off on a processor of its own.
-constexpr unsigned quick_questions_to_share = 8;
+constexpr unsigned quick_questions_to_share = 1;
 
 iovec remote(Address at, std::size_t size) { return {reinterpret_cast<void*>(at), size}; }
 
@@ -49,6 +49,7 @@ Tracee::Tracee(Tracer& tracer, const ThreadGroup& group, pid_t tid, std::functio
 Tracee::~Tracee() { tracer_.remove(*this); }
 
 void Tracee::resume(int signal) const {
+  answered_at_ = std::chrono::steady_clock::now();
   is_interrupted_ = false;
   ptrace(PTRACE_CONT, target(), nullptr, static_cast<long>(signal));
 }

@@ -133,7 +133,7 @@ class Tracee {
   std::function<void(const Stop&)> on_stop_;
   Stop last_stop_;
   Rendezvous stopped_;
-  Instant answered_at_;
+  mutable Instant answered_at_;  // Or resumed.
   bool is_exiting_ = false;
   bool is_reaped_ = false;
   bool is_replaced_ = false;  // By an exec that has yet to be reported.

@@ -117,7 +117,7 @@ void Tracer::dispatch() {
     const pid_t tid = stops_.front().first;
     const Stop stop = std::move(stops_.front().second);
     stops_.pop_front();
-    if (stop.kind == Stop::Kind::ended || stop.kind == Stop::Kind::executed) page_map_.forget();
+    if (stop.kind == Stop::Kind::ended || stop.kind == Stop::Kind::executed) page_map_.forget(tid);
     if (const auto known = tracees_.find(tid); known != tracees_.end()) {
       Strand* strand = &known->second->strand();
       strand->run([=, this] { report(tid, strand, stop); });

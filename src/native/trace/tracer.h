@@ -26,6 +26,7 @@ class Tracer {
   void dispatch();
   PageMap& page_map() { return page_map_; }
   Listeners& listeners() { return listeners_; }
+  void await_expected(int daemon) { listeners_.await_expected({children_changed_.native_handle(), daemon}); }
 
   // Held while a clone is under way, because its child may stop before its parent names it. A child that is
   // never named, as its parent was killed, is killed too.
