@@ -452,6 +452,7 @@ bool was_only_asking(const Process& process, const Tracee& tracee, const Registe
   if (std::ranges::count(identity_questions, number) != 0 || number == SYS_lseek ||
       number == SYS_rt_sigaction || number == SYS_set_tid_address || number == SYS_rt_sigreturn)
     return true;
+  if (std::ranges::count(polling_questions, number) != 0) return true;  // Their own waits never end so.
   if (number == SYS_wait4) return (registers.int_arg(2) & WNOHANG) != 0;
   if (number == SYS_fcntl) return registers.int_arg(1) == F_SETLK;
   if (std::ranges::count(stream_questions, number) == 0) return false;

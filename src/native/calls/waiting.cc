@@ -90,7 +90,7 @@ class Watches {
     if (!pollers_.insert(poller).second) return;
     const std::string info = procfs::read(call_.tracee.tid(), fmt::format("fdinfo/{}", poller));
     for (const std::string_view line : procfs::split(info, '\n')) {
-      if (line.starts_with("tfd:"))
+      if (line.starts_with("tfd:") && !is_real_socket(line))
         add(static_cast<int>(procfs::field(line, "tfd:")), procfs::field(line, "events:", 16));
     }
   }
@@ -167,6 +167,15 @@ class Watches {
     watches_.push_back(std::move(watch));
   }
 
+  // A server has many, and each look in /proc would cost as much as the whole call.
+  bool is_real_socket(std::string_view target) const {
+    Services& services = call_.process.services();
+    static const auto any_socket = procfs::inode_behind(procfs::self, services.agent.channel().descriptor());
+    const procfs::Inode inode{procfs::field(target, "sdev:", 16), procfs::field(target, "ino:", 16),
+                              S_IFSOCK};
+    return any_socket && inode.device == any_socket->device && services.proxies.find(inode) == nullptr;
+  }
+
   bool is_poller(int fd, const procfs::Inode& inode) const {
     return inode.type != S_IFIFO && inode.type != S_IFSOCK &&
            procfs::read_link(call_.tracee.tid(), fmt::format("fd/{}", fd)) == "anon_inode:[eventpoll]";
@@ -233,10 +242,12 @@ Task semtimedop(Syscall& call) {
 
 // The kernel still does the waiting, on proxies that we keep as ready as their streams.
 Task poll(Syscall& call) {
+  if (call.was_asked() && call.thread.progress.resumes_before != 0) co_return call.restart_trapped();
   const bool is_resumed = shorten_poll(call);
   Watches watches(call);
   if (call.process.traits.traps != TrapLevel::processes) watch_all(call, watches);
   if (watches.empty() && !is_resumed) co_return;
+  if (call.was_asked()) co_return call.restart_trapped();
   while (!watches.can_show()) co_await call.changed();
   // Event loops register the other direction only to hear of a hang-up.
   if (watches.turned_socket != nullptr && std::ranges::count(timed_waits, call.number()) == 0)

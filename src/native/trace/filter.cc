@@ -156,8 +156,8 @@ void trap_watched(Rules& rules, const Watched& watched) {
 }
 
 void trap_streams(Rules& rules) {
-  rules.trap({SYS_sendfile, SYS_splice, SYS_tee, SYS_vmsplice, SYS_poll, SYS_ppoll, SYS_select, SYS_pselect6,
-              SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2});
+  rules.trap({SYS_sendfile, SYS_splice, SYS_tee, SYS_vmsplice});
+  rules.ask(polling_questions);
   rules.trap({SYS_io_submit}, {has_no_pass});
   for (const int request : {FIONREAD, FIOASYNC, FIONBIO}) rules.trap({SYS_ioctl}, {int_is(1, request)});
   for (const int command : {F_GETFL, F_SETFL, F_SETPIPE_SZ}) rules.trap({SYS_fcntl}, {int_is(1, command)});
@@ -275,8 +275,8 @@ std::vector<sock_filter> compile(const Traps& traps) {
   for (const int clock : {CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID}) {
     if (traps.cpu_clocks) rules.trap({SYS_clock_gettime}, {int_is(0, clock)});
   }
-  rules.trap({SYS_poll}, {is_set(2)});  // For its timeout.
-  for (const int call : timed_waits) rules.trap({call}, {is_set(timeout_argument)});
+  rules.ask(std::array{SYS_poll}, {is_set(2)});        // For its timeout.
+  rules.ask(timed_waits, {is_set(timeout_argument)});  // But semtimedop is always trapped.
   if (traps.opens_for_reading && !traps.making)
     rules.trap({SYS_open, SYS_openat, SYS_openat2}, {has_no_pass});
   if (traps.opens_for_writing && !traps.making) trap_opens_for_writing(rules);

@@ -37,6 +37,8 @@ inline constexpr int timeout_argument = 3;
 
 // The commonest trapped calls. With a listener they are *asked* of the agent, and need no ptrace stop.
 inline constexpr std::array identity_questions{SYS_getpid, SYS_gettid};
+inline constexpr std::array polling_questions{SYS_poll,       SYS_ppoll,       SYS_select,      SYS_pselect6,
+                                              SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2};
 inline constexpr std::array stream_questions{SYS_read, SYS_readv, SYS_write, SYS_writev, SYS_lseek};
 
 // They make or look for something that may be the machine's own.
