@@ -31,6 +31,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
       zygote(agent),
       files_(files),
       alarm_(agent.loop()) {
+  Tracer::block_sigchld();
   directory.jobs_boot_time = agent.job().clock.zero;
   directory.translate_link = std::bind_front(&Proxies::translate_link, &proxies);
   directory.on_link_to_stream = std::bind_front(&Services::expect_proxy, this);

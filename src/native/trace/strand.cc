@@ -1,35 +1,16 @@
 #include "native/trace/strand.h"
 
 #include <sys/mman.h>
+#include <ucontext.h>
 #ifdef __SANITIZE_ADDRESS__
 #include <sanitizer/common_interface_defs.h>
 #endif
 
-#include <array>
 #include <atomic>
 #include <semaphore>
 
 #include "base/invariant.h"
 #include "native/trace/registers.h"
-
-// Unlike swapcontext, this leaves the thread's signal mask alone, and so makes no system call.
-asm(R"(
-  .pushsection .text
-  .globl vproc_switch_stacks
-  .type vproc_switch_stacks, @function
-vproc_switch_stacks:
-  .irp register, rbp, rbx, r12, r13, r14, r15
-  push %\register
-  .endr
-  mov %rsp, (%rdi)
-  mov %rsi, %rsp
-  .irp register, r15, r14, r13, r12, rbx, rbp
-  pop %\register
-  .endr
-  ret
-  .popsection
-)");
-extern "C" void vproc_switch_stacks(void** saved, void* next);
 
 namespace vproc::native {
 namespace {
@@ -75,7 +56,9 @@ class Strand::Fiber {
                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0)) {
     if (stack_ == MAP_FAILED) throw std::bad_alloc();
     mprotect(stack_, page_size, PROT_NONE);
-    inside_ = new (static_cast<char*>(stack_) + stack_size - sizeof(FirstFrame)) FirstFrame;
+    getcontext(&inside_);
+    inside_.uc_stack = {.ss_sp = stack_, .ss_size = stack_size};
+    makecontext(&inside_, serve, 0);
   }
   Fiber(const Fiber&) = delete;
   ~Fiber() { munmap(stack_, stack_size); }
@@ -84,13 +67,13 @@ class Strand::Fiber {
     entered = this;
     void* saved = nullptr;
     before_switch(&saved, {stack_, stack_size});
-    vproc_switch_stacks(&outside_, inside_);
+    swapcontext(&outside_, &inside_);
     after_switch(saved);
   }
   void leave() {
     void* saved = nullptr;
     before_switch(&saved, outside_stack_);
-    vproc_switch_stacks(&inside_, outside_);
+    swapcontext(&inside_, &outside_);
     outside_stack_ = after_switch(saved);
   }
 
@@ -99,12 +82,6 @@ class Strand::Fiber {
  private:
   static constexpr std::size_t stack_size = 8 << 20;
   static inline Fiber* entered = nullptr;
-
-  struct FirstFrame {  // As a switch leaves one.
-    std::array<Address, 6> registers{};
-    void (*goes_on_at)() = serve;
-    Address its_caller = 0;
-  };
 
   static void serve() {
     entered->outside_stack_ = after_switch(nullptr);
@@ -116,7 +93,7 @@ class Strand::Fiber {
 
   void* stack_;
   StackBounds outside_stack_;
-  void *inside_ = nullptr, *outside_ = nullptr;  // Stack pointers.
+  ucontext_t inside_{}, outside_{};
 };
 
 struct Strand::Call {

@@ -20,10 +20,7 @@ void pass_on_sigchld(int) {
 }
 
 int read_sigchld_from_descriptor() {
-  sigset_t sigchld;
-  sigemptyset(&sigchld);
-  sigaddset(&sigchld, SIGCHLD);
-  pthread_sigmask(SIG_BLOCK, &sigchld, nullptr);
+  const sigset_t sigchld = Tracer::block_sigchld();
   tracing_thread = gettid();
   struct sigaction action {};
   action.sa_handler = pass_on_sigchld;
@@ -78,6 +75,14 @@ Tracer::Tracer(boost::asio::io_context& io, std::function<void()> on_ready)
         on_ready_();
       }) {
   await_children();
+}
+
+sigset_t Tracer::block_sigchld() {
+  sigset_t sigchld;
+  sigemptyset(&sigchld);
+  sigaddset(&sigchld, SIGCHLD);
+  pthread_sigmask(SIG_BLOCK, &sigchld, nullptr);
+  return sigchld;
 }
 
 Tracer::~Tracer() {

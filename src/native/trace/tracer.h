@@ -21,6 +21,10 @@ class Tracer {
   Tracer(boost::asio::io_context& io, std::function<void()> on_ready);
   ~Tracer();
 
+  // Gives the set of that signal. It must come before any Strand has run, since their stacks keep a mask
+  // each.
+  static sigset_t block_sigchld();
+
   bool has_news() const { return has_child_news_ || !stops_.empty(); }
   // Reports the stops that are ready. Each tracee gets at most one, so none can starve the rest.
   void dispatch();
