@@ -242,6 +242,7 @@ Task set_tid_address(Syscall& call) {
   } else {
     if (call.was_asked()) co_return call.restart_trapped();
     call.thread.word_to_clear.reset();
+    call.rewrite(RemoteCall::to(SYS_set_tid_address, call.arg(0)));
     co_await call.run();
   }
   call.answer(call.thread.id);

@@ -194,6 +194,7 @@ Task sigreturn(Syscall& call) {
   divert_restorer(call);
   call.keep_registers();
   co_await call.run();
+  if (call.may_be_withdrawn()) co_return;
   note_late_ticks(call);
   call.process.signals().on_handler_returned(call.thread);
 }

@@ -69,6 +69,10 @@ class Syscall {
   // Lets the kernel run `rewritten`. It then is running until the call returns, or has cloned.
   void start();
   bool is_running() const { return state_ == State::running; }
+  // It was caught ahead of the filter and run, but a signal may have withdrawn the filter's question.
+  bool may_be_withdrawn() const {
+    return !has_met_filter_ && state_ == State::returned && !has_dozed_ && result_ == restart_if_asked;
+  }
   bool has_cloned() const { return state_ == State::cloned; }
   Task run();
   // Has the thread make another call, which must not wait, once its own has returned. Its signals are held
@@ -102,6 +106,7 @@ class Syscall {
 
   State state_;
   std::optional<long> result_;
+  bool has_met_filter_ = tracee.last_stop().kind != Stop::Kind::call_boundary;
   bool keeps_registers_ = false;
   bool has_dozed_ = false, was_roused_ = false;
   Rendezvous changed_;

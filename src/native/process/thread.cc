@@ -72,7 +72,7 @@ void Thread::end_call() {
   const bool was_roused = call_->was_roused_ && call_->result() >= 0 &&
                           call_->is_answered();  // That interruption has done its work.
   const std::optional<long> result = call_->result_;
-  progress.has_waited = result == restart_if_asked;
+  progress.has_waited = result == restart_if_asked && !call_->may_be_withdrawn();
   // The stop at its return has used up an interruption that may have been ours, and that we must yet hide.
   if (call_->was_interrupted() && result == -EINTR && calls::is_never_restarted(call_->number()))
     tracee.interrupt();
@@ -209,6 +209,7 @@ void Thread::note_news() {
 
 void Thread::on_trap(bool is_asked) {
   if (call_) {  // The trap is of a call that the agent itself is making.
+    call_->has_met_filter_ = true;
     if (is_asked) return tracee.answer({});
     return tracee.resume_to_call_boundary();
   }

@@ -36,6 +36,7 @@ constexpr scmp_arg_cmp int_is(unsigned arg, std::uint32_t value) {
   return {arg, SCMP_CMP_MASKED_EQ, 0xffffffff, value};
 }
 constexpr scmp_arg_cmp is_set(unsigned arg) { return {arg, SCMP_CMP_NE, 0, 0}; }
+constexpr scmp_arg_cmp always{0, SCMP_CMP_MASKED_EQ, 0, 0};
 constexpr scmp_arg_cmp has_no_pass{5, SCMP_CMP_NE, free_pass, 0};
 
 void trap_processes(Rules& rules) {
@@ -155,9 +156,17 @@ void trap_watched(Rules& rules, const Watched& watched) {
   }
 }
 
+// One that brings a signal mask is trapped, since a signal that it is to block would withdraw a question.
+void see_poll(Rules& rules, int call, scmp_arg_cmp only_if) {
+  if (call == SYS_ppoll) rules.trap({call}, {only_if, is_set(3)});
+  if (call == SYS_epoll_pwait || call == SYS_epoll_pwait2) rules.trap({call}, {only_if, is_set(4)});
+  if (call == SYS_pselect6) rules.trap({call}, {only_if, is_set(5)});
+  rules.ask(std::array{call}, {only_if});
+}
+
 void trap_streams(Rules& rules) {
   rules.trap({SYS_sendfile, SYS_splice, SYS_tee, SYS_vmsplice});
-  rules.ask(polling_questions);
+  for (const int call : polling_questions) see_poll(rules, call, always);
   rules.trap({SYS_io_submit}, {has_no_pass});
   for (const int request : {FIONREAD, FIOASYNC, FIONBIO}) rules.trap({SYS_ioctl}, {int_is(1, request)});
   for (const int command : {F_GETFL, F_SETFL, F_SETPIPE_SZ}) rules.trap({SYS_fcntl}, {int_is(1, command)});
@@ -275,8 +284,10 @@ std::vector<sock_filter> compile(const Traps& traps) {
   for (const int clock : {CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID}) {
     if (traps.cpu_clocks) rules.trap({SYS_clock_gettime}, {int_is(0, clock)});
   }
-  rules.ask(std::array{SYS_poll}, {is_set(2)});        // For its timeout.
-  rules.ask(timed_waits, {is_set(timeout_argument)});  // But semtimedop is always trapped.
+  see_poll(rules, SYS_poll, is_set(2));  // For its timeout.
+  for (const int call : timed_waits) {
+    if (call != SYS_semtimedop) see_poll(rules, call, is_set(timeout_argument));  // That is always trapped.
+  }
   if (traps.opens_for_reading && !traps.making)
     rules.trap({SYS_open, SYS_openat, SYS_openat2}, {has_no_pass});
   if (traps.opens_for_writing && !traps.making) trap_opens_for_writing(rules);
