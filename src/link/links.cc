@@ -223,6 +223,10 @@ void Links::send_piece(Peer& peer, std::size_t index, Way shared) {
   if (shared.is_direct()) return;
   RARE("link: piece goes by a shared way");
   pay_toll(peer, piece.bytes.size());
+  // With no suspects, it is the grid itself that has no corner for this pair, and that will last.
+  if (shared.second != no_node && options_.grid.is_used(roster_) && roster_.suspects().none() &&
+      may_explore())
+    post_.expect(peer.who.node);
 }
 
 // Pieces keep to the shared way until the transport has connected.
