@@ -89,8 +89,8 @@ MembershipHooks Fleet::hooks_for(Daemon& daemon) {
   hooks.is_in_demand = [this] { return options_.is_in_demand; };
   hooks.admitted = [&daemon](Incarnation self) { daemon.since = self.since; };
   // There is no barrier here.
-  const auto settle = [&daemon] {
-    daemon.membership->note_settled(daemon.view.number);
+  const auto settle = [this, &daemon] {
+    if (settles_) daemon.membership->note_settled(daemon.view.number);
     daemon.membership->note_ready({daemon.node, daemon.since});
   };
   hooks.view_changed = [this, &daemon, settle](ViewNews news) {

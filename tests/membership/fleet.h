@@ -37,6 +37,7 @@ class Fleet {
   void run_for(Duration span);
   bool run_until(const std::function<bool()>& done, Duration limit);
 
+  void stop_settling() { settles_ = false; }
   // For daemons that start from now on.
   void set_lease(Duration lease) { options_.lease = lease; }
   void set_protocol(std::uint32_t protocol) { protocol_ = protocol; }
@@ -88,6 +89,7 @@ class Fleet {
   std::map<NodeId, Duration> without_data_;  // Since when.
   NodeSet idle_;
   Tap tap_;
+  bool settles_ = true;
   std::uint32_t protocol_ = 0;
   int expulsions_ = 0;
   std::size_t datagrams_ = 0;

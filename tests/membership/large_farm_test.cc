@@ -44,6 +44,19 @@ TEST(LargeFarm, AQuarterJoinAtOnceAndNoNodeSendsMuchOfTheNews) {
   EXPECT_LT(most, pieces / 4);
 }
 
+TEST(LargeFarm, JoinersThatTrickleInMakeFewViewsWhileNoneSettles) {
+  sim::Fleet fleet({.nodes = 300});
+  ASSERT_TRUE(fleet.run_until([&] { return fleet.is_whole(); }, 60s));
+  fleet.stop_settling();
+  const ViewNumber before = fleet.view().number;
+  for (int number = 301; number <= 400; ++number) {
+    fleet.start(static_cast<NodeId>(number));
+    fleet.run_for(200ms);
+  }
+  EXPECT_TRUE(fleet.run_until([&] { return fleet.is_whole(); }, 3s));
+  EXPECT_LT(fleet.view().number - before, 30U);
+}
+
 TEST(LargeFarm, AViewIsStoredAsChangesAndReadWhole) {
   Charter charter = charter_of(max_node);
   Store::Entries store;
