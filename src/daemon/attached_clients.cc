@@ -1,5 +1,7 @@
 #include "daemon/attached_clients.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "jobs/request_ids.h"
@@ -207,6 +209,15 @@ void AttachedClients::serve(Client& attachment, Attaching attaching) {
 void AttachedClients::attach(const Session& session, const JobRecord& job, const JobCall& call) {
   admit(session, job, call);
   serve(*attachments_.at(&session), Attaching::first);
+}
+
+void AttachedClients::offer_outputs(const Session& session, const ClientLayout& layout) {
+  for (const int fd : {STDOUT_FILENO, STDERR_FILENO}) {
+    const std::uint64_t inode = layout.output_files.at(fd - STDOUT_FILENO);
+    if (session.real_pid > 0 && layout.kinds.at(fd) == ClientLayout::Kind::file && inode != 0)
+      streams_of(session)->offer(
+          {session.real_pid, fd, inode, layout.outputs_may_stall.at(fd - STDOUT_FILENO)});
+  }
 }
 
 // Invariant: the client is told nothing that the record lacks, so a job has one status for all who ask.

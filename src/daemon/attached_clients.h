@@ -40,6 +40,7 @@ class AttachedClients {
   static Attacher attacher(const Session& session, client::ClientToken client);
   // For a job that was opened in this turn, with this session's client.
   void attach(const Session& session, const JobRecord& job, const JobCall& call);
+  void offer_outputs(const Session& session, const ClientLayout& layout);  // Then: see Attachment::offer.
   // A record from the ledger may lack an attachment that was made here since.
   Result<JobRecord> bring_up_to_date(Result<JobRecord> job) const;
   // Takes an unfinished job over from its last connection.

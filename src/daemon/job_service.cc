@@ -294,6 +294,8 @@ std::optional<JobId> JobService::start_planned(Session& session, JobPlan plan, b
   record.drop_secrets();
   give_job(session, record, static_cast<std::uint64_t>(request.client));
   clients_.attach(session, record, call.as<AttachJob>());
+  // A client that may run the job again must count what is written, to take it back.
+  if (record.retries == 0) clients_.offer_outputs(session, request.layout);
   return job->id;
 }
 
@@ -331,7 +333,6 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   // A detached job's caller may change the file as soon as it has the job's ID.
   if (has_prologue && !request.detached) briefing.script.reset();
   if (streams_.are_machines_apart()) briefing.logs = std::move(request.logs);
-  if (!streams_.are_machines_apart()) request.layout.output_files = {};
   if (request.detached) request.layout.kinds[STDIN_FILENO] = ClientLayout::Kind::null;
   const SignalMask ignored = take_number(request.launch, ignored_signals_variable);
   if (request.has_attempts()) set_variable(request.launch.environment, "VP_ATTEMPT", request.attempt);
@@ -355,7 +356,8 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                   .began_ns = Duration(std::chrono::system_clock::now().time_since_epoch()).count(),
                   .is_detached = request.detached,
                   .tmpdir = scratch_.choose(),
-                  .clients_files = request.layout.output_files,
+                  .clients_files = streams_.are_machines_apart() ? request.layout.output_files
+                                                                 : ClientLayout{}.output_files,
                   .attempt = job.attempt,
                   .receipts = plan.receipts,
                   .added_to_path = has_added_to_path ? folder_of_need_ : "",

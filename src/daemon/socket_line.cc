@@ -54,12 +54,14 @@ class SocketLine final : public ClientLine, private net::Connection::Owner {
 Session& open_session(Sessions& sessions, std::shared_ptr<net::Connection> connection, net::Identity identity,
                       Restrictions restrictions) {
   const Duration round_trip = net::round_trip_of(connection->channel().fd());
+  const pid_t peer = net::pid_of_peer(connection->channel().fd());
   auto owner = std::make_unique<SocketLine>(std::move(connection));
   SocketLine& line = *owner;
   const auto session =
       sessions.open({identity.uid, identity.gid, std::move(identity.groups)}, std::move(owner));
   session.lock()->restrictions = std::move(restrictions);
   session.lock()->time_to_call = net::round_trips_to_call * round_trip;
+  session.lock()->real_pid = peer;
   line.bind(session);
   return *session.lock();
 }

@@ -355,6 +355,8 @@ std::uint64_t StandardDevices::inode_of_file(Channel channel) const {
   return S_ISREG(device.descriptor.type()) ? device.identity.second : 0;
 }
 
+bool StandardDevices::may_stall(Channel channel) const { return state_->device(channel).may_stall; }
+
 bool StandardDevices::appends(Channel channel, std::uint32_t opening) const {
   return is_file(channel) && state_->device(channel).file->appends(opening);
 }

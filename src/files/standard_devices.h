@@ -53,6 +53,7 @@ class StandardDevices : public ClientDevices {
   bool is_pipe(Channel channel) const override;
   bool is_file(Channel channel) const override;
   std::uint64_t inode_of_file(Channel channel) const override;
+  bool may_stall(Channel channel) const override;
   bool appends(Channel channel, std::uint32_t opening) const override;
   bool lead_to_one_place(Channel first, Channel second) const override;
   Instant now() const override;

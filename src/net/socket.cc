@@ -244,4 +244,6 @@ bool is_peer_confined(int fd) {
   return unknown ? !capabilities_of(credentials->pid) : !shares_namespace;
 }
 
+pid_t pid_of_peer(int fd) { return peer_credentials(fd).value_or(ucred{}).pid; }
+
 }  // namespace vproc::net

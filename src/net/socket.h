@@ -87,4 +87,6 @@ std::optional<pid_t> peer_pid(int fd);
 // own. False if it is in a PID namespace that we cannot see into.
 bool is_peer_confined(int fd);
 
+pid_t pid_of_peer(int fd);  // 0 unless it is on this machine.
+
 }  // namespace vproc::net

@@ -25,6 +25,14 @@ struct ClientPlace {
   bool is_input_cut_off = false;  // Reads wait for the next client, since they must not find an end.
 };
 
+// A regular file that is the stdout or stderr of a client on this machine. The job's agent may take a copy.
+struct ClientsOutput {
+  int client = 0;  // Its real PID.
+  int descriptor = 0;
+  std::uint64_t inode = 0;
+  bool may_stall = false;
+};
+
 class Vproc;
 
 struct StreamHooks {
@@ -51,6 +59,10 @@ struct StreamHooks {
   // The fresh status of a file with that inode which the job's real programs here append to, or ENOENT.
   std::function<void(JobId, std::uint64_t inode, const FileCallback<OpenFileStatus>&)> describe_log =
       [](JobId, std::uint64_t, const auto& done) { done(tl::unexpected(ENOENT)); };
+  // Calls `done`, perhaps at once, when no real program of the job can write to a ClientsOutput any more.
+  std::function<void(JobId, std::function<void()> done)> recall_outputs = [](JobId, const auto& done) {
+    done();
+  };
   // Asked only when the client is not at the job's origin, or wherever it last was. `done` must be called
   // in the end, and may be called at once. Without this hook, such a client is gone.
   std::function<void(JobId job, std::function<void(ClientPlace)> done)> locate_client;
@@ -67,6 +79,8 @@ class Attachment {
   virtual ~Attachment() = default;
   // Takes a frame from the client's ClientStreams. False if it is damaged.
   virtual bool receive(std::string_view frame) = 0;
+  // Until this connection ends, or a process has the file append.
+  virtual void offer(const ClientsOutput& output) = 0;
   // Whether the client has stopped answering while the job has questions for it.
   virtual bool is_silent() const = 0;
   // Another client has taken over, at that node. This one is sent nothing more. `done` is called in a later

@@ -775,6 +775,8 @@ ClientLayout ClientStreams::layout() const {
   for (int fd = 0; fd < 3; ++fd) layout.kinds[fd] = home_->devices_.kind_of(static_cast<Channel>(fd));
   layout.output_files = {home_->devices_.inode_of_file(Channel::output),
                          home_->devices_.inode_of_file(Channel::error)};
+  layout.outputs_may_stall = {home_->devices_.may_stall(Channel::output),
+                              home_->devices_.may_stall(Channel::error)};
   return layout;
 }
 

@@ -25,6 +25,7 @@ struct ClientLayout {
   enum class Kind : std::uint8_t { pipe, terminal, file, two_way_file, null, closed };
   std::array<Kind, 3> kinds{};                  // Of stdin, stdout and stderr.
   std::array<std::uint64_t, 2> output_files{};  // As Job::clients_files.
+  std::array<bool, 2> outputs_may_stall{};
 };
 
 inline constexpr std::size_t longest_read_at_client = 256 << 10;  // Of a regular file, in one request.
@@ -67,6 +68,7 @@ class ClientDevices {
   virtual bool is_pipe(Channel /*channel*/) const { return false; }
   virtual bool is_file(Channel /*channel*/) const { return false; }             // Or a device that stores.
   virtual std::uint64_t inode_of_file(Channel /*channel*/) const { return 0; }  // If it is a regular one.
+  virtual bool may_stall(Channel /*channel*/) const { return false; }           // As a file on a server may.
   // Whether it is a regular file with O_APPEND. `opening` is as in ClientRequest.
   virtual bool appends(Channel /*channel*/, std::uint32_t /*opening*/) const { return false; }
   virtual bool lead_to_one_place(Channel /*first*/, Channel /*second*/) const { return true; }

@@ -47,7 +47,7 @@ struct Streams::Parts {
         descriptions(homes, holdings),
         client_appends(timers, post, files, logs, holdings, descriptions,
                        [this](JobId job) { return clients.find_job(job); }),
-        gateway(roster, timers, post, barrier, client_appends),
+        gateway(roster, timers, post, barrier, client_appends, hooks),
         calls(timers, files, descriptions, holdings, clients, deferral,
               [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }),
         locked_logs(timers, files, homes, logs, holdings, descriptions,
@@ -288,6 +288,11 @@ std::vector<int> Streams::kernel_descriptors(JobId job) const {
 
 std::vector<int> Streams::read_ends_in_doubt(JobId job) const {
   return parts_->descriptions.read_ends_in_doubt(job);
+}
+
+std::optional<ClientsOutput> Streams::offered_output(JobId job, const Stream& stream) const {
+  const std::optional<Channel> channel = channel_of(stream);
+  return channel ? parts_->gateway.offered_output(job, *channel) : std::nullopt;
 }
 
 void Streams::summon(const Stream& file) {

@@ -82,7 +82,9 @@ class Streams {
   // An end of a kernel pipe, which must not block. Both ends have one home: `same_pipe` is a kernel
   // descriptor that it has, or -1 if there is none yet.
   Stream adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side, int same_pipe);
-  void summon(const Stream& file);  // As SoleHolders::summon.
+  std::optional<ClientsOutput> offered_output(JobId job,
+                                              const Stream& stream) const;  // See Attachment::offer.
+  void summon(const Stream& file);                                          // As SoleHolders::summon.
   // Call before a real program starts under `need`. If false, call again in a moment: a file that it alone is
   // to write may be on its way here.
   bool fetch_own_files(std::span<const Stream> streams);

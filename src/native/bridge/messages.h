@@ -16,6 +16,7 @@
 #include "files/protocol.h"
 #include "likeness/file_use.h"
 #include "likeness/marks.h"
+#include "streams/attachment.h"
 #include "streams/launcher.h"
 #include "streams/terminal.h"
 #include "ties/places.h"
@@ -52,7 +53,11 @@ struct GiveBack {
 struct Loan {
   int descriptor = -1;      // The agent's own.
   bool needs_pipe = false;  // It may, if the agent offers a kernel pipe to hold the stream's bytes.
+  std::optional<ClientsOutput> clients_output;
 };
+
+struct RecallOutputs {};  // As StreamHooks::recall_outputs.
+struct OutputsRecalled {};
 
 struct OfferPipe {
   struct Answer {

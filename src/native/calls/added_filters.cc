@@ -78,6 +78,7 @@ Task await_end_of_doubt(Syscall& call) {
 
 // The program's filter might forbid the calls that add one of ours.
 Task add_own_filter(Syscall& call) {
+  if (!call.process.traits.has_own_filter && returns_outputs_first(call)) co_return;
   if (call.thread.word_to_clear) co_return co_await set_word_to_clear(call);
   if (!call.process.traits.watched.empty() || !call.process.pumps.held.empty())
     co_await watch_first(call, every_descriptor());

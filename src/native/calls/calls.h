@@ -273,6 +273,10 @@ Task retire_if_pump(Syscall& call, int fd);
 
 // clients_files.cc. Each is for a call on the proxy of a client's `file`, and may leave it unanswered.
 std::optional<Maker> rights_at_client(const Syscall& call);
+// For a program whose loan of the client's descriptors has been recalled.
+bool must_return_outputs(const Process& process, const Registers& call);
+Task return_outputs(Syscall& call);
+bool returns_outputs_first(Syscall& call);                    // If so, the call will be made again.
 Task alter_at_client(Syscall& call, Stream file, int first);  // `first` is the index of the new value.
 Task map_clients_file(Syscall& call, Stream file);
 Task lock_record_of_clients_file(Syscall& call, Stream file);

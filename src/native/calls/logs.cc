@@ -2,6 +2,7 @@
 // (streams/home/logs.h). A program that opens a log there keeps the real descriptor. Anywhere else it gets a
 // proxy in its place. One that needs the real descriptor for a record lock has each append sent to the
 // keeper.
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/kcmp.h>
@@ -375,6 +376,9 @@ Task begin_to_append(Syscall& call) {
   const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", call.int_arg(0)));
   const auto flags = static_cast<int>(procfs::field(info, "flags:", 8));
   if ((flags & O_APPEND) != 0) co_return;
+  const bool is_lent =
+      call.process.services().lent_outputs.stream_behind(call.tracee.tid(), call.int_arg(0)) != nullptr;
+  if (is_lent && returns_outputs_first(call)) co_return;
   co_await call.run();
   if (call.result() == 0) co_await gather(call, call.int_arg(0), flags | O_APPEND, /*is_new=*/false);
 }
@@ -422,6 +426,41 @@ Task exchange_proxies(Syscall& call, Stream file, int home, bool is_far_log, boo
   if (is_far_log) co_await watch_appends(call, *inode, is_safe);
   if (is_safe) co_await replace_descriptor(call, *first, std::move(real), is_done);
   if (is_done) co_await replace_copies(call, *proxy, *first);
+}
+
+bool must_return_outputs(const Process& process, const Registers& call) {
+  return process.traits.outputs >= OutputState::recalled && may_add_filter_before(process, call);
+}
+
+// One thread does it, and the others wait, since they might change the descriptors meanwhile.
+Task return_outputs(Syscall& call) {
+  Services& services = call.process.services();
+  OutputState& state = call.process.traits.outputs;
+  if (std::exchange(state, OutputState::returning) == OutputState::returning)
+    co_return co_await await_departure(call);
+  const absl::Cleanup if_cut_short = [&state] {
+    if (state == OutputState::returning) state = OutputState::recalled;
+  };
+  co_await skip(call);
+  for (const int fd : procfs::numbers_in(call.tracee.tid(), "fd")) {
+    const Stream stream = services.lent_outputs.stream_behind(call.tracee.tid(), fd);
+    if (stream == nullptr) continue;
+    bool has_failed = false, is_done = false;
+    co_await trap_use_of_logs(call, &DistantKinds::writable_file, has_failed);
+    RealFd proxy = has_failed ? RealFd() : services.proxies.open(stream, Direction::out, 0);
+    if (proxy) co_await replace_descriptor(call, fd, std::move(proxy), is_done);
+    if (!is_done)
+      call.self.add_notice({"a program could not be kept from writing to the file that vp run was given"});
+  }
+  if (state == OutputState::returning) state = OutputState::none;
+  call.restart();
+}
+
+bool returns_outputs_first(Syscall& call) {
+  if (call.process.traits.outputs == OutputState::none) return false;
+  LentOutputs::recall_from(call.process);
+  call.restart();
+  return true;
 }
 
 Task use_log_here(Syscall& call, Stream log, int index) {

@@ -208,16 +208,25 @@ Task append_at_keeper(Syscall& call, bool moves_offset) {
   if (call.result() > 0) co_await catch_up_with_keeper(call, moves_offset);
 }
 
-// Has the call made again, if the file has come here and the program now has the real descriptor.
+// The agent's real descriptor for a proxy that is being written, or -1.
+int descriptor_for_writer(Syscall& call, Proxy& proxy) {
+  constexpr std::uint64_t writes_between_questions = 4, busy_writes_a_second = 64;
+  Services& services = call.process.services();
+  ++proxy.writes;
+  if (proxy.stream()->kind() == Description::Kind::file) {
+    if (proxy.writes % writes_between_questions != 0) return -1;
+    return services.daemon.ask(bridge::FetchFile{call.self.key(), RemoteStreams::key_of(proxy.stream())})
+        .descriptor;
+  }
+  if (proxy.writes % busy_writes_a_second == 1) proxy.counted_since = services.timers.now();
+  if (proxy.writes % busy_writes_a_second != 0 || services.timers.now() - proxy.counted_since > 1s) return -1;
+  return services.lent_outputs.find(proxy.stream(), LentOutputs::Borrower::busy);
+}
+
+// Has the call made again, if the program now has the real descriptor.
 Task fetch_file(Syscall& call, std::shared_ptr<Proxy> proxy) {
-  constexpr std::uint64_t writes_between_questions = 4;
   const Stream file = proxy->stream();
-  if (file->kind() != Description::Kind::file || call.process.traits.has_own_filter ||
-      ++proxy->writes % writes_between_questions != 0)
-    co_return;
-  const int home = call.process.services()
-                       .daemon.ask(bridge::FetchFile{call.self.key(), RemoteStreams::key_of(file)})
-                       .descriptor;
+  const int home = call.process.traits.has_own_filter ? -1 : descriptor_for_writer(call, *proxy);
   if (home < 0) co_return;
   if (call.was_asked()) {
     --proxy->writes;
@@ -225,6 +234,8 @@ Task fetch_file(Syscall& call, std::shared_ptr<Proxy> proxy) {
   }
   bool is_done = false;
   co_await exchange_proxies(call, file, home, /*is_far_log=*/false, is_done);
+  if (file->kind() == Description::Kind::client)
+    call.process.services().lent_outputs.note_holder(call.process);
   call.restart();
 }
 

@@ -43,6 +43,7 @@ JobAgent::~JobAgent() { withdraw(); }
 
 void JobAgent::withdraw() {
   end_intake();
+  on(bridge::OutputsRecalled{});
   for (const auto& [id, done] : std::exchange(logs_sought_, {})) done(tl::unexpected(ENOENT));
   const auto entry = services_->jobs.find(job());
   if (entry != services_->jobs.end() && entry->second == this) services_->jobs.erase(entry);
@@ -122,6 +123,7 @@ bridge::Loan JobAgent::lend(const Stream& stream) const {
     loan.needs_pipe = true;
     return MakePipe::result_type();
   });
+  loan.clients_output = services_->streams.offered_output(job(), stream);
   loan.descriptor = services_->streams.kernel_descriptor(job(), stream);
   return loan;
 }
@@ -211,6 +213,15 @@ void JobAgent::on(const bridge::LogDescribed& answer) {
   const auto sought = logs_sought_.extract(answer.id);
   if (sought)
     sought.mapped()(answer.error == 0 ? OrErrno<OpenFileStatus>(answer.log) : tl::unexpected(answer.error));
+}
+
+void JobAgent::recall_outputs(std::function<void()> done) {
+  on_outputs_recalled_ = std::move(done);
+  link_->send(bridge::RecallOutputs{});
+}
+
+void JobAgent::on(const bridge::OutputsRecalled& /*answer*/) {
+  std::exchange(on_outputs_recalled_, [] {})();
 }
 
 void JobAgent::on(const bridge::NoteLock& message) { services_->streams.note_lock(stream(message.file)); }

@@ -61,6 +61,8 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   void on(const bridge::PipeUsers& users);
   void describe_log(std::uint64_t inode, const FileCallback<OpenFileStatus>& done);
   void on(const bridge::LogDescribed& answer);
+  void recall_outputs(std::function<void()> done);
+  void on(const bridge::OutputsRecalled& answer);
   void watch_offsets(const std::vector<int>& descriptors);
   void on(const bridge::OffsetMoved& moved);
   // Asks for a sign of life. If none has come since that mark, the agent may hold what its programs wrote.
@@ -117,6 +119,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   std::shared_ptr<Intake> intake_;
   bridge::Borrow borrowed_;
   std::map<std::uint64_t, FileCallback<OpenFileStatus>> logs_sought_;
+  std::function<void()> on_outputs_recalled_ = [] {};
   std::map<std::uint64_t, Look> looks_;
   std::uint64_t answers_ = 0;                                                // To those.
   std::shared_ptr<const bool> terminal_signals_ = std::make_shared<bool>();  // Shared by those under way.

@@ -111,7 +111,8 @@ void route_messages(Services& services) {
             b::Identify, b::Fork, b::Wait, b::VisitHome, b::FetchFile, b::WhichEnded, b::Probe, b::Call,
             b::BecomeShell, b::Exit, b::AddUsage, b::Halted, b::Finished, b::MoveReply, b::WantAllowance,
             b::WroteBehind, b::WroteAstray, b::Borrow, b::ReadBorrowed, b::PipeUsers, b::LogDescribed,
-            b::WantChunk, b::Chunk, b::NameFile, b::Copied, b::CouldNotStart, b::Taping>(services);
+            b::WantChunk, b::Chunk, b::NameFile, b::Copied, b::CouldNotStart, b::Taping, b::OutputsRecalled>(
+      services);
   route_pages(services);
   services.streams.hooks().is_without_pipes = [&services](const Vproc& program) {
     const auto found = services.started.find(&program);
@@ -146,6 +147,12 @@ void route_messages(Services& services) {
   services.streams.hooks().credit_recalled = services.lifetime.guard([&services](const Description& pipe) {
     for (const auto& [job, agent] : services.jobs) agent->recall_allowance(pipe);
   });
+  services.streams.hooks().recall_outputs =
+      services.lifetime.guard([&services](JobId job, std::function<void()> done) {
+        const auto agent = services.jobs.find(job);
+        if (agent == services.jobs.end()) return done();
+        agent->second->recall_outputs(std::move(done));
+      });
   services.streams.hooks().doubt_pipe = services.lifetime.guard([&services](JobId job, int descriptor) {
     const auto agent = services.jobs.find(job);
     if (agent != services.jobs.end()) agent->second->link().send(b::DoubtPipe{descriptor});

@@ -189,6 +189,7 @@ class Capture {
   Stream stream_for(Held& held) {
     refuse_path_only(held);
     if (const auto proxy = services_.proxies.find(held.inode)) return proxy->stream();
+    if (Stream output = services_.lent_outputs.stream_behind(pid_, held.fd())) return output;
     if (held.name == "/dev/null") return granted(services_.streams.null(held.flags & O_ACCMODE), held);
     if (held.inode.type == S_IFIFO) return export_pipe(held);
     return export_description(held);
@@ -242,7 +243,8 @@ class Capture {
 
   bool may_be_private(const Held& held) const {
     const bool has_state = held.inode.type == S_IFIFO || held.inode.type == S_IFREG || held.may_go_along;
-    return has_state && !held.is_shared && services_.proxies.find(held.inode) == nullptr;
+    return has_state && !held.is_shared && services_.proxies.find(held.inode) == nullptr &&
+           services_.lent_outputs.stream_behind(pid_, held.fd()) == nullptr;
   }
 
   // A description that the other closes while we compare may have been shared.
@@ -321,6 +323,9 @@ class Capture {
       const auto proxy = services_.proxies.find(held.inode);
       if (proxy != nullptr && !held.is_locked)
         return stream_end(proxy->stream(), held, (held.flags & shares_mode) == 0);
+      if (Stream output =
+              held.has_record_lock ? nullptr : services_.lent_outputs.stream_behind(pid_, held.fd()))
+        return stream_end(std::move(output), held);
       if (is_inherited_lock(held)) return stream_end(export_description(held), held);
       if (is_socket_for_pipe(held)) return export_socket(held);
       if (held.fd() == process_.connecting_socket) return new_socket(held);

@@ -62,7 +62,12 @@ void add_kind(DistantKinds& kinds, const Stream& stream) {
 }
 
 // At a stream's home the program gets the real thing, if there is one.
-std::optional<Source> lend(Services& services, const Stream& stream, const DescriptorImage::StreamEnd& end) {
+std::optional<Source> lend(Process& process, const Stream& stream, const DescriptorImage::StreamEnd& end) {
+  Services& services = process.services();
+  if (const int clients = services.lent_outputs.find(stream, LentOutputs::Borrower::starting); clients >= 0) {
+    services.lent_outputs.note_holder(process);
+    return LentFd{clients};
+  }
   const int real = services.streams.lend(stream);
   if (real < 0) return std::nullopt;
   if (!end.is_own_opening || RemoteStreams::type_of(stream) != S_IFIFO) return LentFd{real};
@@ -140,6 +145,7 @@ DescriptorImage describe(const Descriptors& descriptors, std::vector<Stream>& st
 void open_descriptors(Process& process, const Blueprint& blueprint, SpawnRequest& request) {
   Services& services = process.services();
   const DescriptorImage& image = blueprint.descriptors;
+  process.traits.outputs = OutputState::none;
   // A write that was set aside alone knows how far it has got, and must be taken up on its stream.
   const auto is_in_use = [&](const Stream& stream) {
     return std::ranges::any_of(blueprint.unanswered, [&](const Io& io) { return io.is_on(stream); });
@@ -163,7 +169,7 @@ void open_descriptors(Process& process, const Blueprint& blueprint, SpawnRequest
       const Stream& stream = item(blueprint.streams, end.stream);
       if (stream == nullptr) throw Refusal("its image is damaged");
       if (stream->kind() == Description::Kind::null) return FileAtPath{"/dev/null", access_mode(*stream)};
-      if (auto real = is_in_use(stream) ? std::nullopt : lend(services, stream, end)) return std::move(*real);
+      if (auto real = is_in_use(stream) ? std::nullopt : lend(process, stream, end)) return std::move(*real);
       request.traps.level =
           std::max(request.traps.level, stream->is_terminal() ? TrapLevel::terminal : TrapLevel::streams);
       add_kind(request.traps.distant, stream);

@@ -50,6 +50,8 @@ struct PseudoTerminals {
 
 // Whether a program's stats and opens for reading pass the screen: see process/unseen_looks.h.
 enum class LookState : std::uint8_t { seen, unseen, wanted };
+// Whether it may have its client's own descriptors: see process/lent_outputs.h.
+enum class OutputState : std::uint8_t { none, lent, recalled, returning };
 
 // Those of ours that a real process has besides its main one. A copy that a move makes begins without them.
 struct ExtraFilters {
@@ -77,6 +79,7 @@ struct Traits {
   TrapLevel traps = TrapLevel::processes;
   ChildHandling children;
   LookState looks = LookState::seen;
+  OutputState outputs = OutputState::none;
   std::string command;
   Role role = Role::ordinary;
   // Each of these holds for good once it or an ancestor has done so, and the file that is named sets it.

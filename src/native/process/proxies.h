@@ -47,6 +47,7 @@ class Proxy {
   // Woken when it stops showing ready, which they may not have seen yet.
   std::multiset<Vproc*> pollers;
   std::uint64_t writes = 0;  // To a regular file, so far.
+  Instant counted_since;     // The latest of those.
   int readers = 0;           // The trapped reads that are under way.
   // What the path of a regular file leads to on this machine.
   struct Lookup {

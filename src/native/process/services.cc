@@ -83,6 +83,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
     turn_soon();
   });
   channel.on<bridge::FindPipeUsers>(std::bind_front(&Services::find_users, this));
+  channel.on<bridge::RecallOutputs>(std::bind_front(&LentOutputs::on, &lent_outputs));
   channel.on<bridge::DescribeLog>(
       [this](const bridge::DescribeLog& question) { describe_log(*this, question); });
   channel.on<bridge::WantChunk>([this](const bridge::WantChunk& want) {

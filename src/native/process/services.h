@@ -14,6 +14,7 @@
 #include "native/process/close_watchers.h"
 #include "native/process/file_comparisons.h"
 #include "native/process/inflow.h"
+#include "native/process/lent_outputs.h"
 #include "native/process/lock_probes.h"
 #include "native/process/offset_watch.h"
 #include "native/process/outflow.h"
@@ -107,6 +108,7 @@ struct Services {
   LockProbes lock_probes{*this};
   FileComparisons file_comparisons{*this};
   UnseenLooks unseen_looks{*this};
+  LentOutputs lent_outputs{*this};
   const std::shared_ptr<Regulars> regulars = std::make_shared<Regulars>(*this);
 
  private:

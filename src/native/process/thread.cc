@@ -95,9 +95,9 @@ void Thread::end_call() {
 }
 
 bool Thread::must_be_watched() const {
-  return process_.traits.looks == LookState::wanted || process_.signals().keeps_back() ||
-         may_hold_unwatched_proxy || process_.services().pumps.must_step(process_) ||
-         !process_.services().pipes_in_doubt.empty();
+  return process_.traits.outputs >= OutputState::recalled || process_.traits.looks == LookState::wanted ||
+         process_.signals().keeps_back() || may_hold_unwatched_proxy ||
+         process_.services().pumps.must_step(process_) || !process_.services().pipes_in_doubt.empty();
 }
 
 bool Thread::has_unhandled_return() const {
@@ -185,6 +185,7 @@ void Thread::on_boundary(Stop::Kind kind) {
     calls::note_call_after_action(process_, tracee, registers);
   if (is_entry && process_.services().pumps.must_step(process_)) ++process_.pumps.steps;
   if (is_entry && (!is_watched_ || calls::must_be_caught(process_, registers) ||
+                   calls::must_return_outputs(process_, registers) ||
                    calls::must_watch_held_proxies(process_, *this, registers) ||
                    calls::writes_to_shut_pump(process_, tracee.tid(), registers) ||
                    calls::writes_to_pipe_in_doubt(process_, tracee.tid(), registers)))
@@ -226,6 +227,7 @@ void Thread::on_trap(bool is_asked) {
 Task Thread::choose_handler() {
   if (process_.is_held()) return calls::put_off(*call_);
   if (is_watched_ && !call_->was_asked()) {
+    if (calls::must_return_outputs(process_, call_->entry)) return calls::return_outputs(*call_);
     if (calls::may_begin_to_see_looks(process_, call_->entry)) return calls::begin_to_see_looks(*call_);
     if (calls::must_watch_held_proxies(process_, *this, call_->entry))
       return calls::watch_held_proxies(*call_);

@@ -79,6 +79,10 @@ int RemoteStreams::offer_pipe(bridge::StreamKey stream) {
   return daemon_.ask(offer).descriptor;
 }
 
+const bridge::Loan& RemoteStreams::loan_of(const Stream& stream) {
+  return static_cast<const Granted&>(*stream).loan;
+}
+
 Stream RemoteStreams::null(int flags) { return accept(daemon_.ask(bridge::OpenNull{flags})); }
 
 Stream RemoteStreams::terminal() { return accept(daemon_.ask(bridge::OpenTerminal{})); }

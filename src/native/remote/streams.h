@@ -23,6 +23,8 @@ class RemoteStreams {
   static std::uint32_t type_of(const Stream& stream);  // The S_IFMT bits.
   static bool may_be_lent(const Stream& stream);
 
+  static const bridge::Loan& loan_of(const Stream& stream);
+
   // As Streams::poll.
   static std::optional<IoResult> poll(Io& io, RemoteVproc& self);
 

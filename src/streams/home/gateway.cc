@@ -63,6 +63,7 @@ class Gateway::Client final : public Attachment {
       const Reply reply{asked.name.token, {.is_nonblocking = (*modes_)[static_cast<int>(asked.channel)]}};
       return gateway_->post_.send(from, FromClient{job_, reply}, Urgency::prompt, Bearing::of(job_));
     }
+    if (asked.may_begin_appending) recall_outputs();
     Owed& owed = owed_[from];
     ++owed.replies;
     owed.may_answer_lazily = may_answer_lazily;
@@ -87,9 +88,16 @@ class Gateway::Client final : public Attachment {
     frames_.clear();
     retirement_.set(asked_.empty() ? Duration() : patience);
     if (gateway_ == nullptr) return;
+    recall_outputs();
     successor_ = successor;
     if (asked_.empty() || !gateway_->retiring_.try_emplace(job_, this).second) return detach();
     gateway_->clients_.erase(job_);
+  }
+
+  void offer(const ClientsOutput& output) override { offers_.push_back(output); }
+  std::optional<ClientsOutput> offered(Channel channel) const {
+    const auto offer = std::ranges::find(offers_, static_cast<int>(channel), &ClientsOutput::descriptor);
+    return offer != offers_.end() ? std::optional(*offer) : std::nullopt;
   }
 
   void succeed(Incarnation predecessor) override {
@@ -119,6 +127,7 @@ class Gateway::Client final : public Attachment {
   // A frame that needs no words passes those that wait for some. It was written before the death that they
   // may tell of, and no message arrives before its sender's view, so they cannot have caused it.
   void send_frame() {
+    if (awaits_recall_) return;
     auto held = std::ranges::find_if(frames_, [this](const Frame& frame) { return must_wait(frame); });
     held = std::stable_partition(
         held, frames_.end(), [this](const Frame& frame) { return !predecessor_ && needs_no_words(frame); });
@@ -192,6 +201,7 @@ class Gateway::Client final : public Attachment {
   // Tells only the nodes that are waiting for the client, so the end of a job tells nobody.
   void detach() {
     if (gateway_ == nullptr) return;
+    recall_outputs();
     for (const auto& [node, owed] : owed_) gateway_->post_.send(node, ClientNotHere{job_});
     for (const auto& [node, round] : successors_) gateway_->post_.send(node, RoundConfirmed{job_, round});
     if (successor_) {
@@ -222,6 +232,7 @@ class Gateway::Client final : public Attachment {
     bool may_be_repeated = false;
     std::optional<Blocking> mode;  // If it is that.
     Channel channel = Channel::input;
+    bool may_begin_appending = false;
   };
   struct Frame {
     std::shared_ptr<const Living> living;  // In the view in which all of it came.
@@ -264,6 +275,11 @@ class Gateway::Client final : public Attachment {
               .may_be_repeated = request->repeats.has_value()};
     if (const auto* mode = request ? std::get_if<Blocking>(&request->operation) : nullptr)
       return {.name = name, .mode = *mode, .channel = request->channel};
+    if (const auto* call = request ? std::get_if<FileCall>(&request->operation) : nullptr) {
+      const auto change = call->kind == FileCall::Kind::alter ? decode<Alteration>(call->data) : std::nullopt;
+      return {.name = name,
+              .may_begin_appending = change && std::holds_alternative<alteration::Appending>(*change)};
+    }
     std::vector<RequestName> names;
     const auto* delivery = request ? std::get_if<Deliver>(&request->operation) : nullptr;
     if (delivery == nullptr) return {name, names};
@@ -276,6 +292,15 @@ class Gateway::Client final : public Attachment {
 
   void note_taken(const std::vector<RequestName>& calls) {
     for (const RequestName& call : calls) taken_[call.node] = std::max(taken_[call.node], call.token);
+  }
+
+  void recall_outputs() {
+    if (std::exchange(offers_, {}).empty()) return;
+    awaits_recall_ = true;
+    gateway_->hooks_.recall_outputs(job_, lifetime_.guard([this] {
+      awaits_recall_ = false;
+      if (gateway_ != nullptr) gateway_->post_.send(gateway_->roster_.here(), SendFrame{job_});
+    }));
   }
 
   void end_hold() {
@@ -373,10 +398,14 @@ class Gateway::Client final : public Attachment {
   std::array<std::shared_ptr<ClientAppends::Place>, appends::most_places> places_;
   Timer silence_, hold_, retirement_;
   bool was_heard_ = false;  // Since that last fired.
+  std::vector<ClientsOutput> offers_;
+  bool awaits_recall_ = false;
+  Lifetime lifetime_;
 };
 
-Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier, ClientAppends& appends)
-    : roster_(roster), timers_(timers), post_(post), appends_(appends) {
+Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier, ClientAppends& appends,
+                 const StreamHooks& hooks)
+    : roster_(roster), timers_(timers), post_(post), appends_(appends), hooks_(hooks) {
   roster.on_change([this](const ViewChange&) {
     if (roster_.last_loss() != roster_.view().number) return;
     absl::erase_if(last_words_, [&](const auto& words) { return !roster_.is_alive(words.first.source); });
@@ -449,6 +478,11 @@ Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier, C
 Gateway::~Gateway() {
   for (const auto& [job, client] : clients_) client->abandon();
   for (const auto& [job, client] : retiring_) client->abandon();
+}
+
+std::optional<ClientsOutput> Gateway::offered_output(JobId job, Channel channel) const {
+  const auto client = clients_.find(job);
+  return client != clients_.end() ? client->second->offered(channel) : std::nullopt;
 }
 
 Gateway::Client* Gateway::recipient(JobId job) const {

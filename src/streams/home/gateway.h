@@ -15,10 +15,12 @@ namespace vproc::streams {
 
 class Gateway {
  public:
-  Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier, ClientAppends& appends);
+  Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier, ClientAppends& appends,
+          const StreamHooks& hooks);
   ~Gateway();
 
   std::unique_ptr<Attachment> attach(JobId job, std::function<void(std::string)> send, Attaching attaching);
+  std::optional<ClientsOutput> offered_output(JobId job, Channel channel) const;
   std::size_t size() const { return clients_.size(); }
   std::size_t last_words_kept() const { return last_words_.size(); }
 
@@ -41,6 +43,7 @@ class Gateway {
   Timers& timers_;
   Post& post_;
   ClientAppends& appends_;
+  const StreamHooks& hooks_;
   std::shared_ptr<const Living> living_;
   absl::btree_map<JobId, Client*> clients_;
   // These still collect their jobs' requests. The nodes repeat to the successors what is left unanswered.
