@@ -27,3 +27,25 @@ Milliseconds for 40 frames on three machines, which shared four cores of a busy 
 | With `>>` | 5,153 | 483 | The same |
 
 Under `need --retry` the file stays, since `need` must count its bytes to take a lost attempt's back. That took 6,497 ms, against 119 with `--log`.
+
+## The client's log
+
+`vp run render >log` made each write a round trip to the client. For 100,000 lines that took 12.1 s, against 0.3 s through a pipe.
+
+| Design | Verdict |
+|---|---|
+| The job opens the file by its path | It loses [the offset that the client shares](redirected-files.md) |
+| The agent makes each write on a copy of the descriptor | Every line still costs a question |
+| The client sends the descriptor through the daemon | To close it there may wait for a file server |
+| **The agent takes it with `pidfd_getfd`, and lends it** | Chosen. Under Yama's `ptrace_scope` 1 that is refused, and the program keeps its proxy |
+
+`make` gives its output `O_APPEND`, and appends need the client's permits. So the gateway holds that request until the loan is recalled, and each program exchanges the descriptor for a proxy at its next call. `vp attach`, a hang-up and a drain recall it too.
+
+The first version lent any file to every program. With a stalled server, a trap's `rm` then hung after Ctrl-C, though it wrote nothing. So a file that may be on a server goes only to a program that writes 64 times in a second, and its number stays watched. Such a program stalls with the server, as on Linux.
+
+A program on another machine still pays the round trip, since its writes must wait and the offset is in the client's kernel. So does any program if the file appends and is not on a server.
+
+## `fstat`
+
+A program with any far file stopped at each `fstat`, of any descriptor. We found that in a trace of [the guest's slowest case](real-nfs.md), whose frames have the client's file as stderr.
+On a farm, `fstat` is now trapped only under watched numbers. A program that has been shown a guessed device number adds the old filter, which a case found missing.

@@ -70,7 +70,7 @@ Milliseconds for the whole `vp run`, on three machines in namespaces that shared
 | 100 far programs start and print | 1,056 (1,016-1,480) | 1,594 (1,381-1,806) | |
 | 10,000 `echo` under `set -e`, to a **pipe** | 75 (49-108) | 925 (707-1,273) | |
 
-So a talkative program on the client's own node would be 24 times faster with a descriptor of its own. To lend it the client's, while the client stays the home, would keep the offset too. That is not built.
+So a talkative program on the client's own node would be 24 times faster with a descriptor of its own. To lend it the client's, while the client stays the home, keeps the offset too, and [has since been built](own-files.md#the-clients-log).
 A program's start now asks the client for `fstat`. The last row is the price of the next section.
 
 A small main job, of 2,000 workers on 8 nodes, took turns in the same way. The medians of 15 trials from Ctrl-C to the prompt were 24.0, 25.3 and 24.9 ms at 2262ee74, and 23.9, 24.5 and 23.8 now; the worst were 39 and 50.

@@ -31,7 +31,3 @@ But a write to a pipe whose reader has gone then succeeds. `cat part && rm part`
 and could never cover a shell's `echo x && rm part`, or `tar --remove-files`. The client would have to tell every node of the close. The patch's pump for terminals is also refused by the daemon.
 
 Without pumps, bash's children inherit trapped numbers 0 and 1 for their real pipes and files. So the shortcut stays.
-
-## Not built
-
-To lend the client's own file to programs on its machine would make `vp run render >log` fast. But `make` gives that opening `O_APPEND` later, and its appends would then escape [the client's permits](redirected-files.md#a-clients-own-appends).

@@ -116,6 +116,16 @@ Task identify(Syscall& call, std::shared_ptr<Proxy> proxy, OpenFileStatus& found
   if (lookup->is_over && !lookup->device) found.file.inode = 0;
 }
 
+// A program that is shown a guess must find it under any other descriptor of that file too.
+Task trap_all_status(Syscall& call) {
+  Traits& traits = call.process.traits;
+  if (!traits.watches_status || traits.has_own_filter) co_return;
+  bool is_added = false;
+  const Traps traps{.devices = true, .is_added = true};
+  co_await inject_long_filter(call, traps, is_added);
+  if (is_added) traits.watches_status = false;
+}
+
 void show_as_stat(Syscall& call, Address at, const FileStatus& file) {
   auto shown = call.tracee.load<struct stat>(at).value_or((struct stat){});
   if (file.inode != 0) {
@@ -359,6 +369,7 @@ Task status(Syscall& call) {
   if (type == S_IFREG) co_await identify(call, proxy, *found);
   co_await call.run();
   if (call.result() != 0) co_return;
+  if (type == S_IFREG && proxy->lookup->guess) co_await trap_all_status(call);
   if (call.number() == SYS_statx) co_return show_as_statx(call, call.arg(4), found->file);
   show_as_stat(call, call.arg(call.number() == SYS_newfstatat ? 2 : 1), found->file);
 }

@@ -47,7 +47,9 @@ Watched every_descriptor() { return {.is_all = true}; }
 
 Task watch(Syscall& call, Watched wanted, bool& has_failed) {
   Traits& traits = call.process.traits;
-  Traps traps{.watched = lacking(traits, std::move(wanted)), .is_added = true};
+  Traps traps{.watched = lacking(traits, std::move(wanted)),
+              .watches_status = traits.watches_status,
+              .is_added = true};
   if (traps.watched.empty()) co_return;
   const bool gains_streams = traits.traps == TrapLevel::processes && !traps.watched.is_all;
   if (gains_streams) traps.level = TrapLevel::streams;

@@ -322,6 +322,9 @@ SpawnRequest Startup::prepare_request() {
   }
   process_.traits.traps = request.traps.level;
   process_.traits.watched = request.traps.watched;
+  // Only where all opens are seen does every number of a proxy get watched.
+  request.traps.watches_status = request.traps.making && request.traps.distant != DistantKinds{};
+  process_.traits.watches_status = request.traps.watches_status;
   request.traps.lets_looks_by = !request.traps.looks && !request.traps.opens_for_reading &&
                                 !request.traps.devices && services.unseen_looks.allow();
   request.traps.asks_locks = services.unseen_looks.are_mounts_exact();

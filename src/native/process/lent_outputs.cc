@@ -22,7 +22,7 @@ int LentOutputs::find(const Stream& stream, Borrower borrower) {
   }
   Output& output = outputs_[offer->descriptor];
   output.stream = stream;
-  if (services_.places && (fcntl(output.file->fd(), F_GETFL) & O_APPEND) != 0) return -1;
+  if ((fcntl(output.file->fd(), F_GETFL) & O_APPEND) != 0) return -1;
   return output.file->fd();
 }
 

@@ -78,6 +78,7 @@ enum class Role : std::uint8_t {
 struct Traits {
   TrapLevel traps = TrapLevel::processes;
   ChildHandling children;
+  bool watches_status = false;  // As in Traps.
   LookState looks = LookState::seen;
   OutputState outputs = OutputState::none;
   std::string command;

@@ -191,16 +191,30 @@ void trap_opens_for_writing(Rules& rules) {
   }
 }
 
-void trap_distant(Rules& rules, const DistantKinds& held) {
-  if (held == DistantKinds{}) return;
-  rules.trap({SYS_fstat});
-  if (!held.readable_file) {
-    rules.trap({SYS_newfstatat}, {{3, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, AT_EMPTY_PATH}});
-    rules.trap({SYS_statx}, {{2, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, AT_EMPTY_PATH}});
-  } else {
-    rules.trap({SYS_stat, SYS_newfstatat, SYS_statx, SYS_open, SYS_openat});  // For the sake of /dev/stdin.
-    trap_mappings_of_data(rules);
+void trap_status_of_descriptors(Rules& rules, const Watched& watched) {
+  constexpr scmp_arg_cmp stat_has_no_path{3, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, AT_EMPTY_PATH},
+      statx_has_no_path{2, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, AT_EMPTY_PATH};
+  if (watched.is_all) {
+    rules.trap({SYS_fstat});
+    rules.trap({SYS_newfstatat}, {stat_has_no_path});
+    return rules.trap({SYS_statx}, {statx_has_no_path});
   }
+  std::set<int> numbers = watched.reads;
+  numbers.insert(watched.writes.begin(), watched.writes.end());
+  numbers.insert(AT_FDCWD);  // The flag may come with a path all the same.
+  for (const int fd : numbers) {
+    rules.trap({SYS_fstat}, {int_is(0, fd)});
+    rules.trap({SYS_newfstatat}, {int_is(0, fd), stat_has_no_path});
+    rules.trap({SYS_statx}, {int_is(0, fd), statx_has_no_path});
+  }
+}
+
+void trap_distant(Rules& rules, const DistantKinds& held, bool watches_status) {
+  if (held == DistantKinds{}) return;
+  if (!watches_status) trap_status_of_descriptors(rules, {.is_all = true});
+  if (held.readable_file && !watches_status)
+    rules.trap({SYS_stat, SYS_newfstatat, SYS_statx, SYS_open, SYS_openat});  // For the sake of /dev/stdin.
+  if (held.readable_file) trap_mappings_of_data(rules);
   if (held.writable_file) rules.trap({SYS_ftruncate});
   if (held.writable_file && !held.readable_file)
     trap_opens_for_writing(rules);  // For the sake of /dev/stdout.
@@ -273,14 +287,16 @@ std::vector<sock_filter> compile(const Traps& traps) {
   }
   if (level >= TrapLevel::streams) trap_streams(rules);
   trap_watched(rules, traps.watched);
-  trap_distant(rules, traps.distant);
+  if (traps.watches_status) trap_status_of_descriptors(rules, traps.watched);
+  trap_distant(rules, traps.distant, traps.watches_status);
+  if (traps.devices) trap_status(rules);
   if (traps.is_added) return rules.compile();
   trap_processes(rules);
   if (traps.asks_locks) rules.ask(std::array{SYS_fcntl}, {int_is(1, F_SETLK)});
   trap_locks(rules);
   trap_advice(rules);
   trap_pins(rules);
-  if (traps.devices || traps.distant.writable_file) trap_status(rules);
+  if (traps.distant.writable_file && !traps.watches_status) trap_status(rules);
   for (const int clock : {CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID}) {
     if (traps.cpu_clocks) rules.trap({SYS_clock_gettime}, {int_is(0, clock)});
   }

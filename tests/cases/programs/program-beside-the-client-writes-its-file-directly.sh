@@ -21,7 +21,7 @@ check() {
 }
 
 on 1 sh -c "{ echo 1; ($(python 'say(kind()); os.system("need -t far echo 3; echo 4 >&2")')); echo 5; } >/tmp/log 2>&1; cat /tmp/log" >ordered
-status=0 seen=done
+status=0 seen="The job ended"
 check ordered '1 real 3 4 5'
 
 for where in '' 'need -t far'; do
