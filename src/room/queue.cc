@@ -132,7 +132,7 @@ void Queue::on(Incarnation from, const Grant& grant) {
   if (place == nullptr) return post_.send(from, Settle{grant.hold});
 
   Vproc& process = *place->process_;
-  const Demand demand = place->line_->first;
+  Demand demand = place->line_->first;
   place->narrow(Place::Range::farm);
   Kernel::set_tenancy(process, Tenancy{.hold = grant.hold, .is_on_its_way = true});
   if (from == roster_.self()) {
@@ -140,12 +140,12 @@ void Queue::on(Incarnation from, const Grant& grant) {
     holds_.settle(grant.hold, from);
     return process.wake();
   }
-  const auto moved = [this, from, hold = grant.hold, demand, pid = process.pid(),
-                      range = place->range_](const MoveResult& result) {
+  auto moved = [this, from, hold = grant.hold, demand = std::move(demand), pid = process.pid(),
+                range = place->range_](const MoveResult& result) {
     post_.send(from, Settle{hold});
     if (!result) take_back(pid, demand, from.node, result.error(), *range);
   };
-  kernel_.migrate(process.pid(), from, MovePurpose::to_room, false, moved);
+  kernel_.migrate(process.pid(), from, MovePurpose::to_room, false, std::move(moved));
 }
 
 // The process joins the line again when it runs, in its old place.

@@ -400,8 +400,8 @@ void Turns::line_up(JobBook& job) {
 }
 
 void Turns::follow_suspects() {
+  if (suspects_ == roster_.suspects()) return;
   const NodeSet changed = std::exchange(suspects_, roster_.suspects()) ^ roster_.suspects();
-  if (changed.none()) return;
   const auto has_changed = [&](const auto& source) { return changed.test(number_of(source.first)); };
   for (const auto& [id, job] : jobs_) {
     for (const auto& [demand, backlog] : job.backlogs) {

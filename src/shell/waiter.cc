@@ -343,8 +343,9 @@ Pproc::Freeze Waiter::freeze(NodeId to) {
 
 // A drain may part it from a parent that stays, which it must then follow anew.
 void Waiter::save(Writer& image, NodeId /*to*/) {
+  if (!services_.room.is_draining()) return save_image(image, state_, wish_, services_);
   Wish wish = wish_;
-  if (services_.room.is_draining()) wish.followed = no_node;
+  wish.followed = no_node;
   save_image(image, state_, wish, services_);
 }
 
