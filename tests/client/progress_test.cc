@@ -202,6 +202,30 @@ TEST(History, HasEachAttemptAsItsParentSawItThroughCrashesMovesAndABookThatFails
   EXPECT_GT(moved, 0U);
 }
 
+TEST(History, EachJobNamesTheOneBeforeItWhicheverCoordinatorsAreReplaced) {
+  sim::for_each_seed(sim::Seeds::fixed(5), [](std::uint64_t seed, bool trace) {
+    ServedCluster cluster({.nodes = 5, .seed = seed, .trace = trace});
+    ASSERT_TRUE(cluster.await_ready());
+    std::uint32_t earlier = 0;
+    for (const int restarts : {0, 1, 3, 10, 0}) {
+      RoamingClient client(cluster);
+      client.run("need true", cluster.any_node());
+      ASSERT_EQ(client.await_end(60s), Status::exited(0));
+      cluster.run_for(cluster.random().between(0s, 1s));
+      for (int left = restarts; left > 0; --left) {
+        cluster.restart(restarts <= 3 ? history::scribe_of(cluster.layers<Services>(NodeId{1}).roster)
+                                      : NodeId(1 + left % 5));
+        cluster.run_for(15s);
+      }
+      cluster.run_for(5s);
+      const std::optional<history::Reckoning>& reckoning = cluster.volumes[*client.job].reckoning;
+      ASSERT_TRUE(reckoning) << restarts;
+      EXPECT_EQ(reckoning->forerunner.value_or(history::Forerunner()).job, earlier) << restarts;
+      earlier = client.job->number;
+    }
+  });
+}
+
 TEST(History, WhatCannotBeWrittenOutlivesAnyNumberOfFailuresInTurn) {
   sim::for_each_seed(sim::Seeds::fixed(10), [](std::uint64_t seed, bool trace) {
     ServedCluster cluster({.nodes = 5, .seed = seed, .trace = trace});

@@ -33,6 +33,30 @@ TEST(Deadline, EvictsAsLateAsIsSafeAndQueuesTheFrameInItsOldPlace) {
   EXPECT_EQ(night.attempts.at(1).command, "first");
 }
 
+// Once the scene has changed, the checkpoint may be of either, whatever later attempts have done.
+TEST(Resuming, IsOfferedOnlyAfterAnAttemptWasCutShortAndWhileNoInputHasChanged) {
+  for (const char* shot :
+       {"set -- 0 evict 1 hang 1 fail 0 evict 1 end", "set -- 0 evict 1 edit 0 evict 0 end"}) {
+    Night night({.nodes = 4});
+    const JobId job = night.ready().start(shot + std::string(R"sh(
+        frame() {
+          shift $((2 * VP_ATTEMPT - 2))
+          [ $VP_RESUME = $1 ] || : >wrong
+          case $2 in fail) exit 1;; end) : >made; exit;; hang) sleep 999;; edit) echo more >>scene;; esac
+          sleep 888
+        }
+        echo first >scene
+        need --retry 9 --on fail,timeout --timeout 50 -i scene frame "$@" && [ -e made ] && ! [ -e wrong ])sh"));
+    for (int look = 0; look < 100; ++look) {
+      night.cluster.run_for(1s);
+      if (!night.processes("sleep 888").empty()) {
+        EXPECT_TRUE(night.requeue(night.attempts.back().pid));
+      }
+    }
+    EXPECT_EQ(night.finish(job), 0) << shot;
+  }
+}
+
 TEST(Deadline, MovesWhatFitsThoughItWantsMoreGraceThanThereIs) {
   Night night({.nodes = 4});
   const JobId job = night.ready().start("need --evict TERM:600 sleep 20");
