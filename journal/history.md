@@ -71,6 +71,27 @@ Writing each line directly, and not through a JSON tree, took the writer from 0.
 `bench/history.py`, at `-O1` and after a restart: `vp frames` took 1.05, 1.00 and 1.09 s for 100,000 frames, and `vp usage` 2.24, 2.15 and 2.41 s for 1.4 million.
 Thirteen of those 14 jobs are copies of the first, and the files were in memory. Neither has been timed on NFS. One job is read by one thread.
 
+## On a quiet machine
+
+We had blamed the history, but a profile of the script's node at `-O2` gave it only 4% of that node's time. The node did 17% more in all. The rest was spread over each frame's move, whose messages had grown. An eighth of the time went on appending bytes to strings one at a time.
+
+| Change | Gain by itself |
+|---|---|
+| A turn's news goes in one message, with only the end of an attempt that also began in it | 6%, from 33,600 to 35,500. Each coordinator does 13 to 25% less |
+| The encoder gathers bytes in a buffer of its own. A message of 151 bytes takes 170 ns, and not 590 | 9%, to 38,700 |
+| Three copies fewer for each grant | About 1% of the profile. It was not timed |
+
+Those are medians of eight runs at `-O1`, on four cores of a busy host. Then 2262ee74 and 420b1b9c, which has the first two, ran alternately five times at `-O2`, on 32 cores that ran nothing else.
+
+| The script's node | 2262ee74 | 420b1b9c | Medians |
+|---|---|---|---|
+| 5, a worker | 48,400 (34,800 to 54,400) | 41,300 (39,900 to 45,200) | **-15%** |
+| 5, with the cluster on four cores | 43,800 (32,800 to 48,900) | 39,700 (35,200 to 41,000) | -9% |
+| 14, which was the matcher in our own runs | 49,500 (45,000 to 52,600) | 36,800 (35,000 to 41,000) | **-26%** |
+
+**So empty frames still miss the tenth.** The profile is now flat. Half of the node's time is the move of each frame by itself, in two phases, and about a tenth is requests that it sends to itself.
+To send granted frames in batches, as new children are sent, would save most of that. We did not build it: a batch is committed unasked, so a silent machine would kill frames that had never begun.
+
 ## Tests that changed
 
 - `progress_test.cc` checked the record's list of failures, and now checks every attempt in the history. The test of that list's cap went with the cap. Lists that earlier builds stored are still shown.

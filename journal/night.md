@@ -39,6 +39,13 @@ The second ten had 2,997 frames, 36 evictions by signal and 158 failures on sick
 
 Three nights with 36 drains each, all with a second's notice, wasted nothing either. Frames were seen parked 225 times in them.
 
+## After real programs' writes were redesigned
+
+| Seeds | Build | Result |
+|---|---|---|
+| 5501 to 5510, five at a time on four cores | 06606815, before that | Nine met every target, and wasted 0 to 0.29%. **Seed 5509 lost 13 frames,** by [a bug](bugs/room-707.md) that is now mended |
+| 6601 to 6610, ten at a time | 420b1b9c | All ten met every target. One wasted 0.48%, and the others nothing. They had 3,180 frames, of which 15 were seen parked |
+
 ## What is still wasted
 
 A frame that has done its last step may be writing its line to the job's log just as the log's machine goes. It waits for the verdict, and the write may fail, since nobody can tell whether it was made. The frame is then rendered again.

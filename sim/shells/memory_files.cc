@@ -180,9 +180,15 @@ void MemoryFiles::tend(const Job&, local::Request request, FileCallback<local::R
                      reply->exist.push_back(thing.kind != Thing::Kind::file || status_of(thing.name) ? 1 : 0);
                  },
                  [](const local::TestLock&) {},
+                 [&](const local::Stamp& stamp) {
+                   for (const std::string& name : stamp.files) {
+                     const FileStatus file =
+                         status_of(std::filesystem::path(stamp.path) / name).value_or(FileStatus());
+                     reply->digest += encode(std::pair(file.inode, file.modified_ns));
+                   }
+                 },
                  [&](const local::Follow& follow) { reply->paths = follow.paths; },
                  [&](const local::MakeFolder&) { reply = tl::unexpected(ENOSYS); },
-                 [&](const local::Stamp&) { reply = tl::unexpected(ENOSYS); },
                  [&](const local::StampRun&) { reply = tl::unexpected(ENOSYS); },
                  [&](const local::Unlink& file) { disk_for(file.path).remove(file.path); },
                  [&](const local::MakeReceipt&) { reply = tl::unexpected(ENOSYS); },

@@ -102,7 +102,8 @@ std::optional<Invocation> invocation_of(std::string& name) {
   std::string text(longest_sent_script, '\0');
   text.resize(static_cast<std::size_t>(source.read(text.data(), std::ssize(text)).gcount()));
   const std::string head = text.substr(0, 256);
-  if (has_windows_first_line(head)) {
+  if (has_windows_first_line(head) ||
+      (is_shell_script(head) && head.substr(0, head.find('\n')).ends_with('\r'))) {
     warn(fmt::format("{}: {}", name, advice_on_windows_lines));
     return std::nullopt;
   }

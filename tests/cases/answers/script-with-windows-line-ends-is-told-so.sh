@@ -9,3 +9,8 @@ for interpreter in /bin/sh '/usr/bin/env bash'; do
 		if control; then expect 0 rendered; else expect 127 '' && { grep -q CRLF shot.err || fail "$seen"; }; fi
 	done
 done
+
+echo 'echo rendered' >shot
+trigger sed -i 's/$/\r/' shot
+try shot 20 vp run shot
+if control; then expect 0 rendered; else expect 127 '' && { grep -q CRLF shot.err || fail "$seen"; }; fi
