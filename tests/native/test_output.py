@@ -17,7 +17,8 @@ THREADS = 3
 ROUTES = {
     "to the client": ("", False, 4096),
     "through another node": ("| (migrate 1; exec cat)", False, 4096),
-    "to the terminal": ("", True, 4096),
+    "to the terminal": ("", True, 200),
+    "to a flooded terminal": ("", True, 4096),
 }
 
 
@@ -97,7 +98,7 @@ class Output(ProgramTest):
                     self.cluster.must("drain", 3)
                     self.cluster.must("undrain", 3)
                     self.await_progress()
-                    if ROUTES[route][1]:  # As on Linux, SIGKILL can end a write to a terminal halfway.
+                    if "flooded" in route:  # As on Linux, SIGKILL can end such a write halfway.
                         self.cluster.must("kill", "-s", "STOP", *pids)
                         self.cluster.must("migrate", "-", input="".join(f"{pid} 3\n" for pid in pids))
                     self.cluster.must("kill", "-s", "KILL", *pids)

@@ -45,6 +45,12 @@ class Pumps(ProgramTest):
             self.assertEqual(output.count("."), 3 * 2000)
             self.assertLess(min(map(int, re.findall(r"<(\d+)>", output))), 200)
 
+    def test_a_real_shells_redirection_leaves_no_trap_behind(self):
+        self.write("waits.py", WAITS)
+        script = f"bash -c 'echo first >&2; {PYTHON} waits.py | cat; echo second >&2'"
+        output = self.output_of(f"exec 2>errors; (migrate 2; {script}); cat errors")
+        self.assertRegex(output, r"\A\.{2000}<1?\d?\d>\nfirst\nsecond\n\Z")
+
     def test_output_comes_before_what_it_caused(self):
         chatter = f"{self.program('chatter')} 0"
         for script in (

@@ -80,8 +80,7 @@ Task await_end_of_doubt(Syscall& call) {
 Task add_own_filter(Syscall& call) {
   if (!call.process.traits.has_own_filter && returns_outputs_first(call)) co_return;
   if (call.thread.word_to_clear) co_return co_await set_word_to_clear(call);
-  if (!call.process.traits.watched.empty() || !call.process.pumps.held.empty())
-    co_await watch_first(call, every_descriptor());
+  if (call.process.may_hold_proxy()) co_await watch_first(call, every_descriptor());
   if (call.is_answered()) co_return;
   call.process.traits.has_own_filter = true;
   forget_own_id(call);

@@ -21,6 +21,8 @@ Task handle(Syscall& call);
 Task put_off(Syscall& call);
 
 // screen.cc
+void lend_listener(
+    const Syscall& call);  // For one that was asked, and that a borrowing thread could have let by.
 Task screen(Syscall& call, Task (*handler)(Syscall&));
 // For a call that a signal has interrupted. True if it was waiting only for us to hear its question.
 bool was_only_screened(const Process& process, const Tracee& tracee, const Registers& call);
@@ -305,6 +307,8 @@ Task watch(Syscall& call, Watched wanted, bool& has_failed);   // Once the call 
 Task watch_if_proxy(Syscall& call, int fd, bool& has_failed);  // The same.
 Task watch_result(Syscall& call);                              // Of a call that gives a descriptor.
 Task watch_first(Syscall& call, Watched wanted);  // Has the call made again, if it adds a filter.
+// For a call whose entry we have seen. True if it is on a proxy, and the filter would let it by.
+bool note_step(Process& process, pid_t tid, const Registers& call);
 bool must_watch_held_proxies(const Process& process, const Thread& thread, const Registers& call);
 Task watch_held_proxies(Syscall& call);  // And then has the call made again.
 Task duplicate(Syscall& call);

@@ -212,7 +212,7 @@ Task clone(Syscall& call) {
   // Another thread may add a filter too late for the child. Nor would one reach a process that shares our
   // table.
   const Watched watched = call.process.traits.watched;
-  if (!watched.empty() && !is_thread && (flags & CLONE_FILES) != 0)
+  if (call.process.may_hold_proxy() && !is_thread && (flags & CLONE_FILES) != 0)
     co_await watch_first(call, every_descriptor());
   if (call.is_answered()) co_return;
   rewrite_clone(call, *asked);

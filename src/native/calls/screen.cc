@@ -279,17 +279,7 @@ void offer_listener(const Syscall& call) {
   Services& services = call.process.services();
   if (call.process.traits.has_changed_user || services.agent.proc_root() < 0) return;
   services.regulars->admit(call.tracee.tid(), call.self.key());
-  services.tracer().listeners().offer_to_lend(
-      call.tracee.last_stop().question,
-      [regulars = services.regulars, shared = services.shared_paths(), locks = services.plain_locks,
-       memo = files::WalkMemo()](pid_t tid, const Registers& asked) mutable {
-        switch (asked.call()) {
-          case SYS_mmap: return maps_at_once(*shared, tid, asked);
-          case SYS_fcntl: return locks_at_once(*locks, *shared, tid, asked);
-          case SYS_getcwd: return has_true_directory(*shared, tid);
-          default: return passes_at_once(*regulars, *shared, memo, tid, asked);
-        }
-      });
+  lend_listener(call);
 }
 
 void note_change_of_ways(const Syscall& call) {
@@ -302,6 +292,24 @@ void note_change_of_ways(const Syscall& call) {
 }
 
 }  // namespace
+
+void lend_listener(const Syscall& call) {
+  Services& services = call.process.services();
+  services.tracer().listeners().offer_to_lend(
+      call.tracee.last_stop().question,
+      [regulars = services.regulars, shared = services.shared_paths(), locks = services.plain_locks,
+       memo = files::WalkMemo()](pid_t tid, const Registers& asked) mutable {
+        if (std::ranges::count(stream_questions, asked.call()) != 0)
+          return regulars->has_plain_file(tid, asked.int_arg(0));
+        if (shared == nullptr) return false;
+        switch (asked.call()) {
+          case SYS_mmap: return maps_at_once(*shared, tid, asked);
+          case SYS_fcntl: return locks_at_once(*locks, *shared, tid, asked);
+          case SYS_getcwd: return has_true_directory(*shared, tid);
+          default: return passes_at_once(*regulars, *shared, memo, tid, asked);
+        }
+      });
+}
 
 Task screen(Syscall& call, Task (*handler)(Syscall&)) {
   note_change_of_ways(call);

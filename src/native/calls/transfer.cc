@@ -116,6 +116,18 @@ Task read_borrowed(Syscall& call, std::shared_ptr<Proxy> proxy, Buffers buffers)
   inflow.close(*proxy);
 }
 
+// Whatever makes us look at real descriptors has all numbers watched.
+void note_needless_question(const Syscall& call) {
+  if (!call.was_asked() || call.process.traits.watched.is_all || call.process.traits.has_changed_user) return;
+  const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
+  if (!file || call.process.services().proxies.find(*file) != nullptr) return;
+  const std::string link = fmt::format("fd/{}", call.int_arg(0));
+  if (file->type == S_IFCHR && procfs::read_link(call.tracee.tid(), link).starts_with("/dev/pts/"))
+    return;  // A proxy may get its inode later.
+  call.process.services().regulars->note_plain_file(call.tracee.tid(), call.int_arg(0), *file);
+  lend_listener(call);
+}
+
 bool is_socket(const Proxy& proxy) { return RemoteStreams::type_of(proxy.stream()) == S_IFSOCK; }
 
 // For a call that was asked, and needs more than one short wait.
@@ -292,7 +304,7 @@ Task read(Syscall& call) {
   if (is_on_signalfd(call)) co_return co_await read_signals(call);
   if (is_on_own_terminal(call)) co_return co_await read_own_terminal(call);
   const auto proxy = proxy_in(call);
-  if (proxy == nullptr) co_return;
+  if (proxy == nullptr) co_return note_needless_question(call);
   if (has_offset(call)) co_return co_await read_at(call);
   if (!proxy->stream()->is_readable() && is_socket(*proxy)) co_return co_await turn_socket_round(call);
   const Buffers buffers(call.tracee, call.entry);
@@ -326,7 +338,7 @@ Task write(Syscall& call) {
   if (proxy == nullptr && is_on_own_terminal(call)) co_return co_await write_own_terminal(call);
   if (proxy == nullptr && appends_to_far_log(call))
     co_return co_await append_at_keeper(call, !has_offset(call));
-  if (proxy == nullptr) co_return;
+  if (proxy == nullptr) co_return note_needless_question(call);
   if (call.number() == SYS_pwritev2 && (call.int_arg(5) & RWF_APPEND) != 0 && file_proxy_in(call) != nullptr)
     co_return co_await go_home(call, proxy->stream(), EOPNOTSUPP, "use RWF_APPEND on a file");
   if (has_offset(call)) {

@@ -2,7 +2,8 @@
 // trapped only under the numbers that are *watched*. A filter cannot be taken away, so descendants keep those
 // too.
 //
-// Invariant: a program is not told that a number has a proxy until it has added a filter that watches it.
+// Invariant: a program is not told that a number has a proxy until it has added a filter that watches it, or
+// stops at each call.
 #include <sys/syscall.h>
 
 #include "native/calls/calls.h"
@@ -12,6 +13,7 @@ namespace vproc::native::calls {
 namespace {
 
 constexpr std::size_t most_watched = 24;  // Each added filter is run for every read and write.
+constexpr std::uint32_t most_stepped = 24, most_stepped_in_all = 4000;
 
 Watched lacking(const Traits& traits, Watched wanted) {
   const Watched& has = traits.watched;
@@ -32,13 +34,35 @@ Watched needs_of_copy(const Syscall& call, int fd, int copy) {
   return wanted;
 }
 
-Watched needs_of_all(const Syscall& call) {
+Watched needs_of_all(const Syscall& call, bool with_pumps) {
   Watched wanted;
   for (const int fd : procfs::numbers_in(call.tracee.tid(), "fd")) {
-    if (const auto proxy = call.process.services().proxies.behind(call.tracee.tid(), fd))
-      add_needs(wanted, fd, *proxy);
+    const auto proxy = call.process.services().proxies.behind(call.tracee.tid(), fd);
+    if (proxy == nullptr) continue;
+    add_needs(wanted, fd, *proxy);
+    if (!with_pumps && call.process.pumps.is_untrapped(proxy->pump)) wanted.writes.erase(fd);
   }
   return wanted;
+}
+
+// A shell's `echo >&2` has a proxy under a new number only for a few calls. It is stepped through those, so
+// that its later children do not inherit a filter for that number.
+bool step_instead(const Syscall& call, const Watched& wanted) {
+  Process& process = call.process;
+  const bool is_alone = process.threads().size() == 1 && !process.lineage.shares_state;
+  if (!is_alone || process.traits.traps == TrapLevel::processes ||
+      process.stepped.all_calls > most_stepped_in_all)
+    return false;
+  Watched more = lacking(process.traits, wanted);
+  process.stepped.numbers.merge(more.reads);
+  process.stepped.numbers.merge(more.writes);
+  return !more.is_all;
+}
+
+bool ends_stepping(const Process& process, const Registers& call) {
+  constexpr std::array lasting{SYS_clone, SYS_clone3, SYS_fork, SYS_vfork, SYS_execve, SYS_execveat};
+  return !process.stepped.numbers.empty() &&
+         (process.stepped.calls > most_stepped || std::ranges::count(lasting, call.call()) != 0);
 }
 
 }  // namespace
@@ -58,6 +82,7 @@ Task watch(Syscall& call, Watched wanted, bool& has_failed) {
   has_failed |= !is_added;
   if (!is_added) co_return;
   if (gains_streams) traits.traps = TrapLevel::streams;
+  if (traps.watched.is_all) call.process.services().regulars->dismiss_all();
   traits.watched.is_all |= traps.watched.is_all;
   traits.watched.reads.merge(traps.watched.reads);
   traits.watched.writes.merge(traps.watched.writes);
@@ -77,7 +102,7 @@ Task watch_if_proxy(Syscall& call, int fd, bool& has_failed) {
   if ((procfs::flags_of(call.tracee.tid(), fd) & (O_NONBLOCK | shares_mode)) == O_NONBLOCK)
     co_await retire_if_pump(call, fd);
   const Watched wanted = needs_of_copy(call, fd, fd);
-  co_await watch(call, wanted, has_failed);
+  if (!step_instead(call, wanted)) co_await watch(call, wanted, has_failed);
 }
 
 Task watch_result(Syscall& call) {
@@ -90,23 +115,45 @@ Task watch_result(Syscall& call) {
   call.fail(ENOMEM);
 }
 
+bool note_step(Process& process, pid_t tid, const Registers& call) {
+  if (process.services().pumps.must_step(process)) ++process.pumps.steps;
+  SteppedNumbers& stepped = process.stepped;
+  std::erase_if(stepped.numbers, [&](int fd) {
+    return process.traits.watched.is_all || process.services().proxies.behind(tid, fd) == nullptr;
+  });
+  stepped.calls = stepped.numbers.empty() ? 0 : stepped.calls + 1;
+  if (!stepped.numbers.empty()) ++stepped.all_calls;
+  constexpr std::array others{SYS_fstat,    SYS_newfstatat, SYS_statx,    SYS_pread64,
+                              SYS_preadv,   SYS_preadv2,    SYS_pwrite64, SYS_pwritev,
+                              SYS_pwritev2, SYS_dup,        SYS_dup2,     SYS_dup3};
+  const bool is_for_filter =
+      std::ranges::count(stream_questions, call.call()) != 0 ||
+      std::ranges::count(others, call.call()) != 0 ||
+      (call.call() == SYS_fcntl && (call.int_arg(1) == F_DUPFD || call.int_arg(1) == F_DUPFD_CLOEXEC));
+  return (is_for_filter && stepped.numbers.contains(call.int_arg(0))) ||
+         writes_to_shut_pump(process, tid, call);
+}
+
 bool must_watch_held_proxies(const Process& process, const Thread& thread, const Registers& call) {
-  const bool is_tired = process.pumps.steps > HeldPumps::most_steps && !process.pumps.are_watched;
-  return (thread.may_hold_unwatched_proxy || is_tired) && may_add_filter_before(process, call);
+  return (thread.may_hold_unwatched_proxy || process.pumps.must_be_given_up() ||
+          ends_stepping(process, call)) &&
+         may_add_filter_before(process, call);
 }
 
 // Another thread may copy one meanwhile, so we look until nothing is new.
 Task watch_held_proxies(Syscall& call) {
   co_await skip(call);
+  const bool gives_up_pumps = call.process.pumps.must_be_given_up();
   bool has_failed = false;
   while (!has_failed) {
-    const Watched wanted = lacking(call.process.traits, needs_of_all(call));
+    const Watched wanted = lacking(call.process.traits, needs_of_all(call, gives_up_pumps));
     if (wanted.empty()) break;
     co_await watch(call, wanted, has_failed);
   }
   if (has_failed) call.self.add_notice({"a program could not be made ready for a stream that it holds"});
   call.thread.may_hold_unwatched_proxy = false;
-  call.process.pumps.are_watched = true;
+  call.process.pumps.are_watched |= gives_up_pumps;
+  call.process.stepped.numbers.clear();
   call.restart();
 }
 
@@ -114,6 +161,7 @@ Task duplicate(Syscall& call) {
   const bool has_number = call.number() == SYS_dup2 || call.number() == SYS_dup3;
   const Watched wanted = needs_of_copy(call, call.int_arg(0), has_number ? call.int_arg(1) : 0);
   if (wanted.empty() || (has_number && call.int_arg(1) < 0)) co_return;
+  if (has_number && step_instead(call, wanted)) co_return;
   if (has_number) co_return co_await watch_first(call, wanted);
   co_await call.run();
   co_await watch_result(call);

@@ -61,6 +61,12 @@ struct ExtraFilters {
   DistantKinds logs;    // It has opened a log that is kept elsewhere: calls/logs.cc.
 };
 
+// Those that have a proxy, and no filter yet: calls/watching.cc.
+struct SteppedNumbers {
+  std::set<int> numbers;
+  std::uint32_t calls = 0, all_calls = 0;  // At which the process has stopped for them: this time, and ever.
+};
+
 // What a move must look for, since /proc shows it too slowly or not at all. The calls that cause it note it.
 struct MoveHints {
   bool semaphore = false;  // An eventfd of that kind. Before Linux 6.5, /proc does not tell.
@@ -213,6 +219,7 @@ class Process final : public Pproc {
   CutConnections cut_connections;
   OpenFiles open_files{*this};
   HeldPumps pumps;
+  SteppedNumbers stepped;
   Circle circle = Circle::none;
   // Until they have returned, which after vfork is when the child has executed a program.
   int clones_under_way = 0;
@@ -255,6 +262,9 @@ class Process final : public Pproc {
   // Or may do: what it does can then reach other processes unseen. A pipe that it makes later counts only
   // from its next fork, since nobody shares it until then.
   bool holds_kernel_pipe();
+  bool may_hold_proxy() const {
+    return !traits.watched.empty() || !pumps.held.empty() || !stepped.numbers.empty();
+  }
   std::set<Direction> ends_held_of(const procfs::Inode& pipe) const;
   std::unique_ptr<Process> make_child(std::uint64_t clone_flags);
   void on_executed();

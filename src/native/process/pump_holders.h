@@ -27,6 +27,7 @@ struct HeldPumps {
   std::uint32_t steps = 0;   // Since they were last all unwatched.
   bool are_watched = false;  // By their numbers, like other proxies.
 
+  bool must_be_given_up() const { return steps > most_steps && !are_watched; }
   bool is_untrapped(PumpId pump) const { return !are_watched && held.contains(pump); }
 };
 

@@ -96,7 +96,7 @@ void Thread::end_call() {
 
 bool Thread::must_be_watched() const {
   return process_.traits.outputs >= OutputState::recalled || process_.traits.looks == LookState::wanted ||
-         process_.signals().keeps_back() || may_hold_unwatched_proxy ||
+         process_.signals().keeps_back() || may_hold_unwatched_proxy || !process_.stepped.numbers.empty() ||
          process_.services().pumps.must_step(process_) || !process_.services().pipes_in_doubt.empty();
 }
 
@@ -183,11 +183,10 @@ void Thread::on_boundary(Stop::Kind kind) {
   const bool is_entry = registers.call() != Registers::no_call && registers.result() == -ENOSYS;
   if (is_entry && std::exchange(shows_next_call, false))
     calls::note_call_after_action(process_, tracee, registers);
-  if (is_entry && process_.services().pumps.must_step(process_)) ++process_.pumps.steps;
+  if (is_entry && calls::note_step(process_, tracee.tid(), registers)) return on_trap(false);
   if (is_entry && (!is_watched_ || calls::must_be_caught(process_, registers) ||
                    calls::must_return_outputs(process_, registers) ||
                    calls::must_watch_held_proxies(process_, *this, registers) ||
-                   calls::writes_to_shut_pump(process_, tracee.tid(), registers) ||
                    calls::writes_to_pipe_in_doubt(process_, tracee.tid(), registers)))
     return on_trap(false);
   // A watched thread parks after each call, since this stop may have used up an interruption.
