@@ -70,7 +70,7 @@ struct Streams::Parts {
     homes.deputies().on_failed_flush = [&core](JobId job, int error) {
       core.add_notice(job, refusal_of_bytes(error));
     };
-    deferral.on_frames_far_write = std::bind_front(&SoleHolders::note_far_write, &sole_holders);
+    deferral.on_far_write = std::bind_front(&SoleHolders::note_far_write, &sole_holders);
     deferral.debt_of_write = [this](Vproc& writer, const Description& stream) {
       return debt_of_act(writer.job().id, &writer, &stream);
     };
@@ -299,11 +299,11 @@ void Streams::summon(const Stream& file) {
   if (home_of_file(file) != no_node) parts_->sole_holders.summon(static_cast<const Holding&>(*file));
 }
 
-bool Streams::fetch_own_files(std::span<const Stream> streams) {
+bool Streams::fetch_own_files(std::span<const Stream> streams, bool is_frame) {
   bool must_wait = false;
   for (const Stream& stream : streams) {
     if (home_of_file(stream) != no_node)
-      must_wait |= parts_->sole_holders.fetch(static_cast<Holding&>(*stream));
+      must_wait |= parts_->sole_holders.fetch(static_cast<Holding&>(*stream), is_frame);
   }
   return !must_wait;
 }

@@ -85,9 +85,9 @@ class Streams {
   std::optional<ClientsOutput> offered_output(JobId job,
                                               const Stream& stream) const;  // See Attachment::offer.
   void summon(const Stream& file);                                          // As SoleHolders::summon.
-  // Call before a real program starts under `need`. If false, call again in a moment: a file that it alone is
+  // Call before a real program starts. If false, call again in a moment: a file that it alone is
   // to write may be on its way here.
-  bool fetch_own_files(std::span<const Stream> streams);
+  bool fetch_own_files(std::span<const Stream> streams, bool is_frame);
   // Call before a real program starts with `streams`. If false, call again in a moment: they were read ahead.
   bool prepare_for_program(JobId job, std::span<const Stream> streams);
   // Output that a real program has written behind, and its debt. It is taken with or without credit. 0 unless

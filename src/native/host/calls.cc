@@ -185,9 +185,7 @@ bridge::VisitHome::Answer StandIn::act(const bridge::VisitHome& visit) {
 
 bridge::FetchFile::Answer StandIn::act(const bridge::FetchFile& fetch) {
   const Stream file = agent_->stream(fetch.stream);
-  if (Streams::home_of_file(file) != self_->node() || file->is_counted() ||
-      Kernel::tenancy_of(*self_) == nullptr)
-    return {};
+  if (Streams::home_of_file(file) != self_->node() || file->is_counted()) return {};
   const LateLoan loan = services_->streams.lend_late(self_->job().id, file).value_or(LateLoan{});
   return {loan.is_far_log ? -1 : loan.descriptor};
 }

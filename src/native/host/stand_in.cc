@@ -114,8 +114,8 @@ void StandIn::start() {
   }
   auto agent = JobAgent::of(services_, self_->job());
   if (agent && (*agent)->link().backlog() > longest_backlog) return timer_.set(start_delay);
-  if (state_.order == Order::run && Kernel::tenancy_of(*self_) != nullptr &&
-      !services_->streams.fetch_own_files(image_->streams))
+  const bool is_frame = Kernel::tenancy_of(*self_) != nullptr;
+  if (state_.order == Order::run && !services_->streams.fetch_own_files(image_->streams, is_frame))
     return timer_.set(seek_delay);
   if (!services_->streams.prepare_for_program(self_->job().id, image_->streams))
     return timer_.set(seek_delay);

@@ -146,7 +146,8 @@ void Deferral::prepare_for_home(Call& call, Vproc& self) {
   const auto holding = std::static_pointer_cast<Holding>(call.stream);
   const Reference& reference = holding->reference;
   if (homes_.is_here(reference.address)) return;
-  if (call.writes() && Kernel::tenancy_of(self) != nullptr) on_frames_far_write(*holding);
+  const bool is_frame = Kernel::tenancy_of(self) != nullptr;
+  if (call.writes() && (is_frame || !is_shell(self))) on_far_write(*holding, is_frame);
   if (auto* read = std::get_if<Read>(&std::get<Operation>(call.task.what))) {
     const bool is_small = read->until == Until::newline || read->limit <= chunk_size / 4;
     read->loan = is_small && !reference.writable ? loans_.appetite(self.job().id, holding) : 0;

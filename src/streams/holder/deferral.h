@@ -14,7 +14,7 @@ class Deferral {
 
   // What a process owes before anyone may see it write to that stream.
   std::function<Debt(Vproc&, const Description&)> debt_of_write;
-  std::function<void(Holding&)> on_frames_far_write;
+  std::function<void(Holding&, bool is_by_frame)> on_far_write;  // Of a frame or a real program.
 
   // For a call that is ready, and is not known to fail. True if it has been ended, or made to wait.
   bool intercept(Call& call, Vproc& self);

@@ -22,6 +22,7 @@ struct SoleHolders::Want {
   static constexpr std::string_view name = "WantFile";
   StreamId file;
   Reason reason = Reason::writes;
+  bool only_if_log = false;
 };
 struct SoleHolders::Kept {
   static constexpr std::string_view name = "FileKept";
@@ -43,25 +44,25 @@ SoleHolders::SoleHolders(Roster& roster, Timers& timers, Post& post, Homes& home
   });
 }
 
-void SoleHolders::note_far_write(Holding& file) {
+void SoleHolders::note_far_write(Holding& file, bool is_by_frame) {
   if (!can_be_handed_over(file.reference) || file.is_counted()) return;
   WishForHome& wish = file.wish;
   const Instant now = timers_.now();
   if (wish.writes == 0) wish.first_write = now;
   if (++wish.writes < writes_before_asking || now < wish.next) return;
   wish.next = now + std::clamp((now - wish.first_write) / 2, shortest_pause, longest_pause);
-  post_.send(file.reference.address.home, Want{file.reference.end.stream});
+  post_.send(file.reference.address.home, Want{file.reference.end.stream, Reason::writes, !is_by_frame});
 }
 
 // A file that is read may be removed at its home, where only NFS's renaming keeps it for its readers.
-bool SoleHolders::fetch(Holding& file) {
+bool SoleHolders::fetch(Holding& file, bool is_for_frame) {
   const Reference& reference = file.reference;
   if (!can_be_handed_over(reference) || reference.readable || file.is_counted()) return false;
   const auto home = homes_.find(reference.end.stream);
   std::optional<Instant>& until = file.wish.awaited_until;
   if (!until && home == nullptr) {
     until = timers_.now() + askers_patience;
-    post_.send(reference.address.home, Want{reference.end.stream, Reason::start});
+    post_.send(reference.address.home, Want{reference.end.stream, Reason::start, !is_for_frame});
   }
   const bool has_come =
       home != nullptr && home->is_serving() && !home->moved_from && !home->open->seeks_keeper;
@@ -75,6 +76,10 @@ void SoleHolders::summon(const Holding& file) {
 void SoleHolders::on(Incarnation from, const Want& want) {
   const Wish wish{want.file, from, want.reason};
   if (want.reason != Reason::start) return look_for_watchers(wish);
+  const auto home = homes_.find(want.file);
+  const bool is_log =
+      home != nullptr && home->open && (home->open->log != nullptr || home->open->seeks_keeper);
+  if (want.only_if_log && !is_log) return post_.send(from, Kept{want.file});
   if (!awaited_.try_emplace(wish, Awaited{timers_.now() + homes_patience}).second) return;
   timer_.set_within(look_interval);
   review(wish);

@@ -14,9 +14,10 @@ class SoleHolders {
               Handover& handover);
 
   // It asks for a regular file that is written much, but ever more seldom.
-  void note_far_write(Holding& file);
-  // For a program that is about to start. True while the file may yet come, and then call it again.
-  bool fetch(Holding& file);
+  void note_far_write(Holding& file, bool is_by_frame);
+  // For a program that is about to start. True while the file may yet come, and then call it again. One that
+  // is no frame gets only a log: it has taken along any other file that it alone had open.
+  bool fetch(Holding& file, bool is_for_frame);
   // For a program that needs the kernel's descriptor, and may not go to it. Other nodes may hold the file
   // too.
   void summon(const Holding& file);

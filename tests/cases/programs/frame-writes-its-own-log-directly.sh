@@ -30,3 +30,19 @@ for shell in "$(either vsh dash)" bash; do
 	try job 60 on 1 env need="$(either 'need -t far' '')" $(either 'vp run --place here' '') "$shell" shot
 	expect 0 'True 0 True True 0 True 1before 50tile 1after'
 done
+
+# So it is with `>>` for a program that was only placed there.
+cat >placed <<'END'
+for try in $(seq 60); do
+	sh -c 'hostname >&2; exec python3 frame 10' >>files/placed$try 2>told &
+	wait
+	! grep -q "render[$1]" told || break
+done
+set -- $(cat told)
+echo "$3 $(($2 - $(grep -cx tile files/placed$try)))"
+rm files/placed*
+END
+for shell in "$(either vsh dash)" bash; do
+	try job 60 on 1 $(either 'vp run --place random' '') "$shell" placed "$(either 23 1)"
+	expect 0 'True 0'
+done
