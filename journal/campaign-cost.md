@@ -24,8 +24,9 @@ Slower heartbeats in the calm parts might save a third, but make other schedules
 
 ## Plants
 
-Most of the cost was the control, in which the sound simulator ran 250,000 schedules: about 85 core-minutes. No plant needs over 500. It now runs each search that caught a plant, at least as far as the catch.
+Most of the cost was the control, in which the sound simulator ran 250,000 schedules: about 85 core-minutes. No plant needs over 1,000. It now runs each search that caught a plant, at least as far as the catch.
 Searches also go on from where they had stopped, the one that last caught a plant comes first, and a planted program is stripped, and removed when it has been caught.
+All 111 were caught at ae5a9f34 in 14 core-minutes, at -O1.
 
 One plant, `adopted-by-two`, was not caught by its scenario, nor by over a thousand schedules of each workload. An ending parent keeps its claim until it has passed a lost child on, so `late-subreaper` does not reach that check.
 `late-offer` does, with a third subreaper.

@@ -36,6 +36,7 @@ One run each, on a busy host, with every step including those above it. The firs
 | No connections while slow; checks at 16 s; joiners gather | 2 | 82,000 | 85 s. Another run was stopped at 60 s |
 | Searches and clients back off | 2 | 76,000 | 72 s |
 | Half the ration of probes, and a deeper back-off | 2 | 60,000 | 32 s |
+| ae5a9f34, whose launches also use fewer nodes, on a quieter host. Two runs | 2 | 37,000 at the end | 14 s, of which the pause is 12 |
 
 `tests/link/overload_test.cc` has only the links: 144 nodes share a processor, and each writes once to all, which is 32 s of work. The old code had 15 million packets waiting after 3 minutes.
 A ration of 512 probes that backed off to an eighth had 300,000, and was not catching up. With a thirty-second it took 225 s, and with 256 probes 120 s.
