@@ -26,6 +26,9 @@ Milliseconds for 40 frames on three machines, which shared four cores of a busy 
 | Frames that are scripts, 500 `echo` each | 5,866 | 420 | Asking for shells too |
 | With `>>` | 5,153 | 483 | The same |
 
+Programs that are placed without `need` had the same trouble with `>>` alone: 40 of them took 4,383 ms under `vsh`, against 92 with `>`. They now take 90.
+Under bash it was 4,783 against 150, and is now 698. Its child is started on the new node before the move commits, so the log can only be exchanged later.
+
 Under `need --retry` the file stays, since `need` must count its bytes to take a lost attempt's back. That took 6,497 ms, against 119 with `--log`.
 
 ## The client's log
@@ -45,7 +48,23 @@ The first version lent any file to every program. With a stalled server, a trap'
 
 A program on another machine still pays the round trip, since its writes must wait and the offset is in the client's kernel. So does any program if the file appends and is not on a server.
 
+Ratios to Linux from `bench/tax/run`, as medians of 15 at -O1, on four cores of a shared host. Three minutes earlier, under more than twice the load, five runs gave the figures in brackets.
+
+| | Home | Far | By |
+|---|--:|--:|---|
+| A renderer's `>log` | 1.03 (1.9) | 1.10 (1.4) | Pumps at home, and the early fetch far |
+| A renderer's `>>log` | 1.07 (1.3) | 1.11 (1.5) | The same |
+| Bulk to the client's file | 1.4 (2.0) | **16** (21) | The loan |
+| Lines to the client's file | 1.9 (2.8) | **38** (55) | The loan |
+
+| `vp run render`, 20,000 lines: ms, medians of three | Before | Now |
+|---|--:|--:|
+| `>log` on a local disk | 1,141 | 25 |
+| `>>log` there | 1,142 | 1,191 |
+| `>log` on the imitation of NFS | 2,217 | 360 |
+| `>>log` there, which the job opens itself | 251 | 253 |
+
 ## `fstat`
 
 A program with any far file stopped at each `fstat`, of any descriptor. We found that in a trace of [the guest's slowest case](real-nfs.md), whose frames have the client's file as stderr.
-On a farm, `fstat` is now trapped only under watched numbers. A program that has been shown a guessed device number adds the old filter, which a case found missing.
+On a farm, `fstat` is now trapped only under watched numbers. A program that has been shown a guessed device number adds the old filter, which a case found missing. Its gain was not measured by itself.

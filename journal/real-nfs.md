@@ -80,6 +80,15 @@ The host was busy throughout, and most guests ran at the lowest priority.
 | 814ce3a6, at -O1 | NFS 4.2 | `requests`, `one-log`, `make`, `move` | `move`: two moves gave 75, in a guest five times slower than usual. The program's results were right, and the case passed in a second guest |
 
 **`open-files-are-exact-after-any-news`** ran out of its 200 s four times, after 14 to 17 right answers of 18. It passed on 1c6d9aaa with cores to spare, and on 814ce3a6 in a copy with more time. No answer was ever wrong, and its limit is unchanged.
+A copy that timed each step found no long wait. The case starts Python 32 times under `need`, and each stop of a traced program is dear under emulation. The host's speed varied, so compare the ratios. Each is of one run on NFS 4.2.
+
+| Build | Plain Linux, s | As a job, s | Ratio |
+|---|--:|--:|--:|
+| 5b4ec642 | 26 | 144 | 5.5 |
+| 7dcc17a7, at -O1: cheaper stops and starts | 13 | 67 | 5.1 |
+| About 76feed19, at -O1: also pumps, and [fewer stops for files](own-files.md#fstat) | 10 | 39 | 3.7 |
+
+The case itself passed on the last of those, in 102 s for all its parts, on a busy host. NFS 3 was not run again.
 
 **`requests`** allows a warm frame 56 for its textures. It failed for three reasons in turn.
 
