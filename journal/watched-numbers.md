@@ -30,4 +30,4 @@ Bulk output to a client's pipe took 4.6 times Linux's at home and 6.7 far, and l
 But a write to a pipe whose reader has gone then succeeds. `cat part && rm part` removed the part, with status 0, which is [clients-555](bugs/clients-555.md) again. The patch tries to turn such a writer's status into SIGPIPE. That did not work as written,
 and could never cover a shell's `echo x && rm part`, or `tar --remove-files`. The client would have to tell every node of the close. The patch's pump for terminals is also refused by the daemon.
 
-Without pumps, bash's children inherit trapped numbers 0 and 1 for their real pipes and files. So the shortcut stays.
+Without pumps, bash's children inherit trapped numbers 0 and 1 for their real pipes and files. So the shortcut stayed, until [pumps were plugged](pumps.md).
