@@ -80,6 +80,7 @@ We had blamed the history, but a profile of the script's node at `-O2` gave it o
 | A turn's news goes in one message, with only the end of an attempt that also began in it | 6%, from 33,600 to 35,500. Each coordinator does 13 to 25% less |
 | The encoder gathers bytes in a buffer of its own. A message of 151 bytes takes 170 ns, and not 590 | 9%, to 38,700 |
 | Three copies fewer for each grant | About 1% of the profile. It was not timed |
+| [A plain map for errands, and two strings that grow less](paths/grants-small-savings.patch) | None: the script's node used 2.5 s with and without. Not kept |
 
 Those are medians of eight runs at `-O1`, on four cores of a busy host. Then 2262ee74 and 420b1b9c, which has the first two, ran alternately five times at `-O2`, on 32 cores that ran nothing else.
 

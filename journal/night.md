@@ -45,6 +45,8 @@ Three nights with 36 drains each, all with a second's notice, wasted nothing eit
 |---|---|---|
 | 5501 to 5510, five at a time on four cores | 06606815, before that | Nine met every target, and wasted 0 to 0.29%. **Seed 5509 lost 13 frames,** by [a bug](bugs/room-707.md) that is now mended |
 | 6601 to 6610, ten at a time | 420b1b9c | All ten met every target. One wasted 0.48%, and the others nothing. They had 3,180 frames, of which 15 were seen parked |
+| 7701 to 7710, ten at a time | ae5a9f34 | All ten met every target. One wasted 0.6%, and the others nothing |
+| 7711, with ten drains and only `--evict park` | ae5a9f34 | It wasted nothing. Frames were seen parked 23 times |
 
 ## What is still wasted
 

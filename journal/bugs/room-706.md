@@ -14,3 +14,4 @@ A drain that is 2 s past its deadline now says what it waits for, on a terminal 
 
 With that (seed 760543), eleven drains took 2.6 to 4.7 s, and one 6.9 s, while Ctrl-Cs were in their graces. A drain waited for the whole grace of any that had come through its node, though that might be an hour.
 At its deadline it now leaves those that are on their jobs' records to the coordinators, as a crash would. The case is `long-grace-holds-up-no-deadline`.
+With both (seed 215264), all twelve drains kept their time.

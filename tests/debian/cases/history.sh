@@ -1,0 +1,18 @@
+# The server squashes root, so the history is nobody's. It is there before any user can take its name, its lines are believed for their
+# seals, and one that has been changed is not.
+folder /v4
+history=/export/v4/scratch/history
+check "the folder's owner" nobody "$(stat -c %U $history)"
+job=$(ann vp run -c 'echo $$; for f in 1 2 3; do need true; sleep 1; done')
+await compgen -G "$history/$job/*.end"
+frames() {
+	local rows
+	rows=$(ann vp frames "$job" --json)
+	echo "$?: $(jq -c 'map(.command)' <<<"$rows")"
+}
+check 'the frames' '0: ["true","true","true"]' "$(frames)"
+file=$(echo "$history/$job"/*.jsonl)
+sed -i '1 s/"true"/"fake"/' "$file"
+is_refused() { [ "$(frames)" = '1: []' ]; }
+within 100 is_refused || fault "with a changed line: $(frames)"
+sed -i '1 s/"fake"/"true"/' "$file"
