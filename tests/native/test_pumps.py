@@ -22,6 +22,22 @@ def write():
     print(f"<{resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw - waits}>")
 threading.Thread(target=write).start()
 """
+# The writer keeps its count in a file. The reader ends once that is further ahead than the pipe alone could let it be.
+COUNTED = """
+import itertools, os
+count = os.open("count", os.O_WRONLY | os.O_CREAT)
+for blocks in itertools.count():
+    os.pwrite(count, (blocks << 16).to_bytes(8, "big"), 0)
+    os.write(1, b"\\n" * (1 << 16))
+"""
+BORROWER = """
+import os, pathlib, time
+taken = 0
+while int.from_bytes(pathlib.Path("count").read_bytes(), "big") < taken + (512 << 10):
+    taken += sum(len(os.read(0, 1 << 16)) for _ in range(16))
+    time.sleep(0.01)
+print("lent")
+"""
 
 
 class Pumps(ProgramTest):
@@ -66,6 +82,12 @@ class Pumps(ProgramTest):
                 self.assertEqual((len(rounds), rest), (4, ""))
                 for lines in map(str.splitlines, rounds):
                     self.assertEqual([(n, line) for n, line in enumerate(lines, 1) if line != str(n)][:3], [])
+
+    def test_a_busy_readers_input_is_borrowed(self):
+        self.write("counted.py", COUNTED)
+        self.write("borrower.py", BORROWER)
+        reader = f"read line; migrate 2; exec timeout 30 {PYTHON} borrower.py"
+        self.assertEqual(self.output_of(f"{PYTHON} counted.py 2>/dev/null | {{ {reader}; }}"), "lent\n")
 
     def test_what_a_reader_leaves_is_there_for_the_next(self):
         counting = self.program("counting")
