@@ -103,10 +103,18 @@ void Outflow::wish_if_due(Flow& flow) {
   if (is_low || Clock::now() - flow.last_wish > Flow::lull) wish(flow);
 }
 
-std::uint64_t Outflow::check(Flow& flow) {
-  if (flow.wanted_check == flow.sent_check) flow.wanted_check = ++last_check_;
-  wish(flow);
+std::uint64_t Outflow::check(Flow& flow, Duration within) {
+  if (flow.wanted_check == flow.sent_check) {
+    flow.wanted_check = ++last_check_;
+    flow.check_due_at = Instant::max();
+  }
+  flow.check_due_at = std::min(flow.check_due_at, Clock::now() + within);
+  check_if_due(flow);
   return flow.wanted_check;
+}
+
+void Outflow::check_if_due(Flow& flow) {
+  if (flow.wanted_check != flow.sent_check && Clock::now() >= flow.check_due_at) wish(flow);
 }
 
 void Outflow::wish(Flow& flow) {
@@ -129,7 +137,7 @@ void Outflow::on(const bridge::Allowance& allowance) {
   flow.answered_check = flow.sent_check;
   if (!flow.is_refused) flow.passed_check = std::max(flow.passed_check, allowance.check);
   if (flow.is_refused && allowance.check != 0) flow.streak = 0;
-  if (flow.wanted_check != flow.sent_check) wish(flow);
+  check_if_due(flow);
   services_.pumps.on_allowance(flow);
 }
 

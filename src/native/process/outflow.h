@@ -34,6 +34,7 @@ struct Flow {
   std::optional<std::int64_t> sent_since_wish;  // While the answer is awaited.
   // A *check* is a wish for which the daemon asks the stream's home. These are the numbers of the last ones.
   std::uint64_t wanted_check = 0, sent_check = 0, answered_check = 0, passed_check = 0;
+  Instant check_due_at;  // Until then the wanted one waits for more writers.
 
   bool is_busy() const;  // Its trapped writes are answered at once.
   // Until then a pump's writers get little further ahead of the reader than on Linux.
@@ -59,8 +60,10 @@ class Outflow {
 
   // For pumps.
   std::shared_ptr<Flow> flow_of(const Stream& stream);  // Null if too many others are busy.
-  std::uint64_t check(Flow& flow);  // Gives the number of one that begins no sooner than now.
+  // Gives the number of one that begins no sooner than now.
+  std::uint64_t check(Flow& flow, Duration within = {});
   void send(Flow& flow, const bridge::WroteBehind& output);  // It leaves with the channel's next flush.
+  void check_if_due(Flow& flow);
   void wish_if_due(Flow& flow);
 
  private:

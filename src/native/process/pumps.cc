@@ -16,6 +16,7 @@ constexpr std::size_t most_pumps = 1024;
 constexpr Duration shortest_pause = 50us, longest_pause = 4ms;
 constexpr Duration patience =
     100ms;  // A writer that must wait longer does so in a trapped call, which listings show.
+constexpr Duration patience_with_home = 1s;  // Each writer that gives up adds to the work of a busy one.
 constexpr Duration turn = 2ms;  // For a writer to wake in, before its pump makes way for another.
 constexpr Duration watch_time = 2ms, watch_review = 20ms;
 constexpr Duration first_look = 5ms, rarest_look = 1s;
@@ -103,7 +104,8 @@ Pumps::Pump* Pumps::share_terminal(const Stream& stream, int flags, RealFd& thei
 Pumps::Pump& Pumps::add(Proxy& proxy) {
   proxy.pump = ++last_id_;
   proxy.set_pumping(true);
-  return pumps_[proxy.pump] = {proxy.pump, &proxy, proxy.our_end()};
+  return pumps_[proxy.pump] = {
+             .id = proxy.pump, .proxy = &proxy, .end = proxy.our_end(), .unused_since = Clock::now()};
 }
 
 void Pumps::forget(const Proxy& proxy) {
@@ -204,6 +206,7 @@ void Pumps::release_holders(const Pump& pump) {
 void Pumps::send(Pump& pump, const Taken& taken) {
   if (taken.size() == 0) return;
   const Instant now = Clock::now();
+  const bool is_in_chorus = pump.last_passed == Instant() && !pump.is_terminal() && flowing_.size() > 1;
   pump.streak = now - std::exchange(pump.last_passed, now) > Flow::lull ? 1 : pump.streak + 1;
   pump.empty_openings = 0;
   pump.was_full = taken.was_full;
@@ -215,8 +218,11 @@ void Pumps::send(Pump& pump, const Taken& taken) {
     output.data = run;
     if (!run.empty()) services_.outflow.send(pump.flow ? *pump.flow : uncounted, output);
   }
-  if (pump.flow) services_.outflow.wish_if_due(*pump.flow);
-  services_.agent.channel().flush();
+  if (pump.flow && !is_in_chorus) services_.outflow.wish_if_due(*pump.flow);
+  if (!is_in_chorus) return services_.agent.channel().flush();
+  flush_at_ =
+      std::min(flush_at_, now + longest_pause);  // With the bytes of the others that have just opened.
+  set_timer(flush_at_);
 }
 
 // ---- States
@@ -250,6 +256,9 @@ void Pumps::tend_all() {
     if (pump.tend_at <= now) tend(pump);
     set_timer(pump.tend_at);
   }
+  if (flush_at_ > now) return set_timer(flush_at_);
+  flush_at_ = Instant::max();
+  services_.agent.channel().flush();
 }
 
 void Pumps::tend(Pump& pump) {
@@ -289,12 +298,27 @@ bool Pumps::awaits_flush(const Pump& pump) const {
   return services_.circles.is_due(pump.proxy->inode(), Sweep::flush);
 }
 
+// Programs that start together tend to greet together. A check for each would be more than the one home of
+// thousands can answer, so a first write waits a little for those of the programs that have just started.
+Duration Pumps::time_to_gather(const Pump& first_used) const {
+  constexpr Duration youth = 500ms, for_each = 5ms, longest = 100ms;
+  const Instant now = Clock::now();
+  const auto may_join = [&](const auto& entry) {
+    const Pump& other = entry.second;
+    return other.unused_since && now - *other.unused_since < youth &&
+           other.proxy->stream() == first_used.proxy->stream();
+  };
+  return std::min(for_each * std::ranges::count_if(pumps_, may_join), longest);
+}
+
 void Pumps::ask(Pump& pump) {
+  const bool is_first_use = std::exchange(pump.unused_since, std::nullopt).has_value();
   pump.flow = services_.outflow.flow_of(pump.proxy->stream());
   if (pump.flow == nullptr || awaits_flush(pump)) return halt(pump);
   const bool has_only_made_way = Clock::now() - pump.last_passed < pump.idle_life() && pump.flow->allowed > 0;
-  pump.awaited_check = has_only_made_way ? 0 : services_.outflow.check(*pump.flow);
-  enter(pump, State::asking, has_only_made_way ? Duration() : patience);
+  const Duration delay = is_first_use ? time_to_gather(pump) : Duration();
+  pump.awaited_check = has_only_made_way ? 0 : services_.outflow.check(*pump.flow, delay);
+  enter(pump, State::asking, delay);
 }
 
 void Pumps::on_allowance(const Flow& flow) {
@@ -306,13 +330,18 @@ void Pumps::on_allowance(const Flow& flow) {
 }
 
 void Pumps::tend_asking(Pump& pump) {
-  const Flow& flow = *pump.flow;
-  const Duration left = pump.since + patience - Clock::now();
-  if (flow.answered_check < pump.awaited_check && left > 0s) return tend_after(pump, left);
+  Flow& flow = *pump.flow;
+  const Instant now = Clock::now();
+  services_.outflow.check_if_due(flow);
+  if (flow.sent_check < pump.awaited_check && now < flow.check_due_at)
+    return tend_after(pump, flow.check_due_at - now);
+  const Duration waited = now - pump.since;
+  if (flow.answered_check < pump.awaited_check && waited < patience_with_home)
+    return tend_after(pump, patience_with_home - waited);
   if (flow.passed_check < pump.awaited_check || flow.is_refused || awaits_flush(pump)) return halt(pump);
   if (!make_way_for(pump)) {
     if (pump.state == State::asking) tend_after(pump, shortest_pause);
-    if (left <= 0s) halt(pump);
+    if (waited >= patience_with_home) halt(pump);
     return;
   }
   holders_of(pump).hold_kernel_pipe();  // That cannot be seen once they have ended.
@@ -508,7 +537,13 @@ void Pumps::retire_terminal() {
   if (const Pump* pump = find(terminal_)) retire(*pump->proxy);
 }
 
+// A write that has waited long must be one that a signal can end.
 void Pumps::note_interruption(const Process& process) {
+  for (const PumpId id : std::set(process.pumps.held)) {
+    Pump* held = find(id);
+    if (held != nullptr && held->state == State::asking && Clock::now() - held->since >= patience)
+      halt(*held);
+  }
   Pump* pump = process.pumps.is_untrapped(terminal_) ? find(terminal_) : nullptr;
   if (pump != nullptr && Clock::now() - pump->last_passed < patience) halt(*pump);
 }

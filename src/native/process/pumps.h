@@ -71,7 +71,8 @@ class Pumps {
     Proxy* proxy = nullptr;
     int end = -1;
     State state = State::plugged;
-    Instant since;  // In that state. For a watched one, its last use.
+    Instant since;                        // In that state. For a watched one, its last use.
+    std::optional<Instant> unused_since;  // From its making, until its first writer.
     Instant tend_at = Instant::max();
     Duration pause{};                 // Before that.
     std::shared_ptr<Flow> flow;       // Unless it is plugged.
@@ -108,6 +109,7 @@ class Pumps {
   void tend_watched(Pump& pump);
 
   void hear_bell();
+  Duration time_to_gather(const Pump& first_used) const;
   void ask(Pump& pump);
   bool awaits_flush(const Pump& pump) const;
   bool make_way_for(Pump& pump);
@@ -132,7 +134,7 @@ class Pumps {
   PumpId last_id_ = 0, terminal_ = 0;
   std::vector<std::function<void()>> held_up_;  // Calls of `after_sweep`.
   boost::asio::steady_timer timer_;
-  Instant timer_at_ = Instant::max();
+  Instant timer_at_ = Instant::max(), flush_at_ = Instant::max();
   Lifetime lifetime_;
 };
 

@@ -96,8 +96,7 @@ class Thread {
   std::optional<Birth> birth;
   // From a set_tid_address that the kernel has yet to see. That matters only once another shares its memory.
   std::optional<Address> word_to_clear;
-  std::optional<procfs::Inode> unchecked_database;  // See calls::lock_at_once.
-  std::optional<TriedLock> claimed_lock;            // While its call is in the kernel.
+  std::optional<TriedLock> claimed_lock;  // While its call is in the kernel.
   bool has_final_result = false;  // If its call has done only a part, so would Linux. It is about to park.
 
  private:
