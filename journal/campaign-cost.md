@@ -30,3 +30,7 @@ All 111 were caught at ae5a9f34 in 14 core-minutes, at -O1.
 
 One plant, `adopted-by-two`, was not caught by its scenario, nor by over a thousand schedules of each workload. An ending parent keeps its claim until it has passed a lost child on, so `late-subreaper` does not reach that check.
 `late-offer` does, with a third subreaper.
+
+## The latest campaign
+
+At 2c2ee7e7 and b6e797e5, which have the same core, 231,000 new schedules passed: 55,000 of each of the first four workloads, and 11,000 of churn. So did each small scenario under 200 new seeds. Three million have not been run on this code.
