@@ -57,3 +57,41 @@ About 145 s into the first run, the client's host stopped being heard, and its 2
 The nodes joined again after 25 s. But ten minutes later the median host was 92% busy, a host had 27,000 TCP sockets, which is one from each of its nodes to every other, and there had been more verdicts. `vp nodes` did not answer within 3 s.
 
 Work that silence caused kept up the load that caused the silence. [That is mended](overload.md). The old build's second run may have met the same, but we did not look.
+
+That storm has since been [mended](overload.md).
+
+## With a plan for each launch
+
+A short sitting at -O1, to see where the time goes once [the tracker deals the nodes](placement.md#one-plan-for-a-large-launch). The bare network took 24 ms, and a round trip 2.5.
+
+**Why the first run above had failed.** By the logs, the client's host, which also had two coordinators, could still send for 12 s before its verdict, but its handshakes timed out. In the simulator the largest other shot's Ctrl-C is only three times the main job's.
+So we read it as a congested host and then that storm, and did not reproduce the first step. In this sitting, still without the storm's mend, all 39 other shots stopped in turn, and later all 40 at once in 464 ms.
+
+**Holding packets back gained nothing that we could see.** One build changed variant by the clock ([the patch](paths/shared-writes.patch)). Each had 20 trials; these are quartiles in ms.
+
+| | Launch | Ctrl-C |
+|---|---|---|
+| Plots | 132, 148, 173 | 41, 56, 65 |
+| And `Landed` waits for them, as in all below. It cannot affect a Ctrl-C, so that column shows the noise | 135, 144, 164 | 41, 47, 54 |
+| Packets through a corner share one write every 2 ms, and acknowledgements every 25 | 129, 143, 162 | 37, 43, 46 |
+| Every 5 ms | 130, 151, 182 | 36, 45, 52 |
+| Every 2 ms, and leaders' exits go through corners too | 143, 158, 183 | 44, 52, 55 |
+
+**A Ctrl-C of 47 ms,** by its trace. Nine groups in ten had ended after 10 ms, and the first node had their exits by 16. The last few each waited until 28 ms for the same late packets, which we put down to one host, as in the bare network's own 24.
+Then the last line took 3 ms, the commit 8 and the prompt 5. A second, of 60, waited until 43 ms for one report. So the roofline on these hosts is the bare network and a tail of 13 to 16 ms, which the promises need.
+
+**A launch of 128 ms.** 17 pass in the client, which starts and makes a TLS connection. The job's record takes 12, and its first agent 10 more. The first process forks and places 300 leaders in 21.
+The largest leader has forked its 3,200 workers by 12 ms after that, and the plots leave 8 later. In the last 48 that leader places its workers, which is 24 ms of work, while the first node takes in 700 batches.
+So only the last part still depends on the number of packets. To answer small families early would not help, since the largest leader's path is about as long.
+
+**Other shapes** each add a round that waits for the slowest host, and brings 600 packets to the first node. `kill 0` returns only when its wave has been answered, which took 22 ms. A job that leaves orphans ends only when each node has said that it has none, which took 21.
+`chatty.sh` has lines from every node. `list.sh`'s one parent was busy for 67 ms of 118, and its profile is flat.
+
+| Tried for them | Result |
+|---|---|
+| A parent that has ended stops looking for a child whose exit has come | Kept. `fed.sh`'s Ctrl-C went from 79,000 messages to 56,000, simulated |
+| `kill` refuses all ended children at once ([a bug](bugs/shell-960.md)) | Kept. It saves a turn that took 20 ms in `list.sh`'s trace, and came too late to be timed |
+| Shared writes, as above | No gain in 4 to 10 trials of each |
+| A child that ends before it hears of its parent's end is not counted as an orphan | Not built. It would save the last round for `list.sh` and `logged.sh` only, and a mistake would end a job early |
+
+A move that a Ctrl-C puts off is now sent back lazily. In the traces such moves were asked for again up to eight times, each through the first node. Its gain was not measured by itself.
