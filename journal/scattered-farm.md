@@ -95,3 +95,38 @@ So only the last part still depends on the number of packets. To answer small fa
 | A child that ends before it hears of its parent's end is not counted as an orphan | Not built. It would save the last round for `list.sh` and `logged.sh` only, and a mistake would end a job early |
 
 A move that a Ctrl-C puts off is now sent back lazily. In the traces such moves were asked for again up to eight times, each through the first node. Its gain was not measured by itself.
+
+## Three runs of each
+
+76648d68 and 2262ee74 at -O2, in one sitting and in this order. Each run had the benchmark's main mode, and then, beside the same other shots, 100 trials through the client's host and 5 of real programs with no moves.
+For the old build the other shots were launched one at a time, and were checked to be running at the end but not stopped. Every status was right. Cells are the median and the 99th percentile, in ms.
+
+| | Ctrl-C | In mid-launch | Launch | Through the client's host: Ctrl-C | launch | Real programs: Ctrl-C | launch | The bare network, after it (17 / 35 before all) |
+|---|---|--:|---|---|---|--:|--:|---|
+| New | 38 / 65 | 66 | 133 / 200 | 37 / 80 | 107 / 195 | 178 | 2,191 | 18 / 67 |
+| Old | 106 / 237 | 145 | 171 / 350 | 86 / 232 | 146 / 247 | 249 | 1,937 | 24 / 63 |
+| New | 46 / 110 | 67 | 139 / 272 | 31 / 54 | 102 / 153 | 179 | 2,085 | 16 / 40 |
+| Old | 65 / 115 | 111 | 127 / 215 | 63 / 113 | 109 / 184 | 215 | 1,822 | 11 / 21 |
+| New | 41 / 83 | 55 | 133 / 209 | 31 / 71 | 101 / 162 | 186 | 1,703 | 10 / 21 |
+| Old | 56 / 104 | 98 | 126 / 213 | 72 / 134 | 124 / 190 | 263 | 2,425 | 13 / 25 |
+| Erlang | 89 / 169 | | | | | | | 17 / 144 |
+| New, by the unchanged benchmark | 47 / 92 | 79 | 142 / 296 | | | | | |
+
+**Ctrl-C is not halved,** except at the median through the client's host. The old build suffers far more from a bad network, so the ratio was 0.35 in the first pair and 0.73 in the last. Half of its 65 would be 33, and the bare network with our fixed tail is 23 to 40.
+What is left to remove is that tail: the client's acknowledgement of the last line, and the commit.
+
+**The launch gained nothing** against 2262ee74, with under a third of the packets. So we were wrong to take the first node's packets for its limit: that holds only on a bad network. By the trace above, 80 of 128 ms are steps in sequence before any worker is placed.
+The old build did not wait for a plan, which costs about 8 ms after the largest leader has forked, and up to 35 for the first leaders. We did not separate that from the checks of shared folders that have been added since.
+The aim of 76 ms is less than those steps take. It would need the leaders to be placed while the job's record is stored, and the largest family to be forked on several nodes. Neither was built.
+
+**Real programs** are bound by the hosts' processors. In a profile of all 40 during the third new run, each was over a third busy for about a second, and the slowest or fullest were saturated for 1.5 s. On one, the agents had half of the busy time, three quarters of it in the kernel, and the programs a sixth.
+
+**The shapes** all met their limits in one run of 9 trials, beside the other shots. But the main job's Ctrl-C took 51 ms in that run. Against its usual 41, `chatty.sh` would be at 2.5, and `list.sh`'s launch at 3.1.
+
+| | shot | flat | list | nested | chatty | fed | logged |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Launch | 147 | 395 | 408 | 101 | 132 | 158 | 170 |
+| Ctrl-C | 51 | 92 | 120 | 67 | 101 | 79 | 73 |
+
+**The farm now recovers.** While two clients each launched and stopped 40 shots at once, we cut the first host off for 12 s, with its two coordinators and its etcd member. Its 25 nodes had their verdict within 9 s, and no other was lost. All were back a second after the cut ended.
+A host's sockets went from 8,100 to at most 10,600, and the main job's Ctrl-C then took 46 ms. We did this once. For the 50 s that we went on watching, there was a new view every 3 s with the same members, and we did not find why.
