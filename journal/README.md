@@ -39,6 +39,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Machines that differ from their job's](unlike-machines.md)
 - [What a call on a path costs](unseen-looks.md)
 - [Comparing machines without asking about each file](marks.md)
+- [What vproc costs a program, against 2262ee74](cost-to-programs.md)
 - [The programs that the code still knows by name](programs-by-name.md)
 - [A grace that stops for a silent node](grace.md)
 - [The client: a short path, and a node that may vanish](client.md)

@@ -68,7 +68,7 @@ That was not run. Each program has one question under way at a time, so the star
 
 **Whole trees, and then small files one by one.** After eight questions below a folder, all that is below it is compared at once, up to 4,096 names. In three runs each, a Blender start's packets to the model fell from 322 to 345 to between 161 and 169.
 Then an independent test read an old file that had the new one's size and time, as installers that fix their files' times leave them. A survey cannot see that. So a file of up to 1 MiB that is opened for reading is again asked about by itself,
-and the start takes 443 to 460 packets, which is more than before. Tests, listings and missing names still cost no question. The way on is to ask for the digests of several files at once. The case is `frames-read-no-old-file-deep-in-a-tree`.
+and the start takes 443 to 460 packets, which is more than before. Tests, listings and missing names still cost no question. [Marks](marks.md) have since replaced the surveys. The case is `frames-read-no-old-file-deep-in-a-tree`.
 
 ## What the model lacks
 
