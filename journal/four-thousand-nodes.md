@@ -114,3 +114,10 @@ four times as many moves are under way, and the sleeping farm alone takes a fift
 
 So the run that had not ended after 270 s was most likely only slow: one that waited half as long for its host took 308 s. In that run's eight slowest Ctrl-Cs, the host had taken 25 to 40% of the processors' time.
 In the other two the ratio was 1.99 and 1.98, and the cores were four fifths busy during a Ctrl-C. The shot was on 3,050 nodes, where 2,000 would do, which led to [a plan for each launch](placement.md#one-plan-for-a-large-launch).
+
+With that plan (76648d68), measured in the same way in a later sitting, the ratios were 1.39, 1.49 and 1.66. The two builds were not run in turn.
+
+| Nodes | Ctrl-C: median | 99th percentile | Launch | The whole run, s | Waited for the host's processors, s |
+|--:|---|---|---|---|---|
+| 1,000 | 21.2, 19.3, 18.7 | 31.5, 26.9, 23.9 | 69, 64, 63 | 104, 99, 98 | 32, 11, 1 |
+| 4,000 | 36.0, 34.2, 34.7 | 43.8, 40.0, 39.7 | 125, 118, 117 | 190, 180, 179 | 12, 4, 3 |
