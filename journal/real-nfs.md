@@ -99,3 +99,12 @@ The case itself passed on the last of those, in 102 s for all its parts, on a bu
 | 230 | We take the 202 extra for returns of the delegations of the 201 files that the frames before had read. Other runs showed such returns, but this one was not counted by kind | Those do not count |
 
 On 814ce3a6 it passed twice, with 258 requests for the imports and 28 for the textures.
+
+## With marks, pumps and files that are handed over
+
+Each was run once, at -O1, on four cores, by someone who wrote none of those changes.
+
+| Build | Mounts | Cases | Failed |
+|---|---|---|---|
+| 76648d68 | NFS 4.2, and 3 with `lookupcache=none` | All 39, in two guests | None. A warm frame on 4.2 made 258 requests for its imports, and 28 for its textures |
+| 2c2ee7e7 | NFS 4.2 | `child-reads-new-scene`, `lasting-work`, `make`, `one-log`, `program-starts-by-fresh-names`, `shot`, `skip-existing-frames` | None |
