@@ -557,6 +557,15 @@ Nothing judges `vp limit --memory`, a need whose streams keep it from being evic
 | 1310102 | 5b4ec642 | One machine, 14 nodes | 53 | 2,884 | It is valid. P179 had a false alarm: its new judge goes by host names, and now looks only at separate machines |
 | 1310103 | acad8eb9 | Machines, 7x1, only `readers` and `lists`, under `lone_home` | 14 | 183 | Nothing broke, and nothing was excused: with one failure at a time, 106 files lasted |
 | 1310104 | acad8eb9 | Machines, 7x1, only the clients of lasting work and steering, for 240 s | 97 | 355 | **P179** broke for one job (the output, below) |
+| 1310105 | 2c2ee7e7 | Machines, 10x1, every client, under four plots for 110 s | 26 | 1,242 | Nothing broke |
+| 1310106 | 4871f0db | Machines, 7x2, on cores that `make test` shared | 124 | 7,553 | It is valid, though starvation excused 22% of it. **P13, P18, P106 and P182 broke** (below). P90, P177 and every new judge held |
 
 - *The output.* A script's node and the node that had opened its job's output failed 0.6 s apart. All six frames, on healthy machines, then failed at their next line, and the next attempt rendered them again. The job's record said that output was lost.
   Staged, either failure alone harms no frame, and both together do. That is the stated limit of one failure at a time, so the new judge now excuses and counts it. It does cost a shot all its running frames.
+
+**The breaches of seed 1310106** were read from the record. None was staged, and no judge was changed for them. None lost confirmed data.
+- *Five late jobs* (P13, P18). Three `log` jobs and a `habits` job had each written within 3 s of the check's giving up, and one of them ended just then.
+  `sums-23660` is **not settled.** Orphans of a lost bash were still in a `while read` loop after 62 s. That loop prints no progress, and has taken as long before.
+- *The reader* (P106, `readers-11628`). A partition took ten nodes of fourteen, and `vp run` said that a reader was killed for lost input. That is the stated limit. The judge wants a report from the reader's parent, which was lost too.
+- *Two successes* (P182, `steered-11728`). A frame finished just as that partition cut its node off. The history has it as `done` and `exact`, but its `need` was told of a node failure, and ran it again.
+  So `vp frames` lists two successful attempts of one frame. Both did run to their end.

@@ -21,7 +21,7 @@ Status and bytes had to be equal. After a crash a job could instead say that it 
 |---|---|---|
 | Comparing machines | About 30 ways for machines to differ, changed between jobs on either side | **Two wrong answers,** both older than marks: [files-950](../bugs/files-950.md) and [files-951](../bugs/files-951.md). Both fixes held. A file that a machine changes after the job began is not compared, as documented |
 | [streams-610](../bugs/streams-610.md) | 282 jobs appended to shared logs, while nodes paused and coordinators died | No line of a job that gave 0 was lost or repeated. The longest took 10.6 s |
-| [clients-920](../bugs/clients-920.md) | 13 uses of a stream's name | A rename on another machine did not show, and `-ef` in `vsh` was false |
+| [clients-920](../bugs/clients-920.md) | 13 uses of a stream's name | A rename on another machine did not show, and `-ef` in `vsh` was false. Both were mended |
 | The client's own output file | Second writers, make, moves, a drain, Ctrl-Z, a crash, a pause and a full disk | No line was lost, repeated or overwritten |
 | `set -e` running ahead | 13 ways to harm a file after a refused `echo` | None did |
 | One plan for a large launch | 1,860 workers on 270 nodes, beside drained nodes and a dead one | All ran, and none on a drained node |
