@@ -559,6 +559,7 @@ Nothing judges `vp limit --memory`, a need whose streams keep it from being evic
 | 1310104 | acad8eb9 | Machines, 7x1, only the clients of lasting work and steering, for 240 s | 97 | 355 | **P179** broke for one job (the output, below) |
 | 1310105 | 2c2ee7e7 | Machines, 10x1, every client, under four plots for 110 s | 26 | 1,242 | Nothing broke |
 | 1310106 | 4871f0db | Machines, 7x2, on cores that `make test` shared | 124 | 7,553 | It is valid, though starvation excused 22% of it. **P13, P18, P106 and P182 broke** (below). P90, P177 and every new judge held |
+| 1310106 | 4871f0db | One machine, 14 nodes | 53 | 3,507 | It is valid, and nothing broke |
 
 - *The output.* A script's node and the node that had opened its job's output failed 0.6 s apart. All six frames, on healthy machines, then failed at their next line, and the next attempt rendered them again. The job's record said that output was lost.
   Staged, either failure alone harms no frame, and both together do. That is the stated limit of one failure at a time, so the new judge now excuses and counts it. It does cost a shot all its running frames.
