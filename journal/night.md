@@ -47,6 +47,7 @@ Three nights with 36 drains each, all with a second's notice, wasted nothing eit
 | 6601 to 6610, ten at a time | 420b1b9c | All ten met every target. One wasted 0.48%, and the others nothing. They had 3,180 frames, of which 15 were seen parked |
 | 7701 to 7710, ten at a time | ae5a9f34 | All ten met every target. One wasted 0.6%, and the others nothing |
 | 7711, with ten drains and only `--evict park` | ae5a9f34 | It wasted nothing. Frames were seen parked 23 times |
+| 8801 to 8810, ten at a time on a loaded host | ab3e64fc | Nine met every target, and wasted at most 0.16%. **Seed 8809 wasted 1.0%,** and met the rest |
 
 ## What is still wasted
 
