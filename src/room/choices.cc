@@ -181,11 +181,12 @@ void Matcher::book_move(HoldId id, NodeId source, NodeBook& to) {
 // A need that is to leave its node goes before any waiting work.
 void Matcher::grant_wishes() {
   std::erase_if(wishes_, [this](const auto& entry) {
-    const auto& [id, wish] = entry;
+    const auto [id, source] = entry.first;
+    const Wish& wish = entry.second;
     const Booking* booking = books_.find(id);
     NodeBook* best = nullptr;
     for (auto& [number, node] : books_.nodes()) {
-      if (booking == nullptr || number == wish.source || !wish.reach.includes(node.member)) continue;
+      if (booking == nullptr || number == source || !wish.reach.includes(node.member)) continue;
       if (wish.reach.node == no_node && node.kept_for != nullptr) continue;
       if (!could_take(node, id, *booking) || (best != nullptr && node.free.cores >= best->free.cores))
         continue;
@@ -193,14 +194,14 @@ void Matcher::grant_wishes() {
       if (is_named || !health_.is_passed_over(booking->demand, node.member)) best = &node;
     }
     if (best != nullptr) {
-      book_move(id, wish.source, *best);
+      book_move(id, source, *best);
       return true;
     }
     const NodeBook* named = books_.node(wish.reach.node);
     const bool is_silent =
         named != nullptr && (!books_.is_known(*named) || roster_.is_suspect(wish.reach.node));
     if (booking != nullptr && (is_silent || timers_.now() < wish.until)) return false;
-    post_.send(wish.source, NoRoom{id});
+    post_.send(source, NoRoom{id});
     return true;
   });
 }

@@ -88,7 +88,7 @@ void Matcher::bury(const NodeSet& dead) {
   const auto is_dead = [&](NodeId node) { return dead.test(number_of(node)); };
   books_.end_offers_to(dead);
   for (const JobId job : turns_.drop_sources(dead)) sweep(job);
-  std::erase_if(wishes_, [&](const auto& entry) { return is_dead(entry.second.source); });
+  std::erase_if(wishes_, [&](const auto& entry) { return is_dead(entry.first.second); });
 
   std::vector<NodeId> closed;
   for (auto& [number, node] : books_.nodes()) {
@@ -170,7 +170,7 @@ void Matcher::on(NodeId from, const TurnedAway& refusal) {
 
 void Matcher::on(NodeId from, const MoveWanted& wanted) {
   const Duration patience = wanted.reach.node == no_node ? wish_patience : 0s;
-  wishes_[wanted.hold] = {from, wanted.reach, timers_.now() + patience};
+  wishes_[{wanted.hold, from}] = {wanted.reach, timers_.now() + patience};
   look_at(from);
 }
 

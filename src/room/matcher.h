@@ -26,7 +26,6 @@ class Matcher {
 
  private:
   struct Wish {
-    NodeId source;
     Reach reach;
     Instant until;
   };
@@ -107,8 +106,9 @@ class Matcher {
   std::uint64_t last_serial_ = 0;
   std::set<NodeId> changed_;  // Nodes to look at in the next round.
   bool has_all_changed_ = false;
-  std::size_t grants_left_ = 0;          // In this round.
-  std::map<HoldId, Wish> wishes_;        // Running needs whose nodes want them moved.
+  std::size_t grants_left_ = 0;  // In this round.
+  // Running needs whose nodes want them moved. One that is on two nodes may have a wish from each.
+  std::map<std::pair<HoldId, NodeId>, Wish> wishes_;
   std::map<Shunning, Instant> shunned_;  // Until then.
   std::vector<std::pair<Incarnation, std::uint64_t>> askers_;
   std::map<NodeId, Priority> promised_;  // As in the last Clearing.

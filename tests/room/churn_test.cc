@@ -139,5 +139,21 @@ TEST(Churn, AMoveGoesElsewhereIfItsDestinationDiesBeforeTheGrant) {
   });
 }
 
+// Both parts of a need that a failed move has left on two nodes may want to leave them.
+TEST(Churn, TwoNodesThatWantOneNeedMovedAreBothAnswered) {
+  Churn churn(1, false);
+  Cluster& cluster = churn.cluster;
+  churn.farm.start({Uid{1}, "need sleep 999", churn.workers.back()});
+  cluster.run_for(1s);
+  room::MoveWanted wish{.reach = {.tags = {"nowhere"}}};
+  churn.farm.each_process([&](Node&, Vproc& process) {
+    if (const Tenancy* tenancy = Kernel::tenancy_of(process)) wish.hold = tenancy->hold;
+  });
+  for (const NodeId asker : {churn.workers.front(), churn.workers.back()})
+    cluster.on(asker, [&](Node& node) { node.room().liaison().tell(wish); });
+  cluster.run_for(3s);
+  EXPECT_EQ(churn.messages[room::NoRoom::name], 2);
+}
+
 }  // namespace
 }  // namespace vproc::sim
