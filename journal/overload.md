@@ -47,8 +47,19 @@ A ration of 512 probes that backed off to an eighth had 300,000, and was not cat
 - **One threshold for patience** made the ration hover there, with every second probe impatient. The state now lasts 5 s, and for as long as acknowledgements are slow.
 - **Patience from the measured wait alone,** as TCP has, was rejected by reasoning. A node that had paused would then be slow to go round a silent corner.
 
+## Four thousand nodes swamp etcd
+
+The first `make faults-farm FARM=largest` (seed 296188819, on a machine that had other work) stopped answering after 70 s, and never recovered. One member of etcd was down, and the nodes had missed their coordinators for a moment.
+Each then wrote [a plea](bugs/membership-3.md) every second, and looked for new coordinators every 3 s. A call that is slow goes to the next member too, on a new connection.
+The nodes logged 4,200 failed calls a second, and etcd answered "too many requests". The coordinators need etcd to grant leases again, and their calls failed with the rest.
+
+Now a sample of 128 pleads, and the nodes take turns to look. In the simulator, 600 nodes that are cut from their coordinators made 729 calls a second, and now make under 220. The number does not grow with the farm.
+
+Two other ways were rejected by reasoning. Backing off after a failure acts only once etcd is swamped, and then makes pleas too rare to count. Pleading more slowly in a large farm would need a later verdict.
+
 ## What is left
 
+- A daemon that has just started knows neither the farm's size nor whether it has a seat, so it asks etcd without a pause. Thousands that start while etcd is down have not been tried.
 - Healthy nodes are still declared dead at 200 for each core: 2 in the last run, and about 160 in the one before. The turnstile is for nodes that share memory, and these do not.
 - Each tracker with a ghost musters all nodes, which is finite, but was most of the last 20 s.
 - Where over a hundred of a node's peers stay silent, a way that heals is found only after a second or so for each peer ahead of it in line, unless that peer speaks first.

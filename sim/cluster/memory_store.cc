@@ -61,6 +61,7 @@ void MemoryStore::when_running(std::function<void()> action) {
 }
 
 Store::Page MemoryStore::read(const Store::Range& range) {
+  ++calls_;
   const std::uint64_t moment = range.from ? range.from->moment : moment_;
   const Store::Entries& entries = range.from ? past_.at(moment) : entries_;
   Store::Page page;
@@ -78,6 +79,7 @@ Store::Page MemoryStore::read(const Store::Range& range) {
 }
 
 bool MemoryStore::commit(const Store::Transaction& transaction) {
+  ++calls_;
   INVARIANT(transaction.writes.size() <= Store::max_writes, "{} writes", transaction.writes.size());
   for (const auto& [key, value] : transaction.expected) {
     const auto entry = entries_.find(key);

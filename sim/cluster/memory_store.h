@@ -16,6 +16,7 @@ class MemoryStore {
 
   void stall(Duration span) { stalled_until_ = std::max(stalled_until_, agenda_.now() + span); }
   std::size_t keys_read() const { return keys_read_; }
+  std::size_t calls() const { return calls_; }
   bool is_stalled() const { return agenda_.now() < stalled_until_; }
 
   // One daemon's connection. Answers are handed to `deliver`, to be run in the daemon's own time.
@@ -39,7 +40,7 @@ class MemoryStore {
   Store::Entries entries_;
   std::uint64_t moment_ = 0;                      // Counts commits.
   std::map<std::uint64_t, Store::Entries> past_;  // The moments that bookmarks name.
-  std::size_t keys_read_ = 0;
+  std::size_t keys_read_ = 0, calls_ = 0;
   Duration stalled_until_{};
 };
 

@@ -8,6 +8,7 @@
 #include "membership/invitations.h"
 #include "membership/lease.h"
 #include "membership/path_check.h"
+#include "membership/pleas.h"
 
 namespace vproc {
 
@@ -89,6 +90,7 @@ class Membership::Agent {
   bool ended_lossy_ = false;    // Its last incarnation did.
   ViewNumber complained_of_ = 0;
   ViewNumber will_made_in_ = 0;
+  std::size_t looks_ = 0;  // For coordinators.
   std::function<void()> left_;
   Timer join_timer_;
   Timer lost_timer_;
@@ -308,7 +310,8 @@ void Membership::Agent::admit_self() {
   charter_sync_.commit(std::move(next));
 }
 
-// Every coordinator that we know of may have been replaced and stopped. Then only the store can tell.
+// Every coordinator that we know of may have been replaced and stopped. The nodes of a large farm take
+// turns at the store, and ask any other node in between.
 void Membership::Agent::look_for_coordinators() {
   RARE("a node turned to the store for its coordinators");
   if (!lease && !is_cut_off() && !std::exchange(is_unanswered_, true)) {
@@ -317,7 +320,13 @@ void Membership::Agent::look_for_coordinators() {
                   context.charter.nodes.at(node).member.address);
     }
   }
-  charter_sync_.read_store();
+  const Charter& charter = context.charter;
+  const std::size_t turns = 1 + charter.nodes.size() / most_callers_of_store;
+  if (coordinator || (number_of(context.here()) + looks_++) % turns == 0) {
+    charter_sync_.read_store();
+  } else {
+    catch_up(charter.number + 1, charter.nodes.nth(context.random() % charter.nodes.size())->first);
+  }
   expect_coordinators();
 }
 

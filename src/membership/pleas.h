@@ -1,12 +1,16 @@
 // A node that the coordinators' datagrams do not reach may still reach the store, and says there that it
 // lives. While most of the members do so, it is the coordinators that are cut off, and they condemn none of
-// those. A plea only puts a vote off, so no lease depends on one.
+// those. A plea only puts a vote off, so no lease depends on one. In a large farm a sample of the members,
+// its speakers, plead for all: see journal/overload.md.
 #pragma once
 
 #include "base/lifetime.h"
 #include "membership/watch.h"
 
 namespace vproc::membership {
+
+// About so many nodes turn to the store at a time when they miss the coordinators, however large the farm.
+constexpr std::size_t most_callers_of_store = 128;
 
 // The node's side.
 class Pleader {
@@ -18,6 +22,8 @@ class Pleader {
 
  private:
   Context& context_;
+  ViewNumber counted_in_ = 0;
+  std::size_t members_ = 0;
   bool is_writing_ = false;
   Instant next_ = Instant::min();
   Lifetime lifetime_;

@@ -100,6 +100,42 @@ TEST(LargeFarm, ANodeThatMissedTheNewsReadsItFromTheStore) {
   EXPECT_TRUE(fleet.run_until([&] { return fleet.is_whole(); }, 20s));
 }
 
+// A store that they swamped would fail the coordinators too, who need it to grant leases again.
+TEST(LargeFarm, NodesThatAreCutFromTheCoordinatorsSpareTheStoreAndOutliveTheCut) {
+  sim::Fleet fleet({.nodes = sim::chosen_size(600)});
+  ASSERT_TRUE(fleet.run_until([&] { return fleet.is_whole(); }, 60s));
+  fleet.run_for(8s);
+  const NodeId near = fleet.any_bystander();
+  std::vector<NodeId> side = fleet.view().coordinators;
+  side.push_back(near);
+  fleet.split(side);
+  fleet.run_for(5s);
+  const std::size_t before = fleet.store().calls();
+  fleet.crash(near);
+  fleet.run_for(10s);
+  EXPECT_LT((fleet.store().calls() - before) / 10, 220U);
+  EXPECT_FALSE(fleet.is_member(near));
+  fleet.network().heal();
+  EXPECT_TRUE(fleet.run_until([&] { return fleet.is_whole(); }, 5s));
+  EXPECT_EQ(fleet.expulsions(), 0);
+}
+
+TEST(LargeFarm, ANodeWithoutTheStoreFindsCoordinatorsThatAreAllNew) {
+  sim::Fleet fleet({.nodes = 300});
+  ASSERT_TRUE(fleet.run_until([&] { return fleet.is_whole(); }, 60s));
+  const NodeId lost{150};
+  fleet.pause(lost);
+  fleet.set_tap([&](NodeId, NodeId to, std::string_view) { return to != lost; });
+  fleet.network().cut(lost, sim::MemoryStore::address);
+  for (const NodeId old : std::vector(fleet.view().coordinators)) {
+    fleet.crash(old);
+    fleet.run_for(7s);
+  }
+  fleet.set_tap(nullptr);
+  fleet.resume(lost);
+  EXPECT_TRUE(fleet.run_until([&] { return fleet.is_whole(); }, 15s));
+}
+
 TEST(LargeFarm, SetsOfNodesArePackedSmallAndComeBack) {
   std::mt19937 random(1);
   for (const unsigned in_a_thousand : {0, 1, 30, 200, 500, 990, 1000}) {
