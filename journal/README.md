@@ -155,3 +155,4 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Second readings](readings): what was tried against the fixes, and whether changed tests are as strict as before
 - [What the fixes cost](cost-of-fixes.md)
 - [The limits that version 0.2.0 admitted](admitted-limits.md), and what became of each
+- [The small changes of 0.3.0, and of the fixes before it](small-changes.md)
