@@ -79,6 +79,7 @@ Agents::Agents(boost::asio::io_context& loop, Deliver deliver, UserLimits limits
       line_timer_(loop),
       sweep_timer_(loop) {
   on<NotStarted>([](AgentLink& link, NotStarted report) { link.lose(failure_to_start(report.error)); });
+  on<Chores>([](AgentLink& link, Chores chores) { link.has_chores_ = chores.has_any; });
 }
 
 Agents::Agents(boost::asio::io_context& loop, Deliver deliver, InProcess in_process)
@@ -305,7 +306,7 @@ void Agents::sweep() {
   will_sweep_ = false;
   dismiss_the_deaf();
   for (const auto& [job, link] : links_) {
-    link->idle_sweeps_ = is_idle(link) ? link->idle_sweeps_ + 1 : 0;
+    link->idle_sweeps_ = is_idle(link) && !link->has_chores_ ? link->idle_sweeps_ + 1 : 0;
     if (link->idle_sweeps_ > agents_idle_sweeps) link->end({agent_lost, "it was idle"});
   }
   std::erase_if(links_, [](const auto& entry) { return entry.second->loss().has_value(); });

@@ -69,6 +69,7 @@ class AgentLink : public std::enable_shared_from_this<AgentLink> {
   Agent* agent_in_process_ = nullptr;
   std::optional<Loss> loss_;
   std::uint64_t last_asked_ = 0;  // By Agents::requests_.
+  bool has_chores_ = false;
   int idle_sweeps_ = 0;
   int deaf_sweeps_ = 0;
   std::uint64_t written_by_last_sweep_ = 0;

@@ -37,6 +37,11 @@ struct NotStarted {
   int error = 0;
 };
 
+// An agent says whether it has work of its own. While it has, it is ended only to make room for another.
+struct Chores {
+  bool has_any = false;
+};
+
 // An agent asks this on a socket of its own. The answer is a HelperStarted, with a socket if it was.
 struct StartHelper {
   Duration clock_lead{};

@@ -323,7 +323,6 @@ Task screen(Syscall& call, Task (*handler)(Syscall&)) {
     const bool is_handled = needs_handler(call, *known, how);
     if (call.was_asked() && (is_handled || opens_shared_file)) co_return call.restart_trapped();
     const files::Tmpdir& tmpdir = call.process.services().shared_paths()->tmpdir();
-    if (tmpdir.has_been_used()) call.process.services().removed_files.adopt();
     if (tmpdir.has(name_removed_by(call)) && !call.reached[0].ends_on_own_disk)
       co_await keep_removed_file(call);
     release_removed_file(call);

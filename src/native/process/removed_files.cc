@@ -2,6 +2,9 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+
+#include "agent/orders.h"
 #include "native/process/services.h"
 
 namespace vproc::native {
@@ -10,7 +13,7 @@ namespace {
 // So many small files are not worth a question to the whole job.
 constexpr std::size_t most_left_to_job = 1024, largest_left_to_job = 1 << 20;
 constexpr std::size_t most_in_question = 100;
-constexpr Duration shortest_pause = 100ms, pause_for_user = 2s;
+constexpr Duration shortest_pause = 100ms, least_pause_for_user = 2s, longest_pause = 15s;
 
 }  // namespace
 
@@ -19,14 +22,17 @@ RemovedFiles::RemovedFiles(Services& services)
 
 void RemovedFiles::add(files::Tmpdir::Kept file) {
   if (file.size <= largest_left_to_job && ++left_to_job_ <= most_left_to_job) return;
+  if (kept_.empty()) services_.agent.channel().send(agent::Chores{true});
   kept_.push_back(std::move(file));
+  last_added_at_ = services_.timers.now();
   if (reply_ == nullptr) timer_.set_within(shortest_pause);
 }
 
 void RemovedFiles::adopt() {
-  if (std::exchange(has_adopted_, true)) return;
+  const auto& shared = services_.shared_paths();
+  if (shared == nullptr || !shared->tmpdir().has_been_used() || std::exchange(has_adopted_, true)) return;
   using Found = OrErrno<std::vector<files::Tmpdir::Kept>>;
-  const auto list = [shared = services_.shared_paths()] { return Found(shared->tmpdir().kept_files()); };
+  const auto list = [shared] { return Found(shared->tmpdir().kept_files()); };
   services_.agent.workers().run(std::hash<const void*>()(this), list, [this](const Found& found) {
     if (!found) return;
     services_.make_token([this, found] {
@@ -54,6 +60,9 @@ void RemovedFiles::release_unused(std::size_t asked) {
                                      ->value_or(procview::Adjusted{})
                                      .outcome.value_or(procview::Outcome{})
                                      .result;
+  // A file that has been in use for long will probably stay so, and each question visits the whole job.
+  const Duration pause_for_user =
+      std::clamp((services_.timers.now() - last_added_at_) / 8, least_pause_for_user, longest_pause);
   if (last_used < 0) return timer_.set(pause_for_user);
   const std::size_t first_unused = std::min<std::size_t>(last_used, asked);
   for (std::size_t i = 0; i < asked; ++i) {
@@ -66,7 +75,8 @@ void RemovedFiles::release_unused(std::size_t asked) {
     const auto remove = [path = file.path] { return OrErrno<int>(unlink(path.c_str())); };
     services_.agent.workers().run(std::hash<const void*>()(this), remove, [](const OrErrno<int>&) {});
   }
-  if (!kept_.empty()) timer_.set(first_unused == 0 ? shortest_pause : pause_for_user);
+  if (kept_.empty()) return services_.agent.channel().send(agent::Chores{false});
+  timer_.set(first_unused == 0 ? shortest_pause : pause_for_user);
 }
 
 }  // namespace vproc::native

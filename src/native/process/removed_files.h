@@ -16,7 +16,7 @@ class RemovedFiles {
   explicit RemovedFiles(Services& services);
 
   void add(files::Tmpdir::Kept file);
-  // Once, takes over the large files of agents that ended, being idle, while those were still in use.
+  // Takes over the large files of agents that were lost. It does so once, when this one has used the TMPDIR.
   void adopt();
 
  private:
@@ -27,6 +27,7 @@ class RemovedFiles {
   bool has_adopted_ = false;
   std::size_t left_to_job_ = 0;
   std::deque<files::Tmpdir::Kept> kept_;
+  Instant last_added_at_;
   Adjustments::Reply reply_;  // While the job is being asked about the first of those.
   Timer timer_;
 };

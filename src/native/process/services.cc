@@ -242,6 +242,7 @@ void Services::turn_soon() {
 void Services::turn() {
   timers.set_now(std::chrono::steady_clock::now());
   unseen_looks.review();
+  removed_files.adopt();
   if (!unseen_looks.are_mounts_exact()) plain_locks->clear();
   if (proxies.has_folders() || proxies.may_have_guessed_wrong()) regulars->dismiss_all();
   if (tracer_) tracer_->dispatch();
