@@ -38,7 +38,7 @@ To admit a limit does not mend it, so this page says what became of each.
 | K25 | Only eight subreapers were known, and a new one was known late. | The second is **mended** in [core-71](bugs/core-71.md): `subreaper-gets-an-orphan-that-is-made-as-its-call-returns`. The first is the **known issue** [programs-76](bugs/programs-76.md). |
 | K26 | `setpgid` refused a lost child, and `getppid` could name a dead parent. | The first is **mended** in [core-72](bugs/core-72.md), with the scenario `regroup-lost-child`. The second is **no bug** by [reasoning](readings/core-limits.md), and was not staged. |
 | K27 | `vp migrate` has a fifth answer. | **No bug**, since [each of the other four could be wrong](move-turns.md#two-limits-that-are-no-bugs). |
-| K28 | Progress counts could be wrong after a failure. | The **known issue** [room-72](bugs/room-72.md). |
+| K28 | Progress counts could be wrong after a failure. | The bug [room-72](bugs/room-72.md), since mended. |
 | K29 | `lsof`, `fuser`, inotify, `F_GETLK` and `SO_PEERCRED` missed other machines. | The first three now fail the job: [files-86](bugs/files-86.md) and [files-85](bugs/files-85.md). `SO_PEERCRED` is right: `server-knows-the-pid-of-a-client-from-another-machine`. `F_GETLK` now sees the lock ([files-54](bugs/files-54.md)), and names its holder ([programs-240](bugs/programs-240.md)). |
 | K30 | Small things changed in a move, and `vsh` dropped an alarm. | **Mended** in [moves-52](bugs/moves-52.md), [moves-20](bugs/moves-20.md), [programs-12](bugs/programs-12.md), [programs-13](bugs/programs-13.md) and [programs-71](bugs/programs-71.md): `moved-program-hears-of-an-edge-once` and `alarm-survives-the-start-of-a-script`, among others. The first of those argues that timeouts which last longer are **no bug**. The refusal of a move that would make the clock jump was **not staged**. |
 | K31 | `vsh` differed from POSIX in silence. | **Mended** in [shell-1](bugs/shell-1.md), [shell-70](bugs/shell-70.md), [shell-71](bugs/shell-71.md), [shell-73](bugs/shell-73.md) and [programs-10](bugs/programs-10.md): `shell-stays-in-a-directory-that-is-renamed` and `shell-finds-itself-in-proc-self`, among others. The first and the last also name **known issues**, as does [programs-77](bugs/programs-77.md). The order of expansions is [no bug](readings/core-limits.md). That on some FUSE mounts a script whose folder is renamed overwrites another folder's file is the **known issue** [shell-240](bugs/shell-240.md). |

@@ -56,7 +56,7 @@ class Job(Record):
     queued: Optional[int]  # Its `need` commands that wait for room. None while no coordinator answers.
     done: int
     failed: int
-    exact: bool  # Otherwise node failure may have left those two short, or a need under the wrong one.
+    exact: bool  # Otherwise a node has failed, and a need that was lost with its parent may be miscounted.
     lost: Optional[bool]  # Whether node failure has killed any of its processes. None if nobody can tell.
     cpu_seconds: float
     memory: Optional[int]  # Resident bytes of its real programs.

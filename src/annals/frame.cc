@@ -5,6 +5,7 @@
 #include <array>
 #include <ctime>
 #include <nlohmann/json.hpp>
+#include <span>
 #include <variant>
 
 #include "annals/json_text.h"
@@ -33,7 +34,7 @@ constexpr auto fields = std::to_array<Field>({
     {"seconds", &Frame::seconds}, {"status", &Frame::status}, {"reason", &Frame::reason},
     {"exact", &Frame::exact}, {"cores", &Frame::cores}, {"memory", &Frame::memory},
     {"peak_memory", &Frame::peak_memory}, {"cpu_seconds", &Frame::cpu_seconds},
-    {"log", &Frame::log}, {"command", &Frame::command}});
+    {"log", &Frame::log}, {"command", &Frame::command}, {"written_off", &Frame::written_off}});
 // clang-format on
 
 std::string dump(const Json& json) {
@@ -111,7 +112,8 @@ Frame Frame::of(const history::JobFacts& job, std::string_view user, const Attem
               .peak_memory = attempt.peak_memory,
               .cpu_seconds = static_cast<double>(attempt.cpu_us) / 1e6,
               .log = need.log,
-              .command = attempt.command};
+              .command = attempt.command,
+              .written_off = attempt.is_written_off};
   if (attempt.node != no_node) frame.node = number_of(attempt.node);
   if (need.memory != 0) frame.memory = need.memory;
   if (!attempt.status) return frame;
@@ -137,7 +139,7 @@ std::string Frame::line() const {
       [&](const std::optional<std::uint64_t>& number) { line += number ? fmt::to_string(*number) : "null"; },
       [&](bool flag) { line += flag ? "true" : "false"; },
       [&](const auto& value) { line += fmt::to_string(value); }};
-  for (const Field& field : fields) {
+  for (const Field& field : std::span(fields).first(fields.size() - (written_off ? 0 : 1))) {
     line.append(line.empty() ? "{\"" : ",\"").append(field.name).append("\":");
     std::visit([&](auto member) { append(this->*member); }, field.member);
   }
@@ -145,7 +147,7 @@ std::string Frame::line() const {
 }
 
 bool Frame::is_better_than(const Frame& other) const {
-  return std::pair(exact, status.has_value()) > std::pair(other.exact, other.status.has_value());
+  return std::pair(standing(), status.has_value()) > std::pair(other.standing(), other.status.has_value());
 }
 
 std::string text_of(WallTime time) {

@@ -91,18 +91,18 @@ void Writer::write(ViewNumber term, const history::Page& page) {
     return;
   }
   history::Reckoning reckoning = *page.reckoning;
-  reckoning.attempts = std::max(reckoning.attempts, contents.is_exact.size());
+  reckoning.attempts = std::max(reckoning.attempts, contents.standings.size());
   replace(volume.path_of_reckoning(), term,
           Sealer(secret_, volume.subject_of_reckoning()).seal(line_of(page.job, reckoning)));
 }
 
-// False if a presumed end has to be corrected, or somebody has removed, cut or added to the file.
+// False if an end has to be corrected, or somebody has removed, cut or added to the file.
 bool Writer::append(const Volume& volume, Contents& contents, const std::vector<Frame>& frames) {
   std::string lines;
   for (const Frame& frame : frames) {
-    const auto [known, is_new] = contents.is_exact.try_emplace(frame.key(), frame.exact);
+    const auto [known, is_new] = contents.standings.try_emplace(frame.key(), frame.standing());
     if (is_new) lines += frame.line();
-    if (frame.exact && !known->second) return false;
+    if (frame.standing() > known->second) return false;
   }
   const fs::path path = volume.path_of(contents.term);
   const os::Fd file = open_to_write(path, O_APPEND);
@@ -124,9 +124,9 @@ void Writer::rewrite(Volume& volume, Contents& contents, std::vector<Frame> fram
   require_latest(volume, contents.term);
 
   std::string lines;
-  contents.is_exact.clear();
+  contents.standings.clear();
   volume.read(std::move(frames), [&](const Frame& frame) {
-    contents.is_exact[frame.key()] = frame.exact;
+    contents.standings[frame.key()] = frame.standing();
     lines += frame.line();
   });
   contents.sealer.emplace(secret_, volume.subject_of_attempts());

@@ -25,7 +25,7 @@ class Writer {
   struct Contents {
     ViewNumber term = 0;
     std::string user;
-    absl::flat_hash_map<Frame::Key, bool> is_exact;
+    absl::flat_hash_map<Frame::Key, Standing> standings;
     std::optional<Sealer> sealer;
   };
 

@@ -30,7 +30,7 @@ void print_jobs(const std::vector<client::JobRow>& rows, bool json) {
               json);
   for (const auto& [job, waiting_for, activity] : rows) {
     const bool attached = !job.ended && !job.client.is_detached();
-    const Tally& total = job.progress.or_blank().total;
+    const Tally total = job.progress.or_blank().counts();
     const std::optional<bool> has_lost = job.has_lost_processes();
     table.add({job.id.number,
                unless_empty(job.name),
@@ -96,7 +96,7 @@ const Command jobs("jobs", "List running and finished jobs", [](CLI::App& app) -
   add_json(app, options->json);
   app.footer(
       "QUEUED, DONE and FAILED count the job's 'need' commands, and 'vp failures' lists the failed ones.\n"
-      "Unless EXACT, node failure may have left them short, or a need under the wrong heading.\n"
+      "Unless EXACT, a node has failed, and a need that was lost with its parent may be miscounted.\n"
       "LOST says whether node failure has killed any of its processes, and is empty if nobody can tell.\n"
       "CPU_SECONDS and MEMORY are those of its real programs.\n"
       "CLIENT is the node through which the job is attached. WAITING_FOR says why a job is stuck.\n"

@@ -10,7 +10,7 @@ ClientServices::ClientServices(Node& node, Store& store, Ledger& ledger, Streams
                                HostFacts host)
     : sessions_(node, {.silence = ledger.options().silent_window}),
       jobs_(sessions_, ledger, streams, shell, scratch, std::move(host)),
-      history_(node, sessions_, ledger) {
+      history_(node, sessions_, ledger, jobs_.collector()) {
   serve_processes(sessions_, jobs_.reruns(), store);
   sessions_.on<client::ListNodes>(
       [&directory](Session&, client::ListNodes, const ClientCall<client::ListNodes>& call) {

@@ -4,9 +4,10 @@
 
 namespace vproc {
 
-HistoryService::HistoryService(Node& node, Sessions& sessions, Ledger& ledger)
+HistoryService::HistoryService(Node& node, Sessions& sessions, Ledger& ledger, progress::Collector& collector)
     : witness_(node.roster(), node.timers(), node.post(), node.kernel(), node.room()),
-      dossiers_(node.roster(), node.timers(), node.post(), ledger),
+      informant_(node.roster(), node.timers(), node.post(), node.kernel(), node.room()),
+      dossiers_(node.roster(), node.timers(), node.post(), ledger, collector),
       scribe_(node.roster(), node.timers(), node.post(), dossiers_) {
   using client::ListUnwritten;
   const auto serve = [this](Session&, const ListUnwritten& request, const ClientCall<ListUnwritten>& call) {

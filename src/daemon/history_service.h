@@ -2,6 +2,7 @@
 #pragma once
 
 #include "daemon/sessions.h"
+#include "history/informant.h"
 #include "history/scribe.h"
 #include "history/witness.h"
 
@@ -9,13 +10,14 @@ namespace vproc {
 
 class HistoryService {
  public:
-  HistoryService(Node& node, Sessions& sessions, Ledger& ledger);
+  HistoryService(Node& node, Sessions& sessions, Ledger& ledger, progress::Collector& collector);
 
   void write_in(history::Book& book) { scribe_.write_in(book); }
-  std::size_t size() const { return witness_.size() + dossiers_.size(); }
+  std::size_t size() const { return witness_.size() + informant_.size() + dossiers_.size(); }
 
  private:
   history::Witness witness_;
+  history::Informant informant_;
   history::Dossiers dossiers_;
   history::Scribe scribe_;
 };

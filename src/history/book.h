@@ -40,7 +40,7 @@ struct Reckoning {
 
   static Reckoning of(const JobRecord& job) {
     const Progress& progress = job.progress.or_blank();
-    return {job.name, progress.total.begun, progress.is_in_doubt || job.has_lost_processes() != false,
+    return {job.name, progress.counts().begun, progress.is_in_doubt || job.has_lost_processes() != false,
             job.has_notice(witnesses_lost)};
   }
 };
@@ -67,8 +67,8 @@ class Book {
   using Outcome = tl::expected<void, std::string>;
 
   virtual Shelfmark shelfmark() const = 0;
-  // Adds those attempts that it lacks, or has only as presumed. On success they are on disk. It fails if a
-  // later `term` has written for that job. One call at a time, and `done` is never called inside it.
+  // Adds those attempts that it lacks, or has with a lower Standing. On success they are on disk. It fails if
+  // a later `term` has written for that job. One call at a time, and `done` is never called inside it.
   virtual void write(ViewNumber term, const Page& page, std::function<void(Outcome)> done) = 0;
   // Between calls, when no more are expected: it may give up what it keeps to make them quick.
   virtual void rest() = 0;

@@ -28,15 +28,24 @@ Attempt Dossier::Running::as_of(Instant now) const {
 
 bool Dossier::has_written(const Items::Item& item) const {
   const auto found = written.find(item.attempt);
-  return found != written.end() && (item.is_presumed || !found->second);
+  return found != written.end() && found->second >= item.standing;
 }
 
-Dossiers::Dossiers(Roster& roster, Timers& timers, Post& post, Ledger& ledger)
-    : roster_(roster), timers_(timers), post_(post), ledger_(ledger), review_timer_(timers, [this] {
-        review();
-      }) {
+bool Dossier::holds(const Items::Item& item) const {
+  const auto found = ended.find(item.attempt);
+  return found != ended.end() && found->second.attempt.standing() >= item.standing;
+}
+
+Dossiers::Dossiers(Roster& roster, Timers& timers, Post& post, Ledger& ledger, progress::Collector& collector)
+    : roster_(roster),
+      timers_(timers),
+      post_(post),
+      ledger_(ledger),
+      collector_(collector),
+      review_timer_(timers, [this] { review(); }) {
   post.on<News>([this](Incarnation from, News&& news) { on(from, std::move(news.page)); });
   post.on<Written>([this](Incarnation from, const Written& answer) { on(from, answer); });
+  post.on<Deposition>([this](Incarnation from, const Deposition& deposition) { on(from, deposition); });
   post.on<Departed>([this](Incarnation from, const Departed& news) {
     if (Dossier::Running* running = find(news.job, news.attempt, from))
       *running = {running->as_of(timers_.now())};
@@ -82,18 +91,49 @@ void Dossiers::on(Incarnation from, Page page) {
   on_news();
 }
 
+void Dossiers::on(Incarnation from, const Deposition& deposition) {
+  const JobId job = deposition.job.id;
+  std::map<Pid, Attempt> hearsay;  // It serves only where we have nothing from the attempt's own node.
+  for (const Attempt& attempt : collector_.correct(job, deposition.testimony))
+    hearsay[attempt.process()] = attempt;
+  Page page{deposition.job};
+  absl::flat_hash_map<Pid, const progress::Testimony::End*> ends;
+  for (const auto& end : deposition.testimony.ends) ends[end.pid] = &end;
+  const auto check = [&](const Attempt& attempt) {
+    const auto end = ends.find(attempt.process());
+    if (end == ends.end()) return;
+    hearsay.erase(end->first);
+    if (attempt.is_presumed || attempt.status != end->second->status)
+      page.attempts.push_back(end->second->applied_to(attempt));
+  };
+  if (const Dossier* dossier = find(job)) {
+    for (const auto& [key, running] : dossier->running) check(running.attempt);
+    for (const auto& [key, ended] : dossier->ended) check(ended.attempt);
+    for (const auto& [node, latest] : dossier->last_written) {
+      for (const auto& [time, attempt] : latest) check(attempt);
+    }
+  }
+  for (auto& [pid, attempt] : hearsay) page.attempts.push_back(std::move(attempt));
+  if (page.attempts.empty()) return;
+  on(from, std::move(page));
+  if (scribe_of(roster_) != roster_.here()) ask_scribe(jobs_.at(job));
+}
+
 // Different nodes' words of one attempt may come in any order.
 void Dossiers::take(Dossier& dossier, Incarnation from, Attempt attempt) {
   const Attempt::Key key = attempt.key();
-  if (dossier.has_written({key, attempt.is_presumed})) return;
+  if (dossier.has_written({key, attempt.standing()})) return;
+  const auto is_behind = [&](const Attempt& known) {
+    return !attempt.is_written_off && attempt.moves < known.moves;
+  };
   if (const auto ended = dossier.ended.find(key); ended != dossier.ended.end()) {
     const Attempt& known = ended->second.attempt;
-    if (!known.is_presumed || attempt.is_presumed || attempt.moves < known.moves) return;
+    if (attempt.standing() <= known.standing() || is_behind(known)) return;
     dossier.ended.erase(ended);
     --held_;
   }
   if (const auto running = dossier.running.find(key); running != dossier.running.end()) {
-    if (attempt.moves < running->second.attempt.moves) return;
+    if (is_behind(running->second.attempt)) return;
     dossier.running.erase(running);
   }
   if (attempt.status) return hold(dossier, std::move(attempt), {});
@@ -110,7 +150,9 @@ void Dossiers::hold(Dossier& dossier, Attempt attempt, Duration delay) {
 void Dossiers::let_go(Dossier& dossier, const Items& written) {
   for (const Items::Item& item : written.attempts) {
     const auto ended = dossier.ended.find(item.attempt);
-    if (ended == dossier.ended.end() || (item.is_presumed && !ended->second.attempt.is_presumed)) continue;
+    if (ended == dossier.ended.end() || item.standing < ended->second.attempt.standing()) continue;
+    const NodeId host = ended->second.attempt.node;
+    if (dossier.closing) dossier.last_written[host].add(timers_.now(), std::move(ended->second.attempt));
     dossier.ended.erase(ended);
     --held_;
   }
@@ -210,7 +252,7 @@ void Dossiers::ask_scribe(const Dossier& dossier) {
   AskWritten question{dossier.job.id, {.has_reckoning = dossier.reckoning.has_value()}};
   for (const auto& [key, ended] : dossier.ended) {
     if (question.held.attempts.size() == Page::most_attempts) break;
-    if (ended.due <= timers_.now()) question.held.attempts.push_back({key, ended.attempt.is_presumed});
+    if (ended.due <= timers_.now()) question.held.attempts.push_back({key, ended.attempt.standing()});
   }
   const NodeId scribe = scribe_of(roster_);
   if (!question.held.empty() && scribe != no_node)

@@ -5,8 +5,10 @@
 
 #include <map>
 
+#include "history/latest.h"
 #include "history/protocol.h"
 #include "jobs/ledger.h"
+#include "jobs/progress_collector.h"
 
 namespace vproc::history {
 
@@ -24,18 +26,19 @@ struct Dossier {
   };
 
   bool has_written(const Items::Item& item) const;
+  bool holds(const Items::Item& item) const;
 
   JobFacts job;
   std::map<Attempt::Key, Running> running;
   std::map<Attempt::Key, Ended> ended;
+  std::map<NodeId, Latest<Attempt>> last_written;  // On a coordinator. A parent may yet contradict them.
   std::optional<Reckoning> reckoning;
-  std::optional<Timer> closing;   // Only on a node that is, or has been, a coordinator.
-  int closings = 0;               // That found its record behind.
-  bool is_reckoned = false;       // By this node.
-  std::optional<Instant> closed;  // When its reckoning was known to be written.
-  // Those that this node has written, and whether each was presumed.
-  absl::flat_hash_map<Attempt::Key, bool> written;
-  bool is_opened = false;  // This node has written for it.
+  std::optional<Timer> closing;                         // Only on a node that is, or has been, a coordinator.
+  int closings = 0;                                     // That found its record behind.
+  bool is_reckoned = false;                             // By this node.
+  std::optional<Instant> closed;                        // When its reckoning was known to be written.
+  absl::flat_hash_map<Attempt::Key, Standing> written;  // By this node.
+  bool is_opened = false;                               // This node has written for it.
 };
 
 class Dossiers {
@@ -43,7 +46,7 @@ class Dossiers {
   // Of ended attempts, while the book cannot be written. The job's reckoning then shows how many are missing.
   static constexpr std::size_t most_held = 500'000;
 
-  Dossiers(Roster& roster, Timers& timers, Post& post, Ledger& ledger);
+  Dossiers(Roster& roster, Timers& timers, Post& post, Ledger& ledger, progress::Collector& collector);
 
   std::function<void()> on_news = [] {};  // There may be more to write.
   std::map<JobId, Dossier>& all() { return jobs_; }
@@ -57,6 +60,7 @@ class Dossiers {
   bool has_seat() const;
   void on(Incarnation from, Page page);
   void on(Incarnation scribe, const Written& answer);
+  void on(Incarnation from, const Deposition& deposition);
   void take(Dossier& dossier, Incarnation from, Attempt attempt);
   void hold(Dossier& dossier, Attempt attempt, Duration delay);
   template <class IsLost>
@@ -73,6 +77,7 @@ class Dossiers {
   Timers& timers_;
   Post& post_;
   Ledger& ledger_;
+  progress::Collector& collector_;
   std::map<JobId, Dossier> jobs_;
   std::set<Incarnation> coordinators_;
   std::size_t held_ = 0;

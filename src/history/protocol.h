@@ -3,7 +3,8 @@
 // The node where an attempt runs tells every coordinator when it begins, moves and ends. One of them is the
 // *scribe*, and writes those that have ended. That node and every coordinator hold an ended attempt until the
 // scribe says that it is written, and give it to each new coordinator, and to a scribe that lacks it. The
-// book drops repeats. If the node dies, the coordinators presume its attempts lost.
+// book drops repeats. If the node dies, the coordinators presume its attempts lost. The nodes of their
+// parents then say what those were told, and the coordinators correct the history and the counts by that.
 #pragma once
 
 #include <set>
@@ -12,6 +13,7 @@
 #include <vector>
 
 #include "history/book.h"
+#include "jobs/progress_messages.h"
 #include "link/roster.h"
 #include "room/protocol.h"
 
@@ -58,11 +60,17 @@ struct Uses {
   std::vector<Use> uses;
 };
 
+struct Deposition {
+  static constexpr std::string_view name = "Deposition";
+  JobFacts job;
+  progress::Testimony testimony;
+};
+
 // Names some of what a node holds for a job.
 struct Items {
   struct Item {
     Attempt::Key attempt;
-    bool is_presumed = false;
+    Standing standing = Standing::seen;
   };
   std::vector<Item> attempts;
   bool has_reckoning = false;

@@ -73,7 +73,7 @@ void Scribe::write_from(JobId first) {
     if (!page) continue;
     Items items{.has_reckoning = page->reckoning.has_value()};
     for (const Attempt& attempt : page->attempts)
-      items.attempts.push_back({attempt.key(), attempt.is_presumed});
+      items.attempts.push_back({attempt.key(), attempt.standing()});
     if (book_ == nullptr) {
       on_written(job, items, {});
       continue;
@@ -102,7 +102,7 @@ void Scribe::on_written(JobId job, const Items& items, const Book::Outcome& outc
   if (found == dossiers_.all().end()) return;
   Dossier& dossier = found->second;
   dossier.is_opened = true;
-  for (const Items::Item& item : items.attempts) dossier.written[item.attempt] = item.is_presumed;
+  for (const Items::Item& item : items.attempts) dossier.written[item.attempt] = item.standing;
   dossiers_.let_go(dossier, items);
 }
 
@@ -114,7 +114,7 @@ Written Scribe::answer(const AskWritten& question) const {
   for (const Items::Item& item : question.held.attempts) {
     if (dossier.has_written(item)) {
       answer.written.attempts.push_back(item);
-    } else if (!dossier.ended.contains(item.attempt) && dossiers_.held() < Dossiers::most_held) {
+    } else if (!dossier.holds(item) && dossiers_.held() < Dossiers::most_held) {
       answer.lacking.attempts.push_back(item);
     }
   }

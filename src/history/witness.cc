@@ -1,6 +1,7 @@
 #include "history/witness.h"
 
 #include <algorithm>
+#include <type_traits>
 
 #include "base/callbacks.h"
 
@@ -127,11 +128,12 @@ Attempt Witness::as_of_now(const Running& running) const {
   return attempt;
 }
 
-// A beginning or an end shares its packet with the prompt report that progress::Reporter sends the same
-// nodes.
+// A beginning or an end shares its packet with the report that progress::Reporter sends the same nodes. Were
+// it lazy, it would miss that packet whenever the report was posted first.
 template <class Message>
 void Witness::tell(const std::set<Incarnation>& nodes, const Message& message) {
-  for (const Incarnation node : nodes) post_.send(node, message, Urgency::lazy, Bearing::none());
+  constexpr Urgency urgency = std::is_same_v<Message, Uses> ? Urgency::lazy : Urgency::prompt;
+  for (const Incarnation node : nodes) post_.send(node, message, urgency, Bearing::none());
 }
 
 void Witness::tell_uses() {

@@ -1,6 +1,7 @@
 #include "jobs/progress.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace vproc {
 
@@ -18,9 +19,41 @@ void Tally::raise_to(const Tally& other) {
   cpu_us = std::max(cpu_us, other.cpu_us);
 }
 
+bool Correction::is_better_than(const Correction& other) const {
+  const auto rank = [](const Correction& of) {
+    return std::tuple(of.tally.done + of.tally.failed, of.ends_checked, of.tally.done, of.tally.begun,
+                      of.tally.cpu_us);
+  };
+  return rank(*this) > rank(other);
+}
+
+Tally Progress::counts() const {
+  if (corrections.empty()) return total;
+  Tally sum = total, replaced;
+  for (const auto& [node, correction] : corrections) {
+    const auto reported = departed.find(node);
+    if (reported == departed.end() || !correction.is_better_than({reported->second})) continue;
+    sum.add(correction.tally);
+    replaced.add(reported->second);
+  }
+  for (const auto count : {&Tally::begun, &Tally::done, &Tally::failed})
+    sum.*count -= std::min(sum.*count, replaced.*count);
+  sum.cpu_us = total.cpu_us;
+  // `total` has a need that was lost between two nodes as failed, and a correction may have it as well.
+  const std::uint64_t most_ends = std::max(sum.begun, total.done + total.failed);
+  sum.failed = std::min(sum.failed, most_ends - std::min(most_ends, sum.done));
+  return sum;
+}
+
+void Progress::correct(Incarnation node, const Correction& correction) {
+  Correction& known = corrections.try_emplace(node, correction).first->second;
+  if (correction.is_better_than(known)) known = correction;
+}
+
 void Progress::merge(const Progress& other) {
   total.raise_to(other.total);
   for (const auto& [node, tally] : other.departed) departed[node].raise_to(tally);
+  for (const auto& [node, correction] : other.corrections) correct(node, correction);
   failures.by_pid.insert(other.failures.by_pid.begin(), other.failures.by_pid.end());
   is_in_doubt |= other.is_in_doubt;
 }

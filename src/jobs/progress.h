@@ -19,6 +19,16 @@ struct Tally {
   bool operator==(const Tally&) const = default;
 };
 
+// A dead node's share, once it has been checked against what its needs' parents were told.
+struct Correction {
+  Tally tally;
+  std::uint64_t ends_checked = 0;
+
+  // Coordinators may have heard more or less, from that node and from the parents.
+  bool is_better_than(const Correction& other) const;
+  bool operator==(const Correction&) const = default;
+};
+
 // Builds that had no history kept up to 300 of these on the record. They are only read now.
 struct FailedNeed {
   NodeId node{};
@@ -33,12 +43,15 @@ struct FailedNeeds {
 
 // The part of a job's record. Copies can be merged in any order.
 struct Progress {
-  Tally total;
+  Tally total;                            // As the nodes reported it. Users are shown `counts`.
   std::map<Incarnation, Tally> departed;  // The shares in `total` of nodes that have died or been stopped.
   FailedNeeds failures;
   // A node has failed whose last reports may be missing, or whose last statuses may have reached no parent.
   bool is_in_doubt = false;
+  std::map<Incarnation, Correction> corrections;  // Of those shares in `departed` that were wrong.
 
+  Tally counts() const;
+  void correct(Incarnation node, const Correction& correction);
   void merge(const Progress& other);
   bool operator==(const Progress&) const = default;
 };

@@ -94,11 +94,16 @@ struct Collector::Reply {
   Summaries summaries;
 };
 
-// Coordinators may differ over a dead node's last moment, so the account that is on record stands.
+// Coordinators may differ over a dead node's last moment, so the account that is on record stands, until
+// parents say otherwise.
 void Summary::apply_to(JobRecord& record) const {
   Progress& progress = record.progress.ensure();
   progress.is_in_doubt |= is_in_doubt;
-  progress.departed.insert(departed.begin(), departed.end());
+  for (const auto& [node, account] : departed) {
+    const Tally& on_record = progress.departed.try_emplace(node, account.reported).first->second;
+    const bool is_news = account.corrected.tally != on_record || progress.corrections.contains(node);
+    if (account.corrected.ends_checked != 0 && is_news) progress.correct(node, account.corrected);
+  }
   Tally total = living;
   for (const auto& [node, tally] : progress.departed) total.add(tally);
   progress.total.raise_to(total);
@@ -112,7 +117,8 @@ Collector::Collector(Roster& roster, Timers& timers, Post& post, Ledger& ledger)
       timers_(timers),
       post_(post),
       ledger_(ledger),
-      has_seat_(std::ranges::count(roster.view().coordinators, roster.here()) != 0) {
+      has_seat_(std::ranges::count(roster.view().coordinators, roster.here()) != 0),
+      seated_in_(roster.view().number) {
   post.on<Report>([this](Incarnation from, const Report& report) { on(from, report); });
   post.on<Ask>([this](Incarnation from, const Ask& ask) {
     Reply reply{ask.token};
@@ -142,8 +148,14 @@ void Collector::on(Incarnation from, const Report& report) {
   share.activity = report.share.activity;
   share.idlers = report.share.idlers;
   share.is_closed = report.share.is_closed;
-  if (report.is_whole) share.running.clear();
-  for (const Pid process : report.no_longer_running) share.running.erase(process);
+  if (report.is_whole) {
+    share.running.clear();
+    share.outcomes.clear();
+  }
+  for (const Outcome& outcome : report.share.outcomes) {
+    share.running.erase(outcome.pid);
+    share.outcomes.push_back(outcome);
+  }
   share.running.insert(report.share.running.begin(), report.share.running.end());
   save_within(entry, entry.has_ended ? settling_delay : saving_period);
   if (entry.has_ended) entry.forgetting->set(memory_span);
@@ -152,7 +164,7 @@ void Collector::on(Incarnation from, const Report& report) {
 void Collector::expect_report(Entry& entry, Incarnation host) {
   if (host.since > roster_.view().number || roster_.is_alive(host)) {
     if (entry.shares.try_emplace(host).second && entry.has_ended) ask_to_close(entry, host);
-  } else if (!entry.departed.contains(host)) {
+  } else if (!entry.departed.accounts().contains(host)) {
     entry.is_in_doubt = entry.has_unsaved_loss = true;
     save_within(entry, 0s);
   }
@@ -182,6 +194,7 @@ Collector::Entry& Collector::enter(JobId job) {
 void Collector::on_view_change() {
   const bool had_seat =
       std::exchange(has_seat_, std::ranges::count(roster_.view().coordinators, roster_.here()) != 0);
+  if (!had_seat) seated_in_ = roster_.view().number;
   if (had_seat == has_seat_ && roster_.last_loss() != roster_.view().number) return;
   for (auto& [job, entry] : jobs_) {
     const bool was_told_all = had_seat || leader_of(job).origin() == roster_.here();
@@ -197,18 +210,28 @@ void Collector::on_view_change() {
 // A node that has lost its seat has had no reports since, so what it holds is out of date, even if this view
 // gives it a seat again.
 void Collector::bury(Entry& entry, Incarnation node) {
-  const Share share = std::move(entry.shares.extract(node).mapped());
+  Share share = std::move(entry.shares.extract(node).mapped());
   if (entry.stale.erase(node) != 0 || !rank(entry.job)) return;
-  Tally& departed = entry.departed[node] = share.tally;
-  for (const Pid running : share.running) {
-    const auto has_it = [&](const auto& other) { return other.second.running.contains(running); };
-    if (std::ranges::any_of(entry.shares, has_it)) continue;
-    RARE("a need is lost with its node");
-    ++departed.failed;
-  }
   entry.is_in_doubt |= !share.is_closed;
+  entry.departed.bury(node, std::move(share), entry.shares);
   entry.has_unsaved_loss = true;
   save_within(entry, 0s);
+}
+
+// A host that granted room while we had our seat, and of which we have no share, died before its first
+// report.
+std::vector<Attempt> Collector::correct(JobId job, const Testimony& testimony) {
+  const auto found = jobs_.find(job);
+  if (found == jobs_.end() || !has_seat_) return {};
+  Entry& entry = found->second;
+  for (const auto& [host, view] : testimony.hosts) {
+    if (view < seated_in_ || entry.departed.accounts().contains(host)) continue;
+    entry.departed.bury(host, {}, entry.shares);
+    entry.is_in_doubt = true;
+  }
+  entry.has_unsaved_loss = true;
+  save_within(entry, 0s);
+  return entry.departed.correct(testimony, entry.shares);
 }
 
 Summary Collector::summarize(const Entry& entry) {
@@ -218,7 +241,7 @@ Summary Collector::summarize(const Entry& entry) {
     summary.activity.add(share.activity);
     summary.awaits_reports |= !share.is_closed;
   }
-  summary.departed = entry.departed;
+  summary.departed = entry.departed.accounts();
   summary.is_in_doubt = entry.is_in_doubt;
   summary.hindrance = name_hindrance(entry.shares);
   return summary;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "jobs/ledger.h"
-#include "jobs/progress_messages.h"
+#include "jobs/progress_estates.h"
 
 namespace vproc::progress {
 
@@ -10,8 +10,7 @@ namespace vproc::progress {
 struct Summary {
   Tally living;
   Activity activity;
-  // The shares of nodes that have gone, with the needs that they were running counted as failed.
-  std::map<Incarnation, Tally> departed;
+  std::map<Incarnation, Estates::Account> departed;
   bool is_in_doubt = false;
   bool awaits_reports = false;  // Some living node has yet to close its share.
   std::string hindrance;        // A phrase for what some holder of room is waiting for, or nothing.
@@ -27,6 +26,8 @@ class Collector {
 
   // Null if no coordinator answers in time. It waits a moment for the last reports of the `ended` among them.
   void ask(std::vector<JobId> jobs, std::set<JobId> ended, std::function<void(const Summaries*)> done);
+  // As Estates::correct.
+  std::vector<Attempt> correct(JobId job, const Testimony& testimony);
 
   std::size_t size() const { return jobs_.size() + askers_.size(); }
 
@@ -37,7 +38,7 @@ class Collector {
     JobId job;
     std::map<Incarnation, Share> shares;
     std::set<Incarnation> stale;  // Their shares may lack what was reported while we had no seat.
-    std::map<Incarnation, Tally> departed;
+    Estates departed;
     bool has_ended = false;
     bool is_in_doubt = false;
     bool has_unsaved_loss = false;
@@ -70,6 +71,7 @@ class Collector {
   Post& post_;
   Ledger& ledger_;
   bool has_seat_;
+  ViewNumber seated_in_;
   std::map<JobId, Entry> jobs_;
   std::map<std::uint64_t, Asker> askers_;
   std::uint64_t last_token_ = 0;

@@ -4,11 +4,15 @@
 // A tally is cumulative, so nothing is counted twice whoever is told again.
 #pragma once
 
+#include <algorithm>
+#include <chrono>
+#include <map>
 #include <set>
 #include <string_view>
 #include <vector>
 
 #include "jobs/progress.h"
+#include "vproc/attempt.h"
 #include "vproc/tenancy.h"
 
 namespace vproc::progress {
@@ -23,11 +27,21 @@ struct Idlers {
   bool operator==(const Idlers&) const = default;
 };
 
+// Why a need's command runs on a node no longer.
+struct Outcome {
+  enum class Kind : std::uint8_t { left, done, failed };
+  static Kind kind_of(Status status) { return status == Status::exited(0) ? Kind::done : Kind::failed; }
+
+  Pid pid;
+  Kind kind = Kind::left;
+};
+
 // One node's share of one job.
 struct Share {
   Tally tally;
   Activity activity;
   std::set<Pid> running;  // The commands of needs. They are lost if the node is.
+  std::vector<Outcome> outcomes;
   Idlers idlers;
   // The node holds nothing of the job's, and is draining or knows that the job has ended. Only then does its
   // death cast no doubt on the counts.
@@ -37,12 +51,37 @@ struct Share {
 struct Report {
   static constexpr std::string_view name = "ReportProgress";
   JobId job;
-  // Unless it is whole, `running` has only what is new since the sender's last report.
+  // Unless it is whole, `running` and `outcomes` have only what is new since the sender's last report.
   bool is_whole = false;
   Share share;
-  std::vector<Pid> no_longer_running;
   // The nodes that have lately granted room to the sender's needs. One may die before it has made any report.
   std::set<Incarnation> hosts;
+};
+
+// What one node knows of a job's last needs on nodes that have died.
+struct Testimony {
+  // What a parent was told.
+  struct End {
+    Pid pid;
+    Incarnation host;
+    Status status;
+    std::chrono::milliseconds time{};  // Since 1970.
+    std::uint64_t cpu_us = 0;
+
+    Attempt applied_to(Attempt attempt) const {
+      if (!attempt.status || attempt.is_presumed) {
+        attempt.age(std::max(time - attempt.as_of, -attempt.lasted));
+        attempt.cpu_us = std::max(attempt.cpu_us, cpu_us);
+      }
+      attempt.status = status;
+      attempt.is_written_off = status == Status::node_failure();
+      attempt.is_presumed = attempt.is_written_off;
+      return attempt;
+    }
+  };
+  std::vector<Attempt> sent;                // From its queue.
+  std::map<Incarnation, ViewNumber> hosts;  // Of those, each with the view of its last grant.
+  std::vector<End> ends;
 };
 
 struct Ended {

@@ -33,11 +33,10 @@ Reporter::Reporter(Roster& roster, Timers& timers, Post& post, Kernel& kernel, r
     note_end(process, *attempt.status);
   });
   add_listener(hooks.ended, [this](const Vproc& process, const std::string&, Status status) {
-    note_gone(process);
     note_end(process, status);
   });
   add_listener(hooks.arrived, [this](const Vproc& process, const std::string&) { note_running(process); });
-  add_listener(hooks.departed, std::bind_front(&Reporter::note_gone, this));
+  add_listener(hooks.departed, [this](const Vproc& process) { note_gone(process, Outcome::Kind::left); });
   // The coordinators hear of this node before the job can be granted anything from it.
   add_listener(hooks.changed, [this](JobId job) {
     if (!std::exchange(change(job, room_delay).was_ever_told, true)) tell({.job = job});
@@ -72,14 +71,16 @@ void Reporter::note_running(const Vproc& process) {
   entry.news.share.running.insert(process.pid());
 }
 
-void Reporter::note_gone(const Vproc& process) {
+void Reporter::note_gone(const Vproc& process, Outcome::Kind kind) {
   Entry& entry = change(process.job().id, 0s);
   entry.share.running.erase(process.pid());
   entry.news.share.running.erase(process.pid());
-  entry.news.no_longer_running.push_back(process.pid());
+  entry.share.outcomes.push_back({process.pid(), kind});
+  entry.news.share.outcomes.push_back({process.pid(), kind});
 }
 
 void Reporter::note_end(const Vproc& process, Status status) {
+  note_gone(process, Outcome::kind_of(status));
   Entry& entry = change(process.job().id, 0s);
   if (status == Status::exited(0)) {
     ++entry.share.tally.done;
@@ -170,7 +171,7 @@ void Reporter::send(JobId job, Entry& entry) {
       (is_draining_ || entry.has_job_ended) && share.running.empty() && share.activity == Activity();
   const bool has_news = report.share.idlers != share.idlers || share.tally != entry.told ||
                         share.activity != entry.shown || !report.share.running.empty() ||
-                        !report.no_longer_running.empty() || !report.hosts.empty() ||
+                        !report.share.outcomes.empty() || !report.hosts.empty() ||
                         report.share.is_closed != share.is_closed;
   if (!has_news) {
     if (!entry.was_ever_told) jobs_.erase(job);  // No coordinator would tell us to forget it.

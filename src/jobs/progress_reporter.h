@@ -34,7 +34,7 @@ class Reporter {
 
   Entry& change(JobId job, Duration delay);
   void note_running(const Vproc& process);
-  void note_gone(const Vproc& process);
+  void note_gone(const Vproc& process, Outcome::Kind kind);
   void note_end(const Vproc& process, Status status);
   void note_use(JobId job, std::uint64_t more_cpu_us, std::int64_t more_memory);
   void look_at_room(JobId job, Activity& activity) const;

@@ -140,6 +140,7 @@ void Queue::on(Incarnation from, const Grant& grant) {
     holds_.settle(grant.hold, from);
     return process.wake();
   }
+  on_sent(process, from);
   auto moved = [this, from, hold = grant.hold, demand = std::move(demand), pid = process.pid(),
                 range = place->range_](const MoveResult& result) {
     post_.send(from, Settle{hold});

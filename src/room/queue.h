@@ -68,6 +68,7 @@ class Queue {
   std::map<Pid, StandardPipes> first_on_pipes(JobId job) const;
 
   std::function<void(JobId)> on_change;  // Once a turn.
+  std::function<void(Vproc& process, Incarnation host)> on_sent;
 
  private:
   friend class Place;

@@ -44,6 +44,9 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
   queue_.on_change = [this](JobId job) {
     if (hooks_.changed) hooks_.changed(job);
   };
+  queue_.on_sent = [this](Vproc& process, Incarnation host) {
+    if (hooks_.sent) hooks_.sent(process, host);
+  };
   holds_.on_released = [this](HoldId id) {
     parker_->on_released(id);
     if (hooks_.released) hooks_.released(id);

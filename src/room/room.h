@@ -34,6 +34,8 @@ struct RoomHooks {
   std::function<void(Vproc& tenant)> tenant_ended;  // For each of a need's processes, and before `ended`.
   // Another node, or this one, has room for a need that is waiting or running here.
   std::function<void(JobId job, Incarnation host)> granted;
+  std::function<void(Vproc& process, Incarnation host)>
+      sent;                                // It is about to leave the queue for that node.
   std::function<void(JobId job)> changed;  // What the job has in this node's queue, or holds here.
   // A process has come under a need on this node, by beginning it, by a fork or by a move.
   std::function<void(Vproc& tenant, HoldId id, const Hold& hold)> entered;

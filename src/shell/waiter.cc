@@ -159,7 +159,13 @@ NeedFacts Waiter::facts() const {
 }
 
 Attempt Waiter::record() const {
-  return wish_.record ? *wish_.record : Attempt{self_->pid().number, facts(), command_words()};
+  if (wish_.record) return *wish_.record;
+  const Pid pid = self_->pid();
+  return {.pid = pid.number, .need = facts(), .command = command_words(), .birth = pid.birth};
+}
+
+std::optional<Attempt> Waiter::next_attempt() const {
+  return wish_.record ? std::nullopt : std::optional(record());
 }
 
 void Waiter::give_up(Status status) {

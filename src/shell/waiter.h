@@ -17,6 +17,7 @@ class Waiter : public Shell {
   std::string command() const override { return "need " + command_words(); }
   std::optional<std::string> waits_for() const override;
   std::optional<NeedFacts> queued_need() const override;
+  std::optional<Attempt> next_attempt() const override;
   void run() override;
   bool is_handling_signals() const override { return false; }
   void stop() override { place_.leave(); }

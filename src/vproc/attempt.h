@@ -20,6 +20,14 @@ struct NeedFacts {
   std::uint64_t memory = 0;  // 0 while it depends on the node.
 };
 
+// Of two accounts of one attempt, the higher replaces the lower.
+enum class Standing : std::uint8_t { presumed, seen, written_off };
+
+constexpr Standing standing_of(bool is_presumed, bool is_written_off) {
+  if (is_written_off) return Standing::written_off;
+  return is_presumed ? Standing::presumed : Standing::seen;
+}
+
 struct Attempt {
   using Key = std::pair<std::uint32_t, std::int64_t>;  // Tells apart those of one job.
 
@@ -34,13 +42,17 @@ struct Attempt {
   std::uint32_t moves = 0;
   std::uint64_t cpu_us = 0, peak_memory = 0;  // Of its real programs together.
   std::optional<Status> status;
-  bool is_presumed = false;  // Its node failed, and nobody saw it end.
+  bool is_presumed = false;     // Its node failed, and nobody saw it end.
+  bool is_written_off = false;  // Its parent was told that node failure had killed it.
+  std::uint32_t birth = 0;      // Of `pid`.
 
   void age(std::chrono::nanoseconds span) {
     lasted += std::chrono::floor<std::chrono::milliseconds>(span);
     as_of += std::chrono::floor<std::chrono::milliseconds>(span);
   }
-  Key key() const { return {pid, started.value_or(need.queued).count()}; }
+  Key key() const { return {pid, need.queued.count()}; }
+  Pid process() const { return {pid, birth}; }
+  Standing standing() const { return standing_of(is_presumed, is_written_off); }
 };
 
 }  // namespace vproc

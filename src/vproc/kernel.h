@@ -69,6 +69,8 @@ struct KernelHooks {
   // A process has moved here, or was reported to its parent here as killed by node failure.
   std::function<void(const Vproc& process, NodeId from)> moved;
   std::function<void(Pid process, JobId job, NodeId node)> lost;
+  // A parent here has the status of a need's command, or has lost a child that may have been one.
+  std::function<void(const Job&, Pid child, Incarnation host, Status, const Usage&)> need_ended;
   std::function<void(Pid child, Pid subreaper)> adopted;
   // An orphan was last heard of on a node that has died. It may also have ended, or left, just before.
   std::function<void(JobId job, NodeId node)> perhaps_lost = [](JobId, NodeId) {};

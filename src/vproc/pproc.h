@@ -56,6 +56,8 @@ class Pproc {
   // The child that it runs as an attempt, or 0.
   virtual std::uint32_t attempt() const { return 0; }
   virtual std::optional<NeedFacts> queued_need() const { return std::nullopt; }
+  // The record with which it will begin, if it is a need that has been granted room for the first time.
+  virtual std::optional<Attempt> next_attempt() const { return std::nullopt; }
   // Its parent has been seen on another node. It must change nothing in the core, but may wake.
   virtual void on_parent_moved() {}
   // True while a signal handler is running, or could start now. A fatal signal queues behind it.

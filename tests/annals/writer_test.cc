@@ -91,6 +91,18 @@ TEST_F(Annals, ATrueEndReplacesAPresumedOneAndNeverTheReverse) {
   EXPECT_EQ(lines(), "1:0 2:0 3:0 ");
 }
 
+TEST_F(Annals, ALossThatTheParentWasToldOfReplacesASuccessAndOutlastsItsScribe) {
+  Attempt lost = ended(1, Status::node_failure());
+  lost.is_written_off = true;
+  lost.started = 4s;  // Its parent's node knows only when it was sent.
+  Writer first(book, secret);
+  first.write(1, page({ended(1), ended(2)}));
+  first.write(1, page({lost}));
+  EXPECT_EQ(lines(), "1:137 2:0 ");
+  Writer(book, secret).write(2, page({ended(1)}));
+  EXPECT_EQ(lines(), "1:137 2:0 ");
+}
+
 TEST_F(Annals, ATornLastLineIsNoDamageAndIsWrittenAgain) {
   Writer(book, secret).write(1, page({ended(1), ended(2)}));
   fs::resize_file(volume().path_of(1), fs::file_size(volume().path_of(1)) - 9);

@@ -16,7 +16,7 @@ struct Volume {
   void add(const history::Page& page) {
     for (const Attempt& attempt : page.attempts) {
       Attempt& kept = attempts.try_emplace(attempt.key(), attempt).first->second;
-      if (kept.is_presumed) kept = attempt;
+      if (attempt.standing() > kept.standing()) kept = attempt;
     }
     if (page.reckoning) reckoning = page.reckoning;
   }

@@ -67,11 +67,11 @@ TEST(Progress, TheCountsAreThoseThatTheParentSawWhicheverNodesDieOrDrain) {
     for (const Duration later : {Duration(100ms), Duration(100s)}) {
       cluster.run_for(later);
       const Progress progress = row_of(cluster, home, *client.job).record.progress.or_blank();
-      EXPECT_EQ(progress.total.done, count_of(said, "=0\n"));
-      EXPECT_EQ(progress.total.failed, 60 - progress.total.done);
+      EXPECT_EQ(progress.counts().done, count_of(said, "=0\n"));
+      EXPECT_EQ(progress.counts().failed, 60 - progress.counts().done);
       const std::vector<Attempt> attempts = history_of(cluster, home, *client.job);
       EXPECT_EQ(attempts.size(), 60U);
-      EXPECT_EQ(std::ranges::count(attempts, Status::exited(0), &Attempt::status), progress.total.done);
+      EXPECT_EQ(std::ranges::count(attempts, Status::exited(0), &Attempt::status), progress.counts().done);
       EXPECT_EQ(std::ranges::count(attempts, Status::exited(1), &Attempt::status), count_of(said, "=1\n"));
       EXPECT_EQ(std::ranges::count(attempts, Status::node_failure(), &Attempt::status),
                 count_of(said, "=137\n"));
@@ -81,9 +81,23 @@ TEST(Progress, TheCountsAreThoseThatTheParentSawWhicheverNodesDieOrDrain) {
   });
 }
 
+// `said` has a line "=PID STATUS" for each need.
+void expect_all_as_told(ServedCluster& cluster, NodeId node, JobId job, const std::string& said) {
+  const Tally counts = row_of(cluster, node, job).record.progress.or_blank().counts();
+  EXPECT_EQ(counts.done, count_of(said, " 0\n"));
+  EXPECT_EQ(counts.failed, count_of(said, "=") - count_of(said, " 0\n"));
+  const std::vector<Attempt> attempts = history_of(cluster, node, job);
+  EXPECT_EQ(attempts.size(), count_of(said, "="));
+  for (const Attempt& attempt : attempts) {
+    ASSERT_TRUE(attempt.status) << attempt.pid;
+    const std::string line = fmt::format("={} {}\n", attempt.pid, attempt.status->shell_code());
+    EXPECT_EQ(count_of(said, line), 1U) << line;
+  }
+}
+
 // The node's last messages are lost at random. Those of a need that ends at once are all among them.
-TEST(Progress, CountsThatDifferFromWhatTheParentSawAreNeverGivenAsExact) {
-  int misstated = 0;
+TEST(Progress, CountsAndHistoryAreWhatTheParentSawThoughNodesDieAsNeedsEnd) {
+  int corrected = 0;
   for (std::uint64_t seed = 1; seed <= 120; ++seed) {
     ServedCluster cluster({.nodes = 7, .seed = seed});
     ASSERT_TRUE(cluster.await_ready());
@@ -96,22 +110,53 @@ TEST(Progress, CountsThatDifferFromWhatTheParentSawAreNeverGivenAsExact) {
     }
     RoamingClient client(cluster);
     const std::string frame = seed % 2 == 0 ? "sleep 2" : "true";
-    client.run("need sleep 1 & a=$!; need " + frame + " & for p in $! $a; do wait $p; echo =$?; done",
+    client.run("need sleep 1 & a=$!; need " + frame + " & for p in $! $a; do wait $p; echo =$p $?; done",
                NodeId{7}, PlacePolicy::here);
     ASSERT_EQ(client.await_end(60s), Status::exited(0));
-    const std::uint64_t done = count_of(client.devices.output, "=0\n");
-    for (const Duration later : {Duration(200ms), Duration(20s), Duration(100s)}) {
+    const std::string& said = client.devices.output;
+    SCOPED_TRACE(fmt::format("seed {}: {}", seed, said));
+    cluster.run_for(200ms);  // The job may have ended before any verdict.
+    const JobRecord early = row_of(cluster, NodeId{7}, *client.job).record;
+    const Tally counts = early.progress.or_blank().counts();
+    EXPECT_TRUE(!early.has_exact_counts() ||
+                (counts.done == count_of(said, " 0\n") && counts.failed == 2 - counts.done));
+    for (const Duration later : {20s, 100s}) {
       cluster.run_for(later);
-      const JobRow row = row_of(cluster, NodeId{7}, *client.job);
-      const Tally& total = row.record.progress.or_blank().total;
-      if (total.done == done && total.failed == 2 - done) continue;
-      ++misstated;
-      EXPECT_FALSE(row.record.has_exact_counts())
-          << "seed " << seed << " after " << later / 1ms << " ms: " << total.begun << " begun, " << total.done
-          << " done, " << (row.record.ended ? "ended" : "running");
+      expect_all_as_told(cluster, NodeId{7}, *client.job, said);
     }
+    corrected +=
+        row_of(cluster, NodeId{7}, *client.job).record.progress.or_blank().corrections.empty() ? 0 : 1;
   }
-  EXPECT_GT(misstated, 0) << "no run has staged the race";
+  EXPECT_GT(corrected, 0) << "no run has staged the race";
+}
+
+// A node that is cut off runs on until its lease ends, and if it is the scribe, writes what only it has seen.
+TEST(Progress, CountsAndHistoryAreWhatTheParentSawThoughBusyNodesCrashOrAreCutOff) {
+  sim::for_each_seed(sim::Seeds::fixed(40), [](std::uint64_t seed, bool trace) {
+    ServedCluster cluster({.nodes = 7, .seed = seed, .obituary_percent = 50, .trace = trace});
+    ASSERT_TRUE(cluster.await_ready());
+    const NodeId home = cluster.any_node();
+    RoamingClient client(cluster);
+    client.run(
+        R"(frame() { sleep 0.0$(($1 % 3))$(($1 % 7)); [ $(($1 % 4)) != 0 ] || migrate $((1 + $1 % 7)); return $(($1 % 5 == 0)); }
+      i=0; while [ $((i += 1)) -le 200 ]; do need frame $i 2>&- & all="$all $!"; done
+      echo up; for each in $all; do wait $each; echo "=$each $?"; done)",
+        home, PlacePolicy::here);
+    ASSERT_TRUE(client.await_output("up\n"));
+    cluster.run_for(cluster.random().between(0ms, 60ms));
+    NodeId victim = history::scribe_of(cluster.layers<Services>(home).roster);
+    if (seed % 4 >= 2) victim = cluster.any_node();
+    if (victim == home) return;
+    for (const NodeId other : cluster.nodes()) {
+      if (seed % 2 == 0 && other != victim) cluster.network().cut(victim, other);
+    }
+    if (seed % 2 != 0) cluster.crash(victim);
+    ASSERT_EQ(client.await_end(600s), Status::exited(0));
+    for (const Duration later : {15s, 100s}) {
+      cluster.run_for(later);
+      expect_all_as_told(cluster, home, *client.job, client.devices.output);
+    }
+  });
 }
 
 TEST(Progress, TheCountsStayExactIfANodeGoesAfterADrainOrAfterTheJob) {
@@ -183,18 +228,14 @@ TEST(History, HasEachAttemptAsItsParentSawItThroughCrashesMovesAndABookThatFails
     std::set<std::string> names;
     for (const auto& [key, attempt] : volume.attempts) {
       const std::string line = fmt::format("={} {}\n", attempt.pid, attempt.status->shell_code());
-      const bool is_true = count_of(client.devices.output, line) == 1;
-      // Its node failed as it ended, and only its parent or only the coordinators heard.
-      const bool was_cut_off =
-          attempt.is_presumed || count_of(client.devices.output, fmt::format("={} 137", attempt.pid)) == 1;
-      EXPECT_TRUE(is_true || (was_cut_off && volume.reckoning->is_in_doubt)) << line;
+      EXPECT_EQ(count_of(client.devices.output, line), 1U) << line;
       EXPECT_TRUE(names.insert(attempt.need.name).second) << attempt.need.name;
       seen_to_end += count_of(client.devices.output, fmt::format("={} 137", attempt.pid)) == 0 ? 1 : 0;
       presumed += attempt.is_presumed ? 1 : 0;
       moved += attempt.moves;
     }
     EXPECT_EQ(seen_to_end, 60 - count_of(client.devices.output, " 137\n"));
-    EXPECT_TRUE(names.size() == 60 || volume.reckoning->is_in_doubt);
+    EXPECT_EQ(names.size(), 60U);
     for (const Member& member : cluster.view().members)
       EXPECT_EQ(cluster.layers<Services>(member.node).clients.history().size(), 0U);
   });

@@ -75,7 +75,7 @@ const Command frames("frames", "List every attempt of a job's 'need' commands", 
       "It reads the farm's history, and so also answers for a job that 'vp jobs' no longer lists.\n"
       "CORES and MEMORY are what the attempt held. PEAK_MEMORY and CPU_SECONDS are what its real programs "
       "used.\n"
-      "Unless EXACT, its node failed and nobody saw how it ended.\n"
+      "Unless EXACT, it was lost with its node, and its end and its use are estimates.\n"
       "If attempts are missing from the history, it says so, and the status is 1.");
   return [options] { return list_frames(*options); };
 });

@@ -49,7 +49,7 @@ Answer<std::vector<Attempt>> list_queued(client::Client& cluster, JobId job) {
 void add_queued(JobsFrames& found, const JobRecord& job, const std::vector<Attempt>& queued) {
   if (queued.empty()) return;
   absl::flat_hash_set<Frame::Key> begun;
-  for (const Frame& frame : found.frames) begun.emplace(frame.pid, frame.queued);
+  for (const Frame& frame : found.frames) begun.insert(frame.key());
   for (const Attempt& attempt : queued) {
     Frame frame = Frame::of({.id = job.id, .uid = job.uid}, "", attempt);
     if (!begun.contains(frame.key())) found.frames.push_back(std::move(frame));
@@ -76,7 +76,7 @@ void add_failures_on_record(client::Client& cluster, JobsFrames& found, const Jo
   found.has_every_failure =
       job.ended && job.has_exact_counts() &&
       std::cmp_equal(std::ranges::count(found.frames, std::string("failed"), &Frame::state),
-                     progress.total.failed);
+                     progress.counts().failed);
 }
 
 Answer<JobsFrames> list_begun(client::Client& cluster, std::uint32_t job, const JobRecord* record) try {
@@ -164,8 +164,10 @@ std::vector<Gap> Recent::read(Volume& volume, const JobRecord* record,
     gaps.push_back(
         {"its last attempts may be missing, since its end was never written", Gap::Kind::possible});
   } else if (reckoning.is_in_doubt) {
-    gaps.push_back({"a need that began or ended just as its node failed may be missing, or be listed as lost",
-                    Gap::Kind::slight});
+    gaps.push_back(
+        {"a need that began or ended just as its node and its parent were lost may be missing, or be listed "
+         "as lost",
+         Gap::Kind::slight});
   }
   return gaps;
 }

@@ -37,6 +37,9 @@ constexpr auto fields<Tally> = std::tuple{
     Field{4, &Tally::cpu_us},
 };
 template <>
+constexpr auto fields<Correction> =
+    std::tuple{Field{1, &Correction::tally}, Field{2, &Correction::ends_checked}};
+template <>
 constexpr auto fields<FailedNeed> = std::tuple{
     Field{1, &FailedNeed::node},
     Field{2, &FailedNeed::status},
@@ -46,10 +49,8 @@ template <>
 constexpr auto fields<FailedNeeds> = std::tuple{Field{1, &FailedNeeds::by_pid}};
 template <>
 constexpr auto fields<Progress> = std::tuple{
-    Field{1, &Progress::total},
-    Field{2, &Progress::departed},
-    Field{3, &Progress::failures},
-    Field{4, &Progress::is_in_doubt},
+    Field{1, &Progress::total},       Field{2, &Progress::departed},    Field{3, &Progress::failures},
+    Field{4, &Progress::is_in_doubt}, Field{5, &Progress::corrections},
 };
 template <class T>
 constexpr auto fields<room::Revised<T>> =

@@ -32,6 +32,7 @@ struct Child {
   bool has_deposits = false;  // As a zombie: some subreaper may still have one.
   bool may_have_changed_room = false;
   bool leads_to_need = false;  // It has asked for room, or has waited for a process that did.
+  bool is_need = false;        // As in a report.
 
   bool is_clone() const { return exit_signal != SIGCHLD && !has_execed; }  // An exec resets the signal.
   bool is_zombie() const { return news && news->is_final(); }

@@ -2,18 +2,17 @@
 
 namespace vproc {
 
-using Standing = Backlogs::Standing;
-
 Debts::Debts(const KernelHooks& hooks, Residents& residents) : hooks_(hooks), residents_(residents) {}
 
 bool Debts::settle(Resident& process) const {
-  if (backlogs().standing(process.pv.job, process.debt) == Standing::safe) process.debt = 0;
+  if (backlogs().standing(process.pv.job, process.debt) == Backlogs::Standing::safe) process.debt = 0;
   return process.debt == 0;
 }
 
 bool Debts::may_go_on(JobId job, Debt debt, IfStalled if_stalled) const {
-  const Standing standing = debt == 0 ? Standing::safe : backlogs().standing(job, debt);
-  return standing == Standing::safe || (standing == Standing::stalled && if_stalled == IfStalled::pass);
+  const Backlogs::Standing standing = debt == 0 ? Backlogs::Standing::safe : backlogs().standing(job, debt);
+  return standing == Backlogs::Standing::safe ||
+         (standing == Backlogs::Standing::stalled && if_stalled == IfStalled::pass);
 }
 
 bool Debts::await(Resident& process, IfStalled if_stalled) {

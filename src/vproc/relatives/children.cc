@@ -318,6 +318,9 @@ void Children::take(Resident& parent, const request::Report& report, NodeSet& un
   child.where = report.where;
   child.has_execed = report.has_execed;
   child.may_have_changed_room |= report.leaves_its_room;
+  child.is_need |= report.is_need;
+  if (report.is_need && report.status.is_final() && hooks_.need_ended)
+    hooks_.need_ended(parent.job(), child.pid, report.where.at, report.status, report.usage);
   child.regrouped_by = report.regrouped_by;
   parent.pv.left_orphans |= report.left_orphans;
   if (report.was_disturbed) parent.note_disturbance();
@@ -512,6 +515,12 @@ void Children::lose(Resident& parent, Entry& entry, NodeId node) {
   parent.pv.left_orphans = true;
   parent.note_disturbance();
   if (hooks_.lost) hooks_.lost(entry.child.pid, parent.pv.job, node);
+  // The children of a parent that has finished may have left the dead node without telling it.
+  const Child& child = entry.child;
+  if ((child.is_need || child.leads_to_need) && !parent.state.has_finished() && hooks_.need_ended) {
+    const Incarnation host = child.where.at.node == node ? child.where.at : child.where.moving_to;
+    hooks_.need_ended(parent.job(), child.pid, host, Status::node_failure(), {});
+  }
   record(parent, entry, Status::node_failure());
   if (parent.is_tenant() && hooks_.room != nullptr) hooks_.room->on_child_lost(parent);
 }

@@ -68,6 +68,10 @@ request::Report Parents::describe(Resident& child) const {
   report.leaves_its_room =
       report.where.is_moving() &&
       (child.is_parked() || (child.is_tenant() && !child.extras->tenancy->is_on_its_way));
+  if (child.is_tenant()) {
+    const Tenancy& tenancy = *child.extras->tenancy;
+    report.is_need = tenancy.command || (tenancy.is_on_its_way && !child.state.has_died());
+  }
   report.shares_stop = pv.shares_stop && state.kind == Status::Kind::stopped;
   if (child.changing_group) report.group_marks = child.presence[Resident::in_group]->marks;
   return report;

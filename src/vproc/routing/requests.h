@@ -27,6 +27,7 @@ struct Report {
   bool leaves_its_room = false;  // It is a need whose command has begun, and is about to move.
   bool shares_stop = false;      // See Waited.
   bool was_disturbed = false;    // At its exit. See Undertaking.
+  bool is_need = false;  // It is the command of a need that is in no other, or is on its way to begin that.
 };
 
 // Siblings that ended on one node in one round. A group signal makes most of them end so.
