@@ -9,6 +9,7 @@ namespace vproc::room {
 Holds::Holds(Roster& roster, Timers& timers, Post& post, Liaison& liaison)
     : roster_(roster), timers_(timers), post_(post), liaison_(liaison) {
   post.on<Reserve>([this](Incarnation, const Reserve& order) { on(order); });
+  post.on<NoneLeft>([this](Incarnation from, NoneLeft news) { note_none_at(news.hold, from); });
   roster.on_change([this](const ViewChange& change) { on(change); });
   add_listener(liaison.called, [this] { report(); });
 }
@@ -124,6 +125,7 @@ void Holds::release_if_unused(HoldId id) {
   INVARIANT(holds_.size() == 1 ? held_ == hold.amount : held_.covers(hold.amount),
             "the holds here do not add up to what this node counts as held");
   held_ = held_ - hold.amount;
+  for (const Incarnation peer : hold.peers()) post_.send(peer, NoneLeft{id});
   holds_.erase(id);
   liaison_.tell(Released{id});
   on_released(id);

@@ -61,6 +61,13 @@ bool Mover::is_tied(const Hold& hold) const {
   });
 }
 
+NodeId Mover::node_of_the_rest(const Hold& hold) const {
+  for (const Incarnation peer : hold.peers()) {
+    if (roster_.is_alive(peer)) return peer.node;
+  }
+  return no_node;
+}
+
 bool Mover::is_parked(const Hold& hold) const {
   return std::ranges::any_of(
       hold.tenants, [this](Pid tenant) { return Kernel::parked_as(*kernel_.find(tenant)) != nullptr; });
@@ -101,6 +108,7 @@ void Mover::move(HoldId id, NodeId to, bool force, Done done, Pid named) {
             .named = named};
   if (to == no_node && (hold->demand.reach.machine || is_tied(*hold))) move.reach.machine = roster_.machine();
   if (to == no_node) move.reach.avoided = hold->demand.reach.avoided;
+  if (to == no_node) move.reach.node = node_of_the_rest(*hold);
   begin(id, std::move(move));
   ask(id);
 }
@@ -152,10 +160,14 @@ void Mover::on(Incarnation from, const Grant& grant) {
   const auto found = moves_.find(grant.hold);
   if (found == moves_.end() || found->second.to != Incarnation{} || from == roster_.self() ||
       !found->second.reach.includes(*roster_.find(from.node))) {
-    return post_.send(from, Settle{grant.hold});
+    return post_.send(from, Settle{.hold = grant.hold, .is_vacated = hold == nullptr});
   }
   Move& move = found->second;
   move.to = from;
+  // The two parts that a failed move leaves end together, which they could not if one went to a third node.
+  if (const NodeId rest = node_of_the_rest(*hold);
+      rest != no_node && (rest != from.node || hold->awaited.contains(from)))
+    return finish(grant.hold, refusal(fmt::format("part of its need is on node {}", number_of(rest))));
   move.tenants_at_start = hold->tenants.size();
   if (hold->tenants.size() > 1 && !move.is_return)
     move.untried.assign(hold->tenants.begin(), hold->tenants.end());

@@ -61,6 +61,8 @@ class Mover {
   void finish(HoldId id, const MoveResult& result);
   void review_retreats();
   bool is_tied(const Hold& hold) const;
+  // Of a need that a move has parted, or else no_node.
+  NodeId node_of_the_rest(const Hold& hold) const;
   bool is_parked(const Hold& hold) const;
   bool would_outgrow(const Hold& hold) const;
 

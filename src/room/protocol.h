@@ -149,6 +149,12 @@ struct Settle {
   bool is_vacated = false;  // The sender has moved the need, and has none of its processes left.
 };
 
+// To a node that may have the rest of a need, from one that has given up its own hold.
+struct NoneLeft {
+  static constexpr std::string_view name = "NoneOfNeedLeft";
+  HoldId hold;
+};
+
 struct Released {
   static constexpr std::string_view name = "RoomReleased";
   HoldId hold;

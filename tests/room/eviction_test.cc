@@ -134,6 +134,82 @@ TEST(Deadline, WaitsForARendererWhoseWrapperTheSignalKilled) {
   EXPECT_EQ(night.attempts.size(), 2U);
 }
 
+// Both nodes are drained halfway through a move, so the need can go neither on nor back.
+class PartedNeed : public testing::Test {
+ protected:
+  void SetUp() override {
+    night.ready();
+    for (const int node : {5, 6}) set_draining(node, true);
+    night.cluster.run_for(1s);
+    night.start(R"sh(
+        frame() {
+          [ $VP_ATTEMPT = 2 ] && exit
+          while [ $((n += 1)) -le 200 ]; do (trap '' TERM; exec sleep 999) & done; sleep 888
+        }
+        need -t far --retry 0 frame)sh");
+    night.cluster.run_for(2s);
+    set_draining(5, false);
+    night.cluster.run_for(1s);
+    migrate(*night.processes("sleep").at(0), 5);
+    night.cluster.run_until([this] { return nodes().size() == 2; }, 2s);
+    for (const int node : {4, 5}) set_draining(node, true);
+    night.cluster.run_for(3s);
+    ASSERT_EQ(nodes(), (std::set{4, 5}));
+  }
+
+  void set_draining(int node, bool draining) { night.drain(NodeId(node), {.draining = draining}); }
+  void migrate(const Vproc& process, int to) {
+    night.on(process, [to](Node& node, Vproc& tenant) {
+      node.kernel().migrate(root_uid, tenant.pid(), NodeId(to), [](const MoveResult&) {});
+    });
+  }
+  std::set<int> nodes() const {
+    std::set<int> found;
+    for (const Vproc* helper : night.processes("sleep")) found.insert(number_of(helper->node()));
+    return found;
+  }
+  static Capacity far_above_3(NodeId node) {
+    return {.cores = 2, .tags = {number_of(node) > 3 ? "far" : "near"}};
+  }
+
+  Night night{{.nodes = 6, .capacity = far_above_3}};
+};
+
+TEST_F(PartedNeed, EndsAsAWholeBeforeItsNextAttempt) {
+  for (const int node : {4, 5, 6}) set_draining(node, false);
+  night.cluster.run_for(2s);
+  ASSERT_EQ(nodes(), (std::set{4, 5}));
+  migrate(*night.processes("sleep").at(0), 6);
+  night.cluster.run_for(2s);
+  EXPECT_TRUE(night.requeue(night.attempts.at(0).pid));
+  night.await_attempts(2);
+  EXPECT_EQ(nodes(), std::set<int>());
+  night.expect_empty_tables();
+}
+
+TEST_F(PartedNeed, IsMadeWholeByADrainAndThenMovesAgain) {
+  set_draining(5, false);
+  night.cluster.run_for(5s);
+  EXPECT_EQ(nodes(), std::set{5});
+  set_draining(6, false);
+  set_draining(5, true);
+  night.cluster.run_for(5s);
+  EXPECT_EQ(nodes(), std::set{6});
+}
+
+TEST_F(PartedNeed, MovesAgainOnceOnePartHasEnded) {
+  night.on(*night.cluster.node(NodeId{5})->kernel().find(night.attempts.at(0).pid),
+           [](Node&, Vproc& frame) { frame.raise({.signal = SIGSTOP}); });
+  night.cluster.run_for(1s);
+  for (const Vproc* helper : night.processes("sleep")) {
+    if (helper->node() == NodeId{4})
+      night.on(*helper, [](Node&, Vproc& one) { one.exit(Status::exited(0)); });
+  }
+  set_draining(6, false);
+  night.cluster.run_for(5s);
+  EXPECT_EQ(nodes(), std::set{6});
+}
+
 TEST(Requeue, EndsTheAttemptThatAnyOfItsProcessesNamesAndCostsNoRetry) {
   Night night({.nodes = 4});
   const JobId job = night.ready().start(R"sh(

@@ -1,0 +1,11 @@
+# room-709: part of an attempt can outlive it, after two drains
+
+A move that fails halfway sends back what has arrived. If the source is draining, the need stays on both nodes, which know of each other and end it together.
+Either part could then move to a third node, of which the other knew nothing. An eviction ended only the first part, and the next attempt ran beside the second.
+
+**Found by** seed 2363762005 of `EndingsUnderFaults.EveryFrameIsDeliveredAndNoTwoAttemptsOverlap`.
+
+**Fix.** A part moves only to the rest of its need. A node tells the other when it has none left, and the need may then go anywhere again. The tests are `PartedNeed.*`.
+The cost is that neither part moves while both nodes drain. A deadline ends the need as it ends any that cannot move.
+
+**Rejected by reasoning: to tell each node of the third.** Both parts can move at once, and the news then reaches nodes that have forgotten the need.
