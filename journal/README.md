@@ -91,6 +91,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [The baseline, and the result against it](baseline.md)
 - [The last run of every benchmark](full-benchmark.md)
 - [The figures and checks of version 0.2.0](release-figures.md)
+- [The checks of version 0.3.0](release-checks.md)
 - [A thousand nodes on one machine: where the time went](one-machine.md)
 - [The second pass at Ctrl-C](cold-wakeups.md)
 - [What every job pays: the commit, and vp's start and exit](fixed-tail.md)

@@ -1,0 +1,22 @@
+# The checks of version 0.3.0
+
+## As a new user
+
+These followed only the documents, on f07d405f and four cores. Each ran in the cases' sandbox.
+
+| Trial | From | Result |
+|---|---|---|
+| `git clone`, `make` | | It built with no warning. Every package was already installed, so installing them was not tried |
+| The README's first script, with a move and a killed node | The clone as root, and the package as a user with no account | As described |
+| `make demo`'s command | The clone | It passed in 10 s, with 128 nodes |
+| [Your shot](../docs/your-shot.md), with six Blender frames | Both | **The example was wrong** for a scene that is not set to PNG. It wrote other files than its `-o` named, so `vp resume` rendered them all again, and said so. With `-F PNG` it renders only the missing frame |
+| `examples/render`, with fewer and smaller frames | Both | As described, with a killed node and `vp resume` |
+| `dpkg -i` and `dpkg -r`, on overlays | The package | Both worked. There was no systemd, which `make test-debian` has |
+
+Scripts were then saved with CRLF, CR, a byte-order mark, UTF-16 and no last newline, under four first lines. We also tried 28 spellings of options and 16 of `vpd.toml`.
+Each worked, or gave an error. Three results are poor, and were left:
+- A script with a byte-order mark runs, after its shell has complained of the first line.
+- A `#!` script in UTF-16 gives only "Exec format error", and one with CR alone gives "No such file".
+- A bash script with no `#!` runs in `vsh`, where `{1..3}` is one word. The page now says which shell runs a script.
+
+The manual also had a sentence that was cut short, three values of `$WAIT_REASON` missing, and a claim that a job fails whenever its reader is killed for lost input.
