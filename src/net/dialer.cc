@@ -15,6 +15,8 @@ namespace vproc::net {
 namespace {
 
 constexpr Duration head_start = 100ms;  // Before the next node is tried as well.
+// After so many refusals it is the farm that is not ready, and calls at full speed would add to its trouble.
+constexpr std::size_t most_hurried_refusals = 64;
 
 Outcome<std::optional<Passport>> saved_passport() {
   // With VP_TICKET, a machine can use the farm without holding its secret. It is off because a ticket must be
@@ -57,6 +59,7 @@ class Dialer::Search {
         worth_retrying_ = false;
         list_candidates();
       }
+      if (unready_.size() >= most_hurried_refusals) slow_down();
       while (!untried_.empty() && !call_next()) {
       }
       if (!calls_.empty()) listen();
@@ -97,6 +100,12 @@ class Dialer::Search {
                           [&](NodeId node) { return std::ranges::count(options_.avoid, node); });
     std::stable_partition(favoured, untried_.end(),
                           [&](NodeId node) { return std::ranges::count(options_.avoid, node); });
+  }
+
+  // The rest of a large machine's nodes would now take too long, so the others have every second turn.
+  void slow_down() {
+    std::this_thread::sleep_for(head_start);
+    std::ranges::reverse(untried_);
   }
 
   bool call_next() {
