@@ -8,4 +8,6 @@ Either part could then move to a third node, of which the other knew nothing. An
 **Fix.** A part moves only to the rest of its need. A node tells the other when it has none left, and the need may then go anywhere again. The tests are `PartedNeed.*`.
 The cost is that neither part moves while both nodes drain. A deadline ends the need as it ends any that cannot move.
 
+**A sibling** (seed 2758760254). A process that was sent back, and ended within 20 ms, was not seen to return. `vp migrate` waited 10 s, and said that it had moved. Its arrival is now noted. The test is `MovingNeed.*`.
+
 **Rejected by reasoning: to tell each node of the third.** Both parts can move at once, and the news then reaches nodes that have forgotten the need.

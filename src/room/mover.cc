@@ -144,6 +144,10 @@ void Mover::on_departed(HoldId id) {
     holds_.note_elders_at(id, move->second.to);
 }
 
+void Mover::on_entered(Pid tenant) {
+  for (Retreat& retreat : retreats_) retreat.is_back |= retreat.move.named == tenant;
+}
+
 void Mover::begin(HoldId id, Move move) {
   holds_.pin(id);
   moves_.emplace(id, std::move(move));
@@ -234,7 +238,7 @@ void Mover::finish(HoldId id, const MoveResult& result) {
 // A tenant that does not come back has moved, and shares the fate of its destination.
 void Mover::review_retreats() {
   for (Retreat& retreat : std::exchange(retreats_, {})) {
-    if (kernel_.find(retreat.move.named) != nullptr) {
+    if (retreat.is_back || kernel_.find(retreat.move.named) != nullptr) {
       retreat.move.done(retreat.failure);
     } else if (!roster_.is_alive(retreat.move.to) || timers_.now() >= retreat.until) {
       retreat.move.done(MoveResult());

@@ -27,6 +27,7 @@ class Mover {
 
   // A tenant has left this node alive.
   void on_departed(HoldId id);
+  void on_entered(Pid tenant);
 
   bool is_moving(HoldId id) const { return moves_.contains(id); }
   bool has_destination(HoldId id) const { return is_moving(id) && moves_.at(id).to != Incarnation{}; }
@@ -52,6 +53,7 @@ class Mover {
     Move move;
     MoveResult failure;
     Instant until;
+    bool is_back = false;  // It may have ended since.
   };
 
   void begin(HoldId id, Move move);

@@ -379,6 +379,7 @@ void Room::on_entered(Vproc& tenant) {
   if (!holds_.enter(tenancy.hold, tenant.pid())) return;
   leases_->on_entered(tenancy);
   strays_->on_entered(tenancy);
+  mover_.on_entered(tenant.pid());
   if (hooks_.entered && !tenancy.is_on_its_way)
     hooks_.entered(tenant, tenancy.hold, *holds_.find(tenancy.hold));
 }

@@ -134,8 +134,8 @@ TEST(Deadline, WaitsForARendererWhoseWrapperTheSignalKilled) {
   EXPECT_EQ(night.attempts.size(), 2U);
 }
 
-// Both nodes are drained halfway through a move, so the need can go neither on nor back.
-class PartedNeed : public testing::Test {
+// A need of many processes, halfway through a move from node 4 to node 5.
+class MovingNeed : public testing::Test {
  protected:
   void SetUp() override {
     night.ready();
@@ -150,17 +150,15 @@ class PartedNeed : public testing::Test {
     night.cluster.run_for(2s);
     set_draining(5, false);
     night.cluster.run_for(1s);
-    migrate(*night.processes("sleep").at(0), 5);
+    migrate(*night.cluster.node(NodeId{4})->kernel().find(night.attempts.at(0).pid), 5);
     night.cluster.run_until([this] { return nodes().size() == 2; }, 2s);
-    for (const int node : {4, 5}) set_draining(node, true);
-    night.cluster.run_for(3s);
-    ASSERT_EQ(nodes(), (std::set{4, 5}));
   }
 
   void set_draining(int node, bool draining) { night.drain(NodeId(node), {.draining = draining}); }
   void migrate(const Vproc& process, int to) {
-    night.on(process, [to](Node& node, Vproc& tenant) {
-      node.kernel().migrate(root_uid, tenant.pid(), NodeId(to), [](const MoveResult&) {});
+    night.on(process, [=, this](Node& node, Vproc& tenant) {
+      node.kernel().migrate(root_uid, tenant.pid(), NodeId(to),
+                            [this](const MoveResult& result) { answer = result; });
     });
   }
   std::set<int> nodes() const {
@@ -173,6 +171,27 @@ class PartedNeed : public testing::Test {
   }
 
   Night night{{.nodes = 6, .capacity = far_above_3}};
+  std::optional<MoveResult> answer;
+};
+
+TEST_F(MovingNeed, IsSaidToHaveStayedIfItComesBackAndEndsAtOnce) {
+  const auto find = [this] { return night.cluster.node(NodeId{4})->kernel().find(night.attempts.at(0).pid); };
+  set_draining(5, true);
+  ASSERT_TRUE(night.cluster.run_until([&] { return find() == nullptr; }, 1s));
+  ASSERT_TRUE(night.cluster.run_until([&] { return find() != nullptr; }, 2s));
+  night.on(*find(), [](Node&, Vproc& frame) { frame.exit(Status::exited(0)); });
+  ASSERT_TRUE(night.cluster.run_until([this] { return answer.has_value(); }, 1s));
+  EXPECT_FALSE(*answer);
+}
+
+// Both nodes are drained, so it can go neither on nor back.
+class PartedNeed : public MovingNeed {
+  void SetUp() override {
+    MovingNeed::SetUp();
+    for (const int node : {4, 5}) set_draining(node, true);
+    night.cluster.run_for(3s);
+    ASSERT_EQ(nodes(), (std::set{4, 5}));
+  }
 };
 
 TEST_F(PartedNeed, EndsAsAWholeBeforeItsNextAttempt) {
