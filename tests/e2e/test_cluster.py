@@ -71,6 +71,8 @@ class Lifecycle(FolderTest):
         self.assertEqual([row["node"] for row in cluster.ask("nodes") if row["role"] == "coordinator"], [1, 3, 5])
         self.assertEqual(cluster.must("run", "-c", "migrate 4; whereami", node=2), "4\n")
         self.assertEqual(len(processes_in(cluster.folder)), 5 + 2 * 3)  # Each etcd member has a witness.
+        # On a busy machine, each message to a batch process would wait for the end of a time slice.
+        self.assertNotIn(os.SCHED_BATCH, [os.sched_getscheduler(int(pid)) for pid in processes_in(cluster.folder)])
         self.assertIn("already running", cluster.vp("cluster", "up").stderr)
 
         program = cluster.start("run", "--place", "here", "cat", node=2)

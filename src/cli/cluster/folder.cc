@@ -66,15 +66,15 @@ bool await_end(pid_t pid, Duration patience) {
 }
 
 // In the child. Returns only on failure.
-void become(Server server, const Folder& folder, const Fd& locks, std::vector<std::string> command) {
+void become(Server server, const Folder& folder, const Fd& locks, std::vector<std::string> command,
+            bool is_batch) {
   if (server.is_node()) {
     ::setpgid(0, 0);
   } else {
     ::setsid();
   }
-  // A node that writes to many others should finish before any of them takes its processor.
   const sched_param no_priority{};
-  if (server.is_node()) ::sched_setscheduler(0, SCHED_BATCH, &no_priority);
+  if (server.is_node()) ::sched_setscheduler(0, is_batch ? SCHED_BATCH : SCHED_OTHER, &no_priority);
   sigset_t held;
   ::sigemptyset(&held);
   if (server.is_node()) ::sigaddset(&held, SIGHUP);  // Until it can reload.
@@ -209,7 +209,7 @@ std::optional<pid_t> Folder::pid_of(Server server) const {
   return held ? std::optional(lock.l_pid) : std::nullopt;
 }
 
-Outcome<> Folder::start(Server server, const std::vector<std::string>& extra_arguments) const {
+Outcome<> Folder::start(Server server, bool is_batch, const std::vector<std::string>& extra_arguments) const {
   auto command = command_of(server);
   command.insert(command.end(), extra_arguments.begin(), extra_arguments.end());
   std::array<int, 2> ends{};
@@ -218,7 +218,7 @@ Outcome<> Folder::start(Server server, const std::vector<std::string>& extra_arg
   if (const Fd reporter(ends[1]); const pid_t child = ::fork()) {
     if (child < 0) return system_failure("cannot start " + server.name());
   } else {
-    become(server, *this, locks_, command);
+    become(server, *this, locks_, command, is_batch);
     const int error = errno;
     ::_exit(::write(reporter.get(), &error, sizeof error) < 0 ? 126 : 127);
   }

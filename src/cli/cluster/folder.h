@@ -64,8 +64,8 @@ class Folder {
   std::optional<pid_t> pid_of(Server server) const;
   Outcome<> check_in_sight(const std::vector<Server>& servers) const;
   // In the background. A node joins the caller's session, which should have no terminal. It holds its lock by
-  // the time this returns.
-  Outcome<> start(Server server, const std::vector<std::string>& extra_arguments = {}) const;
+  // the time this returns. With `is_batch` it runs under SCHED_BATCH.
+  Outcome<> start(Server server, bool is_batch, const std::vector<std::string>& extra_arguments) const;
   // With SIGKILL. Returns once they have all ended.
   Outcome<> kill(const std::vector<Server>& servers) const;
   // Removes what is ours, and then the folder itself unless something else is in it.

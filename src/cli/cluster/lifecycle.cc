@@ -64,12 +64,20 @@ Outcome<> start_in_sessions(const std::vector<Server>& servers,
   return {};
 }
 
+// A node that writes to many others here should finish before any of them takes its processor. But a batch
+// process takes nobody's, so on a busy machine each message to it waits for the end of a time slice.
+bool wants_batch_nodes(const Folder& folder) {
+  constexpr int fewest_nodes = 64;
+  return std::ranges::count_if(folder.planned(), &Server::is_node) >= fewest_nodes;
+}
+
 // Those that are not running.
 Outcome<> start_missing(const Folder& folder, std::vector<Server> servers,
                         std::optional<Server> usurper = {}) {
   std::erase_if(servers, [&](Server server) { return folder.is_running(server); });
+  const bool is_batch = wants_batch_nodes(folder);
   return start_in_sessions(servers, [&](Server server) {
-    return folder.start(server,
+    return folder.start(server, is_batch,
                         std::vector<std::string>(server == usurper ? 1 : 0, "--replace-coordinators"));
   });
 }
