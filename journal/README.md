@@ -58,6 +58,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Files and pipes that outlive their homes](lost-homes.md)
 - [Files that are redirected to `vp run`](redirected-files.md)
 - [One keeper for each log](log-keepers.md)
+- [Why a far append took 25 ms](slow-appends.md)
 - [Output that does not wait, and input that is lent](write-behind.md)
 
 ## Real programs

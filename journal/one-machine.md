@@ -45,6 +45,7 @@ A wake-up costs the waker about 14 µs, so answering 700 nodes took the job's fi
 Under the ordinary policy, a node that is writing to 300 others loses its processor to the first one that it wakes. And Linux shares processors
 among sessions before processes. One session was fastest, and we landed it; but on a busy machine the whole cluster then got the share of a single
 compiler, about 3 cores. So local clusters now use about 32 sessions.
+`SCHED_BATCH` is [bad for a few nodes on a busy machine](slow-appends.md), so it is now kept for 64 or more.
 
 ## What did not pay
 

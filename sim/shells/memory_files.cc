@@ -68,20 +68,18 @@ class MemoryFiles::OpenFile final : public File {
   }
 
   void write(std::string data, FileCallback<std::size_t> done) override {
-    if ((place_.flags & O_APPEND) != 0)
-      place_.offset = files_.shared_.caches_sizes ? size_seen() : inode_->bytes.size();
-    inode_->write(place_.offset, data);
-    place_.offset += data.size();
-    size_seen() = std::max(size_seen(), place_.offset);
-    files_.answer(std::move(done), data.size());
+    files_.answer(std::move(done), put(std::move(data), {}));
   }
 
   void write_within(WriteTerms, std::string data, RestOfWrite rest, FileCallback<std::size_t> done) override {
-    if (rest.size == 0) return write(std::move(data), std::move(done));
-    const auto ahead = aside_.extract(rest.id);
-    if (!ahead || ahead.mapped().size() != rest.size)
-      return files_.answer(std::move(done), tl::unexpected(rest_is_missing));
-    write(data + ahead.mapped(), std::move(done));
+    files_.answer(std::move(done), put(std::move(data), rest));
+  }
+
+  void write_and_locate(WriteTerms, std::string data, RestOfWrite rest,
+                        FileCallback<LocatedWrite> done) override {
+    measure();
+    const auto with_place = [this](std::size_t count) { return LocatedWrite::from(count, measure()); };
+    files_.answer(std::move(done), put(std::move(data), rest).map(with_place));
   }
 
   void call(FileCall call, FileCallback<std::string> done) override {
@@ -101,16 +99,32 @@ class MemoryFiles::OpenFile final : public File {
     files_.answer(std::move(done), place_.offset);
   }
 
-  void locate(FileCallback<FilePlace> done) override {
-    place_.size = size_seen() = inode_->bytes.size();
-    place_.log = {place_.inode};
-    files_.answer(std::move(done), place_);
-  }
+  void locate(FileCallback<FilePlace> done) override { files_.answer(std::move(done), measure()); }
   void watch(Direction, std::function<void()>) override {}
   std::uint32_t type() const override { return S_IFREG; }
 
  private:
   std::size_t& size_seen() { return inode_->size_seen[&files_.own_]; }
+
+  OrErrno<std::size_t> put(std::string data, RestOfWrite rest) {
+    if (rest.size != 0) {
+      const auto ahead = aside_.extract(rest.id);
+      if (!ahead || ahead.mapped().size() != rest.size) return tl::unexpected(rest_is_missing);
+      data += ahead.mapped();
+    }
+    if ((place_.flags & O_APPEND) != 0)
+      place_.offset = files_.shared_.caches_sizes ? size_seen() : inode_->bytes.size();
+    inode_->write(place_.offset, data);
+    place_.offset += data.size();
+    size_seen() = std::max(size_seen(), place_.offset);
+    return data.size();
+  }
+
+  const FilePlace& measure() {
+    place_.size = size_seen() = inode_->bytes.size();
+    place_.log = {place_.inode};
+    return place_;
+  }
 
   MemoryFiles& files_;
   std::shared_ptr<Disk::Inode> inode_;

@@ -27,6 +27,7 @@ class Disk {
 
   // As on NFS, a machine appends at the size that it saw when it last opened, located or wrote the file.
   bool caches_sizes = false;
+  std::size_t calls = 0;  // Of all nodes. For a daemon, each is a round trip to the job's agent.
 
  private:
   std::map<std::string, std::shared_ptr<Inode>> files_;
@@ -55,6 +56,7 @@ class MemoryFiles final : public FileSystem {
   class OpenFile;
   template <class T>
   void answer(FileCallback<T> done, std::type_identity_t<OrErrno<T>> result) {
+    ++shared_.calls;
     later_([done = std::move(done), result = std::move(result)] { done(result); });
   }
   OrErrno<FileStatus> status_of(const std::string& path) const;

@@ -162,6 +162,11 @@ OrErrno<bool> Descriptor::probe(Direction direction) const {
   return (wanted.revents & POLLERR) != 0 || (wanted.revents & wanted.events) == 0;
 }
 
+void refresh(Descriptor& file) {
+  struct statx fresh {};
+  if (file.may_be_remote()) statx(file.fd(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &fresh);
+}
+
 // Asio sets O_NONBLOCK on whatever it waits for, so it is given an epoll set that holds the descriptor.
 std::shared_ptr<void> watch(boost::asio::io_context& loop, int fd, Direction direction,
                             std::function<void()> ready) {

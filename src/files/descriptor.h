@@ -71,4 +71,7 @@ class Descriptor {
 [[nodiscard]] std::shared_ptr<void> watch(boost::asio::io_context& loop, int fd, Direction direction,
                                           std::function<void()> ready);
 
+// Asks the file's server for its size, which another machine may have changed. It may block.
+void refresh(Descriptor& file);
+
 }  // namespace vproc::files

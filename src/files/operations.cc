@@ -456,8 +456,7 @@ OrErrno<void> AwaitWriter::perform(Descriptor& file) const {
 OrErrno<FilePlace> Locate::perform(Descriptor& file) const {
   const int fd = file.fd();
   const int flags = fcntl(fd, F_GETFL) & (O_ACCMODE | O_APPEND | O_SYNC);
-  if (struct statx fresh{}; (flags & O_APPEND) != 0 && file.may_be_remote())
-    statx(fd, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &fresh);
+  if ((flags & O_APPEND) != 0) refresh(file);
   struct stat status {};
   if (fstat(fd, &status) != 0) return last_error();
   if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode)) return tl::unexpected(ESPIPE);
@@ -478,6 +477,12 @@ OrErrno<FilePlace> Locate::perform(Descriptor& file) const {
                    static_cast<std::uint64_t>(status.st_size),
                    status.st_uid,
                    (flags & O_APPEND) != 0 ? file.log_name(path, status.st_ino) : LogName{}};
+}
+
+OrErrno<LocatedWrite> WriteAndLocate::perform(Descriptor& file) const {
+  if ((fcntl(file.fd(), F_GETFL) & O_APPEND) != 0) refresh(file);
+  return write.perform(file).map(
+      [&](std::size_t count) { return LocatedWrite::from(count, Locate{}.perform(file)); });
 }
 
 OrErrno<OpenFileStatus> describe(Descriptor& file) {

@@ -95,8 +95,12 @@ struct AwaitWriter {
 struct Locate {
   OrErrno<FilePlace> perform(Descriptor& file) const;
 };
+struct WriteAndLocate {
+  Write write;
+  OrErrno<LocatedWrite> perform(Descriptor& file) const;
+};
 using FileOperation = std::variant<Read, Write, Seek, Lock, Apply, Probe, AwaitWriter, Locate, CountInput,
-                                   MakeBookmark, GoToBookmark>;
+                                   MakeBookmark, GoToBookmark, WriteAndLocate>;
 
 // Its result is no plain data, so it is in neither variant.
 struct Open {

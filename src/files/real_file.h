@@ -36,6 +36,10 @@ class RealFile : public File {
   void count_input(FileCallback<std::uint64_t> done) final { ask(CountInput{}, decoding(std::move(done))); }
   void check_writer(FileCallback<void> done) final { ask(AwaitWriter{}, decoding(std::move(done))); }
   void locate(FileCallback<FilePlace> done) final { ask(Locate{}, decoding(std::move(done))); }
+  void write_and_locate(WriteTerms terms, std::string data, RestOfWrite rest,
+                        FileCallback<LocatedWrite> done) final {
+    ask(WriteAndLocate{{std::move(data), terms, {}, rest}}, decoding(std::move(done)));
+  }
 
  private:
   virtual void ask(FileOperation operation, FileCallback<std::string> done) = 0;

@@ -44,11 +44,6 @@ os::Fd reopen(const Descriptor& file, int flags) {
 
 }  // namespace
 
-void refresh(Descriptor& file) {
-  struct statx fresh {};
-  if (file.may_be_remote()) statx(file.fd(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &fresh);
-}
-
 RedirectedFile::RedirectedFile(std::shared_ptr<Descriptor> given)
     : given_(std::move(given)), start_(lseek(given_->fd(), 0, SEEK_CUR)), own_{start_, start_} {}
 
@@ -72,7 +67,7 @@ Answer RedirectedFile::perform(const streams::ClientRequest& request) {
   Opening* opening = request.opening != 0 ? &openings_[request.opening - 1] : nullptr;
   Descriptor& file = opening != nullptr ? reopened_.at(opening->flags) : *given_;
   if (opening != nullptr) lseek(file.fd(), opening->offset, SEEK_SET);
-  refresh(file);
+  refresh(file);  // No epoch reaches a client.
   Answer answer = perform_on(file, request.operation);
   if (answer.error == 0)
     note_success(request.operation, answer.count, opening != nullptr ? opening->offset : own_.offset);

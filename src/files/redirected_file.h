@@ -10,9 +10,6 @@
 
 namespace vproc::files {
 
-// The job's other machines may have changed the file, and no epoch reaches a client. It may block.
-void refresh(Descriptor& file);
-
 // Its methods may block. One thread at a time may call them.
 class RedirectedFile {
  public:

@@ -62,6 +62,18 @@ struct FilePlace {
   LogName log;  // If it appends.
 };
 
+// A write, and how it has left its file.
+struct LocatedWrite {
+  std::uint64_t count = 0;
+  int error = 0;  // Of File::locate.
+  FilePlace place;
+
+  static LocatedWrite from(std::uint64_t written, const OrErrno<FilePlace>& found) {
+    return {written, found ? 0 : found.error(), found.value_or(FilePlace{})};
+  }
+  OrErrno<FilePlace> found() const { return error == 0 ? OrErrno<FilePlace>(place) : tl::unexpected(error); }
+};
+
 // The kernel's descriptor of an open file, for a real program that is running already.
 struct LateLoan {
   int descriptor = -1;
@@ -202,6 +214,9 @@ class File {
   // cannot be opened anew: with ESPIPE for a FIFO or device, ENOENT for a deleted file and EBUSY for a locked
   // one. For a file that appends, the size is the server's, and the next append goes there.
   virtual void locate(FileCallback<FilePlace> done) = 0;
+  // `write_within` and then `locate`, as one call. An append goes to the server's end of the file.
+  virtual void write_and_locate(WriteTerms terms, std::string data, RestOfWrite rest,
+                                FileCallback<LocatedWrite> done) = 0;
 
   // `done` is called once this object has gone and the kernel has closed the file, or at once if the first
   // means the second.

@@ -54,6 +54,25 @@ TEST(Logs, AreWholeWhileNodesFail) {
   });
 }
 
+// On a busy machine each call waits for a processor four times.
+TEST(Logs, TakeOneCallOnTheFileForEachLineOfABusyWriterElsewhere) {
+  for (const std::string opening : {">", ">>"}) {
+    ShellCluster farm({.nodes = 6}, {}, separate);
+    farm.start(tools + "migrate 5; exec " + opening + "log; migrate 2; (migrate 3; numbered a 200); :");
+    expect_clean_end(farm);
+    EXPECT_EQ(farm.disk.find("/tmp/log")->bytes, numbered("a", 200));
+    EXPECT_LT(farm.disk.calls, 250) << opening;
+  }
+}
+
+TEST(Logs, GoOnFromTheStartJustAfterAnotherMachineHasEmptiedThem) {
+  ShellCluster farm({.nodes = 6}, {}, separate);
+  farm.disk.caches_sizes = true;
+  farm.start("migrate 5; exec 3>>log; migrate 2; echo old >&3; : >log; echo new >&3");
+  expect_clean_end(farm);
+  EXPECT_EQ(farm.disk.find("/tmp/log")->bytes, "new\n");
+}
+
 // The file is the shell's own, which stays, since it is tied to that machine.
 TEST(Logs, AreWholeIfTheirKeeperIsDrainedWhileItWrites) {
   for_seeds(10, [](const ClusterOptions& options) {

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t most_watched = 32;  // For one job, whose agent looks at each before every message.
 constexpr Duration lent_interval = 250ms;
+constexpr Duration record_freshness = 100ms;
 constexpr Duration measuring_patience = 500ms;  // A wait lasts from one to two of these.
 
 // File::locate gives these for a file that is sound. Any other error is from the flush.
@@ -39,6 +40,7 @@ struct Deputies::Dismiss {
 
 Deputies::Deputies(Roster& roster, Timers& timers, Post& post, const JobsWithPrograms& jobs_with_programs)
     : roster_(roster),
+      timers_(timers),
       post_(post),
       jobs_with_programs_(jobs_with_programs),
       lent_timer_(timers, [this] { look_at_lent_files(); }),
@@ -87,19 +89,32 @@ void Deputies::note_lent(const std::shared_ptr<Home>& home) {
   send_record(*home, {}, {});
 }
 
-// An heir looks in the file for an append that was begun, and makes any other afresh. The file is measured
-// first, so that the heir does not find it among what other writers had appended already.
+bool Deputies::has_fresh_record(const OpenFile& log) const {
+  return (log.record.place.flags & O_APPEND) != 0 && timers_.now() < log.copies.fresh_until &&
+         std::ranges::all_of(log.copies.deputies, &RecordCopies::Deputy::has_all_answers);
+}
+
+// An heir looks in the file for an append that was begun, and makes any other afresh. The file must have been
+// measured lately, or the heir might find those bytes among what other writers had appended long before.
 bool Deputies::may_begin(const std::shared_ptr<Home>& home, const RequestName& write,
                          std::function<void()> again) {
   FileRecord& record = home->open->record;
   if (home->open->copies.deputies.empty() || record.begun.contains(write)) return true;
   record.begun.insert(write);
   if (!record.may_append()) return true;
-  await_record(home, {.proceed = [again = std::move(again)](const Answer&) { again(); }});
+  RecordCopies::Waiter waiter{.proceed = [again = std::move(again)](const Answer&) { again(); }};
+  if (has_fresh_record(*home->open)) {
+    send_record(*home, {}, {});
+    waiter.version = home->open->copies.version;
+    home->open->copies.unacknowledged.push_back(std::move(waiter));
+  } else {
+    await_record(home, std::move(waiter));
+  }
   return false;
 }
 
-void Deputies::await_record(const std::shared_ptr<Home>& home, RecordCopies::Waiter waiter) {
+void Deputies::await_record(const std::shared_ptr<Home>& home, RecordCopies::Waiter waiter,
+                            const Measured& measured) {
   RecordCopies& copies = home->open->copies;
   if (copies.deputies.empty() && !copies.is_measuring) {
     if (waiter.call) home->open->record.begun.erase(*waiter.call);
@@ -107,7 +122,9 @@ void Deputies::await_record(const std::shared_ptr<Home>& home, RecordCopies::Wai
   }
   copies.unrecorded.push_back(std::move(waiter));
   // A file's calls end in order, so a measurement that has yet to end includes this one.
-  if (!copies.is_measuring) refresh(home);
+  if (copies.is_measuring) return;
+  if (measured && !home->open->is_fetching) return on_measured(home, *measured);
+  refresh(home);
 }
 
 void Deputies::await_first_record(const std::shared_ptr<Home>& home, std::function<void()> done) {
@@ -146,7 +163,7 @@ void Deputies::refresh(const std::shared_ptr<Home>& home) {
   if (copies.deputies.empty() || copies.is_measuring || home->open->is_fetching) return;
   copies.is_measuring = true;
   home->open->file->locate([this, weak = std::weak_ptr(home)](const OrErrno<FilePlace>& place) {
-    if (const auto still_open = weak.lock()) on_measured(still_open, still_open->open->unless_locked(place));
+    if (const auto still_open = weak.lock()) on_measured(still_open, place);
   });
 }
 
@@ -156,10 +173,12 @@ void Deputies::check_flush(const Home& home, const OrErrno<FilePlace>& place) co
   if (!place && !only_prevents_reopening(place.error())) on_failed_flush(home.open->job.id, place.error());
 }
 
-void Deputies::on_measured(const std::shared_ptr<Home>& home, const OrErrno<FilePlace>& place) {
+void Deputies::on_measured(const std::shared_ptr<Home>& home, const OrErrno<FilePlace>& found) {
+  const OrErrno<FilePlace> place = home->open->unless_locked(found);
   FileRecord& record = home->open->record;
   RecordCopies& copies = home->open->copies;
   copies.is_measuring = false;
+  copies.fresh_until = timers_.now() + record_freshness;
   check_flush(*home, place);
   record.place = place.value_or(FilePlace{});
   record.error = place ? 0 : place.error();

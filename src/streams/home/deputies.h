@@ -21,7 +21,10 @@ class Deputies {
   void appoint_former_home(const std::shared_ptr<Home>& home);  // Which has the record that it offered.
   void refresh(const std::shared_ptr<Home>& home);              // The file may have changed without a call.
   void note_lent(const std::shared_ptr<Home>& home);
-  void await_record(const std::shared_ptr<Home>& home, RecordCopies::Waiter waiter);
+  // `measured` is how the call that has just ended left the file, if it has said.
+  using Measured = std::optional<OrErrno<FilePlace>>;
+  void await_record(const std::shared_ptr<Home>& home, RecordCopies::Waiter waiter,
+                    const Measured& measured = {});
   // A file outlives its home only once a deputy has its record, so a process waits for this before it leaves.
   // Every change of view waits for it too, so it waits only briefly for a file server.
   void await_first_record(const std::shared_ptr<Home>& home, std::function<void()> done);
@@ -61,7 +64,8 @@ class Deputies {
 
   void give_up_first_records();
   bool is_on_this_machine(Incarnation node) const;
-  void on_measured(const std::shared_ptr<Home>& home, const OrErrno<FilePlace>& place);
+  bool has_fresh_record(const OpenFile& log) const;
+  void on_measured(const std::shared_ptr<Home>& home, const OrErrno<FilePlace>& found);
   void send_record(Home& home, const Answers& news, const std::vector<RequestName>& oldest);
   void set_watched(Home& home, bool is_wanted);
   std::vector<std::shared_ptr<Home>> watched_for(JobId job) const;
@@ -73,6 +77,7 @@ class Deputies {
   void look_at_lent_files();
 
   Roster& roster_;
+  Timers& timers_;
   Post& post_;
   const JobsWithPrograms& jobs_with_programs_;
   absl::btree_map<StreamId, std::shared_ptr<Home>> files_;  // Ours that have, or have had, deputies.

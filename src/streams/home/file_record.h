@@ -10,6 +10,7 @@
 #include <functional>
 #include <vector>
 
+#include "base/timers.h"
 #include "streams/home/account.h"
 
 namespace vproc::streams {
@@ -54,6 +55,7 @@ struct RecordCopies {
   std::vector<Deputy> deputies;
   std::uint64_t version = 0;
   bool is_measuring = false, is_outdated = false;
+  Instant fresh_until{};  // An append may be announced until then with the size that is in the record.
   std::vector<Waiter> unrecorded;
   std::deque<Waiter> unacknowledged;
 };

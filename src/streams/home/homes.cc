@@ -431,11 +431,12 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
   }
   const bool moves_bytes =
       std::holds_alternative<Read>(request.operation) || std::holds_alternative<Write>(request.operation);
-  const auto record = [=, this, oldest = request.oldest, family = request.family](Answer answer) {
+  const auto record = [=, this, oldest = request.oldest, family = request.family](
+                          Answer answer, const Deputies::Measured& measured = {}) {
     const auto still_open = weak.lock();
     if (still_open == nullptr) return;
     if (moves_bytes) still_open->account.note_use(from, answer.count + answer.data.size(), family);
-    deputies_.await_record(still_open, {name, oldest, std::move(answer), give});
+    deputies_.await_record(still_open, {name, oldest, std::move(answer), give}, measured);
   };
   const auto done = [record]<class T>(OrErrno<T> result) { record(answer_for(std::move(result))); };
   const auto* read = std::get_if<Read>(&request.operation);
@@ -452,7 +453,15 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
   std::visit(
       Overloaded{
           [&](Read& op) { file.read(std::min<std::size_t>(op.limit, chunk_size), op.until, done); },
-          [&](Write& op) { file.write_within(op.terms, std::move(op.data), request.rest, done); },
+          [&](Write& op) {
+            if (home->open->copies.deputies.empty())
+              return file.write_within(op.terms, std::move(op.data), request.rest, done);
+            const auto record_both = [record](const OrErrno<LocatedWrite>& write) {
+              if (!write) return record({.error = write.error()});
+              record({.count = write->count}, write->found());
+            };
+            file.write_and_locate(op.terms, std::move(op.data), request.rest, record_both);
+          },
           [&](Deliver& op) { deliver_to_file(home, from, op, record); },
           [&](Await& op) { file.check(op.direction, done); }, [&](CountInput&) { file.count_input(done); },
           [&](Seek& op) {
