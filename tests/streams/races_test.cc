@@ -98,6 +98,85 @@ TEST_F(Races, ADeadNodeCountsAsAWriterUntilTheOneItSentAwayIsKnown) {
   EXPECT_EQ(ask(2, in, Read{9})->task.stage, Task::Stage::done);
 }
 
+// The pipe follows its reader from node 1 to node 2 and back, while node 1 hears nothing from node 3.
+class ReturningHome : public Races {
+ protected:
+  ReturningHome() {
+    Stream out;
+    std::tie(reader, out) = node(1).descriptions.make_pipe();
+    on_three = copy_to(3, out);
+    on_four = copy_to(4, out);
+    deliver();
+    held = {{3, 1}};
+  }
+
+  void move_reader(int from, int to) {
+    Stream left = std::exchange(reader, copy_to(to, reader));
+    deliver();
+    left.reset();
+    node(from).handover.evacuate([] { return no_node; });
+    deliver();
+    ASSERT_EQ(node(to).homes.all().size(), 1);
+  }
+
+  Task::Stage read_once_all_has_arrived() {
+    on_four.reset();
+    held.clear();
+    deliver();
+    return ask(1, reader, Read{9})->task.stage;
+  }
+
+  Stream reader, on_three, on_four;
+};
+
+TEST_F(ReturningHome, TakesNoOldReleaseForTheEndOfALaterHolding) {
+  on_three.reset();
+  held.insert({1, 3});
+  move_reader(1, 2);
+  on_three = copy_to(3, on_four);
+  move_reader(2, 1);
+  EXPECT_EQ(read_once_all_has_arrived(), Task::Stage::blocked);
+  on_three.reset();
+  EXPECT_EQ(read_once_all_has_arrived(), Task::Stage::done);
+}
+
+TEST_F(ReturningHome, KeepsNoEndOpenForAnOldHold) {
+  on_three.reset();
+  on_three = copy_to(3, on_four);
+  move_reader(1, 2);
+  on_three.reset();
+  move_reader(2, 1);
+  held.clear();
+  deliver();
+  EXPECT_EQ(read_once_all_has_arrived(), Task::Stage::done);
+}
+
+// A redirected release goes by post even to its own node, where a Hold takes effect at once.
+TEST_F(Races, AReleaseThatIsRedirectedToItsOwnNodeEndsNoLaterHolding) {
+  auto [in, out] = node(1).descriptions.make_pipe();
+  Stream on_two = copy_to(2, in), on_three = copy_to(3, in);
+  const Stream writer = copy_to(4, out);
+  deliver();
+  in.reset();
+  out.reset();
+  node(1).homes.exposure().expose(*node(1).homes.all().begin()->second);
+  deliver();
+
+  held = {{2, 1}};
+  on_two.reset();
+  node(1).handover.evacuate([] { return no_node; });
+  deliver();
+  held = {{1, 2}};
+  deliver();
+  node(2).post.deliver(node(1).roster.self(), std::exchange(wires[{1, 2}], {}));
+  on_two = copy_to(2, on_three);
+  on_three.reset();
+  held.clear();
+  deliver();
+  ask(4, writer, Write{"data"});
+  EXPECT_EQ(ask(2, on_two, Read{9})->result.data, "data");
+}
+
 TEST_F(Races, ADamagedImageMayNameAnEndThatIsYetToBeMade) {
   Reference next = static_cast<Holding&>(*node(2).descriptions.make_pipe().second).reference;
   ++next.end.stream.serial;

@@ -30,6 +30,7 @@ struct Handover::Adopt {
   std::optional<Uid> payer;
   Account account;
   absl::btree_set<Incarnation> former_homes;
+  BySide<LastServed> holds;
 };
 struct Handover::Adopted {
   static constexpr std::string_view name = "StreamAdopted";
@@ -207,6 +208,7 @@ void Handover::send_offer(Home& home, const OrErrno<FilePlace>& place) {
   Adopt offer{home.id,    roster_.view().number, home.moves + 1,      home.holders,
               home.bytes, home.served,           home.charge.payer(), home.account};
   offer.former_homes = home.former_homes;
+  offer.holds = home.holds;
   if (home.open) {
     home.open->record.place = *place;
     offer.contents = Adopt::File{home.open->job, *place, home.open->record.answers, home.open->is_for_lock};
@@ -226,6 +228,7 @@ void Handover::adopt(Incarnation from, Adopt offer) {
                                           .holders = std::move(offer.holders),
                                           .account = std::move(offer.account),
                                           .moved_from = from,
+                                          .holds = std::move(offer.holds),
                                           .former_homes = std::move(offer.former_homes)});
   home->former_homes.insert(from);
   const auto accept = [this, home, from, is_log] {

@@ -121,18 +121,34 @@ struct Home {
   absl::btree_map<Incarnation, ViewNumber> ghosts;
   // A pipe's: the last views in which each holder was asked whether it has a reader, and showed that it had.
   absl::btree_map<Incarnation, ViewNumber> readers_asked, readers_seen;
-  BySide<LastServed> claims;   // The latest by which an arbiter has named each holder.
+  // The latest Hold or Claim of each holder. An earlier Release may still come, by the link to a former home
+  // that is the home again.
+  BySide<LastServed> holds;
   ViewNumber ruled_up_to = 0;  // An arbiter has named every node that was a holder in this view.
   absl::btree_set<Incarnation> former_homes;  // An heir's has `unknown_holder` for them all.
   bool is_heir =
       false;  // A dead home's deputy or assured reader, which is the home only if the ruling says so.
 
+  void add_holder(Direction side, Incarnation node, Token hold) {
+    holders[side].insert(node);
+    holds[side][node] = std::max(holds[side][node], hold);
+  }
+  void release(Direction side, Incarnation node, Token next_token) {
+    if (const auto hold = holds[side].find(node); hold != holds[side].end() && hold->second >= next_token)
+      return;
+    holders[side].erase(node);
+    holds[side].erase(node);
+  }
   void add_debt(JobId job, Debt more) {
     debtor = job;
     debt = std::max(debt, more);
   }
   bool is_serving() const {
     return !moving_to && !is_heir && (!open || (open->file != nullptr && !open->is_fetching));
+  }
+  // What was sent to it there before it left may then still arrive.
+  bool may_have_returned_to(Incarnation node) const {
+    return former_homes.contains(node) || former_homes.contains(unknown_holder);
   }
   bool has_regular_file() const { return open && open->file != nullptr && S_ISREG(open->file->type()); }
   bool is_stray_at(Incarnation node) const {

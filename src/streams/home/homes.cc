@@ -175,6 +175,11 @@ bool Homes::is_log_again(const OpenFile& file) const {
          !(file.record.is_lent && jobs_with_programs().contains(file.job.id));
 }
 
+// A message may be for its earlier stay here, and so does not show that the old home has let go.
+bool Homes::is_returning(const Home& home) const {
+  return home.moved_from && home.may_have_returned_to(roster_.self());
+}
+
 void Homes::serve(Incarnation from, Request request) {
   const auto home = find(request.stream);
   if (home == nullptr) {
@@ -182,7 +187,8 @@ void Homes::serve(Incarnation from, Request request) {
     return;
   }
   if (home->open && from != roster_.self() && !admit_write(*home, from, request)) return;
-  if (!home->is_serving()) return home->deferred.push_back([=, this] { serve(from, request); });
+  if (!home->is_serving() || is_returning(*home))
+    return home->deferred.push_back([=, this] { serve(from, request); });
   if (home->moved_from) confirm_arrival(home);  // Nobody learns this address before the old home has let go.
   const auto* delivery = std::get_if<Deliver>(&request.operation);
   // A fetch may be waiting for the very backlog that this is a stretch of.
@@ -604,11 +610,15 @@ void Homes::wake_for_pipe(Home& pipe, bool everyone) {
 void Homes::hold(Incarnation from, const Hold& message) {
   const auto home = find(message.end.stream);
   if (home == nullptr && redirect(from, message.token, message.end.stream)) return;
-  if (home != nullptr && home->moving_to) return home->deferred.push_back([=, this] { hold(from, message); });
+  if (home != nullptr && (home->moving_to || is_returning(*home)))
+    return home->deferred.push_back([=, this] { hold(from, message); });
+  // The holder may have learnt another address since it sent this, and have sent its release there.
+  if (home != nullptr && !home->is_heir && home->may_have_returned_to(roster_.self()))
+    post_.send(from, Rehomed{message.end, {roster_.self(), home->moves}});
   // Only a copy whose move was given up can come too late, and it never runs. But the kernel's end may
   // be held again, and another process then shares that copy's holding.
   if (home != nullptr && (home->in_kernel || !home->is_closed(message.end.side)))
-    home->holders[message.end.side].insert(from);
+    home->add_holder(message.end.side, from, message.token);
   if (home != nullptr && home->open) {
     read_ahead_.put_back(*home);
     if (home->open->is_locked) post_.send(from, Locked{message.end, true});
@@ -633,16 +643,14 @@ void Homes::release(Incarnation from, const Release& message) {
     return;
   }
   if (home->moving_to) return home->deferred.push_back([=, this] { release(from, message); });
-  const auto claim = home->claims[end.side].find(from);
-  if (claim == home->claims[end.side].end() || claim->second < message.next_token)
-    home->holders[end.side].erase(from);
-  if (end.side == Direction::out) home->account.creditors.erase(from);
+  home->release(end.side, from, message.next_token);
+  if (end.side == Direction::out && !home->holders.out.contains(from)) home->account.creditors.erase(from);
   if (!home->holders.in.contains(from)) {
     home->readers_asked.erase(from);
     home->readers_seen.erase(from);
   }
   if (message.token != 0) home->unanswered_closes.push_back({from, message.token});
-  std::erase(home->watchers[end.side].queue, from);
+  if (!home->holders[end.side].contains(from)) std::erase(home->watchers[end.side].queue, from);
   after_release(*home);
 }
 

@@ -108,6 +108,7 @@ class Homes {
   void on_view_change();
   void muster_for_ghosts();
   void note_ghosts(Home& home) const;
+  bool is_returning(const Home& home) const;
   bool is_log_again(const OpenFile& file) const;
   bool admit_write(Home& file, Incarnation from, const Request& request);
   void end_far_write(const RequestName& name);

@@ -89,7 +89,7 @@ void Recovery::on_ruling(const Ruling& ruling) {
   if (ruling.moves != home->moves) return;  // It has left this node since, and come back.
   if (!ruling.is_chosen) return homes_.give_up(*home, lost_stream);
   for (const auto& [node, claim] : ruling.claims) {
-    if (!home->is_closed(claim.end.side)) home->holders[claim.end.side].insert(node);
+    if (!home->is_closed(claim.end.side)) home->add_holder(claim.end.side, node, claim.token);
   }
   home->ruled_up_to = std::max(home->ruled_up_to, ruling.covers);
   if (home->is_heir && home->open) inherit(home, ruling);
