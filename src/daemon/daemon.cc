@@ -15,6 +15,7 @@
 #include "daemon/spare_buffers.h"
 #include "daemon/turn_record.h"
 #include "link/gateways.h"
+#include "membership/host_names.h"
 #include "os/coverage.h"
 #include "os/machine.h"
 #include "room/matcher.h"
@@ -120,8 +121,7 @@ Daemon::~Daemon() = default;
 net::Outcome<> Daemon::join(bool replace_coordinators) {
   EtcdOptions etcd = config_.etcd;
   const std::string address = config_.address.text();
-  etcd.own_member =
-      find_etcd_member(etcd.endpoints, {config_.machine, address.substr(0, address.rfind(':'))});
+  etcd.own_member = find_etcd_member(etcd.endpoints, membership::host_names(config_.machine, address));
   const bool is_beside_store = etcd.own_member.has_value();
   etcd.is_cut = [this] { return fault_injector_.is_cut_from(net::Faults::store); };
   etcd.log = [](std::string_view line) { spdlog::warn("{}", line); };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/invariant.h"
+#include "membership/host_names.h"
 
 namespace vproc::membership {
 namespace {
@@ -31,6 +32,11 @@ NodeSet preferably_without(const NodeSet& unwanted, const NodeSet& candidates, c
   const NodeSet rest = candidates & ~unwanted;
   const auto is_open = [&](NodeId node) { return next.nodes.at(node).member.is_open(); };
   return std::cmp_less(std::ranges::count_if(nodes_in(rest), is_open), most_coordinators) ? candidates : rest;
+}
+
+bool share_a_host(const Member& one, const Member& other) {
+  const std::vector<std::string> names = host_names(one.machine, one.address);
+  return std::ranges::find_first_of(names, host_names(other.machine, other.address)) != names.end();
 }
 
 }  // namespace
@@ -169,11 +175,12 @@ void Coordinator::review_data_paths() {
   if (context_.now() - doubted_at_ >= time_to_be_sound) sound_ = context_.charter.number;
 }
 
+// Coordinators on one host ask the same member of the store, and would name themselves in turn for ever.
 void Coordinator::look_for_stores_leader() {
   const Charter& charter = context_.charter;
-  const bool is_named_here =
-      charter.is_coordinator(charter.nearest_to_store) &&
-      charter.nodes.at(charter.nearest_to_store).member.machine == context_.options.machine;
+  const bool is_named_here = charter.is_coordinator(charter.nearest_to_store) &&
+                             share_a_host(charter.nodes.at(charter.nearest_to_store).member,
+                                          charter.nodes.at(context_.here()).member);
   if (!context_.options.is_beside_store || is_named_here) return;
   context_.store.ask_if_led_from_here(
       lifetime_.guard([this](bool is_led) { is_beside_stores_leader_ = is_led; }));

@@ -4,11 +4,6 @@
 #include <gtest/gtest.h>
 
 namespace vproc::sim {
-namespace {
-
-std::string address_of(NodeId node) { return fmt::format("192.168.100.100:{}", 20000 + number_of(node)); }
-
-}  // namespace
 
 struct Fleet::Daemon {
   NodeId node{};
@@ -50,6 +45,13 @@ bool Fleet::run_until(const std::function<bool()>& done, Duration limit) {
   return true;
 }
 
+int Fleet::host_of(NodeId node) const { return (number_of(node) - 1) / options_.per_machine; }
+
+std::string Fleet::address_of(NodeId node) const {
+  const int host = host_of(node);
+  return fmt::format("192.168.{}.{}:{}", 100 + host / 100, 100 + host % 100, 20000 + number_of(node));
+}
+
 void Fleet::start(NodeId node, bool replace_coordinators) {
   Daemon& daemon = *(daemons_[node] = std::make_unique<Daemon>());
   daemon.node = node;
@@ -62,7 +64,7 @@ void Fleet::start(NodeId node, bool replace_coordinators) {
   const int machines_beside_store = options_.has_store_on_three ? 3 : int{options_.is_beside_store};
   const MembershipOptions options{
       .node = node,
-      .machine = fmt::format("host{}", (number_of(node) - 1) / options_.per_machine),
+      .machine = fmt::format("host{}", options_.is_each_named_apart ? number_of(node) : host_of(node)),
       .address = address_of(node),
       .seed = daemon.boot,
       .replace_coordinators = replace_coordinators,

@@ -17,10 +17,11 @@ struct FleetOptions {
   std::uint64_t seed = 1;
   int drift_percent = 0;  // Each clock runs up to this much fast or slow.
   Duration lease = MembershipTiming().lease;
-  NodeId no_work = no_node;         // This one only serves clients.
-  bool is_beside_store = false;     // The first machine is, and has the store's leader.
-  bool is_in_demand = false;        // Whoever has the steady seat.
-  bool has_store_on_three = false;  // The first three machines are beside it, and any may have its leader.
+  NodeId no_work = no_node;          // This one only serves clients.
+  bool is_beside_store = false;      // The first machine is, and has the store's leader.
+  bool is_in_demand = false;         // Whoever has the steady seat.
+  bool has_store_on_three = false;   // The first three machines are beside it, and any may have its leader.
+  bool is_each_named_apart = false;  // Each node gives its machine a name of its own.
   bool trace = false;
 };
 
@@ -71,6 +72,8 @@ class Fleet {
 
  private:
   struct Daemon;
+  int host_of(NodeId node) const;
+  std::string address_of(NodeId node) const;
   MembershipHooks hooks_for(Daemon& daemon);
   DataPathHooks data_path_for(NodeId node);
   void input(NodeId node, std::uint64_t boot, std::function<void()> action);

@@ -118,6 +118,26 @@ TEST(Membership, ANewFarmNamesTheStoresNeighbourWithoutWaitingForItsTurn) {
   });
 }
 
+TEST(Membership, CoordinatorsThatShareTheHostOfTheStoresLeaderDoNotNameThemselvesInTurn) {
+  for_each_seed(Seeds::fixed(10), [](std::uint64_t seed, bool trace) {
+    Fleet fleet({.nodes = 3,
+                 .per_machine = 2,
+                 .seed = seed,
+                 .has_store_on_three = true,
+                 .is_each_named_apart = true,
+                 .trace = trace});
+    for (const int leading : {0, 1, 0}) {
+      fleet.store().is_led_from = [=](NodeId node) { return machine_of(node) == leading; };
+      fleet.run_for(10s);
+      const View view = fleet.view();
+      ASSERT_EQ(view.coordinators.size(), 3U);
+      EXPECT_EQ(machine_of(view.coordinators.front()), leading);
+      fleet.run_for(30s);
+      EXPECT_EQ(fleet.view().number, view.number);
+    }
+  });
+}
+
 // One daemon at a time dies and is started again. Others are drained and opened at any time.
 void keep_changing_seats(Fleet& fleet, NodeId spared) {
   Random& random = fleet.random();
