@@ -388,8 +388,12 @@ bool Links::needs_dial(NodeId hop) const {
   return !way_by_gateways(roster_, hop, {}).is_direct();
 }
 
+// A hop that cannot be reached is one connection, however often it is probed.
 void Links::pay_for_dial(NodeId hop) {
-  if (needs_dial(hop)) dials_.spend(1);
+  if (!needs_dial(hop)) return;
+  if (dials_.share_left() >= 1) dialed_.reset();
+  if (!dialed_.test(number_of(hop))) dials_.spend(1);
+  dialed_.set(number_of(hop));
 }
 
 std::size_t Links::pay_for_probe(std::size_t bytes) {

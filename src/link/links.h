@@ -151,6 +151,7 @@ class Links {
   Duration usual_wait_{};  // For an acknowledgement, from any peer.
   Instant strained_until_{};
   Ration probes_{timers_, options_.probes}, dials_{timers_, options_.dials};
+  NodeSet dialed_;  // Paid for since that ration was last whole.
   // The peers whose probes wait for the ration: those that have had fewest, and then in order of arrival.
   using PlaceInLine = std::pair<std::uint32_t, std::uint64_t>;
   absl::btree_map<PlaceInLine, Peer*> line_;

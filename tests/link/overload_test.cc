@@ -21,6 +21,19 @@ TEST(Ration, BacksOffOnlyWhileItIsWanted) {
   EXPECT_EQ(ration.share_left(), 1);
 }
 
+// The one way out of the first machine is through no gateway, so only a search finds it.
+TEST_F(LinksTest, DialsThatKeepFailingDoNotUseUpTheRationForASearch) {
+  constexpr NodeId caller{1}, neighbour{2}, way_out{16};
+  start({}, number_of(way_out), 2);
+  for (const Member& to : view.members) {
+    if (to.node <= neighbour || to.node == way_out) continue;
+    cut.insert({{caller, to.node}, {neighbour, to.node}});
+    send(caller, to.node, "hello");
+  }
+  run(30s);
+  EXPECT_EQ(at(caller).links.unacknowledged(), 0U);
+}
+
 // All nodes share one slow processor, which takes their packets in order. TCP sees nothing wrong.
 class OverloadTest : public LinksTest {
  protected:
