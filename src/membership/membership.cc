@@ -321,11 +321,16 @@ void Membership::Agent::look_for_coordinators() {
     }
   }
   const Charter& charter = context.charter;
-  const std::size_t turns = 1 + charter.nodes.size() / most_callers_of_store;
-  if (coordinator || (number_of(context.here()) + looks_++) % turns == 0) {
+  std::vector<NodeId> members;
+  for (const auto& [node, enrolment] : charter.nodes) {
+    if (enrolment.alive) members.push_back(node);
+  }
+  // All that were ever members may be waiting to join.
+  const std::size_t turns = 1 + (lease ? members.size() : charter.nodes.size()) / most_callers_of_store;
+  if (coordinator || members.empty() || (number_of(context.here()) + looks_++) % turns == 0) {
     charter_sync_.read_store();
   } else {
-    catch_up(charter.number + 1, charter.nodes.nth(context.random() % charter.nodes.size())->first);
+    catch_up(charter.number + 1, members[context.random() % members.size()]);
   }
   expect_coordinators();
 }

@@ -136,6 +136,26 @@ TEST(LargeFarm, ANodeWithoutTheStoreFindsCoordinatorsThatAreAllNew) {
   EXPECT_TRUE(fleet.run_until([&] { return fleet.is_whole(); }, 15s));
 }
 
+TEST(LargeFarm, AMemberOfAFarmThatHasShrunkDoesNotWaitForTheTurnsOfTheDead) {
+  sim::Fleet fleet({.nodes = 300});
+  ASSERT_TRUE(fleet.run_until([&] { return fleet.is_whole(); }, 60s));
+  const std::vector<NodeId> seats = fleet.view().coordinators;
+  for (const NodeId node : fleet.nodes()) {
+    if (number_of(node) > 8 && std::ranges::count(seats, node) == 0) fleet.crash_announced(node);
+  }
+  ASSERT_TRUE(fleet.run_until([&] { return fleet.is_whole(); }, 20s));
+  const std::vector lost{NodeId{4}, NodeId{5}};
+  for (const NodeId node : lost) fleet.pause(node);
+  fleet.set_tap([&](NodeId, NodeId to, std::string_view) { return std::ranges::count(lost, to) == 0; });
+  for (const NodeId old : std::vector(fleet.view().coordinators)) {
+    fleet.crash(old);
+    fleet.run_for(15s);
+  }
+  fleet.set_tap(nullptr);
+  for (const NodeId node : lost) fleet.resume(node);
+  EXPECT_TRUE(fleet.run_until([&] { return fleet.expulsions() == 2; }, 1s));
+}
+
 TEST(LargeFarm, SetsOfNodesArePackedSmallAndComeBack) {
   std::mt19937 random(1);
   for (const unsigned in_a_thousand : {0, 1, 30, 200, 500, 990, 1000}) {
