@@ -18,12 +18,12 @@ request::Answer answer_for_ended(const request::Any& request, const ProcessRow& 
 }
 
 // A dying parent still takes reports, so that a child that dies with it is not counted as an orphan, and is
-// still their parent until it has finished, for which it may need its call's result. A dying child may still
-// be its group's anchor.
+// their parent for as long as it has their entries: a child that stopped reporting sooner might be taken for
+// lost. It may need its call's result to finish. A dying child may still be its group's anchor.
 bool concerns_the_dying(const Resident& process, const request::Any& request) {
-  if (std::holds_alternative<request::AskParent>(request) ||
-      std::holds_alternative<request::CallReturns>(request))
-    return !process.state.has_finished();
+  if (std::holds_alternative<request::AskParent>(request))
+    return !process.state.has_finished() || process.children != nullptr;
+  if (std::holds_alternative<request::CallReturns>(request)) return !process.state.has_finished();
   return request::is_from_child(request) || std::holds_alternative<request::Reparent>(request) ||
          std::holds_alternative<request::Inspect>(request);
 }

@@ -357,10 +357,9 @@ void Children::regroup(Resident& parent, Entry& entry, const request::Report& re
 
 void Children::record(Resident& parent, Entry& entry, Status news) {
   INVARIANT(!entry.child.is_zombie(), "child {} has news after its end", entry.child.pid.number);
-  // The children of a parent that has finished may have stopped telling it where they are.
-  PROTOCOL_INVARIANT(
-      !news.is_final() || parent.state.has_finished() || residents_.find(entry.child.pid) == nullptr,
-      "child {} is said to have ended ({}), but is here", entry.child.pid.number, news.reason());
+  PROTOCOL_INVARIANT(!news.is_final() || residents_.find(entry.child.pid) == nullptr,
+                     "child {} is said to have ended ({}), but is here", entry.child.pid.number,
+                     news.reason());
   const bool is_clones_end = news.is_final() && entry.child.is_clone();
   const std::uint8_t number = is_clones_end ? entry.child.exit_signal : SIGCHLD;
   SignalInfo signal{number, entry.child.pid.number, parent.user_ids_of(entry.child).real, news};
