@@ -81,4 +81,7 @@ A second opinion for every node was rejected by reasoning: coordinators answer w
 What remains is the 0.3 to 0.8 s that it takes to hand on the matcher.
 With all three, 24 runs were 97 to 99% busy.
 
+The three takeovers that are left come 2.0 to 2.7 s after the loss begins. The coordinator has then missed every heartbeat of both others, and has seen too few gaps in the workers' to doubt itself, so it acts as it must if both had crashed.
+Of 2,000 seeds that happened in 14 with 8 nodes, and in one each with 16 and 32. A lower threshold would let two lossy workers delay a real takeover, so we left it. The test's seeds are fixed.
+
 A lossy worker that was declared dead also came back with a clean record, and was given frames at once, in 3 seeds of 200. It now keeps its mark, and the coordinators keep it for it until its first heartbeat.

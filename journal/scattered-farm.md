@@ -129,4 +129,4 @@ The aim of 76 ms is less than those steps take. It would need the leaders to be 
 | Ctrl-C | 51 | 92 | 120 | 67 | 101 | 79 | 73 |
 
 **The farm now recovers.** While two clients each launched and stopped 40 shots at once, we cut the first host off for 12 s, with its two coordinators and its etcd member. Its 25 nodes had their verdict within 9 s, and no other was lost. All were back a second after the cut ended.
-A host's sockets went from 8,100 to at most 10,600, and the main job's Ctrl-C then took 46 ms. We did this once. For the 50 s that we went on watching, there was a new view every 3 s with the same members, and we did not find why.
+A host's sockets went from 8,100 to at most 10,600, and the main job's Ctrl-C then took 46 ms. We did this once. For the 50 s that we went on watching, there was a new view every 3 s with the same members. [That is mended](bugs/membership-960.md).
