@@ -88,6 +88,20 @@ rusage plus(rusage used, const Usage& more) {
   return used;
 }
 
+// A write after `wait` has given a pipe's last reader must bring SIGPIPE. But the real process of a child
+// that became a shell may not have died yet. And the daemon's answer overtakes its order to close our own
+// end, which the event loop obeys before it calls a token's function.
+Task await_closes(Syscall& call) {
+  constexpr Duration look_interval = 100us;
+  Services& services = call.process.services();
+  for (const Instant collected = services.timers.now();
+       services.pipes_in_doubt.has_leaver_with_pipe(collected);) {
+    call.process.wake_within(look_interval + (services.timers.now() - collected) / 4);
+    co_await call.changed();
+  }
+  co_await call.await([&services](std::function<void()> done) { services.make_token(std::move(done)); });
+}
+
 // Leaves `child` empty after an error, which it answers, or if there is nothing to report yet.
 Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>& child) {
   if (call.process.accounts.job_control == JobControl::handing_over && (options & WNOHANG) == 0) {
@@ -119,9 +133,11 @@ Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>
   call.answer(child || (options & WNOHANG) != 0 ? 0 : restart_if_asked);
   if (!child || !child->status.is_final()) co_return;
   call.process.services().pid_files.on_ended(child->pid);
-  if (what.peek) co_return;
-  call.process.accounts.children.add(child->usage);
-  call.process.seats.vacate(child->pid);
+  if (!what.peek) {
+    call.process.accounts.children.add(child->usage);
+    call.process.seats.vacate(child->pid);
+  }
+  co_await await_closes(call);
 }
 
 WaitFor group_or_own(const Syscall& call, std::uint32_t group) {

@@ -8,7 +8,7 @@
 namespace vproc::native {
 namespace {
 
-constexpr Duration review_interval = 20ms;
+constexpr Duration review_interval = 20ms, patience_with_leaver = 1s;
 constexpr std::size_t most_unchecked = 64;
 
 std::uint64_t start_time_of(pid_t tid) {
@@ -55,10 +55,21 @@ void PipesInDoubt::review() {
   add(services_.daemon.ask(bridge::ListHomes{.only_in_doubt = true}));
 }
 
-void PipesInDoubt::note_leaver(const Process& process) {
+void PipesInDoubt::note_leaver(Process& process) {
   if (leaving_threads_.size() >= most_unchecked) forget_ended_leavers();
-  for (const auto& thread : process.threads())
-    leaving_threads_.emplace_back(thread->tracee.tid(), start_time_of(thread->tracee.tid()));
+  for (const auto& thread : process.threads()) {
+    const pid_t tid = thread->tracee.tid();
+    leaving_threads_.push_back(
+        {tid, start_time_of(tid), services_.timers.now(), process.holds_kernel_pipe()});
+  }
+}
+
+bool PipesInDoubt::has_leaver_with_pipe(Instant left_by) {
+  forget_ended_leavers();
+  return std::ranges::any_of(leaving_threads_, [&](const LeavingThread& thread) {
+    return thread.has_pipe && thread.left_at <= left_by &&
+           services_.timers.now() - thread.left_at < patience_with_leaver;
+  });
 }
 
 bool PipesInDoubt::has_leavers() {
@@ -69,10 +80,9 @@ bool PipesInDoubt::has_leavers() {
 }
 
 void PipesInDoubt::forget_ended_leavers() {
-  std::erase_if(leaving_threads_, [](const auto& leaver) {
-    const auto [tid, start_time] = leaver;
-    const char state = procfs::status(tid).state;
-    return state == 'Z' || state == 'X' || start_time_of(tid) != start_time;
+  std::erase_if(leaving_threads_, [](const LeavingThread& thread) {
+    const char state = procfs::status(thread.tid).state;
+    return state == 'Z' || state == 'X' || start_time_of(thread.tid) != thread.start_time;
   });
 }
 

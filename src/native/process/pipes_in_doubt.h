@@ -24,9 +24,11 @@ class PipesInDoubt {
   bool empty() const { return pipes_.empty(); }
   bool has(pid_t tid, int fd) const;
 
-  // A *leaver* is the original of a program that has been moved. It has its descriptors until it has ended.
-  void note_leaver(const Process& process);
+  // A *leaver* is the original of a program that has been moved, or has become a shell. It has its
+  // descriptors until it has ended.
+  void note_leaver(Process& process);
   bool has_leavers();
+  bool has_leaver_with_pipe(Instant left_by);  // But for one that takes so long that it may be stuck.
 
  private:
   void review();
@@ -38,8 +40,13 @@ class PipesInDoubt {
     bool is_named = true;  // By the daemon, at the last review.
   };
   std::map<procfs::Inode, Doubt> pipes_;
-  std::vector<std::pair<pid_t, std::uint64_t>>
-      leaving_threads_;  // With their start times, since IDs are reused.
+  struct LeavingThread {
+    pid_t tid = 0;
+    std::uint64_t start_time = 0;  // IDs are reused.
+    Instant left_at;
+    bool has_pipe = false;
+  };
+  std::vector<LeavingThread> leaving_threads_;
   Timer timer_;
 };
 
