@@ -75,6 +75,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Trapping reads and writes by descriptor number](watched-numbers.md)
 - [Giving a program its own log](own-files.md)
 - [Pumps that are plugged when idle](pumps.md)
+- [A loan for programs that read a byte at a time](small-reads.md)
 - [Moving a real program](native-moves.md)
 - [getpid, and a program that signals itself](own-answers.md)
 - [Subreapers and pidfds across nodes](subreapers.md)

@@ -566,7 +566,7 @@ Nothing judges `vp limit --memory`, a need whose streams keep it from being evic
 
 **The breaches of seed 1310106** were read from the record. None was staged, and no judge was changed for them. None lost confirmed data.
 - *Five late jobs* (P13, P18). Three `log` jobs and a `habits` job had each written within 3 s of the check's giving up, and one of them ended just then.
-  `sums-23660` is **not settled.** Orphans of a lost bash were still in a `while read` loop after 62 s. That loop prints no progress, and has taken as long before.
+  In `sums-23660`, orphans of a lost bash were still in a `while read` loop after 62 s. That loop prints no progress, and has taken as long before. Each byte [cost a round trip](small-reads.md).
 - *The reader* (P106, `readers-11628`). A partition took ten nodes of fourteen, and `vp run` said that a reader was killed for lost input. That is the stated limit. The judge wants a report from the reader's parent, which was lost too.
 - *Two successes* (P182, `steered-11728`). A frame finished just as that partition cut its node off. The history has it as `done` and `exact`, but its `need` was told of a node failure, and ran it again.
   So `vp frames` lists two successful attempts of one frame. Both did run to their end.

@@ -62,5 +62,5 @@ A cure would leave stdin unwatched, and find a sleeping reader by looks in `/pro
 - The benchmark's terminal got no pump at first, since its stderr is a pipe, and a program had either kind but not both.
 - **Torn lines on a terminal.** With two nodes flooding one, 2 or 3 lines in each run of 3,000 to 17,000 were mixed. A full pseudo-terminal had taken a part of a write, the pump was halted, and the rest went by a trap.
   We had thought that too rare to matter, until we measured it. The part is now dropped, once it has been compared with the writer's memory, and the write is made again.
-- **One hang, not explained.** Under moves and drains on a saturated host, a Python program that talks with three `cat`s through pipes had not ended after 100 s. Nothing was kept of its state.
-  About 500 more runs of it under the same faults, a quarter of them on the same code, all ended.
+- **One hang.** Under moves and drains on a saturated host, a Python program that talks with three `cat`s through pipes had not ended after 100 s. Nothing was kept of its state.
+  About 500 more runs of it under the same faults, a quarter of them on the same code, all ended. [Its cause](bugs/streams-970.md) was not in the pumps.

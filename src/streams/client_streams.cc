@@ -91,7 +91,8 @@ class ClientStreams::Home {
   struct Place {
     std::deque<Output> output;
     std::size_t queued = 0;
-    bool was_full = false;  // A writer has been told to wait.
+    bool was_full = false;           // A writer has been told to wait.
+    bool has_promised_room = false;  // To a poll, which may have overtaken its own process's output.
     bool is_file = false;
     std::optional<Instant> slow_since;  // Its last call could not be finished at once.
     std::uint64_t passed = 0;           // All that has left the queue.
@@ -479,12 +480,15 @@ class ClientStreams::Home {
   // As a poll does, this sees that a pipe's reader has gone before any write has failed.
   Answer await_output(Channel channel) {
     if (devices_.is_pipe(channel) && devices_.probe(channel) == true) return {.count = 1};
-    return {.error = await_room(channel).error, .count = error_of(channel) == EPIPE};
+    const int error = await_room(channel).error;
+    place_of(channel).has_promised_room |= error == 0;
+    return {.error = error, .count = error_of(channel) == EPIPE};
   }
 
   // An empty one asks what became of the output that was written behind.
   Answer write(Channel channel, std::string_view data) {
-    if (!data.empty() && await_room(channel).error != 0) return {.error = EAGAIN};
+    const bool needs_room = !data.empty() && !std::exchange(place_of(channel).has_promised_room, false);
+    if (needs_room && await_room(channel).error != 0) return {.error = EAGAIN};
     if (error_of(channel) != 0) return {.error = error_of(channel)};
     if (!data.empty()) enqueue(channel, {data});
     if (devices_.is_pipe(channel)) flush(place_of(channel));  // Its reader may have gone already.

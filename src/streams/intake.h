@@ -14,6 +14,8 @@ namespace vproc {
 
 class Intake {
  public:
+  // A `one_block` intake takes only what one request finds, and does not wait for a writer.
+  enum class Reach : std::uint8_t { one_block, far };
   struct Hooks {
     std::function<void(std::string_view)> block;  // In order. The last is empty: the intake should then end.
     std::function<void(Debt)> ended;              // What was left is in the job's backlog, at that place.

@@ -394,8 +394,9 @@ Streams::UseBetween Streams::use_between(std::string_view earlier, std::string_v
 
 Debt Streams::debt_of_programs(JobId job) const { return parts_->queues.debt_of_programs(job); }
 
-std::shared_ptr<Intake> Streams::take_ahead(JobId job, const Stream& stream, Intake::Hooks hooks) {
-  return parts_->intakes.begin(job, stream, std::move(hooks));
+std::shared_ptr<Intake> Streams::take_ahead(JobId job, const Stream& stream, Intake::Reach reach,
+                                            Intake::Hooks hooks) {
+  return parts_->intakes.begin(job, stream, reach, std::move(hooks));
 }
 
 std::uint32_t Streams::credit_for_programs(JobId job, const Stream& stream) {

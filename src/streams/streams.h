@@ -109,7 +109,8 @@ class Streams {
   // brings credit that lasts 50 ms: with none, make an Io::await or an ordinary write.
   std::uint32_t credit_for_programs(JobId job, const Stream& stream);
   // Null if `stream` is no pipe's read end, or is in use just now.
-  std::shared_ptr<Intake> take_ahead(JobId job, const Stream& stream, Intake::Hooks hooks);
+  std::shared_ptr<Intake> take_ahead(JobId job, const Stream& stream, Intake::Reach reach,
+                                     Intake::Hooks hooks);
   // The S_IFMT bits: a pipe or a client's stream is S_IFIFO, a terminal S_IFCHR.
   std::uint32_t type_of(const Stream& stream) const;
   // The path by which a file or FIFO was opened, if that is known.

@@ -4,7 +4,7 @@ import re
 import signal
 import subprocess
 
-from program_test import PYTHON, VP, ProgramTest, eventually
+from program_test import PYTHON, VP, VSH, ProgramTest, eventually
 
 # Each of its writes is one letter, 4,000 times over. The reader counts the records of each, and fails on a mixed one.
 RECORDS = "import os, sys\nfor _ in range(5000): os.write(1, sys.argv[1].encode() * 4000)"
@@ -37,6 +37,31 @@ while int.from_bytes(pathlib.Path("count").read_bytes(), "big") < taken + (512 <
     taken += sum(len(os.read(0, 1 << 16)) for _ in range(16))
     time.sleep(0.01)
 print("lent")
+"""
+# It reads less than a page, so only a loan can make room for the writer to finish.
+NIBBLER = """
+import os, time
+for _ in range(4000):
+    os.write(1, os.read(0, 1))
+    if os.path.exists("finished"): break
+    time.sleep(0.002)
+else: print("not lent")
+"""
+# It asks two questions in turn, so that its agent is nearly always waiting for the daemon's answer to one.
+OUTLIVER = """
+import os, sys
+accepted = 0
+for _ in range(100):
+    reading, writing = os.pipe()
+    if not (reader := os.fork()):
+        os.dup2(reading, 0)
+        os.execl(sys.argv[1], "vsh", "-c", sys.argv[2])
+    os.close(reading)
+    os.write(writing, b"early\\n")
+    while not (os.waitpid(reader, os.WNOHANG)[0] or os.waitpid(-1, os.WNOHANG)[0]): pass
+    try: accepted += os.write(writing, b".")
+    except BrokenPipeError: os.close(writing)
+print(accepted)
 """
 
 
@@ -89,6 +114,12 @@ class Pumps(ProgramTest):
         reader = f"read line; migrate 2; exec timeout 30 {PYTHON} borrower.py"
         self.assertEqual(self.output_of(f"{PYTHON} counted.py 2>/dev/null | {{ {reader}; }}"), "lent\n")
 
+    def test_input_that_is_read_byte_by_byte_is_borrowed_however_slowly(self):
+        self.write("nibbler.py", NIBBLER)
+        readers = f"head -c 1; migrate 2; {PYTHON} nibbler.py; migrate 3; cat"
+        output = self.output_of(f"bash -c 'seq 20000; : >finished' | {{ {readers}; }} | cksum")
+        self.assertEqual(output, subprocess.check_output("seq 20000 | cksum", shell=True, text=True))
+
     def test_what_a_reader_leaves_is_there_for_the_next(self):
         counting = self.program("counting")
         turns = "".join(f"migrate {node}; {counting} gulp || exit; {counting} taste || exit; " for node in (2, 3, 3, 4, 2))
@@ -118,6 +149,11 @@ class Pumps(ProgramTest):
     def test_a_writer_gets_sigpipe(self):
         script = "{ (migrate 2; exec yes); echo $? >&2; } | head -c 20M >/dev/null"
         self.assertEqual(self.output_of(script), f"{128 + signal.SIGPIPE}\n")
+
+    def test_no_write_succeeds_after_a_busy_wait_has_given_the_last_reader(self):
+        self.write("outliver.py", OUTLIVER)
+        script = f'for reader in "read x" "migrate 2; read x" "exec sed -n q"; do {PYTHON} outliver.py {VSH} "$reader" & done; wait'
+        self.assertEqual(self.output_of(script), "0\n" * 3)
 
     def test_a_writer_that_a_reader_holds_up_can_be_moved_and_killed(self):
         client = self.job("exec 2>&1; { (migrate 2; echo $VPID >&2; exec head -c 200M /dev/zero) && : >finished; } |"

@@ -44,6 +44,20 @@ class Calls : public testing::Test {
   }
   IoResult make(Io io) { return attempt(io).value_or(IoResult{.error = ETIMEDOUT}); }
 
+  std::shared_ptr<Intake> take_ahead(const Stream& stream, Intake::Reach reach) {
+    const Intake::Hooks hooks{[this](std::string_view block) { blocks.emplace_back(block); }, [](Debt) {}};
+    std::shared_ptr<Intake> intake;
+    farm.cluster().on(NodeId{1},
+                      [&](Node&) { intake = streams().take_ahead(farm.job(), stream, reach, hooks); });
+    farm.cluster().run_for(100ms);
+    return intake;
+  }
+  void end(Intake& intake, std::uint64_t bytes_read) {
+    farm.cluster().on(NodeId{1}, [&](Node&) { intake.end(bytes_read); });
+    farm.cluster().run_for(100ms);
+  }
+
+  std::vector<std::string> blocks;  // That intakes have given.
   Vproc* self = nullptr;
   ShellCluster farm{{.nodes = 1}};
   Descriptors standard;
@@ -70,6 +84,44 @@ TEST_F(Calls, AWriteThatMayNotWaitIsShortOrRefused) {
   EXPECT_FALSE(attempt(room));
   make(Io::read(pipe.read_end, PIPE_BUF));
   EXPECT_TRUE(attempt(room));
+}
+
+TEST_F(Calls, RoomThatAPollHasShownOutlastsTheOutputThatThePollOvertook) {
+  farm.devices.room = 0;
+  const auto pipe = streams().make_pipe(farm.job());
+  const std::string page(PIPE_BUF, 'x'), flood(256 << 10, 'x');
+  for (const Stream& out : {pipe.write_end, standard.get(1)}) {
+    EXPECT_EQ(make(Io::await(out, Direction::out)).error, 0);
+    farm.cluster().on(NodeId{1},
+                      [&](Node&) { streams().write_behind(farm.job(), self->pid(), out, {flood}, false); });
+    farm.cluster().run_for(100ms);
+    EXPECT_EQ(make(Io::write(out, page)).count, PIPE_BUF);
+    EXPECT_EQ(make(Io::write(out, page).without_waiting()).error, EAGAIN);
+  }
+}
+
+TEST_F(Calls, RoomThatAPollHasShownOutlastsWhatAnIntakeGivesBack) {
+  const auto pipe = streams().make_pipe(farm.job());
+  const std::string first(64 << 10, 'x');
+  make(Io::write(pipe.write_end, first));
+  const auto intake = take_ahead(pipe.read_end, Intake::Reach::far);
+  EXPECT_EQ(make(Io::await(pipe.write_end, Direction::out)).error, 0);
+  end(*intake, 0);
+  EXPECT_EQ(make(Io::write(pipe.write_end, "second")).count, 6);
+  EXPECT_EQ(make(Io::read(pipe.read_end, first.size())).data, first);
+  EXPECT_EQ(make(Io::read(pipe.read_end, first.size())).data, "second");
+}
+
+TEST_F(Calls, AnIntakeOfOneBlockWaitsForNothingAndTakesNoMore) {
+  const auto pipe = streams().make_pipe(farm.job());
+  end(*take_ahead(pipe.read_end, Intake::Reach::one_block), 0);
+  EXPECT_EQ(std::exchange(blocks, {}), std::vector<std::string>{""});
+  make(Io::write(pipe.write_end, "one "));
+  const auto intake = take_ahead(pipe.read_end, Intake::Reach::one_block);
+  make(Io::write(pipe.write_end, "two"));
+  EXPECT_EQ(blocks, (std::vector<std::string>{"one ", ""}));
+  end(*intake, 1);
+  EXPECT_EQ(make(Io::read(pipe.read_end, 99)).data, "ne two");
 }
 
 TEST_F(Calls, AnInterruptedWriteSaysHowMuchItWrote) {

@@ -291,6 +291,7 @@ struct Borrow {
   std::uint64_t loan = 0;
   StreamKey stream = 0;
   Key reader = 0;  // The likeliest.
+  bool is_one_block = false;
 };
 
 struct Borrowed {

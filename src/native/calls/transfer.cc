@@ -327,7 +327,7 @@ Task read(Syscall& call) {
                           stream->is_terminal(), result);
   }
   if (result.error != 0) co_return call.answer(failure(result.error, stream));
-  call.process.services().inflow.note_read(proxy, call.self.key(), result.data.size());
+  call.process.services().inflow.note_read(proxy, call.self.key(), buffers.size(), result.data.size());
   call.answer(buffers.scatter(result.data) ? std::ssize(result.data) : -EFAULT);
 }
 

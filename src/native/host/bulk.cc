@@ -115,7 +115,8 @@ void JobAgent::on(const bridge::Borrow& wish) {
     process->on_intake_ended(debt);
   };
   if (intake_ != nullptr) return pass_on({});
-  intake_ = services_->streams.take_ahead(job(), stream(wish.stream), {pass_on, ended});
+  const Intake::Reach reach = wish.is_one_block ? Intake::Reach::one_block : Intake::Reach::far;
+  intake_ = services_->streams.take_ahead(job(), stream(wish.stream), reach, {pass_on, ended});
   if (intake_ == nullptr) return pass_on({});
   borrowed_ = wish;
 }

@@ -11,15 +11,20 @@ constexpr Duration streak_time = 100ms;
 constexpr Duration refusal_life = 50ms;
 constexpr Duration idle_life = 20ms;
 constexpr std::uint64_t worth_telling = 128 << 10;
+// Small reads are counted and not timed, since the slower each is answered, the more a loan saves.
+constexpr std::size_t largest_small_read = 8 << 10;
+constexpr int least_small_reads = 64, reads_that_repay_a_loan = 4;
+constexpr Duration block_life = 250ms;  // Other readers wait meanwhile.
 
 }  // namespace
 
 Inflow::Inflow(Services& services)
-    : services_(services), timer_(services.timers, [this] { close_if_idle(); }) {
+    : services_(services), timer_(services.timers, [this] { close_if_due(); }) {
   services.agent.channel().on<bridge::Borrowed>([this](const bridge::Borrowed& block) { on(block); });
 }
 
-void Inflow::note_read(const std::shared_ptr<Proxy>& proxy, bridge::Key reader, std::size_t count) {
+void Inflow::note_read(const std::shared_ptr<Proxy>& proxy, bridge::Key reader, std::size_t wanted,
+                       std::size_t count) {
   if (proxy->stream()->kind() != Description::Kind::pipe) return;
   const Instant now = services_.timers.now();
   const bridge::StreamKey key = RemoteStreams::key_of(proxy->stream());
@@ -29,12 +34,23 @@ void Inflow::note_read(const std::shared_ptr<Proxy>& proxy, bridge::Key reader, 
     streak_ = 0;
   }
   streak_ += count;
-  if (streak_ < least_streak || loan_ || (key == refused_ && now - refused_at_ <= refusal_life)) return;
+  if (streak_ >= least_streak) return borrow(proxy, reader, /*is_one_block=*/false);
+  if (count == wanted && count <= largest_small_read && ++small_reads_[reader] == least_small_reads) {
+    small_reads_.erase(reader);
+    borrow(proxy, reader, /*is_one_block=*/true);
+  }
+}
+
+void Inflow::borrow(const std::shared_ptr<Proxy>& proxy, bridge::Key reader, bool is_one_block) {
+  const Instant now = services_.timers.now();
+  const bridge::StreamKey key = RemoteStreams::key_of(proxy->stream());
+  if (loan_ || (key == refused_ && now - refused_at_ <= refusal_life)) return;
   if (proxy->readers != 0 || !proxy->pollers.empty()) return;  // They would have to wait for the loan's end.
+  const Duration life = is_one_block ? block_life : idle_life;
   streak_ = 0;
-  loan_ = {proxy, reader, now};
-  timer_.set(idle_life);
-  services_.daemon.tell(bridge::Borrow{++last_loan_, key, reader});
+  loan_ = {proxy, reader, is_one_block, now + life};
+  timer_.set(life);
+  services_.daemon.tell(bridge::Borrow{++last_loan_, key, reader, is_one_block});
 }
 
 bool Inflow::serves(const Proxy& proxy, bridge::Key reader) const {
@@ -59,7 +75,10 @@ std::string Inflow::take(std::size_t limit) {
   Loan& loan = *loan_;
   if (loan.blocks.empty()) return {};
   std::string data = loan.blocks.front().substr(loan.taken, limit);
-  loan.last_used = services_.timers.now();
+  if (!loan.is_one_block) loan.ends_at = services_.timers.now() + idle_life;
+  // The next read then begins another loan.
+  if (loan.is_one_block && ++loan.reads == reads_that_repay_a_loan)
+    small_reads_[loan.reader] = least_small_reads - 1;
   loan.read += data.size();
   loan.taken += data.size();
   if (loan.taken == loan.blocks.front().size()) {
@@ -80,11 +99,12 @@ void Inflow::close(const Proxy& proxy) {
 }
 
 void Inflow::close(bridge::Key reader) {
+  small_reads_.erase(reader);
   if (loan_ && loan_->reader == reader) close();
 }
 
-void Inflow::close_if_idle() {
-  const Duration left = loan_->last_used + idle_life - services_.timers.now();
+void Inflow::close_if_due() {
+  const Duration left = loan_->ends_at - services_.timers.now();
   if (left <= 0s) return close();
   timer_.set(left);
 }

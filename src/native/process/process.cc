@@ -536,6 +536,7 @@ std::set<Direction> Process::ends_held_of(const procfs::Inode& pipe) const {
 
 std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   lineage.holds_kernel_pipe.reset();
+  services_->inflow.close(self_->key());
   auto child = std::make_unique<Process>(*services_, nullptr);
   child->traits = traits;
   child->pumps = {.held = pumps.held, .are_watched = pumps.are_watched};

@@ -410,8 +410,10 @@ void Pumps::plug(Pump& pump) {
     const bool may_have_sleeper =
         taken.was_full || (plugged.empty_openings > 0 && plugged.empty_openings < most_empty_openings);
     plugged.rings = plugged.rings > taken.own_rings || may_have_sleeper ? 1 : 0;
+    // A poll may have begun while the pipe's lock was stuck.
+    const bool is_polled = plugged.state == State::watched && !plugged.proxy->pollers.empty();
     enter(plugged, State::plugged, plugged.rings > 0 ? Duration() : first_look);
-    if (!taken.has_plugged || plugged.is_nonblocking || plugged.is_retired) return halt(plugged);
+    if (!taken.has_plugged || is_polled || plugged.is_nonblocking || plugged.is_retired) return halt(plugged);
     plugged.flow.reset();
     plugged.proxy->rejoin_loop();
   });

@@ -13,8 +13,8 @@ constexpr std::size_t most_unread = 2 << 20;
 // Its calls only wake it, since a home on this node answers from the middle of its own work.
 class Intakes::One final : public Intake, public std::enable_shared_from_this<One> {
  public:
-  One(Intakes& owner, JobId job, std::shared_ptr<Holding> holding, Hooks hooks)
-      : owner_(owner), job_(job), holding_(std::move(holding)), hooks_(std::move(hooks)) {
+  One(Intakes& owner, JobId job, std::shared_ptr<Holding> holding, Reach reach, Hooks hooks)
+      : owner_(owner), job_(job), holding_(std::move(holding)), reach_(reach), hooks_(std::move(hooks)) {
     timer_.emplace(owner.timers_, [this] { advance(); });
     holding_->recall_intake = [this] { stop_asking(); };
     wake();
@@ -71,7 +71,7 @@ class Intakes::One final : public Intake, public std::enable_shared_from_this<On
   bool take_answer(Call& call) {
     if (call.task.stage != Call::Stage::done) return false;
     IoResult& result = call.result;
-    is_asking_ &= !result.data.empty();
+    is_asking_ &= !result.data.empty() && reach_ == Reach::far;
     is_damaged_ |= result.error == lost_answer;
     if (result.data.empty()) return true;
     if (std::exchange(loan_, result.count / longest_intake) != result.count / longest_intake)
@@ -84,10 +84,11 @@ class Intakes::One final : public Intake, public std::enable_shared_from_this<On
   }
 
   void ask() {
-    while (calls_.size() < most_requests &&
+    while (calls_.size() < (reach_ == Reach::far ? most_requests : 1) &&
            taken_ - read_ + (calls_.size() + 1) * chunk_size <= most_unread) {
       Call& call = *calls_.emplace_back(std::make_shared<Call>());
       call.task.what = Operation(Read{.limit = chunk_size, .takes_ahead = true});
+      call.task.may_wait = reach_ == Reach::far;
       call.stream = holding_;
       call.job = job_;
       call.wake = [this] { wake(); };
@@ -131,6 +132,7 @@ class Intakes::One final : public Intake, public std::enable_shared_from_this<On
   Intakes& owner_;
   JobId job_;
   std::shared_ptr<Holding> holding_;
+  Reach reach_;
   Hooks hooks_;
   std::optional<Timer> timer_;  // Until it is closed.
   std::vector<std::shared_ptr<Call>> calls_;
@@ -147,13 +149,15 @@ Intakes::~Intakes() {
   for (const std::shared_ptr<One>& intake : all_) intake->close();
 }
 
-std::shared_ptr<Intake> Intakes::begin(JobId job, const Stream& stream, Intake::Hooks hooks) {
+std::shared_ptr<Intake> Intakes::begin(JobId job, const Stream& stream, Intake::Reach reach,
+                                       Intake::Hooks hooks) {
   if (stream == nullptr || stream->kind() != Description::Kind::pipe || !stream->is_readable())
     return nullptr;
   const auto holding = std::static_pointer_cast<Holding>(stream);
   if (holding->recall_intake || holdings_.has_call_in_flight(*holding)) return nullptr;
   loans_.end(job, holding);
-  return *all_.insert(std::make_shared<One>(*this, job, holding, std::move(hooks))).first;
+  queues_.flush(job);  // So that the first request does not find that loan still open.
+  return *all_.insert(std::make_shared<One>(*this, job, holding, reach, std::move(hooks))).first;
 }
 
 }  // namespace vproc::streams

@@ -15,7 +15,7 @@ class Intakes {
   ~Intakes();
 
   // Null if the stream is no pipe's read end, or is in use just now.
-  std::shared_ptr<Intake> begin(JobId job, const Stream& stream, Intake::Hooks hooks);
+  std::shared_ptr<Intake> begin(JobId job, const Stream& stream, Intake::Reach reach, Intake::Hooks hooks);
   std::size_t size() const { return all_.size(); }
 
  private:

@@ -33,6 +33,7 @@ struct Account {
   // Of a pipe's ends, or under `in` of a file. While the kernel has the stream, this is only what it last
   // said.
   BySide<std::optional<bool>> is_nonblocking;
+  bool has_promised_room = false;  // For the next write that waits for its answer.
 
   Use use;
   void note_use(Incarnation node, std::uint64_t bytes) {

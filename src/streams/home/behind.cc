@@ -5,6 +5,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <climits>
+
 #include "base/invariant.h"
 #include "streams/home/homes.h"
 
@@ -64,6 +66,23 @@ std::optional<Credit> Homes::give_credit(Home& pipe, Incarnation to, std::uint32
   if (pipe.size() >= window) return Credit{};
   pipe.account.creditors.insert(to);
   return Credit{static_cast<std::uint32_t>((window - pipe.size()) / pipe.account.creditors.size())};
+}
+
+// A pipe's only writer counts on room for PIPE_BUF bytes once a poll has shown some, and its reader may be
+// waiting for it. But the writer's own backlog, or what an intake gives back, can fill the pipe in between.
+void Homes::keep_promise_of_room(Home& pipe, const Operation& operation, Answer& answer) {
+  bool& has_promised = pipe.account.has_promised_room;
+  const auto* write = std::get_if<Write>(&operation);
+  if (write == nullptr) {
+    has_promised |= side_of(operation) == Direction::out && answer.error == 0;
+    return;
+  }
+  if (answer.is_held_up() || !std::exchange(has_promised, false) || !answer.is_wait()) return;
+  if (pipe.in_kernel && pipe.in_kernel->has_real_writer) return;
+  const std::string_view taken = std::string_view(write->data).substr(0, PIPE_BUF);
+  (pipe.in_kernel ? pipe.in_kernel->inflow : pipe.bytes).push(taken);
+  buffered_ += taken.size();
+  answer = {.count = taken.size()};
 }
 
 // Whoever has waited for a pipe's last reader, and then writes, must get SIGPIPE. So that reader's close is

@@ -320,6 +320,7 @@ bool Homes::waits_for_loan(Home& home, Incarnation from, const Request& request)
 }
 
 void Homes::answer_for_pipe(Home& pipe, Incarnation to, const Request& request, Answer answer) {
+  keep_promise_of_room(pipe, request.operation, answer);
   pipe.charge.set(bytes_per_pipe + pipe.size());
   if (answer.error == EPIPE && pipe.in_kernel) pipe.in_kernel->is_broken = true;
   pipe.account.note_use(to, answer.data.size());

@@ -168,6 +168,7 @@ class Homes {
   std::optional<Credit> give_credit(Home& pipe, Incarnation to, std::uint32_t wanted);
   void recall_credit(Home& pipe);
   bool may_lend(const Home& home, Incarnation to, const Read& read) const;
+  void keep_promise_of_room(Home& pipe, const Operation& operation, Answer& answer);
   bool admit_intake(Home& pipe, Incarnation to, const Request& request);
   static void lend(Home& home, const RequestName& name, const Read& read, std::string_view following,
                    Answer& answer);

@@ -228,6 +228,7 @@ void Homes::stop_fetching(Home& pipe, bool has_everything) {
   if (has_everything) {
     pipe.bytes.push(pipe.in_kernel->inflow);
     pipe.in_kernel.reset();
+    pipe.account.has_promised_room = true;  // A program may have polled it unseen before it left.
     wake_for_pipe(pipe, true);
     if (pipe.is_stray_at(roster_.self())) stray_pipe_(pipe.id);
   } else {

@@ -1,0 +1,27 @@
+# A loan for programs that read a byte at a time
+
+**The problem.** In [a promise check](promise-runs.md) on overloaded cores, `seq 2000 | while read n; do echo $n; done | sort -n` had not ended under bash after 62 s.
+The record shows the loop `running` in five listings of that minute, so it was probably slow and not stuck. Bash reads a pipe one byte at a time, and the loop had been moved away from its pipe.
+Each of its 8,893 reads went through two agents and two daemons, and back. Neither kind of loan helped:
+
+- A home lends nothing of a pipe that a real program there may read, and for small reads it never looked whether one still could.
+- An agent borrowed only after 256 KiB in 100 ms.
+
+| Option | Trouble | |
+|---|---|---|
+| Let the home look, and lend to the node | Each byte still goes from agent to daemon. That loan needs two reads within 10 ms, so it stops just when the machine is busy | Reasoned only |
+| Begin the usual intake sooner | It would fetch and give back 2 MiB for a few lines, and 20 ms without a processor ends it | Reasoned only |
+| **Count the reads, and borrow one block for 250 ms** | Another reader may wait that long | Built |
+
+A fork ends the loan and the count. So a loop that starts a program for each short line never borrows, and its children find the pipe as before.
+
+Seconds for three runs, with the reader on another node, on four cores of a host with a load of 80. The old build is at `-O2` and the new at `-O1`.
+
+| | f07d405f | With the loan |
+|---|---|---|
+| That loop | 4.6, 4.6, 4.0 | 0.74, 0.62, 0.84 |
+| `dd bs=777` on 2.7 MB | 1.8, 1.4, 1.3 | 0.75, 0.56, 0.69 |
+
+At a load of 230 the old build took 6 to 15 s for the loop. The first version took reads of up to 256 bytes for small, and gained nothing for `dd`.
+
+**`habits-18681`,** which was also late, was not stuck. It wrote a line about once a second to the end, each under `flock` on a file server.
