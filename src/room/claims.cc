@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <tuple>
 
 namespace vproc::room {
 namespace {
@@ -11,6 +12,15 @@ constexpr std::uint64_t passes_before_claim = 32;
 
 std::uint32_t wanted_by(const Backlog& backlog, const std::string& name) {
   return count_in(backlog.demand->need.counts, name);
+}
+
+// On a full farm every claim lies idle, and so goes round a job's work. That must not change the order of
+// frames that are alike but for their memory, as one that was parked is.
+bool is_elder_of(const Backlog& elder, const Backlog& claimant) {
+  const auto kind_of = [](const Demand& demand) {
+    return std::tie(demand.job, demand.niceness, demand.need.cores, demand.need.counts);
+  };
+  return kind_of(*elder.demand) == kind_of(*claimant.demand) && elder.first < claimant.first;
 }
 
 }  // namespace
@@ -120,7 +130,9 @@ std::set<const Backlog*> Claims::ahead_of(const Backlog& backlog) const {
 bool Claims::leave_enough_for(const Backlog& backlog) const {
   return std::ranges::all_of(backlog.demand->need.counts, [&](const auto& wanted) {
     std::uint64_t claimed = 0;
-    for (const Backlog* claimant : ahead_of(backlog)) claimed += wanted_by(*claimant, wanted.first);
+    for (const Backlog* claimant : ahead_of(backlog)) {
+      if (!is_elder_of(backlog, *claimant)) claimed += wanted_by(*claimant, wanted.first);
+    }
     return wanted.second + claimed <= books_.free_of(wanted.first);
   });
 }

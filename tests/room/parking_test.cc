@@ -1,4 +1,6 @@
 // `need --evict park`, for needs of managed processes. tests/cases/night has real programs.
+#include <fmt/core.h>
+
 #include "night.h"
 #include "room/evictions.h"
 #include "sim/cluster/faults.h"
@@ -49,6 +51,25 @@ TEST(Parking, FreesAllThatTheNeedHeldAndGoesOnInItsOldPlace) {
   EXPECT_EQ(night.attempts.size(), 2U);
   EXPECT_EQ(night.attempts.at(0).status, Status::exited(7));
   night.expect_empty_tables();
+}
+
+// It asks for the memory that it had, so its demand is not that of the frames behind it.
+TEST(Parking, KeepsItsPlaceForALicenceThatLiesIdleOnAFullFarm) {
+  for (Duration idle = 5s; idle < 7s; idle += 150ms) {
+    Night night({.nodes = 4, .capacity = one_gpu});
+    night.ready().farm.set_count("nuke", 1);
+    const JobId job = start_and_park(night, R"(
+        frame() { sleep 4; : >made; }
+        need -c 4 -t gpu -r nuke=1 --evict park frame &
+        need -c 4 -t gpu -r nuke=1 test -e made)");
+    night.farm.set_count("nuke", 0);
+    night.start(fmt::format("need -c 4 -t gpu sleep {}", idle / 1.0s), 2);
+    night.cluster.run_for(2s);
+    night.drain(gpu, {.draining = false});
+    night.await_attempts(2);
+    night.farm.set_count("nuke", 1);
+    EXPECT_EQ(night.finish(job), 0) << idle / 1ms;
+  }
 }
 
 TEST(Parking, IsPutOffWhileTheFrameMayStillFinish) {
