@@ -125,9 +125,9 @@ bool Retrier::prepare_streams() {
       self_->exit(wish_.last_status);
       return false;
     }
-    self_->add_notice({.text = fmt::format("a need was tried again after {}", cause),
-                       .forbids_success = false,
-                       .nodes = {wish_.last_node}});
+    Notice notice{.text = fmt::format("a need was tried again after {}", cause), .forbids_success = false};
+    if (wish_.last_node != no_node) notice.nodes = {wish_.last_node};
+    self_->add_notice(notice);
     wish_.must_rewind = false;
   }
   return rewind_.mark(services_.streams, *self_, state_.descriptors, wish_.marks);

@@ -69,6 +69,24 @@ TEST(Retry, IsOnlyForTheReasonsGiven) {
   EXPECT_EQ(attempts_of("--on timeout --timeout 1 sleep 9", 124), 3U);
 }
 
+TEST(Retry, NamesTheNodeThatFailedThoughTheAttemptWasStillOnItsWayThere) {
+  Night night({.nodes = 4, .capacity = [](NodeId node) { return Capacity{number_of(node), 1 << 30}; }});
+  std::vector<Notice> notices;
+  night.ready().cluster.node(NodeId{1})->kernel().hooks().noticed = [&](JobId, const Notice& notice,
+                                                                        const std::function<void()>& stored) {
+    notices.push_back(notice);
+    stored();
+  };
+  night.cluster.node(NodeId{4})->room().hooks().began = [&](Vproc&, const std::string&) {
+    night.cluster.network().cut(NodeId{4}, NodeId{1});
+    night.cluster.crash(NodeId{4});
+  };
+  night.start("need -c 4 --retry 1 sleep 9");
+  ASSERT_TRUE(night.cluster.run_until([&] { return !notices.empty(); }, 60s));
+  EXPECT_EQ(notices.back().text, "a need was tried again after node failure");
+  EXPECT_TRUE(std::ranges::equal(notices.back().nodes, std::vector{NodeId{4}}));
+}
+
 TEST(Retry, WaitsForAnotherMachineAndUsesTheSameIfThereIsNone) {
   Night night({.nodes = 4, .nodes_per_machine = 2});
   night.ready().start("need -c 1 sleep 5 & need sleep 5 & need sleep 5; wait", 2);

@@ -20,6 +20,12 @@ void note_ended(std::vector<Pid>& ended, Pid child) {
   ended.push_back(child);
 }
 
+// Node failure kills a child through either end of its move, or through another part of its attempt.
+NodeId node_of_news(const Child& child, const Roster& roster) {
+  if (child.news != Status::node_failure() || !roster.is_alive(child.where.at)) return child.where.at.node;
+  return roster.is_alive(child.where.moving_to) ? no_node : child.where.moving_to.node;
+}
+
 }  // namespace
 
 // A child was moving between the receiver and a node that is now dead. The receiver has seen the verdict by
@@ -425,7 +431,7 @@ Result<std::optional<Waited>> Children::wait(Resident& parent, const WaitFor& wh
 
   Entry& entry = **selected;
   Waited waited{entry.child.pid, *entry.child.news};
-  waited.node = entry.child.where.at.node;
+  waited.node = node_of_news(entry.child, roster_);
   waited.may_have_changed_room = entry.child.may_have_changed_room;
   waited.shares_stop = entry.child.shares_stop && waited.status.kind == Status::Kind::stopped;
   const auto usage = parent.children->usage.find(waited.pid.number);
