@@ -49,6 +49,19 @@ Three nights with 36 drains each, all with a second's notice, wasted nothing eit
 | 7711, with ten drains and only `--evict park` | ae5a9f34 | It wasted nothing. Frames were seen parked 23 times |
 | 8801 to 8810, ten at a time on a loaded host | ab3e64fc | Nine met every target, and wasted at most 0.16%. **Seed 8809 wasted 1.0%,** and met the rest |
 
+## A sick machine cost a checkpoint
+
+Seed 8809 was run twice more on a loaded host, and once wasted 0.97%. That was one frame of two cores. It was evicted with 126 of its 204 steps saved, and its next attempt landed on the sick machine and failed at once.
+After a failure `VP_RESUME` was 0, since the checkpoint may be the cause, so the frame began afresh.
+
+| Option | Why not, or why |
+|---|---|
+| Resume after every failure | A bad checkpoint would use up every retry, and a failed run may have written rubbish into it |
+| Resume if the machine is later found sick | It takes three failures to find that, and the first frame may have started again by then |
+| **Resume after one failure that left the `-o` files' stamps as they were** | Built. Such a run has had no effect. A second failure in a row begins afresh, and so does the last retry |
+
+Only an attempt that resumes takes the extra stamps. The case is `sick-machine-costs-no-checkpoint`.
+
 ## What is still wasted
 
 A frame that has done its last step may be writing its line to the job's log just as the log's machine goes. It waits for the verdict, and the write may fail, since nobody can tell whether it was made. The frame is then rendered again.

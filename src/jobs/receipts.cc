@@ -21,7 +21,7 @@ Receipts::Receipts(Kernel& kernel, Ledger& ledger, FileSystem& files) : kernel_(
     const auto one_less = after_all(pledges.size(), std::move(done));
     for (const std::string& bytes : pledges) {
       const std::optional<Pledge> pledge = decode<Pledge>(bytes);
-      if (pledge) finish_run(process, status, *pledge, one_less);
+      if (pledge) end_run(process, status, *pledge, one_less);
       if (!pledge) one_less();
     }
   };
@@ -29,6 +29,29 @@ Receipts::Receipts(Kernel& kernel, Ledger& ledger, FileSystem& files) : kernel_(
     if (!job.receipts || job.successor) return;
     expired_.emplace_back(job.owner_of(*job.receipts), job.receipts->path);
     if (expired_.size() == 1) remove_next();
+  });
+}
+
+void Receipts::end_run(const Vproc& process, Status status, const Pledge& pledge,
+                       const std::function<void()>& done) {
+  if (status == Status::exited(0) || pledge.checkpoint.empty())
+    return finish_run(process, status, pledge, done);
+  stamp_outputs(process, pledge, [=, this](const Vproc& ended, const OrErrno<local::Reply>& reply) {
+    if (reply && reply->digest == pledge.checkpoint) return done();
+    finish_run(ended, status, pledge, done);
+  });
+}
+
+// Invariant: stamps count only if they were taken while the command's exit was unreported. After that, which
+// SIGKILL can bring about, the files may be another attempt's, and half written.
+void Receipts::stamp_outputs(const Vproc& process, const Pledge& pledge, const Stamped& then) {
+  const auto stamped = [this, then, pid = process.pid()](const OrErrno<local::Reply>& reply) {
+    if (const Vproc* ended = kernel_.awaiting_receipt(pid)) then(*ended, reply);
+  };
+  files_.within(pledge.folder, [&] {
+    files_.tend(process.job(),
+                local::Stamp{pledge.folder.path, pledge.outputs, local::Stamp::Purpose::outputs},
+                lifetime_.guard(stamped));
   });
 }
 
@@ -48,8 +71,6 @@ void Receipts::finish_run(const Vproc& process, Status status, const Pledge& ple
   files_.tend(process.job(), local::Unlink{pledge.unfinished}, lifetime_.guard(finished));
 }
 
-// Invariant: stamps count only if they were taken while the command's exit was unreported. After that, which
-// SIGKILL can bring about, the files may be another attempt's, and half written.
 void Receipts::record(const Vproc& process, const Pledge& pledge, const std::function<void()>& done) {
   const auto give_up = [this, job = process.job().id, done](std::string_view reason) {
     kernel_.add_notice(job, no_receipt(reason));
@@ -64,19 +85,13 @@ void Receipts::record(const Vproc& process, const Pledge& pledge, const std::fun
     if (!reply) return give_up("its receipt cannot be written: " + local::explain_stamp_error(reply.error()));
     done();
   });
-  const auto stamped = [=, this, pid = process.pid(),
-                        stem = pledge.stem](const OrErrno<local::Reply>& reply) {
-    const Vproc* ended = kernel_.awaiting_receipt(pid);
-    if (ended == nullptr) return;
-    if (!reply)
-      return give_up("a file of its -o cannot be synced: " + local::explain_stamp_error(reply.error()));
-    files_.tend(ended->job(), local::MakeReceipt{stem + reply->digest}, made);
-  };
-  files_.within(pledge.folder, [&] {
-    files_.tend(process.job(),
-                local::Stamp{pledge.folder.path, pledge.outputs, local::Stamp::Purpose::outputs},
-                lifetime_.guard(stamped));
-  });
+  stamp_outputs(
+      process, pledge, [=, this, stem = pledge.stem](const Vproc& ended, const OrErrno<local::Reply>& reply) {
+        if (reply) return files_.tend(ended.job(), local::MakeReceipt{stem + reply->digest}, made);
+        if (reply.error() == ENOENT)
+          return give_up("a file of its -o was never made: check the name that the command writes to");
+        give_up("a file of its -o cannot be synced: " + local::explain_stamp_error(reply.error()));
+      });
 }
 
 // One at a time, since each acts as another user. Every coordinator does it, so no one failure leaves a

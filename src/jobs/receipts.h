@@ -17,6 +17,10 @@ class Receipts {
   Receipts(Kernel& kernel, Ledger& ledger, FileSystem& files);
 
  private:
+  using Stamped = std::function<void(const Vproc& ended, const OrErrno<local::Reply>&)>;
+
+  void end_run(const Vproc& process, Status status, const Pledge& pledge, const std::function<void()>& done);
+  void stamp_outputs(const Vproc& process, const Pledge& pledge, const Stamped& then);
   void finish_run(const Vproc& process, Status status, const Pledge& pledge,
                   const std::function<void()>& done);
   void record(const Vproc& process, const Pledge& pledge, const std::function<void()>& done);

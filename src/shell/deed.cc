@@ -203,11 +203,19 @@ bool DeedChecks::stamp_run(const Subject& need, Deed& deed) {
   return result.has_value();
 }
 
+bool DeedChecks::stamp_checkpoint(const Subject& need, Deed& deed) {
+  if (deed.may_resume != true || !deed.checkpoint.empty()) return true;
+  const auto digest = stamp(need, need.files.outputs, Purpose::inputs);
+  if (digest) deed.checkpoint = digest->value_or(std::string(no_stamps));
+  return digest.has_value();
+}
+
 void DeedChecks::pledge(const Subject& need, const Deed& deed) {
   if (deed.digest.empty() || deed.inputs == no_stamps) return;
   Pledge pledge{need.state.settings->folder, need.files.outputs, stem_of(need, deed) + deed.inputs};
   if (deed.may_resume)
     pledge.unfinished = fmt::format("{}/{}", folder_of_runs(need), local::StampRun::unfinished);
+  if (deed.checkpoint != no_stamps) pledge.checkpoint = deed.checkpoint;
   Kernel::pledge(need.self, encode(pledge));
 }
 

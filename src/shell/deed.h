@@ -16,6 +16,8 @@ struct Deed {
   std::string inputs;              // Their stamps from when it had room, once they have been taken.
   std::optional<bool> may_resume;  // By its folder of runs, once it has been entered there.
   bool has_log = false;            // By --log, so that its streams do not matter.
+  std::string
+      checkpoint;  // Its outputs' stamps as it resumes, if a failure that leaves them so is to spare them.
 };
 
 // Whether the command that `parent` is calling has a redirection or a pipe of its own as stdin.
@@ -40,6 +42,7 @@ class DeedChecks {
   // For a need that has its room. If the inputs have no stamps, it runs and gets no receipt.
   bool stamp_inputs(const Subject& need, Deed& deed);
   bool stamp_run(const Subject& need, Deed& deed);            // After that, for an attempt of `need --retry`.
+  bool stamp_checkpoint(const Subject& need, Deed& deed);     // After that.
   static void pledge(const Subject& need, const Deed& deed);  // As the command begins.
 
   // The digest of those files' stamps.

@@ -39,6 +39,10 @@ struct Wish {
   bool has_asked = false;
   Box<Attempt> record;      // If it has had room where its command could not be started, and was put back.
   bool may_resume = false;  // An earlier attempt was cut short, and may have left a checkpoint.
+  // A sick machine must not cost a checkpoint, and a bad checkpoint must not cost every retry. So one
+  // outlasts a single failure that leaves the outputs untouched, if a retry would still be left to begin
+  // afresh.
+  bool spares_checkpoint = false, follows_sparing_failure = false;
   Box<std::string> first_inputs;  // Their stamps from before the first attempt, empty if they had none.
   Dependence dependence = Dependence::none;
   std::vector<UnlikeMachine> passed_over;

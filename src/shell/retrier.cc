@@ -68,6 +68,7 @@ void Retrier::on_attempt_ended(const Waited& attempt) {
 
   const bool is_inner = room::room_of(*self_).has_value();  // It has no room of its own to change.
   const bool is_fault = wish_.terms.retry_on.include(status);
+  wish_.follows_sparing_failure = wish_.spares_checkpoint && Terms::Reasons{.fail = true}.include(status);
   if (status == Status::evicted()) {
     wish_.is_to_repeat = !is_inner || !room::fate_of(*self_);
   } else {
@@ -232,6 +233,8 @@ void Retrier::start_attempt() {
   State child = copy_of_state();
   child.variables.put({attempt_name.text, Text::of(wish_.attempts + 1), attempt_name.hash, true, true});
   child.variables.put({resume_name.text, Text::of(0), resume_name.hash, true, true});
+  wish_.spares_checkpoint =
+      wish_.terms.retry_on.fail && !wish_.follows_sparing_failure && wish_.retries_used + 1 < *wish_.retries;
   // A licence that has been counted down since the first attempt is waited for.
   Wish wish{.need = wish_.need,
             .terms = wish_.terms,
@@ -244,6 +247,8 @@ void Retrier::start_attempt() {
             .is_attempt = true,
             .has_asked = wish_.attempts != 0,
             .may_resume = wish_.may_resume,
+            .spares_checkpoint = wish_.spares_checkpoint,
+            .follows_sparing_failure = wish_.follows_sparing_failure,
             .first_inputs = wish_.first_inputs,
             .dependence = wish_.dependence,
             .failed_on = wish_.failed_on};

@@ -257,7 +257,8 @@ bool Waiter::has_compared_inputs() {
 bool Waiter::has_stamped_inputs() {
   if (!wish_.deed || !has_room_here()) return true;
   return checks_.stamp_inputs(as_subject(), *wish_.deed) &&
-         (!wish_.is_attempt || checks_.stamp_run(as_subject(), *wish_.deed));
+         (!wish_.is_attempt || checks_.stamp_run(as_subject(), *wish_.deed)) &&
+         (!wish_.spares_checkpoint || checks_.stamp_checkpoint(as_subject(), *wish_.deed));
 }
 
 void Waiter::run() {
@@ -284,8 +285,8 @@ void Waiter::run() {
     const Name variable(name);
     state_.variables.put({variable.text, Text(value), variable.hash, true, true});
   }
-  const bool follows_lost_attempt = self_->job().attempt > 1 && wish_.deed && wish_.deed->may_resume == true;
-  if (are_inputs_same_ == true || follows_lost_attempt)
+  const bool goes_by_runs = self_->job().attempt > 1 || wish_.follows_sparing_failure;
+  if (are_inputs_same_ == true || (goes_by_runs && wish_.deed && wish_.deed->may_resume == true))
     state_.variables.put({resume_name.text, Text::of(1), resume_name.hash, true, true});
   if (wish_.deed && !was_put_back) DeedChecks::pledge(as_subject(), *wish_.deed);
   if (const std::string& log = wish_.labels.or_blank().log; !log.empty()) put_first(state_, log);

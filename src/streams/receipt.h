@@ -21,6 +21,7 @@ struct Pledge {
   std::vector<std::string> outputs;
   std::string stem;        // The receipt's path, without the last digest.
   std::string unfinished;  // That file in its folder of runs, if it has one.
+  std::string checkpoint;  // If the command fails, and its outputs still have these stamps, that file stays.
 };
 
 }  // namespace vproc
