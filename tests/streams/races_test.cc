@@ -177,6 +177,30 @@ TEST_F(Races, AReleaseThatIsRedirectedToItsOwnNodeEndsNoLaterHolding) {
   EXPECT_EQ(ask(2, on_two, Read{9})->result.data, "data");
 }
 
+TEST_F(Races, AHoldThatWaitedForAMoveUntilItsNodeDiedKeepsNoEndOpen) {
+  auto [in, out] = node(1).descriptions.make_pipe();
+  Stream on_two = copy_to(2, in), writer = copy_to(3, out);
+  const Stream reader = copy_to(3, in);
+  deliver();
+  node(1).homes.exposure().expose(*node(1).homes.all().begin()->second);
+  deliver();
+  in.reset();
+  out.reset();
+  node(1).handover.evacuate([] { return no_node; });
+  deliver();
+
+  held = {{2, 3}};
+  on_two.reset();
+  node(2).handover.evacuate([] { return no_node; });  // The new view makes node 3 refuse it.
+  const Stream on_four = copy_to(4, writer);
+  deliver();
+  install({2, {member(1), member(2), member(3)}});
+  held.clear();
+  deliver();
+  writer.reset();
+  EXPECT_EQ(ask(3, reader, Read{9})->task.stage, Task::Stage::done);
+}
+
 TEST_F(Races, ADamagedImageMayNameAnEndThatIsYetToBeMade) {
   Reference next = static_cast<Holding&>(*node(2).descriptions.make_pipe().second).reference;
   ++next.end.stream.serial;

@@ -609,6 +609,8 @@ void Homes::wake_for_pipe(Home& pipe, bool everyone) {
 }
 
 void Homes::hold(Incarnation from, const Hold& message) {
+  // It may have died while this was deferred. With no answer, it can have passed the end to nobody.
+  if (!roster_.is_alive(from)) return;
   const auto home = find(message.end.stream);
   if (home == nullptr && redirect(from, message.token, message.end.stream)) return;
   if (home != nullptr && (home->moving_to || is_returning(*home)))
