@@ -52,7 +52,7 @@ class Gateway::Client final : public Attachment {
         may_lack_words_(attaching == Attaching::again),
         modes_(attaching == Attaching::first ? std::optional(ChannelModes{}) : std::nullopt),
         silence_(gateway.timers_, [this] { report_silence(); }),
-        hold_(gateway.timers_, [this] { end_hold(); }),
+        hold_(gateway.timers_, [this] { review_hold(); }),
         retirement_(gateway.timers_, [this] { std::exchange(on_retired_, nullptr)(); }) {}
   ~Client() override { detach(); }
 
@@ -101,7 +101,7 @@ class Gateway::Client final : public Attachment {
   }
 
   void succeed(Incarnation predecessor) override {
-    if (!gateway_->roster_.is_alive(predecessor) || gateway_->roster_.is_suspect(predecessor.node)) return;
+    if (!gateway_->roster_.is_alive(predecessor)) return;
     predecessor_ = predecessor;
     hold_.set(predecessor_patience);
     gateway_->post_.send(predecessor, AskTaken{job_});
@@ -159,6 +159,7 @@ class Gateway::Client final : public Attachment {
     if (may_lack_words_ && !round_ && !gateway_->awaits_last_words_) ask_members<ConfirmNoClient>();
   }
   void on_loss() {
+    if (predecessor_ && !gateway_->roster_.is_alive(*predecessor_)) hold_.set(0s);
     round_.reset();
     if (may_lack_words_) gateway_->ask_for_last_words();
   }
@@ -301,6 +302,14 @@ class Gateway::Client final : public Attachment {
       awaits_recall_ = false;
       if (gateway_ != nullptr) gateway_->post_.send(gateway_->roster_.here(), SendFrame{job_});
     }));
+  }
+
+  // A suspect will either say what its client took, or have its verdict.
+  void review_hold() {
+    if (gateway_ != nullptr && gateway_->roster_.is_alive(*predecessor_) &&
+        gateway_->roster_.is_suspect(predecessor_->node))
+      return hold_.set(predecessor_patience);
+    end_hold();
   }
 
   void end_hold() {
