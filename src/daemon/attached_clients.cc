@@ -18,7 +18,7 @@ constexpr Duration first_look = 700ms, second_look = 300ms;
 // A look that ends this late shows a stall, after which the client may have to find a node again.
 constexpr Duration late_look = 250ms, look_after_stall = 2s;
 constexpr int most_looks = 4;
-constexpr Duration look_for_another_node = 3s;
+constexpr Duration look_for_another_node = 3s, look_for_the_silent = 3s;
 // For a client to leave a draining node. One that has not by then is stopped, or its link is down.
 constexpr Duration leaving_patience = 2s;
 constexpr Duration retiring_patience = 2s;
@@ -68,7 +68,12 @@ struct AttachedClients::Vacancy {
   int looks = 0;
   Instant due{};
   bool is_excused = false;  // By a witness. We look again when that goes.
+  // If this machine ended the connection. That shows no exit, so the client counts as silent.
+  std::optional<Instant> silent_since;
 
+  void note_end_of(const Session& session, Instant now) {
+    silent_since = session.was_aborted ? std::optional(now) : std::nullopt;
+  }
   void look_again(Instant now, Duration delay) {
     ++looks;
     due = now + delay;
@@ -164,7 +169,8 @@ void AttachedClients::warn_all(const Notices& warning) const {
 }
 
 bool AttachedClients::is_needed() const {
-  return !std::ranges::all_of(vacancies_, &Vacancy::is_excused) ||
+  const auto is_urgent = [](const Vacancy& vacancy) { return !vacancy.is_excused && !vacancy.silent_since; };
+  return std::ranges::any_of(vacancies_, is_urgent) ||
          std::ranges::any_of(attachments_, [](const auto& entry) {
            return !entry.second->job.client.is_stopped() && !entry.second->is_left_behind;
          });
@@ -253,6 +259,7 @@ void AttachedClients::stand_by(const Session& session, const client::StandBy& re
     for (Vacancy& vacancy : vacancies_) {
       if (vacancy.job.id != job || !std::exchange(vacancy.is_excused, false)) continue;
       vacancy.fell_silent = session.was_given_up() && !has_witness(vacancy.job);
+      vacancy.note_end_of(session, node_.timers().now());
       vacancy.looks = 0;
       vacancy.look_again(node_.timers().now(), first_look + session.time_to_call);
     }
@@ -384,6 +391,7 @@ void AttachedClients::vacate(const Session& session) {
   JobRecord& job = attachment.mapped()->job;
   if (attachment.mapped()->has_input_ended) job.input_ended_for = job.client.sequence;
   add_vacancy(job, session.was_given_up(), first_look + session.time_to_call);
+  vacancies_.back().note_end_of(session, node_.timers().now());
 }
 
 // The client's own node may be dead, or about to be declared so. If it is not, it will have acted before we
@@ -425,10 +433,14 @@ void AttachedClients::review(std::list<Vacancy>::iterator vacancy) {
       vacancy->is_excused = !vacancy->fell_silent && has_witness(ours);
       if (vacancy->is_excused) return;
       const Instant now = node_.timers().now();
+      if (vacancy->silent_since && now < *vacancy->silent_since + ledger_.options().silent_window) {
+        vacancy->looks = 0;
+        return vacancy->look_again(now, look_for_the_silent);
+      }
       const bool was_late = now - vacancy->due > late_look;
       if (vacancy->looks < (was_late ? most_looks : 2))
         return vacancy->look_again(now, was_late ? look_after_stall : second_look);
-      abandon(ours, vacancy->fell_silent ? machine_was_silent : "");
+      abandon(ours, vacancy->fell_silent || vacancy->silent_since ? machine_was_silent : "");
     }
     vacancies_.erase(vacancy);
   });

@@ -63,6 +63,7 @@ class Session : public std::enable_shared_from_this<Session> {
   Restrictions restrictions;
   Duration time_to_call{};       // What the network adds, should the client have to connect again.
   int real_pid = 0;              // Of a client on this machine.
+  bool was_aborted = false;      // This machine ended its connection, and not the client.
   std::optional<JobId> own_job;  // The last that it was attached to.
   Uid owner_of_own_job{};
   bool may_have_passport = false;

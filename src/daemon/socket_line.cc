@@ -35,7 +35,10 @@ class SocketLine final : public ClientLine, private net::Connection::Owner {
     if (const auto session = session_.lock()) session->buffers_changed();
   }
   void on_close(net::Connection&) override {
-    if (const auto session = session_.lock()) session->disconnected();
+    const auto session = session_.lock();
+    if (!session) return;
+    session->was_aborted = is_remote() && connection_->channel().was_aborted();
+    session->disconnected();
   }
   void on_drained(net::Connection&) override {
     const auto session = session_.lock();

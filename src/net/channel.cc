@@ -23,8 +23,6 @@ void empty(std::string& buffer) {
   if (buffer.capacity() > 512) buffer.shrink_to_fit();
 }
 
-bool must_wait() { return errno == EAGAIN || errno == EINTR; }
-
 }  // namespace
 
 Channel::Channel(Fd socket) : socket_(std::move(socket)) {}
@@ -33,6 +31,16 @@ Channel::Channel(Fd socket, std::unique_ptr<Tls> tls) : socket_(std::move(socket
 Channel::~Channel() {
   const os::Impatience impatience(is_distrusted_);
   socket_ = {};
+}
+
+bool Channel::must_wait() {
+  if (errno == EAGAIN || errno == EINTR) return true;
+  if (first_error_ == 0) first_error_ = errno;
+  return false;
+}
+
+bool Channel::was_aborted() const {
+  return first_error_ != 0 && first_error_ != ECONNRESET && first_error_ != EPIPE;
 }
 
 void Channel::queue(std::string_view frame) {

@@ -42,8 +42,11 @@ class Channel {
   // Reads a bounded amount, and calls `on_frame` with each whole frame, which lasts only for the call.
   // `on_frame` must not destroy the channel. False once the peer has closed it, or it is broken.
   bool receive(const std::function<void(std::string_view)>& on_frame);
+  // Whether this machine ended it, with no word from the peer, who may therefore still be there.
+  bool was_aborted() const;
 
  private:
+  bool must_wait();  // After a call that failed. If it is false, the error is kept.
   ssize_t read(std::span<char> buffer);
   bool take(std::string_view bytes, const std::function<void(std::string_view)>& on_frame);
 
@@ -54,6 +57,7 @@ class Channel {
   std::string wire_;
   std::size_t written_ = 0;  // Of `wire_`.
   std::string partial_;      // The start of a frame that is still arriving.
+  int first_error_ = 0;
   bool broken_ = false;
   bool is_distrusted_ = false;
 };

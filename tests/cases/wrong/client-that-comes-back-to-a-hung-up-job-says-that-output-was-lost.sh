@@ -5,8 +5,9 @@ workstation
 start job on 9 env VP_NODE=4 vp run --grace 60 --place here -c 'trap "" HUP; echo first; until [ -e go ]; do sleep 0.1; done; echo last'
 await said job first
 sleep 1
+drop iifname port9 'tcp flags syn' # So that the resets arrive, and no new connection.
+trigger on 9 ss -Kt state established >/dev/null
 unplug 9
-trigger on 4 ss -Kt state established dst 198.18.0.9 >/dev/null
 touch go
 sleep 8
 heal
