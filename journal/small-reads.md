@@ -25,3 +25,14 @@ Seconds for three runs, with the reader on another node, on four cores of a host
 At a load of 230 the old build took 6 to 15 s for the loop. The first version took reads of up to 256 bytes for small, and gained nothing for `dd`.
 
 **`habits-18681`,** which was also late, was not stuck. It wrote a line about once a second to the end, each under `flock` on a file server.
+
+## Gaps of pipes that remain
+
+Nothing below was built. [Their figures](cost-to-programs.md) stand.
+
+| Gap | Option | Why not |
+|---|---|---|
+| Input from the client's pipe, a round trip for each read | Give programs on the client's node that very pipe | Ctrl-C ends the outside writer at once, and reaches the job later. A program would see the end of its input first, and take a part for the whole |
+| The same | Lend blocks of it | Nothing can be put back in a kernel's pipe, and a look by `tee` gives another reader the same bytes. The client cannot know that it is the only one |
+| Real pipes under a bash whose stdin is the client's | Add the filter only at the first read | An empty pipe [rings no bell](pumps.md), so the agent would have to keep looking at every sleeping program |
+| Bulk output to the client's pipe | Copy less | `memmove` has 26% of the samples from another node, and no other function has 4%. That alone could not bring 6.3 down to 4 |

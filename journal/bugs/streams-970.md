@@ -12,3 +12,5 @@ It pauses nodes for a moment, which the first stress had not done.
 **Rejected by reasoning: to make the poll wait for the backlog.** That leaves the intake, costs a round trip, and would hold a poll up behind a silent client.
 
 **A second hang, from reading alone.** A poll that began while a watched pump was being plugged was never woken. That needs a stranger's write to keep the pipe's lock for half a second. It is mended, but was not staged, and has no test.
+
+After the fix, the stress made 1,546 runs under 14,500 moves with no hang. Of those, 432 were of `communicate`.
