@@ -34,15 +34,26 @@ void Retrier::run() {
   pass_on_signals();
   if (self_->must_yield()) return;
   if (!answer_evictor()) return;
-  if (wish_.attempt != 0) {
-    const Result<std::optional<Waited>> news =
-        self_->wait({.kind = WaitFor::Kind::child, .number = wish_.attempt});
-    if (news && !*news) return;
-    on_attempt_ended(news ? **news : Waited{.status = Status::exited(1), .may_have_changed_room = true});
-  }
+  if (wish_.attempt != 0 && !collect_attempt()) return;
   const bool is_over = !wish_.is_to_repeat || wish_.is_told_to_end || Kernel::is_interrupted(*self_);
   if (wish_.attempts != 0 && is_over) return self_->exit(wish_.last_status);
-  if (prepare_streams()) start_attempt();
+  if (!wish_.is_signalling && prepare_streams()) start_attempt();
+}
+
+// An attempt that was lost in a move may have processes on a living node, which ends them when it learns of
+// the failure. A null signal to the job returns only once all its nodes have.
+bool Retrier::collect_attempt() {
+  WaitFor attempt{.kind = WaitFor::Kind::child, .number = wish_.attempt, .peek = true};
+  const Result<std::optional<Waited>> news = self_->wait(attempt);
+  if (news && !*news) return false;
+  const bool may_have_remains =
+      news && (*news)->status == Status::node_failure() && (*news)->may_have_changed_room;
+  if (may_have_remains && wish_.is_signalling) return false;
+  attempt.peek = false;
+  on_attempt_ended(
+      *self_->wait(attempt).value_or(Waited{.status = Status::exited(1), .may_have_changed_room = true}));
+  if (may_have_remains && wish_.is_to_repeat) send(vproc::Scope::of(self_->job().id), {});
+  return true;
 }
 
 bool Retrier::has_first_stamps() {

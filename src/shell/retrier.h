@@ -29,6 +29,7 @@ class Retrier final : public Waiter {
   };
 
   bool has_first_stamps();
+  bool collect_attempt();
   void on_attempt_ended(const Waited& attempt);
   void ask_for_more_memory(std::uint64_t outgrown);
   bool answer_evictor();

@@ -146,7 +146,7 @@ class MovingNeed : public testing::Test {
           [ $VP_ATTEMPT = 2 ] && exit
           while [ $((n += 1)) -le 200 ]; do (trap '' TERM; exec sleep 999) & done; sleep 888
         }
-        need -t far --retry 0 frame)sh");
+        need -c 2 -t far --retry 1 frame)sh");
     night.cluster.run_for(2s);
     set_draining(5, false);
     night.cluster.run_for(1s);
@@ -204,6 +204,16 @@ TEST_F(PartedNeed, EndsAsAWholeBeforeItsNextAttempt) {
   night.await_attempts(2);
   EXPECT_EQ(nodes(), std::set<int>());
   night.expect_empty_tables();
+}
+
+TEST_F(PartedNeed, IsNotTriedAgainUntilTheRestHasHeardOfItsLoss) {
+  for (const int node : {4, 5, 6}) set_draining(node, false);
+  night.cluster.run_for(2s);
+  for (const NodeId from : night.cluster.nodes()) night.cluster.network().cut(from, NodeId{4});
+  night.cluster.after(1s, [this] { night.cluster.network().heal(); });
+  night.cluster.restart(NodeId{5});
+  night.await_attempts(2);
+  EXPECT_EQ(nodes(), std::set<int>());
 }
 
 TEST_F(PartedNeed, IsMadeWholeByADrainAndThenMovesAgain) {
