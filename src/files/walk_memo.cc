@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
+#include <filesystem>
 #include <utility>
 
 namespace vproc::files {
@@ -11,6 +12,7 @@ namespace {
 
 constexpr Duration memos_life =
     50ms;  // Programs outside the job may change a folder's way, and begin no epoch.
+constexpr std::size_t most_steps = 8, longest_folder = 256;  // The second bounds a recursion.
 
 std::uint64_t device_of(const struct statx& thing) {
   return makedev(thing.stx_dev_major, thing.stx_dev_minor);
@@ -25,25 +27,65 @@ bool is_plain(const Reached& folder) {
   return ours && device_of(*ours) == folder.device && ours->stx_ino == folder.inode;
 }
 
-// Empty if the name leads elsewhere.
+bool is_name(std::string_view text) {
+  return !text.empty() && text != "." && text != ".." && text.find('/') == text.npos;
+}
+
+OrErrno<struct statx> status_of(const std::string& path) {
+  struct statx thing {};
+  if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC,
+            STATX_BASIC_STATS, &thing) != 0)
+    return tl::unexpected(errno);
+  return thing;
+}
+
+// False unless the link leads to another name in its folder, as most libraries' do.
+bool follow_link(Reached& link) {
+  std::error_code gone;
+  const std::string target = std::filesystem::read_symlink(link.path, gone);
+  if (!is_name(target) || link.own_steps.size() >= most_steps) return false;
+  link.path.replace(link.path.rfind('/') + 1, std::string::npos, target);
+  link.own_steps.push_back(link.path);
+  return true;
+}
+
+// From a folder to a name in it. Empty if that leads elsewhere, or if a missing folder has been made.
 std::optional<Reached> step(Reached reached, std::string_view name, bool follows) {
   if (reached.path == "/") reached.path.clear();
   reached.path.append("/").append(name);
-  struct statx thing {};
-  const bool is_found =
-      statx(AT_FDCWD, reached.path.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC,
-            STATX_BASIC_STATS, &thing) == 0;
-  if (!is_found && errno != ENOENT) return std::nullopt;
-  const bool is_mounted =
-      (thing.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 || device_of(thing) != reached.device;
-  if (is_found && (is_mounted || (follows && S_ISLNK(thing.stx_mode)))) return std::nullopt;
-  reached.status = is_found ? OrErrno<struct statx>(thing) : tl::unexpected(ENOENT);
-  reached.type = thing.stx_mode & std::uint32_t{S_IFMT};
-  reached.inode = thing.stx_ino;
-  reached.size = thing.stx_size;
   reached.own_way.replace(reached.own_way.size() - 1, 1, name);
-  reached.own_steps.back() = reached.path;
+  if (reached.type != 0) reached.own_steps.back() = reached.path;
+  OrErrno<struct statx> thing = status_of(reached.own_steps.back());
+  if (reached.type == 0 && thing) return std::nullopt;
+  while (thing && follows && S_ISLNK(thing->stx_mode)) {
+    if (!follow_link(reached)) return std::nullopt;
+    thing = status_of(reached.path);
+  }
+  if (!thing && thing.error() != ENOENT) return std::nullopt;
+  if (thing && ((thing->stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 || device_of(*thing) != reached.device))
+    return std::nullopt;
+  reached.status = thing;
+  reached.type = thing ? thing->stx_mode & std::uint32_t{S_IFMT} : 0;
+  reached.inode = thing ? thing->stx_ino : 0;
+  reached.size = thing ? thing->stx_size : 0;
   return reached;
+}
+
+// Gives what a walk to "NAME/." does, if the name is a plain folder's or is missing.
+std::optional<Reached> enter(const Reached& above, std::string_view name) {
+  std::optional<Reached> folder = step(above, name, /*follows=*/true);
+  if (!folder || (folder->type != 0 && folder->type != S_IFDIR) || mounts::is_kernels(folder->path))
+    return std::nullopt;
+  folder->own_way.append("/.");
+  folder->has_more_names = folder->type == 0;
+  return folder;
+}
+
+std::optional<Reached> walk_to_folder(SharedPaths& shared, Route route, std::size_t length) {
+  route.path.replace(length, std::string::npos, ".");
+  route.aim = Route::Aim::open;
+  OrErrno<Reached> folder = walk_at_once(shared, route);
+  return folder && is_plain(*folder) ? std::optional(std::move(*folder)) : std::nullopt;
 }
 
 }  // namespace
@@ -51,35 +93,52 @@ std::optional<Reached> step(Reached reached, std::string_view name, bool follows
 OrErrno<Reached> WalkMemo::walk(SharedPaths& shared, const Route& route) {
   const std::size_t length = route.path.rfind('/') + 1;
   const std::string_view name = std::string_view(route.path).substr(length);
-  const bool is_simple = !name.empty() && name != "." && name != ".." && route.aim <= Route::Aim::open &&
-                         !route.is_folder_root && !shared.has_other_views;
-  const Reached* folder = is_simple ? folder_of(shared, route, length) : nullptr;
+  if (!is_name(name) || length > longest_folder || route.aim > Route::Aim::open || route.is_folder_root ||
+      shared.has_other_views)
+    return walk_at_once(shared, route);
+  forget_if_stale(shared);
+  const std::optional<Start> start = start_of(route);
+  const Reached* folder = start ? folder_of(shared, route, *start, length) : nullptr;
   std::optional<Reached> reached = folder != nullptr ? step(*folder, name, route.follows_last) : std::nullopt;
   if (!reached || shared.tmpdir().is_awaited_by(reached->path)) return walk_at_once(shared, route);
   return std::move(*reached);
 }
 
-const Reached* WalkMemo::folder_of(SharedPaths& shared, const Route& route, std::size_t length) {
+void WalkMemo::forget_if_stale(const SharedPaths& shared) {
   const Instant now = std::chrono::steady_clock::now();
   const std::pair present(shared.epoch(), shared.changes_of_shape.load());
-  if (std::exchange(made_in_, present) != present || now >= good_until_) {
-    folders_.clear();
-    good_until_ = now + memos_life;
-  }
-  Key key{0, route.thread, route.path.substr(0, length)};
-  if (!route.path.starts_with('/')) {
-    const auto start = glance(AT_FDCWD, in_proc(route.thread, route.link_to_folder()).c_str());
-    if (!start) return nullptr;
-    std::get<0>(key) = start->stx_mnt_id;
-    std::get<1>(key) = start->stx_ino;
-  }
-  const auto [known, is_new] = folders_.try_emplace(std::move(key));
-  if (is_new) {
-    Route to_folder = route;
-    to_folder.path.replace(length, std::string::npos, ".");
-    to_folder.aim = Route::Aim::open;
-    if (auto folder = walk_at_once(shared, to_folder); folder && is_plain(*folder))
-      known->second = std::move(*folder);
+  if (std::exchange(made_in_, present) == present && now < good_until_) return;
+  folders_.clear();
+  roots_.clear();
+  good_until_ = now + memos_life;
+}
+
+std::optional<WalkMemo::Start> WalkMemo::start_of(const Route& route) {
+  const auto behind = [&](std::string_view link) -> std::optional<Start> {
+    const auto folder = glance(AT_FDCWD, in_proc(route.thread, link).c_str());
+    if (!folder) return std::nullopt;
+    return Start(folder->stx_mnt_id, folder->stx_ino);
+  };
+  if (!route.path.starts_with('/')) return behind(route.link_to_folder());
+  std::optional<Start>& root = roots_[route.thread];
+  if (!root) root = behind("root");
+  return root;
+}
+
+const Reached* WalkMemo::folder_of(SharedPaths& shared, const Route& route, Start start, std::size_t length) {
+  std::pair key(start, route.path.substr(0, length));
+  auto known = folders_.find(key);
+  if (known == folders_.end()) {
+    const std::string_view way = std::string_view(key.second).substr(0, length - 1);
+    const std::size_t name_at = way.rfind('/') + 1;
+    std::optional<Reached> folder;
+    if (is_name(way.substr(name_at))) {
+      const Reached* above = folder_of(shared, route, start, name_at);
+      if (above == nullptr) return nullptr;
+      folder = enter(*above, way.substr(name_at));
+    }
+    if (!folder) folder = walk_to_folder(shared, route, length);
+    known = folders_.emplace(std::move(key), std::move(folder)).first;
   }
   return known->second ? &*known->second : nullptr;
 }

@@ -6,7 +6,7 @@
 
 #include <optional>
 #include <string>
-#include <tuple>
+#include <utility>
 
 #include "files/shared_paths.h"
 #include "files/walk.h"
@@ -18,14 +18,16 @@ class WalkMemo {
   OrErrno<Reached> walk(SharedPaths& shared, const Route& route);
 
  private:
-  // A relative path's start, by its mount and inode, or else the thread. Then the path up to its last name.
-  using Key = std::tuple<std::uint64_t, std::uint64_t, std::string>;
+  using Start = std::pair<std::uint64_t, std::uint64_t>;  // The mount and inode at which a path begins.
 
-  const Reached* folder_of(SharedPaths& shared, const Route& route, std::size_t length);
+  void forget_if_stale(const SharedPaths& shared);
+  std::optional<Start> start_of(const Route& route);
+  const Reached* folder_of(SharedPaths& shared, const Route& route, Start start, std::size_t length);
 
-  absl::flat_hash_map<Key, std::optional<Reached>>
-      folders_;                                // Empty for those that must be walked each time.
-  std::pair<Epoch, std::uint64_t> made_in_{};  // With the count of changes of shape.
+  // By the path up to a slash. A folder may be missing, and is empty if it must be walked each time.
+  absl::flat_hash_map<std::pair<Start, std::string>, std::optional<Reached>> folders_;
+  absl::flat_hash_map<pid_t, std::optional<Start>> roots_;  // By thread.
+  std::pair<Epoch, std::uint64_t> made_in_{};               // With the count of changes of shape.
   Instant good_until_;
 };
 
