@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "files/marking.h"
+#include "likeness/inventory.h"
 #include "native/process/services.h"
 
 namespace vproc::native {
@@ -12,6 +13,8 @@ namespace {
 
 constexpr Duration verdicts_life = 5s, expiry_period = 1s;
 constexpr std::uint32_t first_reach = 32, reach_for_a_use = 8;
+// A large program's libraries lie scattered among their folder's other lines, so it uses few of each answer.
+constexpr std::size_t many_marks = 768;
 
 likeness::FileUse as_use(const bridge::Compare& execution) {
   return {execution.path + '\0' + execution.directory + '\0' + execution.logical_directory,
@@ -75,7 +78,8 @@ void FileComparisons::fetch_marks(bridge::Key process, const likeness::Item& ite
   if (fetchers_.contains(process)) return;
   Verdicts& verdicts = *verdicts_for_.at(process);
   const bool is_for_tags = &verdicts.marks_for(item.key()) == &verdicts.marks_for_tags;
-  const std::uint32_t reach = std::bit_floor(reach_for_a_use * std::exchange(verdicts.marks_used, 0));
+  std::uint32_t reach = std::bit_floor(reach_for_a_use * std::exchange(verdicts.marks_used, 0));
+  if (verdicts.marks_for(item.key()).size() >= many_marks) reach = likeness::Inventory::most_reach;
   fetchers_[process] = {&verdicts, {item, reach, is_for_tags}};
   services_.daemon.tell(bridge::WantMarks{process, {item, first_reach, is_for_tags}});
 }
