@@ -5,6 +5,7 @@
 1. On 10 hosts: does it help to delay TCP's acknowledgements, and where does a launch of real programs wait?
 2. On 40 hosts: are Ctrl-C and the launch twice as fast as at 2262ee74, and how far are they from the bare network?
 3. On 40 hosts, since the grid begins at 257 machines and the first node's load grows with them: where does a [planned launch](placement.md) wait, and does it help to hold packets back so that they share writes?
+4. On 40 hosts, for the release: what are 0.3.0's figures beside 2262ee74's and Erlang's, and what would those hosts need for the real programs with no vproc?
 
 ## On 10 hosts
 
