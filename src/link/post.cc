@@ -7,6 +7,9 @@ namespace {
 
 // A Ctrl-C takes longer there, and its housekeeping is several times as many packets.
 constexpr Duration lazy_delay_of_large_farm = 150ms;
+// Lazy messages for this many peers begin a burst, such as the answers to a shot's exits. An older message's
+// timer must not send all of that while the user is still waiting.
+constexpr std::size_t start_of_burst = 8;
 
 }  // namespace
 
@@ -26,9 +29,12 @@ std::string& Post::outbox(NodeId to, Urgency urgency) {
   if (urgency == Urgency::prompt) {
     mark_due(to, box);
   } else if (box.batch.empty()) {
-    waiting_.push_back(to);
     const bool is_large = roster_.view().members.size() > Machines::most_in_mesh;
-    lazy_timer_.set_within(is_large ? lazy_delay_of_large_farm : lazy_delay);
+    const Duration delay = is_large ? lazy_delay_of_large_farm : lazy_delay;
+    if (is_large && waiting_.size() == start_of_burst && lazy_timer_.remaining() < delay - lazy_delay)
+      hurry();
+    waiting_.push_back(to);
+    lazy_timer_.set_within(delay);
   }
   return box.batch;
 }
