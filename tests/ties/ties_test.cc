@@ -45,7 +45,10 @@ TEST(Ties, EndWhenAStrangerRemovesTheThing) {
 struct SlowKeeper final : TieKeeper {
   void note(Vproc&, TieNews) override { ++notes; }
   void seek(Vproc&, const Sought&, OnSought done) override { done({}); }
-  bool may_keep(const Vproc&) const override { return last_word == nullptr; }
+  bool may_keep(const Vproc&) const override {
+    ++questions;
+    return last_word == nullptr;
+  }
   void watch() override {}
   void check(Vproc&, OnChecked done) override { done({}); }
   void release(Vproc&, OnChecked done) override { last_word = std::move(done); }
@@ -54,7 +57,20 @@ struct SlowKeeper final : TieKeeper {
 
   OnChecked last_word;
   int notes = 0;
+  mutable int questions = 0;
 };
+
+TEST(Ties, AreNotSoughtForEachChildOfALargeFamily) {
+  SlowKeeper keeper;
+  keeper.last_word = [](const std::string&) {};
+  ShellCluster farm({.nodes = 3, .balancing = false});
+  farm.start("echo set; sleep 1; i=0; while [ $((i += 1)) -le 1000 ]; do sleep 1 & done; wait");
+  ASSERT_TRUE(await_output(farm, "set\n"));
+  farm.cluster().on(NodeId{1}, [&](Node& node) { node.kernel().hooks().ties = &keeper; });
+  expect_clean_end(farm);
+  EXPECT_GT(keeper.questions, 0);
+  EXPECT_LT(keeper.questions, 100);
+}
 
 TEST(Ties, AClientThatComesBackWhileTheyAreReleasedPutsTheMoveOff) {
   SlowKeeper keeper;

@@ -5,6 +5,27 @@
 #include "vproc/routing/relays.h"
 
 namespace vproc {
+namespace {
+
+// For one pass over newborns. Only what its job has on this machine can keep a child that has no ties, and
+// the keeper makes system calls to learn that. So one "no" serves for all such children of the job.
+class TieCheck {
+ public:
+  explicit TieCheck(const TieKeeper* keeper) : keeper_(keeper) {}
+
+  bool may_keep(const Resident& child) {
+    if (keeper_ == nullptr || (child.pv.job == free_job_ && !child.has_ties())) return false;
+    if (keeper_->may_keep(child)) return true;
+    free_job_ = child.pv.job;
+    return false;
+  }
+
+ private:
+  const TieKeeper* keeper_;
+  std::optional<JobId> free_job_;
+};
+
+}  // namespace
 
 Newborns::Newborns(const Roster& roster, Timers& timers, const KernelHooks& hooks, const Tracker& tracker,
                    Claims& claims, const Presences& presences, Scheduler& scheduler,
@@ -65,6 +86,7 @@ void Newborns::send() {
   has_news_ = false;
   absl::btree_map<NodeId, Batch> batches;
   NodeSet awaited;
+  TieCheck ties(hooks_.ties);
   // A turn must stay short, or on a starved machine our heartbeats would wait for it.
   std::vector<Newborn> unsent;
   auto next = waiting_.begin();
@@ -83,7 +105,7 @@ void Newborns::send() {
       retry_.set_within(landing_poll);
       unsent.push_back(newborn);
     } else if (launches_.is_awaited_by(newborn.birth.parent) || waits_at_gate(*child, newborn) ||
-               awaits_debt(*child) || awaits_release(*child, newborn)) {
+               awaits_debt(*child) || (ties.may_keep(*child) && awaits_release(*child, newborn))) {
       unsent.push_back(newborn);
     } else if (const NodeId to = choose_node(*child, newborn);
                unconfirmed.none() && !newborn.is_gated() && can_leave(*child, to)) {
@@ -114,7 +136,6 @@ bool Newborns::waits_at_gate(const Resident& child, Newborn& newborn) {
 }
 
 bool Newborns::awaits_release(Resident& child, Newborn& newborn) {
-  if (hooks_.ties == nullptr || !hooks_.ties->may_keep(child)) return false;
   if (newborn.is_tied == nullptr) {
     newborn.is_tied = std::make_shared<std::optional<bool>>();
     hooks_.ties->release(child, [this, is_tied = newborn.is_tied](const std::string& reason) {
