@@ -20,6 +20,12 @@ Scope as_named_by(const Vproc& self, Scope target) {
   return {Scope::Kind::process, target.id};
 }
 
+// News of a child is its parent's alone, so a fork that passes it escapes nothing.
+SignalMask signals_that_stop_fork(const Vproc& self) {
+  const std::optional<NextSignal> next = Kernel::next_signal(self);
+  return next && next->info.child ? next->others : self.pending();
+}
+
 }  // namespace
 
 void StandIn::act(bridge::Executed executed) {
@@ -83,7 +89,7 @@ bridge::Fork::Answer StandIn::act(const bridge::Fork& fork) {
       self_->fork(std::move(made),
                   {.as_sibling = fork.as_sibling,
                    .exit_signal = fork.as_sibling ? std::uint8_t{SIGCHLD} : fork.exit_signal},
-                  (self_->pending() & ~fork.deferred) == 0);
+                  (signals_that_stop_fork(*self_) & ~fork.deferred) == 0);
   if (!forked) return {forked.error()};
   child.join(agent_, fork.child);
   child.send_state();
