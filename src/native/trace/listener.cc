@@ -158,14 +158,18 @@ void Listeners::listen(const std::shared_ptr<Listener>& listener) {
   listener->watched->async_wait(listener->watched->wait_read, lifetime_.guard(on_readable));
 }
 
+// A question counts against a loan as it would during one, until an offer makes up for that.
 void Listeners::hear(const std::shared_ptr<Listener>& listener) {
+  listener->offers = std::max(listener->offers, 0) - cost_of_passing_on;
   if (const auto heard = receive(*listener))
     on_question_(static_cast<pid_t>(heard->pid), {listener, heard->id, registers_in(*heard)});
 }
 
 void Listeners::offer_to_lend(const Question& question, const Filter& filter) {
   const std::shared_ptr<Listener>& listener = question.listener;
-  if (listener->loan || ++listener->offers < offers_before_loan) return;
+  if (listener->loan) return;
+  listener->offers += cost_of_passing_on + 1;
+  if (listener->offers < offers_before_loan) return;
   listener->offers = 0;
   if (mail_.use_count() > most_borrowers) return;
   const auto loan = std::make_shared<Loan>();
