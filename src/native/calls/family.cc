@@ -249,7 +249,9 @@ Task clone(Syscall& call) {
                               (flags & CLONE_CHILD_SETTID) != 0 ? asked->child_tid : 0};
     id = is_thread ? adopt_thread(call, birth) : adopt_child(call, *asked, birth, watched, child);
   }
-  if (id > 0 && (flags & CLONE_PARENT_SETTID) != 0)
+  // The kernel has stored a real ID itself, and our store would wait for another thread to make it.
+  const bool is_real_id = id == call.tracee.last_stop().child && !call.process.traits.is_in_pid_namespace;
+  if (id > 0 && !is_real_id && (flags & CLONE_PARENT_SETTID) != 0)
     call.tracee.store(asked->parent_tid, static_cast<pid_t>(id));
   co_await call.run();  // After vfork, until the child has executed a program.
   call.answer(id);
