@@ -35,6 +35,10 @@ def until_there_is(name):
     return f"until [ -e {name} ]; do sleep 0.05; done"
 
 
+def is_sanitized():
+    return b"__asan_init" in Path(VP).read_bytes()
+
+
 def eventually(probe, what, patience=PATIENCE):
     """The first true value that `probe` gives."""
     deadline = time.monotonic() + patience

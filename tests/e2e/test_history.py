@@ -5,7 +5,7 @@ import os
 import sys
 from pathlib import Path
 
-from harness import VP, ClusterTest, eventually
+from harness import VP, ClusterTest, eventually, is_sanitized
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
 import vproc  # noqa: E402
@@ -36,8 +36,10 @@ class History(ClusterTest):
         self.assertEqual([(f.name, f.attempt, f.state, f.status, f.cores, f.memory) for f in frames],
                          [('a "b"', 1, "failed", 1, 2, 300 * MIB), ('a "b"', 2, "done", 0, 2, 300 * MIB)])
         self.assertEqual(Path(frames[0].log).read_text(), "out 1\nerr 1\nout 2\nerr 2\n")
+        # Linux counts what a process had before its exec, and under the sanitizers the helper that forks it has 250 MiB.
+        most_memory = (400 if is_sanitized() else 100) * MIB
         for frame in frames:
-            self.assertTrue(60 * MIB < frame.peak_memory < 100 * MIB and 0.29 < frame.cpu_seconds < 0.59, frame)
+            self.assertTrue(60 * MIB < frame.peak_memory < most_memory and 0.29 < frame.cpu_seconds < 0.59, frame)
             self.assertTrue(frame.queued <= frame.started < frame.ended and frame.seconds > 0.29, frame)
         use, = (use for use in self.client.usage(since="1h", by="job") if use.job == job)
         self.assertEqual((use.name, use.attempts, use.failed), ("sh010", 2, 1))

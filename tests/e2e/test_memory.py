@@ -4,13 +4,13 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import VP, ClusterTest
+from harness import ClusterTest, is_sanitized
 
 JOBS = 1000  # As many as are kept.
 COMMAND = ": " + "x" * 400
 
 
-@unittest.skipIf(b"__asan_init" in Path(VP).read_bytes(), "the sanitizer keeps freed memory")
+@unittest.skipIf(is_sanitized(), "the sanitizer keeps freed memory")
 class MemoryTest(ClusterTest):
     nodes = 5
 
