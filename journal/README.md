@@ -101,6 +101,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Scripts that are not the main job](other-shapes.md)
 - [A grid, so that a job meets no cold connection](grid.md)
 - [Fewer crossings and packets among 1,000 machines](fewer-packets.md)
+- [Costs that only a farm pays](costs-of-a-farm.md)
 - [One connection for each pair of machines](gateways.md)
 - [The commit of a job's status, in four crossings](shorter-commit.md)
 - [The flight recorder](flight-recorder.md)

@@ -30,3 +30,9 @@ One Ctrl-C in 34 decides the 99th percentile, and 300 packets are 6 to 10 ms of 
 | A deadline for each peer | Reasoned only. It wakes every node more often |
 | Put the timer off when a burst begins | No. An answer could then wait 300 ms, which is when its asker looks for another way |
 | **Once eight peers wait on a timer that is over 40 ms old, send theirs and begin afresh** | Kept, on over 256 nodes. Nothing waits longer than before |
+
+## A question from each program
+
+A real program's first `open` needs its model's [marks](marks.md). Each program that started before the answer came asked for itself, and all of a shot's ask one node.
+Now those that want the same item share the question that is under way. With 425 programs on 14 nodes, the model's questions fell from 307 to 19, and its bytes by half.
+At the main job's size that is about 800 questions for 13,000. The packets did not fall here, since questions made in one turn already shared one.

@@ -41,6 +41,14 @@ void MarkExchange::fetch(const Vproc& process, const MarksWanted& wanted, Done d
   const NodeId source = comparer_.source_of_marks(process, wanted.is_for_tags);
   if (roster_.is_suspect(source))
     return done({{wanted.item.key(), comparer_.known().mark_of(job.id, wanted.item.key())}});
+  // Programs that start together want the same, and one model must answer all of a shot's machines.
+  for (auto& [id, earlier] : fetches_) {
+    if (earlier.job != job.id || earlier.item != wanted.item.key() || !earlier.is_from_model ||
+        earlier.source != roster_.incarnation_of(source))
+      continue;
+    earlier.sharers.push_back(std::move(done));
+    return;
+  }
   Ask ask{++last_id_, job, wanted};
   for (const auto& [mount, holder] : mounts_.lacked()) ask.lacked.push_back(mount);
   fetches_[ask.id] = {.job = job.id,
@@ -48,16 +56,20 @@ void MarkExchange::fetch(const Vproc& process, const MarksWanted& wanted, Done d
                       .ancestors = comparer_.node_of_ancestors(process),
                       .is_from_model = roster_.find(source)->machine == job.home,
                       .item = wanted.item.key(),
-                      .done = std::move(done)};
+                      .sharers = {std::move(done)}};
   post_.send(roster_.incarnation_of(source), ask);
   review_timer_.set_within(review_period);
+}
+
+void MarkExchange::Fetch::finish(const Marks& marks) const {
+  for (const Done& done : sharers) done(marks);
 }
 
 void MarkExchange::on(Incarnation from, const Told& told) {
   const auto found = fetches_.find(told.id);
   if (found == fetches_.end() || found->second.source != from) return;
   const Fetch fetch = std::move(fetches_.extract(found).mapped());
-  fetch.done(told.marks);
+  fetch.finish(told.marks);
   if (fetch.is_from_model)
     comparer_.remember(fetch.job, told.marks, fetch.ancestors != from.node ? fetch.ancestors : no_node);
 }
@@ -127,7 +139,7 @@ void MarkExchange::review() {
     return true;
   });
   for (const Fetch& fetch : unanswered)
-    fetch.done({{fetch.item, comparer_.known().mark_of(fetch.job, fetch.item)}});
+    fetch.finish({{fetch.item, comparer_.known().mark_of(fetch.job, fetch.item)}});
   for (const auto& [job, queue] : queues_) serve(job);
   std::erase_if(queues_, [this](const auto& entry) {
     return entry.second.asks.empty() && entry.second.last_asked_at + marks_life <= timers_.now();

@@ -37,7 +37,9 @@ class MarkExchange {
     NodeId ancestors = no_node;
     bool is_from_model = false;
     ItemKey item{};
-    Done done;
+    std::vector<Done> sharers;
+
+    void finish(const Marks& marks) const;
   };
   // One stocktaking is under way at a time, so that a shot's machines share it.
   struct Queue {
