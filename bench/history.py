@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Times the history: grants a second, `vp frames` for one job, and `vp usage` for 14 such jobs, after a restart.
 
-usage: history.py VP [FRAMES] [--grants-only]
+usage: history.py VP [FRAMES] [--grants-only | --sealed]
 
 One job is really run. The other 13 are copies of its files under other IDs.
+With --sealed, which needs root, all are run and their files are given to nobody, so that readers check the seals.
 """
 import json
 import os
@@ -26,11 +27,16 @@ def timed(*command: str) -> tuple[float, str]:
 
 
 def time_questions(vp: str, history: Path, job: int, frames: int) -> None:
-    while not list(history.glob(f"{job}/*.end")):
+    real_jobs = JOBS if "--sealed" in sys.argv else 1
+    for _ in range(1, real_jobs):
+        timed(vp, "run", "-c", SHOT.replace("$1", str(frames)))
+    while len(list(history.glob("*/*.end"))) < real_jobs:
         time.sleep(0.2)
-    for copy in range(1, JOBS):
+    for copy in range(real_jobs, JOBS):
         shutil.copytree(history / str(job), history / str(job + copy))
     timed(vp, "cluster", "down", "--keep")
+    if "--sealed" in sys.argv:
+        timed("chown", "-R", "nobody", str(history))
     timed(vp, "cluster", "up")
     seconds, output = timed(vp, "frames", str(job), "--json")
     assert len({row["command"] for row in json.loads(output) if row["status"] == 0}) == frames
@@ -41,7 +47,7 @@ def time_questions(vp: str, history: Path, job: int, frames: int) -> None:
 
 
 def main() -> None:
-    words = [word for word in sys.argv[1:] if word != "--grants-only"]
+    words = [word for word in sys.argv[1:] if word not in ("--grants-only", "--sealed")]
     if not 1 <= len(words) <= 2:
         sys.exit(__doc__)
     vp, frames = os.path.abspath(words[0]), int(words[1]) if words[1:] else 100_000
