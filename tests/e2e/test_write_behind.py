@@ -43,17 +43,19 @@ class WriteBehind(ClusterTest):
 
     def test_a_line_that_sigkill_passed_still_comes_and_the_job_may_succeed(self):
         client = self.start("run", "--place", "here", "-c", """
-            { migrate 2; echo $VPID; until [ -e ready ]; do sleep 0.05; done; echo last; exec sleep 99; } & wait""", node=1)
+            { migrate 2; echo $VPID; until [ -e ready ]; do sleep 0.05; done; echo last; exec sleep 99; } & wait
+            echo end""", node=1)  # So the job lasts until its client answers again.
         child = int(client.line())
         client.process.send_signal(signal.SIGSTOP)
         try:
             (self.cluster.files / "ready").touch()
             eventually(lambda: self.cluster.ask("ps", "--pid", child)[0]["command"] == "sleep 99", "the last line")
+            eventually(lambda: "not answering" in str(self.cluster.ask("jobs")), "the client's silence to be noticed")
             self.cluster.must("kill", "-s", "KILL", child)
             eventually(lambda: not self.cluster.ask("ps", "--pid", child), "the child's end")
         finally:
             client.process.send_signal(signal.SIGCONT)
-        self.assertEqual(client.finish(), (0, "last\n"))
+        self.assertEqual(client.finish(), (0, "last\nend\n"))
 
     def test_no_line_of_a_program_follows_the_report_of_its_stop(self):
         script = """set -m; { migrate 2; exec bash -c 'while :; do echo line; done'; } & p=$!
