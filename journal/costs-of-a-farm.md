@@ -36,3 +36,24 @@ One Ctrl-C in 34 decides the 99th percentile, and 300 packets are 6 to 10 ms of 
 A real program's first `open` needs its model's [marks](marks.md). Each program that started before the answer came asked for itself, and all of a shot's ask one node.
 Now those that want the same item share the question that is under way. With 425 programs on 14 nodes, the model's questions fell from 307 to 19, and its bytes by half.
 At the main job's size that is about 800 questions for 13,000. The packets did not fall here, since questions made in one turn already shared one.
+
+## Where the rest goes
+
+**Real programs.** This is one host's share: 425 programs on 14 nodes and 4 cores, with no agent or spawner running beforehand. Figures are ms of processor time for a launch, at f07d405f.
+
+| | The programs | Zygotes | Agents | Daemons | Spawners | All |
+|---|--:|--:|--:|--:|--:|--:|
+| As one machine | 262 | 75 | 294 | 148 | 107 | 886 |
+| As a farm | 264 | 83 | 518 | 205 | 117 | 1,187 |
+
+The first two columns are the roofline. An agent makes 400 system calls for each program, of which about 160 walk paths, and most of the others make its pump or list its descriptors. No function has 5% of its time.
+
+| Weighed, and not built | Why not |
+|---|---|
+| One question about a command's file, where `vsh` asks three | About 3% of that time, by the profile. It needs a new operation in four layers |
+| Keep an idle spawner for longer | 6%, but only on our rig. A machine with NFS keeps its spawner already |
+| Ask the model about a command while its file is being sought | It saves a round trip, but a machine could be passed over for a command that is never run |
+
+**The job's first node,** on 300 nodes, spent 93 ms on a launch of shell workers, and half of that in sockets and TLS. In a Ctrl-C it spent 15 ms, and no part of that stands out.
+In the simulator the longest Ctrl-Cs have two more crossings than the usual 13, which is what a moved first process costs.
+To store the status while the last line travels would save two, but `vp wait` could then show a status whose output had been lost.
