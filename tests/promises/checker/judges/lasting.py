@@ -102,8 +102,11 @@ def only_the_same_scene_is_resumed(story, findings):
     """Any doubt means beginning afresh, so that is right beside a fault."""
     for job in story.of_script("checkpoints"):
         is_calm, seen = not story.faults_in(job.start, job.end), set()
-        for name, _, attempt, resume, scene in (words for words in job.data if words[1] == "attempt"):
+        for name, _, attempt, resume, *read in (words for words in job.data if words[1] == "attempt"):
+            scene = " ".join(read) or "empty"
             evidence = f"{job}: attempt {attempt} of '{name}' had VP_RESUME={resume}, and the {scene} scene" + ending_of(story, job)
+            if not read:  # As on Linux, if an earlier attempt was killed while it saved the scene.
+                findings.expect(186, name.endswith("saved") and (name in seen or attempt != "1"), evidence)
             if scene != "old" or attempt == "1" and name not in seen:
                 findings.expect(186, resume == "0", evidence)
             elif name == "overruns" and is_calm:
