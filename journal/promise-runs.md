@@ -570,3 +570,33 @@ Nothing judges `vp limit --memory`, a need whose streams keep it from being evic
 - *The reader* (P106, `readers-11628`). A partition took ten nodes of fourteen, and `vp run` said that a reader was killed for lost input. That is the stated limit. The judge wants a report from the reader's parent, which was lost too.
 - *Two successes* (P182, `steered-11728`). A frame finished just as that partition cut its node off. The history has it as `done` and `exact`, but its `need` was told of a node failure, and ran it again.
   So `vp frames` lists two successful attempts of one frame. Both did run to their end.
+
+## For version 0.3.0
+
+These were run by someone who wrote none of the product's changes. Every run had `--workers 400 --seconds 40`. The first two seeds had four cores, which the check's 79 clients kept full.
+
+| Seed | Build | Rig | Faults | Jobs | Result |
+|---|---|---|---|---|---|
+| 1410101 | f07d405f | Machines, 10x1 | 91 | 6,249 | **P2, P10, P13, P18, P77, P86, P113, P176 and P177 broke.** It is **also void:** no lopsided cut was judged |
+| 1410101 | f07d405f | One machine, 10 nodes | 51 | 3,100 | It is valid. **P99** broke |
+| 1410102 | About 1b7ce40c, at -O1 | Machines, 7x2, partly beside other trials | 132 | 8,273 | A judge crashed. Judged again, **P13, P15, P18, P31, P63, P84, P90, P113 and P182 broke.** It is **also void:** two judges saw nothing |
+
+None lost confirmed data.
+
+| Breach | Cause | What was done |
+|---|---|---|
+| P10 | A retry's notice named the parent's healthy node, if the attempt was lost just after its move | Staged and mended |
+| P2, P77, P86 | A node's machine aborted a connection while the client's link was down, and the job was hung up | Staged and mended |
+| P99 | `vp attach` repeated a line if the old client's node was suspect | Staged and mended |
+| P113, in both seeds | A write succeeded after `wait` had returned the pipe's last reader | Mended after both runs |
+| P176 | A frame that had never run took a parked frame's licence | Mended |
+| P177 | A drain with a deadline of 3 s took 6.7 s, waiting for its clients to reach other nodes | **Not mended** |
+| P13, P18 | Twelve jobs were late: nine logs, two readers and a torrent. A line cost 6 to 8 crossings, and each took 10 to 40 ms on full cores | Few nodes on a machine no longer run under `SCHED_BATCH`. Four of the logs came after that, so **on four cores it is not mended** |
+| P15, P31, P84, P90 | Signals took up to 3.8 s, a hang-up 7.3 s, and the explanation of a Ctrl-C 2.6 s. We take that for want of processors, and have not shown it | Nothing |
+| P182 | One job's frames summed to 13.75 s just after its end, and `vp usage` later gave 14.08 s. Counts and statuses agreed | **Not explained** |
+
+**What changed in the check.** Somebody else read each change, and no limit or workload was changed.
+- P106's judge wanted a killed reader's parent to report it. If overlapping failures took the parent too, `vp run`'s word now counts. Two plants hold the other side. That settles seed 1310106.
+- The check often starves as a lopsided cut heals. Such a cut is now judged up to that moment, where it used to be thrown away.
+- Fifteen `vp jobs` of 4 MB broke P18 and P63, while they were blocked on full pipes to the check. Listings now get larger pipes.
+- P186's judge crashed on the empty scene that an attempt leaves if it is killed while saving.

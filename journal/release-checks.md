@@ -20,3 +20,13 @@ Each worked, or gave an error. Three results are poor, and were left:
 - A bash script with no `#!` runs in `vsh`, where `{1..3}` is one word. The page now says which shell runs a script.
 
 The manual also had a sentence that was cut short, three values of `$WAIT_REASON` missing, and a claim that a job fails whenever its reader is killed for lost input.
+
+## Changed tests, read by a second person
+
+| Change | Verdict |
+|---|---|
+| `sim/plants/run` | Every plant must still be caught. **The control is shorter:** the sound simulator runs each search only as far as its catch, or for 100 seeds, where it ran 50,000 of each workload |
+| The placer's harness, `writer_test.cc`, `fleet.*`, `test_bulk.py` | As strict, or stricter |
+| The promise check's `trials.py`, `farm.py` and `nemesis.py` | They add faults and drop none. One new call feeds [an excuse that is declared](promise-runs.md#with-every-promise-of-lasting-work-judged) |
+| `progress_test.cc`, the case of a client that returns to a hung-up job, `test_write_behind.py`, `late_write.c` | As strict, or stricter |
+| `test_history.py` | Unchanged, but **under the sanitizers it no longer tests a frame's peak memory** |

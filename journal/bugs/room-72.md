@@ -48,3 +48,8 @@ A job can also end before the verdict, if the dead node's last statuses all arri
 `History.HasEachAttemptAsItsParentSawIt...` has lost its excuses.
 The busy test found one more fault. A node's news for the history was lazy, and missed its packet whenever the report of the counts had been posted first, so a death could part the two.
 On seven real nodes that were killed, paused and cut off under delay and loss, 14 jobs of 48 had differed from what `wait` gave. Now none of 48 does once the verdict has come, in 40,376 frames.
+
+**Tried by someone who did not write the mend.** Loops of short frames ran on seven real nodes, while one or two nodes at a time were killed, paused or cut off, often under delay or loss.
+Each frame's status from `wait` was compared with `vp frames`, `vp failures` and `vp jobs`. The parents were `vsh`, bash and Python, with retries, timeouts and late waits.
+Before the mend, 14 jobs of 48 still differed 4 s after their end, and one listed two successes of a frame. After it none of 64 did, with 12,543 frames and more kinds, such as frames that move.
+One job's count was short for a moment, and was marked as not exact. The script's own node was never struck in these runs.
