@@ -11,6 +11,7 @@ int main(void) {
   sigemptyset(&awaited), sigaddset(&awaited, SIGUSR2);
   CHECK(sigprocmask(SIG_BLOCK, &awaited, NULL) == 0 && signal(SIGUSR1, handle) != SIG_ERR);
   announce(getpid());
+  CHECK(kill(getpid(), 0) == 0);  // Unlike the write, this returns only once the client has answered.
   CHECK(close(creat("announced", 0600)) == 0);
   CHECK(sigwaitinfo(&awaited, NULL) == SIGUSR2 && close(creat("writing", 0600)) == 0);
   CHECK(write(STDOUT_FILENO, "first\n", 6) == 6);
