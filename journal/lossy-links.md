@@ -85,3 +85,6 @@ The three takeovers that are left come 2.0 to 2.7 s after the loss begins. The c
 Of 2,000 seeds that happened in 14 with 8 nodes, and in one each with 16 and 32. A lower threshold would let two lossy workers delay a real takeover, so we left it. The test's seeds are fixed.
 
 A lossy worker that was declared dead also came back with a clean record, and was given frames at once, in 3 seeds of 200. It now keeps its mark, and the coordinators keep it for it until its first heartbeat.
+
+**A seat that came back late.** In one fresh seed of about 60,000 (1999933108), the test of random faults saw a view 20.3 s after the network had healed. A marked node had rejoined after 6 s, and was given its seat 15 s later, as designed.
+The test allowed 30 s to rejoin and no view after 20, so it was older than that rule and contradicted it. It now accepts a view that seats such a node, by the store's own mark, and then demands its 10 s of rest again.

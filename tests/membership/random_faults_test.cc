@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "fleet.h"
+#include "membership/stored_charter.h"
 #include "support/seeds.h"
 
 namespace vproc::sim {
@@ -71,6 +72,35 @@ void move_stores_leader(Fleet& fleet) {
   };
 }
 
+// The members that lost a seat for losing packets, and have joined again since that view. Each is owed a seat
+// only once it has been watched for 15 s, however late it joined.
+std::vector<NodeId> on_probation(const Store::Entries& record, ViewNumber healed) {
+  const auto charter = membership::charter_in(record).value();
+  std::vector<NodeId> nodes;
+  for (const auto& [node, enrolment] : charter.nodes) {
+    if (!enrolment.alive || charter.is_coordinator(node)) continue;
+    if (enrolment.was_lossy && enrolment.member.since > healed) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+// No view may come for 10 s, but one that ends a probation. The 10 s then begin again.
+void expect_rest(Fleet& fleet, ViewNumber healed) {
+  const View settled = fleet.view();
+  Store::Entries record;
+  const auto store = fleet.store().connect(NodeId{1}, [](const auto& answer) { answer(); });
+  store->read(membership::record_key, [&](const auto& entries) { record = entries.value(); });
+  if (!fleet.run_until([&] { return !fleet.is_whole() || fleet.view().number != settled.number; }, 10s))
+    return;
+  fleet.run_for(10ms);
+  ASSERT_TRUE(fleet.is_whole());
+  ASSERT_EQ(fleet.view().number, settled.number + 1);
+  ASSERT_TRUE(fleet.view().members == settled.members);
+  const std::vector<NodeId> watched = on_probation(record, healed);
+  ASSERT_NE(std::ranges::find_first_of(watched, fleet.view().coordinators), watched.end());
+  expect_rest(fleet, healed);
+}
+
 void run(bool has_store_on_three, std::uint64_t seed, bool trace) {
   Fleet fleet({.nodes = static_cast<int>(1 + seed % 8),
                .per_machine = 2,
@@ -93,11 +123,10 @@ void run(bool has_store_on_three, std::uint64_t seed, bool trace) {
   fleet.run_for(storm + 20s);
   fleet.network().heal();
   fleet.network().set_weather({});
+  const ViewNumber healed = fleet.view().number;
   fleet.run_for(20s);
   ASSERT_TRUE(fleet.run_until([&] { return fleet.is_whole(); }, 10s));
-  const ViewNumber settled = fleet.view().number;
-  EXPECT_FALSE(fleet.run_until([&] { return !fleet.is_whole(); }, 10s));
-  EXPECT_EQ(fleet.view().number, settled);
+  expect_rest(fleet, healed);
 }
 
 TEST(Membership, NoLeaseOutlastsItsVerdictAndTheClusterHealsAfterRandomFaults) {
