@@ -69,6 +69,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [How a real program reaches a stream on another node](native-streams.md)
 - [What a trapped read costs](native-traps.md)
 - [What it costs to start, fork and stop real programs on a farm](starts-and-stops.md)
+- [Work that forks and threads did for nothing](wasted-forks.md)
 - [Leaving a shell's pipe to the kernel](native-pipes.md)
 - [Real programs that read and write a great deal](native-bulk.md)
 - [Busy streams between nodes, with no trap](conduits.md)

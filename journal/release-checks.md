@@ -30,3 +30,21 @@ The manual also had a sentence that was cut short, three values of `$WAIT_REASON
 | The promise check's `trials.py`, `farm.py` and `nemesis.py` | They add faults and drop none. One new call feeds [an excuse that is declared](promise-runs.md#with-every-promise-of-lasting-work-judged) |
 | `progress_test.cc`, the case of a client that returns to a hung-up job, `test_write_behind.py`, `late_write.c` | As strict, or stricter |
 | `test_history.py` | Unchanged, but **under the sanitizers it no longer tests a frame's peak memory** |
+
+## Under the sanitizers
+
+The preset `sanitize`, on a busy machine. The options of `tools/with-sanitizer-reports` were linked in, so that a process with an empty environment would report too.
+
+| Run | Source | Reports | Result |
+|---|---|---|---|
+| The 59 files of real clusters and real programs, three at once on four cores | f07d405f | None | 56 passed. **`e2e_history`, `e2e_write_behind` and `native_moves` each had a failure** |
+| The three cases of parking, and eight rows of `bench/tax`, for the screening thread and the pumps | b3a40e31 | None | All passed |
+
+| Failure | Cause | Mend |
+|---|---|---|
+| A frame's peak memory was 243 MiB | Linux counts what a process had before its exec, and the sanitized helper has 250 MiB against 5 | The bound allows for that, so this build does not test the peak |
+| A job whose line SIGKILL had passed gave 1 | The test was wrong. A kill within 250 ms of the line passed nothing. After a later one the job ended while its client was stopped, which is to fail. A delay of 0.7 s shows it in any build | It waits until the client's silence is noticed, and the job outlasts the stop |
+| SIGTERM did not end a writer whose client was stopped | The test was wrong. It could stop the client between its printing of the first line and its answer, and an exit then waits. We forced that: 12 of 12 waited | The program first waits for that answer: none of 12 |
+
+Two more things are out of the sanitizers' reach. `e2e_memory` is skipped, since they keep freed memory.
+And they keep state for each thread, so the sanitized zygote shares no memory with its children, and has no threads that load filters.
