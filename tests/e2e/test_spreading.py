@@ -67,6 +67,22 @@ class Shots(SpreadingTest):
         self.assertSpreads(PYTHON, "-c", "import concurrent.futures as f, subprocess as s\n"
                            "list(f.ThreadPoolExecutor(8).map(lambda _: s.run('./frame', input=b'scene'), range(8)))")
 
+    def test_a_frame_whose_parent_feeds_it_at_once_is_no_stage_of_a_pipeline(self):
+        script = self.write("feed.py", """import concurrent.futures as f, subprocess as s, sys
+def start(_):
+    frame = s.Popen(["sleep", "99"], stdin=s.PIPE)
+    frame.stdin.write(b"scene")
+    frame.stdin.close()
+    return frame
+frames = list(f.ThreadPoolExecutor(16).map(start, range(256)))
+s.run([sys.argv[1], "ps", "--json"], check=True)
+for frame in frames:
+    frame.kill()
+    frame.wait()""")
+        done = self.rig.vp("run", PYTHON, script, "vp")
+        self.assertRan(done, 0)
+        self.assertEqual(done.stdout.count("beside the stage that feeds it"), 0)
+
     def test_xargs(self):
         self.assertSpreads("bash", "-c", "seq 8 | xargs -P 8 -n 1 ./frame")
 

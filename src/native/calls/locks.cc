@@ -216,6 +216,8 @@ Task exec(Syscall& call) {
   if (call.process.lineage.missing_program.empty()) co_await hand_on_bare_script(call);
   if (call.is_answered()) co_return;
   note_execve(call);
+  // After the exec, a parent that feeds it may have closed its end already.
+  if (call.process.lineage.is_forked) call.process.seats.look_at_input();
   const RobustList held(call.tracee, call.thread.id);
   call.thread.may_be_executing = true;
   if (held.is_empty() && call.rewritten.arg(0) == call.arg(0)) co_return;

@@ -596,7 +596,6 @@ void Process::on_executed() {
 
   const Lineage before = std::exchange(lineage, {});
   calls::settle_interrupts(*this, before);
-  if (before.is_forked) seats.look_at_input();
   const NodeId seat = accounts.has_set_timer || has_own_terminal() ? self_->node() : seats.own();
   const bool may_differ = services_->places && !traits.is_in_pid_namespace &&
                           (!services_->is_on_jobs_model || seat != self_->node());
