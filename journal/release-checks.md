@@ -48,3 +48,19 @@ The preset `sanitize`, on a busy machine. The options of `tools/with-sanitizer-r
 
 Two more things are out of the sanitizers' reach. `e2e_memory` is skipped, since they keep freed memory.
 And they keep state for each thread, so the sanitized zygote shares no memory with its children, and has no threads that load filters.
+
+## The fault campaigns
+
+Each shared its machine with compilers or other tests.
+
+| Campaign | Build | Seed | Result |
+|---|---|---|---|
+| `faults-farm FARM=largest` | 88c6e0a6 | 296188819 | **Failed,** and was stopped unjudged: [the nodes swamped etcd](overload.md#four-thousand-nodes-swamp-etcd) |
+| The same, for 180 s | 2a7ddef5 | 700606376 | **Failed,** and was stopped unjudged: the farm stayed overloaded. It has not been run since clients' searches were slowed |
+| `faults-work` | dfb30f1c | 773928638 | All 22 checks held, through 45 faults |
+| `faults-rig` | dfb30f1c | 1055015946 | All 24 checks that had cases held, through 45 faults |
+
+## Fresh seeds for room
+
+`make test` gives three simulated tests of room new seeds, so a rare bug fails it by chance. One such failure was [room-708](bugs/room-708.md). Some thousands more seeds found the three of [room-709](bugs/room-709.md).
+After their mends, at dfb30f1c, 12,001 seeds of `EndingsUnderFaults`, 4,000 of `RoomUnderFaults` and 1,200 of `ParkingUnderFaults` passed.
