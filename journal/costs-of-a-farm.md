@@ -57,3 +57,26 @@ The first two columns are the roofline. An agent makes 400 system calls for each
 **The job's first node,** on 300 nodes, spent 93 ms on a launch of shell workers, and half of that in sockets and TLS. In a Ctrl-C it spent 15 ms, and no part of that stands out.
 In the simulator the longest Ctrl-Cs have two more crossings than the usual 13, which is what a moved first process costs.
 To store the status while the last line travels would save two, but `vp wait` could then show a status whose output had been lost.
+
+## The release on one machine
+
+b615c268 and 2262ee74 in turn, on a quiet machine of 32 cores, with 1,000 nodes and 100 trials. Every status was right. Times are in ms.
+
+| | Ctrl-C: median | 99th percentile | In mid-launch | Launch |
+|---|---|---|---|---|
+| 2262ee74 | 21.5, 23.0, 23.7 | 28.8, 28.5, 28.0 | 42, 43, 45 | 66, 74, 74 |
+| b615c268 | 18.8, 19.4, 20.3 | 22.8, 22.7, 25.8 | 28, 27, 30 | 64, 64, 65 |
+
+The other benchmarks ran once then, and some had run at f07d405f too.
+
+| | f07d405f | b615c268 |
+|---|---|---|
+| Launch of 10,000 real workers, and bash's | 928, 1,049 | **2,730**, 1,615 |
+| Ctrl-C to them, and bash's | 195, 330 | **773**, 588 |
+| Seconds that those runs waited for their host | 1 | **124** |
+| 10,000 `sleep`s, over bash's time: launch, Ctrl-C | 1.45, 0.84 | |
+| A pipe over TLS, over Linux's time | 10.4 | 9.9 |
+| A move of 2 GiB, over a copy's time | 1.7 | 2.3 |
+| A freeze's 99th percentile: idle, hosted hogs, outside hogs | 9.4, 40, 23 | 7.6, 29, 18 |
+
+The pipe over TLS was at 4.2 in 0.2.0, on four cores of another machine. We did not run that build here, so we do not know whether it has become slower.

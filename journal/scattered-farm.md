@@ -131,3 +131,36 @@ The aim of 76 ms is less than those steps take. It would need the leaders to be 
 
 **The farm now recovers.** While two clients each launched and stopped 40 shots at once, we cut the first host off for 12 s, with its two coordinators and its etcd member. Its 25 nodes had their verdict within 9 s, and no other was lost. All were back a second after the cut ended.
 A host's sockets went from 8,100 to at most 10,600, and the main job's Ctrl-C then took 46 ms. We did this once. For the 50 s that we went on watching, there was a new view every 3 s with the same members. [That is mended](bugs/membership-960.md).
+
+## The release
+
+b3a40e31, which has [three more changes](costs-of-a-farm.md), and 2262ee74 at -O2, in one sitting and in this order. Each run had the benchmark's main mode with 100 trials, and then, beside the same other shots, 33 through the client's host (100 in the first run),
+and 5 of real programs with no moves. The old build launched the other shots one at a time. Both stopped them at the end, and every status was right. Cells are the median and the 99th percentile, in ms.
+
+| | Ctrl-C | In mid-launch | Launch | Through the client's host: Ctrl-C | launch | Real programs: Ctrl-C | launch | The bare network, after it |
+|---|---|--:|---|--:|--:|--:|--:|---|
+| Old | 158 / 369 | 250 | 274 / 534 | 105 | 177 | 417 | 1,562 | 22 / 46 |
+| Erlang | 150 / 1,133 | | 652 / 2,484 | | | | | 30 / 106 |
+| New | 63 / 122 | 110 | 160 / 272 | 57 | 132 | 301 | 1,204 | 23 / 46 |
+| Old | 217 / 684 | 360 | 354 / 781 | 151 | 312 | 534 | 2,281 | 26 / 121 |
+| New | 79 / 343 | 100 | 202 / 698 | 54 | 148 | 558 | 1,710 | 27 / 107 |
+| Old | 141 / 638 | 200 | 229 / 943 | 129 | 223 | 531 | 1,746 | 25 / 41 |
+| New | 68 / 412 | 117 | 190 / 578 | 65 | 150 | 344 | 1,350 | 26 / 57 |
+
+**These hosts were much worse than the last sitting's,** and the old build suffers more from that. So the better ratios do not show what the three changes gained, and the worse times do not show a loss. 76648d68 was not run beside them.
+
+**Ctrl-C's 99th percentile misses half.** Its roofline is the bare network's own, 41 to 121, and our fixed tail of about 15. One round of the bare network took 282 ms, so hosts did stall for about as long as our worst trials. We did not trace those.
+A wave that has had no answer for 120 ms also goes round its relays, which is some 500 more packets from the first node just when the network is slow. A longer patience would cost every Ctrl-C that meets a silent relay, so we did not try it.
+
+**Real programs miss half.** With no vproc, most hosts started their 424 programs in 80 to 150 ms and killed them in about 15. The slowest took 234 and 51, and the fullest host has about 1.4 shares.
+So the roofline is 250 to 350 ms for the launch, and vproc needs [3.4 times the programs' own processor time](costs-of-a-farm.md#where-the-rest-goes), which accounts for most of the 1,350.
+In a stop, agents and daemons add about 105 ms of processor time for each share. That explains under half of the 344, and we did not find the rest.
+
+**The shapes,** as ratios to `shot.sh` in each new run, with 5 trials each. `fed.sh` and `logged.sh` miss in the middle run, and every shape missed in one.
+
+| | flat | list | nested | chatty | fed | logged |
+|---|---|---|---|---|---|---|
+| Launch | 2.9, 1.7, 2.0 | 4.1, 2.7, 2.3 | 1.0, 0.7, 0.9 | 1.2, 1.3, 1.1 | 1.4, 2.2, 1.5 | 1.7, 1.2, 1.2 |
+| Ctrl-C | 3.1, 1.8, 2.2 | 3.5, 2.7, 1.9 | 1.9, 2.5, 1.8 | 2.5, 1.96, 1.8 | 2.04, 1.9, 2.2 | 2.4, 2.3, 1.8 |
+
+Both have [a further round](#with-a-plan-for-each-launch) that waits for the slowest host.
