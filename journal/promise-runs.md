@@ -574,12 +574,15 @@ Nothing judges `vp limit --memory`, a need whose streams keep it from being evic
 ## For version 0.3.0
 
 These were run by someone who wrote none of the product's changes. Every run had `--workers 400 --seconds 40`. The first two seeds had four cores, which the check's 79 clients kept full.
+The last seed's two runs shared sixteen cores with each other and with `make test`. Nothing starved there, and no job was late.
 
 | Seed | Build | Rig | Faults | Jobs | Result |
 |---|---|---|---|---|---|
 | 1410101 | f07d405f | Machines, 10x1 | 91 | 6,249 | **P2, P10, P13, P18, P77, P86, P113, P176 and P177 broke.** It is **also void:** no lopsided cut was judged |
 | 1410101 | f07d405f | One machine, 10 nodes | 51 | 3,100 | It is valid. **P99** broke |
 | 1410102 | About 1b7ce40c, at -O1 | Machines, 7x2, partly beside other trials | 132 | 8,273 | A judge crashed. Judged again, **P13, P15, P18, P31, P63, P84, P90, P113 and P182 broke.** It is **also void:** two judges saw nothing |
+| 1410103 | b3a40e31 | Machines, 6x3 | 80 | 3,947 | It is valid. **P182** broke for two jobs |
+| 1410103 | b3a40e31 | One machine, 18 nodes | 57 | 3,062 | It is valid. **P133** broke for three jobs |
 
 None lost confirmed data.
 
@@ -593,7 +596,9 @@ None lost confirmed data.
 | P177 | A drain with a deadline of 3 s took 6.7 s, waiting for its clients to reach other nodes | **Not mended** |
 | P13, P18 | Twelve jobs were late: nine logs, two readers and a torrent. A line cost 6 to 8 crossings, and each took 10 to 40 ms on full cores | Few nodes on a machine no longer run under `SCHED_BATCH`. Four of the logs came after that, so **on four cores it is not mended** |
 | P15, P31, P84, P90 | Signals took up to 3.8 s, a hang-up 7.3 s, and the explanation of a Ctrl-C 2.6 s. We take that for want of processors, and have not shown it | Nothing |
-| P182 | One job's frames summed to 13.75 s just after its end, and `vp usage` later gave 14.08 s. Counts and statuses agreed | **Not explained** |
+| P182 | One job's frames summed to 13.75 s just after its end, and `vp usage` later gave 14.08 s. Counts and statuses agreed. In seed 1410103 two more had 13.20 s against 14.68, and 19.22 s against 20.90 | **Not explained** |
+| P133, two jobs | Their counts were right at their ends, and had grown by one or two a minute later, after nodes had failed. They were still marked `exact`. We suspect [the correction of a dead node's counts](bugs/room-72.md) | **Not mended in that build** |
+| P133, one job | All coordinators and two other nodes were killed while etcd stalled. The job ended with 14 needs counted of 24, marked `exact` | **Not mended in that build** |
 
 **What changed in the check.** Somebody else read each change, and no limit or workload was changed.
 - P106's judge wanted a killed reader's parent to report it. If overlapping failures took the parent too, `vp run`'s word now counts. Two plants hold the other side. That settles seed 1310106.

@@ -21,6 +21,8 @@ Each worked, or gave an error. Three results are poor, and were left:
 
 The manual also had a sentence that was cut short, three values of `$WAIT_REASON` missing, and a claim that a job fails whenever its reader is killed for lost input.
 
+`make software`'s command passed all 25 tests on b3a40e31, in its one run.
+
 ## Changed tests, read by a second person
 
 | Change | Verdict |
@@ -29,6 +31,7 @@ The manual also had a sentence that was cut short, three values of `$WAIT_REASON
 | The placer's harness, `writer_test.cc`, `fleet.*`, `test_bulk.py` | As strict, or stricter |
 | The promise check's `trials.py`, `farm.py` and `nemesis.py` | They add faults and drop none. One new call feeds [an excuse that is declared](promise-runs.md#with-every-promise-of-lasting-work-judged) |
 | `progress_test.cc`, the case of a client that returns to a hung-up job, `test_write_behind.py`, `late_write.c` | As strict, or stricter |
+| `random_faults_test.cc` | It now allows the one view that ends a node's probation. Its first form allowed more, and was tightened |
 | `test_history.py` | Unchanged, but **under the sanitizers it no longer tests a frame's peak memory** |
 
 ## Under the sanitizers

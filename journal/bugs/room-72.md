@@ -52,4 +52,5 @@ On seven real nodes that were killed, paused and cut off under delay and loss, 1
 **Tried by someone who did not write the mend.** Loops of short frames ran on seven real nodes, while one or two nodes at a time were killed, paused or cut off, often under delay or loss.
 Each frame's status from `wait` was compared with `vp frames`, `vp failures` and `vp jobs`. The parents were `vsh`, bash and Python, with retries, timeouts and late waits.
 Before the mend, 14 jobs of 48 still differed 4 s after their end, and one listed two successes of a frame. After it none of 64 did, with 12,543 frames and more kinds, such as frames that move.
-One job's count was short for a moment, and was marked as not exact. The script's own node was never struck in these runs.
+One job's count was short for a moment, and was marked as not exact. The script's own node was never struck in these runs, and no job was looked at again after later failures.
+[The promise check](../promise-runs.md#for-version-030) then found three jobs whose counts were wrong and marked as exact.
