@@ -31,6 +31,18 @@ All 111 were caught at ae5a9f34 in 14 core-minutes, at -O1.
 One plant, `adopted-by-two`, was not caught by its scenario, nor by over a thousand schedules of each workload. An ending parent keeps its claim until it has passed a lost child on, so `late-subreaper` does not reach that check.
 `late-offer` does, with a third subreaper.
 
-## The latest campaign
+## The latest campaigns
 
-At 2c2ee7e7 and b6e797e5, which have the same core, 231,000 new schedules passed: 55,000 of each of the first four workloads, and 11,000 of churn. So did each small scenario under 200 new seeds. Three million have not been run on this code.
+**Three million have not been run on the present core, and not all that were run passed.** Idle time on a busy machine gave a third of them in 40 minutes.
+
+| Commit | Plain | Job control | Subreapers | A sick node | Churn | Failed |
+|---|--:|--:|--:|--:|--:|---|
+| 2c2ee7e7 and b6e797e5 | 55,000 | 55,000 | 55,000 | 55,000 | 11,000 | None |
+| f07d405f | 40,000 | 40,000 | 40,000 | 40,000 | 20,000 | One: [core-960](bugs/core-960.md), mended |
+| The core of 7ef398ba | 50,000 | 50,000 | 50,000 | 50,000 | Cut short, with no result | None |
+| 0d2dad86 | 220,000 | 220,000 | 200,000 | 200,000 | 200,000 | Four: [core-962](bugs/core-962.md) and [core-963](bugs/core-963.md), open. They fail at f07d405f too |
+
+All 112 plants were caught at 0d2dad86. With the core of 7ef398ba, each of the 151 small scenarios passed under 400 new seeds.
+
+`make test` gives fresh seeds to 14 tests of membership and the ledger, so a rare failure fails it by chance. At f07d405f, 20 to 30 times those seeds found [core-961](bugs/core-961.md).
+At 7ef398ba, 50 times found [a test that was wrong](lossy-links.md#a-seat-that-flapped-and-a-run-at-88), which ended one of that test's five batches early.

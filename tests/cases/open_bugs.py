@@ -17,6 +17,8 @@ def exists(test):
     if "." not in test:
         return any(HERE.glob(f"*/{test}.*"))
     name = test.rpartition(".")[2]
+    if test.startswith("sim.open."):
+        return name in (TOP / "sim/CMakeLists.txt").read_text()
     return any(name in source.read_text() for pattern in ("*_test.cc", "test_*.py") for source in HERE.parent.rglob(pattern))
 
 
