@@ -30,6 +30,7 @@ void Estates::bury(Incarnation node, Share share, const Shares& living) {
     share.outcomes.push_back({running, Outcome::Kind::failed});
   }
   accounts_[node] = {share.tally, {share.tally}};
+  if (share.is_closed) closed_.insert(node);
   outcomes_[node] = std::move(share.outcomes);
 }
 
@@ -68,7 +69,7 @@ std::vector<Attempt> Estates::correct(const Testimony& testimony, const Shares& 
   }
   std::vector<Attempt> described;
   for (auto& [pid, known] : trace(living)) {
-    if (!known.has_begun && !sent_.contains(pid)) continue;
+    if (!known.has_begun && (!sent_.contains(pid) || closed_.contains(ends_.at(pid).host))) continue;
     const Testimony::End end = ends_.extract(pid).mapped();
     const auto sent = sent_.extract(pid);
     if (known.has_ended_on_living_node) continue;

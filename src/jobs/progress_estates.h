@@ -31,6 +31,8 @@ class Estates {
 
   std::map<Incarnation, Account> accounts_;
   std::map<Incarnation, std::vector<Outcome>> outcomes_;
+  std::set<Incarnation>
+      closed_;  // They had reported every attempt, though they may have forgotten the job since.
   // If its parent has moved, the two halves of an attempt that nobody reported come from different nodes.
   std::map<Pid, Attempt> sent_;
   std::map<Pid, Testimony::End> ends_;
