@@ -79,4 +79,6 @@ The other benchmarks ran once then, and some had run at f07d405f too.
 | A move of 2 GiB, over a copy's time | 1.7 | 2.3 |
 | A freeze's 99th percentile: idle, hosted hogs, outside hogs | 9.4, 40, 23 | 7.6, 29, 18 |
 
+The slow run of real workers was the host's doing. Three more, at 55fc156e, hardly waited for theirs. They launched in 854, 881 and 892 ms, against bash's 1,019, 1,026 and 986, and stopped in 180, 188 and 180, against 304, 307 and 277.
+
 The pipe over TLS was at 4.2 in 0.2.0, on four cores of another machine. We did not run that build here, so we do not know whether it has become slower.
