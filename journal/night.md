@@ -62,10 +62,15 @@ After a failure `VP_RESUME` was 0, since the checkpoint may be the cause, so the
 
 Only an attempt that resumes takes the extra stamps. The case is `sick-machine-costs-no-checkpoint`.
 
+Seeds 4301 to 4306 then wasted nothing, six at a time on four cores of a loaded host. Nor did 4401 to 4406, each with three reclaimed machines, two sick ones, two lost scripts and a blackout.
+That alone shows little: before the change, nine of ten such nights wasted nothing too.
+
 ## What is still wasted
 
 A frame that has done its last step may be writing its line to the job's log just as the log's machine goes. It waits for the verdict, and the write may fail, since nobody can tell whether it was made. The frame is then rendered again.
 We read three of the four wasteful nights, and each had one frame that ended so. A long, wide frame would be over 1% of so short a night.
+
+By reading, so would one that is still parked when its script's machine is lost, since it is lost too.
 
 ## What it does not show
 
