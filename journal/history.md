@@ -93,6 +93,20 @@ Those are medians of eight runs at `-O1`, on four cores of a busy host. Then 226
 **So empty frames still miss the tenth.** The profile is now flat. Half of the node's time is the move of each frame by itself, in two phases, and about a tenth is requests that it sends to itself.
 To send granted frames in batches, as new children are sent, would save most of that. We did not build it: a batch is committed unasked, so a silent machine would kill frames that had never begun.
 
+## A second try
+
+[The notes that correct a dead node's counts](bugs/room-72.md) added about 2.5% to the profile of the script's node. [Four small savings](paths/grants-cheaper-moves.patch) were then tried, at `-O1` on four cores of a loaded host, with four runs of each build.
+
+| Change | The script's node's processor time |
+|---|---|
+| A hash map for moves, two strings reserved, and a coarse clock between messages | About 3% less, relative to the matcher's node. They were not timed apart |
+| The small heap takes objects of up to 1,024 bytes | About 3% less again, for 30 KB on each idle node |
+| All together | 9% less in one series, and 6% in another |
+
+The runs varied by more than that. None of it was kept, since it was not timed on a quiet machine or run through the cases. So the tenth is still missed.
+
+With seals checked (`bench/history.py --sealed`), f07d405f took 1.5 s for `vp frames` of 100,000 and 3.5 s for `vp usage` of 1.4 million, in one run on those cores.
+
 ## Tests that changed
 
 - `progress_test.cc` checked the record's list of failures, and now checks every attempt in the history. The test of that list's cap went with the cap. Lists that earlier builds stored are still shown.
