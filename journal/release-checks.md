@@ -42,6 +42,10 @@ The preset `sanitize`, on a busy machine. The options of `tools/with-sanitizer-r
 |---|---|---|---|
 | The 59 files of real clusters and real programs, three at once on four cores | f07d405f | None | 56 passed. **`e2e_history`, `e2e_write_behind` and `native_moves` each had a failure** |
 | The three cases of parking, and eight rows of `bench/tax`, for the screening thread and the pumps | b3a40e31 | None | All passed |
+| The same files with the mended tests, but for `e2e_package`, twelve at once on twelve cores | b3a40e31 | None | All 58 passed |
+| The 18 unit programs | b3a40e31 | None | 13 passed. **`client`, `ledger`, `membership`, `room`, `streams` were stopped unfinished,** for want of time |
+
+Mends that came after b3a40e31 have not run under the sanitizers.
 
 | Failure | Cause | Mend |
 |---|---|---|

@@ -18,7 +18,18 @@ Walking the binary's path and its loader's takes 52 of the calls, and is done ag
 | A listener was lent to the screening thread after any 24 opens, however many other questions lay between. Each of those then went through two threads | A question counts against a loan before it as it does during it | 129 questions passed on in the bash loop | None |
 | The agent stored a new thread's ID where the kernel had just stored the same, and had a worker do it | It does not | 72 stores for 61 threads | 11 for 53, all the shell's |
 
-Each count is moved by its own change alone. **No change was timed by itself,** for want of a quiet machine, and we expect a few percent of each.
+Each count is moved by its own change alone. **No change was timed by itself,** for want of a quiet machine.
+These are ratios to Linux at home, from `bench/tax/run` on four cores of a busy one. The builds, at -O1, took turns for three rounds, and differ in a few other mends too.
+
+| | Before | After all three |
+|---|---|---|
+| `xargs` | 2.60, 2.67, 3.34 | 2.41, none, 2.72 |
+| A thread's start | 4.54, 4.33, 5.47 | 4.20, none, 3.38 |
+| Bash loop | 2.51, 2.54, 2.86 | 2.73, none, 2.93 |
+| `make` | 1.57, 1.58, 1.55 | 1.70, 1.65, 1.25 |
+
+So the bash loop shows no gain, and the other gains are hardly beyond the noise. A busy machine slows Linux's side too, which flatters `make`.
+One round met our limit of 40 s during the bash loop. We did not find out whether that was the load or a stall. In 246 more runs of a like loop, none took over 3 s.
 
 ## Not done
 
