@@ -6,4 +6,4 @@ This is what [promises-10](promises-10.md) left. **Found by** the promise check 
 
 **Mended.** It always asks, and waits for a suspect until that answers or has its verdict. So after `vp attach`, output can pause until then.
 
-**Test.** `attach-repeats-no-line-while-the-old-clients-node-pauses`.
+**Test.** `Client.ASuccessorGetsNoOutputUntilASuspectGatewayAnswersOrHasItsVerdict`. A case on a real cluster showed the bug in only about one run of ten, and was not kept.

@@ -2,11 +2,45 @@
 #include <termios.h>
 
 #include "scripts.h"
+#include "streams/protocol.h"
 
 namespace vproc::sim {
 namespace {
 
 const ClusterOptions three{.nodes = 3};
+
+// Only the old client's node can tell which lines that has shown.
+TEST(Client, ASuccessorGetsNoOutputUntilASuspectGatewayAnswersOrHasItsVerdict) {
+  for (const bool dies : {false, true}) {
+    ShellCluster farm({.nodes = 6});
+    Cluster& cluster = farm.cluster();
+    ASSERT_TRUE(cluster.await_ready());
+    constexpr NodeId old_gateway{1}, new_gateway{2};
+    const JobId job{1};
+    const Incarnation predecessor = cluster.node(old_gateway)->roster().self();
+    cluster.pause(old_gateway);
+    ASSERT_TRUE(
+        cluster.run_until([&] { return cluster.node(new_gateway)->roster().is_suspect(old_gateway); }, 3s));
+
+    std::string frames;
+    std::unique_ptr<Attachment> successor;
+    cluster.on(new_gateway, [&](Node& node) {
+      const auto collect = [&](const std::string& frame) { frames += frame; };
+      successor = farm.streams(new_gateway).attach(job, collect, Attaching::again);
+      successor->succeed(predecessor);
+      const std::string write = encode(streams::ClientRequest{.operation = streams::Write{"a line"}});
+      node.post().send(new_gateway, streams::ToClient{job, write});
+    });
+    const auto has_line = [&] { return frames.find("a line") != std::string::npos; };
+    EXPECT_FALSE(cluster.run_until(has_line, 300ms));
+    if (dies) {
+      ASSERT_TRUE(cluster.run_until([&] { return cluster.is_dead(predecessor); }, 10s));
+    } else {
+      cluster.resume(old_gateway);
+    }
+    EXPECT_TRUE(cluster.run_until(has_line, 200ms));
+  }
+}
 
 TEST(Client, ASlowReaderHoldsUpTheWritersAndGetsEverything) {
   ShellCluster farm(three);
