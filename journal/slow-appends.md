@@ -40,3 +40,14 @@ It does harm up to 8 nodes, and the first sign of a gain is at 64, though within
 | **An append is announced with the last size, if that is under 100 ms old** | Built. The agent still asks the server for the size just before it writes, since another machine may have emptied the log. If the home dies, a line may now be in doubt because of another writer's equal line of those 100 ms |
 | Announce a busy writer's next append with the record of its last | It would save two more wake-ups. But a busy writer's line would then be in doubt whenever the home died beside an equal one. Reasoned only |
 | Announce the append while it is being made | The announcement could die with the home, and the line would be doubled |
+
+## Times
+
+Milliseconds for a shell's append from a third machine, at -O1 on four cores of a busy host. Eight loops kept those cores busy.
+
+| | Batch | Ordinary |
+|---|---|---|
+| A mount with no cache | 12.9, 10.9, 7.3 | 1.2, 1.3, 1.1 |
+| The imitation of NFS | 15.1, 2.6, 16.5 | 6.9, 5.9, 1.7 |
+
+Both columns have the old steps. The new ones were counted, and not timed: 200 appends made 606 calls on files in the simulator, and now make under 250.

@@ -8,3 +8,5 @@ and asks for that at the verdict, which had passed.
 **Mended.** A dead node's hold is dropped, as its requests already were. It had no answer, so no process can have left that node with the end.
 
 **Test.** `Races.AHoldThatWaitedForAMoveUntilItsNodeDiedKeepsNoEndOpen`.
+
+**Afterwards** the campaign's tests passed 6,000 to 10,000 seeds each, but for two: the one in which everything moves passed 3,000 before this mend, and that of a pipe which is made again 10,000 before both.
