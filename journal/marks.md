@@ -57,3 +57,39 @@ A program whose log is on another node has each `fstat` trapped. Those are now a
 One of the log itself must be made again under ptrace, and took 270 µs against 160. That second trip costs about 100 µs, and every open of a file on NFS still pays it.
 
 **A far frame still costs more than one at home,** and will for as long as its looks are trapped. `find` does little but `stat`, which takes Linux 0.4 µs. Only `uncompared = ["/*"]` removes the traps.
+
+## What a far program waits for
+
+A temporary log in the agent counted these, each for one frame with its shell.
+
+| | Calls on the borrowing thread, about | Waits for marks: a first job | A later one |
+|---|--:|--:|--:|
+| `true` | 30 | 30 | 3 |
+| node's start | 50 | 16 | 7 |
+| Python, with numpy | 1,300 | 331 | 8 |
+| Blender's start | 2,000 | 718 | 50 |
+| `find` | 2,200 | 144 | 8 |
+| The bash loop | 9,700 | 70 | 56 |
+| `make` | 50,000 | 769 | 51 |
+
+Two changes followed.
+- **A wider memo.** Processes with one root share it, and a folder is reached by one `statx` from the one above. It also serves missing folders, and links within a folder. `tests/agent/walk_memo_test.cc` holds it to the whole walk.
+- **Wide windows.** Libraries lie scattered among their folder's lines in the inventory, so Blender used a few marks of each 64. Once an agent has 768 marks, 2,048 follow each question. The model then sends more lines in fewer messages, which we did not measure on a large farm.
+
+These are far ratios to Linux, with the three builds timed in turn on a quiet machine. Each figure is a median of three.
+
+| | Python | Blender's start | ffmpeg | `make` | Bash loop |
+|---|---|---|---|---|---|
+| Neither | 1.51, 1.19, 1.48 | 1.38, 1.45, 1.46 | 1.28, 1.25, 1.33 | 7.1, 7.4, 6.7 | 5.0, 5.8, 5.8 |
+| The memo | 1.72, 1.71, 1.62 | 1.36, 1.40, 1.29 | 1.35, 1.23, 1.33 | 6.1, 6.9, 6.3 | 4.9, 4.8, 5.6 |
+| Both | 1.73, 1.46, 1.76 | 1.23, 1.29, 1.30 | 1.28, 1.20, 1.26 | 6.1, 6.1, 6.1 | 5.0, 5.4, 5.6 |
+
+So the memo gains about a tenth for `make`, and the windows a twentieth for Blender. Both are near the noise. **Python looks slower,** by 10 to 25 ms in the median.
+Its 1,694 paths, replayed through the memo alone, took 3.3 to 4.2 ms against the old one's 4.4 to 5.8, so the walks are not the cause. We found no other.
+
+The targets came from a prototype that compared nothing, on a machine where traps cost less: 2262ee74's far `find` gave 18 there and 41 here, and its `make` 4.2 and 12. The prototype's `stat` took 16 times Linux's, as ours does.
+
+Not built:
+- Fetching the first marks while a program starts. It would hide one of the waits of `vp run true`.
+- Settling all of a folder's missing names by the mark of its names. A first job asks about three such names for each Python package, and twice under a tag.
+- Asking about `F_GETFL` in place of a ptrace stop, which `find` and `tar` pay for each folder.
