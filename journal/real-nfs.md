@@ -108,3 +108,16 @@ Each was run once, at -O1, on four cores, by someone who wrote none of those cha
 |---|---|---|---|
 | 76648d68 | NFS 4.2, and 3 with `lookupcache=none` | All 39, in two guests | None. A warm frame on 4.2 made 258 requests for its imports, and 28 for its textures |
 | 2c2ee7e7 | NFS 4.2 | `child-reads-new-scene`, `lasting-work`, `make`, `one-log`, `program-starts-by-fresh-names`, `shot`, `skip-existing-frames` | None |
+
+## Before 0.3.0
+
+All 40 cases ran once on d7da199c, in three guests, on NFS 4.2 and on 3 with `lookupcache=none`. **36 passed.** The host was busy with other tests. The four others were not run again, so their causes are not shown.
+
+| Case | What was seen |
+|---|---|
+| `receipts` | On 4.2, "node 1 is not answering", and status 137. On NFS 3 it ran out of its 200 s, as did its control |
+| `program-starts-by-fresh-names` | One part on NFS 3 gave 137, with no output |
+| `open-files-are-exact-after-any-news` | One part on NFS 3 gave 137, after 6 right answers of 18 |
+| `requests` | A warm frame's imports on 4.2 made 381 requests, where 354 are allowed and earlier builds made 258. Its textures made 34, of 56 |
+
+The cases' `timeout -k` gives 137 to a client that has not ended 10 s after its limit. The first three ended within seven minutes of each other, which suggests starved guests, but a hang is not ruled out. No job gave a wrong answer with status 0.
