@@ -66,6 +66,12 @@ Each shared its machine with compilers or other tests.
 | The same, for 180 s | 2a7ddef5 | 700606376 | **Failed,** and was stopped unjudged: the farm stayed overloaded. It has not been run since clients' searches were slowed |
 | `faults-work` | dfb30f1c | 773928638 | All 22 checks held, through 45 faults |
 | `faults-rig` | dfb30f1c | 1055015946 | All 24 checks that had cases held, through 45 faults |
+| `faults-farm` | 7613240f | 696497641 | **Failed.** In 567 faults, the daemons of nodes 684 and 999 crashed with SIGSEGV. That broke five checks, and the other 19 held |
+| `bench/night.py` | 7613240f | 9901 to 9910 | All ten passed, and none wasted any work |
+| The promise check on one machine, at -O1 | deb7f510 | 1410103 | **P80 broke** for one shot of 52, while nodes kept pausing. P133 held |
+
+That seed was repeated to try a mend. [Its first run](promise-runs.md#for-version-030) had two jobs whose counts grew when nodes died a minute after their ends.
+By reading, the mend of [room-72](bugs/room-72.md) took a need that its node had forgotten for one that was never reported. Testimony now adds no attempt to a closed share. No simulation stages that.
 
 ## Fresh seeds for room
 
