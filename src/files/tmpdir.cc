@@ -12,20 +12,32 @@
 #include <array>
 #include <filesystem>
 
+#include "base/numbers.h"
 #include "mounts/mount.h"
 #include "os/fd.h"
 
 namespace vproc::files {
 
-// A file server may give root's folder to nobody.
-OrErrno<void> provide_own_folder(const std::string& path) {
+namespace {
+
+// Whatever another user has put at that name, a link above all, gives EEXIST. A file server may give root's
+// folder to nobody.
+OrErrno<os::Fd> open_own_folder(const std::string& path) {
   constexpr uid_t nobody = 65534;
-  if (mkdir(path.c_str(), S_IRWXU) == 0) return {};
+  os::Fd folder(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
   struct stat found {};
-  if (errno != EEXIST || lstat(path.c_str(), &found) != 0) return tl::unexpected(errno);
+  if (!folder || fstat(folder.get(), &found) != 0) return tl::unexpected(errno);
   const bool is_ours = found.st_uid == geteuid() || (geteuid() == 0 && found.st_uid == nobody);
   if (!S_ISDIR(found.st_mode) || !is_ours) return tl::unexpected(EEXIST);
-  return {};
+  return folder;
+}
+
+}  // namespace
+
+OrErrno<void> provide_own_folder(const std::string& path) {
+  if (mkdir(path.c_str(), S_IRWXU) == 0) return {};
+  if (errno != EEXIST) return tl::unexpected(errno);
+  return open_own_folder(path).map([](const os::Fd&) {});
 }
 
 bool is_on_file_server(const std::string& path) {
@@ -59,24 +71,42 @@ OrErrno<Tmpdir::Kept> Tmpdir::keep(const std::string& file) const {
   if (lstat(file.c_str(), &found) != 0) return tl::unexpected(errno);
   if (!S_ISREG(found.st_mode) || found.st_nlink != 1 || !is_on_file_server(file))
     return tl::unexpected(EINVAL);
-  const std::string folder = folder_of_kept(path_);
-  const Kept kept{folder + '/' + std::to_string(found.st_ino), found.st_ino,
-                  static_cast<std::uint64_t>(found.st_size)};
-  return provide_own_folder(folder).and_then([&]() -> OrErrno<Kept> {
-    if (link(file.c_str(), kept.path.c_str()) != 0) return tl::unexpected(errno);
-    return kept;
-  });
+  OrErrno<os::Fd> folder;
+  for (const std::string& place : places_of_kept()) {
+    folder = provide_own_folder(place).and_then([&] { return open_own_folder(place); });
+    if (!folder) continue;
+    if (linkat(AT_FDCWD, file.c_str(), folder->get(), std::to_string(found.st_ino).c_str(), 0) != 0)
+      return tl::unexpected(errno);
+    return Kept{place, found.st_ino, static_cast<std::uint64_t>(found.st_size)};
+  }
+  return tl::unexpected(folder.error());
 }
 
 std::vector<Tmpdir::Kept> Tmpdir::kept_files() const {
   std::vector<Kept> kept;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(folder_of_kept(path_), error), end; !error && entry != end;
-       entry.increment(error)) {
-    if (struct stat found{}; lstat(entry->path().c_str(), &found) == 0)
-      kept.push_back({entry->path(), found.st_ino, static_cast<std::uint64_t>(found.st_size)});
+  for (const std::string& place : places_of_kept()) {
+    if (!open_own_folder(place)) continue;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(place, error), end; !error && entry != end;
+         entry.increment(error)) {
+      const auto inode = parse_number<std::uint64_t>(entry->path().filename().native());
+      if (const OrErrno<Kept> file = Kept{place, inode.value_or(0)}.as_of_now()) kept.push_back(*file);
+    }
   }
   return kept;
+}
+
+OrErrno<Tmpdir::Kept> Tmpdir::Kept::as_of_now() const {
+  return open_own_folder(folder).and_then([this](const os::Fd& opened) -> OrErrno<Kept> {
+    struct statx found {};
+    if (statx(opened.get(), std::to_string(inode).c_str(), AT_SYMLINK_NOFOLLOW, STATX_SIZE, &found) != 0)
+      return tl::unexpected(errno);
+    return Kept{folder, inode, found.stx_size};
+  });
+}
+
+void Tmpdir::Kept::remove() const {
+  if (const auto opened = open_own_folder(folder)) unlinkat(opened->get(), std::to_string(inode).c_str(), 0);
 }
 
 }  // namespace vproc::files

@@ -2,6 +2,7 @@
 // folder. Several threads may use this.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <string>
 #include <vector>
@@ -18,8 +19,12 @@ bool is_on_file_server(const std::string& path);  // It may wait for that.
 class Tmpdir {
  public:
   struct Kept {
-    std::string path;
-    std::uint64_t inode = 0, size = 0;
+    std::string folder;
+    std::uint64_t inode = 0, size = 0;  // The inode's number is its name.
+
+    // Both leave alone a `folder` that is not the user's own.
+    OrErrno<Kept> as_of_now() const;
+    void remove() const;
   };
   static std::string folder_of_kept(const std::string& tmpdir) { return tmpdir + "-removed"; }
 
@@ -36,6 +41,12 @@ class Tmpdir {
   std::vector<Kept> kept_files() const;  // By any of the job's agents.
 
  private:
+  // Any user can take the first name, since the TMPDIR's is no secret. Nobody can take the second, but the
+  // job would see it.
+  std::array<std::string, 2> places_of_kept() const {
+    return {folder_of_kept(path_), path_ + "/.vp-removed"};
+  }
+
   const std::string path_;  // Empty if the job has none.
   std::atomic<bool> is_there_ = false;
 };
