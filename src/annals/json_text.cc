@@ -1,5 +1,7 @@
 #include "annals/json_text.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
@@ -9,8 +11,19 @@ void append_json_string(std::string& out, std::string_view text) {
   const auto is_plain = [](char c) { return c >= ' ' && c <= '~' && c != '"' && c != '\\'; };
   if (std::ranges::all_of(text, is_plain)) {
     out.append(1, '"').append(text).append(1, '"');
-  } else {
-    out += nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+    return;
+  }
+  // The library escapes only the control codes below the space, and a terminal obeys U+007F to U+009F too.
+  for (const char byte :
+       nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)) {
+    const auto code = static_cast<unsigned char>(byte);
+    const bool ends_control_code = code >= 0x80 && code < 0xa0 && out.back() == '\xc2';
+    if (ends_control_code) out.pop_back();
+    if (ends_control_code || code == 0x7f) {
+      out += fmt::format("\\u{:04x}", code);
+    } else {
+      out += byte;
+    }
   }
 }
 

@@ -6,7 +6,7 @@
 
 namespace vproc::annals {
 
-// With its quotes. Bytes that are not UTF-8 are replaced.
+// With its quotes. Bytes that are not UTF-8 are replaced, and every control code is escaped.
 void append_json_string(std::string& out, std::string_view text);
 
 }  // namespace vproc::annals
