@@ -6,6 +6,7 @@
 #include <ctime>
 #include <nlohmann/json.hpp>
 #include <span>
+#include <sstream>
 #include <variant>
 
 #include "annals/json_text.h"
@@ -34,7 +35,8 @@ constexpr auto fields = std::to_array<Field>({
     {"seconds", &Frame::seconds}, {"status", &Frame::status}, {"reason", &Frame::reason},
     {"exact", &Frame::exact}, {"cores", &Frame::cores}, {"memory", &Frame::memory},
     {"peak_memory", &Frame::peak_memory}, {"cpu_seconds", &Frame::cpu_seconds},
-    {"log", &Frame::log}, {"command", &Frame::command}, {"written_off", &Frame::written_off}});
+    {"log", &Frame::log}, {"command", &Frame::command}, {"written_off", &Frame::written_off},
+    {"parked", &Frame::parked}});
 // clang-format on
 
 std::string dump(const Json& json) {
@@ -116,6 +118,8 @@ Frame Frame::of(const history::JobFacts& job, std::string_view user, const Attem
               .written_off = attempt.is_written_off};
   if (attempt.node != no_node) frame.node = number_of(attempt.node);
   if (need.memory != 0) frame.memory = need.memory;
+  for (const auto& [from, to] : attempt.parkings)
+    frame.parked += fmt::format("{}{}/{}", frame.parked.empty() ? "" : " ", text_of(from), text_of(to));
   if (!attempt.status) return frame;
   frame.ended = text_of(attempt.as_of);
   frame.status = attempt.status->shell_code();
@@ -139,15 +143,30 @@ std::string Frame::line() const {
       [&](const std::optional<std::uint64_t>& number) { line += number ? fmt::to_string(*number) : "null"; },
       [&](bool flag) { line += flag ? "true" : "false"; },
       [&](const auto& value) { line += fmt::to_string(value); }};
-  for (const Field& field : std::span(fields).first(fields.size() - (written_off ? 0 : 1))) {
+  const auto append_field = [&](const Field& field) {
     line.append(line.empty() ? "{\"" : ",\"").append(field.name).append("\":");
     std::visit([&](auto member) { append(this->*member); }, field.member);
-  }
+  };
+  std::ranges::for_each(std::span(fields).first(fields.size() - 2), append_field);
+  if (written_off) append_field(fields[fields.size() - 2]);
+  if (!parked.empty()) append_field(fields.back());
   return line + "}\n";
 }
 
-bool Frame::is_better_than(const Frame& other) const {
-  return std::pair(standing(), status.has_value()) > std::pair(other.standing(), other.status.has_value());
+Standing Frame::standing() const {
+  static const std::string lost = Status::node_failure().reason();
+  return standing_of({status.has_value(), reason == lost, !exact, written_off});
+}
+
+WallTime Frame::parked_before(WallTime time) const {
+  const auto at_latest = [time](const std::string& text) {
+    return std::min(time_in(text).value_or(time), time);
+  };
+  WallTime sum{};
+  std::istringstream spans(parked);
+  for (std::string from, to; std::getline(spans, from, '/') && std::getline(spans, to, ' ');)
+    sum += at_latest(to) - at_latest(from);
+  return sum;
 }
 
 std::string text_of(WallTime time) {

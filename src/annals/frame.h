@@ -31,16 +31,15 @@ struct Frame {
   double cpu_seconds = 0;
   std::string log, command;
   bool written_off = false;  // As in Attempt. A line has it only if it is true.
+  std::string parked;  // Each span as "FROM/TO", with spaces between. A line has it only if there is one.
 
   static Frame of(const history::JobFacts& job, std::string_view user, const Attempt& attempt);
   static std::optional<Frame> parse(std::string_view line);
   std::string line() const;  // With its newline.
 
   Key key() const { return {pid, queued}; }
-  Standing standing() const { return standing_of(!exact, written_off); }
-  // Of two accounts of one attempt: a presumed end yields to word that it runs, both to its true end,
-  // and all to its parent's having been told that it was lost.
-  bool is_better_than(const Frame& other) const;
+  Standing standing() const;
+  WallTime parked_before(WallTime time) const;
 };
 
 std::string text_of(WallTime time);  // Such as "2027-01-08T15:04:05.678Z".

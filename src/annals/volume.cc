@@ -179,7 +179,7 @@ std::size_t Volume::read(std::vector<Frame> known, const std::function<void(Fram
   std::map<Frame::Key, Frame> best;
   const auto keep = [&](Frame frame) {
     const auto [kept, is_new] = best.try_emplace(frame.key());
-    if (is_new || frame.is_better_than(kept->second)) kept->second = std::move(frame);
+    if (is_new || frame.standing() > kept->second.standing()) kept->second = std::move(frame);
   };
   for (Frame& frame : known) keep(std::move(frame));
   std::size_t damaged = has_ended && !reckoning() ? 1 : 0;

@@ -23,6 +23,7 @@ class FarmService {
   void show_credentials(std::function<std::uint64_t()> checksum) {
     credentials_checksum_ = std::move(checksum);
   }
+  observe::Events& events() { return events_; }
 
  private:
   void drain(const Session& session, client::DrainNode request, const ClientCall<client::DrainNode>& call);

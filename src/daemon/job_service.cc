@@ -133,7 +133,7 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
       reruns_(node_.roster(), node_.timers(), node_.kernel(), ledger,
               std::bind_front(&JobService::run_again, this)),
       reporter_(node_.roster(), node_.timers(), node_.post(), node_.kernel(), node_.room()),
-      collector_(node_.roster(), node_.timers(), node_.post(), ledger) {
+      collector_(node_.roster(), node_.timers(), node_.post(), node_.barrier().musters(), ledger) {
   serve(sessions, &JobService::may_start);
   serve(sessions, &JobService::start);
   serve(sessions, &JobService::settle_start);

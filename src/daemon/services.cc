@@ -70,6 +70,8 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
       const auto nodes_here = std::ranges::count(roster.view().members, roster.machine(), &Member::machine);
       link.send(files::ShareMounts{declared, nodes_here > 1});
     });
+  ledger_.on_leader_lost(
+      [this](JobId job) { farm_.events().tell_of_leaders_end(job, no_node, Status::node_failure()); });
   programs_.hooks().likeness = &likeness_;
   programs_.allow_cutting(config.reconnects);
   programs_.name_cluster(config.name_of_cluster);

@@ -52,7 +52,11 @@ void Witness::on_began(Vproc& process) {
 void Witness::on_arrived(Vproc& process) {
   Attempt& attempt = Kernel::attempt_of(process);
   const WallTime now = std::max(room_.wall_time(), attempt.as_of);
-  if (!std::exchange(attempt.is_away, false)) attempt.age(now - attempt.as_of);
+  if (std::exchange(attempt.is_away, false)) {
+    attempt.parkings.emplace_back(attempt.as_of, now);
+  } else {
+    attempt.age(now - attempt.as_of);
+  }
   attempt.as_of = now;
   ++attempt.moves;
   follow(process);

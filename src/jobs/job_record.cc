@@ -24,10 +24,14 @@ std::optional<bool> JobRecord::has_lost_processes() const {
   return false;
 }
 
+bool JobRecord::lacks_last_reports() const {
+  return ended && progress.or_blank().stage == Progress::Stage::open;
+}
+
 // A report that is still missing at the job's end may have been lost with a node that awaits its verdict.
 bool JobRecord::has_exact_counts() const {
   const Tally total = progress.or_blank().counts();
-  return !progress.or_blank().is_in_doubt && has_lost_processes() == false &&
+  return !progress.or_blank().is_in_doubt && !lacks_last_reports() && has_lost_processes() == false &&
          (!ended || total.begun == total.done + total.failed);
 }
 

@@ -127,6 +127,7 @@ struct JobRecord {
   bool has_notice(std::string_view text) const;
   // Whether node failure has killed any of its processes. Empty if nobody can tell.
   std::optional<bool> has_lost_processes() const;
+  bool lacks_last_reports() const;  // Of its nodes, though it has ended.
   // Whether the counts of its needs are what their parents were told.
   bool has_exact_counts() const;
   void merge(const JobRecord& other);

@@ -87,6 +87,7 @@ struct Ledger::Parts {
   std::vector<std::function<void()>> awaiting_load;
   Listener abandoned = [](const JobRecord&) {}, kill_owed = abandoned, rerun_owed = abandoned,
            expired = abandoned;
+  std::function<void(JobId)> leader_lost = [](JobId) {};
   // This node has loaded the records, and has surely had a seat ever since.
   bool has_all_settings = false;
   std::function<void(std::optional<JobId>)> settings_changed = [](std::optional<JobId>) {};
@@ -123,6 +124,10 @@ Ledger::Parts::Parts(Context given) : context(std::move(given)) {
 void Ledger::Parts::on_submit(NodeId from, const Submit& submit) {
   if (!term) return;
   const JobId job = submit.record.id;
+  if (submit.record.status == Status::node_failure() && context.is_first()) {
+    const JobRecord* known = record_table.find_unfinished(job);
+    if (known != nullptr && !known->status) leader_lost(job);
+  }
   record_table.merge(submit.record);
   if (record_table.unstored().contains(job)) archive->note_change(job);
   term->record_server.on(from, submit);
@@ -383,6 +388,10 @@ void Ledger::on_kill_owed(std::function<void(const JobRecord&)> listener) {
 
 void Ledger::on_rerun_owed(std::function<void(const JobRecord&)> listener) {
   parts_->rerun_owed = std::move(listener);
+}
+
+void Ledger::on_leader_lost(std::function<void(JobId)> listener) {
+  parts_->leader_lost = std::move(listener);
 }
 
 void Ledger::on_expired(std::function<void(const JobRecord&)> listener) {

@@ -116,6 +116,8 @@ class Ledger {
   void on_rerun_owed(std::function<void(const JobRecord&)> listener);
   // For that listener: all that this coordinator has heard of the job, with its plan, if it is due to rerun.
   std::optional<JobRecord> due_to_rerun(JobId job) const;
+  // Called on the first coordinator when a job's first process is put down to node failure.
+  void on_leader_lost(std::function<void(JobId)> listener);
   // Called on each coordinator, as that drops a finished job's record.
   void on_expired(std::function<void(const JobRecord&)> listener);
 

@@ -56,6 +56,7 @@ void Progress::merge(const Progress& other) {
   for (const auto& [node, correction] : other.corrections) correct(node, correction);
   failures.by_pid.insert(other.failures.by_pid.begin(), other.failures.by_pid.end());
   is_in_doubt |= other.is_in_doubt;
+  stage = std::max(stage, other.stage);
 }
 
 void Activity::add(const Activity& more) {

@@ -43,12 +43,17 @@ struct FailedNeeds {
 
 // The part of a job's record. Copies can be merged in any order.
 struct Progress {
+  // A job's end is stored before its nodes' last reports. So from its first need, the record says that more
+  // are to come.
+  enum class Stage : std::uint8_t { unopened, open, closed };
+
   Tally total;                            // As the nodes reported it. Users are shown `counts`.
   std::map<Incarnation, Tally> departed;  // The shares in `total` of nodes that have died or been stopped.
   FailedNeeds failures;
   // A node has failed whose last reports may be missing, or whose last statuses may have reached no parent.
   bool is_in_doubt = false;
   std::map<Incarnation, Correction> corrections;  // Of those shares in `departed` that were wrong.
+  Stage stage = Stage::unopened;
 
   Tally counts() const;
   void correct(Incarnation node, const Correction& correction);

@@ -94,11 +94,21 @@ struct Collector::Reply {
   Summaries summaries;
 };
 
+// The dead cannot greet a new coordinator, and their shares may not be on record yet.
+struct Collector::Bequest {
+  static constexpr std::string_view name = "BequeathProgress";
+  JobId job;
+  std::map<Incarnation, Estates::Account> departed;
+  bool is_in_doubt;
+};
+
 // Coordinators may differ over a dead node's last moment, so the account that is on record stands, until
 // parents say otherwise.
 void Summary::apply_to(JobRecord& record) const {
   Progress& progress = record.progress.ensure();
   progress.is_in_doubt |= is_in_doubt;
+  if (has_needs) progress.stage = std::max(progress.stage, Progress::Stage::open);
+  if (record.lacks_last_reports() && !awaits_reports) progress.stage = Progress::Stage::closed;
   for (const auto& [node, account] : departed) {
     const Tally& on_record = progress.departed.try_emplace(node, account.reported).first->second;
     const bool is_news = account.corrected.tally != on_record || progress.corrections.contains(node);
@@ -112,22 +122,22 @@ void Summary::apply_to(JobRecord& record) const {
     progress.total.failed = std::max(progress.total.failed, total.begun - progress.total.done);
 }
 
-Collector::Collector(Roster& roster, Timers& timers, Post& post, Ledger& ledger)
+Collector::Collector(Roster& roster, Timers& timers, Post& post, Musters& musters, Ledger& ledger)
     : roster_(roster),
       timers_(timers),
       post_(post),
+      musters_(musters),
       ledger_(ledger),
       has_seat_(std::ranges::count(roster.view().coordinators, roster.here()) != 0),
       seated_in_(roster.view().number) {
   post.on<Report>([this](Incarnation from, const Report& report) { on(from, report); });
-  post.on<Ask>([this](Incarnation from, const Ask& ask) {
-    Reply reply{ask.token};
-    for (const JobId job : ask.jobs) {
-      if (jobs_.contains(job)) reply.summaries[job] = summarize(jobs_.at(job));
-    }
-    post_.send(from, reply, Urgency::prompt, Bearing::none());
-  });
+  post.on<Ask>([this](Incarnation from, const Ask& ask) { on(from, ask); });
   post.on<Reply>([this](Incarnation, const Reply& reply) { on(reply); });
+  post.on<Bequest>([this](Incarnation, Bequest&& bequest) {
+    Entry& entry = enter(bequest.job);
+    entry.inherited.merge(bequest.departed);
+    entry.is_in_doubt |= bequest.is_in_doubt;
+  });
   roster.on_change([this](const ViewChange&) { on_view_change(); });
 }
 
@@ -157,6 +167,8 @@ void Collector::on(Incarnation from, const Report& report) {
     share.outcomes.push_back(outcome);
   }
   share.running.insert(report.share.running.begin(), report.share.running.end());
+  if ((report.announces_needs || share.tally.begun != 0) && !std::exchange(entry.has_needs, true))
+    save_within(entry, 0s);
   save_within(entry, entry.has_ended ? settling_delay : saving_period);
   if (entry.has_ended) entry.forgetting->set(memory_span);
 }
@@ -192,6 +204,24 @@ Collector::Entry& Collector::enter(JobId job) {
 }
 
 void Collector::on_view_change() {
+  bury_the_dead();
+  const ViewNumber changed_in = roster_.view().seated_in;
+  if (std::exchange(seats_changed_in_, changed_in) != changed_in) bequeath();
+}
+
+void Collector::bequeath() const {
+  for (const auto& [job, entry] : jobs_) {
+    Bequest bequest{job, entry.departed.accounts(), entry.is_in_doubt};
+    bequest.departed.insert(entry.inherited.begin(), entry.inherited.end());
+    if (bequest.departed.empty() && !bequest.is_in_doubt) continue;
+    for (const NodeId node : roster_.view().coordinators) {
+      if (node != roster_.here() && roster_.is_up(node))
+        post_.send(node, bequest, Urgency::prompt, Bearing::none());
+    }
+  }
+}
+
+void Collector::bury_the_dead() {
   const bool had_seat =
       std::exchange(has_seat_, std::ranges::count(roster_.view().coordinators, roster_.here()) != 0);
   if (!had_seat) seated_in_ = roster_.view().number;
@@ -234,14 +264,16 @@ std::vector<Attempt> Collector::correct(JobId job, const Testimony& testimony) {
   return entry.departed.correct(testimony, entry.shares);
 }
 
-Summary Collector::summarize(const Entry& entry) {
-  Summary summary;
+Summary Collector::summarize(const Entry& entry) const {
+  Summary summary{.awaits_reports = !has_seat_ || !musters_.is_over(seated_in_)};
   for (const auto& [node, share] : entry.shares) {
     summary.living.add(share.tally);
     summary.activity.add(share.activity);
     summary.awaits_reports |= !share.is_closed;
   }
   summary.departed = entry.departed.accounts();
+  summary.departed.insert(entry.inherited.begin(), entry.inherited.end());
+  summary.has_needs = entry.has_needs;
   summary.is_in_doubt = entry.is_in_doubt;
   summary.hindrance = name_hindrance(entry.shares);
   return summary;
@@ -266,6 +298,7 @@ void Collector::save(JobId job) {
     }
     entry.has_unsaved_loss = false;
     if (!record) return;
+    if (has_seat_ && !musters_.is_over(seated_in_)) musters_.await(seated_in_, [this, job] { save(job); });
     const Progress before = record->progress.or_blank();
     summarize(entry).apply_to(*record);
     if (record->progress.or_blank() != before)
@@ -292,6 +325,17 @@ void Collector::ask(std::vector<JobId> jobs, std::set<JobId> ended,
   };
   asker.asking.emplace(timers_, send);
   send();
+}
+
+// Each node tells a new coordinator of its shares on installing the view. Until all have, a sum may be short.
+void Collector::on(Incarnation from, const Ask& ask) {
+  if (!has_seat_) return;
+  if (!musters_.is_over(seated_in_)) return musters_.await(seated_in_, [=, this] { on(from, ask); });
+  Reply reply{ask.token};
+  for (const JobId job : ask.jobs) {
+    if (jobs_.contains(job)) reply.summaries[job] = summarize(jobs_.at(job));
+  }
+  post_.send(from, reply, Urgency::prompt, Bearing::none());
 }
 
 void Collector::on(const Reply& reply) {

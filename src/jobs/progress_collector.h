@@ -3,6 +3,7 @@
 
 #include "jobs/ledger.h"
 #include "jobs/progress_estates.h"
+#include "link/musters.h"
 
 namespace vproc::progress {
 
@@ -12,8 +13,9 @@ struct Summary {
   Activity activity;
   std::map<Incarnation, Estates::Account> departed;
   bool is_in_doubt = false;
-  bool awaits_reports = false;  // Some living node has yet to close its share.
+  bool awaits_reports = false;  // Some living node may have yet to close its share.
   std::string hindrance;        // A phrase for what some holder of room is waiting for, or nothing.
+  bool has_needs = false;
 
   void apply_to(JobRecord& record) const;
 };
@@ -22,7 +24,7 @@ class Collector {
  public:
   using Summaries = std::map<JobId, Summary>;
 
-  Collector(Roster& roster, Timers& timers, Post& post, Ledger& ledger);
+  Collector(Roster& roster, Timers& timers, Post& post, Musters& musters, Ledger& ledger);
 
   // Null if no coordinator answers in time. It waits a moment for the last reports of the `ended` among them.
   void ask(std::vector<JobId> jobs, std::set<JobId> ended, std::function<void(const Summaries*)> done);
@@ -34,11 +36,15 @@ class Collector {
  private:
   struct Ask;
   struct Reply;
+  struct Bequest;
   struct Entry {
     JobId job;
     std::map<Incarnation, Share> shares;
     std::set<Incarnation> stale;  // Their shares may lack what was reported while we had no seat.
     Estates departed;
+    std::map<Incarnation, Estates::Account>
+        inherited;  // Others' accounts, for nodes that we may never have heard.
+    bool has_needs = false;
     bool has_ended = false;
     bool is_in_doubt = false;
     bool has_unsaved_loss = false;
@@ -56,11 +62,14 @@ class Collector {
   void ask_to_close(const Entry& entry, Incarnation node);
   Entry& enter(JobId job);
   void on_view_change();
+  void bury_the_dead();
+  void bequeath() const;
   void bury(Entry& entry, Incarnation node);
-  static Summary summarize(const Entry& entry);
+  Summary summarize(const Entry& entry) const;
   void save_within(Entry& entry, Duration delay) const;
   void save(JobId job);
   void forget(JobId job);
+  void on(Incarnation from, const Ask& ask);
   void on(const Reply& reply);
   void answer(std::uint64_t token, const Summaries* summaries);
   std::optional<std::size_t> rank(
@@ -69,9 +78,10 @@ class Collector {
   Roster& roster_;
   Timers& timers_;
   Post& post_;
+  Musters& musters_;
   Ledger& ledger_;
   bool has_seat_;
-  ViewNumber seated_in_;
+  ViewNumber seated_in_, seats_changed_in_ = 0;
   std::map<JobId, Entry> jobs_;
   std::map<std::uint64_t, Asker> askers_;
   std::uint64_t last_token_ = 0;

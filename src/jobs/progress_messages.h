@@ -56,6 +56,7 @@ struct Report {
   Share share;
   // The nodes that have lately granted room to the sender's needs. One may die before it has made any report.
   std::set<Incarnation> hosts;
+  bool announces_needs = false;  // One is about to be queued or to begin there.
 };
 
 // What one node knows of a job's last needs on nodes that have died.
@@ -72,10 +73,11 @@ struct Testimony {
       if (!attempt.status || attempt.is_presumed) {
         attempt.age(std::max(time - attempt.as_of, -attempt.lasted));
         attempt.cpu_us = std::max(attempt.cpu_us, cpu_us);
+        attempt.is_presumed = true;
       }
       attempt.status = status;
       attempt.is_written_off = status == Status::node_failure();
-      attempt.is_presumed = attempt.is_written_off;
+      attempt.is_presumed |= attempt.is_written_off;
       return attempt;
     }
   };

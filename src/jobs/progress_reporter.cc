@@ -39,7 +39,8 @@ Reporter::Reporter(Roster& roster, Timers& timers, Post& post, Kernel& kernel, r
   add_listener(hooks.departed, [this](const Vproc& process) { note_gone(process, Outcome::Kind::left); });
   // The coordinators hear of this node before the job can be granted anything from it.
   add_listener(hooks.changed, [this](JobId job) {
-    if (!std::exchange(change(job, room_delay).was_ever_told, true)) tell({.job = job});
+    if (!std::exchange(change(job, room_delay).was_ever_told, true))
+      tell({.job = job, .announces_needs = true});
   });
   add_listener(hooks.granted,
                [this](JobId job, Incarnation host) { change(job, room_delay).news.hosts.insert(host); });

@@ -30,11 +30,7 @@ Events::Events(Roster& roster, Timers& timers, Post& post, Kernel& kernel)
     publish({.kind = lost, .node = node, .pid = process.number, .job = job.number});
   });
   add_listener(kernel.hooks().leader_exited, [this](const LeaderExit& exit) {
-    publish({.kind = leader_ended,
-             .node = roster_.here(),
-             .pid = exit.job.number,
-             .job = exit.job.number,
-             .status = exit.status});
+    tell_of_leaders_end(exit.job, roster_.here(), exit.status);
   });
   post.on<Interest>([this](Incarnation from, Interest interest) {
     if (interest.wanted) watchers_.insert(from.node);
@@ -61,6 +57,14 @@ void Events::unwatch(std::uint64_t token) {
   if (listeners_.erase(token) == 0 || !listeners_.empty()) return;
   for (const Member& member : roster_.view().members) post_.send(member.node, Interest{false}, Urgency::lazy);
   suspicion_poll_.cancel();
+}
+
+void Events::tell_of_leaders_end(JobId job, NodeId node, Status status) {
+  publish({.kind = Event::Kind::leader_ended,
+           .node = node,
+           .pid = job.number,
+           .job = job.number,
+           .status = status});
 }
 
 void Events::publish(const Event& event) {

@@ -22,6 +22,7 @@ class Events {
   // The result is for `unwatch`, which a listener must not call.
   std::uint64_t watch(Listener listener);
   void unwatch(std::uint64_t token);
+  void tell_of_leaders_end(JobId job, NodeId node, Status status);
 
   // Counted on this node, watched or not.
   std::uint64_t arrivals() const { return arrivals_; }

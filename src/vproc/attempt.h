@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/ids.h"
 #include "vproc/signal.h"
@@ -21,11 +22,23 @@ struct NeedFacts {
 };
 
 // Of two accounts of one attempt, the higher replaces the lower.
-enum class Standing : std::uint8_t { presumed, seen, written_off };
+enum class Standing : std::uint8_t {
+  presumed,     // Its node has failed, and nobody has told of its end.
+  running,      // Or queued, moving or parked.
+  hearsay,      // Its status is what its parent was told, and its figures are estimates.
+  seen,         // Its own node has told of its end.
+  written_off,  // Its parent was told that node failure had killed it.
+};
 
-constexpr Standing standing_of(bool is_presumed, bool is_written_off) {
-  if (is_written_off) return Standing::written_off;
-  return is_presumed ? Standing::presumed : Standing::seen;
+struct EndFacts {
+  bool has_ended, is_lost, is_presumed, is_written_off;
+};
+
+constexpr Standing standing_of(EndFacts end) {
+  if (!end.has_ended) return Standing::running;
+  if (end.is_written_off) return Standing::written_off;
+  if (!end.is_presumed) return Standing::seen;
+  return end.is_lost ? Standing::presumed : Standing::hearsay;
 }
 
 struct Attempt {
@@ -42,9 +55,11 @@ struct Attempt {
   std::uint32_t moves = 0;
   std::uint64_t cpu_us = 0, peak_memory = 0;  // Of its real programs together.
   std::optional<Status> status;
-  bool is_presumed = false;     // Its node failed, and nobody saw it end.
+  bool is_presumed = false;     // Its node failed, and we lack that node's word of its end.
   bool is_written_off = false;  // Its parent was told that node failure had killed it.
   std::uint32_t birth = 0;      // Of `pid`.
+  std::vector<std::pair<std::chrono::milliseconds, std::chrono::milliseconds>>
+      parkings;  // From when to when.
 
   void age(std::chrono::nanoseconds span) {
     lasted += std::chrono::floor<std::chrono::milliseconds>(span);
@@ -52,7 +67,9 @@ struct Attempt {
   }
   Key key() const { return {pid, need.queued.count()}; }
   Pid process() const { return {pid, birth}; }
-  Standing standing() const { return standing_of(is_presumed, is_written_off); }
+  Standing standing() const {
+    return standing_of({status.has_value(), status == Status::node_failure(), is_presumed, is_written_off});
+  }
 };
 
 }  // namespace vproc

@@ -57,7 +57,7 @@ int list_frames(const Options& options) {
     if (!is_whole || gap.kind == Gap::Kind::sequel)
       warn(fmt::format("job {}: {}", options.job->number, gap.text));
   }
-  return is_whole || std::ranges::count(found->gaps, Gap::Kind::sure, &Gap::kind) == 0 ? success : final_no;
+  return is_whole || std::ranges::none_of(found->gaps, &Gap::forbids_success) ? success : final_no;
 }
 
 std::shared_ptr<Options> add_options(CLI::App& app) {

@@ -27,6 +27,8 @@ WallTime wall_now() {
   return std::chrono::floor<WallTime>(std::chrono::system_clock::now().time_since_epoch());
 }
 
+bool may_be_on_the_way(const JobRecord& job) { return !job.ended || wall_now() - *job.ended < settled_after; }
+
 Answer<std::vector<Attempt>> list_queued(client::Client& cluster, JobId job) {
   std::map<Pid, Attempt> queued;  // The rows may come twice, if our node is lost.
   const auto take = [&](const std::vector<ProcessRow>& rows) {
@@ -95,6 +97,36 @@ Answer<JobsFrames> list_begun(client::Client& cluster, std::uint32_t job, const 
   return client::failure(Error::refused, error.what());
 }
 
+Answer<JobsFrames> list_all(client::Client& cluster, JobId job, bool with_queued) {
+  const auto listed = cluster.call(client::ListJobs{job});
+  if (!listed && listed.error().error != Error::no_such_process) return tl::unexpected(listed.error());
+  const JobRecord* record = listed ? &listed->rows.at(0).record : nullptr;
+  Answer<std::vector<Attempt>> queued;
+  if (with_queued && record != nullptr && !record->ended) queued = list_queued(cluster, record->id);
+  if (!queued) return tl::unexpected(queued.error());
+
+  Answer<JobsFrames> found = list_begun(cluster, job.number, record);
+  const std::uint64_t expected =
+      record != nullptr && may_be_on_the_way(*record) ? history::Reckoning::of(*record).attempts : 0;
+  for (Duration pause = first_pause; found && found->frames.size() < expected && pause < longest_pause;
+       pause *= 3) {
+    std::this_thread::sleep_for(pause);
+    found = list_begun(cluster, job.number, record);
+  }
+  if (!found) return found;
+  if (record != nullptr) {
+    add_queued(*found, *record, *queued);
+    add_failures_on_record(cluster, *found, *record);
+    if (const std::optional<JobId> next = record->successor)
+      found->gaps.push_back(
+          {fmt::format("it was run again as job {}, which has its own frames", next->number),
+           Gap::Kind::sequel});
+  }
+  std::ranges::sort(found->frames, {},
+                    [](const Frame& frame) { return std::tie(frame.queued, frame.pid, frame.started); });
+  return found;
+}
+
 }  // namespace
 
 Answer<Recent> Recent::ask(client::Client& cluster, std::uint32_t job, WallTime since) {
@@ -115,7 +147,10 @@ Answer<Recent> Recent::ask(client::Client& cluster, std::uint32_t job, WallTime 
   if (recent.book.folder.empty())
     return client::failure(Error::refused,
                            "this farm keeps no history: its operator must set `scratch` or `history`");
-  if (annals::is_there_and_trusted(recent.book.folder, recent.book.writer)) return recent;
+  // A folder with no job in it may be only this machine's mount point.
+  if (annals::is_there_and_trusted(recent.book.folder, recent.book.writer) &&
+      !Volume::jobs_in(recent.book).empty())
+    return recent;
   recent.copy = std::make_unique<LocalCopy>();
   Answer<void> fetched = recent.copy->fetch(cluster, job, since);
   for (const auto& [key, page] : recent.pages) {  // An open job is read whole, however old its files are.
@@ -141,9 +176,10 @@ std::vector<Gap> Recent::read(Volume& volume, const JobRecord* record,
     for (const Attempt& attempt : page->second.attempts)
       unwritten.push_back(Frame::of(page->second.job, "", attempt));
   }
-  std::uint64_t count = 0;
+  std::uint64_t count = 0, unended = 0;
   const std::size_t damaged = volume.read(std::move(unwritten), [&](Frame frame) {
     ++count;
+    if (!frame.status) ++unended;
     visit(std::move(frame));
   });
 
@@ -155,14 +191,21 @@ std::vector<Gap> Recent::read(Volume& volume, const JobRecord* record,
   const history::Reckoning reckoning =
       record != nullptr ? history::Reckoning::of(*record) : written.value_or(history::Reckoning());
   const bool is_open = page != pages.end() || (record != nullptr && !record->ended);
+  const bool has_ended = record != nullptr && record->ended;
+  const Gap::Kind late = has_ended && may_be_on_the_way(*record) ? Gap::Kind::pending : Gap::Kind::sure;
+  if (has_ended && unended != 0)
+    gaps.push_back(
+        {fmt::format("the ends of {} of its attempts have not reached the history", unended), late});
+  if (has_ended && record->lacks_last_reports())
+    gaps.push_back({"the list may be short, since a node's last report has not been recorded", late});
+  const bool is_counted = has_ended && record->has_exact_counts();
   if (count < reckoning.attempts) {
     gaps.push_back({fmt::format("at least {} of its {} attempts are missing from the history",
                                 reckoning.attempts - count, reckoning.attempts)});
   } else if (reckoning.lost_witnesses) {
     gaps.push_back({"the list may be short, since every node that kept it has failed"});
-  } else if (!written && !is_open && !volume.terms.empty()) {
-    gaps.push_back(
-        {"its last attempts may be missing, since its end was never written", Gap::Kind::possible});
+  } else if (!written && !is_open && !is_counted && !volume.terms.empty()) {
+    gaps.push_back({"its last attempts may be missing, since its end was never written"});
   } else if (reckoning.is_in_doubt) {
     gaps.push_back(
         {"a need that began or ended just as its node and its parent were lost may be missing, or be listed "
@@ -179,34 +222,20 @@ bool is_volume_of(const Volume& volume, const JobRecord& record) {
   return volume.job == record.id.number && is_same_start(volume.began, record.started);
 }
 
-Answer<JobsFrames> frames_of(client::Client& cluster, JobId job, bool with_queued) {
-  const auto listed = cluster.call(client::ListJobs{job});
-  if (!listed && listed.error().error != Error::no_such_process) return tl::unexpected(listed.error());
-  const JobRecord* record = listed ? &listed->rows.at(0).record : nullptr;
-  Answer<std::vector<Attempt>> queued;
-  if (with_queued && record != nullptr && !record->ended) queued = list_queued(cluster, record->id);
-  if (!queued) return tl::unexpected(queued.error());
-
-  Answer<JobsFrames> found = list_begun(cluster, job.number, record);
-  const bool may_be_on_the_way =
-      record != nullptr && (!record->ended || wall_now() - *record->ended < settled_after);
-  const std::uint64_t expected = may_be_on_the_way ? history::Reckoning::of(*record).attempts : 0;
-  for (Duration pause = first_pause; found && found->frames.size() < expected && pause < longest_pause;
-       pause *= 3) {
+void await_pending(const std::function<bool()>& look) {
+  const auto deadline = std::chrono::steady_clock::now() + 12s;
+  for (Duration pause = first_pause; !look() && std::chrono::steady_clock::now() < deadline;) {
     std::this_thread::sleep_for(pause);
-    found = list_begun(cluster, job.number, record);
+    pause = std::min<Duration>(2 * pause, 500ms);
   }
-  if (!found) return found;
-  if (record != nullptr) {
-    add_queued(*found, *record, *queued);
-    add_failures_on_record(cluster, *found, *record);
-    if (const std::optional<JobId> next = record->successor)
-      found->gaps.push_back(
-          {fmt::format("it was run again as job {}, which has its own frames", next->number),
-           Gap::Kind::sequel});
-  }
-  std::ranges::sort(found->frames, {},
-                    [](const Frame& frame) { return std::tie(frame.queued, frame.pid, frame.started); });
+}
+
+Answer<JobsFrames> frames_of(client::Client& cluster, JobId job, bool with_queued) {
+  Answer<JobsFrames> found;
+  await_pending([&] {
+    found = list_all(cluster, job, with_queued);
+    return !found || std::ranges::none_of(found->gaps, &Gap::is_pending);
+  });
   return found;
 }
 

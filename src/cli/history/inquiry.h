@@ -14,11 +14,18 @@
 namespace vproc::cli {
 
 struct Gap {
-  // A slight one is a failed node's last moment, and a sequel is the job's next attempt.
-  enum class Kind : std::uint8_t { sure, possible, slight, sequel };
+  // A pending one may yet be filled by a message. A slight one is a failed node's last moment, and a sequel
+  // is the job's next attempt.
+  enum class Kind : std::uint8_t { sure, pending, possible, slight, sequel };
   std::string text;
   Kind kind = Kind::sure;
+
+  bool is_pending() const { return kind == Kind::pending; }
+  bool forbids_success() const { return kind == Kind::sure || is_pending(); }
 };
+
+// Calls `look` until it returns true, or for as long as a silent node can await its verdict.
+void await_pending(const std::function<bool()>& look);
 
 // The scribe's answer. Ask for it before reading the files, to which its attempts pass.
 class Recent {

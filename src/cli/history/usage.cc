@@ -150,7 +150,8 @@ class Survey {
   }
 
   bool has_attempts_in_period(const JobRecord& record) const {
-    return history::Reckoning::of(record).attempts != 0 && record.ended.value_or(since_) >= since_;
+    return (history::Reckoning::of(record).attempts != 0 || record.lacks_last_reports()) &&
+           record.ended.value_or(since_) >= since_;
   }
 
   std::vector<JobsUse> uses_of(std::uint32_t job) const {
@@ -187,7 +188,8 @@ class Survey {
 
   double part_in_period(const Frame& frame) const {
     if (frame.started >= since_text_ || frame.seconds <= 0) return 1;
-    const std::chrono::duration<double> before = since_ - annals::time_in(frame.started).value_or(since_);
+    const std::chrono::duration<double> before =
+        since_ - annals::time_in(frame.started).value_or(since_) - frame.parked_before(since_);
     return std::clamp(1 - before.count() / frame.seconds, 0.0, 1.0);
   }
 
@@ -222,15 +224,35 @@ void print_sums(const std::vector<JobsUse>& uses, const Options& options) {
   table.print();
 }
 
+struct Findings {
+  std::vector<JobsUse> uses;
+  std::vector<Gap> troubles;
+
+  bool is_settled() const {
+    return std::ranges::none_of(
+        uses, [](const JobsUse& use) { return std::ranges::any_of(use.gaps, &Gap::is_pending); });
+  }
+};
+
+client::Answer<Findings> survey(client::Client& cluster, WallTime since) {
+  const auto listed = client::list_jobs(cluster, std::nullopt);
+  if (!listed) return tl::unexpected(listed.error());
+  return Recent::ask(cluster, 0, since).map([&](const Recent& recent) {
+    return Findings{Survey(recent, *listed, since).run(), recent.troubles};
+  });
+}
+
 int show_usage(const Options& options) try {
   const auto cluster = client::Client::connect();
   if (!cluster) return report(cluster.error());
-  const auto listed = client::list_jobs(**cluster, std::nullopt);
-  if (!listed) return report(listed.error());
   const WallTime since = std::max(parse_time(options.since).value_or(WallTime()), WallTime());
-  const client::Answer<Recent> recent = Recent::ask(**cluster, 0, since);
-  if (!recent) return report(recent.error());
-  const std::vector<JobsUse> uses = Survey(*recent, *listed, since).run();
+  client::Answer<Findings> found;
+  await_pending([&] {
+    found = survey(**cluster, since);
+    return !found || found->is_settled();
+  });
+  if (!found) return report(found.error());
+  const std::vector<JobsUse>& uses = found->uses;
   if (options.by == "job") {
     print_jobs(uses, options.json);
   } else {
@@ -240,11 +262,11 @@ int show_usage(const Options& options) try {
   for (const JobsUse& use : uses) {
     if (!use.is_in_period) continue;
     for (const Gap& gap : use.gaps) {
-      is_short |= gap.kind == Gap::Kind::sure;
+      is_short |= gap.forbids_success();
       if (gap.kind != Gap::Kind::slight) warn(fmt::format("job {}: {}", use.job, gap.text));
     }
   }
-  for (const Gap& trouble : recent->troubles) warn(trouble.text);
+  for (const Gap& trouble : found->troubles) warn(trouble.text);
   return is_short ? final_no : success;
 } catch (const std::runtime_error& error) {
   return complain(final_no, error.what());

@@ -52,6 +52,7 @@ std::string sentence_for(const observe::Event& event) {
 nlohmann::ordered_json json_of(const observe::Event& event) {
   nlohmann::ordered_json json{
       {"time", time_now()}, {"event", name_of(event.kind)}, {"node", number_of(event.node)}};
+  if (event.node == no_node) json["node"] = nullptr;
   if (event.pid != 0) {
     json["pid"] = event.pid;
     json["job"] = event.job;

@@ -50,7 +50,7 @@ constexpr auto fields<FailedNeeds> = std::tuple{Field{1, &FailedNeeds::by_pid}};
 template <>
 constexpr auto fields<Progress> = std::tuple{
     Field{1, &Progress::total},       Field{2, &Progress::departed},    Field{3, &Progress::failures},
-    Field{4, &Progress::is_in_doubt}, Field{5, &Progress::corrections},
+    Field{4, &Progress::is_in_doubt}, Field{5, &Progress::corrections}, Field{6, &Progress::stage},
 };
 template <class T>
 constexpr auto fields<room::Revised<T>> =
