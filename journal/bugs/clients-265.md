@@ -10,3 +10,6 @@
 The case `empty-input-is-no-pipe` shows it.
 
 **Mended.** The job gets the real `/dev/null`. The price is the one that undid the first attempt: `vp attach` no longer gives such a job input. That is a change of promise, and its case is [retired](../retired/streams.md). [The design](../redirected-files.md) has the rest.
+
+**Open.** `vp attach` gives no input to a job that was started detached or with `</dev/null`.
+The case `attach-gives-input-to-a-job-that-began-with-none` asks for the right result, and is expected to fail.

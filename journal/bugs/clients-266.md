@@ -8,3 +8,6 @@
 The case `program-maps-and-locks-the-jobs-input-file` shows it.
 
 **Mended.** The client takes `flock`, and advice is accepted. A mapping or a record lock uses an opening on the program's machine, if the path leads to that very file. Where it does not, as for a workstation's own file, those two are **refused aloud**. [The design](../redirected-files.md) has the rest.
+
+**Open.** If a job's stdin is a file that only the workstation has, `mmap` and record locks on it are refused.
+The case `program-maps-and-locks-a-workstations-own-input-file` asks for the right result, and is expected to fail.

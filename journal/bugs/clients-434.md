@@ -9,3 +9,6 @@ If none of its standard streams is the terminal, a job whose `vp run` was starte
 **Test.** `job-under-nohup-reaches-its-terminal`, which is expected to fail.
 
 **Now a stated limit,** which is no fix. As under `ssh`, a job has a terminal only if a standard stream is one. The call fails. The case `job-under-nohup-is-told-that-it-has-no-terminal` asserts what is promised, in place of `job-under-nohup-reaches-its-terminal`.
+
+**Open.** A job cannot open `/dev/tty` if none of its standard streams is the terminal, as under `nohup`.
+The case `job-under-nohup-reaches-its-terminal` asks for the right result, and is expected to fail.

@@ -28,3 +28,6 @@ That case no longer accepts a failure, and `clients-file-is-appended-to-by-busy-
 
 **A likeness by chance.** The client first knew its file by inode and last change alone. A log elsewhere with the same number, written in the same tick, lost a line to it, once in a loaded run.
 The size must now agree too: `log-with-the-number-and-time-of-the-clients-file-gets-its-own-lines`. Two files that agree in all three are still taken for one.
+
+**Open.** With `vp run >out`, lines that are appended to a log on another file system go to `out` instead, with status 0, if the two have the same inode number, size and time of change.
+The case `log-with-the-number-time-and-size-of-the-clients-file-gets-its-own-lines` asks for the right result, and is expected to fail.

@@ -15,3 +15,6 @@ The case is `retried-job-appends-its-output-once`.
 A user sees: with `vp run --retry 1 shot >>all`, the lines of a lost attempt stay in the file, so they can be there twice, with status 0.
 
 **Now a stated limit,** which is no fix. A rerun on Linux appends again too, and the retry is announced. The case `retried-job-announces-that-it-appends-again` asserts what is promised, in place of `retried-job-appends-its-output-once`.
+
+**Open.** With `vp run --retry 1 shot >>all`, the lost attempt's lines stay in the file, so they can be there twice, with status 0.
+The case `retried-job-appends-its-output-once` asks for the right result, and is expected to fail.

@@ -22,3 +22,6 @@ so the fork fails as it does on Linux when zombies hold every PID. To reuse them
 A user sees: a script that has read `$!` for a million children, and waited for none of them, ends with "Cannot fork" at its next `&`.
 
 **Now a stated limit,** which is no fix. Linux too refuses a fork when PIDs run out. It is loud. The case `shell-that-remembers-more-children-than-there-are-pids-says-so` asserts what is promised, in place of `shell-goes-on-past-a-million-children-whose-pids-it-has-read`.
+
+**Open.** A script that has read `$!` for about a quarter of a million children, and waited for none, ends with "Cannot fork".
+The case `shell-goes-on-past-a-million-children-whose-pids-it-has-read` asks for the right result, and is expected to fail.

@@ -20,3 +20,6 @@ A node that dies within moments of an orphan's exit may also be blamed for it, w
 
 `vp jobs` now has a field `lost`, which is null whenever a loss is only possible or probable, so that no script need read the notice's text.
 The job's status stays its first process's. That status is right, and a loss that is certain does not change it either, so a doubt must not. To fail such jobs would fail every one that had lost nothing.
+
+**Open.** If a job's first node fails with all the coordinators while etcd stalls, nobody can say whether its background processes were killed, and it may give 0.
+The case `orphan-lost-with-its-origin-and-all-coordinators-is-recorded-as-lost` asks for the right result, and is expected to fail.

@@ -20,3 +20,6 @@ parent. One that cannot go is named at once.
 A user saw: two programs that are tied to different machines and open one FIFO on the file server wait until they are interrupted, and `vp run` says why.
 
 **Ended: refused aloud.** If an opener cannot go to its job's other end, the job is ended, and `vp run` says why. Failing only the call would leave the other end waiting. A need waits for room there instead.
+
+**Open.** A job is ended if two of its programs that are tied to different machines open one FIFO.
+The case `programs-tied-to-two-machines-pass-a-line-through-a-fifo` asks for the right result, and is expected to fail.

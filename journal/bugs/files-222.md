@@ -34,3 +34,6 @@ A process that is stopped in the instant between a grant and its call counts as 
 A user saw: jobs of two users, or from two machines, can both hold one lock in `/tmp` or on a mount with local locks, and lose updates, with status 0.
 
 **Ended: mended in `/tmp`, and refused aloud on a mount with local locks.** [One `/tmp`](../one-tmp.md) is one file system, whose server keeps the locks. Elsewhere such a lock gives `ENOLCK` and fails the job.
+
+**Open.** On a mount with `nolock` or `local_lock`, jobs cannot take turns at a lock: each is refused, and fails.
+The case `two-jobs-take-turns-on-a-mount-with-local-locks` asks for the right result, and is expected to fail.

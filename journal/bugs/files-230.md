@@ -16,3 +16,6 @@ so a refusal would fail the frames that write whole pages of their own, which ar
 A user saw: frames on several machines that each fill a part of one file on NFS through a shared mapping, with no lock, overwrite each other's parts where those share a page, with status 0, if they cannot move, as under `need`, or the file is hidden or older than the job.
 
 **Ended: mended under `need`, and otherwise refused aloud.** A need waits for room on the machine that has the mapping. Any other second mapper goes on, and the job fails if the file has changed by the time that it ends (`ties/twice_mapped.h`). That covers older and hidden files too.
+
+**Open.** Frames that cannot move, and fill one file through shared mappings on several machines, overwrite each other's parts, and the job fails.
+The case `mapped-picture-has-every-row-of-frames-that-cannot-move` asks for the right result, and is expected to fail.

@@ -30,3 +30,6 @@ We keep it, because that command used to remove another machine's files with sta
 A user saw: from a workstation or a drained machine, a script, or a `-c` text that builds a path in `/tmp` from pieces, uses another machine's file, with status 0; and most commands that only mention a path there are refused, as is `cd /tmp` with a later `*` or `ls`.
 
 **Ended, in part by a change of promise, which is no fix.** With [one `/tmp`](../one-tmp.md), a command that only mentions `/tmp` runs: that is mended. One that names a file of the artist's own there is refused aloud. But a name that the job computes now means the farm's file, by promise, and `vp run` only warns if both have it. The case for that half is [retired](../retired/one-tmp.md).
+
+**Open.** A job that computes a path in `/tmp` gets the farm's file and not your machine's, with a warning at most, and status 0.
+The case `workstations-job-reads-the-artists-file-in-tmp-by-a-computed-name` asks for the right result, and is expected to fail.

@@ -8,3 +8,6 @@ On Linux the same programs finish.
 
 **A stated limit,** and no fix. SQLite does not support WAL mode across machines. Readers could be let in on several only while nobody writes, and a later writer would have to wait for them all. That was not tried.
 The reader loses nothing, and its job fails and says why: `second-reader-of-a-wal-database-that-cannot-move-fails-aloud`.
+
+**Open.** A program that cannot move is refused an SQLite database in WAL mode that is open on another machine, even if all only read it.
+The case `two-jobs-only-read-one-wal-database` asks for the right result, and is expected to fail.

@@ -10,3 +10,6 @@ On Linux the same programs finish.
 
 **Mended** for jobs that create one database at once. The header was read before a program's first lock, so another machine could switch to WAL mode in between, and a program with a lock cannot move.
 It is now read again once the lock is held, which keeps writers out. If the mode has changed, the program gives up the lock and begins again. The case is `jobs-create-one-wal-database-at-once`.
+
+**Open.** A job is refused an SQLite database in WAL mode that another job has open on a machine that is being drained.
+The case `database-is-usable-though-another-job-has-it-open-on-a-drained-machine` asks for the right result, and is expected to fail.

@@ -11,3 +11,6 @@ On Linux the same programs finish.
 A user saw: on FUSE or a mount with local locks, a program that only waits for a record lock keeps programs on other machines from all of that range, so they can wait for each other for ever.
 
 **Ended: refused aloud.** The emulation of locks is gone ([why](../one-tmp.md#locks)). A lock on a mount that keeps locks local gives `ENOLCK` and fails the job, which `lock-on-a-mount-with-local-locks-fails-aloud` shows. Its own case now runs with locks at the server, and passes.
+
+**Open.** On a mount with `nolock` or `local_lock`, a record lock is refused even on a free range, and the job fails.
+The case `free-byte-is-taken-beside-a-waiter-on-a-mount-with-local-locks` asks for the right result, and is expected to fail.

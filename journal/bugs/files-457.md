@@ -11,3 +11,6 @@ On Linux the same programs finish.
 A user saw: on FUSE or a mount with local locks, two programs on different machines that each wait for the other's record lock wait for ever, where Linux gives one of them `EDEADLK`.
 
 **Ended: refused aloud.** The emulation of locks is gone ([why](../one-tmp.md#locks)). A lock on a mount that keeps locks local gives `ENOLCK` and fails the job, which `lock-on-a-mount-with-local-locks-fails-aloud` shows. With locks at the server it is for the server to find a deadlock, and NFS does not, so its case is retired.
+
+**Open.** Crossed record locks on two machines never give `EDEADLK`: a mount with local locks refuses them, and NFS finds no deadlock.
+The case `crossed-record-locks-end-on-a-mount-with-local-locks` asks for the right result, and is expected to fail.

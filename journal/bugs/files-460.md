@@ -14,3 +14,6 @@ The tests are `log-can-be-locked-while-its-nodes-drain-waits-for-that` and `log-
 To admit the program instead was rejected. A drain's end rests on no process arriving after its muster, and a frame's room would have to be granted there too.
 
 **Refused aloud** if a program that cannot leave that node shares the very opening. One opening cannot be in two kernels. After 20 s the call gives `ENOLCK`, and `vp run` says why, as it does for a caller that is tied. The second test has that too.
+
+**Open.** A record lock fails after 20 s if its descriptor is shared with a program that cannot leave a node that is being drained.
+The case `log-can-be-locked-through-an-opening-that-a-drained-nodes-program-shares` asks for the right result, and is expected to fail.

@@ -22,3 +22,6 @@ A user saw: on a mount with local locks, a job may never get the `flock` of a lo
 
 **A chance failure.** The case with a log later failed in about one run of five. The imitation of NFS woke its own mount's waiters at a release, while other machines' polled.
 All poll now, and the wait fell from over 4 s in 7 runs of 12 to at most 0.8 s. The case is unchanged. We have not timed this on real NFS.
+
+**Open.** On a mount with `nolock` or `local_lock`, `flock` on a shared log is refused, and the job fails.
+The case `job-gets-its-turn-at-a-busy-log-on-a-mount-with-local-locks` asks for the right result, and is expected to fail.

@@ -21,3 +21,6 @@ A look costs a request for each name, so a large folder is looked at less often:
 
 **Not covered.** These get only the warning: a watch on `/tmp` itself, and one on a hidden path by a program with threads, since toolkits watch their settings so. A watcher that is killed gets no last look.
 A change by another job counts like the job's own.
+
+**Open.** inotify misses another machine's changes. That fails the job, but a watch on `/tmp`, or a threaded program's on a hidden folder, gets only a warning and status 0.
+The cases `watcher-of-a-hidden-folder-hears-of-a-far-picture`, `watcher-of-tmp-hears-of-a-far-picture` and `watcher-of-a-shared-folder-hears-of-a-far-picture` ask for the right result, and are expected to fail.

@@ -12,3 +12,6 @@ A user saw: `fuser` and `lsof` say that nobody has a shared file open while the 
 
 **Ended: refused aloud.** On a farm, a job that runs `fuser` or `lsof` cannot end with status 0. At first they were known by name. Now the job's `/proc` reports when a program that is going through all processes is refused one's descriptors. A look at one process gets only `EACCES`: to report that too failed psutil's `as_dict`.
 On a single machine only `vsh`'s are hidden, and that is still a warning.
+
+**Open.** `fuser` and `lsof` miss files that are open on other machines, and a job that runs them on a farm fails.
+The case `fuser-and-lsof-say-that-a-far-frames-picture-is-busy` asks for the right result, and is expected to fail.

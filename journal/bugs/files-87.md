@@ -14,3 +14,6 @@ Nor is a caller moved for a file that is open for appending, whose lock must not
 A user saw: on a mount with local locks, a `flock` on a descriptor that was opened on another node does not keep out a process on another machine, if the caller cannot go to that node or the descriptor is for appending.
 
 **Ended: refused aloud.** The emulation of locks is gone ([why](../one-tmp.md#locks)). A lock on a mount that keeps locks local gives `ENOLCK` and fails the job, which `lock-on-a-mount-with-local-locks-fails-aloud` shows. Its own case now runs with locks at the server, and passes.
+
+**Open.** On a mount with `nolock` or `local_lock`, a lock through an inherited descriptor is refused, and the job fails.
+The case `lock-through-an-inherited-descriptor-holds-on-a-mount-with-local-locks` asks for the right result, and is expected to fail.

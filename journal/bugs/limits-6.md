@@ -9,3 +9,6 @@ still finds nothing, but the job says why and does not exit 0: `real-shell-finds
 
 `pidof` enters `/proc` and lists `.`, so it slipped by a rule that read only the path as given. A relative path is now joined to its folder first, `readlink` and `chdir` count as looks,
 and so does a pattern that `vsh` matches in `/proc`: `pidof-finds-a-scripts-child-without-root`. A user's own link to `/proc` is not followed.
+
+**Open.** On a cluster that was started without root, `/proc`, `ps` and `pgrep` do not find a job's processes, and a job that looks fails.
+The cases `script-sees-its-living-child-in-proc-without-root` and `programs-see-a-living-child-in-proc-without-root` ask for the right result, and are expected to fail.

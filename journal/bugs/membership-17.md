@@ -33,3 +33,6 @@ The rest of K4 is the same run with a false `vouch` or copies of all disks. So i
 A user sees: if one etcd machine is put back from a snapshot of its disk and memory, while the member that has the latest records and every coordinator are down, `vp wait` can say "no such job" of a status that it has told.
 
 **Now a stated limit,** which is no fix. A machine whose memory is put back is outside the fault model, as this bug's entry shows that it must be. The case `status-survives-one-etcd-disk-put-back-bit-for-bit` asserts what is promised, in place of `status-survives-one-etcd-machine-put-back-bit-for-bit`.
+
+**Open.** If an etcd machine is put back from a snapshot of its disk and memory, while the other member that has a job's status and all the coordinators are down, that status is lost.
+The case `status-survives-one-etcd-machine-put-back-bit-for-bit` asks for the right result, and is expected to fail.

@@ -24,3 +24,6 @@ that from a stall of the whole cluster, which is promised to kill nobody. With t
 A user sees: while etcd has no majority, the processes of a node that crashes are not reported dead until etcd is back.
 
 **Now a stated limit,** which is no fix. A verdict needs etcd's majority. The report is only late. The case `death-is-reported-once-etcd-has-a-majority-again` asserts what is promised, in place of `death-is-reported-in-10-s-while-etcd-has-no-majority`.
+
+**Open.** While etcd has no majority, a crashed node's processes are not reported dead.
+The case `death-is-reported-in-10-s-while-etcd-has-no-majority` asks for the right result, and is expected to fail.

@@ -25,3 +25,6 @@ The node had been silent for long enough to be declared dead, so with etcd well 
 A user sees: if etcd loses its majority at the moment of a verdict or a change of coordinators, that node, or the whole farm, stays frozen until etcd is back.
 
 **Now a stated limit,** which is no fix. Without etcd's majority, a verdict that may have been stored cannot be ruled out. The job is only late. The case `node-that-stalls-as-etcd-fails-has-its-fate-once-etcd-is-back` asserts what is promised, in place of `node-that-stalls-as-etcd-fails-thaws`.
+
+**Open.** If etcd loses its majority just as a silent node is being declared dead, that node stays frozen until etcd is back.
+The case `node-that-stalls-as-etcd-fails-thaws` asks for the right result, and is expected to fail.

@@ -34,3 +34,6 @@ The small side receives the same bytes at the same times in both, so whatever it
 A user sees: if a partition leaves etcd's majority and two coordinators on a small side (or one coordinator, for over 2 minutes), the processes of all the other nodes are killed by node failure.
 
 **Now a stated limit,** which is no fix. The side with the majorities wins a partition, and the loss is reported. The case `side-without-etcd-and-two-coordinators-is-reported-dead` asserts what is promised, in place of `farm-survives-the-loss-of-its-link-to-etcd-and-two-coordinators`.
+
+**Open.** If a partition leaves etcd's majority and two coordinators on a small side, the processes of all the other nodes are killed.
+The case `farm-survives-the-loss-of-its-link-to-etcd-and-two-coordinators` asks for the right result, and is expected to fail.

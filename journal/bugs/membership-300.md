@@ -14,3 +14,6 @@ The contract's condition for removal holds too, since full-size probes fail with
 A user sees: a node whose data can reach the others only through three relays or more is removed, and its processes are killed by node failure.
 
 **Now a stated limit,** which is no fix. Routing is promised through two relays. The loss is reported. The case `node-three-relays-away-keeps-its-work-or-is-reported-dead` asserts what is promised, in place of `node-three-relays-away-keeps-its-work`.
+
+**Open.** A node whose data can reach the others only through three relays or more is removed, and its processes are killed.
+The case `node-three-relays-away-keeps-its-work` asks for the right result, and is expected to fail.

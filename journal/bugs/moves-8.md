@@ -23,3 +23,6 @@ Two other ways were considered, and not built. Keeping every written file open a
 
 **A drain** gave such a file another home, and so closed it once. An independent test showed that to be neither loud nor late. The drain now asks the agent first, and names a watched file that does not append instead of moving it:
 `hot-folder-hears-of-a-picture-only-when-it-is-whole-though-its-node-is-drained`.
+
+**Open.** A hot folder's watcher can take half a picture when its writer is moved, if the watch is very new, or is another user's on a cluster that was started without root.
+The case `hot-folder-of-another-user-takes-a-whole-picture-without-root` asks for the right result, and is expected to fail.

@@ -23,3 +23,6 @@ A leader that has never held a terminal, and whose ancestors made none, does not
 A user sees: Under `script`, `expect` or `tmux` inside a job, `vsh` cannot open `/dev/tty`.
 
 **Now a stated limit,** which is no fix. It is loud, and a real `sh` works there. The case `managed-shell-fails-aloud-on-a-programs-own-terminal` asserts what is promised, in place of `managed-shell-reaches-a-programs-own-terminal`.
+
+**Open.** Under `tmux`, `script` or `expect` inside a job, `vsh` cannot open `/dev/tty`.
+The case `managed-shell-reaches-a-programs-own-terminal` asks for the right result, and is expected to fail.

@@ -19,3 +19,6 @@ So are `sendmmsg` and `recvmmsg`, which now translate credentials too: `credenti
 **Refused aloud.** Files that can be written, and those in `fd` and `fdinfo`, are still links, so that the kernel checks the caller's rights. They would be lost when their process moved.
 So a move is now refused while a program on its node has one of them open: `writable-file-in-proc-outlasts-its-processs-move`. The search is made only in a job that has looked at another process there.
 Where one machine has several nodes, an opener on another of them is not seen, and gets `ESRCH`.
+
+**Open.** A process cannot be moved while another has one of its writable files in `/proc` open.
+The case `process-moves-while-its-writable-file-in-proc-is-open` asks for the right result, and is expected to fail.

@@ -13,3 +13,6 @@
 A node's failure stands for a machine's. When Linux loses power, a robust mutex in a file stays locked in just this way, since no kernel is left to mark it. The processes that share a mutex are tied to one machine,
 so with one node on each they all die together, and only one that opens the file afterwards can meet it. The owner's job says that node failure killed it, and nobody is ever given the mutex as if it were sound.
 The cases `trylock-never-takes-a-mutex-for-sound-whose-owner-died-with-its-node` and `lock-never-takes-a-mutex-for-sound-whose-moved-thread-died-with-its-node` assert that.
+
+**Open.** A robust mutex in a file can stay locked for ever when its owner dies with its node.
+The cases `lock-gets-a-mutex-whose-moved-thread-died-with-its-node` and `trylock-gets-a-mutex-whose-owner-died-with-its-node` ask for the right result, and are expected to fail.

@@ -12,3 +12,6 @@ from pages that are mapped for the purpose, so its own rights and limits hold. A
 The cases are `program-can-splice-to-the-jobs-output` and `program-can-splice-between-any-of-its-streams`.
 
 **Refused aloud.** `tee` from such a stream, since no home lets a reader look without taking; and a splice from one to a real descriptor in a program with a seccomp filter of its own. Both give `EINVAL`, and `vp run` says why.
+
+**Open.** The system call `tee` is refused on the job's own input and on another node's pipes.
+The case `program-can-tee-the-jobs-piped-input` asks for the right result, and is expected to fail.

@@ -16,3 +16,6 @@ At first a SIGTSTP for such a thread could be overtaken by the SIGCONT that foll
 
 **Stated limits,** in [native.md](../../docs/native.md#what-is-different). Those times include the children that it waited for, and a signalfd does not give them. Calls that name another job's later thread fail, with an error.
 `__WNOTHREAD` is ignored, `pidfd_open` fails once the caller's first thread has ended, `splice` from a pidfd waits, and `O_NOFOLLOW` fails on `/proc/self/maps`.
+
+**Open.** `splice` from a pidfd hangs, SIGCHLD's times include grandchildren's and are missing from a signalfd, `__WNOTHREAD` is ignored, and `O_NOFOLLOW` fails on `/proc/self/maps`.
+The cases `splice-from-a-pidfd-fails-at-once`, `signalfd-gives-the-childs-times`, `sigchld-leaves-out-the-times-of-a-grandchild`, `wait-with-wnothread-leaves-another-threads-child` and `own-maps-can-be-opened-with-o-nofollow` ask for the right result, and are expected to fail.

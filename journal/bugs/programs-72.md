@@ -15,3 +15,6 @@ It costs the moves of a program that has mapped any other deleted file privately
 **Refused aloud.** The memfd has a library's written pages as they were at the move. Every library has such pages, its relocations, so to refuse the move would be the refusal above. Only root may open a mapped file that has no name.
 So the rare call is refused instead. Such a program's `MADV_DONTNEED` is trapped; on a page of that library it gives `EINVAL`, and the job fails and says why: `written-page-of-a-removed-library-is-read-again-after-a-move`.
 Each of its other such calls costs a trap and a reading of its mappings.
+
+**Open.** A program that was moved after its library had been removed cannot use `MADV_DONTNEED` on that library's pages, and its job fails.
+The case `moved-program-can-give-up-a-written-page-of-a-removed-library` asks for the right result, and is expected to fail.

@@ -12,3 +12,6 @@ Test: `program-opens-dev-stdout-of-a-far-file-anew`. It costs a trap for each op
 The client's stdin has no home to go to, so any program gets its proxy where the path does not lead to the file: `dev-stdin-of-the-clients-local-file-is-opened-anew-on-another-machine`.
 
 **Mended.** The file's home opens it anew, be that a node or the client. A program with a seccomp filter of its own, or one that asks for more access than the old opening has, is **refused aloud** if it can neither find the file nor go to it.
+
+**Open.** A program that cannot move is refused `/dev/stdout` with more access than its descriptor has, if that is another node's deleted file.
+The case `unmovable-program-opens-dev-stdout-of-a-deleted-far-file-to-read-and-write` asks for the right result, and is expected to fail.

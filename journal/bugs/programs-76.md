@@ -8,3 +8,6 @@ The documents gave this as a difference, but it is not what Linux does. Each pro
 To lift the bound would cost each fork a deposit with every subreaper, each naming all the nearer ones.
 
 **Tests.** `ninth-subreaper-is-refused-aloud`. `ninth-subreaper-adopts-an-orphan` passes too, but only since it ignores the refusals.
+
+**Open.** Only eight subreapers can be nested.
+The case `eleven-subreapers-can-be-nested` asks for the right result, and is expected to fail.

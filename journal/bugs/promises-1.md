@@ -18,3 +18,6 @@ What would work is that the writer's own node makes the append, in a turn that t
 A user sees: if the node where a log was opened is lost just as a line is appended, that write gives an I/O error and the job fails, although the line is in the log.
 
 **Now a stated limit,** which is no fix. An append in doubt gives `EIO`, which is the honest answer. The case `append-in-doubt-is-made-at-most-once-and-fails-the-job` asserts what is promised, in place of `append-succeeds-though-its-logs-node-falls-silent`.
+
+**Open.** If the node that opened a log is lost just as a line is appended, the write gives an I/O error and the job fails, though the line may be there.
+The case `append-succeeds-though-its-logs-node-falls-silent` asks for the right result, and is expected to fail.

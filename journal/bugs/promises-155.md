@@ -10,3 +10,6 @@ The promise check has seen handlers wait 5 s behind a later write, whose keeper 
 The case is `signal-reaches-a-filtered-frame-that-opens-a-log-while-a-coordinator-is-silent`. Registrars are coordinators now, so `signal-reaches-a-filtered-frame-that-opens-a-log-while-its-origin-is-silent` passes.
 
 **Now a stated limit,** which is no fix. It is merely late, as a handler is behind a hard NFS mount. `signal-reaches-a-filtered-frame-that-opens-a-log-once-a-silent-coordinator-is-dead` asserts what is promised, in place of the first of those cases.
+
+**Open.** A program with its own seccomp filter that opens a shared log while a coordinator is silent handles no signal until that node is declared dead.
+The case `signal-reaches-a-filtered-frame-that-opens-a-log-while-a-coordinator-is-silent` asks for the right result, and is expected to fail.

@@ -15,3 +15,6 @@ The case is `finished-job-keeps-its-counts-though-its-origin-dies-with-all-coord
 
 A notice is only text, so a script still took the counts for certain. `vp jobs` now gives [`exact`](room-72.md) as false for such a job, and `vp failures` prints what it has and exits with 1.
 `counts-of-a-job-that-is-cut-off-with-the-matcher-are-whole-or-said-to-be-short` is a case of the same kind, in which the coordinators live.
+
+**Open.** If a job's first node fails with all the coordinators, `vp jobs` loses the last 10 s of its counts of needs.
+The case `finished-job-counts-every-need-though-its-origin-dies-with-all-coordinators` asks for the right result, and is expected to fail.

@@ -11,3 +11,6 @@ If that cannot be used, as under version 1, the daemon says so and starts with s
 
 A daemon that was started by hand has no cgroup of its own to divide. There the frame's results are right, and the machine's own shortage of memory still closes it to needs.
 `need-without-a-cgroup-is-held-to-its-memory-in-mapped-files-of-dev-shm` asserts what is promised.
+
+**Open.** Where the daemon has no cgroup, a frame's files in `/dev/shm` do not count against `need -m`, so it can take the memory of other frames.
+The case `need-is-held-to-its-memory-in-named-files-of-dev-shm` asks for the right result, and is expected to fail.

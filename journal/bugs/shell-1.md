@@ -37,3 +37,6 @@ an error at its next program too, and the search of 2,000 more folders has gone.
 That must not bring back shell-11, for a script that removes its folder and runs a program later or elsewhere. So after each command in which a child has ended, the shell asks the agent, which still holds the folder,
 where that is. It remembers a removal, and programs then start in a removed folder as before. It costs one more question to the agent for each real program.
 A subshell whose folder somebody else removes fails at its next program, where on Linux that would start.
+
+**Open.** A script fails if somebody else moves its working folder far away.
+The case `script-works-on-in-a-folder-that-somebody-else-moved-far` asks for the right result, and is expected to fail.

@@ -12,3 +12,6 @@ to inherit, and to open the folder as root on the client's word would give any u
 A user sees: a job that is started below a folder that its user may not search fails with an error, where on Linux it would run.
 
 **Now a stated limit,** which is no fix. A node must reach the folder by its path. The job fails, and names it. The case `script-below-a-private-folder-sees-its-files-or-says-why-not` asserts what is promised, in place of `script-works-in-its-folder-below-a-private-one`.
+
+**Open.** A job fails if it is started below a folder that its user may not search, as after `sudo -u`.
+The case `script-works-in-its-folder-below-a-private-one` asks for the right result, and is expected to fail.

@@ -19,3 +19,6 @@ A script's folder was renamed to `published`, and a new one took its name. A com
 **What was left is refused aloud.** Neither part helps a shell that has already left, on a mount that counts its inodes. To the second machine, the folder and its successor
 then differ in nothing that it can ask for. One machine cannot tell how a FUSE mount numbers its inodes, so [every FUSE mount is refused](../epochs.md) until the operator declares it, and SMB without `serverino` always is.
 An operator who declares such a mount against the documents gets the old behaviour. The case is `mount-that-counts-inodes-is-refused`.
+
+**Open.** Jobs cannot use a mount whose inodes each machine numbers for itself, such as sshfs.
+The case `frame-writes-in-its-renamed-folder-on-a-mount-that-counts-inodes` asks for the right result, and is expected to fail.

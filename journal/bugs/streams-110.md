@@ -13,3 +13,6 @@ A log that is only appended to could be opened afresh if no write was unanswered
 A user sees: if the node that opened a shared file and the next one that got it fail together, writes to it from other nodes fail with `EIO`, and `vp run` says that output was lost.
 
 **Now a stated limit,** which is no fix. An open file outlives one failure at a time. The job fails, and says why. The case `log-that-loses-its-node-and-its-deputy-fails-the-job` asserts what is promised, in place of `log-outlives-its-node-and-its-deputy`.
+
+**Open.** If the node that opened a shared file and the next that got it fail together, other nodes' writes to it fail, and their lines are lost.
+The case `log-outlives-its-node-and-its-deputy` asks for the right result, and is expected to fail.

@@ -11,3 +11,6 @@ It cannot see into a pipe that is in the kernel without asking the agent, so the
 A user sees: if a node dies within a twentieth of a second of a write to one of its pipes, or of the end of a program that could write to it, a reader elsewhere is killed for lost input although nothing was lost.
 
 **Now a stated limit,** which is no fix. The kill is promised whenever bytes may have been lost. It is loud. The case `reader-of-a-pipe-whose-bytes-may-be-lost-is-killed-for-that` asserts what is promised, in place of `reader-of-an-empty-pipe-outlives-a-node-where-programs-keep-ending`.
+
+**Open.** If a node fails just after a write to one of its pipes, or just after a program has ended there, a reader elsewhere is killed although no input was lost.
+The case `reader-of-an-empty-pipe-outlives-a-node-where-programs-keep-ending` asks for the right result, and is expected to fail.

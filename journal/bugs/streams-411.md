@@ -16,3 +16,6 @@ A read of such a pipe by `io_submit` used to hang. Since [streams-584](streams-5
 **Refused aloud** for `O_ASYNC` and `FIOASYNC`, which give `EINVAL`, and `vp run` says why. To send SIGIO, the agent would have to keep a request waiting at the stream's home for a program that makes no call.
 `io_submit` stays refused in the same way. A pipe between two programs on one node is the kernel's, and takes both.
 The cases, which had demanded Linux's result, now take that or the refusal: `program-hears-of-its-input-by-sigio-and-hangup` and `program-reads-the-jobs-piped-input-with-io-submit`.
+
+**Open.** `O_ASYNC` and `io_submit` are refused on the job's own streams and on another node's pipes.
+The cases `program-gets-sigio-from-the-jobs-input` and `io-submit-gets-the-jobs-piped-input` ask for the right result, and are expected to fail.

@@ -8,3 +8,6 @@ A real program at a file's home is given the kernel's own descriptor, and its re
 A fix must give the home's own programs a proxy once the file has a holder elsewhere, and a running program would have to exchange its descriptor. The case is `list-outlives-a-node-where-a-program-had-it-open`.
 
 **Mended.** No proxy is needed. While such a file has a deputy, the agent looks at its offset before each message to the daemon. A change puts an entry in the job's backlog, which is acknowledged when the deputies have the offset, and all that the programs do next waits for that. A first design added the entry at every exit, move and signal, but the core asks for those debts again until none is new, so it would never have ended. A file that is also open for writing, or a job's 33rd, still kills its reader aloud.
+
+**Open.** If a node fails while a program there has a file open for reading and writing, processes elsewhere that read through the same descriptor are killed.
+The case `list-outlives-a-node-where-a-program-had-it-open-for-writing-too` asks for the right result, and is expected to fail.

@@ -31,7 +31,7 @@ Guards the removal of leftovers, which goes.
 - `lost/frame-on-a-shared-mount-below-tmp-survives`
 
 The farm's file is now the one that is meant. That is a change of promise.
-- `lost/workstations-job-builds-no-path-into-another-machines-tmp`
+- `lost/workstations-job-builds-no-path-into-another-machines-tmp`, which has been brought back, and passes
 - `lost/workstations-job-spares-a-file-that-only-the-farm-has-in-tmp`
 - `lost/workstations-text-uses-no-other-machines-tmp`
 

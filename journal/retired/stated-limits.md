@@ -3,6 +3,8 @@
 None of these is a fix: the product does what it did. Each is loud, merely late, outside the fault model, or what Linux gives.
 Its case used to demand more, and was expected to fail. It now asserts [what is promised](../../docs/promises.md), and must pass.
 
+**All of these are open again.** A case that asks for the right result stands beside each weaker one.
+
 | Bug | Old case | New case | Why it may be a limit |
 |---|---|---|---|
 | [membership-3](../bugs/membership-3.md) | `farm-survives-the-loss-of-its-link-to-etcd-and-two-coordinators` | `side-without-etcd-and-two-coordinators-is-reported-dead` | The side with the majorities wins a partition, and the loss is reported. |

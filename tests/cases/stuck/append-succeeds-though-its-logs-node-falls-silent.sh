@@ -1,0 +1,20 @@
+# A worker appends a line to a log that was opened on another machine, which falls silent just as it makes that append.
+# The file outlives the node that opened it: the write waits for the verdict and succeeds, and the line is there once.
+machines 6
+home=$(plain_worker)
+cat >shot.sh <<END
+( migrate $home; exec >>log; migrate 2
+  ( migrate 1; echo first; : >ready; until [ -e go ]; do sleep 0.05; done; echo second ) && exit )
+END
+start job on 1 vp run --place here shot.sh
+await test -e ready
+sleep 1
+# The append waits for node 2 to hear of it, and so is made only after the cut.
+on 2 vp cluster pause 2
+touch go
+sleep 1
+trigger drop iifname "port$home"
+on 2 vp cluster resume 2
+finish job 30
+expect 0 ""
+[ "$(paste -sd' ' log)" = "first second" ] || fail "the log has: $(paste -sd' ' log)"
