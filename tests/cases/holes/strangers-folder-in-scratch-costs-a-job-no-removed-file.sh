@@ -10,4 +10,5 @@ await said job ready
 trigger on 2 attacker sh -c 'for folder in scratch/vp-*; do ln -s /mnt "$folder-removed"; done'
 touch go
 await said job removed
-grep -rqx tiles scratch || fail "the removed file has no name on the server"
+# The mount's own hidden name lasts only while this machine has the file open.
+grep -rqx --exclude='.fuse_hidden*' tiles scratch || fail "the removed file has no name on the server"
