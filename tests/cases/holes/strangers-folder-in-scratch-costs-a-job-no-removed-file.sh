@@ -11,4 +11,4 @@ trigger on 2 attacker sh -c 'for folder in scratch/vp-*; do ln -s /mnt "$folder-
 touch go
 await said job removed
 # The mount's own hidden name lasts only while this machine has the file open.
-grep -rqx --exclude='.fuse_hidden*' tiles scratch || fail "the removed file has no name on the server"
+grep -rqx --exclude='.*' tiles scratch || fail "the removed file has no name on the server"
