@@ -21,6 +21,12 @@ constexpr double largest_size = 0x1p50;
 constexpr std::string_view units = "KMGT";
 constexpr auto options_with_values = std::to_array<std::string_view>(
     {"-c", "-m", "-r", "-t", "-i", "-o", "--retry", "--on", "--timeout", "--evict", "--name", "--log"});
+constexpr std::string_view local_tmp_option = "--local-tmp";
+
+// Without a value that is joined to it.
+std::string_view option_in(std::string_view word) {
+  return word.substr(0, word.starts_with("--") ? word.find('=') : 2);
+}
 
 template <class... Arguments>
 tl::unexpected<std::string> complain(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -183,28 +189,35 @@ std::string Need::describe() const {
   return text;
 }
 
+std::size_t length_of_option(std::string_view word) {
+  if (word == local_tmp_option) return 1;
+  const std::string_view option = option_in(word);
+  if (std::ranges::count(options_with_values, option) == 0) return 0;
+  return option == word ? 2 : 1;
+}
+
 Parsed<NeedOptions> parse_need(std::span<const std::string_view> words) {
   NeedOptions options;
   while (options.length < words.size() && words[options.length].starts_with('-')) {
     const std::string_view word = words[options.length++];
     if (word == "--") break;
+    const std::size_t length = length_of_option(word);
+    if (length == 0) return complain("'{:.40}' is not an option", word);
     // With --local-tmp, temporary files cost the file server nothing. It is off because such a need cannot
     // move, nor share its TMPDIR with its script. Use it for a frame with heavy scratch (journal/one-tmp.md).
-    if (word == "--local-tmp") {
+    if (word == local_tmp_option) {
       options.has_local_tmp = true;
       continue;
     }
     const bool is_long = word.starts_with("--");
-    const std::string_view option = word.substr(0, is_long ? word.find('=') : 2);
+    const std::string_view option = option_in(word);
     // With --retry, a command outlives its node. No reason for the default is recorded, but a lost attempt
     // may have done part of its work. Use it for a frame that can safely be run again. The gain was not
     // measured. No journal entry covers the choice; see docs/room.md, and journal/bugs/room-3.md for how an
     // attempt fails.
-    if (std::ranges::count(options_with_values, option) == 0)
-      return complain("'{:.40}' is not an option", word);
-    if (option == word && options.length == words.size()) return complain("{} needs a value", option);
+    if (length == 2 && options.length == words.size()) return complain("{} needs a value", option);
     const std::string_view value =
-        option == word ? words[options.length++] : word.substr(option.size() + (is_long ? 1 : 0));
+        length == 2 ? words[options.length++] : word.substr(option.size() + (is_long ? 1 : 0));
     if (const Parsed<void> applied = apply(options, option, value); !applied)
       return complain("{}: {}", option, applied.error());
     if (options.need.counts.size() + options.need.tags.size() > most_labels)

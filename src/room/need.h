@@ -70,6 +70,8 @@ struct NeedOptions {
 template <class T>
 using Parsed = tl::expected<T, std::string>;
 
+// How many words the option that begins with this one takes up, or 0 if `need` has no such option.
+std::size_t length_of_option(std::string_view word);
 // Reads options up to the first word that is none, or up to and including "--".
 Parsed<NeedOptions> parse_need(std::span<const std::string_view> words);
 // Each is "PROGRAM: OPTIONS", as for `vp run --need`. The last for a program counts.

@@ -190,8 +190,7 @@ void Compiler::assignment(const ast::Assignment& assignment, Op op) {
     value = value.subspan(1);
     mentions_.note_variable(assignment.name);
   }
-  // The prompt of `set -x` may name any variable.
-  if (assignment.name == "PS4") mentions_.anything = true;
+  mentions_.note_assignment(assignment.name);
   word(value, WordMode::string, Tildes::after_colons_too);
   emit(op, Instruction::traced, add(code_.parameters, target));
 }
@@ -265,6 +264,7 @@ void Compiler::compound(const ast::Command& node, Flags flags) {
             loop(*clause.body, flags, open, emit(clause.until ? Op::jump_if_success : Op::jump_if_failure));
           },
           [&](const ast::For& clause) {
+            mentions_.note_assignment(clause.name);
             for (const ast::Word& item : clause.words) word(item, WordMode::fields);
             const Label open = emit(Op::open_loop);
             loop(*clause.body, flags, open,

@@ -88,7 +88,6 @@ void Compiler::word(Parts parts, WordMode mode, Tildes tildes) {
 
 void Compiler::declaration_argument(const ast::Word& word, std::size_t name_size) {
   const std::string_view front = std::get<ast::Literal>(word.front().is).text;
-  if (front.starts_with("PS4=")) mentions_.anything = true;
   emit(Op::open_word, 0, static_cast<std::uint32_t>(WordMode::string));
   add_constant(front.substr(0, name_size + 1), 0);
   add_unquoted(front.substr(name_size + 1), true, word.size() == 1, Tildes::after_colons_too, 0);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "room/need.h"
 #include "shell/pattern.h"
 
 namespace vproc::shell {
@@ -27,51 +28,65 @@ bool is_one_field(const ast::Word& word) {
   });
 }
 
-// What follows the options of `need`. It begins with a word that is not constant if that could be either.
-std::span<const ast::Word> skip_need_options(std::span<const ast::Word> words) {
+// The command among the operands of `runner`, if that can be told. Only `need` has options with values.
+std::optional<std::span<const ast::Word>> command_run_by(std::string_view runner,
+                                                         std::span<const ast::Word> words) {
   while (!words.empty()) {
     const std::string word = constant_value(words.front()).value_or("");
     if (!word.starts_with('-')) break;
     if (word == "--") return words.subspan(1);
-    const bool has_value_apart = word.size() == 2 || word == "--retry";
-    if (has_value_apart && words.size() > 1 && !is_one_field(words[1]) && !constant_value(words[1]))
-      return words.subspan(1);
-    words = words.subspan(std::min<std::size_t>(has_value_apart ? 2 : 1, words.size()));
+    const std::size_t length = runner == "need" ? room::length_of_option(word) : 1;
+    if (length == 0 || length > words.size()) return std::nullopt;
+    if (length == 2 && !is_one_field(words[1]) && !constant_value(words[1])) return std::nullopt;
+    words = words.subspan(length);
   }
   return words;
 }
 
 }  // namespace
 
-void Mentions::note_command(std::span<const ast::Word> words, bool is_under_need) {
+// The prompt of `set -x` may name any variable.
+void Mentions::note_assignment(std::string_view name) { anything = anything || name == "PS4"; }
+
+void Mentions::note_variable(std::string_view name) {
+  variables.push_back(hash_of(name));
+  note_assignment(name);  // As by ${name:=value}.
+}
+
+void Mentions::note_command(std::span<const ast::Word> words, bool is_under_runner) {
   const std::size_t first = skip_command_builtin(words);
   if (first > 0) commands.emplace_back("command");
   if (first >= words.size()) return;
   const std::optional<std::string> name = constant_value(words[first]);
   const bool is_computed = !name || name == "eval" || name == "." || name == "alias";
-  if (!is_under_need) outside_needs.push_back(is_computed ? "" : *name);
+  if (!is_under_runner) outside_needs.push_back(is_computed ? "" : *name);
   if (is_computed) {
     anything = true;
     return;
   }
   commands.push_back(*name);
-  if (name == "need") {
-    const std::span<const ast::Word> command = skip_need_options(words.subspan(first + 1));
-    anything = anything || (!command.empty() && constant_value(command.front()) == "need");
-    if (!anything) note_command(command, /*is_under_need=*/true);
+  if (is_runner(*name)) {
+    const auto command = command_run_by(*name, words.subspan(first + 1));
+    anything = anything || !command || is_under_runner;
+    if (!anything) note_command(*command, /*is_under_runner=*/true);
     return;
   }
   if (name == "shift" || name == "getopts") arguments = true;
   if (name == "set" && (first + 1 == words.size() || !constant_value(words[first + 1]))) anything = true;
-  if (name != "trap" && !is_declaration(*name)) return;
+  if (name != "trap" && name != "read" && !is_declaration(*name)) return;
 
   for (std::size_t index = first + 1; index < words.size(); ++index) {
-    if (name != "trap" && !assigned_name(words[index]).empty()) continue;
+    if (const std::string_view assigned = assigned_name(words[index]); name != "trap" && !assigned.empty()) {
+      note_assignment(assigned);
+      continue;
+    }
     const std::optional<std::string> argument = constant_value(words[index]);
     if (!argument) {
       anything = true;
+    } else if (name == "read") {
+      note_assignment(*argument);
     } else if (name != "trap") {
-      note_variable(*argument);
+      note_variable(argument->substr(0, argument->find('=')));
     } else if (argument != "--") {
       return trap_actions.push_back(*argument);
     }
@@ -122,6 +137,10 @@ std::size_t skip_command_builtin(std::span<const ast::Word> words) {
     if (word != "command" && (index == 0 || !word.starts_with('-'))) break;
   }
   return index;
+}
+
+bool is_runner(std::string_view command) {
+  return command == "need" || command == "exec" || command == "setsid";
 }
 
 bool is_declaration(std::string_view command) {

@@ -92,7 +92,7 @@ const Needs& needs_of(Process& process, const ForkSite& site) {
     const Text value = look_up(process, *site.command_name).value_or(Text());
     process.effort.add_scan(value.size());
     const std::string_view name = value.view().substr(0, value.view().find_first_of(default_ifs));
-    if (name.empty() || name == "need" || has_wildcard(name) || find_builtin(name) != nullptr ||
+    if (name.empty() || is_runner(name) || has_wildcard(name) || find_builtin(name) != nullptr ||
         process.value_of(names::ifs, default_ifs) != default_ifs)
       return everything;
     also_called = state.functions->find(name);

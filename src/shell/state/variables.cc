@@ -1,5 +1,7 @@
 #include "shell/state/variables.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <bit>
 #include "shell/state/scales.h"
@@ -15,6 +17,13 @@ constexpr std::size_t max_copied = 24;
 constexpr std::size_t max_small = 128;
 
 bool is_small(const Variable& variable) { return variable.value.size() <= max_small; }
+
+// Blanks and zeros can make a number of any length.
+bool may_be_number(const Variable& variable) {
+  if (is_small(variable)) return true;
+  const absl::string_view start = absl::StripAsciiWhitespace({variable.value.view().data(), max_small});
+  return start.find_first_not_of("+-0123456789abcdefABCDEFxX") == absl::string_view::npos;
+}
 
 std::shared_ptr<const Environment> intern(std::string_view identity, Interner<Environment>& environments) {
   return environments.intern(identity, [&] { return Environment::from(identity); });
@@ -193,7 +202,8 @@ Variables Variables::fork(const Needs& needs, Effort& effort) {
   child.frozen_ = frozen_;
   for (const Variable& variable : own_.entries()) {
     if (needs.everything || variable.has_attributes() ||
-        std::ranges::binary_search(needs.hashes, variable.hash) || (needs.numbers && is_small(variable))) {
+        std::ranges::binary_search(needs.hashes, variable.hash) ||
+        (needs.numbers && may_be_number(variable))) {
       child.own_.add(variable);
     } else if (needs.numbers || find_inherited(variable.name, variable.hash) != nullptr) {
       // The name must stay as far from a number as it was, and must not uncover an exported variable.
