@@ -182,6 +182,7 @@ Task signalfd(Syscall& call) {
 
 // The next signal waits until the old mask is back, or it would look blocked.
 Task sigreturn(Syscall& call) {
+  call.process.signals().on_handler_returning(call.thread);
   if (call.was_asked()) {
     const OwnAnswers& own = call.process.traits.own_answers;
     if (!call.process.accounts.fast_timers.empty() || (own.has_signalled && !own.has_tried_restorer))

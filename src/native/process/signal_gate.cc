@@ -18,6 +18,7 @@ constexpr SignalMask core_signals = bit_of(SIGQUIT) | bit_of(SIGILL) | bit_of(SI
 constexpr Duration asleep_outside_handler = 20ms;
 constexpr Duration longest_handler = 1s;
 constexpr Duration longest_poll = 100ms;
+constexpr std::size_t most_handlers = 64;
 // A fatal signal waits only so that a handler ahead of it gets its turn: this much processor time, or sleep.
 constexpr Duration handlers_turn = 10ms, handlers_nap = 100ms;
 
@@ -30,7 +31,7 @@ Duration processor_time(pid_t process) {
 
 // Other threads may be running while the handler's own starves.
 Duration time_used_for(const Process& process, const SignalGate::State& state) {
-  const Thread* thread = state.depth > 0 ? process.find_thread(state.thread) : nullptr;
+  const Thread* thread = !state.handlers.empty() ? process.find_thread(state.thread) : nullptr;
   if (thread == nullptr || process.threads().size() == 1) return processor_time(process.real_pid());
   constexpr std::size_t user_time = 11, system_time = 12;  // Among the fields that follow the name.
   const std::string text =
@@ -114,10 +115,9 @@ void SignalGate::deliver() {
   Vproc& self = process_.self();
   while (self.pending() != 0 && !is_shut()) {
     if (keeps_stop_for_exec()) return process_.wake_within(longest_poll);
+    forget_left_handlers();  // First, or the mask of one that has just left would seem to be the program's.
     const procfs::ThreadStatus status = read_status();
-    std::optional<SignalInfo> next;
-    // A signal waits while one of its number is pending, lest they merge. SIGCHLDs may, as in Linux.
-    if (!must_wait(status)) next = self.take_signal_in(~status.pending_for_process | bit_of(SIGCHLD));
+    const std::optional<SignalInfo> next = must_wait(status) ? std::nullopt : take_next(status);
     if (!next) {
       const Thread* handler = process_.find_thread(state_.thread);
       if (handler != nullptr && handler->is_leaving_handler && !handler->is_caught()) handler->hold();
@@ -127,6 +127,19 @@ void SignalGate::deliver() {
     if (is_surely_fatal(next->signal, status)) return process_.kill_by(next->signal);
     send(*next, status);
   }
+}
+
+std::optional<SignalInfo> SignalGate::take_next(const procfs::ThreadStatus& status) {
+  RemoteVproc& self = process_.self();
+  // A signal waits while one of its number is pending, lest they merge. SIGCHLDs may, as in Linux.
+  const SignalMask wanted = ~status.pending_for_process | bit_of(SIGCHLD);
+  const SignalMask masked =
+      state_.handlers.empty() ? 0 : status.blocked & ~state_.handlers.front().blocked & ~bit_of(SIGCHLD);
+  state_.is_next_masked = false;
+  if ((self.pending() & masked) == 0) return self.take_signal_in(wanted);
+  const std::optional<SignalInfo> first = self.take_first_signal_if_in(wanted & ~masked);
+  state_.is_next_masked = !first;
+  return first;
 }
 
 bool SignalGate::could_be_noticed(int signal) const {
@@ -141,9 +154,9 @@ bool SignalGate::could_be_noticed(int signal) const {
 }
 
 bool SignalGate::is_due(const Thread& thread) const {
-  if (process_.self().pending() == 0) return false;
+  if (process_.self().pending() == 0 || (state_.is_next_masked && !state_.handlers.empty())) return false;
   const SignalMask unblocked = process_.self().pending() & ~thread.tracee.blocked();
-  if (unblocked == 0 || state_.depth == 0) return unblocked != 0;
+  if (unblocked == 0 || !awaits_handler()) return unblocked != 0;
   const procfs::ThreadStatus status = read_status();
   for (int signal = 1; signal <= max_signal; ++signal) {
     if ((unblocked & bit_of(signal)) != 0 && !is_ignored(signal, status)) return true;
@@ -152,11 +165,16 @@ bool SignalGate::is_due(const Thread& thread) const {
 }
 
 bool SignalGate::keeps_back() const {
-  return process_.self().pending() != 0 && (state_.sent != 0 || state_.depth > 0);
+  return process_.self().pending() != 0 && (state_.sent != 0 || awaits_handler());
+}
+
+bool SignalGate::awaits_handler() const {
+  return !state_.handlers.empty() && !state_.handlers.back().may_be_interrupted;
 }
 
 void SignalGate::stop_waiting_for(const Thread& thread) {
-  if (state_.thread == thread.id) state_.depth = 0;
+  if (state_.thread != thread.id) return;
+  for (Handler& handler : state_.handlers) handler.may_be_interrupted = true;
 }
 
 void SignalGate::deliver_at_once(const Thread& sender, int signal) {
@@ -202,8 +220,8 @@ void SignalGate::restart_wait() {
 }
 
 bool SignalGate::must_wait(const procfs::ThreadStatus& status) {
-  if (state_.sent == 0 && state_.depth == 0) return false;
-  const Thread* handler = state_.depth > 0 ? process_.find_thread(state_.thread) : nullptr;
+  if (state_.sent == 0 && state_.handlers.empty()) return false;
+  const Thread* handler = !state_.handlers.empty() ? process_.find_thread(state_.thread) : nullptr;
   const bool is_one_of_several = handler != nullptr && process_.threads().size() > 1;
   const procfs::ThreadStatus own = is_one_of_several ? procfs::status(handler->tracee.tid()) : status;
   const Duration age = count_wait(own);
@@ -215,12 +233,15 @@ bool SignalGate::must_wait(const procfs::ThreadStatus& status) {
     if (!blocked && (pending || age < longest_handler)) return true;
     state_.sent = 0;
   }
-  if (state_.depth == 0) return false;
-  const bool has_left = own.state == 'S' && (own.blocked & bit_of(state_.handling)) == 0;
+  if (state_.handlers.empty()) return false;
+  const bool has_left = own.state == 'S' && (own.blocked & bit_of(state_.handlers.back().signal)) == 0;
   const bool is_patient = age < (has_left ? asleep_outside_handler : longest_handler);
-  if (is_patient && !has_left_handler() && !may_cut_handler_short(status)) return true;
-  state_.depth = 0;
-  return false;
+  if (!is_patient || may_cut_handler_short(status)) state_.handlers.clear();
+  return awaits_handler();
+}
+
+void SignalGate::forget_left_handlers() {
+  while (!state_.handlers.empty() && has_left_handler()) state_.handlers.pop_back();
 }
 
 // As by longjmp. Only a thread that has since stopped or slept can tell: a running one may not have entered
@@ -230,12 +251,13 @@ bool SignalGate::has_left_handler() const {
   if (thread == nullptr) return true;
   const procfs::ThreadStatus status = procfs::status(thread->tracee.tid());
   if (status.state != 'S' && status.state != 't') return false;
-  const SignalMask bit = bit_of(state_.handling);
+  const SignalMask bit = bit_of(state_.handlers.back().signal);
   if (((status.blocked | process_.traits.unmasked_handlers) & bit) == 0) return true;
   if ((process_.traits.handlers_on_own_stack & bit) != 0) return false;
   const std::string call = procfs::read(thread->tracee.tid(), "syscall");
   const std::vector<std::string_view> words = procfs::split(call, ' ');
-  return words.size() >= 3 && procfs::field(words[words.size() - 2], "0x", 16) >= state_.stack;
+  return words.size() >= 3 &&
+         procfs::field(words[words.size() - 2], "0x", 16) >= state_.handlers.back().stack;
 }
 
 bool SignalGate::may_cut_handler_short(const procfs::ThreadStatus& status) const {
@@ -339,12 +361,15 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
     if (is_from_core && !is_own && default_action(signal) != DefaultAction::terminate)
       process_.self().note_disturbance();
     // Only one thread's handlers are counted, and the one that has taken our signal comes first.
-    if (state_.depth > 0 && state_.thread != thread.id && !was_sent) return Fate::handled;
-    if (state_.depth > 0 && (state_.thread != thread.id || has_left_handler())) state_.depth = 0;
-    if (state_.depth++ == 0) {  // Or a ticking timer would keep us waiting for a handler that has long left.
-      state_.handling = signal;
+    if (awaits_handler() && state_.thread != thread.id && !was_sent) return Fate::handled;
+    if (state_.thread != thread.id || state_.handlers.size() >= most_handlers) state_.handlers.clear();
+    forget_left_handlers();
+    state_.handlers.push_back(
+        {static_cast<std::uint8_t>(signal), thread.tracee.registers().rsp, status.blocked});
+    // Only the outermost counts, or a ticking timer would keep us waiting for a handler that has long left.
+    if (state_.handlers.size() == 1) {
       state_.thread = thread.id;
-      state_.stack = thread.tracee.registers().rsp;
+      state_.is_next_masked = false;
       used_before_handler_ = time_used_for(process_, state_);
       restart_wait();
     }
@@ -367,8 +392,14 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
   return Fate::dropped;
 }
 
+void SignalGate::on_handler_returning(const Thread& thread) {
+  if (!state_.handlers.empty() && state_.thread == thread.id) state_.handlers.back().is_returning = true;
+}
+
+// We may have seen it leave already.
 void SignalGate::on_handler_returned(const Thread& thread) {
-  if (state_.depth > 0 && state_.thread == thread.id) --state_.depth;
+  if (!state_.handlers.empty() && state_.thread == thread.id && state_.handlers.back().is_returning)
+    state_.handlers.pop_back();
 }
 
 void SignalGate::on_taken(siginfo_t& info) {
@@ -419,9 +450,10 @@ void SignalGate::unpack(siginfo_t& info) const {
 
 void SignalGate::carry_on(const State& state) {
   state_ = state;
-  if (state_.sent > max_signal || state_.handling > max_signal || state_.handling == 0) state_.depth = 0;
+  std::erase_if(state_.handlers, [](const Handler& handler) { return !is_signal(handler.signal); });
   if (state_.sent > max_signal) state_.sent = 0;
-  if (state_.depth > 0 && process_.is_running()) used_before_handler_ = time_used_for(process_, state_);
+  if (!state_.handlers.empty() && process_.is_running())
+    used_before_handler_ = time_used_for(process_, state_);
   restart_wait();
 }
 

@@ -2,11 +2,13 @@
 //
 // The core is told that every signal is caught, and the real kernel applies the real mask and dispositions.
 // So sigprocmask and sigsuspend need no trap. The kernel would merge and reorder signals,
-// so the next one is sent only when the last one's handler has returned, or when that one is blocked.
+// so the next one is sent only when the last one's handler has returned, or when the program blocks that one.
 #pragma once
 
 #include <signal.h>
 #include <sys/signalfd.h>
+
+#include <vector>
 
 #include "base/timers.h"
 #include "native/trace/procfs.h"
@@ -50,6 +52,7 @@ class SignalGate {
 
   enum class Fate : std::uint8_t { dropped, handled, left_to_kernel, made_sigstop };
   Fate on_delivery(Thread& thread, int signal);
+  void on_handler_returning(const Thread& thread);  // At its rt_sigreturn, which may be made more than once.
   void on_handler_returned(const Thread& thread);
   void on_taken(siginfo_t& info);  // By sigwait.
   void on_taken(signalfd_siginfo& read);
@@ -58,13 +61,19 @@ class SignalGate {
   // No handler is running in a new program.
   void reset() { state_ = {}; }
 
+  struct Handler {
+    std::uint8_t signal = 0;
+    // The thread's stack pointer and mask when the signal came.
+    Address stack = 0;
+    SignalMask blocked = 0;
+    bool may_be_interrupted = false;  // See stop_waiting_for.
+    bool is_returning = false;
+  };
   struct State {
     std::uint8_t sent = 0;  // Unblocked, and not yet seen to arrive.
-    std::uint8_t handling = 0;
-    std::uint32_t depth = 0;  // Of handlers.
-    // The thread of the outermost handler, and its stack pointer when the signal came.
     std::uint32_t thread = 0;
-    Address stack = 0;
+    std::vector<Handler> handlers;  // That thread's, from the outermost on.
+    bool is_next_masked = false;    // By one of those. Later signals wait behind it.
   };
   const State& state() const { return state_; }
   // After a stop or a move, for which time does not count.
@@ -82,7 +91,10 @@ class SignalGate {
   Duration count_wait(const procfs::ThreadStatus& status);
   void restart_wait();
   bool must_wait(const procfs::ThreadStatus& status);
+  bool awaits_handler() const;
   bool has_left_handler() const;
+  void forget_left_handlers();
+  std::optional<SignalInfo> take_next(const procfs::ThreadStatus& status);
   bool may_cut_handler_short(const procfs::ThreadStatus& status) const;
   bool is_surely_fatal(int signal, const procfs::ThreadStatus& status) const;
   void catch_up_for(const SignalInfo& info) const;

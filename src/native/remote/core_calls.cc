@@ -120,6 +120,12 @@ std::optional<SignalInfo> RemoteVproc::take_signal_in(SignalMask wanted) {
   return taken.info;
 }
 
+std::optional<SignalInfo> RemoteVproc::take_first_signal_if_in(SignalMask wanted) {
+  if (!next_signal_) ask(bridge::TakeSignal{key_, 0});  // The State that comes with the answer names it.
+  if (!next_signal_ || order_ != bridge::Order::run) return std::nullopt;
+  return take_signal_in(wanted & bit_of(next_signal_->info.signal));
+}
+
 void RemoteVproc::raise(const SignalInfo& info) { ask(bridge::Raise{key_, info.signal}); }
 
 void RemoteVproc::kill(Scope target, int signal, std::optional<std::uint64_t> value) {

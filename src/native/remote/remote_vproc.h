@@ -74,6 +74,7 @@ class RemoteVproc final : public Vproc {
   void set_child_flags(bool no_stop_signals, bool no_zombies) override;
   SignalMask pending() const override { return pending_; }
   std::optional<SignalInfo> take_signal_in(SignalMask wanted) override;
+  std::optional<SignalInfo> take_first_signal_if_in(SignalMask wanted);
   void raise(const SignalInfo& info) override;
   void kill(Scope target, int signal, std::optional<std::uint64_t> value = {}) override;
   void setpgid(std::uint32_t pid, std::uint32_t pgid) override;
