@@ -7,26 +7,29 @@
 namespace vproc::native::calls {
 namespace {
 
-bool is_lock(const Syscall& call) {
-  return call.number() == SYS_flock || (call.number() == SYS_fcntl && is_record_lock(call));
-}
+using Role = NewsRule::Role;
 
 bool takes_descriptors(long call) { return call == SYS_recvmsg || call == SYS_recvmmsg; }
 
-std::shared_ptr<Proxy> proxy_in(const Syscall& call) {
-  return call.process.services().proxies.behind(call.tracee.tid(), call.int_arg(0));
+std::shared_ptr<Proxy> proxy_at(const Syscall& call, int fd) {
+  return call.process.services().proxies.behind(call.tracee.tid(), fd);
 }
 
 bool is_fifo_to_neighbour(const Syscall& call, int fd) {
   return call.process.traits.uses_fifo && call.process.services().is_fifo_to_neighbour(call.tracee.tid(), fd);
 }
 
-// It may give up a lock, or end a FIFO's input. /proc cannot tell of the lock, since closing any descriptor
-// of a file gives up the process's record locks.
-bool is_closing_news(const Syscall& call, int fd) {
-  if (is_fifo_to_neighbour(call, fd)) return true;
+bool has_been_locked(const Syscall& call, int fd) {
   const auto file = procfs::inode_behind(call.tracee.tid(), fd);
   return file && call.process.services().locked_shared_files.contains(*file);
+}
+
+// It may give up a lock, or end a FIFO's input. /proc cannot tell of the lock, since closing any descriptor
+// of a file gives up the process's record locks. A far file may have been locked from any node.
+bool is_closing_news(const Syscall& call, int fd) {
+  const auto proxy = proxy_at(call, fd);
+  return (proxy != nullptr && proxy->carrier() == Carrier::far_file) || is_fifo_to_neighbour(call, fd) ||
+         has_been_locked(call, fd);
 }
 
 // A process that stops itself tells its parent.
@@ -35,38 +38,48 @@ bool is_signal_news(const Syscall& call, int signal) {
          signal == SIGTSTP;
 }
 
-// An exit and a move are seen to by the process, and the bytes of a real pipe by whoever takes them out of
-// it.
-bool sends_news(const Syscall& call) {
-  switch (call.number()) {
-    case SYS_write:
-    case SYS_writev:
-    case SYS_pwritev2: {
-      const auto proxy = proxy_in(call);
-      if (proxy == nullptr) return is_fifo_to_neighbour(call, call.int_arg(0));
-      return carries_news(*proxy) && !call.thread.io;
-    }
-    case SYS_kill:
-    case SYS_rt_sigqueueinfo: return is_signal_news(call, call.int_arg(1));
-    case SYS_tgkill:
-    case SYS_rt_tgsigqueueinfo: return is_signal_news(call, call.int_arg(2));
-    case SYS_close: return is_closing_news(call, call.int_arg(0));
-    case SYS_dup2:
-    case SYS_dup3: return is_closing_news(call, call.int_arg(1));
-    case SYS_close_range:
-    case SYS_exit_group:
-    case SYS_execve:
-    case SYS_execveat: return call.process.traits.filters.closes || call.process.traits.uses_fifo;
-    case SYS_tkill:
-    case SYS_pidfd_send_signal: return true;
-    default: return is_lock(call);
+// A far file is news only to this machine's own openings of the same file.
+bool is_due_through(const Syscall& call, int fd, Direction direction, Sweep sweep) {
+  Services& services = call.process.services();
+  const auto proxy = proxy_at(call, fd);
+  if (proxy == nullptr && direction == Direction::out && appends_to_far_log(call)) return true;
+  const Carrier carrier = proxy != nullptr                 ? proxy->carrier()
+                          : is_fifo_to_neighbour(call, fd) ? Carrier::channel
+                                                           : Carrier::own;
+  switch (carrier) {
+    case Carrier::channel: return (direction == Direction::out) == (sweep == Sweep::flush);
+    case Carrier::far_file:
+      return (sweep == Sweep::flush || direction == Direction::out) &&
+             services.circles.is_due_for_file(call.process, sweep, services.proxies.inode_of_file(*proxy));
+    case Carrier::own:
+    case Carrier::outlet: return false;
+  }
+  return true;
+}
+
+bool is_due_through_descriptors(const Syscall& call, const NewsRule& rule, Sweep sweep) {
+  return (rule.gives_to && is_due_through(call, call.int_arg(*rule.gives_to), Direction::out, sweep)) ||
+         (rule.takes_from && is_due_through(call, call.int_arg(*rule.takes_from), Direction::in, sweep));
+}
+
+bool sends_news(const Syscall& call, const NewsRule& rule) {
+  switch (rule.role) {
+    case Role::none:
+    case Role::learns: return false;
+    case Role::uses: return !call.thread.io && is_due_through_descriptors(call, rule, Sweep::flush);
+    case Role::signals: return is_signal_news(call, call.int_arg(rule.argument));
+    case Role::closes: return is_closing_news(call, call.int_arg(rule.argument));
+    case Role::closes_any: return call.process.traits.filters.closes || call.process.traits.uses_fifo;
+    default: return true;
   }
 }
 
-bool has_brought_news(const Syscall& call) {
-  if (is_lock(call)) return call.result() == 0;
-  const auto proxy = call.number() == SYS_read || call.number() == SYS_readv ? proxy_in(call) : nullptr;
-  const bool is_from_file = proxy != nullptr && RemoteStreams::type_of(proxy->stream()) == S_IFREG;
+bool has_brought_news(const Syscall& call, const NewsRule& rule) {
+  if (rule.role == Role::unlisted || rule.role == Role::any) return true;
+  if (rule.role == Role::locks) return call.result() == 0;
+  if (call.result() >= 0 && is_due_through_descriptors(call, rule, Sweep::refresh)) return true;
+  const auto source = rule.takes_from ? proxy_at(call, call.int_arg(*rule.takes_from)) : nullptr;
+  const bool is_from_file = source != nullptr && source->carrier() == Carrier::far_file;
   return brings_news(call.number(), call.result()) && !is_from_file;
 }
 
@@ -82,9 +95,13 @@ Task follow_lock(Syscall& call) {
   services.shared_paths()->begin_epoch();
   const auto verdict = services.shared_paths()->verdict_behind(call.tracee.tid(), call.int_arg(0));
   const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
-  if (call.result() != 0 || !file || file->type != S_IFREG) co_return;
-  if (verdict && verdict->coherence == mounts::Coherence::local) {
-    if (services.unseen_looks.are_mounts_exact() && !services.unlisted_locks.may_hide(*file, " POSIX "))
+  if (call.result() != 0 || !file) co_return;
+  // A proxy is a pipe of this machine's, though its lock is the file server's.
+  const bool is_far = services.proxies.find(*file) != nullptr;
+  if (!is_far && file->type != S_IFREG && file->type != S_IFDIR) co_return;
+  if (!is_far && verdict && verdict->coherence == mounts::Coherence::local) {
+    if (file->type == S_IFREG && services.unseen_looks.are_mounts_exact() &&
+        !services.unlisted_locks.may_hide(*file, " POSIX "))
       services.plain_locks->add_device(file->device);
     co_return;
   }
@@ -102,7 +119,9 @@ bool may_be_handed_lock(const Process& process) {
 
 Task follow_wait(Syscall& call) {
   bool may_hold = false;
-  look_at_descriptors(call.process, [&](pid_t /*tid*/, int fd) { may_hold |= is_closing_news(call, fd); });
+  look_at_descriptors(call.process, [&](pid_t /*tid*/, int fd) {
+    may_hold |= is_fifo_to_neighbour(call, fd) || has_been_locked(call, fd);
+  });
   if (may_hold) co_await inject_closes_filter(call);
 }
 
@@ -118,22 +137,24 @@ Task read_fifo(Syscall& call) {
 
 Task with_sweeps(Syscall& call, Task (*handler)(Syscall&)) {
   const Services& services = call.process.services();
+  const NewsRule rule = news_rule(call.number(), call.int_arg(1));
   if (takes_descriptors(call.number())) {
     call.thread.may_be_opening = true;
     call.process.open_files.note_opening(/*is_for_writing=*/true);
   }
-  if (services.circles.is_due(call.process, Sweep::flush) && sends_news(call))
+  if (services.circles.is_due(call.process, Sweep::flush) && sends_news(call, rule))
     co_await sweep_files(call, Sweep::flush);
   const bool reads = call.number() == SYS_read || call.number() == SYS_readv;
   if (reads && is_fifo_to_neighbour(call, call.int_arg(0))) handler = read_fifo;
   const bool waits = call.number() == SYS_wait4 || call.number() == SYS_waitid;
   if (waits && call.was_asked() && may_be_handed_lock(call.process)) co_return call.restart_trapped();
   co_await handler(call);
-  if (is_lock(call)) co_await follow_lock(call);
+  if (rule.role == Role::locks) co_await follow_lock(call);
   if (waits && !call.was_asked() && may_be_handed_lock(call.process) && call.is_answered() &&
-      has_brought_news(call))
+      has_brought_news(call, rule))
     co_await follow_wait(call);
-  if (call.is_answered() && services.circles.is_due(call.process, Sweep::refresh) && has_brought_news(call))
+  if (call.is_answered() && services.circles.is_due(call.process, Sweep::refresh) &&
+      has_brought_news(call, rule))
     co_await sweep_files(call, Sweep::refresh);
 }
 

@@ -17,7 +17,9 @@ void Circles::join_by_pipes(Process& process) {
 
 void Circles::join(Process& process, const procfs::Inode& pipe) {
   // A proxy is a pipe too, whatever it stands for.
-  if (const auto proxy = services_.proxies.find(pipe); proxy != nullptr && !carries_news(*proxy)) return;
+  if (const auto proxy = services_.proxies.find(pipe);
+      proxy != nullptr && proxy->carrier() != Carrier::channel)
+    return;
   const Circle former = process.circle;
   const Circle circle =
       by_pipe_.try_emplace(pipe, former != Circle::none ? former : Circle{++circles_}).first->second;
@@ -62,6 +64,12 @@ bool Circles::is_due(const procfs::Inode& pipe, Sweep sweep) const {
   return !due_in(circle_of(pipe), sweep).empty();
 }
 
+bool Circles::is_due_for_file(Process& process, Sweep sweep, std::optional<std::uint64_t> inode) const {
+  const auto may_have_it = [inode](Process* member) { return !inode || member->open_files.may_have(*inode); };
+  if (process.circle == Circle::none) return process.open_files.is_due(sweep) && may_have_it(&process);
+  return std::ranges::any_of(due_in(process.circle, sweep), may_have_it);
+}
+
 std::weak_ptr<void> Circles::sweep_for(Process& process, Sweep sweep) {
   if (!is_due(process, sweep)) return {};
   const auto token = services_.make_token([this, key = process.self().key()] { services_.wake(key); });
@@ -79,13 +87,6 @@ void Circles::after(Sweep sweep, const procfs::Inode& pipe, std::function<void()
     then();
   });
   for (Process* member : due) member->open_files.request(sweep, token);
-}
-
-bool carries_news(const Proxy& proxy) {
-  const std::uint32_t type = RemoteStreams::type_of(proxy.stream());
-  const Description::Kind kind = proxy.stream()->kind();
-  return kind == Description::Kind::pipe ||
-         (kind != Description::Kind::client && (type == S_IFIFO || type == S_IFSOCK));
 }
 
 }  // namespace vproc::native

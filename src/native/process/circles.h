@@ -12,13 +12,9 @@
 namespace vproc::native {
 
 class Process;
-class Proxy;
 struct Services;
 
 enum class Circle : std::uint64_t { none };
-
-// Whether another process of the job may be at its other end.
-bool carries_news(const Proxy& proxy);
 
 class Circles {
  public:
@@ -30,6 +26,8 @@ class Circles {
 
   bool is_due(const Process& process, files::Sweep sweep) const;
   bool is_due(const procfs::Inode& pipe, files::Sweep sweep) const;
+  // For the sake of one file, which is any if its inode is not known.
+  bool is_due_for_file(Process& process, files::Sweep sweep, std::optional<std::uint64_t> inode) const;
   // Sweeps its files and its circle's. The result expires when that is done, and the process is then woken.
   std::weak_ptr<void> sweep_for(Process& process, files::Sweep sweep);
   // Calls `then` once the pipe's circle has been swept, which may be at once. The calls for one pipe and one

@@ -68,6 +68,11 @@ bool MappedFiles::empty() {
   return by_inode_.empty();
 }
 
+bool MappedFiles::has(std::uint64_t inode) {
+  const std::scoped_lock lock(mutex_);
+  return by_inode_.contains(inode);
+}
+
 void MappedFiles::release_unmapped(pid_t thread) {
   std::set<std::uint64_t> mapped;
   for (const procfs::Mapping& mapping : procfs::brief_mappings(thread)) mapped.insert(mapping.inode);

@@ -19,6 +19,7 @@ class MappedFiles {
   void inherit(MappedFiles& parents);
   void clear();
   bool empty();
+  bool has(std::uint64_t inode);
 
   // These two may wait, for the program's memory or for a file server.
   void release_unmapped(pid_t thread);

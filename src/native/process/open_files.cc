@@ -129,6 +129,7 @@ void OpenFiles::note_fork(const OpenFiles& parents) {
 // Only a write that is trapped can wait for a flush.
 void OpenFiles::note_opening(bool is_for_writing) {
   if (process_.services().shared_paths() == nullptr) return;
+  lacked_.clear();
   for (const Sweep sweep : {Sweep::refresh, Sweep::flush}) {
     if (sweep == Sweep::flush && !is_for_writing) return;
     duty(sweep).may_have_files = true;
@@ -142,6 +143,22 @@ bool OpenFiles::is_due(Sweep sweep) const {
   if (!own.may_have_files || !process_.is_running()) return false;
   return sweep == Sweep::flush || !own.served.empty() ||
          refreshed_in_ != process_.services().shared_paths()->epoch();
+}
+
+// One look can miss a descriptor that is getting another number.
+bool OpenFiles::may_have(std::uint64_t inode) {
+  if (lacked_.contains(inode)) return false;
+  bool is_found = false;
+  const auto look = [&](pid_t tid, int fd) {
+    const auto file = procfs::inode_behind(tid, fd);
+    is_found |= file && file->type == S_IFREG && file->number == inode;
+  };
+  for (int round = 0; round < 2; ++round) {
+    if (!look_at_descriptors(process_, look) || is_found) return true;
+  }
+  if (mapped_->has(inode)) return true;
+  if (!std::ranges::any_of(process_.threads(), &Thread::may_be_opening)) lacked_.insert(inode);
+  return false;
 }
 
 void OpenFiles::request(Sweep sweep, std::shared_ptr<void> token) {

@@ -5,6 +5,7 @@
 #include <array>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/lifetime.h"
@@ -31,6 +32,7 @@ class OpenFiles {
   void tell_of_failed_refresh(int error);
 
   bool is_due(Sweep sweep) const;
+  bool may_have(std::uint64_t inode);  // Open or mapped.
   // Keeps `token` until a sweep that begins no sooner than now has ended.
   void request(Sweep sweep, std::shared_ptr<void> token);
   // Nobody waits for the files of a process that has been killed, since their server may be away.
@@ -56,7 +58,8 @@ class OpenFiles {
 
   Process& process_;
   std::array<Duty, 2> duties_;
-  files::Epoch refreshed_in_{};  // When the last refresh began.
+  files::Epoch refreshed_in_{};     // When the last refresh began.
+  std::set<std::uint64_t> lacked_;  // Inodes that it was seen not to have, since its last opening.
   std::weak_ptr<void> catching_up_;
   std::optional<std::weak_ptr<void>> leaving_;
   const std::shared_ptr<MappedFiles> mapped_ = std::make_shared<MappedFiles>();

@@ -84,6 +84,8 @@ void Proxy::await_bytes(std::function<void()> then) {
                       });
 }
 
+Carrier Proxy::carrier() const { return carrier_of(stream_->kind(), RemoteStreams::type_of(stream_)); }
+
 std::string Proxy::path() {
   char name[32] = "";
   if (is_pty_) ptsname_r(our_end(), name, sizeof name);
@@ -249,6 +251,17 @@ void Proxies::translate_link(const std::string& text, std::function<void(std::st
 
 void Proxies::on(const bridge::FileNamed& answer) {
   if (const auto sought = names_sought_.extract(answer.id)) sought.mapped()(answer.path);
+  if (const auto sought = inodes_sought_.extract(answer.id)) *sought.mapped() = answer.inode;
+}
+
+std::optional<std::uint64_t> Proxies::inode_of_file(Proxy& proxy) {
+  if (proxy.lookup != nullptr) return proxy.lookup->inode;
+  if (proxy.files_inode_ == nullptr) {
+    proxy.files_inode_ = std::make_shared<std::uint64_t>();
+    inodes_sought_[++last_question_] = proxy.files_inode_;
+    daemon_.tell(bridge::NameFile{last_question_, RemoteStreams::key_of(proxy.stream())});
+  }
+  return *proxy.files_inode_ != 0 ? std::optional(*proxy.files_inode_) : std::nullopt;
 }
 
 void Proxies::hang_up(Proxy& proxy) {

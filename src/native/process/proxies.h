@@ -12,6 +12,7 @@
 #include <map>
 #include <set>
 
+#include "native/process/news_table.h"
 #include "native/remote/daemon.h"
 #include "native/trace/filter.h"
 #include "native/trace/procfs.h"
@@ -32,6 +33,7 @@ class Proxy {
   Proxy(boost::asio::io_context& loop, Stream stream, Direction direction);
 
   const Stream& stream() const { return stream_; }
+  Carrier carrier() const;
   // Another open description for a program. Invalid if we are out of descriptors.
   RealFd open(int flags = 0);
   std::string path();  // Of a pseudo-terminal; otherwise empty.
@@ -83,6 +85,7 @@ class Proxy {
   RealFd unwatched_;     // In its place.
   std::function<void()> await_last_close_;
   procfs::Inode inode_;
+  std::shared_ptr<std::uint64_t> files_inode_;  // Once its home has been asked. 0 until that has told.
   bool is_pty_ = false;
   bool is_two_way_ = false;  // Programs have both ends of the pipe, which is always writable.
   bool filled_ = false, is_pumping_ = false;
@@ -126,6 +129,9 @@ class Proxies {
   // for which that pipe stands, or else `text`. Empty if the file's home cannot tell.
   void translate_link(const std::string& text, std::function<void(std::string)> done);
   void on(const bridge::FileNamed& answer);
+  bool seeks_name(const bridge::FileNamed& answer) const { return names_sought_.contains(answer.id); }
+  // The inode of the file for which it stands. Empty until the file's home, which this asks, has told.
+  std::optional<std::uint64_t> inode_of_file(Proxy& proxy);
 
   std::function<void(const Proxy&)> on_last_close = [](const Proxy&) {};
   std::function<void(const Proxy&)> on_hang_up = [](const Proxy&) {};
@@ -146,6 +152,7 @@ class Proxies {
   std::vector<std::weak_ptr<Proxy>> folders_;
   std::vector<std::shared_ptr<Proxy::Lookup>> guessed_;
   std::map<std::uint64_t, std::function<void(std::string)>> names_sought_;
+  std::map<std::uint64_t, std::shared_ptr<std::uint64_t>> inodes_sought_;
   std::uint64_t last_question_ = 0;
 };
 

@@ -116,7 +116,8 @@ RemoteVproc* Services::find(bridge::Key process) const {
 }
 
 void Services::check_name(const bridge::FileNamed& answer) {
-  if (shared_paths() == nullptr || !answer.path.starts_with('/')) return proxies.on(answer);
+  if (shared_paths() == nullptr || !answer.path.starts_with('/') || !proxies.seeks_name(answer))
+    return proxies.on(answer);
   agent.workers().run(
       std::hash<std::string>()(answer.path),
       [shared = shared_paths(), answer] { return files::present_name(*shared, answer.path, answer.inode); },

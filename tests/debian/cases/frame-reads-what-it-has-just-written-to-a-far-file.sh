@@ -1,0 +1,1 @@
+../../cases/lost/frame-reads-what-it-has-just-written-to-a-far-file.sh

@@ -1,0 +1,1 @@
+../../cases/lost/frames-append-follows-its-own-earlier-write.sh

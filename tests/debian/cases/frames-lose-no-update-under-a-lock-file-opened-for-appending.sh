@@ -1,0 +1,1 @@
+../../cases/lost/frames-lose-no-update-under-a-lock-file-opened-for-appending.sh
