@@ -40,6 +40,14 @@ OrErrno<std::string> perform_unwalked(SharedPaths* shared, const PathOperation& 
   return perform(operation);
 }
 
+OrErrno<std::shared_ptr<Descriptor>> perform_walked(const Reached& file, Open open) {
+  open.flags = flags_to_open(file, open.flags);
+  return perform(open);
+}
+OrErrno<std::string> perform_walked(const Reached&, const PathOperation& operation) {
+  return perform(operation);
+}
+
 bool is_listing(const Open& /*open*/) { return false; }
 bool is_listing(const PathOperation& operation) { return std::holds_alternative<List>(operation); }
 
@@ -63,7 +71,9 @@ auto walk_and_perform(SharedPaths* shared, Anchor* anchor, const std::string& to
       if (const auto renewed = renew_name(*shared, route->folder); !renewed)
         return tl::unexpected(renewed.error());
     }
-    return walk(*shared, *route).and_then([&](const Reached&) { return perform(operation); });
+    return walk(*shared, *route).and_then([&](const Reached& file) {
+      return perform_walked(file, operation);
+    });
   };
   return perform_from(anchor, work, top);
 }

@@ -58,6 +58,13 @@ struct Reached {
       status;  // All of the last step's, if the walk has happened to get that.
 };
 
+// The flags with which to open it. NFS fixes an append's offset at once. If the append then waited in the
+// cache of a node that is declared dead, it would land on what the log's next keeper has appended.
+inline int flags_to_open(const Reached& file, int wanted) {
+  const bool appends = (wanted & (O_APPEND | O_PATH)) == O_APPEND && (wanted & O_ACCMODE) != O_RDONLY;
+  return appends && file.is_cached && (file.type == 0 || file.type == S_IFREG) ? wanted | O_DSYNC : wanted;
+}
+
 // It fails only if the call must fail too: with `refused_mount`, for a shortage, or as the server did. A path
 // that is merely wrong is left for the call to find so. It may wait for a file server.
 OrErrno<Reached> walk(SharedPaths& shared, const Route& route);

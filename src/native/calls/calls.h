@@ -245,8 +245,9 @@ Task visit_far_folders(Syscall& call);  // Answers only a call that uses one.
 Task inject_long_filter(Syscall& call, Traps traps, bool& is_added);  // For a call that has returned.
 Task skip(Syscall& call);                           // Others can be injected only once a call has returned.
 Task gather_log(Syscall& call, int fd, int flags);  // For a call that has returned.
-Task begin_to_append(Syscall& call);  // For an fcntl that may set O_APPEND on a real descriptor.
-// Whether the call's real descriptor appends to a log that has had its keeper elsewhere.
+Task begin_to_append(Syscall& call);       // For an fcntl that may set O_APPEND on a real descriptor.
+bool asks_to_append(const Syscall& call);  // By RWF_APPEND.
+// Whether the call's real descriptor appends to a log whose keeper may be elsewhere.
 bool appends_to_far_log(const Syscall& call);
 // For such a call: gives a new opening of that log, which goes to its keeper. Null if there can be none.
 Task open_at_keeper(Syscall& call, Stream& log);

@@ -10,6 +10,7 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 
 #include "files/anchor.h"
 #include "native/calls/calls.h"
@@ -97,9 +98,10 @@ bool is_for_appending(long flags) {
 // Gives `work` the opening behind the call's descriptor, on another thread. Nothing is done unless that
 // appends, since the program may have put one there that it can only read.
 Task with_own_log(Syscall& call, std::function<void(const RealFd& own, int flags)> work) {
-  const auto use = [work, pid = call.process.real_pid(), fd = call.int_arg(0)] {
+  const auto use = [work, pid = call.process.real_pid(), fd = call.int_arg(0),
+                    added = asks_to_append(call) ? O_APPEND : 0] {
     const RealFd own = RealFd::borrow(pid, fd);
-    if (const int flags = fcntl(own.get(), F_GETFL); own && is_for_appending(flags)) work(own, flags);
+    if (const int flags = fcntl(own.get(), F_GETFL); own && is_for_appending(flags | added)) work(own, flags);
     return OrErrno<bool>(true);
   };
   const std::string lane = procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", call.int_arg(0)));
@@ -242,15 +244,30 @@ Task refuse_to_append(Syscall& call, std::string path) {
   call.fail(EPERM);
 }
 
-Task gather(Syscall& call, int fd, int flags, bool is_new) {
-  if (!is_for_appending(flags)) co_return;
-  Services& services = call.process.services();
+// The keeper must find them. The file server may give their error only once, and so not to the program.
+Task send_earlier_writes(Syscall& call, int fd, std::string path) {
+  const auto flush = [pid = call.process.real_pid(), fd] { return std::optional(flush_file(pid, fd)); };
+  std::optional<OrErrno<void>> flushed;
+  co_await on_worker(call, path, flush, flushed);
+  if (!flushed || !*flushed)
+    call.process.services().agent.channel().send(files::BytesRefused{flushed ? flushed->error() : ENOMEM});
+}
+
+// `flags` are those of `fd`.
+bool is_shared_log(const Syscall& call, int fd, int flags) {
+  const auto& places = call.process.services().places;
+  if (!places || !is_for_appending(flags)) return false;
   const auto file = procfs::inode_behind(call.tracee.tid(), fd);
   const std::string path = procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", fd));
   const bool is_nameless = (flags & O_TMPFILE) == O_TMPFILE || path.starts_with("/memfd:");
-  if (!file || file->type != S_IFREG || is_nameless || is_kernels_file(path) ||
-      services.places->is_local(path))
-    co_return;
+  return file && file->type == S_IFREG && !is_nameless && !is_kernels_file(path) && !places->is_local(path);
+}
+
+Task gather(Syscall& call, int fd, int flags, bool is_new) {
+  const auto file =
+      is_shared_log(call, fd, flags) ? procfs::inode_behind(call.tracee.tid(), fd) : std::nullopt;
+  if (!file) co_return;
+  const std::string path = procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", fd));
 
   bool is_here = false;
   LogName name;
@@ -259,11 +276,10 @@ Task gather(Syscall& call, int fd, int flags, bool is_new) {
   if (is_here) co_return co_await learn_size(call, fd, path);
   const Opening opening = is_new ? Opening::own : opening_behind(call, fd);
   if (opening == Opening::shared) co_return co_await refuse_to_append(call, path);
+  co_await send_earlier_writes(call, fd, path);
   bool is_done = false;
   if (opening == Opening::kept || has_record_lock(call, *file)) {
     co_await watch_appends(call, *file, is_done);
-    // The keeper must find what was written before.
-    if (!is_new) co_await with_own_log(call, [](const RealFd& own, int) { fdatasync(own.get()); });
   } else {
     co_await put_proxy_in_place(call, fd, flags, is_done);
   }
@@ -339,7 +355,14 @@ Task skip(Syscall& call) {
 
 Task gather_log(Syscall& call, int fd, int flags) { return gather(call, fd, flags, /*is_new=*/true); }
 
+bool asks_to_append(const Syscall& call) {
+  return call.number() == SYS_pwritev2 && (call.int_arg(5) & RWF_APPEND) != 0;
+}
+
 bool appends_to_far_log(const Syscall& call) {
+  if (asks_to_append(call))
+    return is_shared_log(call, call.int_arg(0),
+                         procfs::flags_of(call.tracee.tid(), call.int_arg(0)) | O_APPEND);
   const std::set<procfs::Inode>& logs = call.process.services().far_logs;
   if (logs.empty() || !call.process.traits.filters.logs.writable_file) return false;
   const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
@@ -353,7 +376,7 @@ bool appends_to_far_log(const Syscall& call) {
 Task open_at_keeper(Syscall& call, Stream& log) {
   const auto anew = std::make_shared<RealFd>();
   const auto reopen = [anew](const RealFd& own, int flags) {
-    *anew = RealFd::reopen(own.get(), O_WRONLY | O_NONBLOCK | (flags & (O_APPEND | O_SYNC)));
+    *anew = RealFd::reopen(own.get(), O_WRONLY | O_NONBLOCK | O_APPEND | (flags & O_SYNC));
   };
   co_await with_own_log(call, reopen);
   if (*anew) log = call.process.services().streams.adopt(std::move(*anew), S_IFREG, O_WRONLY | O_APPEND);

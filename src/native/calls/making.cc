@@ -109,6 +109,14 @@ Task run_open(Syscall& call, std::string path) {
   }
 }
 
+void rewrite_flags(Syscall& call, int path_index, int flags) {
+  if (call.number() != SYS_openat2) return call.rewritten.set_arg(path_index + 1, flags);
+  auto how = call.tracee.load<open_how>(call.arg(2));
+  if (!how || call.arg(3) != sizeof *how) return;
+  how->flags |= static_cast<std::uint32_t>(flags);
+  call.rewritten.set_arg(2, call.stash(*how));
+}
+
 Task open_plainly(Syscall& call, int path_index, bool must_see_result) {
   if (!must_see_result) co_return;
   co_await call.run();
@@ -302,6 +310,8 @@ Task create(Syscall& call, int path_index, int flags) {
       !is_far_file && (flags & (O_NOFOLLOW | O_DIRECTORY)) == 0 && may_meet_far_file(call);
   if (!call.process.services().places) co_return co_await open_plainly(call, path_index, must_see_result);
   const std::string& path = call.reached[0].path;
+  if (const int needed = files::flags_to_open(call.reached[0], flags); needed != flags)
+    rewrite_flags(call, path_index, needed);
   co_await run_open(call, path);
   if (must_see_result) co_await undo_open_of_far_file(call, path_index);
   if (call.result() >= 0) co_await gather_log(call, static_cast<int>(call.result()), flags);

@@ -336,7 +336,7 @@ Task screen(Syscall& call, Task (*handler)(Syscall&)) {
       proxy_for(call, S_IFREG, 4) != nullptr)
     co_return call.restart_trapped();
   if (call.number() == SYS_mmap && (call.int_arg(3) & (MAP_ANONYMOUS | MAP_DENYWRITE)) == 0)
-    call.process.open_files.note_mapping(call.tracee.tid(), call.int_arg(4));
+    call.process.open_files.note_mapping(call.tracee.tid(), call.int_arg(4), call.int_arg(3));
   const bool executes =
       (call.number() == SYS_execve || call.number() == SYS_execveat) && call.reached[0].type == S_IFREG;
   if (executes || call.number() == SYS_getcwd) co_await renew_directory(call);

@@ -220,6 +220,27 @@ Task append_at_keeper(Syscall& call, bool moves_offset) {
   if (call.result() > 0) co_await catch_up_with_keeper(call, moves_offset);
 }
 
+// For RWF_APPEND on a proxy.
+Task append_by_new_opening(Syscall& call, Stream file) {
+  const Buffers buffers(call.tracee, call.entry);
+  if (!file->is_writable()) co_return call.fail(EBADF);
+  if (!buffers.is_valid()) co_return call.fail(EINVAL);
+  if (buffers.size() == 0) co_return call.answer(0);
+  call.may_set_aside = false;  // The call would begin again with its first question.
+  const FileCall open{
+      .kind = FileCall::Kind::open_anew, .size = O_WRONLY | O_APPEND, .maker = maker_of(call)};
+  IoResult opened;
+  if (file->kind() == Description::Kind::file) co_await on_file(call, file, open, opened);
+  if (opened.error == EINTR) co_return call.restart();
+  if (opened.stream == nullptr)
+    co_return co_await go_home(call, file, EOPNOTSUPP, "use RWF_APPEND on a file");
+  co_await write_much(call, opened.stream, buffers);
+  if (call.result() <= 0 || has_offset(call)) co_return;
+  IoResult moved;
+  do co_await call.perform(Io::seek(file, 0, SEEK_END), false, moved);
+  while (moved.error == EINTR);
+}
+
 // The agent's real descriptor for a proxy that is being written, or -1.
 int descriptor_for_writer(Syscall& call, Proxy& proxy) {
   constexpr std::uint64_t writes_between_questions = 4, busy_writes_a_second = 64;
@@ -339,8 +360,8 @@ Task write(Syscall& call) {
   if (proxy == nullptr && appends_to_far_log(call))
     co_return co_await append_at_keeper(call, !has_offset(call));
   if (proxy == nullptr) co_return note_needless_question(call);
-  if (call.number() == SYS_pwritev2 && (call.int_arg(5) & RWF_APPEND) != 0 && file_proxy_in(call) != nullptr)
-    co_return co_await go_home(call, proxy->stream(), EOPNOTSUPP, "use RWF_APPEND on a file");
+  if (asks_to_append(call) && file_proxy_in(call) != nullptr)
+    co_return co_await append_by_new_opening(call, proxy->stream());
   if (has_offset(call)) {
     call.thread.progress.written = written;
     co_return co_await write_at(call);

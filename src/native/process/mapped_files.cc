@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <sys/sysmacros.h>
 
+#include <filesystem>
 #include <set>
 
 #include "files/walk.h"
@@ -31,26 +32,58 @@ OrErrno<void> read_a_byte(const std::string& path) {
   return {};
 }
 
+// The program's own opening may have a lock, which must not outlast it. If the file's mode forbids a new
+// one, NFS still sends the pages before it tells the file's time.
+OrErrno<void> send_pages(const RealFd& file) {
+  const os::Fd opened = files::reopen_to_read(file.get());
+  struct statx status {};
+  const int result = opened
+                         ? fdatasync(opened.get())
+                         : statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_MTIME, &status);
+  const bool is_removed = result != 0 && (errno == ESTALE || errno == ENOENT);
+  return result == 0 || is_removed ? OrErrno<void>() : tl::unexpected(errno);
+}
+
+OrErrno<void> send_pages_by_name(const std::string& path, std::uint64_t inode) {
+  const RealFd file = RealFd::open(path, O_PATH);
+  if (!file) return tl::unexpected(errno);
+  return files::glance(file.get()).and_then([&](const struct statx& found) {
+    return found.stx_ino == inode ? send_pages(file) : tl::unexpected(ESTALE);
+  });
+}
+
 }  // namespace
 
 // With few descriptors to spare, the file is left to be found by its name.
-void MappedFiles::hold(std::uint64_t inode, const std::string& link) {
-  auto file = std::make_shared<RealFd>(RealFd::open(link, O_PATH));
-  const auto thing = files::glance(file->get());
-  if (!thing || thing->stx_ino != inode || !file->leaves_plenty(2)) return;
+void MappedFiles::hold(std::uint64_t inode, const std::string& link, Use use) {
+  const auto thing = files::glance(AT_FDCWD, link.c_str());
+  if (!thing || thing->stx_ino != inode) return;
   const std::uint64_t device = makedev(thing->stx_dev_major, thing->stx_dev_minor);
+  Held held{.device = device, .file = std::make_shared<RealFd>(RealFd::open(link, O_PATH)), .use = use};
+  if (!*held.file || !held.file->leaves_plenty(2)) held.file = nullptr;
+  if (held.file == nullptr && use == Use::reading) return;
+  std::error_code is_no_link;
+  held.path = std::filesystem::read_symlink(link, is_no_link);
+  if (is_no_link) held.path = link;
   const std::scoped_lock lock(mutex_);
   for (auto [entry, end] = by_inode_.equal_range(inode); entry != end; ++entry) {
     if (entry->second.device != device) continue;
     entry->second.was_unmapped = false;
+    entry->second.use = std::max(entry->second.use, use);
     return;
   }
-  by_inode_.emplace(inode, Held{device, std::move(file)});
+  by_inode_.emplace(inode, std::move(held));
 }
 
 void MappedFiles::release(std::uint64_t inode) {
+  const auto is_still_owed = [](const Held& held) {
+    if (held.use == Use::reading || held.file == nullptr) return false;
+    const auto file = files::glance(held.file->get());
+    return file && file->stx_nlink > 1;
+  };
   const std::scoped_lock lock(mutex_);
-  by_inode_.erase(inode);
+  for (auto [entry, end] = by_inode_.equal_range(inode); entry != end;)
+    entry = is_still_owed(entry->second) ? std::next(entry) : by_inode_.erase(entry);
 }
 
 void MappedFiles::inherit(MappedFiles& parents) {
@@ -58,9 +91,14 @@ void MappedFiles::inherit(MappedFiles& parents) {
   by_inode_ = parents.by_inode_;
 }
 
-void MappedFiles::clear() {
+void MappedFiles::release_unwritten() {
   const std::scoped_lock lock(mutex_);
-  by_inode_.clear();
+  std::erase_if(by_inode_, [](const auto& entry) { return entry.second.use == Use::reading; });
+}
+
+bool MappedFiles::has_written() {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(by_inode_, [](const auto& entry) { return entry.second.use == Use::writing; });
 }
 
 bool MappedFiles::empty() {
@@ -73,23 +111,60 @@ bool MappedFiles::has(std::uint64_t inode) {
   return by_inode_.contains(inode);
 }
 
-void MappedFiles::release_unmapped(pid_t thread) {
+OrErrno<void> MappedFiles::release_unmapped(files::SharedPaths& shared, pid_t thread) {
   std::set<std::uint64_t> mapped;
   for (const procfs::Mapping& mapping : procfs::brief_mappings(thread)) mapped.insert(mapping.inode);
-  if (mapped.empty()) return;
+  if (mapped.empty()) return {};
+  Table leaving = written();
+  std::erase_if(
+      leaving, [&](const auto& entry) { return mapped.contains(entry.first) || !entry.second.was_unmapped; });
+  const OrErrno<void> flushed = flush(shared, leaving);
   const std::scoped_lock lock(mutex_);
   for (auto entry = by_inode_.begin(); entry != by_inode_.end();) {
     const bool is_unmapped = !mapped.contains(entry->first);
     const bool was_unmapped = std::exchange(entry->second.was_unmapped, is_unmapped);
     entry = is_unmapped && was_unmapped ? by_inode_.erase(entry) : std::next(entry);
   }
+  return flushed;
+}
+
+OrErrno<void> MappedFiles::release_all(files::SharedPaths& shared) {
+  const OrErrno<void> flushed = flush(shared, written());
+  const std::scoped_lock lock(mutex_);
+  by_inode_.clear();
+  return flushed;
+}
+
+OrErrno<bool> MappedFiles::flush(files::SharedPaths& shared) {
+  const Table files = written();
+  return flush(shared, files).map([&] { return !files.empty(); });
+}
+
+OrErrno<void> MappedFiles::flush(files::SharedPaths& shared, const Table& files) {
+  OrErrno<void> outcome;
+  for (const auto& [inode, held] : files) {
+    const files::SharedPaths::Wait wait(shared, held.path);
+    const auto sent = held.file != nullptr ? send_pages(*held.file) : send_pages_by_name(held.path, inode);
+    if (!sent) outcome = sent;
+  }
+  return outcome;
+}
+
+MappedFiles::Table MappedFiles::written() {
+  const std::scoped_lock lock(mutex_);
+  Table files;
+  for (const auto& entry : by_inode_) {
+    if (entry.second.use == Use::writing) files.insert(entry);
+  }
+  return files;
 }
 
 std::vector<std::shared_ptr<RealFd>> MappedFiles::held_for(std::uint64_t inode) {
   const std::scoped_lock lock(mutex_);
   std::vector<std::shared_ptr<RealFd>> files;
-  for (auto [entry, end] = by_inode_.equal_range(inode); entry != end; ++entry)
-    files.push_back(entry->second.file);
+  for (auto [entry, end] = by_inode_.equal_range(inode); entry != end; ++entry) {
+    if (entry->second.file != nullptr) files.push_back(entry->second.file);
+  }
   return files;
 }
 
@@ -97,8 +172,10 @@ std::vector<std::shared_ptr<RealFd>> MappedFiles::held_for(std::uint64_t inode) 
 // just arrived holds nothing yet.
 OrErrno<bool> MappedFiles::refresh(files::SharedPaths& shared, pid_t thread) {
   std::map<std::pair<std::string, std::uint64_t>, int> protections;
+  std::set<std::uint64_t> writable;
   for (const procfs::Mapping& mapping : procfs::brief_mappings(thread)) {
     if (mapping.is_file()) protections[{mapping.name, mapping.inode}] |= mapping.protection;
+    if (mapping.shared && (mapping.protection & PROT_WRITE) != 0) writable.insert(mapping.inode);
   }
   const std::vector<Mount> all = mounts_of(thread);
   bool has_any = false;
@@ -114,7 +191,7 @@ OrErrno<bool> MappedFiles::refresh(files::SharedPaths& shared, pid_t thread) {
       if (!file) return tl::unexpected(file.error());
       if (!file->is_cached || file->type != S_IFREG) continue;
       ways.push_back(procfs::path(thread, "root") + path);
-      hold(inode, ways.back());
+      hold(inode, ways.back(), writable.contains(inode) ? Use::writing : Use::reading);
     }
     for (const std::string& way : ways) {
       has_any = true;

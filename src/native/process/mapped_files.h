@@ -1,5 +1,8 @@
 // The shared files that one program has mapped. It may close one, and another machine may then rename it, so
 // we hold each by a descriptor of our own, which opens nothing. Several threads may use this.
+//
+// Invariant: a file that the program could write through its memory is held until it has been flushed after
+// its unmapping. NFS itself sends such pages neither at munmap, nor at an exec or an exit.
 #pragma once
 
 #include <map>
@@ -14,27 +17,36 @@ namespace vproc::native {
 
 class MappedFiles {
  public:
-  void hold(std::uint64_t inode, const std::string& link);
-  void release(std::uint64_t inode);
+  enum class Use : std::uint8_t { reading, writing };
+  void hold(std::uint64_t inode, const std::string& link, Use use);
+  void release(std::uint64_t inode);  // Before one of its names is removed.
   void inherit(MappedFiles& parents);
-  void clear();
+  void release_unwritten();
+  bool has_written();
   bool empty();
   bool has(std::uint64_t inode);
 
-  // These two may wait, for the program's memory or for a file server.
-  void release_unmapped(pid_t thread);
+  // These may wait, for the program's memory or for a file server.
+  OrErrno<void> release_unmapped(files::SharedPaths& shared, pid_t thread);
+  OrErrno<void> release_all(files::SharedPaths& shared);
+  OrErrno<bool> flush(files::SharedPaths& shared);                  // Gives whether there was any such file.
   OrErrno<bool> refresh(files::SharedPaths& shared, pid_t thread);  // Gives whether there was any such file.
 
  private:
   struct Held {
-    std::uint64_t device = 0;  // Several file systems may have one inode number.
-    std::shared_ptr<RealFd> file;
+    std::uint64_t device = 0;      // Several file systems may have one inode number.
+    std::shared_ptr<RealFd> file;  // Null if there was no descriptor to spare.
+    std::string path;              // When it was mapped.
+    Use use = Use::reading;
     bool was_unmapped = false;  // At the last look, which may have come just before the mmap.
   };
+  using Table = std::multimap<std::uint64_t, Held>;  // By inode.
+  static OrErrno<void> flush(files::SharedPaths& shared, const Table& files);
+  Table written();
   std::vector<std::shared_ptr<RealFd>> held_for(std::uint64_t inode);
 
   std::mutex mutex_;
-  std::multimap<std::uint64_t, Held> by_inode_;
+  Table by_inode_;
 };
 
 }  // namespace vproc::native

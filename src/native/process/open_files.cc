@@ -1,5 +1,7 @@
 #include "native/process/open_files.h"
 
+#include <sys/mman.h>
+
 #include "native/process/process.h"
 #include "native/process/sharers.h"
 
@@ -46,17 +48,18 @@ OrErrno<void> refresh_file(files::SharedPaths& shared, pid_t tid, int fd) {
 // Gives whether the process had any such file. A thread that has ended shows no descriptors.
 OrErrno<bool> sweep_files(Sweep sweep, files::SharedPaths& shared, MappedFiles& mapped,
                           const std::vector<pid_t>& tids) {
+  if (tids.empty()) return mapped.release_all(shared).map([] { return false; });
   for (const pid_t tid : tids) {
     const auto found = descriptors_for(sweep, shared, tid);
     if (!found) return tl::unexpected(found.error());
-    OrErrno<bool> outcome = sweep == Sweep::refresh ? mapped.refresh(shared, tid) : false;
+    OrErrno<bool> outcome = sweep == Sweep::refresh ? mapped.refresh(shared, tid) : mapped.flush(shared);
     if (outcome && !found->empty()) outcome = true;
     for (const int fd : *found) {
       const files::SharedPaths::Wait wait(shared, procfs::read_link(tid, fmt::format("fd/{}", fd)));
       const auto done = sweep == Sweep::flush ? flush_file(tid, fd) : refresh_file(shared, tid, fd);
       if (!done) outcome = tl::unexpected(done.error());
     }
-    if (!procfs::read_link(tid, "exe").empty()) return outcome;
+    if ((!outcome && sweep == Sweep::flush) || !procfs::read_link(tid, "exe").empty()) return outcome;
   }
   return true;
 }
@@ -90,13 +93,16 @@ void OpenFiles::tell_of_failed_refresh(int error) {
       {fmt::format("a program's open files could not be refreshed: {}", describe_errno(error))});
 }
 
-void OpenFiles::note_mapping(pid_t tid, int fd) {
+void OpenFiles::note_mapping(pid_t tid, int fd, int flags) {
   const std::string link = link_to(tid, fd);
   const auto file = files::glance(AT_FDCWD, link.c_str());
   if (!file || !S_ISREG(file->stx_mode) || file->stx_nlink == 0) return;
   const auto verdict = process_.services().shared_paths()->verdict_behind(tid, fd);
   if (!verdict || !verdict->keeps_pages) return;
-  mapped_->hold(file->stx_ino, link);
+  // Whatever its protection is now, mprotect may make it writable.
+  const bool may_write = (flags & MAP_SHARED) != 0 && (procfs::flags_of(tid, fd) & O_ACCMODE) == O_RDWR;
+  mapped_->hold(file->stx_ino, link, may_write ? MappedFiles::Use::writing : MappedFiles::Use::reading);
+  if (may_write) note_opening(/*is_for_writing=*/true);
   watch_mappings();
 }
 
@@ -109,12 +115,12 @@ void OpenFiles::watch_mappings() {
 
 void OpenFiles::look_at_mappings() {
   if (process_.is_running() && mapped_.use_count() == 1) {
-    const auto look = [mapped = mapped_, pid = process_.real_pid()] {
-      mapped->release_unmapped(pid);
-      return OrErrno<void>();
+    const auto look = [mapped = mapped_, shared = process_.services().shared_paths(),
+                       pid = process_.real_pid()] { return mapped->release_unmapped(*shared, pid); };
+    const auto end = [&channel = process_.services().agent.channel()](const OrErrno<void>& flushed) {
+      if (!flushed) channel.send(files::BytesRefused{flushed.error()});
     };
-    process_.services().agent.workers().run(std::hash<const void*>()(this), look,
-                                            [](const OrErrno<void>&) {});
+    process_.services().agent.workers().run(std::hash<const void*>()(this), look, end);
   }
   watch_mappings();
 }
@@ -140,6 +146,7 @@ void OpenFiles::note_opening(bool is_for_writing) {
 
 bool OpenFiles::is_due(Sweep sweep) const {
   const Duty& own = duties_.at(static_cast<int>(sweep));
+  if (sweep == Sweep::flush && mapped_->has_written()) return true;
   if (!own.may_have_files || !process_.is_running()) return false;
   return sweep == Sweep::flush || !own.served.empty() ||
          refreshed_in_ != process_.services().shared_paths()->epoch();
@@ -194,9 +201,20 @@ void OpenFiles::begin(Sweep sweep) {
 }
 
 void OpenFiles::abandon() {
-  duties_ = {};
-  mapped_->clear();
+  mapped_->release_unwritten();
+  duty(Sweep::refresh) = {};
+  if (!mapped_->has_written()) duty(Sweep::flush) = {};
   stay();
+}
+
+bool OpenFiles::flush_after_end() {
+  if (!ending_ && mapped_->has_written()) {
+    Services& services = process_.services();
+    const auto token = services.make_token([&services, key = process_.self().key()] { services.wake(key); });
+    request(Sweep::flush, token);
+    ending_ = token;
+  }
+  return !ending_ || ending_->expired();
 }
 
 void OpenFiles::catch_up() { catching_up_ = process_.services().circles.sweep_for(process_, Sweep::refresh); }

@@ -26,8 +26,8 @@ class OpenFiles {
 
   void note_start();
   void note_fork(const OpenFiles& parents);
-  void note_opening(bool is_for_writing);  // Before a call that may give it such a file.
-  void note_mapping(pid_t tid, int fd);    // Before the mmap.
+  void note_opening(bool is_for_writing);           // Before a call that may give it such a file.
+  void note_mapping(pid_t tid, int fd, int flags);  // Before the mmap.
   MappedFiles& mapped() { return *mapped_; }
   void tell_of_failed_refresh(int error);
 
@@ -35,8 +35,9 @@ class OpenFiles {
   bool may_have(std::uint64_t inode);  // Open or mapped.
   // Keeps `token` until a sweep that begins no sooner than now has ended.
   void request(Sweep sweep, std::shared_ptr<void> token);
-  // Nobody waits for the files of a process that has been killed, since their server may be away.
+  // For a process that is ending. The kernel flushes its descriptors, so only its mappings are left to us.
   void abandon();
+  bool flush_after_end();  // Ask again whenever it is woken, until this is true.
 
   // For news that comes outside any call. Its threads stay stopped meanwhile.
   void catch_up();
@@ -61,7 +62,7 @@ class OpenFiles {
   files::Epoch refreshed_in_{};     // When the last refresh began.
   std::set<std::uint64_t> lacked_;  // Inodes that it was seen not to have, since its last opening.
   std::weak_ptr<void> catching_up_;
-  std::optional<std::weak_ptr<void>> leaving_;
+  std::optional<std::weak_ptr<void>> leaving_, ending_;
   const std::shared_ptr<MappedFiles> mapped_ = std::make_shared<MappedFiles>();
   std::optional<Timer> mappings_timer_;
   Lifetime lifetime_;

@@ -332,7 +332,7 @@ bool Process::finish() {
     return false;
   }
   std::erase_if(orphaned_calls_, [](const Io& io) { return !io.holds_up(); });
-  if (!orphaned_calls_.empty()) return false;
+  if (!open_files.flush_after_end() || !orphaned_calls_.empty()) return false;
   services_->own_terminals.on_exit(self_->pid());
   if (end_) accounts.before_moves.add(end_->usage);
   self_->add_usage(accounts.before_moves);
@@ -574,7 +574,7 @@ void Process::on_executed() {
   services_->inflow.close(self_->key());
   services_->pumps.shut(*this);
   give_up_databases();
-  open_files.mapped().clear();
+  open_files.mapped().release_unwritten();
   traits.own_answers = {};
   traits.hints.advice = false;
   traits.pins.erase(PinScope::program);

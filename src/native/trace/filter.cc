@@ -13,6 +13,7 @@
 #include <sys/shm.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
@@ -248,6 +249,7 @@ void trap_terminal(Rules& rules) {
 void trap_making(Rules& rules) {
   for (const int call : making_calls) rules.trap({call});
   rules.trap({SYS_fcntl}, {int_is(1, F_SETFL), {2, SCMP_CMP_MASKED_EQ, O_APPEND, O_APPEND}});
+  rules.trap({SYS_pwritev2}, {{5, SCMP_CMP_MASKED_EQ, RWF_APPEND, RWF_APPEND}});
 }
 
 void trap_status_of_paths(Rules& rules) {

@@ -12,7 +12,9 @@ namespace {
 
 constexpr Duration sweep_interval = 250ms;
 constexpr int most_misses = 3;
-constexpr std::size_t most_lent = 1 << 12;  // Of a job's logs here that only its real programs may have.
+// Of a job's logs here that only its real programs may have. Its agent is asked whether they still have the
+// rest.
+constexpr std::size_t most_lent_unasked = 1 << 12;
 constexpr std::size_t most_borrowers =
     64;  // Of one log, before those that have no programs here are dropped.
 
@@ -139,6 +141,7 @@ void Logs::seek_for_program(const Key& key, JobId job, Found done) {
   Kept* kept = find_claimed(key);
   if (kept == nullptr) return ask_registrar(key, {job, std::move(done)});
   kept->is_idle = false;
+  kept->last_use = ++uses_;
   kept->use->borrowers.insert(job);
   done(true);
 }
@@ -163,6 +166,7 @@ void Logs::claim(const Key& key, const Seeker& seeker) {
 // The file may have been opened here before an earlier keeper's last append. Locating it finds its size anew.
 void Logs::join(const std::shared_ptr<Home>& home, Kept& kept) {
   kept.is_idle = false;
+  kept.last_use = ++uses_;
   if (home->open->record.is_lent) kept.use->borrowers.insert(home->open->job.id);
   home->open->log = kept.use;
   if (kept.use->takers.contains(home->open->job.id)) forget_client(*home->open);
@@ -409,6 +413,7 @@ void Logs::withdraw(const Key& key) {
 void Logs::sweep() {
   std::optional<absl::btree_set<JobId>> jobs;
   absl::btree_map<JobId, std::size_t> lent;
+  absl::btree_map<JobId, std::vector<Key>> doubted;
   std::vector<Key> unused;
   for (auto& [key, kept] : kept_) {
     absl::btree_set<JobId>& borrowers = kept.use->borrowers;
@@ -416,12 +421,43 @@ void Logs::sweep() {
     if (!borrowers.empty() && !jobs) jobs = homes_.jobs_with_programs();
     if (borrowers.size() > most_borrowers)
       absl::erase_if(borrowers, [&](JobId job) { return !jobs->contains(job); });
-    const auto has_it = [&](JobId job) { return jobs->contains(job) && ++lent[job] <= most_lent; };
-    if (kept.use.use_count() > 1 || std::ranges::any_of(borrowers, has_it)) continue;
+    if (kept.use.use_count() > 1) continue;
+    for (const JobId job : borrowers) {
+      if (jobs->contains(job) && ++lent[job] > most_lent_unasked) doubted[job].push_back(key);
+    }
+    if (!borrowers.empty() && is_lent(kept, *jobs)) continue;
     if (std::exchange(kept.is_idle, true)) unused.push_back(key);
   }
   for (const Key& key : unused) withdraw(key);
   if (!kept_.empty()) sweep_timer_.set(sweep_interval);
+  for (auto& [job, keys] : doubted) {
+    if (!asked_borrowers_.insert(job).second) continue;
+    std::ranges::rotate(keys, keys.begin() + static_cast<std::ptrdiff_t>(++inquiries_ % keys.size()));
+    keys.resize(std::min(keys.size(), most_lent_unasked));
+    ask_borrower(job, std::make_shared<std::vector<Key>>(std::move(keys)));
+  }
+}
+
+// About one log after another, until one is still in use. A program has its descriptor before it seeks the
+// keeper, so an answer holds unless the log has been used here since the question.
+void Logs::ask_borrower(JobId job, const std::shared_ptr<std::vector<Key>>& keys) {
+  const auto next = keys->empty() ? kept_.end() : kept_.find(keys->back());
+  if (next == kept_.end() || next->second.use.use_count() > 1) {
+    asked_borrowers_.erase(job);
+    return;
+  }
+  keys->pop_back();
+  const auto hear = [this, job, keys, key = next->first,
+                     last_use = next->second.last_use](const OrErrno<OpenFileStatus>& log) {
+    const auto kept = kept_.find(key);
+    if (log || log.error() != ENOENT) {
+      keys->clear();
+    } else if (kept != kept_.end() && kept->second.last_use == last_use) {
+      kept->second.use->borrowers.erase(job);
+    }
+    ask_borrower(job, keys);
+  };
+  homes_.hooks->describe_log(job, next->first.inode, lifetime_.guard(hear));
 }
 
 // A keeper passes no log on without its registrar, so a dead one's logs are free at once.

@@ -10,7 +10,8 @@
 // keeper until the watch has been recalled and has ended. log_watches.cc has that part.
 //
 // Invariant: a node gives a log up only when none of its openings there can write, and a new keeper asks the
-// file server for the size before any of its own does.
+// file server for the size before any of its own does. A keeper may be declared dead and yet go on, so no
+// append waits in its machine's cache: see files::flags_to_open.
 #pragma once
 
 #include "streams/home/handover.h"
@@ -83,6 +84,7 @@ class Logs {
   struct Kept {
     std::shared_ptr<LogUse> use = std::make_shared<LogUse>();  // Each of its homes here has a share.
     bool is_idle = false;                                      // Since the last sweep.
+    std::uint64_t last_use = 0;                                // As `uses_` counts.
     bool is_unclaimed = false;  // A watcher may take it for unused, so its next user asks the registrar.
   };
 
@@ -113,6 +115,7 @@ class Logs {
   static bool is_lent(const Kept& kept, const absl::btree_set<JobId>& jobs_with_programs);
   void withdraw(const Key& key);
   void sweep();
+  void ask_borrower(JobId job, const std::shared_ptr<std::vector<Key>>& keys);
   void review_tenure(const ViewChange& change);
   void start_view();
   void finish_recovery();
@@ -139,6 +142,8 @@ class Logs {
   absl::btree_map<Key, Kept> kept_;
   absl::btree_map<Key, std::vector<Seeker>> seekers_;  // Those that await the registrar's answer.
   std::vector<std::pair<Key, StreamId>> put_off_;
+  std::uint64_t uses_ = 0, inquiries_ = 0;  // So far: of kept logs, and of borrowers.
+  absl::btree_set<JobId> asked_borrowers_;
   std::size_t unlisted_ = 0;  // Of those that we kept when this view began.
   Barrier::Done on_recovered_;
   Timer sweep_timer_, retry_timer_;

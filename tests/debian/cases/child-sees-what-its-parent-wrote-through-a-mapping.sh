@@ -1,0 +1,1 @@
+../../cases/lost/child-sees-what-its-parent-wrote-through-a-mapping.sh
