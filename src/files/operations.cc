@@ -20,6 +20,7 @@
 #include "base/callbacks.h"
 #include "files/acting_as.h"
 #include "files/present_path.h"
+#include "files/same_file.h"
 #include "mounts/mount.h"
 #include "os/fd.h"
 #include "ties/places.h"
@@ -191,25 +192,28 @@ OrErrno<std::string> claim(int fd, std::uint64_t limit) {
   return encode(Claimed{end - size, size});
 }
 
-// For "INODE PATH (deleted)", which no script can ask for, since its paths are made absolute. Our own files
+// For streams::name_by_number, which no script can ask for, since its paths are made absolute. Our own files
 // in memory are not to be had.
-OrErrno<std::shared_ptr<Descriptor>> open_removed(const std::string& name, int flags) {
+OrErrno<std::shared_ptr<Descriptor>> open_by_number(const std::string& name, int flags) {
+  const std::uint64_t inode = std::strtoull(name.c_str(), nullptr, 10);
+  const std::string marked = name.substr(name.find(' ') + 1);
+  const std::string former = marked.substr(0, marked.size() - removed_mark.size());
   std::error_code error;
   for (std::filesystem::directory_iterator entry("/proc/self/fd", error), end; !error && entry != end;
        entry.increment(error)) {
     std::error_code ignored;
     const std::string path = std::filesystem::read_symlink(entry->path(), ignored);
-    if (path.starts_with("/memfd:") || std::string_view(name).substr(name.find(' ') + 1) != path) continue;
+    if (path.starts_with("/memfd:") || (path != marked && path != former)) continue;
     const os::Fd held(open(entry->path().c_str(), O_PATH | O_CLOEXEC));
     struct stat file {};
-    if (fstat(held.get(), &file) != 0 || !S_ISREG(file.st_mode) ||
-        fmt::format("{} {}", file.st_ino, path) != name)
-      continue;
+    if (fstat(held.get(), &file) != 0 || !S_ISREG(file.st_mode) || file.st_ino != inode) continue;
     const int fd = open(fmt::format("/proc/self/fd/{}", held.get()).c_str(), flags | O_CLOEXEC | O_NONBLOCK);
     if (fd < 0) return last_error();
     return std::make_shared<Descriptor>(fd, Descriptor::Origin::opened_here);
   }
-  return tl::unexpected(ENOENT);
+  return name_in_same_folder(former, inode).and_then([flags](const std::string& path) {
+    return Open{path, flags}.perform();
+  });
 }
 
 // The fence's SIGSTOP interrupts calls on some file systems.
@@ -256,7 +260,7 @@ StartingPoint::~StartingPoint() { starting_point = nullptr; }
 
 // No magic links: through /proc/self/fd, a path could reach this process's own descriptors.
 OrErrno<std::shared_ptr<Descriptor>> Open::perform() const {
-  if (!path.starts_with('/') && path.ends_with(removed_mark)) return open_removed(path, flags);
+  if (!path.starts_with('/') && path.ends_with(removed_mark)) return open_by_number(path, flags);
   open_how how{.flags = static_cast<std::uint32_t>(flags | O_CLOEXEC | O_NOCTTY | O_NONBLOCK),
                .mode = (flags & O_CREAT) != 0 ? mode & 07777 : 0,
                .resolve = RESOLVE_NO_MAGICLINKS};
@@ -467,8 +471,11 @@ OrErrno<FilePlace> Locate::perform(Descriptor& file) const {
   }
   if (holds_lock(fd)) return tl::unexpected(EBUSY);
   std::error_code error;
-  const std::string path =
+  std::string path =
       without_false_mark(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd), error), status);
+  // Another machine may have renamed a log, which must still find its keeper.
+  if ((flags & O_APPEND) != 0 && status.st_nlink != 0 && path.ends_with(removed_mark) && file.may_be_remote())
+    path = name_in_same_folder(path, status.st_ino).value_or(path);
   if (error || status.st_nlink == 0 || mounts::is_removed(path)) return tl::unexpected(ENOENT);
   return FilePlace{path,
                    flags,

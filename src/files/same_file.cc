@@ -1,10 +1,12 @@
 #include "files/same_file.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 
 #include <filesystem>
 
 #include "files/operations.h"
+#include "mounts/mount.h"
 
 namespace vproc::files {
 
@@ -18,17 +20,24 @@ std::optional<SameFile> find_same_file(SharedPaths* shared, const OpenFileStatus
 }
 
 OrErrno<std::string> present_name(SharedPaths& shared, const std::string& path, std::uint64_t inode) {
-  namespace fs = std::filesystem;
   const OrErrno<Reached> named = walk(shared, {.path = path, .follows_last = false});
   if (!named) return tl::unexpected(named.error());
   if (named->ends_on_own_disk || named->inode == inode) return path;
-  std::error_code error;
-  for (fs::directory_iterator entry(fs::path(path).parent_path(), error); !error && entry != fs::end(entry);
-       entry.increment(error)) {
-    const auto other = walk(shared, {.path = entry->path(), .follows_last = false});
-    if (other && other->inode == inode) return entry->path();
-  }
+  if (auto other = name_in_same_folder(path, inode)) return other;
   return path.ends_with(removed_mark) ? OrErrno<std::string>(path) : tl::unexpected(ESTALE);
+}
+
+// To open a folder refreshes it.
+OrErrno<std::string> name_in_same_folder(const std::string& former, std::uint64_t inode) {
+  const std::filesystem::path folder = std::filesystem::path(former).parent_path();
+  const std::unique_ptr<DIR, int (*)(DIR*)> listing(opendir(folder.c_str()), closedir);
+  if (listing == nullptr) return tl::unexpected(is_no_answer(errno) ? errno : ENOENT);
+  while (const dirent* entry = readdir(listing.get())) {
+    if (entry->d_ino != inode) continue;
+    std::string path = folder / entry->d_name;
+    if (!mounts::is_removed(path)) return path;
+  }
+  return tl::unexpected(ENOENT);
 }
 
 }  // namespace vproc::files

@@ -18,4 +18,7 @@ std::optional<SameFile> find_same_file(SharedPaths* shared, const OpenFileStatus
 // folder. It may wait for a file server.
 OrErrno<std::string> present_name(SharedPaths& shared, const std::string& path, std::uint64_t inode);
 
+// The path of whatever has that inode in the folder of `former`, which is absolute. Otherwise ENOENT.
+OrErrno<std::string> name_in_same_folder(const std::string& former, std::uint64_t inode);
+
 }  // namespace vproc::files

@@ -1,6 +1,6 @@
 #include "streams/home/new_openings.h"
 
-#include <fmt/core.h>
+#include "streams/home/reopening.h"
 
 namespace vproc::streams {
 namespace {
@@ -33,20 +33,26 @@ NewOpenings::NewOpenings(Timers& timers, FileSystem& files, Homes& homes, Descri
 // Nothing is emptied until the path is known to lead to that file.
 void NewOpenings::open(const Job& job, const OpenFileStatus& old, int flags,
                        const std::function<void(Answer)>& give) {
+  const bool is_nameless = old.path.ends_with(removed_mark);
+  // This machine may not have known that another has renamed it.
+  const auto miss = [=, this](int error) {
+    if (is_nameless || (error != ENOENT && error != ESTALE)) return give({.error = error});
+    OpenFileStatus nameless = old;
+    nameless.path += removed_mark;
+    open(job, nameless, flags, give);
+  };
   const auto check = [=, this](const std::shared_ptr<File>& file, const OrErrno<std::string>& described) {
     const auto found = decode<OpenFileStatus>(described.value_or(""));
-    if (!found || !old.is_same_file(*found)) return give({.error = ESTALE});
+    if (!found || !old.is_same_file(*found)) return miss(ESTALE);
     if ((flags & O_TRUNC) == 0) return offer({file, job, old.path}, flags, give);
     file->call({FileCall::Kind::truncate}, lifetime_.guard([=, this](const OrErrno<std::string>& emptied) {
       emptied ? offer({file, job, old.path}, flags, give) : give(answer_for(emptied));
     }));
   };
-  // A removed file is asked for as "INODE PATH", which only the agent that has it open can find.
-  const std::string name =
-      old.path.ends_with(removed_mark) ? fmt::format("{} {}", old.file.inode, old.path) : old.path;
+  const std::string name = is_nameless ? name_by_number(old.file.inode, old.path) : old.path;
   files_.open(
       job, name, flags & ~O_TRUNC, 0, lifetime_.guard([=, this](const OrErrno<std::shared_ptr<File>>& file) {
-        if (!file) return give({.error = file.error() == EAGAIN ? ESTALE : file.error()});
+        if (!file) return miss(file.error() == EAGAIN ? ESTALE : file.error());
         (*file)->call({FileCall::Kind::describe}, lifetime_.guard([=](const OrErrno<std::string>& described) {
           check(*file, described);
         }));

@@ -1,6 +1,7 @@
 #include "streams/home/reopening.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <unistd.h>
 
 #include "base/invariant.h"
@@ -57,6 +58,10 @@ void read_between(FileSystem& files, const Job& job, FilePlace place, std::uint6
 
 }  // namespace
 
+std::string name_by_number(std::uint64_t inode, std::string_view path) {
+  return fmt::format("{} {}{}", inode, path, path.ends_with(mark_of_removal) ? "" : mark_of_removal);
+}
+
 FilePlace place_of_twin(const OpenFileStatus& log) {
   FilePlace place{.path = log.path,
                   .flags = O_WRONLY | O_APPEND | (log.flags & O_SYNC),
@@ -68,8 +73,18 @@ FilePlace place_of_twin(const OpenFileStatus& log) {
 
 void reopen(FileSystem& files, const Job& job, const FilePlace& place,
             FileCallback<std::shared_ptr<File>> done) {
-  open_at(files, job, place, [done = std::move(done)](const OrErrno<Reopened>& reopened) {
-    done(reopened.map([](const Reopened& value) { return value.file; }));
+  open_at(files, job, place, [=, &files, done = std::move(done)](const OrErrno<Reopened>& by_name) {
+    if (by_name) return done(by_name->file);
+    // Any other file can stay where it is, but a log must get to its keeper.
+    const int error = by_name.error();
+    if ((place.flags & O_APPEND) == 0 || (error != ENOENT && error != ESTALE))
+      return done(tl::unexpected(error));
+    FilePlace renamed = place;
+    renamed.path = name_by_number(place.inode, place.path);
+    open_at(files, job, renamed, [=](const OrErrno<Reopened>& by_number) {
+      if (!by_number) return done(tl::unexpected(error));
+      done(by_number->file);
+    });
   });
 }
 

@@ -11,6 +11,9 @@ void reopen(FileSystem& files, const Job& job, const FilePlace& place,
 
 // The kernel may put it after the name of a file that still has that name.
 inline constexpr std::string_view mark_of_removal = " (deleted)";
+// A name by which FileSystem::open finds a file that has lost `path`: among those that the job's agent has
+// open, or else in the same folder.
+std::string name_by_number(std::uint64_t inode, std::string_view path);
 FilePlace place_of_twin(const OpenFileStatus& log);  // For another opening that appends to it.
 
 // Writes that a dead home was sent, and that its record has as begun. It may have made them.

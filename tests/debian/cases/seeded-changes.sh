@@ -1,0 +1,1 @@
+../../cases/answers/seeded-changes-to-shared-files-look-as-on-one-kernel.sh
