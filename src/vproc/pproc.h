@@ -97,6 +97,8 @@ class Pproc {
   // The process has exited or been killed. False until it can do nothing more and what it wrote has
   // reached its streams' homes: only then is the exit reported.
   virtual bool finish() { return true; }
+  // After that, how a real program ended. It may have done so by itself before a SIGKILL reached it.
+  virtual std::optional<Status> real_end() const { return std::nullopt; }
 
   // A move of the process has been proposed. It may never come to a freeze.
   virtual void expect_move(bool /*is_forced*/) {}

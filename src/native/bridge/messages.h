@@ -54,6 +54,8 @@ struct Loan {
   int descriptor = -1;      // The agent's own.
   bool needs_pipe = false;  // It may, if the agent offers a kernel pipe to hold the stream's bytes.
   std::optional<ClientsOutput> clients_output;
+  Key grantor =
+      0;  // It changes when the daemon drops every grant, as it does with the job's last program here.
 };
 
 struct RecallOutputs {};  // As StreamHooks::recall_outputs.
@@ -691,6 +693,7 @@ struct Halted {
 // The real process is gone, and the agent has forgotten it.
 struct Finished {
   Key process = 0;
+  std::optional<Status> real_end;  // As the kernel reported it.
 };
 
 // ---- Moves

@@ -117,7 +117,7 @@ void JobAgent::on(const bridge::GiveBack& message) {
 }
 
 bridge::Loan JobAgent::lend(const Stream& stream) const {
-  bridge::Loan loan;
+  bridge::Loan loan{.grantor = key_};
   if (stream != nullptr && stream->is_counted()) return loan;
   services_->streams.put_in_kernel(job(), stream, [&] {
     loan.needs_pipe = true;

@@ -109,6 +109,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   std::shared_ptr<Services> services_;
   std::shared_ptr<agent::AgentLink> link_;
   std::shared_ptr<void> permit_;
+  const bridge::Key key_ = services_->new_key();
   std::map<bridge::Key, StandIn*> processes_;
   absl::flat_hash_map<bridge::StreamKey, Granted> granted_;
   absl::flat_hash_map<const Description*, bridge::StreamKey> keys_;

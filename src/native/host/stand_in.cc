@@ -324,7 +324,8 @@ void StandIn::stop() {
 
 // A program runs on until its agent has heard of the stop, and may write meanwhile.
 void StandIn::once_stopped(std::function<void()> then) {
-  if (agent_ == nullptr || is_gone_ || state_.order != Order::run) return then();
+  const bool may_run = state_.order == Order::run || (state_.order == Order::freeze && !is_ready_);
+  if (agent_ == nullptr || is_gone_ || !may_run) return then();
   once_stopped_ = std::move(then);
   asks_again_ = awaits_halted_;
   if (!awaits_halted_) ask_if_halted();
@@ -604,7 +605,10 @@ void StandIn::on(const bridge::WantMarks& question) {
 }
 
 // An honest agent has given the status already.
-void StandIn::on(const bridge::Finished& /*finished*/) { end(Status::killed(SIGKILL), "it has ended"); }
+void StandIn::on(const bridge::Finished& finished) {
+  if (finished.real_end && is_own_end(*finished.real_end)) real_end_ = finished.real_end;
+  end(Status::killed(SIGKILL), "it has ended");
+}
 
 void StandIn::on(bridge::MoveReply reply) {
   const bool is_moving = state_.order == Order::freeze || state_.order == Order::prepare;

@@ -32,6 +32,7 @@ class StandIn final : public Pproc {
   std::optional<Weight> weight() const override { return weight_; }
   std::uint64_t anonymous_memory() const override { return anonymous_memory_; }
   bool finish() override;
+  std::optional<Status> real_end() const override { return real_end_; }
   void expect_move(bool is_forced) override { is_move_forced_ = is_forced; }
   Freeze freeze(NodeId to) override;
   void save(Writer& image, NodeId to) override;
@@ -161,6 +162,7 @@ class StandIn final : public Pproc {
   bool is_announced_ = false;  // To ProgramHooks::running.
   bool is_busy_ = false;
   std::uint64_t move_cost_ = 0;
+  std::optional<Status> real_end_;
   bool is_gone_ = false;  // The real process is, or it can never run again.
 
   bridge::State state_;  // With what is yet to be sent.

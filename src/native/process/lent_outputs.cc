@@ -12,8 +12,12 @@ namespace vproc::native {
 
 // The kernel gives us the descriptor only if our user may trace the client.
 int LentOutputs::find(const Stream& stream, Borrower borrower) {
-  const std::optional<ClientsOutput> offer = RemoteStreams::loan_of(stream).clients_output;
+  const bridge::Loan& loan = RemoteStreams::loan_of(stream);
+  const std::optional<ClientsOutput> offer = loan.clients_output;
   if (!offer || are_recalled_ || (offer->may_stall && borrower != Borrower::busy)) return -1;
+  if (std::exchange(grantor_, loan.grantor) != loan.grantor) {
+    for (auto& [number, output] : outputs_) output.stream = nullptr;
+  }
   if (!outputs_.contains(offer->descriptor)) {
     RealFd copy = RealFd::borrow(offer->client, offer->descriptor);
     const auto inode = copy ? procfs::inode_behind(procfs::self, copy.get()) : std::nullopt;
@@ -35,7 +39,7 @@ void LentOutputs::note_holder(Process& program) const {
 Stream LentOutputs::stream_behind(pid_t tid, int fd) const {
   Stream found;
   for (const auto& [number, output] : outputs_) {
-    if ((found == nullptr || number == fd) &&
+    if (output.stream != nullptr && (found == nullptr || number == fd) &&
         syscall(SYS_kcmp, getpid(), tid, KCMP_FILE, output.file->fd(), fd) == 0)
       found = output.stream;
   }

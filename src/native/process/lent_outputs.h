@@ -40,6 +40,7 @@ class LentOutputs {
 
   Services& services_;
   std::map<int, Output> outputs_;  // By the client's number.
+  bridge::Key grantor_ = 0;        // Of their streams. An earlier one's mean nothing to the daemon.
   bool are_recalled_ = false;
 };
 

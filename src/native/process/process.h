@@ -200,6 +200,9 @@ class Process final : public Pproc {
   void stop() override;
   void look_around() override;
   bool finish() override;
+  std::optional<Status> real_end() const override {
+    return end_ ? std::optional(end_->status) : std::nullopt;
+  }
   Freeze freeze(NodeId to) override;
   void save(Writer& out, NodeId /*to*/) override { out(image()); }
   void thaw() override;

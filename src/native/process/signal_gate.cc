@@ -117,8 +117,10 @@ void SignalGate::deliver() {
     if (keeps_stop_for_exec()) return process_.wake_within(longest_poll);
     forget_left_handlers();  // First, or the mask of one that has just left would seem to be the program's.
     const procfs::ThreadStatus status = read_status();
+    if (!status.has_memory) return;  // It has exited, and we are about to hear with which status.
     const std::optional<SignalInfo> next = must_wait(status) ? std::nullopt : take_next(status);
     if (!next) {
+      discard_ignored(status);
       const Thread* handler = process_.find_thread(state_.thread);
       if (handler != nullptr && handler->is_leaving_handler && !handler->is_caught()) handler->hold();
       const Duration waited = process_.services().timers.now() - since_;
@@ -191,14 +193,17 @@ void SignalGate::deliver_at_once(const Thread& sender, int signal) {
 procfs::ThreadStatus SignalGate::read_status() const {
   procfs::ThreadStatus status;
   SignalMask blocked = ~SignalMask{0}, awaited = 0;
+  bool has_memory = false;
   for (const auto& thread : process_.threads()) {
     const procfs::ThreadStatus own = procfs::status(thread->tracee.tid());
     if (own.state == 'Z' || own.state == 'X') continue;
     status = own;
+    has_memory |= own.has_memory;
     blocked &= own.blocked;
     awaited |= thread->awaited_signals;
   }
   status.blocked = blocked;
+  status.has_memory = has_memory;
   status.caught |= awaited;
   status.ignored &= ~awaited;
   return status;
@@ -434,6 +439,14 @@ void SignalGate::discard(int signal) {
   maybe_ignored |= bit_of(signal);
   while (const auto info = process_.self().take_signal_in(bit_of(signal))) note_taken_from_core(*info);
   if (state_.sent == signal) state_.sent = 0;
+}
+
+// By its turn, the program may have stopped ignoring one that came while it did.
+void SignalGate::discard_ignored(const procfs::ThreadStatus& status) {
+  const SignalMask ignored = process_.self().pending() & status.ignored & ~status.blocked & ~bit_of(SIGCONT);
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    if ((ignored & bit_of(signal)) != 0) discard(signal);
+  }
 }
 
 void SignalGate::unpack(siginfo_t& info) const {

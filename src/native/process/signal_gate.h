@@ -94,6 +94,7 @@ class SignalGate {
   bool awaits_handler() const;
   bool has_left_handler() const;
   void forget_left_handlers();
+  void discard_ignored(const procfs::ThreadStatus& status);
   std::optional<SignalInfo> take_next(const procfs::ThreadStatus& status);
   bool may_cut_handler_short(const procfs::ThreadStatus& status) const;
   bool is_surely_fatal(int signal, const procfs::ThreadStatus& status) const;

@@ -149,6 +149,8 @@ void RemoteVproc::obey() {
     return conclude_move({Pproc::Freeze::State::refused, "the destination cannot read its image"});
   if (process_ == nullptr) return exit(Status::killed(SIGKILL));
   if (order_ == Order::run) return run();
+  // A freeze may let the program run for a while.
+  if (order_ == Order::freeze && must_yield_ && !std::exchange(is_stopped_, true)) process_->stop();
   if (order_ == Order::freeze && !frozen_for_) {
     frozen_for_ = freezes_;
     has_replied_ = false;
@@ -190,11 +192,12 @@ bool RemoteVproc::finish() {
     send_facts(false);
     return false;
   }
+  const std::optional<Status> real_end = process_ ? process_->real_end() : std::nullopt;
   process_.reset();
   services_.proxies.send_strays();
   // A lock must be free, and a pipe broken, by the time that the exit is reported.
   services_.proxies.drop_closed_files();
-  services_.daemon.tell(bridge::Finished{key_});
+  services_.daemon.tell(bridge::Finished{key_, real_end});
   return true;
 }
 

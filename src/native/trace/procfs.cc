@@ -159,7 +159,8 @@ ThreadStatus status(pid_t tid) {
           .pending_for_process = field(text, "\nShdPnd:", 16),
           .blocked = field(text, "\nSigBlk:", 16),
           .ignored = field(text, "\nSigIgn:", 16),
-          .caught = field(text, "\nSigCgt:", 16)};
+          .caught = field(text, "\nSigCgt:", 16),
+          .has_memory = !after(text, "\nVmSize:").empty()};
 }
 
 // "Uid:	0	0	0	0". One that has ended is given the kernel's overflow user, and so not

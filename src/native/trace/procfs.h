@@ -33,6 +33,7 @@ std::uint64_t field(std::string_view text, std::string_view key, int base = 10);
 struct ThreadStatus {
   char state = 'X';  // As ps shows it.
   SignalMask pending_for_thread = 0, pending_for_process = 0, blocked = 0, ignored = 0, caught = 0;
+  bool has_memory = false;  // An exit gives that up before it closes any descriptor.
 };
 bool waits_at_fifo(pid_t tid);  // In an open, for the other end.
 ThreadStatus status(pid_t tid);

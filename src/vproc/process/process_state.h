@@ -37,6 +37,7 @@ class ProcessState {
   // These two stay true in the later stages.
   bool has_died() const { return is(Stage::dying) || has_finished(); }
   bool has_finished() const { return is(Stage::finished) || is(Stage::ended); }
+  void correct_death(Status cause) { cause_ = cause; }  // Before anybody has been told of it.
   // The first cause of death, once it has died.
   std::optional<Status> death() const { return has_died() ? std::optional(cause_) : std::nullopt; }
   Hold hold() const { return hold_; }

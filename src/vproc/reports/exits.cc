@@ -69,6 +69,9 @@ void Exits::finish(Resident& process) {
     if (process.pproc->finish()) process.state.become(Stage::finished, process.pv.pid);
   });
   if (!process.state.has_finished()) return;
+  // In a group, it could have ended because it saw another member die of the same signal.
+  if (const std::optional<Status> end = process.was_killed_alone ? process.pproc->real_end() : std::nullopt)
+    process.state.correct_death(*end);
   if (process.debt != 0) leave_debt(process);
   const Pid pid = process.pv.pid;
   if (!may_leave_things(process) || hooks_.ties == nullptr) {
