@@ -4,15 +4,14 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
-#include <array>
 #include <csignal>
-#include <cstring>
 #include <filesystem>
 
 #include "agent/orders.h"
 #include "annals/pen.h"
 #include "daemon/agent_main.h"
 #include "daemon/cgroups.h"
+#include "daemon/crash_signals.h"
 #include "daemon/daemon.h"
 #include "daemon/log.h"
 #include "daemon/small_objects.h"
@@ -22,32 +21,8 @@
 
 namespace {
 
-// The cluster survives a daemon's crash, so without this line nothing would tell it from a loss of power.
-void announce_crash(int signal) {
-  ::alarm(2);  // The log may have stalled.
-  std::array<char, 64> line{};
-  char* end = line.data();
-  for (const char* part : {"vpd: crashed with SIG", ::sigabbrev_np(signal), "\n"}) end = ::stpcpy(end, part);
-  std::ignore = ::write(STDERR_FILENO, line.data(), end - line.data());
-  std::raise(signal);
-}
-
-void announce_crashes() {
-  static std::array<char, 1 << 16> spare_stack;
-  const stack_t stack{.ss_sp = spare_stack.data(), .ss_size = spare_stack.size()};
-  for (const int signal : {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP, SIGSYS}) {
-    struct sigaction action {};
-    ::sigaction(signal, nullptr, &action);
-    if (action.sa_handler != SIG_DFL) continue;  // A sanitizer has more to say.
-    action.sa_handler = announce_crash;
-    action.sa_flags = SA_ONSTACK | SA_RESETHAND;
-    ::sigaction(signal, &action, nullptr);
-  }
-  ::sigaltstack(&stack, nullptr);
-}
-
 void prepare_process() {
-  announce_crashes();
+  vproc::announce_crashes();
   ::close_range(3, ~0U, CLOSE_RANGE_CLOEXEC);  // What our starter left us is not for users' programs.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);

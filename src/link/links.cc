@@ -18,6 +18,8 @@ constexpr std::uint32_t patient_probes = 9;  // They take about 10 s.
 constexpr std::uint32_t single_detours = 3;  // Up to this probe, one is tried at a time.
 constexpr std::uint32_t free_probes = 2;     // Enough to go round two silent corners.
 constexpr Duration search_pause = 250ms;
+constexpr Duration way_out_pause = 2s;
+constexpr std::size_t most_by_way_out = 32;  // Peers that are probed through it at a time.
 constexpr std::size_t small_probe = 16 << 10;
 constexpr Duration longest_usual_wait = 5s;
 constexpr Duration strain_span = 5s;
@@ -45,12 +47,12 @@ struct Links::Peer {
   std::uint64_t acknowledged = 0;
   std::size_t in_flight = 0, bytes_in_flight = 0;
   Way detour;               // One that answered when the usual way did not.
-  Timer probe_timer;        // Set while anything is in flight.
+  Timer probe_timer;        // Set while anything is in flight, unless it has a `place`.
   Instant waiting_since{};  // For an acknowledgement, while anything is in flight.
   std::uint32_t silent_probes = 0;
   std::uint32_t searches = 0;
   std::size_t spent = 0;  // Of the ration, on those probes.
-  PlaceInLine place{};
+  std::optional<PlaceInLine> place;
   std::uint64_t round = 0;        // Of the latest probe.
   std::uint64_t first_open = 1;   // Answers to earlier rounds are stale.
   std::uint64_t sent_before = 0;  // How many pieces had been sent before round `first_open`.
@@ -190,7 +192,7 @@ void Links::fill_window(Peer& peer) {
     ++counters_.pieces_sent;
     ++in_flight_;
   }
-  if (peer.in_flight != 0 && !peer.probe_timer.is_set())
+  if (peer.in_flight != 0 && !peer.probe_timer.is_set() && !peer.place)
     set_loosely(peer.probe_timer, patience_with(peer) + extra_patience());
 }
 
@@ -263,7 +265,7 @@ void Links::end_silence(Peer& peer) {
   peer.is_blocked = false;
   if (std::exchange(peer.silent_probes, 0) == 0) return;
   peer.searches = 0;
-  line_.erase(std::exchange(peer.place, {}));
+  leave_line(peer);
   probes_.give_back(std::exchange(peer.spent, 0));
   if (!line_.empty()) line_timer_.set_within(0s);
 }
@@ -279,15 +281,26 @@ void Links::connection_lost(NodeId node) {
 // The first probes never wait, nor take the last of the ration. Their number is bounded by that of pieces and
 // answers.
 void Links::on_silence(Peer& peer) {
+  if (peer.silent_probes >= free_probes && is_walled_off(peer)) way_out_timer_.set_within(way_out_pause);
   if (peer.silent_probes < free_probes || (line_.empty() && probes_.is_available())) return probe(peer);
   RARE("link: a probe waits for the ration");
+  INVARIANT(!peer.place, "node {} is in line for two probes", number_of(peer.who.node));
   peer.place = {std::min(peer.silent_probes, patient_probes), ++last_ticket_};
-  line_.emplace(peer.place, &peer);
+  line_.emplace(*peer.place, peer.who.node);
   line_timer_.set_within(probes_.wait());
 }
 
+void Links::leave_line(Peer& peer) {
+  if (const auto place = std::exchange(peer.place, std::nullopt)) line_.erase(*place);
+}
+
 void Links::probe_those_in_line() {
-  while (!line_.empty() && probes_.is_available()) probe(*line_.extract(line_.begin()).mapped());
+  while (!line_.empty() && probes_.is_available()) {
+    const NodeId node = line_.begin()->second;
+    INVARIANT(roster_.is_up(node) && peer_at(node).place, "node {} is in line by mistake", number_of(node));
+    leave_line(peer_at(node));
+    probe(peer_at(node));
+  }
   if (!line_.empty()) line_timer_.set(std::max(probes_.wait(), options_.shared_patience));
 }
 
@@ -378,6 +391,40 @@ std::vector<Way> Links::search(Peer& peer) {
   return search_for_detours(roster_, peer.who.node, single_detours + ++peer.searches);
 }
 
+// Its heartbeats pass, but not our data. Neither load nor a crash does that.
+bool Links::is_walled_off(const Peer& peer) const {
+  const auto is_blocked = [this](NodeId hop) {
+    return roster_.is_up(hop) && !roster_.is_suspect(hop) && hooks_.is_blocked(hop);
+  };
+  return !roster_.is_suspect(peer.who.node) && (is_blocked(peer.who.node) || is_blocked(peer.doubted.first));
+}
+
+// With more such peers than the rations provide for, none would ever have a search. But one search will do
+// for all, since the relay that reaches one probably reaches the rest.
+void Links::seek_way_out() {
+  std::vector<Peer*> silent;
+  for (const auto& peer : peers_) {
+    if (peer != nullptr && peer->silent_probes >= free_probes && !roster_.is_suspect(peer->who.node))
+      silent.push_back(peer.get());
+  }
+  if (silent.empty()) return;
+  std::ranges::rotate(silent,
+                      silent.begin() + static_cast<std::ptrdiff_t>(searches_for_way_out_ % silent.size()));
+  const auto target = std::ranges::find_if(silent, [this](const Peer* peer) { return is_walled_off(*peer); });
+  if (target == silent.end()) return;
+  way_out_timer_.set(way_out_pause);
+  if (may_explore()) return;
+
+  const auto try_way = [this](Peer& peer, Way way) {
+    if (!way.is_direct() && is_open(way) && !way.includes(peer.who.node))
+      emit(peer, PacketKind::probe, way, peer.round, padding(peer.bytes_in_flight));
+  };
+  for (const Way way : search_for_detours(roster_, roster_.here(), ++searches_for_way_out_))
+    try_way(**target, way);
+  silent.resize(std::min(silent.size(), most_by_way_out));
+  for (Peer* peer : silent) try_way(*peer, way_out_);
+}
+
 // Half of the probes are kept for the cheap ways.
 bool Links::may_explore() { return dials_.is_available() && probes_.share_left() > 0.5 && !is_farm_slow(); }
 
@@ -432,6 +479,7 @@ void Links::take_answer(Peer& peer, const PacketHeader& answer) {
   end_silence(peer);
   if (!peer.detour.is_direct()) {
     RARE("link: relaying round a silent link");
+    way_out_ = peer.detour;
     peer.retry_direct = timers_.now() + options_.longest_back_off;
   }
   if (peer.acknowledged < peer.sent_before) {

@@ -11,7 +11,8 @@
 //
 // On an overloaded farm every peer is silent, and looking for ways to all of them would keep it so. Probes
 // that are in vain are therefore rationed for the node as a whole, and so are the connections that probes
-// open.
+// open. A node whose transport says that its data is blocked is not merely overloaded, so it also searches
+// at a slow pace of its own.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -114,6 +115,7 @@ class Links {
   void take_ack(Peer& peer, std::uint64_t acknowledged);
   void end_silence(Peer& peer);
   void on_silence(Peer& peer);
+  void leave_line(Peer& peer);
   void probe_those_in_line();
   void probe(Peer& peer);
   std::string padding(std::size_t size) const;
@@ -125,6 +127,8 @@ class Links {
   std::vector<Way> ways_to_probe(Peer& peer);
   std::vector<Way> detours_to(Peer& peer, std::size_t attempt);
   std::vector<Way> search(Peer& peer);
+  bool is_walled_off(const Peer& peer) const;
+  void seek_way_out();
   bool may_explore();
   bool needs_dial(NodeId hop) const;
   void pay_for_dial(NodeId hop);
@@ -154,9 +158,13 @@ class Links {
   NodeSet dialed_;  // Paid for since that ration was last whole.
   // The peers whose probes wait for the ration: those that have had fewest, and then in order of arrival.
   using PlaceInLine = std::pair<std::uint32_t, std::uint64_t>;
-  absl::btree_map<PlaceInLine, Peer*> line_;
+  absl::btree_map<PlaceInLine, NodeId> line_;
   std::uint64_t last_ticket_ = 0;
   Timer line_timer_{timers_, [this] { probe_those_in_line(); }};
+
+  Way way_out_;  // The detour that last answered, for any peer.
+  std::size_t searches_for_way_out_ = 0;
+  Timer way_out_timer_{timers_, [this] { seek_way_out(); }};
 
   ExpectedPeers expected_{timers_,
                           {hooks_.is_connected, hooks_.reaches, [this] { return is_farm_slow(); },

@@ -57,6 +57,8 @@ class Crashes(ClusterTest):
         os.kill(daemon, signal.SIGSEGV)
         eventually(lambda: not self.daemon(4), "the daemon's end")
         self.assertEqual(self.crashes(4), ["vpd: crashed with SIGSEGV"])
+        path, = (self.cluster.folder / "private/logs").glob("node-4*")
+        self.assertIn("__libc_start_main", path.read_text().partition("vpd: crashed")[2], "the backtrace")
 
     def test_the_death_of_an_agent_is_seen_unless_its_job_is_hostile(self):
         client = self.job("/bin/sh -c 'echo started; exec sleep 1000'", "--place", "here", node=2)

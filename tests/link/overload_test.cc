@@ -34,6 +34,27 @@ TEST_F(LinksTest, DialsThatKeepFailingDoNotUseUpTheRationForASearch) {
   EXPECT_EQ(at(caller).links.unacknowledged(), 0U);
 }
 
+class WayOutTest : public LinksTest, public testing::WithParamInterface<std::uint16_t> {};
+
+TEST_P(WayOutTest, ANodeThatReachesOnlyOneOtherGetsThroughToAll) {
+  constexpr NodeId caller{1}, neighbour{2};
+  const NodeId way_out{GetParam()};
+  start({}, GetParam(), 2);
+  for (const Member& to : view.members) {
+    if (to.node <= neighbour || to.node == way_out) continue;
+    for (const NodeId from : {caller, neighbour}) {
+      cut.emplace(from, to.node);
+      at(from).blocked.insert(to.node);
+    }
+    send(caller, to.node, "hello");
+  }
+  for (run(1s); at(caller).links.unacknowledged() != 0 && now < Instant(2min);) run(1s);
+  RecordProperty("seconds", static_cast<int>(now.time_since_epoch() / 1s));
+  EXPECT_EQ(at(caller).links.unacknowledged(), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Nodes, WayOutTest, testing::Values(24, 40, 100, 200));
+
 // All nodes share one slow processor, which takes their packets in order. TCP sees nothing wrong.
 class OverloadTest : public LinksTest {
  protected:
@@ -120,6 +141,24 @@ TEST_F(OverloadTest, ManySilentPeersAreProbedRarelyAndDoNotKeepAHealthyOneWaitin
   for (auto& [node, station] : stations) station.stalled = false;
   run(5s);
   EXPECT_EQ(at(caller).links.unacknowledged(), 0U);
+}
+
+// Each new piece used to give a peer another place in the line for probes, and its verdict took only the
+// last.
+TEST_F(OverloadTest, SilentPeersThatAreWrittenToLeaveNothingBehindWhenTheyDie) {
+  constexpr NodeId caller{1};
+  at(caller).reaches = false;
+  for (auto& [node, station] : stations) station.stalled = node != caller;
+  for (int round = 0; round < 20; ++round) {
+    send_to_all(caller);
+    run(500ms);
+  }
+  ++view.number;
+  view.members.resize(1);
+  at(caller).roster.install(view);
+  const std::uint64_t probes = at(caller).links.counters().probes_sent;
+  run(30s);
+  EXPECT_EQ(at(caller).links.counters().probes_sent, probes);
 }
 
 }  // namespace
