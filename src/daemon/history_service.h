@@ -1,6 +1,8 @@
 // This node's part in keeping the history, and in answering for it. It lasts for one incarnation.
 #pragma once
 
+#include "client/history_requests.h"
+#include "daemon/listing_queue.h"
 #include "daemon/sessions.h"
 #include "history/informant.h"
 #include "history/scribe.h"
@@ -16,10 +18,14 @@ class HistoryService {
   std::size_t size() const { return witness_.size() + informant_.size() + dossiers_.size(); }
 
  private:
+  void inquire(const history::Inquiry& inquiry, const ClientCall<client::ListUnwritten>& call,
+               const std::function<void()>& done);
+
   history::Witness witness_;
   history::Informant informant_;
   history::Dossiers dossiers_;
   history::Scribe scribe_;
+  ListingQueue inquiries_;
 };
 
 }  // namespace vproc

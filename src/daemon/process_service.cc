@@ -3,7 +3,7 @@
 #include "base/callbacks.h"
 #include "client/process_requests.h"
 #include "daemon/kill_targets.h"
-#include "daemon/listing_queue.h"
+#include "daemon/listing_service.h"
 #include "jobs/request_ids.h"
 #include "vproc/process/marks.h"
 
@@ -16,40 +16,12 @@ using client::Requeue;
 using client::Resolve;
 using client::SendSignal;
 
-constexpr Duration list_patience = 20s;  // Well past a silent node's verdict, after which a list is whole.
-constexpr Duration partial_list_patience = 2s;
 constexpr Duration member_patience = 250ms;
 constexpr Duration dying_interval = 100ms, dying_patience = 20s;
-constexpr std::size_t rows_per_item = 4096;
 
 // `request` as the caller's own, so that no user can spend the request IDs of another.
 RequestId owned_by(const Caller& caller, RequestId request) {
   return {request_named(caller.uid, request.caller).caller, request.sequence};
-}
-
-void list(Kernel& kernel, const ListProcesses& request, const ClientCall<ListProcesses>& call,
-          std::function<void()> done) {
-  const Duration patience = request.partial ? partial_list_patience : list_patience;
-  kernel.list(request.scope, patience, request.partial,
-              [call, done = std::move(done)](Result<Listing> listing) {
-                done();
-                if (!listing && listing.error() == Error::no_such_process) return call.reply();
-                if (!listing) return call.fail(listing.error());
-                for (auto row = listing->rows.begin(); row != listing->rows.end() && call.is_open();) {
-                  const auto end = row + std::min<std::ptrdiff_t>(rows_per_item, listing->rows.end() - row);
-                  call.send(ListProcesses::Item(std::move_iterator(row), std::move_iterator(end)));
-                  row = end;
-                }
-                call.reply({std::move(listing->gaps)});
-              });
-}
-
-void list_in_turn(Kernel& kernel, ListingQueue& queue, Uid user, const ListProcesses& request,
-                  const ClientCall<ListProcesses>& call) {
-  if (request.scope.kind > Scope::Kind::cluster) return call.fail(Error::invalid);
-  if (request.scope.kind == Scope::Kind::process) return list(kernel, request, call, [] {});
-  queue.add(user, call,
-            [=, &kernel](std::function<void()> done) { list(kernel, request, call, std::move(done)); });
 }
 
 void resolve(Kernel& kernel, const Resolve& request, const ClientCall<Resolve>& call) {
@@ -196,7 +168,7 @@ class Migrations {
       put_off_.push_back(move);
       timer_.set_within(dying_interval);
     };
-    node_.kernel().list(Scope::of(move.request.pid), list_patience, false, listed);
+    node_.kernel().list(Scope::of(move.request.pid), ListingService::patience, false, listed);
   }
 
   static bool shows_end(const Result<Listing>& listing) {
@@ -220,14 +192,12 @@ class Migrations {
 void serve_processes(Sessions& sessions, Reruns& reruns, Store& store) {
   Node& node = sessions.node();
   Kernel& kernel = node.kernel();
-  const auto listings = std::make_shared<ListingQueue>(node);
+  const auto listings = std::make_shared<ListingService>(node);
   const auto targets = std::make_shared<KillTargets>(node.roster(), node.timers(), node.post(), store);
   const auto migrations = std::make_shared<Migrations>(node);
-  sessions.on<ListProcesses>(
-      [listings, &kernel](Session& session, auto request, auto call) {
-        list_in_turn(kernel, *listings, session.caller().uid, request, call);
-      },
-      4);
+  sessions.on<ListProcesses>([listings](Session& session, auto request,
+                                        auto call) { listings->add(session.caller().uid, request, call); },
+                             4);
   sessions.on<Resolve>([&](Session&, auto request, auto call) { resolve(kernel, request, call); },
                        client::max_calls_at_once);
   sessions.on<SendSignal>([&, targets](Session& session, auto request,

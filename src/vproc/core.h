@@ -111,7 +111,7 @@ struct Core {
                            residents, in_flight, kept_jobs, rows,    parents, signals,   users};
   WaveTree wave_tree{roster, timers, post, options, in_flight, active_waves};
   RowGate row_gate{roster, post, active_waves};
-  Listings listings{courier, parents};
+  Listings listings{timers, courier, parents};
   WaveSender wave_sender{roster,    timers,       post,      barrier, tracker,
                          presences, active_waves, wave_tree, listings};
 

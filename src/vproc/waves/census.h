@@ -5,12 +5,13 @@
 // dead. No tracker need say so, and none could while that process's origin kept failing and returning.
 #pragma once
 
-#include "vproc/waves/findings.h"
+#include "vproc/waves/chores.h"
+#include "vproc/waves/row_tally.h"
 
 namespace vproc {
 
 // Gives orphans their new parents, and adds the zombies that a parent or a subreaper is yet to hear of. The
-// rows must be sorted, and stay so.
-void conclude_census(ListFindings& found, bool has_seen_loss);
+// tally must outlast the steps, and get nothing more meanwhile.
+Chores::Steps conclusion_of_census(RowTally& found, bool has_seen_loss);
 
 }  // namespace vproc

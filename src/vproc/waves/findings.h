@@ -59,14 +59,6 @@ struct ListFindings {
   std::vector<Pid> finished;       // These have a row, but keep no children any more.
 
   void merge(ListFindings&& other);
-  // Leaves one row for each number. A process that moved or exited meanwhile was seen more than once.
-  void sort_rows();
-  // These four need sorted rows.
-  ProcessRow* row_of(Pid pid);
-  bool has_row_for(std::uint32_t number) const;
-  bool is_listed_alive(Pid pid);
-  // A lost process is reported before its children hear of it.
-  bool may_be_orphans(const Siblings& children, bool has_seen_loss);
 };
 
 struct Findings {

@@ -4,7 +4,6 @@
 
 #include "base/invariant.h"
 #include "base/wait_group.h"
-#include "vproc/waves/census.h"
 
 namespace vproc {
 namespace {
@@ -16,27 +15,32 @@ bool is_in(Scope scope, const ProcessRow& row) {
 
 }  // namespace
 
-Listings::Listings(Courier& courier, Parents& parents) : courier_(courier), parents_(parents) {}
+Listings::Listings(Timers& timers, Courier& courier, Parents& parents)
+    : courier_(courier), parents_(parents), chores_(timers) {}
 
-void Listings::complete(const Wave& wave, bool has_seen_loss, const Found& found,
-                        std::function<void()> done) {
-  ListFindings& so_far = *found();
-  so_far.sort_rows();
-  if (wave.is_census()) {
-    conclude_census(so_far, has_seen_loss);
-    return done();
-  }
-  const Scope scope = wave.scope;
+void Listings::put_in_order(const std::shared_ptr<RowTally>& tally, Chores::Steps first,
+                            std::function<void(std::vector<ProcessRow>)> done) {
+  const auto rows = std::make_shared<std::vector<ProcessRow>>();
+  first.emplace_back([tally, rows]() -> std::size_t {
+    if (tally->size() == 0) return 0;
+    if (rows->empty()) rows->reserve(tally->size());
+    rows->push_back(tally->take_lowest());
+    return 1;
+  });
+  first.emplace_back([tally]() -> std::size_t { return tally->shed_one() ? 1 : 0; });
+  chores_.run(std::move(first), [rows, done = std::move(done)] { done(std::move(*rows)); });
+}
+
+void Listings::clear_doubts(Scope scope, bool has_seen_loss, const Found& found, std::function<void()> done) {
+  RowTally& so_far = *found();
   const auto fresh = std::make_shared<Fresh>();
   const WaitGroup answers([found, fresh, done = std::move(done)] {
-    ListFindings* listing = found();
-    if (listing == nullptr) return;
-    if (fresh->empty()) return done();
-    std::erase_if(listing->rows, [&](const ProcessRow& row) { return fresh->contains(row.pid); });
+    RowTally* tally = found();
+    if (tally == nullptr) return;
+    for (const auto& [pid, row] : *fresh) tally->remove(pid);
     for (auto& [pid, row] : *fresh) {
-      if (row) listing->rows.push_back(std::move(*row));
+      if (row) tally->add(std::move(*row));
     }
-    listing->sort_rows();
     done();
   });
 

@@ -9,19 +9,23 @@
 
 #include "vproc/reports/parents.h"
 #include "vproc/routing/courier.h"
-#include "vproc/waves/findings.h"
+#include "vproc/waves/chores.h"
+#include "vproc/waves/row_tally.h"
 #include "vproc/waves/wave.h"
 
 namespace vproc {
 
 class Listings {
  public:
-  Listings(Courier& courier, Parents& parents);
+  Listings(Timers& timers, Courier& courier, Parents& parents);
 
   // Gives null once the listing has been given up. `done` is then not called.
-  using Found = std::function<ListFindings*()>;
-  // Puts the rows in order, and asks after what node failure has left in doubt. `done` may run at once.
-  void complete(const Wave& wave, bool has_seen_loss, const Found& found, std::function<void()> done);
+  using Found = std::function<RowTally*()>;
+  // Asks after what node failure has left in doubt. A census has no need to. `done` may run at once.
+  void clear_doubts(Scope scope, bool has_seen_loss, const Found& found, std::function<void()> done);
+  // Takes the `first` steps, puts the rows in order and frees the rest, in as many turns as that needs.
+  void put_in_order(const std::shared_ptr<RowTally>& tally, Chores::Steps first,
+                    std::function<void(std::vector<ProcessRow>)> done);
 
  private:
   // What each process that was asked after has said of itself, if it is still a member.
@@ -31,6 +35,7 @@ class Listings {
 
   Courier& courier_;
   Parents& parents_;
+  Chores chores_;
 };
 
 }  // namespace vproc

@@ -6,6 +6,7 @@
 #include "base/invariant.h"
 #include "vproc/routing/relays.h"
 #include "vproc/signals/stops.h"
+#include "vproc/waves/census.h"
 
 namespace vproc {
 namespace {
@@ -56,6 +57,12 @@ struct WaveSender::Nodes {
   WaveOutcome outcome;  // So far, as the tracker knows it.
   Marks over;           // For a joiner: a group that has been empty has no member to remember its signals.
 };
+
+void WaveSender::Sending::add(Findings&& found) {
+  if (auto* const listed = std::get_if<ListFindings>(&found.details); listed != nullptr && tally)
+    tally->add(std::exchange(*listed, {}));
+  findings.merge(std::move(found));
+}
 
 WaveSender::WaveSender(const Roster& roster, Timers& timers, Post& post, const Barrier& barrier,
                        Tracker& tracker, const Presences& presences, ActiveWaves& active_waves,
@@ -144,11 +151,12 @@ void WaveSender::adopt(NodeId asker, const AdoptWave& request) {
 
 void WaveSender::list(Scope scope, purpose::List manner, Duration patience, bool partial,
                       std::function<void(Result<Listing>)> done) {
-  const Key key = start({{}, scope, manner}, [partial, done = std::move(done)](Sending& sending) {
-    if (!sending.gaps.empty() && !partial) return done(fail(Error::unavailable));
-    auto& found = sending.findings.as<ListFindings>();
-    if (!sending.gaps.empty()) found.sort_rows();
-    done(Listing{std::move(found.rows), std::move(sending.gaps)});
+  const Key key = start({{}, scope, manner}, [this, partial, done = std::move(done)](Sending& sending) {
+    const auto ordered = [partial, done, gaps = sending.gaps](std::vector<ProcessRow> rows) {
+      if (!gaps.empty() && !partial) return done(fail(Error::unavailable));
+      done(Listing{std::move(rows), gaps});
+    };
+    listings_.put_in_order(sending.tally, std::move(sending.conclusion), ordered);
   });
   Sending& sending = sendings_.at(key);
   sending.loss_at_deadline = roster_.last_loss();
@@ -192,6 +200,7 @@ void WaveSender::restart(Key key, Sending& sending) {
   if (!sending.wave.is<purpose::Signal>()) {
     sending.wave.id = fresh_id();
     sending.findings = {};
+    if (sending.wave.is<purpose::List>()) sending.tally = std::make_shared<RowTally>();
     sending.targets.reset();
   }
   sending.tenure.reset();
@@ -315,7 +324,7 @@ void WaveSender::visit(Key key, Sending& sending, Round round, const NodeSet& no
 WaveTree::Progress WaveSender::gather(Key key, std::function<void(Sending&)> on_complete) {
   return [this, key, on_complete = std::move(on_complete)](Findings&& findings, bool complete) {
     Sending& sending = sendings_.at(key);
-    sending.findings.merge(std::move(findings));
+    sending.add(std::move(findings));
     if (sending.measured && sending.findings.most_members != 0)
       sending.measured(sending.findings.most_members);
     if (complete) on_complete(sending);
@@ -345,14 +354,18 @@ void WaveSender::end_stage(Key key, Sending& sending) {
 
 void WaveSender::conclude(Key key, Sending& sending) {
   if (!sending.wave.is<purpose::List>()) return finish(key);
-  sending.findings.merge(active_waves_.findings(sending.wave.id, ActiveWaves::Part::rest));  // See RowGate.
+  sending.add(active_waves_.findings(sending.wave.id, ActiveWaves::Part::rest));  // See RowGate.
   const bool has_seen_loss = sending.last_loss != 0 || roster_.last_loss() > sending.begun_in;
-  const auto if_still_wanted = [this, key]() -> ListFindings* {
+  if (sending.wave.is_census()) {
+    sending.conclusion = conclusion_of_census(*sending.tally, has_seen_loss);
+    return finish(key);
+  }
+  const auto if_still_wanted = [this, key]() -> RowTally* {
     const auto same = sendings_.find(key);
     const bool is_wanted = same != sendings_.end() && same->second.gaps.empty();
-    return is_wanted ? &same->second.findings.as<ListFindings>() : nullptr;
+    return is_wanted ? same->second.tally.get() : nullptr;
   };
-  listings_.complete(sending.wave, has_seen_loss, if_still_wanted, [this, key] { finish(key); });
+  listings_.clear_doubts(sending.wave.scope, has_seen_loss, if_still_wanted, [this, key] { finish(key); });
 }
 
 // The tracker is silent or recovering. The call must wait for it, but reachable members need not.

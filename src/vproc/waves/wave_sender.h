@@ -61,6 +61,8 @@ class WaveSender {
   using Tenure = std::pair<NodeId, ViewNumber>;
   struct Sending {
     Sending(Timers& timers, std::function<void()> on_slow) : slow(timers, std::move(on_slow)) {}
+    void add(Findings&& found);
+
     Wave wave;
     std::function<void(Sending&)> done;
     std::function<void(std::size_t)> measured;
@@ -74,6 +76,8 @@ class WaveSender {
     WaveTree::Token pass = 0, flood = 0;
     NodeSet targets, trackers;
     Findings findings;
+    std::shared_ptr<RowTally> tally;  // A listing's details are kept here instead.
+    Chores::Steps conclusion;         // What has yet to be done to those.
     Timer slow;
     std::unique_ptr<Timer> deadline;
     ViewNumber loss_at_deadline = 0;

@@ -8,6 +8,8 @@ namespace {
 
 // Of an answer that is not urgent. It must still come before its relay is thought slow.
 constexpr Duration answer_delay = 70ms;
+// A relay passes so many rows on without waiting for more, since each message is handled in one step.
+constexpr std::size_t rows_worth_a_message = 4096;
 
 Bearing bearing_of(Scope scope) {
   return scope.kind == Scope::Kind::job ? Bearing::of(job_led_by(scope.id)) : Bearing{};
@@ -106,13 +108,17 @@ void WaveTree::visit_directly(const Pass& pass) {
 }
 
 void WaveTree::relay(Incarnation asker, const Visit& visit) {
-  const auto reply = std::make_shared<Visited>(Visited{visit.token, visit.relay_to});
-  const Pass& pass =
-      open(visit, set_of(visit.relay_to),
-           [this, asker, reply, bearing = bearing_of(visit.scope)](Findings&& findings, bool complete) {
-             reply->findings.merge(std::move(findings));
-             if (complete) post_.send(asker, *reply, Urgency::prompt, bearing);
-           });
+  const auto found = std::make_shared<Findings>();
+  Pass& pass = open(visit, set_of(visit.relay_to), nullptr);
+  pass.progress = [this, asker, found, asked = std::make_shared<Visit>(visit), token = pass.visit.token](
+                      Findings&& findings, bool complete) {
+    found->merge(std::move(findings));
+    const auto* listed = std::get_if<ListFindings>(&found->details);
+    if (!complete && (listed == nullptr || listed->rows.size() < rows_worth_a_message)) return;
+    const NodeSet answered = set_of(asked->relay_to) & ~unanswered(token);
+    post_.send(asker, Visited{asked->token, nodes_in(answered), std::exchange(*found, {})}, Urgency::prompt,
+               bearing_of(asked->scope));
+  };
   visit_directly(pass);
   excuse(pass, ~roster_.up());
 }
