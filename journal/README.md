@@ -25,6 +25,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 ## Membership and jobs
 
 - [Leases and verdicts](leases.md)
+- [A busy node is not a dead one](busy-nodes.md)
 - [A node with heartbeats but no data path](data-paths.md)
 - [A daemon that dies on a living machine, and the length of the lease](obituaries.md)
 - [An etcd member cannot know that its disk is old](old-disks.md)

@@ -4,10 +4,14 @@
 // Any of them may pause at any step,
 // since time passes whether or not they act, and any message may be lost. A coordinator may restart with no
 // memory. A commit may land long after it was sent, even from a coordinator that has restarted since.
+// The node has two threads. One keeps the lease, and may join again after a verdict. The other does the work, and
+// learns of both from a queue, however late. It is that one which must not run.
 // Clocks agree here: the margin for drift is tested on the real code, in tests/membership.
 //
 // check: restarts -DRESTARTS=1
 // check: succession -DSUCCESSION
+// refute: lease_read_directly -DLEASE_READ_DIRECTLY
+// refute: lease_from_news -DLEASE_FROM_NEWS
 // refute: lease_from_receipt -DLEASE_FROM_RECEIPT
 // refute: early_vote -DEARLY_VOTE
 // refute: grant_after_vote -DGRANT_AFTER_VOTE
@@ -77,9 +81,19 @@ byte node_term = 1;
 byte age;           // Of that heartbeat.
 byte acks[4];       // By term: who has granted on it.
 byte lease;         // Ticks left.
+bool has_news;      // Of that lease, in the queue.
+byte loops_lease;   // Ticks left, as the loop knows.
+bool has_rejoined;  // The next incarnation has a lease. In the queue, that comes after the expulsion.
+bool is_expelled;   // The loop has destroyed the first incarnation.
+#ifdef LEASE_READ_DIRECTLY
+#define loop_runs (!is_expelled && (lease > 0 || has_rejoined))
+#else
+#define loop_runs (!is_expelled && loops_lease > 0)
+#endif
 
 inline tick() {
   lease = (lease > 0 -> lease - 1 : 0);
+  loops_lease = (loops_lease > 0 -> loops_lease - 1 : 0);
   age = (age < LEASE -> age + 1 : age);
   term_age[1] = (term_of(view) > 1 && term_age[1] < MANDATE -> term_age[1] + 1 : term_age[1]);
   term_age[2] = (term_of(view) > 2 && term_age[2] < MANDATE -> term_age[2] + 1 : term_age[2]);
@@ -104,12 +118,24 @@ active proctype node() {
   :: d_step { node_term != term_of(view) -> node_term = term_of(view) }
   :: d_step {
        carries(acks[node_term], node_term) ->
+       has_news = true;
 #ifdef LEASE_FROM_RECEIPT
        lease = LEASE
 #else
        lease = (LEASE - age > lease -> LEASE - age : lease)
 #endif
      }
+  :: d_step { dead -> has_rejoined = true }
+  :: d_step {  // The loop takes the news, which says when the lease ends.
+       has_news ->
+       has_news = false;
+#ifdef LEASE_FROM_NEWS
+       loops_lease = LEASE
+#else
+       loops_lease = lease
+#endif
+     }
+  :: d_step { dead -> is_expelled = true }
   od
 }
 
@@ -189,6 +215,6 @@ active proctype store() {
 #ifdef NEVER_DEAD
   :: assert(!dead)
 #endif
-  :: assert(!(dead && lease > 0))
+  :: assert(!(dead && (lease > 0 || loop_runs)))
   od
 }

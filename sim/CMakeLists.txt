@@ -9,7 +9,8 @@ add_test(NAME sim.job_control COMMAND vpsim random --job-control --runs 10000)
 add_test(NAME sim.subreapers COMMAND vpsim random --subreapers --runs 2000 --from 1)
 add_test(NAME sim.sick_node COMMAND vpsim random --sick-node --runs 200 --from 1)
 add_test(NAME sim.churn COMMAND vpsim random --churn --runs 200 --from 1)
-set_tests_properties(sim.random sim.job_control sim.subreapers sim.sick_node sim.churn PROPERTIES RUN_SERIAL ON)  # They take every core.
+add_test(NAME sim.busy COMMAND vpsim random --runs 2000 --from 5000000000000000)
+set_tests_properties(sim.random sim.busy sim.job_control sim.subreapers sim.sick_node sim.churn PROPERTIES RUN_SERIAL ON)  # They take every core.
 foreach(file exits groups moves settling signals)
   add_test(NAME sim.${file} COMMAND vpsim scenarios ${CMAKE_CURRENT_SOURCE_DIR}/scenarios/${file}.txt --runs 100 --workers 1)
 endforeach()

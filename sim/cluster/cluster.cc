@@ -86,6 +86,8 @@ bool Cluster::is_dead(Incarnation incarnation) const {
 
 void Cluster::crash(NodeId id) { machine(id).crash(); }
 void Cluster::restart(NodeId id) { machine(id).restart(); }
+void Cluster::hold_up(NodeId id, Duration span) { machine(id).hold_up(span); }
+
 void Cluster::pause(NodeId id) { machine(id).pause(); }
 void Cluster::resume(NodeId id) { machine(id).resume(); }
 bool Cluster::has_crashed(NodeId id) const { return machine(id).has_crashed(); }

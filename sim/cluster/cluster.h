@@ -97,6 +97,10 @@ class Cluster {
   std::size_t keys_read() const;  // From the store, by all nodes.
   std::size_t path_probes() const { return path_probes_; }
 
+  // No fault: the node's work waits so long, as in a long turn or for a processor, and its membership goes
+  // on.
+  void hold_up(NodeId id, Duration span);
+
   // Faults; see also network(). From inside a node's turn they take effect when it ends, and a crash then
   // loses a random part of what the turn sent.
   void crash(NodeId id);

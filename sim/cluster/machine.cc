@@ -46,15 +46,17 @@ MembershipHooks Machine::membership_hooks() {
   hooks.send = [this](NodeId to, const std::string&, std::string_view datagram) {
     outbox_.push_back({to, true, std::string(datagram)});
   };
-  hooks.admitted = [this](Incarnation self) { admit(self); };
+  hooks.admitted = [this](Incarnation self) { tell_loop([=, this] { admit(self); }); };
   hooks.view_changed = [this](ViewNews news) {
     cluster_.learn(news);
     cluster_.trace("n{} has view {}", number_of(id_), news.view.number);
-    node_->follow(std::move(news));
+    tell_loop([this, news = std::move(news)]() mutable { node_->follow(std::move(news)); });
   };
-  hooks.expelled = [this] { expel(); };
+  hooks.expelled = [this] { tell_loop([this] { expel(); }); };
   hooks.suspects_changed = [this](const NodeSet& suspects) {
-    if (node_) node_->roster().set_suspects(suspects);
+    tell_loop([=, this] {
+      if (node_) node_->roster().set_suspects(suspects);
+    });
   };
   hooks.load = [this] {
     if (node_ == nullptr) return Load{};
@@ -75,7 +77,7 @@ MembershipHooks Machine::membership_hooks() {
   hooks.data_path.is_blocked = [this](NodeId to) { return cluster_.network().blocks_data(id_, to); };
   hooks.data_path.holds_nothing = [this] { return node_ && node_->kernel().is_dispensable(); };
   hooks.data_path.stalls = [this](Duration least) {
-    return node_ ? node_->links().stalls(clock(), least) : std::vector<Stall>();
+    return node_ && !stale_lease_ ? node_->links().stalls(clock(), least) : std::vector<Stall>();
   };
   if (cluster_.options().trace) {
     hooks.log = [this](std::string_view line) { cluster_.trace("n{} membership: {}", number_of(id_), line); };
@@ -83,11 +85,33 @@ MembershipHooks Machine::membership_hooks() {
   return hooks;
 }
 
+void Machine::tell_loop(std::function<void()> news) {
+  if (!stale_lease_) return news();
+  news_.push_back(std::move(news));
+}
+
+void Machine::hold_up(Duration span) {
+  if (has_crashed() || stale_lease_) return;
+  cluster_.trace("n{} is busy for {} ms", number_of(id_), span / 1ms);
+  stale_lease_ = membership_->lease_end();
+  held_until_ = cluster_.now() + span;
+  cluster_.after(span, [this] { wake_soon(); });
+}
+
+// It ends the turn that it was in before it looks at the news.
+void Machine::let_loop_go_on() {
+  if (node_) node_->turn(clock());
+  stale_lease_.reset();
+  for (const auto& news : std::exchange(news_, {})) news();
+}
+
 void Machine::admit(Incarnation self) {
   NodeOptions options = cluster_.options().node;
   options.kernel.seed = cluster_.random().next();
   NodeDriver driver;
-  driver.has_lease = [this] { return !lapsed_ && membership_->holds_lease(); };
+  driver.has_lease = [this] {
+    return !lapsed_ && timers_.now() < stale_lease_.value_or(membership_->lease_end());
+  };
   const int spell_percent = std::array{0, 5, 40}.at(cluster_.options().seed % 3);
   driver.spell_ends = [=, this] { return spell_percent != 0 && cluster_.random().percent(spell_percent); };
   driver.lossy = [this] { return membership_->lossy(); };
@@ -156,6 +180,8 @@ void Machine::crash() {
   expel();
   membership_.reset();
   store_.reset();
+  stale_lease_.reset();
+  news_.clear();
   inputs_.clear();
   outbox_.clear();
   paused_ = lapsed_ = false;
@@ -216,7 +242,8 @@ void Machine::submit(std::function<void(Node&)> action) {
 // over.
 bool Machine::is_ready() const {
   if (has_crashed() || membership_->is_cut_off() || membership_->doubts_its_path()) return false;
-  return node_ != nullptr && !paused_ && node_->roster().view().number == cluster_.view().number &&
+  return node_ != nullptr && !paused_ && !stale_lease_ &&
+         node_->roster().view().number == cluster_.view().number &&
          membership_->lease_end() - membership_clock() > MembershipTiming().lease / 2 &&
          node_->barrier().is_settled() && node_->kernel().is_ready();
 }
@@ -264,7 +291,8 @@ void Machine::turn() {
   for (const auto& input : taken_inputs_) input();
   taken_inputs_.clear();
   timers_.fire_due();
-  if (node_) node_->turn(clock());
+  if (stale_lease_ && cluster_.now() >= held_until_) let_loop_go_on();
+  if (node_ && !stale_lease_) node_->turn(clock());
   in_turn_ = false;
   if (after_turn_) return std::exchange(after_turn_, {})();
   if (!paused_) transmit();
@@ -293,7 +321,7 @@ void Machine::await_deadline() {
   Duration by_own_clock = 1h;
   if (const auto due = timers_.next_deadline())
     by_own_clock = std::min(by_own_clock, (*due - timers_.now()) * cluster_.options().membership_slowdown);
-  if (const auto due = node_ ? node_->next_deadline() : std::nullopt)
+  if (const auto due = node_ && !stale_lease_ ? node_->next_deadline() : std::nullopt)
     by_own_clock = std::min(by_own_clock, *due - clock());
   by_own_clock = std::max(by_own_clock, Duration::zero());
   wake_within(by_own_clock * million / (million + drift_ppm_) + shortest_turn);

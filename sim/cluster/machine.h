@@ -15,6 +15,7 @@ class Machine {
   void restart();
   void pause();
   void resume();
+  void hold_up(Duration span);
   void skip(Duration span);
 
   void submit(std::function<void(Node&)> action);
@@ -34,6 +35,8 @@ class Machine {
     std::string bytes;
   };
   MembershipHooks membership_hooks();
+  void tell_loop(std::function<void()> news);
+  void let_loop_go_on();
   void admit(Incarnation self);
   void expel();
   void announce_death();
@@ -60,6 +63,10 @@ class Machine {
   bool paused_ = false, in_turn_ = false;
   bool lapsed_ = false;               // Paused before its turn last checked the lease, and not after.
   std::function<void()> after_turn_;  // A crash that was called for during the turn.
+  // While the loop is held up and membership goes on: the lease that it last knew of, and the news since.
+  std::optional<Instant> stale_lease_;
+  std::vector<std::function<void()>> news_;
+  Duration held_until_{};
   Duration wake_at_ = Duration::max();
   std::vector<std::function<void()>> inputs_, taken_inputs_;
   std::vector<Outgoing> outbox_;

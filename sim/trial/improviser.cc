@@ -227,7 +227,7 @@ void Improviser::call_from_outside() {
   if (kind < 4) return clients_->migrate(no_node, user, {target.pid.number}, testbed_->cluster().any_node());
   if (kind < 6) {
     return clients_->list(no_node, random().percent(50) ? Scope::cluster() : any_scope(target),
-                          random().percent(30));
+                          random().percent(30) && !wants_whole_listings_);
   }
   Kill request{any_scope(target),
                {.signal = static_cast<std::uint8_t>(random().pick(signals_)), .uid = user}};

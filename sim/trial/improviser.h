@@ -16,6 +16,8 @@ class Improviser final : public Director {
   void dwell_on_subreapers();
   // Jobs begin and processes fork only there, so no other node tracks an ID.
   void keep_births_on(std::vector<NodeId> nodes) { birthplaces_ = std::move(nodes); }
+  // A partial listing does not wait for a busy node, so it may have gaps with no fault.
+  void ask_for_whole_listings() { wants_whole_listings_ = true; }
 
   void burst();
   void fall_silent();
@@ -66,7 +68,7 @@ class Improviser final : public Director {
   int budget_ = 0;  // Of actions, in this burst.
   int bursts_on_view_change_ = 0;
   int subreapers_left_ = 0;
-  bool burst_is_due_ = false, silent_ = false, winding_down_ = false;
+  bool burst_is_due_ = false, silent_ = false, winding_down_ = false, wants_whole_listings_ = false;
   absl::flat_hash_set<Pid> quizzed_, childless_;
   std::vector<NodeId> birthplaces_;  // None: any node.
 };

@@ -65,6 +65,7 @@ class RandomTrial {
     const View first_view = cluster_.view();
     improviser_.take_charge(testbed_, clients_);
     if (seed >= job_control_seeds && seed < subreaper_seeds) improviser_.dwell_on_job_control();
+    if (seed >= busy_seeds) improviser_.ask_for_whole_listings();
     if (has_subreapers(seed)) improviser_.dwell_on_subreapers();
     if (climate_ == Climate::churn && seed % 4 == 1) improviser_.dwell_on_job_control();
     if (climate_ == Climate::churn && seed % 4 == 2) improviser_.dwell_on_subreapers();
@@ -77,6 +78,7 @@ class RandomTrial {
       cluster_.after(random_.between(0s, span), [this] { improviser_.burst(); });
     }
     if (climate_ != Climate::calm) world_.allow_faults();
+    if (seed >= busy_seeds) hold_up_nodes(span);
     suffer(span);
 
     faults_.stop();
@@ -110,6 +112,15 @@ class RandomTrial {
         if (random_.percent(15)) drain_a_node(span);
         faults_.spread(random_.one_of({1, 1, 2, 3, 5, 8}), span);
         return testbed_.run_for(span + random_.one_of<Duration>({0s, 6s, 12s}));
+    }
+  }
+
+  // A parent's own node must take a turn to tell it of a crash, so there it is not held up for long.
+  void hold_up_nodes(Duration span) {
+    const Duration longest = climate_ == Climate::crashes ? 200ms : 12s;
+    for (int count = random_.between(1, 6); count > 0; --count) {
+      cluster_.after(random_.any_scale(span, 6),
+                     [=, this] { cluster_.hold_up(cluster_.any_node(), random_.between(0s, longest)); });
     }
   }
 
@@ -249,12 +260,12 @@ class RandomTrial {
 Violation run_random_trial(std::uint64_t seed, bool trace) {
   Random random(seed);
   const int draw = random.between(0, 99);
-  const Climate climate = seed >= churn_seeds       ? Climate::churn
-                          : seed >= sick_node_seeds ? Climate::sickness
-                          : draw < 8                ? Climate::calm
-                          : draw < 12               ? Climate::stalls
-                          : draw < 22               ? Climate::crashes
-                                                    : Climate::chaos;
+  const Climate climate = seed >= churn_seeds && seed < busy_seeds        ? Climate::churn
+                          : seed >= sick_node_seeds && seed < churn_seeds ? Climate::sickness
+                          : draw < 8                                      ? Climate::calm
+                          : draw < 12                                     ? Climate::stalls
+                          : draw < 22                                     ? Climate::crashes
+                                                                          : Climate::chaos;
   ClusterOptions options = draw_options(random, climate);
   options.trace = trace;
   if (climate == Climate::sickness) options.node.kernel.serials = KernelOptions().serials;

@@ -17,6 +17,8 @@ inline constexpr std::uint64_t subreaper_seeds = 2 * job_control_seeds;
 inline constexpr std::uint64_t sick_node_seeds = 3 * job_control_seeds;
 // From this one up, nodes fall silent without end, and every call must be answered all the same.
 inline constexpr std::uint64_t churn_seeds = 4 * job_control_seeds;
+// From this one up, nodes are often too busy to take a turn, for longer than a lease too.
+inline constexpr std::uint64_t busy_seeds = 5 * job_control_seeds;
 
 // A random cluster, workload and schedule of faults, all drawn from `seed`.
 Violation run_random_trial(std::uint64_t seed, bool trace);

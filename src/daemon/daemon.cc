@@ -59,7 +59,6 @@ void provide_farm_tmp(Config& config) {
 struct Daemon::Resources {
   net::Credentials credentials;
   net::Listeners listeners;
-  net::Fd udp;
   std::shared_ptr<net::Faults> faults;
   os::Lifeline lifeline;
 };
@@ -84,10 +83,9 @@ net::Outcome<std::unique_ptr<Daemon>> Daemon::open(Config config, bool replace_c
   config.history_key = credentials->lasting_name("the history's seal");
   if (config.places.has_farms_tmp) provide_farm_tmp(config);
   config.folder_of_need = provide_need(config.folder);
-  std::unique_ptr<Daemon> daemon(new Daemon(
-      std::move(config),
-      {*credentials, std::move(*listeners), std::move(udp), std::move(*faults), std::move(*lifeline)}));
-  return daemon->join(replace_coordinators).map([&] { return std::move(daemon); });
+  std::unique_ptr<Daemon> daemon(
+      new Daemon(std::move(config), {*credentials, std::move(*listeners), *faults, std::move(*lifeline)}));
+  return daemon->join(replace_coordinators, std::move(udp), *faults).map([&] { return std::move(daemon); });
 }
 
 Daemon::Daemon(Config config, Resources resources)
@@ -96,9 +94,6 @@ Daemon::Daemon(Config config, Resources resources)
       stop_signals_(loop_, SIGTERM, SIGINT),
       poller_(loop_, timers_),
       fault_injector_(timers_, std::move(resources.faults), config_.node),
-      datagrams_(poller_, std::move(resources.udp), credentials_,
-                 {.received = [this](std::string_view payload) { membership_->receive(payload); },
-                  .rejected = [this](std::string_view why) { warn_rarely("ignored a datagram", why); }}),
       peers_(poller_, config_.node, credentials_, peer_hooks()),
       gate_(poller_, std::move(resources.listeners), config_.node, credentials_, gate_hooks()),
       watcher_(loop_, credentials_, std::move(resources.lifeline)),
@@ -118,11 +113,12 @@ Daemon::Daemon(Config config, Resources resources)
 
 Daemon::~Daemon() = default;
 
-net::Outcome<> Daemon::join(bool replace_coordinators) {
+net::Outcome<> Daemon::join(bool replace_coordinators, net::Fd udp, std::shared_ptr<net::Faults> faults) {
   EtcdOptions etcd = config_.etcd;
   const std::string address = config_.address.text();
   etcd.own_member = find_etcd_member(etcd.endpoints, membership::host_names(config_.machine, address));
   const bool is_beside_store = etcd.own_member.has_value();
+  MembershipThread::Means means{std::move(udp), credentials_, etcd, std::move(faults)};
   etcd.is_cut = [this] { return fault_injector_.is_cut_from(net::Faults::store); };
   etcd.log = [](std::string_view line) { spdlog::warn("{}", line); };
   etcd.deliver = [this](const std::function<void()>& answer) {
@@ -142,20 +138,19 @@ net::Outcome<> Daemon::join(bool replace_coordinators) {
                                   .capacity = config_.capacity,
                                   .is_beside_store = is_beside_store,
                                   .protocol = net::wire_version};
-  membership_ = std::make_unique<Membership>(options, timers_, *store_, membership_hooks());
-  return net::Directory(config_.folder)
-      .announce(config_.node, options.address)
-      .map_error([](std::string why) { return why + " (set 'folder' to one that this user can write)"; });
+  const net::Directory directory(config_.folder);
+  if (const auto announced = directory.announce(config_.node, address); !announced)
+    return net::failure(announced.error() + " (set 'folder' to one that this user can write)");
+  // Last, since the node then begins to join.
+  auto membership = MembershipThread::start(poller_, options, std::move(means), membership_hooks());
+  if (!membership) return net::failure(membership.error());
+  membership_ = std::move(*membership);
+  return {};
 }
 
 net::PeerHooks Daemon::peer_hooks() {
   return {
-      .route = [this](NodeId node) -> std::optional<net::PeerRoute> {
-        const Member* member = membership_->on_record(node);
-        if (member == nullptr) return std::nullopt;
-        return net::PeerRoute{member->address, !config_.always_tls && member->machine == config_.machine,
-                              joins_machines(node)};
-      },
+      .route = std::bind_front(&Daemon::route_to, this),
       .packet = std::bind_front(&Daemon::receive, this),
       .lost =
           [this](NodeId node) {
@@ -163,6 +158,18 @@ net::PeerHooks Daemon::peer_hooks() {
           },
       .refused = [this](NodeId node,
                         auto why) { warn_rarely(fmt::format("cannot call node {}", number_of(node)), why); }};
+}
+
+std::optional<net::PeerRoute> Daemon::route_to(NodeId node) {
+  const auto route_of = [&](const Member& member) {
+    return net::PeerRoute{member.address, !config_.always_tls && member.machine == config_.machine,
+                          joins_machines(node)};
+  };
+  const auto latest = members_.find(node);
+  if (latest != members_.end() && services_->node().roster().is_alive({node, latest->second}))
+    return route_of(*services_->node().roster().find(node));
+  const std::optional<Member> member = membership_->on_record(node);
+  return member ? std::optional(route_of(*member)) : std::nullopt;
 }
 
 // Whether our connection to `node` is the one that its machine and ours share. A job may run for hours, and
@@ -181,31 +188,21 @@ net::GateHooks Daemon::gate_hooks() {
           .turned_away = [this](std::string_view why) { warn_rarely("turned a caller away", why); }};
 }
 
-MembershipHooks Daemon::membership_hooks() {
-  MembershipHooks hooks;
-  hooks.send = [this](NodeId to, const std::string& address, std::string_view datagram) {
-    if (turn_watch_.must_be_silent(timers_.now())) return;
-    fault_injector_.carry(to, datagram,
-                          [this, address](std::string_view bytes) { datagrams_.send(address, bytes); });
-  };
+MembershipThread::Hooks Daemon::membership_hooks() {
+  MembershipThread::Hooks hooks;
   hooks.admitted = std::bind_front(&Daemon::begin_life, this);
   hooks.view_changed = std::bind_front(&Daemon::follow, this);
   hooks.expelled = std::bind_front(&Daemon::end_life, this);
-  hooks.lease_extended = [this] {
-    const Instant previous_end = std::exchange(lease_end_, membership_->lease_end());
-    if (previous_end != Instant::min() && previous_end < timers_.now()) thawed_at_ = timers_.now();
+  hooks.lease_extended = [this](bool had_lapsed) {
+    if (had_lapsed) thawed_at_ = timers_.now();
     if (services_) services_->extend_lease(membership_->lease_end());
   };
   hooks.suspects_changed = [this](const NodeSet& suspects) {
     if (services_) services_->node().roster().set_suspects(suspects);
   };
   hooks.load = [this] { return heartbeat(); };
-  hooks.is_in_demand = [this] { return services_ && services_->node().room().matcher().size() != 0; };
-  hooks.log = [](std::string_view line) { spdlog::info("{}", line); };
-  hooks.will_changed = [this](std::string_view obituary, std::vector<std::string> addresses) {
-    obituary_ = obituary;
-    obituary_addresses_ = std::move(addresses);
-    leave_will();
+  hooks.will_changed = [this](std::string obituary, std::vector<std::string> addresses) {
+    watcher_.leave({config_.node, std::move(obituary), std::move(addresses)});
   };
   hooks.data_path = data_path_hooks();
   return hooks;
@@ -239,9 +236,9 @@ DataPathHooks Daemon::data_path_hooks() {
 void Daemon::run() {
   spdlog::info("vpd {}: node {} of machine {} listens at {}", net::release, number_of(config_.node),
                config_.machine, config_.address.text());
-  report_broken_invariants_to([this](const std::string& message) {
-    for (const std::string& line : crash_report(message, services_ ? &services_->node() : nullptr))
-      spdlog::critical("{}", line);
+  report_broken_invariants_to([this, loop = std::this_thread::get_id()](const std::string& message) {
+    Node* const node = std::this_thread::get_id() == loop && services_ ? &services_->node() : nullptr;
+    for (const std::string& line : crash_report(message, node)) spdlog::critical("{}", line);
   });
   await_signal();
   os::keep_saving_coverage(loop_);
@@ -271,12 +268,18 @@ void Daemon::receive(std::string_view packet) {
   if (early_packets_.bytes() < most_early_bytes) early_packets_.push(no_node, packet);
 }
 
-// A turn is bounded, and the daemon's timers and sockets are served between any two. So heartbeats wait for
-// one turn at most, however much work is queued.
+void Daemon::take_news() {
+  timers_.set_now(net::now());
+  membership_->note_progress();
+  membership_->take_news();
+  membership_->set_silent(turn_watch_.must_be_silent(timers_.now()));
+  membership_->set_in_demand(services_ && services_->node().room().matcher().size() != 0);
+}
+
+// A turn is bounded, and the daemon's timers and sockets are served between any two.
 void Daemon::step() {
   const auto is_due = [](std::optional<Instant> deadline) { return deadline && *deadline <= net::now(); };
-  if (is_due(timers_.next_deadline())) datagrams_.receive();  // We may have been the silent one.
-  timers_.set_now(net::now());
+  take_news();
   timers_.fire_due();
   if (mailboxes_) mailboxes_->receive([this](std::string_view packet) { receive(packet); });
   if (services_ && is_due(services_->node().next_deadline()) && may_take_turn()) {
@@ -288,6 +291,7 @@ void Daemon::step() {
     turn_watch_.end_turn(ended);
     if (pacer_) pacer_->end_turn();
     record_turn(services_->node().post().recorder(), began, ended);
+    take_news();  // Or a client that has waited for a long turn would find no lease.
   }
   peers_.flush();  // First, since the network is slower, and the nodes that we wake compete with it.
   if (mailboxes_) mailboxes_->flush();
@@ -346,6 +350,7 @@ Load Daemon::heartbeat() {
 }
 
 void Daemon::begin_life(Incarnation self) {
+  if (phase_ >= Phase::killing) return;  // Our leave may have crossed this news.
   NodeDriver driver{.has_lease = [this] { return has_lease(); },
                     .transmit =
                         [this](NodeId to, std::string_view packet) {
@@ -355,27 +360,24 @@ void Daemon::begin_life(Incarnation self) {
   driver.spell_ends = [this] {
     const Instant now = net::now();
     turn_watch_.note_progress(now);
+    membership_->note_progress();
     const bool is_over = now > spell_began_ + longest_spell;
     if (is_over) spell_began_ = now;
     return is_over;
   };
   driver.closing.set_draining = [this](bool draining) {
-    timers_.set_now(net::now());
     membership_->set_draining(draining || phase_ != Phase::serving);
   };
   driver.share_memory = !config_.always_tls;
-  driver.closing.set_drain_reason = [this](const std::string& reason) {
-    timers_.set_now(net::now());
-    return membership_->set_drain_reason(reason);
-  };
+  driver.closing.set_drain_reason = std::bind_front(&MembershipThread::set_drain_reason, membership_.get());
   driver.lossy = [this] { return membership_->lossy(); };
-  driver.on_record = [this](NodeId node) { return membership_->on_record(node); };
+  driver.on_record = [this](NodeId node) { return membership_->last_ended(node); };
   driver.links.reaches = [this](NodeId node) {
     return !fault_injector_.is_broken(node) && (with_mailbox(node) || peers_.reaches(node));
   };
   driver.links.is_blocked = [this](NodeId node) { return !with_mailbox(node) && peers_.is_blocked(node); };
   driver.links.is_connected = [this](NodeId node) { return with_mailbox(node) || peers_.is_connected(node); };
-  driver.links.catch_up = std::bind_front(&Membership::catch_up, membership_.get());
+  driver.links.catch_up = std::bind_front(&MembershipThread::catch_up, membership_.get());
   services_ = std::make_unique<Services>(loop_, self, std::move(driver), *membership_, *store_, random_seed(),
                                          config_, watcher_.lifeline());
   services_->farm().show_credentials([this] { return credentials_.checksum(); });
@@ -412,7 +414,6 @@ void Daemon::follow(ViewNews news) {
 }
 
 void Daemon::end_life() {
-  lease_end_ = Instant::min();
   services_.reset();
   members_.clear();
   peers_.disconnect_if([](NodeId) { return true; });
@@ -519,8 +520,6 @@ void Daemon::renew_passports() {
   });
 }
 
-void Daemon::leave_will() { watcher_.leave({config_.node, datagrams_.sign(obituary_), obituary_addresses_}); }
-
 void Daemon::reload(net::Outcome<Reloaded> reloaded) {
   if (!reloaded) return spdlog::error("reloaded nothing: {}", reloaded.error());
   if (reloaded->credentials.fingerprint() != credentials_.fingerprint())
@@ -528,10 +527,9 @@ void Daemon::reload(net::Outcome<Reloaded> reloaded) {
   timers_.set_now(net::now());
   config_.access = std::move(reloaded->access);
   credentials_ = std::move(reloaded->credentials);
-  datagrams_.rekey(credentials_);
+  membership_->rekey(credentials_, reloaded->etcd_keys);
   peers_.rekey(credentials_);
   store_->use_keys(std::move(reloaded->etcd_keys));
-  if (!obituary_.empty()) leave_will();
   renew_passports();
   spdlog::info("reloaded the credentials and the rules of access");
 }

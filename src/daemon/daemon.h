@@ -10,13 +10,12 @@
 #include <spdlog/spdlog.h>
 #include "daemon/config.h"
 #include "daemon/fault_injector.h"
+#include "daemon/membership_thread.h"
 #include "daemon/reloader.h"
 #include "daemon/trimmer.h"
 #include "daemon/turn_pacer.h"
 #include "daemon/turn_watch.h"
 #include "link/packet.h"
-#include "membership/membership.h"
-#include "net/datagrams.h"
 #include "net/gate.h"
 #include "net/mailboxes.h"
 #include "net/peers.h"
@@ -40,17 +39,19 @@ class Daemon {
  private:
   struct Resources;
   Daemon(Config config, Resources resources);
-  net::Outcome<> join(bool replace_coordinators);
+  net::Outcome<> join(bool replace_coordinators, net::Fd udp, std::shared_ptr<net::Faults> faults);
   net::PeerHooks peer_hooks();
+  std::optional<net::PeerRoute> route_to(NodeId node);
   bool joins_machines(NodeId node) const;
   net::GateHooks gate_hooks();
-  MembershipHooks membership_hooks();
+  MembershipThread::Hooks membership_hooks();
   DataPathHooks data_path_hooks();
 
   void transmit(NodeId to, std::string_view packet);
   std::optional<Incarnation> with_mailbox(NodeId node) const;
   void receive(std::string_view packet);
   void step();
+  void take_news();
   bool may_take_turn();
   void wait();
   bool has_lease() const;
@@ -64,7 +65,6 @@ class Daemon {
   net::Passport passport_for(net::Identity identity) const;
   void renew_passports();
   void reload(net::Outcome<Reloaded> reloaded);
-  void leave_will();
   void await_signal();
   void restart_if_scratch_is_back();
   void stop();
@@ -83,17 +83,14 @@ class Daemon {
   Timers timers_;  // They run with or without a lease, unlike the node's.
   net::Poller poller_;
   FaultInjector fault_injector_;
-  net::Datagrams datagrams_;
   net::Peers peers_;
   std::unique_ptr<net::Mailboxes> mailboxes_;  // Null if every packet goes by socket.
   std::optional<TurnPacer> pacer_;             // With the mailboxes.
   net::Gate gate_;
   obituary::WatcherLink watcher_;
-  std::string obituary_;  // With the next, what the watcher is to send if we die.
-  std::vector<std::string> obituary_addresses_;
   Reloader reloader_;
-  std::unique_ptr<KeyedStore> store_;
-  std::unique_ptr<Membership> membership_;
+  std::unique_ptr<KeyedStore> store_;  // The services'. Membership has its own.
+  std::unique_ptr<MembershipThread> membership_;
 
   std::unique_ptr<Services> services_;  // Null between incarnations.
   PacketQueue early_packets_;           // From peers that learn of our admission before we do.
@@ -105,7 +102,6 @@ class Daemon {
   Timer passport_timer_{timers_, [this] { renew_passports(); }};
 
   enum class Phase : std::uint8_t { serving, draining, killing, leaving, stopped } phase_ = Phase::serving;
-  Instant lease_end_ = Instant::min();  // As last extended, in this incarnation.
   Instant thawed_at_ = Instant::min();
   Instant drain_ends_{};
   Timer stop_timer_;

@@ -12,8 +12,9 @@
 
 namespace vproc {
 
-Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
-                   Store& store, std::uint64_t seed, const Config& config, int lifeline)
+Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver driver,
+                   MembershipThread& membership, Store& store, std::uint64_t seed, const Config& config,
+                   int lifeline)
     : config_(config),
       agents_(loop, std::bind_front(&Node::submit, &node_), config.user_limits.in_agents, lifeline),
       files_(loop, std::bind_front(&Node::submit, &node_), agents_),
@@ -61,7 +62,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
       clients_(node_, store_, ledger_, streams_, directory_, shell_, scratch_,
                {boost::asio::ip::host_name(), config.places, config.farm_tmp != nullptr}),
       history_reader_(loop, node_, clients_.sessions(), config.history),
-      farm_(clients_.sessions(), std::bind_front(&Membership::set_setting, &membership)),
+      farm_(clients_.sessions(), std::bind_front(&MembershipThread::set_setting, &membership)),
       agent_reports_(node_, agents_, files_, clients_.jobs().stalls()),
       census_(node_, agents_) {
   if (config.heeds_ties) files_.is_in_local_place = std::bind_front(&ties::Places::is_local, config.places);

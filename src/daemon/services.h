@@ -10,6 +10,7 @@
 #include "daemon/core_shares.h"
 #include "daemon/farm_service.h"
 #include "daemon/history_reader.h"
+#include "daemon/membership_thread.h"
 #include "daemon/own_folders.h"
 #include "daemon/user_limits.h"
 #include "files/real_files.h"
@@ -17,7 +18,6 @@
 #include "jobs/need_folders.h"
 #include "jobs/receipts.h"
 #include "likeness/likeness.h"
-#include "membership/membership.h"
 #include "membership/node_directory.h"
 #include "native/native_host.h"
 #include "node/node.h"
@@ -32,7 +32,7 @@ namespace vproc {
 
 class Services {
  public:
-  Services(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
+  Services(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, MembershipThread& membership,
            Store& store, std::uint64_t seed, const Config& config, int lifeline);
   ~Services();
 

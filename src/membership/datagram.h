@@ -41,7 +41,8 @@ struct Heartbeat {
   std::uint8_t serial = 0;  // It wraps round. A gap shows a loss, where a late heartbeat shows only a stall.
   Load load;
   bool wants_answer = true;
-  bool deaf = false;  // This coordinator's answers are not arriving, or not in time.
+  bool deaf = false;            // This coordinator's answers are not arriving, or not in time.
+  bool hears_the_rest = false;  // The other coordinators are answering.
   bool draining = false;
   bool leaving = false;
   bool cut_off = false;        // It has found that it has no data path.

@@ -38,10 +38,14 @@ void Lease::beat() {
   });
   const Instant overdue = context_.now() + timing.lease - timing.heartbeat * 5 / 2;
   const bool needs_all = context_.charter.is_coordinator(context_.here());  // For its mandate.
+  NodeSet with_a_sound_rest;
+  for (const auto& [coordinator, grantor] : grantors_)
+    with_a_sound_rest[number_of(coordinator)] = hears_all_but(coordinator);
   for (auto& [coordinator, grantor] : grantors_) {
     heartbeat.wants_answer =
         needs_all || coordinator == next_in_turn->first || grantor.unanswered != 0 || grantor.until < overdue;
     heartbeat.deaf = grantor.is_deaf_to();
+    heartbeat.hears_the_rest = with_a_sound_rest[number_of(coordinator)];
     if (heartbeat.wants_answer && !heartbeat.deaf) ++grantor.unanswered;
     context_.send(coordinator, heartbeat);
   }
@@ -62,6 +66,7 @@ void Lease::on(Acknowledgement ack, NodeId from) {
   const Instant sent(ack.sent);
   if (ack.since != since_ || found == grantors_.end() || sent > context_.now()) return;
   Grantor& grantor = found->second;
+  grantor.answered = std::max(grantor.answered, sent);
   if (context_.is_timely(sent)) {
     // It counts us as silent until a heartbeat says that we hear it again.
     if (grantor.is_deaf_to()) next_beat_.set_within(context_.timing().heartbeat / 10);
@@ -96,6 +101,17 @@ NodeSet Lease::seconded_suspects_of(NodeId coordinator) const {
       seconded = seconded.value_or(NodeSet()) | grantor.suspects;
   }
   return grantors_.at(coordinator).suspects & seconded.value_or(NodeSet().set());
+}
+
+// They answer in turn, so only one need have done so just now.
+bool Lease::hears_all_but(NodeId coordinator) const {
+  bool is_any_fresh = false;
+  for (const auto& [other, grantor] : grantors_) {
+    if (other == coordinator) continue;
+    if (grantor.unanswered != 0) return false;
+    is_any_fresh |= grantor.answered > context_.now() - context_.timing().suspicion;
+  }
+  return is_any_fresh;
 }
 
 bool Lease::is_cut_from_coordinators() const {

@@ -23,6 +23,7 @@ class Lease {
 
   ViewNumber since() const { return since_; }
   Instant end() const { return wishes_.leaving ? Instant::min() : end_; }
+  Instant next_beat() const { return context_.now() + next_beat_.remaining(); }
   const NodeSet& suspects() const { return suspects_; }
   const LoadHints& hints() const { return hints_; }
 
@@ -33,6 +34,7 @@ class Lease {
  private:
   struct Grantor {
     Instant until = Instant::min();
+    Instant answered = Instant::min();  // When we sent the latest heartbeat that it has answered.
     int unanswered = 0;
     NodeSet suspects;  // In its latest answer.
     bool is_deaf_to() const { return unanswered >= 4; }
@@ -40,6 +42,7 @@ class Lease {
 
   NodeSet seconded_suspects_of(NodeId coordinator) const;
   void extend();
+  bool hears_all_but(NodeId coordinator) const;
   bool is_cut_from_coordinators() const;
 
   Context& context_;

@@ -363,6 +363,10 @@ bool Membership::holds_lease() const { return agent_->context.now() < lease_end(
 
 Instant Membership::lease_end() const { return agent_->lease ? agent_->lease->end() : Instant::min(); }
 
+Instant Membership::next_heartbeat() const {
+  return agent_->lease ? agent_->lease->next_beat() : Instant::max();
+}
+
 void Membership::set_draining(bool draining) {
   if (std::exchange(agent_->wishes.draining, draining) != draining) agent_->voice_wishes();
 }

@@ -27,6 +27,7 @@ class Membership {
   // The incarnation may run, and send, only while this holds. Ask on every turn.
   bool holds_lease() const;
   Instant lease_end() const;
+  Instant next_heartbeat() const;  // When `load` will next be asked.
 
   // Shows in a later view. A draining coordinator is replaced, if any node can replace it.
   void set_draining(bool draining);

@@ -32,12 +32,16 @@ PathCheck::PathCheck(Context& context, std::function<NodeSet()> suspects, std::f
       probes_(context),
       ticker_(context.timers, [this] { on_tick(); }) {}
 
-void PathCheck::complain() {
-  std::vector<Stall> stalls = context_.hooks.data_path.stalls(worth_a_complaint);
+std::vector<Stall> PathCheck::worth_complaints(const DataPathHooks& path) {
+  std::vector<Stall> stalls = path.stalls(worth_a_complaint);
   std::ranges::stable_sort(stalls, std::greater(),
                            [](const Stall& stall) { return std::pair(stall.is_blocked, stall.length); });
   stalls.resize(std::min(stalls.size(), most_complaints));
-  for (const Stall& stall : stalls) {
+  return stalls;
+}
+
+void PathCheck::complain() {
+  for (const Stall& stall : worth_complaints(context_.hooks.data_path)) {
     if (context_.charter.find_alive(stall.peer) == nullptr) continue;
     const auto& is_blocked = context_.hooks.data_path.is_blocked;
     const bool has_grounds =

@@ -18,6 +18,7 @@ class PathCheck {
 
   // Tells the peers that our data has long been waiting for. Called at each heartbeat.
   void complain();
+  static std::vector<Stall> worth_complaints(const DataPathHooks& path);
   // For a node that the charter has as cut off: tries its path until a second after the last call.
   void seek_proof();
 

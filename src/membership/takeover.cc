@@ -72,8 +72,9 @@ void Takeover::look_for_rivals() {
 bool Takeover::is_due() const {
   if (watch_.hears_coordinators()) return false;
   // One that loses packets often misses both of the others, who should have time to unseat it.
+  const int doubts = (watch_.hears_badly() ? 1 : 0) + (watch_.hears_of_the_others() ? 1 : 0);
   const Duration long_enough =
-      watch_.hears_badly() ? context_.timing().verdict : context_.timing().heartbeat * 3 / 2;
+      std::max(doubts * context_.timing().verdict, context_.timing().heartbeat * 3 / 2);
   return alone_ >= long_enough ||
          unrivalled_ >= (may_have_outlived_the_others() ? patience : patience_at_start);
 }

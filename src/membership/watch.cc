@@ -41,6 +41,15 @@ bool Watch::hears_coordinators() const {
   return static_cast<std::size_t>(heard) >= majority_of(coordinators.size());
 }
 
+bool Watch::hears_of_the_others() const {
+  int lead = 0;
+  for (const auto& [node, watched] : members_) {
+    if (node != context_.here() && watched.latest && !suspects_[number_of(node)])
+      lead += watched.latest->hears_the_rest ? 1 : -1;
+  }
+  return lead > 0;
+}
+
 bool Watch::is_store_out() const {
   return context_.lacks_store && std::ranges::all_of(context_.charter.coordinators, [this](NodeId node) {
            const std::optional<Heartbeat>& latest = members_.at(node).latest;
@@ -82,6 +91,8 @@ Duration Watch::price_of_a_loss() const { return 20 * context_.timing().heartbea
 // over.
 bool Watch::finds_lossy(NodeId node) const {
   const Watched& watched = members_.at(node);
+  // When our own link has just gone bad, most members' losses have yet to show.
+  if (hears_badly_ && context_.now() - heard_well_at_ < price_of_a_loss() / 3) return false;
   return watched.losses > most_losses_ && context_.now() - price_of_a_loss() / 2 < watched.lost_at;
 }
 
@@ -106,6 +117,7 @@ void Watch::list_lossy(Duration ran) {
   const auto with_losses =
       static_cast<std::size_t>(std::ranges::count_if(all, [](Duration lost) { return lost > 0s; }));
   hears_badly_ = with_losses > std::max<std::size_t>(all.size() / 4, 1);
+  if (!hears_badly_) heard_well_at_ = context_.now();
   most_losses_ = 2 * (price_of_a_loss() + *median);
   lossy_.reset();
   doubtful_.reset();

@@ -69,6 +69,8 @@ class Watch {
   // Nodes that we voted on and then heard. They get no lease from us until a new view voids the vote.
   const NodeSet& regrets() const { return regrets_; }
   bool hears_coordinators() const;
+  // Whether most of the members that we hear say that the other coordinators still answer them.
+  bool hears_of_the_others() const;
   bool hears_half_the_members() const { return suspects_.none() || suspects_.count() * 2 <= members_.size(); }
 
  private:
@@ -86,6 +88,7 @@ class Watch {
   NodeSet ended_lossy_;  // The next incarnation counts as lossy until it has spoken for itself.
   Duration most_losses_{};
   bool hears_badly_ = false;
+  Instant heard_well_at_{};
   PackedNodes packed_avoided_;
   LoadHints survey_;  // All but the sample.
   std::vector<PeerLoad> light_;

@@ -13,7 +13,7 @@
 namespace vproc::net {
 
 struct PeerRoute {
-  std::string_view address;
+  std::string address;
   bool local = false;    // By Unix socket, and not TLS.
   bool is_kept = false;  // However long it is idle, since it is the one between two machines.
 };

@@ -1,8 +1,8 @@
 // Lets only a few of a machine's nodes take turns at once, while that machine is starving them. It lives in
 // their shared memory, and begins as zeros.
 //
-// With a hundred busy nodes for each core, a step of 40 ms takes 4 s, and its node is declared dead. A node
-// that waits here instead is asleep between turns, where it sends its heartbeats.
+// With a hundred busy nodes for each core, a step of 40 ms takes 4 s, and outlasts the lease that
+// its loop knows of. A node that waits here instead is asleep between turns, where it learns of the next.
 #pragma once
 
 #include <array>

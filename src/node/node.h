@@ -35,8 +35,8 @@ struct NodeDriver {
   LinkHooks links;
   bool share_memory = true;  // Whether packets for the other nodes of this machine go that way.
   balance::Balance::Closing closing;
-  std::function<NodeSet()> lossy = [] { return NodeSet(); };  // Known only on a coordinator.
-  room::Room::OnRecord on_record = [](NodeId) { return nullptr; };
+  std::function<NodeSet()> lossy = [] { return NodeSet(); };        // Known only on a coordinator.
+  room::Room::OnRecord on_record = [](NodeId) { return nullptr; };  // Asked only of nodes that are down.
 };
 
 class Node {

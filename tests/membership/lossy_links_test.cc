@@ -83,20 +83,31 @@ TEST(LossyLinks, ALossyCoordinatorDoesNotMakeOthersSuspectHealthyNodes) {
   EXPECT_LT(by_others, looks / 20);
 }
 
-TEST(LossyLinks, ALossyCoordinatorSeldomTakesOverFromHealthyOnes) {
-  int takeovers = 0;
-  for_each_seed(Seeds::fixed(300), [&](std::uint64_t seed, bool) {
-    Fleet fleet({.nodes = 8, .seed = seed});
+TEST(LossyLinks, ALossyCoordinatorDoesNotTakeOverFromHealthyOnes) {
+  for_each_seed(Seeds::fixed(300), [&](std::uint64_t seed, bool trace) {
+    Fleet fleet({.nodes = 8, .seed = seed, .trace = trace});
     form(fleet);
     const std::vector<NodeId> seats = fleet.view().coordinators;
     fleet.set_tap([&](NodeId from, NodeId to, std::string_view) {
       return (from != seats.back() && to != seats.back()) || fleet.random().percent(50);
     });
     ASSERT_TRUE(fleet.run_until([&] { return fleet.view().coordinators != seats; }, 60s));
-    takeovers += has_seat(fleet, seats.back()) ? 1 : 0;
+    EXPECT_FALSE(has_seat(fleet, seats.back()));
   });
-  fmt::print("{} takeovers\n", takeovers);
-  EXPECT_LE(takeovers, 3);
+}
+
+// Its losses happen to be all of the other two's datagrams, and none of the workers', so it has seen no gap.
+TEST(LossyLinks, ACoordinatorThatBrieflyMissesBothOthersLeavesThemTheirSeats) {
+  for_each_seed(Seeds::fixed(20), [&](std::uint64_t seed, bool) {
+    Fleet fleet({.nodes = 8, .seed = seed});
+    form(fleet);
+    const std::vector<NodeId> seats = fleet.view().coordinators;
+    const auto is_seated = [&](NodeId node) { return std::ranges::count(seats, node) != 0; };
+    fleet.set_tap(
+        [&](NodeId from, NodeId to, std::string_view) { return to != seats.back() || !is_seated(from); });
+    const auto has_lost_seat = [&] { return !has_seat(fleet, seats[0]) || !has_seat(fleet, seats[1]); };
+    EXPECT_FALSE(fleet.run_until(has_lost_seat, 4s));
+  });
 }
 
 TEST(LossyLinks, TheSeatOfALossyCoordinatorGoesToNoOtherLossyNode) {
