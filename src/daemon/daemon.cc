@@ -16,6 +16,7 @@
 #include "daemon/turn_record.h"
 #include "link/gateways.h"
 #include "membership/host_names.h"
+#include "membership/one_scratch.h"
 #include "os/coverage.h"
 #include "os/machine.h"
 #include "room/matcher.h"
@@ -47,11 +48,14 @@ void provide_farm_tmp(Config& config) {
   auto made = spawner::mount_farm_tmp(config.places.scratch, config.mounts);
   if (made) config.farm_tmp = std::make_shared<const spawner::FarmTmp>(std::move(*made));
   if (config.places.scratch.empty())
-    config.remark = "it has no `scratch`, so jobs' /tmp is empty and read-only";
+    config.remark =
+        "it has no `scratch`, so jobs' /tmp is empty and read-only, and it takes no work beside machines "
+        "that have one";
   if (!made) config.remark = "it takes no work, since it cannot give jobs the farm's /tmp: " + made.error();
   if (!config.takes_work) config.remark.clear();
   if (!config.remark.empty()) spdlog::warn("{}", config.remark);
   config.takes_work &= made.has_value();
+  if (config.takes_work) config.capacity.scratch = config.farm_tmp->scratch;
 }
 
 }  // namespace
@@ -83,6 +87,8 @@ net::Outcome<std::unique_ptr<Daemon>> Daemon::open(Config config, bool replace_c
   config.name_of_cluster = credentials->name_of_cluster();
   config.history_key = credentials->lasting_name("the history's seal");
   if (config.places.has_farms_tmp) provide_farm_tmp(config);
+  if (config.is_single_machine && config.takes_work)
+    config.capacity.scratch = spawner::own_tmp_of(config.machine);
   config.folder_of_need = provide_need(config.folder);
   std::unique_ptr<Daemon> daemon(new Daemon(
       std::move(config),
@@ -105,10 +111,9 @@ Daemon::Daemon(Config config, Resources resources)
       reloader_(loop_, config_.file, std::bind_front(&Daemon::reload, this)),
       stop_timer_(timers_, [this] { continue_stopping(); }) {
   timers_.set_now(net::now());
-  if (config_.places.has_farms_tmp && !config_.farm_tmp) {
+  if (config_.places.has_farms_tmp && !config_.farm_tmp)
     scratch_is_back_ = spawner::await_farm_tmp(config_.places.scratch, config_.mounts);
-    restart_if_scratch_is_back();
-  }
+  if (config_.places.has_farms_tmp || config_.is_single_machine) review_scratch();
   if (config_.always_tls) return;
   auto mailboxes = net::Mailboxes::open(loop_, config_.node, credentials_);
   if (mailboxes) mailboxes_ = std::move(*mailboxes);
@@ -546,11 +551,26 @@ void Daemon::await_signal() {
   });
 }
 
-// Whether a node takes work is fixed when it joins. This one runs nothing, and its clients go to other nodes.
-void Daemon::restart_if_scratch_is_back() {
+// Empty if there is none.
+std::string_view Daemon::change_of_scratch() {
+  if (scratch_is_back_.valid() && scratch_is_back_.wait_for(0s) == std::future_status::ready)
+    return "the farm's /tmp can now be mounted";
+  if (config_.farm_tmp && mounts_over_scratch_.take() && config_.farm_tmp->is_covered())
+    return "`scratch` has been mounted after this daemon's start";
+  if (!services_ || config_.capacity.scratch.folders == Scratch::untold) return {};
+  const Roster& roster = services_->node().roster();
+  if (std::exchange(scratch_reviewed_in_, roster.view().number) == roster.view().number) return {};
+  const Member* self = roster.find(config_.node);
+  if (self == nullptr || scratch_allows_work(*self, roster.view().members) == self->takes_work) return {};
+  return self->takes_work ? "more machines have another `scratch`" : "its `scratch` is now the farm's";
+}
+
+// A node's /tmp, and whether it takes work, are fixed when it joins.
+void Daemon::review_scratch() {
   if (phase_ != Phase::serving) return;
-  if (scratch_is_back_.wait_for(0s) != std::future_status::ready) return scratch_timer_.set(1s);
-  spdlog::info("starting again, since the farm's /tmp can now be mounted");
+  const std::string_view change = change_of_scratch();
+  if (change.empty()) return scratch_timer_.set(1s);
+  spdlog::info("starting again, since {}", change);
   wants_restart_ = true;
   stop();
 }

@@ -21,6 +21,7 @@
 #include "net/mailboxes.h"
 #include "net/peers.h"
 #include "obituary/watcher_link.h"
+#include "os/mountinfo.h"
 
 namespace vproc {
 
@@ -66,7 +67,8 @@ class Daemon {
   void reload(net::Outcome<Reloaded> reloaded);
   void leave_will();
   void await_signal();
-  void restart_if_scratch_is_back();
+  std::string_view change_of_scratch();
+  void review_scratch();
   void stop();
   void continue_stopping();
   void leave_when_programs_have_ended();
@@ -110,7 +112,9 @@ class Daemon {
   Instant drain_ends_{};
   Timer stop_timer_;
   std::future<void> scratch_is_back_;
-  Timer scratch_timer_{timers_, [this] { restart_if_scratch_is_back(); }};
+  Timer scratch_timer_{timers_, [this] { review_scratch(); }};
+  os::MountChanges mounts_over_scratch_;
+  ViewNumber scratch_reviewed_in_ = 0;
   bool wants_restart_ = false;
   std::map<Uid, std::size_t> looks_at_callers_;  // In this second: see may_be_in_job.
   Instant looks_count_until_{};

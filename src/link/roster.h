@@ -15,6 +15,21 @@
 
 namespace vproc {
 
+// What a node's jobs have for /tmp and /var/tmp. See membership/one_scratch.h.
+struct Scratch {
+  static constexpr std::uint32_t untold = 0;  // It asks for no work, or no other machine can join it.
+  static constexpr std::uint32_t none = 1;    // They are empty and read-only.
+  std::uint32_t folders = untold;             // Otherwise a digest of their inodes.
+  std::uint32_t disk =
+      0;  // A digest of the machine's own disk, if they are on one. It may be the file server.
+  auto operator<=>(const Scratch&) const = default;
+
+  bool may_be(const Scratch& other) const {
+    if (folders == untold || other.folders == untold) return true;
+    return folders == other.folders && (disk == 0 || other.disk == 0 || disk == other.disk);
+  }
+};
+
 // What a node has to give to processes that ask for room.
 struct Capacity {
   static constexpr std::size_t most_tags = 12,
@@ -25,6 +40,7 @@ struct Capacity {
   bool copies_ahead = false;  // Otherwise a real program is frozen for the whole of a move from it.
   bool is_transient = false;  // Its machine may be reclaimed, so it is given nothing but needs.
   Box<std::map<std::string, std::uint32_t>> devices;  // How many of each kind, if it has any.
+  Scratch scratch;
   bool operator==(const Capacity&) const = default;
 };
 

@@ -1,5 +1,9 @@
 #include "membership/charter.h"
 
+#include <ranges>
+
+#include "membership/one_scratch.h"
+
 #include <algorithm>
 
 namespace vproc::membership {
@@ -166,6 +170,9 @@ Enrolment& Charter::admit(Member member, std::uint64_t nonce, Duration wanted_le
   const NodeId node = member.node;
   std::string drain_reason = nodes[node].drain_reason;
   member.draining |= !drain_reason.empty();
+  member.takes_work &=
+      scratch_allows_work(member, nodes | std::views::values | std::views::filter(&Enrolment::alive) |
+                                      std::views::transform(&Enrolment::member));
   nodes[node] = {.member = std::move(member),
                  .nonce = nonce,
                  .lease = wanted_lease,

@@ -9,9 +9,12 @@ namespace vproc::stored {
 using namespace membership;
 
 template <>
+constexpr auto fields<Scratch> = std::tuple{Field{1, &Scratch::folders}, Field{2, &Scratch::disk}};
+template <>
 constexpr auto fields<Capacity> = std::tuple{
     Field{1, &Capacity::cores},        Field{2, &Capacity::memory},       Field{3, &Capacity::tags},
     Field{4, &Capacity::copies_ahead}, Field{5, &Capacity::is_transient}, Field{6, &Capacity::devices},
+    Field{7, &Capacity::scratch},
 };
 template <>
 constexpr auto fields<Member> = std::tuple{

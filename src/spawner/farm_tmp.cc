@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <fstream>
 
 #include "base/timers.h"
 #include "os/mountinfo.h"
@@ -93,6 +94,28 @@ os::Fd provide_folder(const std::string& scratch, const char* name) {
   return folder;
 }
 
+std::uint32_t digest_of(const std::string& text) {
+  return std::max(static_cast<std::uint32_t>(std::hash<std::string>()(text)), Scratch::none + 1);
+}
+
+// A file server gives a folder the same number on every machine.
+void identify(FarmTmp& made, const std::string& scratch) {
+  std::string inodes;
+  for (const Place& place : places) {
+    struct stat folder {};
+    require(stat(place.path, &folder) == 0, fmt::format("find {}", place.path));
+    inodes += fmt::format("{} ", folder.st_ino);
+  }
+  made.scratch.folders = digest_of(inodes);
+  const mounts::Mount mount = mount_of(scratch);
+  if (mount.is_served()) return;
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  made.scratch.disk = digest_of(fmt::format("{} {}", boot, mount.device));
+  made.own_folder = std::filesystem::canonical(scratch);
+  made.own_device = mount.device;
+}
+
 // It has a thread to itself, which it takes into the new namespace.
 FarmTmp make_namespace(const std::string& scratch, const mounts::Declarations& declared) {
   if (geteuid() != 0)
@@ -123,7 +146,9 @@ FarmTmp make_namespace(const std::string& scratch, const mounts::Declarations& d
   // A squashed root could not set aside a user's folder of this name later.
   if (struct stat tmp{}; !scratch.empty() && stat("/tmp", &tmp) == 0 && tmp.st_uid != 0)
     mkdir((scratch + "/history").c_str(), 0755);
-  return {std::move(space), is_remounted};
+  FarmTmp made{std::move(space), is_remounted};
+  if (!scratch.empty()) identify(made, scratch);
+  return made;
 }
 
 std::future<FarmTmp> attempt(const std::string& scratch, const mounts::Declarations& declared) {
@@ -143,6 +168,15 @@ bool can_mount(const std::string& scratch, const mounts::Declarations& declared)
 }
 
 }  // namespace
+
+bool FarmTmp::is_covered() const {
+  if (own_folder.empty()) return false;
+  const os::Mounts all = os::read_mounts().value_or(os::Mounts());
+  const mounts::Mount* holder = mounts::mount_holding(own_folder, all);
+  return holder != nullptr && holder->device != own_device;
+}
+
+Scratch own_tmp_of(const std::string& machine) { return {digest_of(machine), digest_of(machine)}; }
 
 tl::expected<FarmTmp, std::string> mount_farm_tmp(const std::string& scratch,
                                                   const mounts::Declarations& declared) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <tl/expected.hpp>
 
+#include "link/roster.h"
 #include "mounts/verdict.h"
 #include "os/fd.h"
 
@@ -14,7 +15,17 @@ struct FarmTmp {
   os::Fd space;  // A mount namespace that has them, from which each agent copies them.
   bool is_remounted =
       false;  // The machine's own mount of the scratch folder has caches, and theirs has none.
+  Scratch scratch{Scratch::none};
+  // If the scratch folder is on the machine's own disk: its path with no links, and that disk.
+  std::string own_folder;
+  std::uint64_t own_device = 0;
+
+  // Whether something has since been mounted over that folder. It never waits for a file server.
+  bool is_covered() const;
 };
+
+// What stands for the /tmp of a machine that keeps its own.
+Scratch own_tmp_of(const std::string& machine);
 
 // An error is a sentence that says why. With no `scratch` they are empty and read-only. The caller's own
 // mounts do not change. It gives up on a file server that stays silent.

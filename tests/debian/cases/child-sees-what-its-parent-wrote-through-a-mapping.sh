@@ -1,1 +1,0 @@
-../../cases/lost/child-sees-what-its-parent-wrote-through-a-mapping.sh
