@@ -31,6 +31,7 @@ constexpr std::size_t most_early_bytes = 1 << 20;
 // lease.
 constexpr Duration longest_spell = 50ms;
 constexpr Duration longest_killing = 1s;
+constexpr Duration longest_accounting = 4s;
 // Nodes that were frozen together get their leases back within this. The first takes no client from the
 // others meanwhile, since a client that changes its node must wait for the store.
 constexpr Duration time_to_thaw = 300ms;
@@ -600,6 +601,11 @@ void Daemon::continue_stopping() {
   const bool has_heir = services_ && std::ranges::any_of(services_->node().roster().view().members, is_heir);
   if (services_ && timers_.now() < drain_ends_ &&
       !(has_heir ? services_->is_dispensable() : services_->is_flushed()))
+    return stop_timer_.set(50ms);
+  // With the whole farm stopping, nobody else would record the last jobs. A file server may never answer.
+  if (!accounts_end_) accounts_end_ = timers_.now() + longest_accounting;
+  if (services_ && !has_heir && timers_.now() < std::min(drain_ends_, *accounts_end_) &&
+      services_->owes_accounts())
     return stop_timer_.set(50ms);
   phase_ = Phase::killing;
   drain_ends_ = timers_.now() + longest_killing;

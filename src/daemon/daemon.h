@@ -106,6 +106,7 @@ class Daemon {
   enum class Phase : std::uint8_t { serving, draining, killing, leaving, stopped } phase_ = Phase::serving;
   Instant thawed_at_ = Instant::min();
   Instant drain_ends_{};
+  std::optional<Instant> accounts_end_;
   Timer stop_timer_;
   std::future<void> scratch_is_back_;
   Timer scratch_timer_{timers_, [this] { review_scratch(); }};

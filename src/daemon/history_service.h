@@ -15,6 +15,7 @@ class HistoryService {
   HistoryService(Node& node, Sessions& sessions, Ledger& ledger, progress::Collector& collector);
 
   void write_in(history::Book& book) { scribe_.write_in(book); }
+  bool owes_writing() const { return dossiers_.owes_writing(); }
   std::size_t size() const { return witness_.size() + informant_.size() + dossiers_.size(); }
 
  private:

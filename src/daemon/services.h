@@ -46,6 +46,7 @@ class Services {
   // Whether others have all our news, and whether stopping now would also harm no job.
   bool is_flushed() const { return ledger_.is_flushed(); }
   bool is_dispensable();
+  bool owes_accounts() { return clients_.jobs().owes_counts() || clients_.history().owes_writing(); }
   bool holds_nothing();  // No process, status or stream, though it has not been drained.
 
  private:

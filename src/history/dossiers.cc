@@ -248,6 +248,12 @@ void Dossiers::reckon(JobId job) {
   });
 }
 
+bool Dossiers::owes_writing() const {
+  return held_ != 0 || (has_seat() && std::ranges::any_of(jobs_, [](const auto& job) {
+                          return job.second.running.empty() && !job.second.closed;
+                        }));
+}
+
 void Dossiers::ask_scribe(const Dossier& dossier) {
   AskWritten question{dossier.job.id, {.has_reckoning = dossier.reckoning.has_value()}};
   for (const auto& [key, ended] : dossier.ended) {

@@ -51,6 +51,7 @@ class Dossiers {
   std::function<void()> on_news = [] {};  // There may be more to write.
   std::map<JobId, Dossier>& all() { return jobs_; }
   void let_go(Dossier& dossier, const Items& written);
+  bool owes_writing() const;  // Of an ended attempt, or of the reckoning of a job that may have ended.
   std::size_t size() const { return jobs_.size(); }
   std::size_t held() const { return held_; }
 

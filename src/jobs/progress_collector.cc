@@ -297,13 +297,22 @@ void Collector::save(JobId job) {
       return;
     }
     entry.has_unsaved_loss = false;
+    entry.is_submitted = !record;
     if (!record) return;
     if (has_seat_ && !musters_.is_over(seated_in_)) musters_.await(seated_in_, [this, job] { save(job); });
     const Progress before = record->progress.or_blank();
     summarize(entry).apply_to(*record);
+    entry.is_submitted = record->ended && !record->lacks_last_reports();
     if (record->progress.or_blank() != before)
       ledger_.amend({.id = job, .progress = std::move(record->progress)});
   });
+}
+
+bool Collector::owes_counts() const {
+  const auto is_idle = [](const auto& share) { return share.second.activity == Activity(); };
+  return has_seat_ && std::ranges::any_of(jobs_, [&](const auto& job) {
+           return !job.second.is_submitted && std::ranges::all_of(job.second.shares, is_idle);
+         });
 }
 
 void Collector::forget(JobId job) {

@@ -31,6 +31,7 @@ class Collector {
   // As Estates::correct.
   std::vector<Attempt> correct(JobId job, const Testimony& testimony);
 
+  bool owes_counts() const;  // Of a job that may have ended, to its record.
   std::size_t size() const { return jobs_.size() + askers_.size(); }
 
  private:
@@ -46,6 +47,7 @@ class Collector {
         inherited;  // Others' accounts, for nodes that we may never have heard.
     bool has_needs = false;
     bool has_ended = false;
+    bool is_submitted = false;  // The ledger has been given its final counts.
     bool is_in_doubt = false;
     bool has_unsaved_loss = false;
     std::optional<Timer> saving, forgetting;

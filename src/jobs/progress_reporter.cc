@@ -187,6 +187,13 @@ void Reporter::send(JobId job, Entry& entry) {
   tell(report);
 }
 
+bool Reporter::owes_last_report() const {
+  return std::ranges::any_of(jobs_, [](const auto& job) {
+    const Share& share = job.second.share;
+    return share.tally.begun != 0 && share.running.empty() && !share.is_closed;
+  });
+}
+
 void Reporter::tell(const Report& report) {
   for (const Incarnation coordinator : coordinators_)
     post_.send(coordinator, report, Urgency::prompt, Bearing::none());

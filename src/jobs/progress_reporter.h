@@ -16,6 +16,7 @@ class Reporter {
 
   bool is_flushed() const { return due_.empty(); }
   std::size_t size() const { return jobs_.size(); }
+  bool owes_last_report() const;  // Of a job that has nothing left here.
 
  private:
   struct Rest {
