@@ -16,10 +16,8 @@ endforeach()
 foreach(file costs large)  # An odd seed adds no fault.
   add_test(NAME sim.${file} COMMAND vpsim scenarios ${CMAKE_CURRENT_SOURCE_DIR}/scenarios/${file}.txt --runs 1 --from 1)
 endforeach()
-# Expected failures: see journal/bugs/core-962.md and core-963.md. A change to the core may make other schedules of them.
-foreach(seed 2007400000022629 4007400000061145 4007400000097886 4007400000164171)
-  add_test(NAME sim.open.${seed} COMMAND vpsim random --runs 1 --from ${seed})
-  set_tests_properties(sim.open.${seed} PROPERTIES PASS_REGULAR_EXPRESSION "FAILED seed ${seed}: (Progress|Listing of the cluster: wrong group)")
-endforeach()
+# Expected failures: see journal/bugs/core-963.md.
+add_test(NAME sim.open.silent-gateways COMMAND vpsim scenarios ${CMAKE_CURRENT_SOURCE_DIR}/scenarios/open.txt silent-gateways --runs 10 --workers 1)
+set_tests_properties(sim.open.silent-gateways PROPERTIES PASS_REGULAR_EXPRESSION "FAILED seed [0-9]+: expected: shot on 32")
 add_test(NAME sim.replay COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/replays-exactly $<TARGET_FILE:vpsim>)
 add_test(NAME sim.plants_fit COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/plants/run --check)

@@ -1,8 +1,11 @@
-# core-962: a listing shows a lost process in its former group
+# core-962: a lost process was adopted, and listed, in its former group
 
-**Open.** Found by seed 2007400000022629 of the simulator, at 0d2dad86.
+A parent below a subreaper changed its child's group, and the call returned before the subreaper's [deposit](core-62.md) had been renewed. If the child's node then died, a listing or an adoption went by the old deposit.
 
-A parent below a subreaper changes its child's group, and the call returns before the subreaper's [deposit](core-62.md) has been renewed. A listing of the cluster then visits the subreaper's node, and the child's node dies without answering.
-The listing makes a zombie's row from the old deposit. The model allows that for a child that is adopted from such a deposit. Here the child was adopted alive, in its right group, just after the visit.
+**Found by** seed 2007400000022629 of the simulator, at 0d2dad86.
 
-The parent's `setpgid` could wait for the renewal in `Groups::enter`, as the child already does. That has not been tried.
+The parent's `setpgid` now waits for the renewal, as the child already did. The scenario is `lost-after-its-parents-setpgid`, and that seed passes too.
+
+**Cost.** Below a subreaper, such a call takes a round trip to each subreaper above the parent, or waits for its node's verdict.
+
+A parent that changes the group of a *zombie* renews no deposit. If both are then lost, the zombie is adopted in its former group, which the simulator's model still allows.

@@ -1,9 +1,14 @@
 # core-963: a call is late while nodes keep failing
 
-**Open.** Three schedules of the churn workload miss a limit for progress, at 0d2dad86. They may have different causes.
+**Open.** Three schedules of the churn workload missed a limit for progress, at 0d2dad86.
 
 | Seed | What is late | What the trace shows |
 |---|---|---|
-| 4007400000061145 | The move of an untouched job takes over 2 s | Many steps between healthy nodes take 140 to 470 ms each. We did not find why |
+| 4007400000061145 | The move of an untouched job takes over 2 s | Many steps between healthy nodes take 140 to 470 ms each |
 | 4007400000164171 | The listing of an untouched job takes over 2 s | The same, with up to 550 ms |
-| 4007400000097886 | A signal to a job has not returned after five verdicts, though its trackers stayed | It has not been studied |
+| 4007400000097886 | A signal to a job has not returned after five verdicts, though its trackers stayed | We did not find why |
+
+A trace of the first one's packets shows the cause. Two gateways of one machine had crashed, and had no verdicts yet. A link remembers only one doubted way, and chooses its way without regard to that by which its peer's data has just come.
+So answers go by a dead gateway, the asker blames the way that worked, and goes back to the other dead one. A link could keep to the way that last answered, and reply by the way that data came. That has not been tried.
+
+The scenario `silent-gateways` in `sim/scenarios/open.txt` shows those delays whatever the seed: seven moves, each between healthy nodes behind two dead gateways, take over 2 s in all. No scenario shows the third schedule's fault.

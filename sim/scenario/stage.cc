@@ -29,6 +29,7 @@ Setting read_setting(const Scenario& scenario, std::uint64_t seed, bool trace) {
   for (const std::string& line : scenario.lines) {
     for (Words words(line); words.skip("given");) {
       if (words.skip("nodes")) setting.cluster.nodes = words.number();
+      if (words.skip("together")) setting.cluster.nodes_per_machine = words.number();
       if (words.skip("pids")) setting.cluster.node.kernel.serials = words.number();
       if (words.skip("fanout")) {
         setting.cluster.node.kernel.fanout = words.number();
@@ -42,7 +43,8 @@ Setting read_setting(const Scenario& scenario, std::uint64_t seed, bool trace) {
       if (words.skip("unlisted")) setting.quirks.with_ledger = false;
       if (!words.empty())
         words.reject(
-            "nodes, pids, fanout, queue, limit, refusals, handlers, obituaries or unlisted, in that order");
+            "nodes, together, pids, fanout, queue, limit, refusals, handlers, obituaries or unlisted, in "
+            "that order");
     }
   }
   return setting;

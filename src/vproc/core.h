@@ -151,9 +151,9 @@ struct Core {
               resolver, orphaned_groups, parents,   groups,       kills};
   JobEnds job_ends{roster, post, tracker, presences};
   RollCalls roll_calls{roster, timers, post, tracker, presences};
-  Dispatcher dispatcher{roster,          hooks,   residents, child_tables, rows,       courier,
-                        orphaned_groups, parents, exits,     stops,        row_gate,   children,
-                        groups,          moves,   kills,     calls,        job_notices};
+  Dispatcher dispatcher{roster,          hooks,   residents, child_tables, rows,  courier,
+                        orphaned_groups, parents, orphans,   exits,        stops, row_gate,
+                        children,        groups,  moves,     kills,        calls, job_notices};
   Slices slices{hooks, scheduler, residents, debts, parents, exits, signals, children, newborns, moves};
   SystemCalls system_calls{roster,  hooks,    scheduler, child_tables, job_notices, parents, exits,
                            signals, children, groups,    strays,       forks,       calls};

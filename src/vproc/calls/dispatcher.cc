@@ -32,9 +32,9 @@ bool concerns_the_dying(const Resident& process, const request::Any& request) {
 
 Dispatcher::Dispatcher(const Roster& roster, const KernelHooks& hooks, const Residents& residents,
                        const ChildTables& child_tables, const Rows& rows, Courier& courier,
-                       OrphanedGroups& orphaned_groups, Parents& parents, Exits& exits, Stops& stops,
-                       RowGate& row_gate, Children& children, Groups& groups, Moves& moves, Kills& kills,
-                       Calls& calls, JobNotices& job_notices)
+                       OrphanedGroups& orphaned_groups, Parents& parents, const Orphans& orphans,
+                       Exits& exits, Stops& stops, RowGate& row_gate, Children& children, Groups& groups,
+                       Moves& moves, Kills& kills, Calls& calls, JobNotices& job_notices)
     : roster_(roster),
       hooks_(hooks),
       residents_(residents),
@@ -43,6 +43,7 @@ Dispatcher::Dispatcher(const Roster& roster, const KernelHooks& hooks, const Res
       courier_(courier),
       orphaned_groups_(orphaned_groups),
       parents_(parents),
+      orphans_(orphans),
       exits_(exits),
       stops_(stops),
       row_gate_(row_gate),
@@ -70,6 +71,11 @@ void Dispatcher::dispatch(Pid target, const request::Any& request, ReturnAddress
     return;
   }
   const auto* entry = child_tables_.find(target);
+  // A child that may be alive is told itself, since its group may be orphaned.
+  if (const auto* news = std::get_if<request::Reparent>(&request);
+      news != nullptr && news->parent.pid == init_pid && (entry == nullptr || entry->child.is_zombie()) &&
+      orphans_.is_taken_over(news->sender, target))
+    return courier_.answer(back, {});
   if (entry == nullptr || !entry->child.is_zombie()) return courier_.bounce(back, courier_.hint_for(target));
   const Resident& parent = *entry->parent;
   const Child& zombie = entry->child;

@@ -26,9 +26,9 @@ class Dispatcher {
  public:
   Dispatcher(const Roster& roster, const KernelHooks& hooks, const Residents& residents,
              const ChildTables& child_tables, const Rows& rows, Courier& courier,
-             OrphanedGroups& orphaned_groups, Parents& parents, Exits& exits, Stops& stops, RowGate& row_gate,
-             Children& children, Groups& groups, Moves& moves, Kills& kills, Calls& calls,
-             JobNotices& job_notices);
+             OrphanedGroups& orphaned_groups, Parents& parents, const Orphans& orphans, Exits& exits,
+             Stops& stops, RowGate& row_gate, Children& children, Groups& groups, Moves& moves, Kills& kills,
+             Calls& calls, JobNotices& job_notices);
 
   // If neither the process nor its zombie is here, the request is sent back with a hint.
   void dispatch(Pid target, const request::Any& request, ReturnAddress back);
@@ -49,6 +49,7 @@ class Dispatcher {
   Courier& courier_;
   OrphanedGroups& orphaned_groups_;
   Parents& parents_;
+  const Orphans& orphans_;
   Exits& exits_;
   Stops& stops_;
   RowGate& row_gate_;

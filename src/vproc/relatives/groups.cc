@@ -234,6 +234,8 @@ void Groups::enter(Resident& process, Change& change) {
   if (change.session != nullptr) transfer(process, Resident::in_session, *change.session);
   orphaned_groups_.on_joined(process, told.add());
   children_.tell_children(process, told.add());
+  // The process itself runs no further until they are renewed, but its parent would.
+  if (change.parents_call != 0) parents_.renew_deposits(process, told.add());
   // The parent may fork into the group with the marks that it is sent. So no signal that those lack may end
   // before its node is in the node set.
   const InFlight::Token token = in_flight_.begin_join(pv.pgid);

@@ -73,7 +73,7 @@ void Orphans::tell(Pid parent, const ChildTable::Entry& entry, JobId job) {
     };
   }
   const auto told = [=, this](const request::Answer& answer, NodeId) {
-    if (answer.error && is_at(parent, child.pid, Step::telling)) {
+    if (answer.error && is_at(parent, child.pid, Step::telling) && !is_taken_over(parent, child.pid)) {
       on_not_found(parent, child, job, accounted_for);
     } else {
       accounted_for();
@@ -116,6 +116,16 @@ void Orphans::hand_over(Pid parent, request::Adopt adoption, std::size_t subreap
         node);
   };
   courier_.send(heir, adoption, adopted);
+}
+
+bool Orphans::is_taken_over(Pid former, Pid child) const {
+  if (child_tables_.find(child) != nullptr) return true;
+  return std::ranges::any_of(families_, [&](const auto& entry) {
+    const auto& [parent, family] = entry;
+    if (parent == former || !family.unsettled.contains(child)) return false;
+    // Of two that are both looking for it, the subreaper has had it last.
+    return is_handing_over(parent, child) || std::ranges::count(family.subreapers, former) == 0;
+  });
 }
 
 bool Orphans::is_at(Pid parent, Pid child, Step step) const {

@@ -26,6 +26,9 @@ class Orphans {
   // is to have it from this call. This call may be the end of the parent.
   void on_exit(Pid parent, const request::Report& exit, std::function<void()> passed_on);
   bool is_handing_over(Pid parent, Pid child) const { return is_at(parent, child, Step::handing_over); }
+  // Whether another parent here sees to a child that `former` has left, and is looking for. A lost child may
+  // have been adopted, and only its last parent knows of all the subreapers that may have it next.
+  bool is_taken_over(Pid former, Pid child) const;
   bool has_untold_children(Pid parent) const { return families_.contains(parent); }
   std::size_t size() const { return families_.size(); }
 

@@ -237,11 +237,23 @@ void Parents::entrust(request::Entrust news, std::size_t spared, std::function<v
 }
 
 void Parents::renew_deposits(Resident& child) {
-  if (!child.has_subreapers() || child.ppid() == init_pid || child.awaited_kin != 0) return;
+  if (child.has_subreapers() && child.awaited_kin == 0) renew_deposits(child, [] {});
+}
+
+// One renewal at a time, or a subreaper could get the earlier one last.
+void Parents::renew_deposits(Resident& child, std::function<void()> done) {
+  if (!child.has_subreapers() || child.ppid() == init_pid || child.state.has_died()) return done();
   const Pvproc& pv = child.pv;
-  if (std::exchange(child.extras->deposited_in, pv.pgid) == pv.pgid) return;
-  if (succession_of(child).size() == 1 && !child.awaits_adoption) return;
+  if (const auto earlier = renewals_.find(pv.pid); earlier != renewals_.end()) {
+    return earlier->second.push_back([this, pid = pv.pid, done = std::move(done)] {
+      if (Resident* same = residents_.find(pid)) return renew_deposits(*same, done);
+      done();
+    });
+  }
+  if (std::exchange(child.extras->deposited_in, pv.pgid) == pv.pgid) return done();
+  if (succession_of(child).size() == 1 && !child.awaits_adoption) return done();
   ++child.awaited_kin;
+  renewals_[pv.pid].push_back(std::move(done));
   const request::Report living{.child = pv.pid,
                                .pgid = pv.pgid,
                                .sid = pv.sid,
@@ -251,6 +263,8 @@ void Parents::renew_deposits(Resident& child) {
   deposit(child, living, roster_.view().number, [this, &child] {
     --child.awaited_kin;
     residents_.wake(child.pv.pid);
+    const auto waiters = renewals_.extract(child.pv.pid);
+    for (const auto& waiter : waiters.mapped()) waiter();
   });
 }
 

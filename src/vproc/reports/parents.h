@@ -51,6 +51,7 @@ class Parents {
                std::function<void()> done);
   // Brings a living child's deposits up to date. It is woken when that is done.
   void renew_deposits(Resident& child);
+  void renew_deposits(Resident& child, std::function<void()> done);  // `done` may run at once.
 
   // A parent has moved here. Its children's nodes are told, so that exits need no look-up.
   void announce(const Resident& parent);
@@ -92,6 +93,7 @@ class Parents {
 
   absl::btree_map<Pid, std::vector<std::function<void()>>> waiting_;  // For the adoption of each child.
   std::vector<Pid> unchecked_;
+  absl::btree_map<Pid, std::vector<std::function<void()>>> renewals_;  // Under way, and who awaits each.
   Timer timer_;
 };
 

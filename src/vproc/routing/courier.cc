@@ -35,14 +35,14 @@ bool worth_seeking(const request::Any& request, bool has_lead, bool is_astray) {
   return !has_lead || std::holds_alternative<request::Signal>(request);
 }
 
-Tracker::Asker asker_of(const request::Any& request) {
+Tracker::Asker asker_of(const request::Any& request, NodeId here) {
   if (const auto* news = std::get_if<request::Reparent>(&request);
       news != nullptr && news->parent.pid == init_pid)
-    return Tracker::Asker::ending_parent;
+    return {.ending_parent = here};
   const auto* look = std::get_if<request::Inspect>(&request);
   const bool is_users =
       look != nullptr ? !look->is_for_deposit : std::holds_alternative<request::Signal>(request);
-  return is_users ? Tracker::Asker::user : Tracker::Asker::core;
+  return {.is_user = is_users};
 }
 
 Duration doubled(Duration first, int times) { return first * (1 << std::min(times, 5)); }
@@ -164,7 +164,8 @@ void Courier::dispatch(std::uint64_t token, Errand& errand, NodeId node) {
 void Courier::locate(std::uint64_t token, Errand& errand) {
   const NodeId tracker = tracker_.tracker_of(errand.target.origin());
   errand.locating = true;
-  post_.send(tracker, Locate{token, errand.target, roster_.view().number, asker_of(errand.request)},
+  post_.send(tracker,
+             Locate{token, errand.target, roster_.view().number, asker_of(errand.request, roster_.here())},
              Urgency::prompt, Bearing::none());
   const bool hopeless = roster_.is_suspect(tracker) && errand.silences == 0;
   retry_in(errand, hopeless ? 0ms : doubled(patience, errand.silences));

@@ -69,7 +69,7 @@ void Resolver::ask(std::uint64_t token, Question& question) {
 }
 
 void Resolver::on(Incarnation from, const WhoHas& query) {
-  tracker_.locate(query.scope, query.view, Tracker::Asker::user, [=, this](const Tracker::Location& found) {
+  tracker_.locate(query.scope, query.view, {.is_user = true}, [=, this](const Tracker::Location& found) {
     const Owner answer{query.token, found.id, found.nodes.empty() ? no_node : found.nodes.front()};
     post_.send(from, answer, Urgency::prompt, Bearing::none());
   });

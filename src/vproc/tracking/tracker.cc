@@ -179,9 +179,10 @@ std::optional<Tracker::Location> Tracker::find(Scope scope, Asker asker) const {
   Location found{scope.id};
   for (const Role role : {Role::host, Role::parent}) {
     const std::optional<Pid> pid = resolve(found.id, role);
-    if (!pid || (role == Role::parent && asker == Asker::ending_parent)) continue;
+    if (!pid) continue;
     found.id = *pid;
-    std::ranges::copy(holders(*pid, role), std::back_inserter(found.nodes));
+    const NodeId left_out = role == Role::parent ? asker.ending_parent : no_node;
+    std::ranges::remove_copy(holders(*pid, role), std::back_inserter(found.nodes), left_out);
   }
   return found.nodes.empty() ? std::nullopt : std::optional(std::move(found));
 }
@@ -194,7 +195,7 @@ void Tracker::locate(Scope scope, ViewNumber view, Asker asker, const std::funct
   for (const Role role : {Role::host, Role::deposit, Role::parent})
     verdict = std::max(verdict, haunted_in({scope.id, role}));
   if (!is_sure(scope.id.origin(), verdict)) return defer(ask_again);
-  if (asker == Asker::user && find_deposit(scope.id)) return when_adopted(view, scope.id, ask_again);
+  if (asker.is_user && find_deposit(scope.id)) return when_adopted(view, scope.id, ask_again);
   answer(Location{{scope.id.number, never_born}});
 }
 

@@ -54,9 +54,12 @@ class Tracker {
   };
   // Calls `answer` at once if it is found. If not, once that is certain, in `view`; its birth is then
   // `never_born`. A user's question also waits for the subreapers that may adopt what a node failure has left
-  // with nobody. The questions by which they find out must not. A parent that is ending asks only for hosts,
-  // since its own claim would keep a lost child in being.
-  enum class Asker : std::uint8_t { core, user, ending_parent };
+  // with nobody. The questions by which they find out must not. A parent that is ending is not told of its
+  // own node's claim as a parent, which would keep a lost child in being.
+  struct Asker {
+    bool is_user = false;
+    NodeId ending_parent = no_node;
+  };
   void locate(Scope scope, ViewNumber view, Asker asker, const std::function<void(Location)>& answer);
   // Runs `answer`, in `view` or never, once the table is built and hides nothing that a node passed on before
   // dying in view `up_to` or earlier. An asker asks again in each new view.
