@@ -19,10 +19,24 @@ struct JobSizes::Full {
   bool full;
   ViewNumber view;
 };
+struct JobSizes::Ask {
+  static constexpr std::string_view name = "RecountJob";
+  JobId job;
+  std::uint64_t recount;
+};
+struct JobSizes::Answer {
+  static constexpr std::string_view name = "JobRecounted";
+  JobId job;
+  std::uint64_t recount;
+};
 
 JobSizes::JobSizes(const Roster& roster, Post& post, const Tracker& tracker, const Presences& presences)
     : roster_(roster), post_(post), tracker_(tracker), presences_(presences) {
   post.on<Share>([this](Incarnation from, const Share& share) { on(from.node, share); });
+  post.on<Ask>([this](Incarnation from, const Ask& ask) {
+    post_.send(from, Answer{ask.job, ask.recount}, Urgency::prompt, Bearing::none());
+  });
+  post.on<Answer>([this](Incarnation from, const Answer& answer) { on(from.node, answer); });
   post.on<Full>([this](Incarnation, const Full& news) {
     Presence* job = presences_.find(Scope::of(news.job));
     if (job != nullptr && news.view == roster_.view().number) job->full = news.full;
@@ -43,12 +57,36 @@ void JobSizes::on(NodeId from, const Share& share) {
   Tally& tally = tallies_[share.job];
   tally.total += share.members;
   tally.total -= std::exchange(tally.shares[from], share.members);
-  const bool full = tally.total > share.limit;
-  if (tally.full == full) return;
-  tally.full = full;
-  for (const NodeId node : tracker_.holders(leader_of(share.job), Role::job)) {
-    post_.send(node, Full{share.job, full, share.view});
+  tally.limit = share.limit;
+  if (const auto asked = tally.recount.unanswered.find(from); asked != tally.recount.unanswered.end())
+    asked->second = std::min(asked->second, share.members);
+  review(share.job, tally);
+}
+
+void JobSizes::on(NodeId from, const Answer& answer) {
+  const auto tally = tallies_.find(answer.job);
+  if (tally == tallies_.end() || tally->second.recount.number != answer.recount) return;
+  Recount& recount = tally->second.recount;
+  if (const auto asked = recount.unanswered.extract(from)) recount.certain += asked.mapped();
+  review(answer.job, tally->second);
+}
+
+void JobSizes::review(JobId job, Tally& tally) {
+  const bool is_over = tally.total > tally.limit;
+  const bool full = is_over && (tally.full || tally.recount.certain > tally.limit);
+  // A silent node never answers, and the job must not run away on the others meanwhile.
+  const bool is_outgrown = tally.total > tally.recount.total + tally.limit / 8;
+  if (full || !is_over) {
+    tally.recount = {};
+  } else if (tally.recount.unanswered.empty() || is_outgrown) {
+    tally.recount = {++recounts_, tally.total, tally.shares};
+    absl::erase_if(tally.recount.unanswered, [](const auto& share) { return share.second == 0; });
+    for (const auto& [node, share] : tally.recount.unanswered)
+      post_.send(node, Ask{job, recounts_}, Urgency::prompt, Bearing::none());
   }
+  if (std::exchange(tally.full, full) == full) return;
+  for (const NodeId node : tracker_.holders(leader_of(job), Role::job))
+    post_.send(node, Full{job, full, roster_.view().number});
 }
 
 void JobSizes::on_joined(JobId job, NodeId node) {
