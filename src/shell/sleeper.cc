@@ -27,8 +27,13 @@ double seconds_in(std::string_view operand) {
 Sleeper::Sleeper(Services& services, SleepState state)
     : services_(services), state_(std::move(state)), timer_(services.timers, [this] { self_->wake(); }) {}
 
-void Sleeper::run() {
+// Its time runs also while it is stopped, and so is not run.
+void Sleeper::bind(Vproc& self) {
+  self_ = &self;
   if (state_.remaining > 0ns) timer_.set(std::min(std::exchange(state_.remaining, 0ns), forever));
+}
+
+void Sleeper::run() {
   // Like a shell, it waits alive for the output that it answers for, so that a drain can take both along.
   if (!timer_.is_set() && !services_.streams.holds_up_exit(*self_)) self_->exit(Status::exited(0));
 }

@@ -13,7 +13,7 @@ class Sleeper final : public Pproc {
 
   HostKind kind() const override { return HostKind::shell; }
   std::string command() const override { return std::string(state_.command.view()); }
-  void bind(Vproc& self) override { self_ = &self; }
+  void bind(Vproc& self) override;
   void run() override;
   bool finish() override;
   void save(Writer& image, NodeId to) override;
