@@ -14,8 +14,9 @@ constexpr Duration slice = 500ms;
 // A roll this slow means that a node was silent for some of the slice, which is then given back. Parents
 // so get at least a slice after hearing of their lost children.
 constexpr Duration slow_roll = 300ms;
-// On an overloaded cluster every roll may be slow, and the job must still end.
-constexpr int max_refunds = 8;
+// On an overloaded cluster every roll may be slow, and the job must still end. So this much of the slice is
+// kept, for the turns in which every node has answered.
+constexpr Duration least_spent = 20ms;
 constexpr Duration ledger_patience = 10s;
 
 }  // namespace
@@ -28,7 +29,6 @@ struct Interrupts::Grace {
   Duration left;
   Timer timer;
   Instant roll_began{};
-  int refunds = 0;
   bool is_to_be_recorded = false, is_recorded = false;
 };
 
@@ -98,8 +98,9 @@ void Interrupts::on_roll(Grace& grace, Result<> answer) {
   // No sooner, so that the end of a job that stops at once does not queue behind this in the store.
   if (!std::exchange(grace.is_to_be_recorded, true)) record_kill_after(target, grace.left);
 
-  if (timers_.now() - grace.roll_began >= slow_roll && grace.refunds++ < max_refunds) {
+  if (timers_.now() - grace.roll_began >= slow_roll) {
     RARE("a silent node stops the grace");
+    grace.left -= least_spent;
   } else {
     grace.left -= slice;
   }
