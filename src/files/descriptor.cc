@@ -141,7 +141,16 @@ OrErrno<std::string> Descriptor::read_line_by_bytes(std::size_t limit) {
 }
 
 OrErrno<std::size_t> Descriptor::write(std::string_view data) {
-  const ssize_t count = transfer(Direction::out, const_cast<char*>(data.data()), data.size());
+  pipe_room_.narrow(fd_);
+  const OrErrno<std::size_t> count = write_admitted(data);
+  if (count || count.error() != EAGAIN || !pipe_room_.widen_for(fd_, data.size())) return count;
+  return write_admitted(data);
+}
+
+OrErrno<std::size_t> Descriptor::write_admitted(std::string_view data) {
+  const std::size_t size = pipe_room_.admit(fd_, data.size());
+  if (size == 0 && !data.empty()) return tl::unexpected(EAGAIN);
+  const ssize_t count = transfer(Direction::out, const_cast<char*>(data.data()), size);
   if (count < 0) return last_error();
   return count;
 }
@@ -156,9 +165,14 @@ const LogName& Descriptor::log_name(std::string_view path, std::uint64_t inode) 
   return *log_name_;
 }
 
-OrErrno<bool> Descriptor::probe(Direction direction) const {
+OrErrno<bool> Descriptor::probe(Direction direction) {
+  if (direction == Direction::out) pipe_room_.narrow(fd_);
+  if (direction == Direction::out && pipe_room_.admit(fd_, PIPE_BUF) == 0) return tl::unexpected(EAGAIN);
   pollfd wanted{fd_, static_cast<short>(direction == Direction::in ? POLLIN : POLLOUT), 0};
-  if (poll(&wanted, 1, 0) <= 0) return tl::unexpected(EAGAIN);
+  if (poll(&wanted, 1, 0) <= 0) {
+    if (direction == Direction::out && pipe_room_.widen_for(fd_, PIPE_BUF)) return false;
+    return tl::unexpected(EAGAIN);
+  }
   return (wanted.revents & POLLERR) != 0 || (wanted.revents & wanted.events) == 0;
 }
 
@@ -181,6 +195,14 @@ std::shared_ptr<void> watch(boost::asio::io_context& loop, int fd, Direction dir
   // Out of descriptors, or a device that cannot be polled.
   return await(std::make_shared<boost::asio::steady_timer>(loop, std::chrono::milliseconds(10)),
                std::move(ready));
+}
+
+std::shared_ptr<void> watch(boost::asio::io_context& loop, Descriptor& file, Direction direction,
+                            std::function<void()> ready) {
+  if (direction == Direction::out && file.pipe_room().is_widened())
+    return await(std::make_shared<boost::asio::steady_timer>(loop, file.pipe_room().next_look()),
+                 std::move(ready));
+  return watch(loop, file.fd(), direction, std::move(ready));
 }
 
 }  // namespace vproc::files

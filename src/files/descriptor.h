@@ -9,6 +9,7 @@
 #include <optional>
 #include <string_view>
 
+#include "files/pipe_room.h"
 #include "os/fd.h"
 #include "streams/asides.h"
 #include "streams/file_system.h"
@@ -41,10 +42,11 @@ class Descriptor {
   // EAGAIN where they would wait for another process. They do wait for a disk.
   OrErrno<std::string> read(std::size_t limit, Until until = Until::any);
   OrErrno<std::size_t> write(std::string_view data);
+  PipeRoom& pipe_room() { return pipe_room_; }
   Asides& asides() { return asides_; }
   const WorkingFolder::Identity& identity();
   const LogName& log_name(std::string_view path, std::uint64_t inode);
-  OrErrno<bool> probe(Direction direction) const;  // As File::check.
+  OrErrno<bool> probe(Direction direction);  // As File::check.
 
   // Whether it is a regular file that other machines may read, and so see only what has been flushed.
   bool may_be_remote();
@@ -54,6 +56,7 @@ class Descriptor {
   bool is_storage() const;
   int nonblocking_fd();
   ssize_t transfer(Direction direction, char* bytes, std::size_t size);
+  OrErrno<std::size_t> write_admitted(std::string_view data);
   OrErrno<std::string> read_line_by_bytes(std::size_t limit);
 
   int fd_;
@@ -61,13 +64,16 @@ class Descriptor {
   os::Fd twin_;  // Of a pipe that takes no RWF_NOWAIT: a description of our own, which does not block.
   bool nonblocking_is_ours_ = false;
   Asides asides_;
+  PipeRoom pipe_room_;
   std::optional<WorkingFolder::Identity> identity_;
   std::optional<LogName> log_name_;
   std::optional<bool> may_be_remote_;
   bool has_nowait_ = true;  // Whether the kernel takes RWF_NOWAIT for it, as far as we know.
 };
 
-// Calls `ready` once from the loop, when `fd` can be used, unless the result has been destroyed by then.
+// Calls `ready` once from the loop, when `file` can be used, unless the result has been destroyed by then.
+[[nodiscard]] std::shared_ptr<void> watch(boost::asio::io_context& loop, Descriptor& file,
+                                          Direction direction, std::function<void()> ready);
 [[nodiscard]] std::shared_ptr<void> watch(boost::asio::io_context& loop, int fd, Direction direction,
                                           std::function<void()> ready);
 

@@ -213,7 +213,8 @@ void FileServer::watch(WatchRequest request) {
   const auto file = files_.find(request.fd);
   if (file == files_.end()) return answer(request.id, tl::unexpected(EBADF));
   file->second.watches.at(static_cast<int>(request.direction)) =
-      files::watch(agent_.loop(), request.fd, request.direction, [this, id = request.id] { answer(id, ""); });
+      files::watch(agent_.loop(), *file->second.descriptor, request.direction,
+                   [this, id = request.id] { answer(id, ""); });
 }
 
 template <class Request>

@@ -147,6 +147,7 @@ OrErrno<std::size_t> write_pieces(Descriptor& file, std::string_view data,
                                   const std::vector<std::uint32_t>& sizes) {
   std::size_t written = 0;
   for (const std::uint32_t size : sizes) {
+    file.pipe_room().note_piece(size);
     const auto count = file.write(data.substr(written, size));
     if (!count && written == 0) return count;
     written += count.value_or(0);
@@ -420,6 +421,11 @@ OrErrno<std::string> Apply::perform(Descriptor& file) const {
     case FileCall::Kind::claim: return claim(fd, call.size);
     case FileCall::Kind::blocking:
       return encode(file.exchange_mode(decode<std::optional<bool>>(call.data).value_or(std::nullopt)));
+    case FileCall::Kind::pipe_capacity: {
+      const int capacity = call.size != 0 ? fcntl(fd, F_SETPIPE_SZ, call.size) : fcntl(fd, F_GETPIPE_SZ);
+      if (capacity < 0) return last_error();
+      return encode(static_cast<std::uint32_t>(file.pipe_room().is_widened() ? capacity / 2 : capacity));
+    }
     case FileCall::Kind::open_anew: break;
     case FileCall::Kind::may_close_unseen:
     case FileCall::Kind::take_appends: return "";

@@ -7,8 +7,8 @@ void DirectFile::ask(FileOperation operation, FileCallback<std::string> done) {
 }
 
 void DirectFile::watch(Direction direction, std::function<void()> ready) {
-  watches_[static_cast<int>(direction)] = files::watch(loop_, descriptor_->fd(), direction,
-                                                       [this, ready = std::move(ready)] { deliver_(ready); });
+  watches_[static_cast<int>(direction)] =
+      files::watch(loop_, *descriptor_, direction, [this, ready = std::move(ready)] { deliver_(ready); });
 }
 
 AgentFile::AgentFile(std::weak_ptr<AgentCalls> calls, AgentCalls::Link link, AdoptedFile file,

@@ -143,7 +143,7 @@ struct StandardDevices::State {
   template <class T>
   OrErrno<T> watch_if_blocked(Device& device, Direction direction, OrErrno<T> result) {
     if (!result && result.error() == EAGAIN) {
-      device.watches[static_cast<int>(direction)] = watch(loop, device.descriptor.fd(), direction, on_ready);
+      device.watches[static_cast<int>(direction)] = watch(loop, device.descriptor, direction, on_ready);
     }
     return result;
   }

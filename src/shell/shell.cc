@@ -239,6 +239,8 @@ Pproc::Freeze Shell::prepare() {
 Pproc::Freeze Shell::freeze(NodeId /*to*/) {
   if (auto objection = objection_to_leaving(services_, *self_))
     return {Freeze::State::refused, std::move(*objection)};
+  if (auto obstacle = Streams::obstacle_in(state_.descriptors))
+    return {Freeze::State::refused, std::move(*obstacle)};
   if (!has_output_in_flight()) end_stopping();
   if (has_small_surroundings(state_)) {
     note_surroundings(state_, *self_, services_);

@@ -279,7 +279,13 @@ void Waiter::run() {
   const bool was_put_back = wish_.record.take().has_value();  // The room answers for that attempt now.
   if (answer.state == room::Room::Answer::State::failed && !wish_.passed_over.empty())
     return fail(wish_.passed_over.back().why + ", and no other can meet the need", 1);
-  if (answer.state == room::Room::Answer::State::failed) return fail(answer.reason, 1);
+  if (answer.state == room::Room::Answer::State::failed) {
+    // Its caller may be a wrapper that passes on neither its status nor its complaint.
+    const auto obstacle = Streams::obstacle_in(state_.descriptors);
+    if (obstacle && place_.range() == room::Place::Range::node)
+      self_->add_notice({fmt::format("a need was not run: {}, and {}", *obstacle, answer.reason)});
+    return fail(answer.reason, 1);
+  }
   if (is_outermost) open_way_back();
   for (const auto& [name, value] : room::variables_for(answer.devices)) {
     const Name variable(name);

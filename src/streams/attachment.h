@@ -47,6 +47,10 @@ struct StreamHooks {
   // Has that agent hold up its programs' writes to such a pipe, while it is among
   // Streams::read_ends_in_doubt.
   std::function<void(JobId, int descriptor)> doubt_pipe = [](JobId, int) {};
+  // Has that agent keep its programs from finding such a pipe empty, or ends that. The descriptor is of the
+  // write end. It lasts from Streams::owe_inflows until the kernel has taken all that was waiting for room
+  // then.
+  std::function<void(JobId, int descriptor, bool is_owed)> owe_pipe = [](JobId, int, bool) {};
   // Real programs must write no more behind to that end of a pipe, whose last reader may have gone.
   std::function<void(const Description&)> credit_recalled = [](const Description&) {};
   // Calls `then`, perhaps at once, only if no real program that has moved away still has streams here.

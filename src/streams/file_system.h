@@ -80,6 +80,17 @@ struct LateLoan {
   bool is_far_log = false;  // The program's appends must be trapped, and sent to the log's keeper.
 };
 
+// What a real program's agent has found out about a description that it hands over as a stream.
+struct Provenance {
+  std::string device;    // Its path, if any machine's device of that name is as good.
+  std::string obstacle;  // Why a program on another node could not use it as it is. Its holders then stay.
+};
+
+inline bool is_stateless_device(std::string_view name) {
+  return name == "/dev/null" || name == "/dev/zero" || name == "/dev/full" || name == "/dev/random" ||
+         name == "/dev/urandom";
+}
+
 inline bool is_kernels_file(std::string_view path) {
   return path.starts_with("/proc/") || path.starts_with("/sys/") || path.starts_with("/dev/");
 }
@@ -118,6 +129,7 @@ struct FileCall {
     take_appends,
     may_close_unseen,  // Gives `close_is_watched`, if a watcher would take that for the end of its writing.
     blocking,  // `data` is an encoded Blocking::makes_nonblocking. Gives whether it then is non-blocking.
+    pipe_capacity,  // Sets it to `size`, unless that is 0. Gives what it then is, encoded.
   };
   // With these answers, `take_back` has left the file as it was.
   static constexpr std::string_view has_more_in_it = "more";  // Its offset is beyond `size`.

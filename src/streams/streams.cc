@@ -237,10 +237,12 @@ Stream Streams::terminal() {
 
 Stream Streams::null(int flags) { return parts_->descriptions.null(flags); }
 
-Stream Streams::adopt(const Job& job, std::shared_ptr<File> file, int flags) {
+Stream Streams::adopt(const Job& job, std::shared_ptr<File> file, int flags, Provenance provenance) {
   const char* name = file->type() == S_IFIFO ? "a FIFO" : "a descriptor";
+  if (is_stateless_device(provenance.device)) name = provenance.device.c_str();
   Stream stream = parts_->descriptions.adopt(
       {.file = std::move(file), .job = job, .path = name, .record = {.is_lent = true}}, flags);
+  static_cast<Holding&>(*stream).reference.obstacle = std::move(provenance.obstacle);
   if ((flags & O_APPEND) != 0 && stream->is_writable()) parts_->descriptions.gather_log(stream, [] {});
   return stream;
 }
@@ -285,6 +287,8 @@ Stream Streams::adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side,
 std::vector<int> Streams::kernel_descriptors(JobId job) const {
   return parts_->descriptions.kernel_descriptors(job);
 }
+
+void Streams::owe_inflows(JobId job) { parts_->homes.owe_inflows(job); }
 
 std::vector<int> Streams::read_ends_in_doubt(JobId job) const {
   return parts_->descriptions.read_ends_in_doubt(job);
@@ -471,6 +475,21 @@ NodeId Streams::home_of_file(const Stream& stream) {
   if (stream == nullptr || stream->kind() != Description::Kind::file) return no_node;
   const Reference& reference = static_cast<const Holding&>(*stream).reference;
   return reference.failure == 0 ? reference.address.home.node : no_node;
+}
+
+NodeId Streams::home_of_pipe(const Stream& stream) {
+  if (stream == nullptr || stream->kind() != Description::Kind::pipe) return no_node;
+  const Reference& reference = static_cast<const Holding&>(*stream).reference;
+  return reference.failure == 0 ? reference.address.home.node : no_node;
+}
+
+std::optional<std::string> Streams::obstacle_in(const Descriptors& descriptors) {
+  for (const Descriptors::Entry& entry : descriptors.entries()) {
+    if (entry.stream == nullptr || entry.stream->kind() != Description::Kind::file) continue;
+    const std::string& obstacle = static_cast<const Holding&>(*entry.stream).reference.obstacle;
+    if (!obstacle.empty()) return obstacle;
+  }
+  return std::nullopt;
 }
 
 bool Streams::is_on_this_machine(const Stream& stream) const {

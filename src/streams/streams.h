@@ -11,6 +11,7 @@
 #include "streams/attachment.h"
 #include "streams/byte_queue.h"
 #include "streams/client_streams.h"
+#include "streams/descriptors.h"
 #include "streams/intake.h"
 #include "streams/io.h"
 #include "vproc/kernel.h"
@@ -49,7 +50,10 @@ class Streams {
   Stream terminal();       // The controlling terminal of its holder's job.
   Stream null(int flags);  // /dev/null. Here and below, `flags` is O_RDONLY, O_WRONLY or O_RDWR.
   // A file that is already open on this node, which becomes its home. With O_APPEND it goes to its keeper.
-  Stream adopt(const Job& job, std::shared_ptr<File> file, int flags);
+  Stream adopt(const Job& job, std::shared_ptr<File> file, int flags, Provenance provenance = {});
+  // Why a process with these descriptors must stay on this node, if it must: see Provenance.
+  static std::optional<std::string> obstacle_in(const Descriptors& descriptors);
+  static NodeId home_of_pipe(const Stream& stream);  // no_node unless it is a pipe that has not been lost.
   // For a shared file that a real program here has opened for appending. If its keeper is this node, it stays
   // so while the job has real programs here.
   void seek_keeper(const Job& job, const LogName& log, std::function<void(bool is_here)> done);
@@ -69,6 +73,8 @@ class Streams {
   // Of its pipes that real programs may write to, and that only a settled view can show to have a reader
   // elsewhere.
   std::vector<int> read_ends_in_doubt(JobId job) const;
+  // A real program of the job's is about to learn something that may have followed writes to its pipes.
+  void owe_inflows(JobId job);
   // Tries to give a pipe whose home is this node such a descriptor.
   void put_in_kernel(JobId job, const Stream& stream, const MakePipe& make);
   // The job's open file, with its home here, that has this kernel descriptor; or null. One description

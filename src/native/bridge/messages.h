@@ -42,6 +42,7 @@ struct Grant {
   Description::Kind kind = Description::Kind::null;
   bool readable = false, writable = false, terminal = false;
   std::uint32_t type = 0;  // The S_IFMT bits.
+  std::string device;      // As in Provenance.
 };
 
 struct GiveBack {
@@ -88,6 +89,7 @@ struct AdoptFile {
   using Answer = std::optional<Grant>;
   files::AdoptedFile file;
   int flags = 0;
+  Provenance provenance;
 };
 
 struct WatchOffsets {  // As StreamHooks::watch_offsets.
@@ -322,6 +324,11 @@ struct PipeUsers {
 
 struct DoubtPipe {  // See StreamHooks::doubt_pipe.
   int descriptor = -1;
+};
+
+struct OwePipe {  // See StreamHooks::owe_pipe.
+  int descriptor = -1;
+  bool is_owed = false;
 };
 
 // ---- From the daemon, about a process

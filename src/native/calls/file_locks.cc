@@ -385,10 +385,23 @@ Task lock_folder(Syscall& call, Locked folder) {
   if (call.thread.claimed_lock) call.self.note(*std::exchange(call.thread.claimed_lock, std::nullopt));
 }
 
+// Only the kernel of a pipe's home can keep its lockers apart, so the call is made again there. A process
+// that cannot go there locks its proxy, which its relatives on this node share.
+Task go_to_locked_pipe(Syscall& call) {
+  const auto proxy = proxy_for(call, S_IFIFO);
+  if (proxy == nullptr || proxy->stream()->kind() != Description::Kind::pipe) co_return;
+  const std::optional<std::string> refusal = call.self.visit_home(proxy->stream(), false).refusal;
+  if (!refusal) co_return co_await await_departure(call);
+  call.process.complain("has locked a pipe, which keeps out only its relatives on its own node, since " +
+                        *refusal);
+}
+
 }  // namespace
 
 Task flock(Syscall& call) {
   const int how = call.int_arg(1) & ~LOCK_NB;
+  if (how == LOCK_EX || how == LOCK_SH) co_await go_to_locked_pipe(call);
+  if (call.is_answered()) co_return;
   Locked file;
   if (how == LOCK_EX || how == LOCK_SH) co_await identify(call, file);
   if (call.is_answered()) co_return;
@@ -422,6 +435,8 @@ Task lock_at_once(Syscall& call) {
 Task lock_record(Syscall& call) {
   const auto lock = call.tracee.load<struct flock>(call.arg(2));
   const bool is_test = call.int_arg(1) == F_GETLK || call.int_arg(1) == F_OFD_GETLK;
+  if (lock && lock->l_type != F_UNLCK) co_await go_to_locked_pipe(call);
+  if (call.is_answered()) co_return;
   if (lock && !is_test && lock->l_type != F_UNLCK)
     co_await require_shared_locks(call, name_of(call, call.int_arg(0)));
   if (call.is_answered()) co_return;

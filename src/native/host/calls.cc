@@ -138,6 +138,7 @@ bridge::Wait::Answer StandIn::act(const bridge::Wait& wait) {
   if (!found) return {found.error()};
   awaits_child_ |= !*found;
   if (!*found) return {};
+  services_->streams.owe_inflows(self_->job().id);
   const auto next = self_->wait({.peek = true});
   return {std::nullopt, *found, !next && next.error() == Error::no_children};
 }
@@ -163,7 +164,8 @@ bridge::VisitHome::Answer StandIn::act(const bridge::VisitHome& visit) {
   if (visit_ != nullptr && visit_->refusal) return {std::exchange(visit_, nullptr)->refusal};
   const Stream stream = agent_->stream(visit.stream);
   if (stream != nullptr && stream->kind() == Description::Kind::client) return {"only vp has it open"};
-  const NodeId home = Streams::home_of_file(stream);
+  const bool is_pipe = stream != nullptr && stream->kind() == Description::Kind::pipe;
+  const NodeId home = is_pipe ? Streams::home_of_pipe(stream) : Streams::home_of_file(stream);
   if (home == no_node) return {"that node has failed"};
   // A node that is being drained takes no process, so the file must come here.
   if (visit.takes_descriptor && home != self_->node() && services_->node.roster().is_draining(home)) {
@@ -242,11 +244,10 @@ void StandIn::act(bridge::BecomeShell shell) {
   services_->streams.note_becoming_shell(*self_);
   self_->exec(services_->start_shell(std::move(*program)));
   for (int signal = 1; signal <= max_signal; ++signal) {
-    if ((shell.ignored & bit_of(signal)) == 0) {
-      self_->set_disposition(signal, Disposition::default_action);
-    } else if (!is_ignoring(self_->disposition(signal))) {
-      self_->set_disposition(signal, Disposition::ignored);
-    }
+    // The exec has reset those that were caught. To set a default again would discard a queued SIGWINCH.
+    const bool is_ignored = (shell.ignored & bit_of(signal)) != 0;
+    if (is_ignored != is_ignoring(self_->disposition(signal)))
+      self_->set_disposition(signal, is_ignored ? Disposition::ignored : Disposition::default_action);
   }
   self_->set_blocked(shell.blocked);
   if (shell.alarm) {

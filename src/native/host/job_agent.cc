@@ -93,12 +93,14 @@ bridge::Grant JobAgent::grant(const Stream& stream) {
   granted.stream = stream;
   ++granted.grants;
   if (granted_.size() > most_granted) reject("more streams than a node will hold for it");
+  const std::string_view path = Streams::path_of(stream);
   return {key,
           stream->kind(),
           stream->is_readable(),
           stream->is_writable(),
           stream->is_terminal(),
-          services_->streams.type_of(stream)};
+          services_->streams.type_of(stream),
+          std::string(is_stateless_device(path) ? path : "")};
 }
 
 Stream JobAgent::stream(bridge::StreamKey key) const {
@@ -178,7 +180,8 @@ bridge::FindFile::Answer JobAgent::on(const bridge::FindFile& question) {
 
 bridge::AdoptFile::Answer JobAgent::on(const bridge::AdoptFile& question) {
   auto file = services_->files.adopt(*link_, question.file);
-  return grant(services_->streams.adopt(link_->job(), std::move(file), question.flags));
+  const Provenance provenance{question.provenance.device, question.provenance.obstacle.substr(0, NAME_MAX)};
+  return grant(services_->streams.adopt(link_->job(), std::move(file), question.flags, provenance));
 }
 
 void JobAgent::on(const bridge::SeekKeeper& question) {

@@ -157,6 +157,11 @@ void route_messages(Services& services) {
     const auto agent = services.jobs.find(job);
     if (agent != services.jobs.end()) agent->second->link().send(b::DoubtPipe{descriptor});
   });
+  services.streams.hooks().owe_pipe =
+      services.lifetime.guard([&services](JobId job, int descriptor, bool is_owed) {
+        const auto agent = services.jobs.find(job);
+        if (agent != services.jobs.end()) agent->second->link().send(b::OwePipe{descriptor, is_owed});
+      });
   services.streams.hooks().watch_offsets =
       [ask = services.lifetime.guard(
            [&services](JobId job, const std::vector<int>& descriptors, bool* has_agent) {

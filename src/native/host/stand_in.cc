@@ -128,6 +128,7 @@ void StandIn::start() {
 }
 
 void StandIn::send_start(Image image) {
+  services_->streams.owe_inflows(self_->job().id);
   is_without_pipes = std::ranges::none_of(image.streams, [](const Stream& stream) {
     return stream != nullptr && stream->kind() == Description::Kind::pipe;
   });
@@ -355,6 +356,7 @@ void StandIn::end_stopping() {
 
 // The wake brings the State for which the agent then waits.
 void StandIn::on_signalled(const SignalInfo& info) {
+  services_->streams.owe_inflows(self_->job().id);
   owes_state_ = true;
   if (info.child || !may_act()) return;
   agent_->link().send(bridge::Hold{state_.process, info.signal});

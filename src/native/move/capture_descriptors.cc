@@ -62,11 +62,6 @@ long compare_descriptions(pid_t one, int one_fd, pid_t other, int other_fd) {
   return syscall(SYS_kcmp, one, other, KCMP_FILE, one_fd, other_fd);
 }
 
-bool is_stateless_device(std::string_view name) {
-  return name == "/dev/null" || name == "/dev/zero" || name == "/dev/full" || name == "/dev/random" ||
-         name == "/dev/urandom";
-}
-
 // glibc looks at these for an instant, at times that no program can foresee. They describe no process.
 bool is_reading_kernel_setting(const Held& held) {
   return (held.name.starts_with("/proc/sys/") || held.name.starts_with("/sys/devices/system/")) &&
@@ -145,7 +140,7 @@ bool has_descriptors_on_their_way(pid_t holder, int socket) {
 
 class Capture {
  public:
-  explicit Capture(const Process& process, bool has_just_executed = false)
+  Capture(const Process& process, bool has_just_executed)
       : process_(process),
         services_(process.services()),
         pid_(process.real_pid()),
@@ -177,6 +172,7 @@ class Capture {
 
   Descriptors adopt_all() {
     find_homes();
+    if (std::ranges::any_of(held_, &Held::is_locked)) find_sharers();
     Descriptors all;
     for (Held& held : held_) {
       const Stream stream = stream_for(held);
@@ -192,7 +188,15 @@ class Capture {
     if (Stream output = services_.lent_outputs.stream_behind(pid_, held.fd())) return output;
     if (held.name == "/dev/null") return granted(services_.streams.null(held.flags & O_ACCMODE), held);
     if (held.inode.type == S_IFIFO) return export_pipe(held);
-    return export_description(held);
+    return export_description(held,
+                              {is_stateless_device(held.name) ? held.name : "", obstacle_to_leaving(held)});
+  }
+
+  // For a move, and for the shell that takes a program's place.
+  std::string obstacle_to_leaving(const Held& held) const {
+    const bool can_stay_behind =
+        (held.flags & O_ASYNC) == 0 && (is_inherited_lock(held) || is_socket_for_pipe(held));
+    return can_stay_behind ? "" : obstacle_in(held);
   }
 
   void list(int fd) {
@@ -326,18 +330,18 @@ class Capture {
       if (Stream output =
               held.has_record_lock ? nullptr : services_.lent_outputs.stream_behind(pid_, held.fd()))
         return stream_end(std::move(output), held);
-      if (is_inherited_lock(held)) return stream_end(export_description(held), held);
-      if (is_socket_for_pipe(held)) return export_socket(held);
       if (held.fd() == process_.connecting_socket) return new_socket(held);
     }
     if (held.may_go_along) {
       if (auto source = taken_along(held)) return std::move(*source);
     }
-    if (const std::string obstacle = obstacle_in(held); !obstacle.empty()) {
+    if (const std::string obstacle = obstacle_to_leaving(held); !obstacle.empty()) {
       if (held.name.starts_with("/proc") || held.name.starts_with("/sys/")) throw PassingRefusal(obstacle);
       throw Refusal(obstacle);
     }
+    if (held.is_locked) return stream_end(export_description(held), held);
     switch (held.inode.type) {
+      case S_IFSOCK: return export_socket(held);
       case S_IFIFO: return is_private_pipe(held) ? private_pipe(held) : shared_pipe(held);
       case S_IFREG: return must_stay_open(held) ? export_file(held) : reopened(held);
       case S_IFDIR: return reopened(held);
@@ -459,8 +463,9 @@ class Capture {
     return stream_end(export_description(held), held);
   }
 
-  Stream export_description(const Held& held) {
-    Stream stream = held.stream != nullptr ? held.stream : adopt(RealFd::borrow(pid_, held.fd()), held);
+  Stream export_description(const Held& held, const Provenance& provenance = {}) {
+    Stream stream =
+        held.stream != nullptr ? held.stream : adopt(RealFd::borrow(pid_, held.fd()), held, provenance);
     if (held.is_locked) {
       services_.streams.note_lock(stream);
       services_.lent_locks.try_emplace(held.inode);
@@ -492,9 +497,9 @@ class Capture {
     return granted(std::move(stream), held);
   }
 
-  Stream adopt(RealFd fd, const Held& held) {
+  Stream adopt(RealFd fd, const Held& held, const Provenance& provenance = {}) {
     return granted(services_.streams.adopt(taken_over(std::move(fd), held), held.inode.type,
-                                           held.flags & (O_ACCMODE | O_APPEND)),
+                                           held.flags & (O_ACCMODE | O_APPEND), provenance),
                    held);
   }
 
@@ -607,6 +612,8 @@ std::string obstacle_among_descriptors(const Process& process) {
   return {};
 }
 
-Descriptors adopt_descriptors(const Process& process) { return Capture(process).adopt_all(); }
+Descriptors adopt_descriptors(const Process& process) {
+  return Capture(process, /*has_just_executed=*/true).adopt_all();
+}
 
 }  // namespace vproc::native

@@ -170,6 +170,8 @@ void open_descriptors(Process& process, const Blueprint& blueprint, SpawnRequest
       if (stream == nullptr) throw Refusal("its image is damaged");
       if (stream->kind() == Description::Kind::null) return FileAtPath{"/dev/null", access_mode(*stream)};
       if (auto real = is_in_use(stream) ? std::nullopt : lend(process, stream, end)) return std::move(*real);
+      if (const std::string& device = RemoteStreams::device_of(stream); !device.empty())
+        return FileAtPath{device, access_mode(*stream)};
       request.traps.level =
           std::max(request.traps.level, stream->is_terminal() ? TrapLevel::terminal : TrapLevel::streams);
       add_kind(request.traps.distant, stream);

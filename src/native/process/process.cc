@@ -589,6 +589,7 @@ void Process::on_executed() {
   if (accounts.known_as == Accounts::KnownAs::clone) accounts.known_as = Accounts::KnownAs::executed_clone;
   if (traits.has_changed_user) self_->set_user(procfs::user_ids(real_pid()));  // The saved one has changed.
   signals_.reset();
+  services_->owed_pipes.on_executed(*this);
   calls::forget_posix_timers(*this);
   check_program();
   if (is_killed_) return;

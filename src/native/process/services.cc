@@ -82,6 +82,10 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
     pipes_in_doubt.add({doubt.descriptor});
     turn_soon();
   });
+  channel.on_urgent<bridge::OwePipe>([this](const bridge::OwePipe& news) {
+    owed_pipes.on(news);
+    turn_soon();
+  });
   channel.on<bridge::FindPipeUsers>(std::bind_front(&Services::find_users, this));
   channel.on<bridge::RecallOutputs>(std::bind_front(&LentOutputs::on, &lent_outputs));
   channel.on<bridge::DescribeLog>(

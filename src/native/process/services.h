@@ -18,6 +18,7 @@
 #include "native/process/lock_probes.h"
 #include "native/process/offset_watch.h"
 #include "native/process/outflow.h"
+#include "native/process/owed_pipes.h"
 #include "native/process/own_terminals.h"
 #include "native/process/pid_files.h"
 #include "native/process/pipes_in_doubt.h"
@@ -105,6 +106,7 @@ struct Services {
   RemovedFiles removed_files{*this};
   SharedWatches shared_watches{*this};
   PipesInDoubt pipes_in_doubt{*this};
+  OwedPipes owed_pipes{*this};
   LockProbes lock_probes{*this};
   FileComparisons file_comparisons{*this};
   UnseenLooks unseen_looks{*this};

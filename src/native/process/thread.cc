@@ -47,7 +47,15 @@ void Thread::advance() {
   if (unhandled_) handle(*std::exchange(unhandled_, std::nullopt));
   if (handler_ && !handler_->is_done()) call_->changed_.notify();
   if (handler_ && handler_->is_done() && call_->conclude()) end_call();
-  if (parked_ && !process_.is_held() && !process_.open_files.is_catching_up() && !awaits_signal()) resume();
+  if (parked_ && !process_.is_held() && !process_.open_files.is_catching_up() && !awaits_signal() &&
+      !awaits_owed_bytes())
+    resume();
+}
+
+bool Thread::awaits_owed_bytes() {
+  if (!process_.services().owed_pipes.holds_up(process_)) return false;
+  process_.wake_within(200us);
+  return true;
 }
 
 // The gate keeps a signal back until the last handler has returned, but its effects must not come first. So
@@ -79,6 +87,8 @@ void Thread::end_call() {
   if (!is_asked && result && process_.signals().keeps_back() && brings_news(call_->number(), *result)) {
     has_news_ = true;
     park_after_call();
+  } else if (!is_asked && process_.services().owed_pipes.holds_up(process_)) {
+    park_after_call();
   }
   forget_call();
   io = {};                       // One that was set aside, if another thread has closed its descriptor since.
@@ -97,7 +107,8 @@ void Thread::end_call() {
 bool Thread::must_be_watched() const {
   return process_.traits.outputs >= OutputState::recalled || process_.traits.looks == LookState::wanted ||
          process_.signals().keeps_back() || may_hold_unwatched_proxy || !process_.stepped.numbers.empty() ||
-         process_.services().pumps.must_step(process_) || !process_.services().pipes_in_doubt.empty();
+         process_.services().pumps.must_step(process_) || !process_.services().pipes_in_doubt.empty() ||
+         process_.services().owed_pipes.must_step(process_);
 }
 
 bool Thread::has_unhandled_return() const {

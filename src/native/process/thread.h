@@ -109,6 +109,7 @@ class Thread {
   void park_after_call();
   void note_news();
   bool awaits_signal();
+  bool awaits_owed_bytes();
   bool must_be_watched() const;  // The filter would let by a call that we must see.
   void on_signal(int signal);
   bool is_raised_by_write(int signal) const;

@@ -11,7 +11,8 @@ struct RemoteStreams::Granted final : Description {
       : Description(grant.kind, grant.readable, grant.writable, grant.terminal),
         streams(streams),
         key(grant.key),
-        type(grant.type) {}
+        type(grant.type),
+        device(grant.device) {}
   Granted(const Granted&) = delete;
   ~Granted() {
     streams.granted_.erase(key);
@@ -21,6 +22,7 @@ struct RemoteStreams::Granted final : Description {
   RemoteStreams& streams;
   const bridge::StreamKey key;
   const std::uint32_t type;
+  const std::string device;
   std::uint64_t grants = 0;
   bridge::Loan loan;
 };
@@ -93,8 +95,12 @@ Stream RemoteStreams::find_file(int home, int flags) {
   return accept(daemon_.ask(bridge::FindFile{home, flags}));
 }
 
-Stream RemoteStreams::adopt(RealFd file, std::uint32_t type, int flags) {
-  return accept(daemon_.ask(bridge::AdoptFile{files_.adopt(file.release(), type), flags}));
+Stream RemoteStreams::adopt(RealFd file, std::uint32_t type, int flags, const Provenance& provenance) {
+  return accept(daemon_.ask(bridge::AdoptFile{files_.adopt(file.release(), type), flags, provenance}));
+}
+
+const std::string& RemoteStreams::device_of(const Stream& stream) {
+  return static_cast<const Granted&>(*stream).device;
 }
 
 void RemoteStreams::seek_keeper(const LogName& log, std::function<void(bool)> done) {

@@ -37,7 +37,8 @@ class RemoteStreams {
   // Our descriptors that are behind streams. They stay open until the event loop next runs.
   std::vector<int> homes();
   Stream find_file(int home, int flags);
-  Stream adopt(RealFd file, std::uint32_t type, int flags);
+  Stream adopt(RealFd file, std::uint32_t type, int flags, const Provenance& provenance = {});
+  static const std::string& device_of(const Stream& stream);  // As in Provenance.
   // Tells the home of `file`, which is this node, that its description has a lock.
   void note_lock(const Stream& file) { daemon_.tell(bridge::NoteLock{key_of(file)}); }
   // As Streams::seek_keeper. `done` is called from the event loop.

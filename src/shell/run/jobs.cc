@@ -123,7 +123,8 @@ bool only_waits_for_needs(Process& process, const ForkSite& site) {
 }
 
 bool may_start_elsewhere(Process& process, const State& child) {
-  if (objection_to_leaving(process.services, process.self)) return false;
+  if (objection_to_leaving(process.services, process.self) || Streams::obstacle_in(child.descriptors))
+    return false;
   // The parent may have grown by half since it was weighed, and by whatever this slice has burnt.
   const std::size_t most = process.services.options.max_placed_bytes;
   if (std::size_t{process.state.most_kib} * 1024 < most / 4) return true;

@@ -24,6 +24,7 @@ struct Reference {
   int failure = 0;         // Unless 0, lost_stream or damaged_file: every call fails.
   bool is_locked = false;  // Or once was, as far as this node knows.
   std::string path;        // By which a file was opened.
+  std::string obstacle;    // See Provenance.
   bool is_still_locked = false;
   bool is_in_mid_write = false;  // The last read may have taken only part of a write that must stay whole.
   bool is_jobs_log = false;

@@ -34,6 +34,7 @@ struct Account {
   // said.
   BySide<std::optional<bool>> is_nonblocking;
   bool has_promised_room = false;  // For the next write that waits for its answer.
+  std::uint32_t capacity = 0;      // Of a pipe that a real program enlarged while the kernel had it.
 
   Use use;
   void note_use(Incarnation node, std::uint64_t bytes) {

@@ -134,6 +134,7 @@ void Homes::give_up(Home& home, int error) {
 
 void Homes::remove(Home& home) {
   buffered_ -= home.size();
+  if (home.in_kernel) with_inflow_.erase({home.in_kernel->job, home.id});
   answer_closes(home.unanswered_closes);
   std::vector<RequestName> writes;
   for (const auto& [name, write] : far_writes_) {
@@ -391,7 +392,8 @@ void Homes::await_debt(const std::shared_ptr<Home>& home, Incarnation from, cons
 
 // A write that finds room may add this much again, so that none is split before PIPE_BUF.
 std::size_t Homes::pipe_capacity(const Home& pipe) const {
-  return is_short_of_memory() || pipe.charge.is_account_full() ? PIPE_BUF : chunk_size;
+  if (is_short_of_memory() || pipe.charge.is_account_full()) return PIPE_BUF;
+  return std::max<std::size_t>(pipe.account.capacity, chunk_size);
 }
 
 Answer Homes::perform_on_pipe(Home& pipe, const Operation& operation) const {
@@ -683,7 +685,7 @@ void Homes::after_release(Home& home) {
     answer_once_closed(home);
   review_readers(home);
   recall_credit(home);
-  if (home.in_kernel && home.is_broken()) buffered_ -= std::exchange(home.in_kernel->inflow, {}).size();
+  if (home.in_kernel && home.is_broken()) drop_inflow(home, home.in_kernel->inflow.size());
   const bool has_inflow = home.in_kernel && !home.in_kernel->inflow.empty();
   if (home.in_kernel && home.is_closed(Direction::in)) home.in_kernel->ends.in.reset();
   if (home.in_kernel && home.is_closed(Direction::out) && !has_inflow) home.in_kernel->ends.out.reset();

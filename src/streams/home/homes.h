@@ -76,6 +76,8 @@ class Homes {
   Home& hold_in_kernel(Home* known, JobId job, Direction side, std::shared_ptr<File> end);
   // For a real program that is to have that end. `make` gives a new kernel pipe, or nothing.
   void put_in_kernel(JobId job, const End& end, const MakePipe& make);
+  // See StreamHooks::owe_pipe.
+  void owe_inflows(JobId job);
   // Once no real program can have it open. It may take a while, and `in_kernel` is then null.
   void take_from_kernel(const std::shared_ptr<Home>& pipe);
 
@@ -133,6 +135,7 @@ class Homes {
   void give_kept(const std::shared_ptr<Home>& pipe, Incarnation from, const Request& request);
   void look_for_real_users(Home& pipe);
   void pour(Home& pipe);
+  void drop_inflow(Home& pipe, std::size_t count);
   void stop_fetching(Home& pipe, bool has_everything);
   void empty_kernel_pipe(const std::shared_ptr<Home>& pipe);
   bool seems_ready_in_kernel(const Home& pipe, Direction side);
@@ -190,6 +193,7 @@ class Homes {
   std::uint64_t next_serial_ = 1;
   std::size_t buffered_ = 0;  // In all our pipes.
   std::size_t memory_budget_;
+  absl::btree_set<std::pair<JobId, StreamId>> with_inflow_;
   struct FarWrite {
     StreamId file;
     Charge charge;

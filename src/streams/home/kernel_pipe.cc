@@ -11,6 +11,7 @@ using Fetching = KernelPipe::Fetching;
 using Readiness = KernelPipe::Readiness;
 
 constexpr Duration look_interval = 250ms;
+constexpr std::uint32_t largest_pipe = 16 << 20;
 
 // The pipe's bytes were lost with the agent that held it.
 Answer unless_lost(Answer answer) {
@@ -27,6 +28,19 @@ void perform(File& end, Direction side, const Operation& operation, const std::f
           [&](const CountInput&) { end.count_input(done); }, [&](const Seek&) { give({.error = ESPIPE}); },
           [&](const auto&) { give({.error = ENOTTY}); }},
       operation);
+}
+
+// Only the write end knows of pages that the agent has added.
+void note_capacity(const std::shared_ptr<Home>& pipe) {
+  const auto& ends = pipe->in_kernel->ends;
+  const std::shared_ptr<File> end = ends.out ? ends.out : ends.in;
+  if (end == nullptr) return;
+  end->call({FileCall::Kind::pipe_capacity}, [weak = std::weak_ptr(pipe)](const OrErrno<std::string>& size) {
+    const auto home = weak.lock();
+    if (home == nullptr || !size) return;
+    const std::uint32_t capacity = decode<std::uint32_t>(*size).value_or(0);
+    home->account.capacity = capacity > chunk_size ? std::min(capacity, largest_pipe) : 0;
+  });
 }
 
 }  // namespace
@@ -68,6 +82,8 @@ void Homes::put_in_kernel(JobId job, const End& end, const MakePipe& make) {
     if (pipe->bytes.size() > PIPE_BUF) return;  // All that any kernel pipe is sure to take.
     auto [in, out] = make();
     if (out == nullptr) return;
+    if (pipe->account.capacity != 0)
+      out->call({.kind = FileCall::Kind::pipe_capacity, .size = pipe->account.capacity}, [](const auto&) {});
     if (!pipe->bytes.empty()) out->write(std::string(pipe->bytes.view()), [](const OrErrno<std::size_t>&) {});
     buffered_ -= std::exchange(pipe->bytes, {}).size();
     pipe->in_kernel =
@@ -144,7 +160,9 @@ void Homes::perform_in_kernel(const std::shared_ptr<Home>& pipe, Incarnation fro
             const auto home = weak.lock();
             if (home == nullptr) return;
             const bool counts = std::holds_alternative<CountInput>(asked->operation);
-            if (counts) answer.count += home->bytes.size();
+            const ByteQueue& inflow = home->in_kernel->inflow;
+            if (counts) answer.count += home->bytes.size() + inflow.size();
+            if (side == Direction::in && answer.is_wait() && !inflow.empty()) answer = Answer::held_up();
             const bool has_written = std::holds_alternative<Write>(asked->operation) && answer.count != 0;
             const Debt debt = answer.is_wait() || has_written ? 0 : debt_of_programs(home->in_kernel->job);
             give_after(debt, home, {{from, asked->token}, side, std::move(answer), give, counts});
@@ -196,7 +214,9 @@ void Homes::give_kept(const std::shared_ptr<Home>& pipe, Incarnation from, const
 // Moves the inflow into the kernel as that has room.
 void Homes::pour(Home& pipe) {
   KernelPipe& rest = *pipe.in_kernel;
-  if (rest.inflow.empty() || rest.is_pouring || rest.fetching == Fetching::everything) return;
+  if (rest.inflow.empty()) return;
+  with_inflow_.insert({rest.job, pipe.id});
+  if (rest.is_pouring || rest.fetching == Fetching::everything) return;
   if (rest.ends.out == nullptr || !seems_ready_in_kernel(pipe, Direction::out)) return;
   rest.is_pouring = true;
   ++rest.calls;
@@ -211,8 +231,9 @@ void Homes::pour(Home& pipe) {
     kernel.is_broken |= !count && !is_full;
     const std::size_t gone =
         kernel.is_broken ? kernel.inflow.size() : std::min(count.value_or(0), kernel.inflow.size());
-    kernel.inflow.drop(gone);
-    buffered_ -= gone;
+    drop_inflow(*home, gone);
+    // A real reader may have taken the bytes for which others were held up.
+    if (kernel.inflow.empty() && kernel.has_real_reader) wake_all(*home, Direction::in);
     home->charge.set(bytes_per_pipe + home->size());
     if (kernel.fetching == Fetching::everything && kernel.calls == 0) return empty_kernel_pipe(home);
     after_release(*home);
@@ -222,11 +243,30 @@ void Homes::pour(Home& pipe) {
       rest.inflow.pieces(chunk_size), poured);
 }
 
+void Homes::drop_inflow(Home& pipe, std::size_t count) {
+  KernelPipe& rest = *pipe.in_kernel;
+  rest.inflow.drop(count);
+  buffered_ -= count;
+  if (rest.inflow.empty()) with_inflow_.erase({rest.job, pipe.id});
+  if (rest.owed == 0) return;
+  rest.owed -= std::min(rest.owed, count);
+  if (rest.owed == 0) hooks->owe_pipe(rest.job, rest.descriptor(Direction::out), false);
+}
+
+void Homes::owe_inflows(JobId job) {
+  for (auto at = with_inflow_.lower_bound({job, {}}); at != with_inflow_.end() && at->first == job; ++at) {
+    KernelPipe& rest = *find(at->second)->in_kernel;
+    if (std::exchange(rest.owed, rest.inflow.size()) == 0)
+      hooks->owe_pipe(job, rest.descriptor(Direction::out), true);
+  }
+}
+
 void Homes::stop_fetching(Home& pipe, bool has_everything) {
   pipe.in_kernel->fetching = Fetching::nothing;
   const auto deferred = std::exchange(pipe.in_kernel->deferred, {});
   if (has_everything) {
     pipe.bytes.push(pipe.in_kernel->inflow);
+    with_inflow_.erase({pipe.in_kernel->job, pipe.id});
     pipe.in_kernel.reset();
     pipe.account.has_promised_room = true;  // A program may have polled it unseen before it left.
     wake_for_pipe(pipe, true);
@@ -242,12 +282,12 @@ void Homes::take_from_kernel(const std::shared_ptr<Home>& pipe) {
   if (rest.fetching == Fetching::everything) return;
   rest.fetching = Fetching::everything;
   for (const Direction side : both_sides) exchange_mode(pipe, {side}, [] {});
+  note_capacity(pipe);
   if (rest.calls == 0) empty_kernel_pipe(pipe);
 }
 
 // It gives up on a pipe that seems to have no end to its bytes, or whose agent is lost.
 void Homes::empty_kernel_pipe(const std::shared_ptr<Home>& pipe) {
-  constexpr std::size_t largest_pipe = 16 << 20;
   const std::shared_ptr<File> end = pipe->in_kernel->ends[Direction::in];
   if (end == nullptr) return stop_fetching(*pipe, true);
   if (pipe->bytes.size() > largest_pipe) return stop_fetching(*pipe, false);

@@ -28,6 +28,7 @@ struct KernelPipe {
   Instant next_look{};         // At whether there still are any.
   std::shared_ptr<bool> look;  // The one under way. It is dropped if it may be out of date.
   ByteQueue inflow;            // What was written behind, and the kernel has had no room for.
+  std::size_t owed = 0;        // Of those bytes: see StreamHooks::owe_pipe.
   bool is_pouring = false;
   bool is_broken = false;  // The kernel has said that there is no reader.
 

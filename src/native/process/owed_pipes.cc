@@ -1,0 +1,48 @@
+#include "native/process/owed_pipes.h"
+
+#include <algorithm>
+
+#include "files/pipe_room.h"
+#include "native/process/process.h"
+
+namespace vproc::native {
+
+void OwedPipes::on(const bridge::OwePipe& news) {
+  const auto inode = procfs::inode_behind(procfs::self, news.descriptor);
+  if (!inode) return;
+  if (!news.is_owed) return void(pipes_.erase(*inode));
+  Pipe& pipe = pipes_[*inode] = {news.descriptor};
+  for (const auto& [self, process] : services_.processes) {
+    if (!reads(*process, *inode, pipe)) continue;
+    for (const auto& thread : process->threads()) {
+      if (!thread->is_in_hand()) thread->hold();
+    }
+  }
+}
+
+bool OwedPipes::reads(const Process& process, const procfs::Inode& inode, Pipe& pipe) {
+  if (process.is_starting()) return false;
+  const auto [known, is_new] = pipe.is_read_by.try_emplace(process.self().key());
+  if (is_new) known->second = process.ends_held_of(inode).contains(Direction::in);
+  return known->second;
+}
+
+bool OwedPipes::must_step(const Process& process) {
+  return std::ranges::any_of(pipes_, [&](auto& pipe) { return reads(process, pipe.first, pipe.second); });
+}
+
+// The daemon closes our end without a word if it takes the pipe out of the kernel, or loses it.
+bool OwedPipes::holds_up(const Process& process) {
+  std::erase_if(pipes_, [](const auto& pipe) {
+    return procfs::inode_behind(procfs::self, pipe.second.write_end) != pipe.first;
+  });
+  return std::ranges::any_of(pipes_, [&](auto& pipe) {
+    return reads(process, pipe.first, pipe.second) && !files::is_well_filled(pipe.second.write_end);
+  });
+}
+
+void OwedPipes::on_executed(const Process& process) {
+  for (auto& [inode, pipe] : pipes_) pipe.is_read_by.erase(process.self().key());
+}
+
+}  // namespace vproc::native
