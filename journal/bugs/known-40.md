@@ -8,9 +8,9 @@
 3. In its first seconds it saw three runs of losses from one coordinator and none yet from most members, and called that one lossy.
 
 **Fix.** Each heartbeat says whether the other coordinators are answering. While most say so, a takeover waits 4 s, or 8 s if the coordinator also hears badly. After real crashes they stop saying so before a takeover is due.
-And for 3 s after it has begun to hear badly, a coordinator finds nobody lossy.
+And one coordinator finds another lossy only if that one has lately missed an answer from the third.
 
-Our first fix met only the first cause, and left 2 seeds of 3,000. The third showed once the second was mended.
+Our first fix met only the first cause, and left 2 seeds of 3,000. The third showed once the second was mended. Against that we first made no finding for 3 s after beginning to hear badly, which seed 16664 got past.
 
 **Tests.** `ACoordinatorThatBrieflyMissesBothOthersLeavesThemTheirSeats`, and `ALossyCoordinatorDoesNotTakeOverFromHealthyOnes`, which allowed three takeovers and now allows none. Both fail without the fix.
 

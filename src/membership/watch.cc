@@ -91,8 +91,10 @@ Duration Watch::price_of_a_loss() const { return 20 * context_.timing().heartbea
 // over.
 bool Watch::finds_lossy(NodeId node) const {
   const Watched& watched = members_.at(node);
-  // When our own link has just gone bad, most members' losses have yet to show.
-  if (hears_badly_ && context_.now() - heard_well_at_ < price_of_a_loss() / 3) return false;
+  // A finding costs a coordinator its seat. If it has no trouble with the third, the bad link may be ours.
+  if (context_.charter.is_coordinator(node) &&
+      watched.missed_another_at < context_.now() - price_of_a_loss() / 2)
+    return false;
   return watched.losses > most_losses_ && context_.now() - price_of_a_loss() / 2 < watched.lost_at;
 }
 
@@ -117,7 +119,6 @@ void Watch::list_lossy(Duration ran) {
   const auto with_losses =
       static_cast<std::size_t>(std::ranges::count_if(all, [](Duration lost) { return lost > 0s; }));
   hears_badly_ = with_losses > std::max<std::size_t>(all.size() / 4, 1);
-  if (!hears_badly_) heard_well_at_ = context_.now();
   most_losses_ = 2 * (price_of_a_loss() + *median);
   lossy_.reset();
   doubtful_.reset();
@@ -141,6 +142,7 @@ bool Watch::hear(NodeId node, const Heartbeat& heartbeat) {
     watched.losses += price_of_a_loss();
     watched.lost_at = context_.now();
   }
+  if (!heartbeat.hears_the_rest) watched.missed_another_at = context_.now();
   watched.latest = heartbeat;
   // A node that we hear but cannot reach would have neither a lease nor a verdict, so it counts as silent.
   if (heartbeat.deaf) return false;

@@ -21,6 +21,8 @@ class Watch {
     Duration without_store{};          // By its own account, while we had the store.
     Duration losses{};                 // Each run of lost heartbeats adds to it, and time wears it away.
     Instant lost_at = Instant::min();  // When the last run showed.
+    Instant missed_another_at =
+        Instant::min();  // When it last said that another coordinator had not answered.
     Instant watched_since;
 
     bool is_leaving() const { return latest && latest->leaving; }
@@ -88,7 +90,6 @@ class Watch {
   NodeSet ended_lossy_;  // The next incarnation counts as lossy until it has spoken for itself.
   Duration most_losses_{};
   bool hears_badly_ = false;
-  Instant heard_well_at_{};
   PackedNodes packed_avoided_;
   LoadHints survey_;  // All but the sample.
   std::vector<PeerLoad> light_;
