@@ -184,12 +184,21 @@ LogName name_log(std::string_view path, std::uint64_t inode, const Identity& ide
                               : identity.volume != 0
                                   ? digest(fmt::format("{} {}", identity.volume, identity.birth))
                                   : 0;
-  return {inode, digest(path.substr(0, longest)), birth};
+  LogName name{inode, digest(path.substr(0, longest)), birth};
+  if (mounts::Mount{.type = type}.is_served()) return name;
+  std::size_t end = longest;
+  for (std::uint64_t& top : name.exports) {
+    end = path.find('/', end + 1);
+    if (end == path.npos) break;
+    top = digest(path.substr(0, end));
+  }
+  return name;
 }
 
 // With a final slash, the top of a mount counts as on that mount.
 FileNumber number_file(const std::string& path, std::uint64_t inode) {
-  return {name_log(path + "/", inode, {}).mount, inode};
+  const LogName name = name_log(path + "/", inode, {});
+  return {name.mount, inode, name.exports};
 }
 
 WorkingFolder::Identity identity_of_file(int fd) { return identity_of_folder(fd); }

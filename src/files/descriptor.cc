@@ -162,9 +162,14 @@ OrErrno<bool> Descriptor::probe(Direction direction) const {
   return (wanted.revents & POLLERR) != 0 || (wanted.revents & wanted.events) == 0;
 }
 
-void refresh(Descriptor& file) {
-  struct statx fresh {};
-  if (file.may_be_remote()) statx(file.fd(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &fresh);
+OrErrno<void> refresh(Descriptor& file) {
+  if (!file.may_be_remote()) return {};
+  for (struct statx fresh{};
+       statx(file.fd(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &fresh) != 0;) {
+    if (errno == ESTALE || errno == ENOENT || errno == EACCES) return {};  // The next call on it finds that.
+    if (errno != EINTR) return last_error();
+  }
+  return {};
 }
 
 // Asio sets O_NONBLOCK on whatever it waits for, so it is given an epoll set that holds the descriptor.

@@ -72,6 +72,6 @@ class Descriptor {
                                           std::function<void()> ready);
 
 // Asks the file's server for its size, which another machine may have changed. It may block.
-void refresh(Descriptor& file);
+OrErrno<void> refresh(Descriptor& file);
 
 }  // namespace vproc::files

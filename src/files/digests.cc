@@ -52,13 +52,17 @@ std::shared_ptr<Known> entry_for(std::uint64_t version) {
   return known;
 }
 
-std::uint64_t read_digest(const os::Fd& file, std::uint64_t size) {
+OrErrno<std::uint64_t> read_digest(const os::Fd& file, std::uint64_t size) {
   std::vector<char> piece(std::min<std::uint64_t>(size, piece_size));
   std::uint64_t digest = XXH3_64bits(nullptr, 0);
   for (std::uint64_t left = size; left != 0;) {
     const std::size_t wanted = std::min<std::uint64_t>(left, piece.size());
-    if (std::cmp_not_equal(read(file.get(), piece.data(), wanted), wanted)) return 0;
-    digest = XXH3_64bits_withSeed(piece.data(), wanted, digest);
+    std::size_t got = 0;
+    for (ssize_t count = 1; got < wanted && count != 0; got += std::max<ssize_t>(count, 0)) {
+      count = read(file.get(), &piece[got], wanted - got);
+      if (count < 0 && errno != EINTR) return tl::unexpected(errno);
+    }
+    digest = XXH3_64bits_withSeed(piece.data(), got, digest);
     left -= wanted;
   }
   return digest;
@@ -68,7 +72,9 @@ std::uint64_t read_digest(const os::Fd& file, std::uint64_t size) {
 
 std::uint64_t settled_version(const struct statx& thing) {
   const Duration changed_at = thing.stx_ctime.tv_sec * 1s + thing.stx_ctime.tv_nsec * 1ns;
-  if (changed_at + longest_tick > std::chrono::system_clock::now().time_since_epoch()) return 0;
+  // Some file systems keep only whole seconds.
+  const Duration tick = thing.stx_ctime.tv_nsec == 0 ? 2s : longest_tick;
+  if (changed_at + tick > std::chrono::system_clock::now().time_since_epoch()) return 0;
   const std::array<std::uint64_t, 5> facts{thing.stx_dev_major, thing.stx_dev_minor, thing.stx_ino,
                                            thing.stx_size, static_cast<std::uint64_t>(changed_at.count())};
   return XXH3_64bits(facts.data(), sizeof facts);
@@ -80,12 +86,17 @@ OrErrno<std::uint64_t> digest_of_file(const std::string& path) {
   const os::Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   if (!file && is_no_answer(errno)) return tl::unexpected(errno);
   struct statx status {};
-  if (!file || statx(file.get(), "", AT_EMPTY_PATH, STATX_BASIC_STATS, &status) != 0) return 0;
+  if (!file) return 0;
+  if (statx(file.get(), "", AT_EMPTY_PATH, STATX_BASIC_STATS, &status) != 0) return tl::unexpected(errno);
   const std::uint64_t version = settled_version(status);
   const std::shared_ptr<Known> known = entry_for(version);
   const std::scoped_lock lock(known->reading);
   if (known->digest == 0) known->digest = known_digest(status);
-  if (known->digest == 0) known->digest = read_digest(file, status.stx_size);
+  if (known->digest == 0) {
+    const OrErrno<std::uint64_t> digest = read_digest(file, status.stx_size);
+    if (!digest) return digest;
+    known->digest = *digest;
+  }
   if (const os::SharedWords pair = shared_pair(version); !pair.empty()) {
     pair[0] = known->digest.load();
     pair[1] = known->digest ^ version;

@@ -460,7 +460,8 @@ OrErrno<void> AwaitWriter::perform(Descriptor& file) const {
 OrErrno<FilePlace> Locate::perform(Descriptor& file) const {
   const int fd = file.fd();
   const int flags = fcntl(fd, F_GETFL) & (O_ACCMODE | O_APPEND | O_SYNC);
-  if ((flags & O_APPEND) != 0) refresh(file);
+  if (const auto fresh = (flags & O_APPEND) != 0 ? refresh(file) : OrErrno<void>(); !fresh)
+    return tl::unexpected(fresh.error());
   struct stat status {};
   if (fstat(fd, &status) != 0) return last_error();
   if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode)) return tl::unexpected(ESPIPE);
@@ -487,9 +488,10 @@ OrErrno<FilePlace> Locate::perform(Descriptor& file) const {
 }
 
 OrErrno<LocatedWrite> WriteAndLocate::perform(Descriptor& file) const {
-  if ((fcntl(file.fd(), F_GETFL) & O_APPEND) != 0) refresh(file);
-  return write.perform(file).map(
-      [&](std::size_t count) { return LocatedWrite::from(count, Locate{}.perform(file)); });
+  const auto fresh = (fcntl(file.fd(), F_GETFL) & O_APPEND) != 0 ? refresh(file) : OrErrno<void>();
+  return fresh.and_then([&] { return write.perform(file); }).map([&](std::size_t count) {
+    return LocatedWrite::from(count, Locate{}.perform(file));
+  });
 }
 
 OrErrno<OpenFileStatus> describe(Descriptor& file) {

@@ -67,7 +67,8 @@ Answer RedirectedFile::perform(const streams::ClientRequest& request) {
   Opening* opening = request.opening != 0 ? &openings_[request.opening - 1] : nullptr;
   Descriptor& file = opening != nullptr ? reopened_.at(opening->flags) : *given_;
   if (opening != nullptr) lseek(file.fd(), opening->offset, SEEK_SET);
-  refresh(file);  // No epoch reaches a client.
+  // No epoch reaches a client.
+  if (const auto fresh = refresh(file); !fresh) return {.error = fresh.error()};
   Answer answer = perform_on(file, request.operation);
   if (answer.error == 0)
     note_success(request.operation, answer.count, opening != nullptr ? opening->offset : own_.offset);
@@ -80,8 +81,7 @@ Answer RedirectedFile::perform(const streams::ClientRequest& request) {
 // asked for again, and must fall between two of our own.
 Answer RedirectedFile::append(const streams::NamedLog& log, const streams::Write& write) {
   if (appends(0)) return {.error = streams::not_clients_log};  // Our own go to the keeper too.
-  refresh(*given_);
-  const OrErrno<OpenFileStatus> own = describe(*given_);
+  const OrErrno<OpenFileStatus> own = refresh(*given_).and_then([this] { return describe(*given_); });
   if (!own) return {.error = own.error()};
   if (!own->is_same_file(log.status) || own->file.size != log.status.file.size) {
     if (!log.earlier) return {.error = streams::maybe_clients_log, .data = encode(own->file)};
@@ -90,7 +90,9 @@ Answer RedirectedFile::append(const streams::NamedLog& log, const streams::Write
   os::Fd anew = reopen(*given_, O_WRONLY | O_APPEND);
   if (!anew) return {.error = errno};
   Descriptor appender(anew.release(), given_->type());
-  return perform_on(appender, write);
+  const Answer appended = perform_on(appender, write);
+  const int error = appender.close();
+  return error == 0 ? appended : Answer{.error = error};
 }
 
 // The job gets no access that it was not given, since we may have rights that its user lacks.

@@ -38,6 +38,13 @@ std::optional<Version> version_of(int folder, const char* path) {
       file.stx_ctime.tv_sec * 1s + settling_time <= std::chrono::system_clock::now().time_since_epoch()};
 }
 
+// Advice drops no page that some process has mapped. But NFS unmaps them all before a direct read. Other file
+// systems may refuse such a read, and need none.
+void unmap_pages(const os::Fd& file) {
+  char byte = 0;
+  if (fcntl(file.get(), F_SETFL, O_DIRECT) == 0) std::ignore = pread(file.get(), &byte, 1, 0);
+}
+
 }  // namespace
 
 OrErrno<struct statx> glance(int folder, const char* path) {
@@ -115,11 +122,11 @@ bool SharedPaths::may_have_stale_pages(int folder, const char* path) const {
 OrErrno<void> SharedPaths::drop_stale_pages(int fd) {
   const std::optional<Version> version = version_of(fd, "");
   if (!version || !may_have_stale_pages(fd)) return {};
-  if (posix_fadvise(fd, 0, 0, POSIX_FADV_DONTNEED) == EBADF) {  // It was opened with O_PATH.
-    const os::Fd opened = reopen_to_read(fd);
-    if (!opened) return is_no_answer(errno) ? tl::unexpected(errno) : OrErrno<void>();
-    posix_fadvise(opened.get(), 0, 0, POSIX_FADV_DONTNEED);
-  }
+  const os::Fd opened = reopen_to_read(fd);
+  if (!opened && is_no_answer(errno)) return tl::unexpected(errno);
+  if (opened) unmap_pages(opened);
+  // One that cannot be read may be open for writing.
+  if (posix_fadvise(opened ? opened.get() : fd, 0, 0, POSIX_FADV_DONTNEED) != 0) return {};
   if (version->is_settled && !dropped_.empty()) dropped_[version->digest % dropped_.size()] = version->digest;
   return {};
 }

@@ -178,8 +178,7 @@ struct StandardDevices::State {
   OrErrno<std::string> look(const FileCall& call) {
     Device& file = device(Channel::input);
     return ask(file, encode(call), [call, held = file.shared] {
-      refresh(*held);
-      return Apply{call}.perform(*held);
+      return refresh(*held).and_then([&] { return Apply{call}.perform(*held); });
     });
   }
 

@@ -15,6 +15,7 @@
 #include "base/errnos.h"
 #include "streams/folder.h"
 #include "streams/local_things.h"
+#include "vproc/ties.h"
 #include "vproc/types.h"
 
 namespace vproc {
@@ -43,11 +44,15 @@ struct LogName {
   std::uint64_t inode = 0;
   std::uint64_t mount = 0;  // A digest of the path at which its file system is mounted.
   std::uint64_t birth = 0;  // A digest of the rest of its identity, or 0 if its file system gives none.
+  Exports exports{};
   auto operator<=>(const LogName&) const = default;
 
-  // A file that is reached through two mounts has two names.
+  // A file that is reached through two mounts has two names, and its file server has a third for it.
   bool may_be(const LogName& other) const {
-    return inode == other.inode && (mount == other.mount || (birth != 0 && birth == other.birth));
+    const bool is_served =
+        std::ranges::count(exports, other.mount) + std::ranges::count(other.exports, mount) != 0;
+    return inode == other.inode && (mount == other.mount || (birth != 0 && birth == other.birth) ||
+                                    (is_served && mount != 0 && other.mount != 0));
   }
 };
 

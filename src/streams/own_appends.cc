@@ -11,11 +11,13 @@ namespace {
 
 constexpr std::size_t longest_append = 7 << 20;  // It must fit one of a client's requests.
 
-// Empty while the file's server has not answered. If it cannot be had, it is like no other file's.
-std::optional<FileStatus> status_of(ClientDevices& devices, Channel channel) {
+// Empty while the file's server has not answered.
+std::optional<OrErrno<FileStatus>> status_of(ClientDevices& devices, Channel channel) {
   const auto answer = devices.perform({.channel = channel, .operation = FileCall{FileCall::Kind::describe}});
   if (!answer) return std::nullopt;
-  return decode<OpenFileStatus>(answer->data).value_or(OpenFileStatus{}).file;
+  const auto status = decode<OpenFileStatus>(answer->data);
+  if (answer->error != 0 || !status) return tl::unexpected(answer->error != 0 ? answer->error : EIO);
+  return status->file;
 }
 
 }  // namespace
@@ -55,11 +57,12 @@ OwnAppends::Way OwnAppends::confirm(ClientDevices& devices, const Write& write, 
 }
 
 OwnAppends::Way OwnAppends::ask_for_permit(ClientDevices& devices, Channel channel, const Ask& ask) {
-  const std::optional<FileStatus> before = status_of(devices, channel);
+  const auto before = status_of(devices, channel);
   if (!before) return AwaitsDevice{};
+  if (!*before) return appends::Appended{before->error()};
   const appends::AskPermit question{devices.inode_of_file(channel), life_,
                                     std::holds_alternative<Permitted>(state_), ++last_question_};
-  state_ = Asking{*before, devices.now()};
+  state_ = Asking{**before, devices.now()};
   ask(question);
   return AwaitsGateway{};
 }
@@ -68,10 +71,11 @@ std::optional<OwnAppends::Way> OwnAppends::weigh_answer(ClientDevices& devices, 
                                                         const Asking& asking) {
   if (!asking.answer) return AwaitsGateway{};
   const std::vector<FileStatus>& logs = asking.answer->logs;
-  const std::optional<FileStatus> after = logs.empty() ? FileStatus{} : status_of(devices, channel);
+  const auto after = logs.empty() ? OrErrno<FileStatus>() : status_of(devices, channel);
   if (!after) return AwaitsDevice{};
+  if (!*after) return appends::Appended{after->error()};
   const auto own = std::ranges::find_if(
-      logs, [&](const FileStatus& log) { return log.falls_between(asking.before, *after); });
+      logs, [&](const FileStatus& log) { return log.falls_between(asking.before, **after); });
   if (own != logs.end()) {
     state_ = Kept{static_cast<std::uint32_t>(own - logs.begin())};
     return std::nullopt;

@@ -6,8 +6,8 @@ namespace vproc::ties {
 namespace {
 
 constexpr Duration sweep_interval = 1s;
-constexpr std::size_t most_shared_files = 1 << 12;   // Of a job, on one node.
-constexpr std::size_t bytes_per_announcement = 512;  // Besides its name, here and at the registrar.
+constexpr std::ptrdiff_t most_names_of_files = 1 << 13;  // Of a job, on one node. A file has two.
+constexpr std::size_t bytes_per_announcement = 512;      // Besides its name, here and at the registrar.
 
 }  // namespace
 
@@ -147,14 +147,23 @@ bool Listeners::gather(const Vproc& process, const std::string& file, std::funct
     found(roster_.here());
     return true;
   }
-  if (count_files(key.first) >= most_shared_files) return false;
+  if (std::ranges::distance(files_of(key.first)) >= most_names_of_files) return false;
   meet(key.first, key.second, /*settles_here=*/true, found);
   return true;
 }
 
-std::size_t Listeners::count_files(JobId job) const {
-  return std::distance(ours_.lower_bound({job, {Thing::Kind::file}}),
-                       ours_.lower_bound({job, {Thing::Kind::fifo}}));
+auto Listeners::files_of(JobId job) -> std::ranges::subrange<std::map<Key, Announcement>::iterator> {
+  return {ours_.lower_bound({job, {Thing::Kind::file}}), ours_.lower_bound({job, {Thing::Kind::fifo}})};
+}
+
+void Listeners::inherit_files(const Vproc& parent, Pid child) {
+  for (auto& [key, file] : files_of(parent.job().id)) {
+    if (file.sharers.contains(parent.pid())) file.sharers.insert(child);
+  }
+}
+
+void Listeners::unmap_files(const Vproc& process) {
+  for (auto& [key, file] : files_of(process.job().id)) file.sharers.erase(process.pid());
 }
 
 void Listeners::on(const Found& found) {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "ties/places.h"
@@ -30,6 +31,8 @@ class Listeners {
   // living process of its job does that. With no_node, the file is listed while the process is here. False if
   // the job may have no more listed, and then `done` is not called.
   bool gather(const Vproc& process, const std::string& file, std::function<void(NodeId)> done);
+  void inherit_files(const Vproc& parent, Pid child);
+  void unmap_files(const Vproc& process);
 
   std::size_t size() const { return ours_.size() + table_.size() + questions_.size(); }
 
@@ -57,7 +60,7 @@ class Listeners {
   Key key_of(JobId job, const Thing& address) const;
   NodeId registrar_of(const Key& key) const;
   bool is_current(ViewNumber view) const { return view == roster_.view().number; }
-  std::size_t count_files(JobId job) const;
+  std::ranges::subrange<std::map<Key, Announcement>::iterator> files_of(JobId job);
   void on(const Listed& listed);
   void on(const Found& found);
   void on(Incarnation asker, const Verify& question);

@@ -24,6 +24,10 @@ bool is_tied_to(const Vproc& process, const Thing& thing) {
   return ties != nullptr && ties->things() != nullptr && ties->things()->contains(thing);
 }
 
+std::vector<std::string> numbers_of(const Sought& sought) {
+  return sought.file ? sought.file->names() : std::vector<std::string>();
+}
+
 std::size_t bytes_in(const std::vector<std::string>& words) {
   std::size_t bytes = 0;
   for (const std::string& word : words) bytes += word.size() + 1;
@@ -93,8 +97,17 @@ void Locality::on(Vproc& process, const Made& made) {
   watch();
 }
 
+void Locality::on(Vproc& process, const SharedMappings& shared) {
+  const Vproc* child = kernel_.find(shared.child);
+  if (child == nullptr || child->job().id != process.job().id) return;
+  listeners_.inherit_files(process, child->pid());
+  twice_mapped_.inherit(process.pid(), *child);
+}
+
 // A thing whose name there is no time to search for goes on tying.
 void Locality::on(Vproc& process, const Executed& program) {
+  listeners_.unmap_files(process);
+  twice_mapped_.disinherit(process.pid());
   const Ties* known = Kernel::ties_of(process);
   if (known == nullptr || known->things() == nullptr || program.is_parents_binary) return;
   const std::shared_ptr<const Things> things = known->things();
@@ -262,20 +275,22 @@ bool Locality::place_late(const Vproc& process) {
 void Locality::seek(Vproc& process, const Sought& sought, OnSought done) {
   if (sought.thing.name.size() > longest_name) return done({});
   if (sought.aim == Sought::Aim::connect) return connect(process, sought, done);
-  if (sought.aim == Sought::Aim::map) return join_mappers(process, sought, done);
+  if (sought.aim == Sought::Aim::map) return join_mappers(process, sought, sought.thing.name, done);
   if (sought.aim != Sought::Aim::listen) return claim_lock(process, sought, done);
   on(process, Made{sought.thing});
   if (!is_tied_to(process, sought.thing)) return done({});
   const WaitGroup listed([done = std::move(done)] { done({}); });
   listeners_.announce(process, sought.thing, listed.add());
-  if (sought.file) listeners_.announce(process, {Kind::socket, sought.file->name()}, listed.add());
+  for (const std::string& name : numbers_of(sought))
+    listeners_.announce(process, {Kind::socket, name}, listed.add());
   listed.close();
 }
 
-void Locality::find_listener(JobId job, const Sought& sought, const std::function<void(NodeId)>& done) {
-  listeners_.find(job, sought.thing, [=, this, file = sought.file](NodeId listener) {
-    if (listener != no_node || !file) return done(listener);
-    listeners_.find(job, {Kind::socket, file->name()}, done);
+void Locality::find_listener(JobId job, const Thing& address, std::vector<std::string> numbers,
+                             const std::function<void(NodeId)>& done) {
+  listeners_.find(job, address, [=, this, numbers = std::move(numbers)](NodeId listener) {
+    if (listener != no_node || numbers.empty()) return done(listener);
+    find_listener(job, {Kind::socket, numbers.front()}, {numbers.begin() + 1, numbers.end()}, done);
   });
 }
 
@@ -284,30 +299,36 @@ void Locality::connect(const Vproc& process, const Sought& sought, const OnSough
   const Thing address = sought.thing;
   if (const auto trip = trips_.find(process.pid()); trip != trips_.end() && !trip->second.refusal)
     return done(Error::interrupted);
-  find_listener(process.job().id, sought, [=, this, pid = process.pid()](NodeId listener) {
-    Vproc* caller = kernel_.find(pid);
-    if (caller == nullptr || !roster_.is_up(listener)) return done({});
-    const std::string& machine = roster_.find(listener)->machine;
-    if (address.kind == Kind::port) {
-      tell(*caller, fmt::format("a connection to port {} of localhost was refused on machine {}; the job "
-                                "listens there on machine {}",
-                                address.name, roster_.machine(), machine));
-      return done({});
-    }
-    const std::optional<std::string> refusal = travel(*caller, listener);
-    if (!refusal) return done(Error::interrupted);
-    tell(*caller, fmt::format("a process could not connect to {}, which is on machine {}, since it could not "
-                              "go there: {}",
-                              address.name, machine, *refusal));
-    done(Error::refused);
-  });
+  find_listener(
+      process.job().id, address, numbers_of(sought), [=, this, pid = process.pid()](NodeId listener) {
+        Vproc* caller = kernel_.find(pid);
+        if (caller == nullptr || !roster_.is_up(listener)) return done({});
+        const std::string& machine = roster_.find(listener)->machine;
+        if (address.kind == Kind::port) {
+          tell(*caller, fmt::format("a connection to port {} of localhost was refused on machine {}; the job "
+                                    "listens there on machine {}",
+                                    address.name, roster_.machine(), machine));
+          return done({});
+        }
+        const std::optional<std::string> refusal = travel(*caller, listener);
+        if (!refusal) return done(Error::interrupted);
+        tell(*caller,
+             fmt::format("a process could not connect to {}, which is on machine {}, since it could not "
+                         "go there: {}",
+                         address.name, machine, *refusal));
+        done(Error::refused);
+      });
 }
 
 // Each machine writes whole pages back, over what the others have written there.
-void Locality::join_mappers(const Vproc& process, const Sought& sought, const OnSought& done) {
+void Locality::join_mappers(const Vproc& process, const Sought& sought, const std::string& name,
+                            const OnSought& done) {
   const JobId job = process.job().id;
   const auto found = [=, this, pid = process.pid()](NodeId other) {
     Vproc* caller = kernel_.find(pid);
+    // It may have been mapped under another name.
+    if (caller != nullptr && other == no_node && sought.file && !name.starts_with(FileNumber::sigil))
+      return join_mappers(*caller, sought, sought.file->names().front(), done);
     if (caller == nullptr || other == no_node) return done({});
     const auto let_map = [&] { twice_mapped_.watch(*caller, sought.thing.name, [done] { done({}); }); };
     if (sought.only_asks) return let_map();
@@ -321,7 +342,7 @@ void Locality::join_mappers(const Vproc& process, const Sought& sought, const On
                                     sought.thing.name, number_of(other), *refusal)});
     done(Error::refused);
   };
-  if (listeners_.gather(process, sought.thing.name, found)) return;
+  if (listeners_.gather(process, name, found)) return;
   kernel_.add_notice(job, {std::string(TwiceMapped::too_many)});
   done({});
 }

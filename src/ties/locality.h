@@ -52,14 +52,17 @@ class Locality final : public TieKeeper {
   void on(Vproc& process, const Made& made);
   void on(Vproc& process, const OpeningFifo& opening) { is_ready_for_fifo(process, opening.path); }
   void on(Vproc& process, const TriedLock& lock) { locks_.tried(process, lock); }
-  static void on(Vproc& process, const Executed& program);
+  void on(Vproc& process, const Executed& program);
+  void on(Vproc& process, const SharedMappings& shared);
   void check_with_shared_memory(Vproc& process, Checks::Purpose purpose, OnChecked done);
   void sweep_if_grown(Vproc& process);
   void meet(Pid pid, JobId job, const Thing& fifo, bool settles_here);
   void stay_with(Pid pid, const Thing& fifo, bool is_announced);
-  void find_listener(JobId job, const Sought& sought, const std::function<void(NodeId)>& done);
+  void find_listener(JobId job, const Thing& address, std::vector<std::string> numbers,
+                     const std::function<void(NodeId)>& done);
   void connect(const Vproc& process, const Sought& sought, const OnSought& done);
-  void join_mappers(const Vproc& process, const Sought& sought, const OnSought& done);
+  void join_mappers(const Vproc& process, const Sought& sought, const std::string& name,
+                    const OnSought& done);
   void claim_lock(const Vproc& process, const Sought& sought, const OnSought& done);
   void send(Vproc& process, NodeId to, std::function<void(const MoveResult&)> done);
   // Why it cannot go, or nothing while it is on its way.

@@ -127,17 +127,25 @@ Locks::Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kerne
 NodeId Locks::registrar_for(const Key& key) const { return registrars_.of_path(key.name); }
 
 void Locks::claim(const Vproc& process, const Sought& sought, Mode mode, Done done) {
-  const Key by_path{sought.thing.name, mode, process.job().id};
-  if (!sought.file) return claim_key(process, by_path, sought, std::move(done));
-  const auto claim_number = [=, this, pid = process.pid()](NodeId holder) {
+  std::vector<Key> keys{{sought.thing.name, mode, process.job().id}};
+  for (std::string& name : sought.file ? sought.file->names() : std::vector<std::string>())
+    keys.push_back({std::move(name), mode, process.job().id});
+  claim_all(process, std::move(keys), sought, std::move(done));
+}
+
+// In order, and all or none.
+void Locks::claim_all(const Vproc& process, std::vector<Key> keys, const Sought& sought, Done done) {
+  const Key first = keys.front();
+  keys.erase(keys.begin());
+  const auto claim_rest = [=, this, pid = process.pid(), done = std::move(done)](NodeId holder) {
     const Vproc* caller = kernel_.find(pid);
-    if (holder != no_node || caller == nullptr) return done(holder);
-    claim_key(*caller, {sought.file->name(), mode, by_path.job}, sought, [=, this](NodeId other) {
-      if (other != no_node && !sought.only_asks) drop_taker(by_path, pid);
+    if (holder != no_node || caller == nullptr || keys.empty()) return done(holder);
+    claim_all(*caller, keys, sought, [=, this](NodeId other) {
+      if (other != no_node && !sought.only_asks) drop_taker(first, pid);
       done(other);
     });
   };
-  claim_key(process, by_path, sought, claim_number);
+  claim_key(process, first, sought, claim_rest);
 }
 
 void Locks::claim_key(const Vproc& process, const Key& key, const Sought& sought, Done done) {
@@ -173,7 +181,9 @@ void Locks::take(std::uint64_t token) {
 void Locks::tried(const Vproc& process, const TriedLock& lock) {
   for (const Mode mode : {Mode::read, Mode::write, Mode::database}) {
     if (!drop_taker({lock.path, mode, process.job().id}, process.pid())) continue;
-    if (lock.file) drop_taker({lock.file->name(), mode, process.job().id}, process.pid());
+    if (!lock.file) return;
+    for (const std::string& name : lock.file->names())
+      drop_taker({name, mode, process.job().id}, process.pid());
     return;
   }
 }

@@ -86,6 +86,7 @@ class Locks {
   struct Restated;
 
   NodeId registrar_for(const Key& key) const;
+  void claim_all(const Vproc& process, std::vector<Key> keys, const Sought& sought, Done done);
   void claim_key(const Vproc& process, const Key& key, const Sought& sought, Done done);
   bool drop_taker(const Key& key, Pid taker);
   void test_kernel(const Key& key, FileCallback<local::Reply> done);

@@ -1,5 +1,9 @@
 #include "ties/twice_mapped.h"
 
+#include <fcntl.h>
+
+#include "streams/home/reopening.h"
+
 namespace vproc::ties {
 namespace {
 
@@ -11,20 +15,45 @@ constexpr std::size_t bytes_per_mapping = 1024;  // Besides its path.
 TwiceMapped::TwiceMapped(Timers& timers, Kernel& kernel, FileSystem& files)
     : kernel_(kernel), files_(files), timer_(timers, [this] { judge_ended(); }) {}
 
-void TwiceMapped::watch(const Vproc& mapper, const std::string& path, std::function<void()> done) {
-  const std::pair key(mapper.pid(), path);
-  const Job& job = mapper.job();
-  if (mappings_.contains(key)) return done();
+bool TwiceMapped::add(const Vproc& mapper, const std::string& path, Mapping mapping) {
+  if (mappings_.contains({mapper.pid(), path})) return false;
   if (mapper.memory().is_full()) {
-    kernel_.add_notice(job.id, {std::string(too_many)});
-    return done();
+    kernel_.add_notice(mapping.job.id, {std::string(too_many)});
+    return false;
   }
   Charge& charge = charges_.try_emplace(mapper.pid(), &mapper.memory()).first->second;
   charge.set(charge.bytes() + bytes_per_mapping + path.size());
-  mappings_[key] = {.job = job, .let_job_end = kernel_.expect_notice(job.id)};
+  mapping.let_job_end = kernel_.expect_notice(mapping.job.id);
+  mappings_[{mapper.pid(), path}] = std::move(mapping);
   timer_.set_within(look_interval);
+  return true;
+}
+
+void TwiceMapped::inherit(Pid parent, const Vproc& child) {
+  for (auto entry = mappings_.lower_bound({parent, ""});
+       entry != mappings_.end() && entry->first.first == parent; ++entry)
+    add(child, entry->first.second,
+        {.job = child.job(), .before = entry->second.before, .is_inherited = true});
+}
+
+void TwiceMapped::disinherit(Pid child) {
+  for (auto entry = mappings_.lower_bound({child, ""});
+       entry != mappings_.end() && entry->first.first == child;) {
+    const auto current = entry++;
+    if (current->second.is_inherited) mappings_.extract(current).mapped().let_job_end();
+  }
+}
+
+void TwiceMapped::watch(const Vproc& mapper, const std::string& path, std::function<void()> done) {
+  const std::pair key(mapper.pid(), path);
+  const Job& job = mapper.job();
+  if (!add(mapper, path, {job})) return done();
   const auto seen = [this, key, done = std::move(done)](const OrErrno<FileStatus>& file) {
-    if (file && mappings_.contains(key)) mappings_.at(key).modified_ns = file->modified_ns;
+    if (file && mappings_.contains(key)) mappings_.at(key).before = *file;
+    if (!file && file.error() != ENOENT && mappings_.contains(key))
+      kernel_.add_notice(
+          mappings_.at(key).job.id,
+          {key.second + " is mapped for writing on two machines, and cannot be watched for changes"});
     done();
   };
   files_.stat(job, path, true, lifetime_.guard(seen));
@@ -45,7 +74,8 @@ void TwiceMapped::judge_ended() {
 // The flush sends this machine's pages, and fetches the file's attributes anew.
 void TwiceMapped::judge(const std::string& path, const Mapping& mapping) {
   const auto seen = [=, this](const OrErrno<FileStatus>& file) {
-    if (mapping.modified_ns && (file ? file->modified_ns != mapping.modified_ns : file.error() != ENOENT)) {
+    if (mapping.before &&
+        (file ? file->modified_ns != mapping.before->modified_ns : file.error() != ENOENT)) {
       kernel_.add_notice(
           mapping.job.id,
           {path + " was changed while the job had it mapped for writing on two machines, "
@@ -53,10 +83,28 @@ void TwiceMapped::judge(const std::string& path, const Mapping& mapping) {
     }
     mapping.let_job_end();
   };
+  const auto looked = [=, this](const OrErrno<FileStatus>& file) {
+    const bool has_lost_name =
+        mapping.before && (file ? file->inode != mapping.before->inode : file.error() == ENOENT);
+    if (has_lost_name) return find_renamed(path, mapping, lifetime_.guard(seen));
+    seen(file);
+  };
   const auto flushed = [=, this](const auto&) {
-    files_.stat(mapping.job, path, true, lifetime_.guard(seen));
+    files_.stat(mapping.job, path, true, lifetime_.guard(looked));
   };
   files_.tend(mapping.job, local::Look{.flush = {path}}, lifetime_.guard(flushed));
+}
+
+void TwiceMapped::find_renamed(const std::string& path, const Mapping& mapping,
+                               const FileCallback<FileStatus>& done) {
+  const auto opened = [done](const OrErrno<std::shared_ptr<File>>& file) {
+    if (!file) return done(tl::unexpected(file.error()));
+    (*file)->call({FileCall::Kind::describe}, [done, file](const OrErrno<std::string>& described) {
+      const auto found = decode<OpenFileStatus>(described.value_or(""));
+      done(found ? OrErrno<FileStatus>(found->file) : tl::unexpected(EIO));
+    });
+  };
+  files_.open(mapping.job, streams::name_by_number(mapping.before->inode, path), O_RDONLY, 0, opened);
 }
 
 }  // namespace vproc::ties

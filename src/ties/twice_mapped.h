@@ -19,17 +19,22 @@ class TwiceMapped {
 
   // The process may map the file once `done` is called.
   void watch(const Vproc& mapper, const std::string& path, std::function<void()> done);
+  void inherit(Pid parent, const Vproc& child);
+  void disinherit(Pid child);  // It has executed a program.
   std::size_t size() const { return mappings_.size(); }
 
  private:
   struct Mapping {
     Job job;
-    std::optional<std::int64_t> modified_ns;
+    std::optional<FileStatus> before;
     std::function<void()> let_job_end;
+    bool is_inherited = false;
   };
 
+  bool add(const Vproc& mapper, const std::string& path, Mapping mapping);
   void judge_ended();
   void judge(const std::string& path, const Mapping& mapping);
+  void find_renamed(const std::string& path, const Mapping& mapping, const FileCallback<FileStatus>& done);
 
   Kernel& kernel_;
   FileSystem& files_;

@@ -17,10 +17,17 @@ Thing Thing::at(std::string path) {
   return {path.starts_with("/dev/shm/sem.") ? Kind::semaphore : Kind::file, std::move(path)};
 }
 
-std::string FileNumber::name() const { return fmt::format("{}{}:{}", sigil, mount, inode); }
+std::vector<std::string> FileNumber::names() const {
+  const auto name_on = [this](std::uint64_t top) { return fmt::format("{}{}:{}", sigil, top, inode); };
+  std::vector<std::string> all{name_on(mount)};
+  for (const std::uint64_t top : exports) {
+    if (top != 0) all.push_back(name_on(top));
+  }
+  return all;
+}
 
-Thing Thing::bound_socket(FileNumber file, std::uint64_t socket_inode) {
-  return {Kind::socket, fmt::format("{} {}", file.name(), socket_inode)};
+Thing Thing::bound_socket(std::string_view name_of_file, std::uint64_t socket_inode) {
+  return {Kind::socket, fmt::format("{} {}", name_of_file, socket_inode)};
 }
 
 std::string Thing::describe() const {

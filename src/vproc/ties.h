@@ -18,6 +18,10 @@
 
 namespace vproc {
 
+// A machine may be the file server of what is on its own disk, and does not know which folder the others have
+// mounted. These are digests of the outermost that it may be, and then 0.
+using Exports = std::array<std::uint64_t, 8>;
+
 // What every machine calls a shared folder or socket after a rename. It serves beside the path, and not in
 // its place: a file server's own machine has another mount, and some file systems number inodes on each
 // machine.
@@ -25,8 +29,10 @@ struct FileNumber {
   static constexpr char sigil = '~';
   std::uint64_t mount = 0;  // As in LogName.
   std::uint64_t inode = 0;
+  Exports exports{};
 
-  std::string name() const;  // The sigil, and no space.
+  // Two machines share one of these if they mean the same file. Each has the sigil, and no space.
+  std::vector<std::string> names() const;
 };
 
 // Something that exists, or works, on one machine only.
@@ -49,7 +55,7 @@ struct Thing {
   static Thing at(std::string path);  // A file, or a semaphore.
   // It lasts while the kernel has the socket with that inode, whatever becomes of its path. Its name is the
   // file's, a space, and that inode.
-  static Thing bound_socket(FileNumber file, std::uint64_t socket_inode);
+  static Thing bound_socket(std::string_view name_of_file, std::uint64_t socket_inode);
   bool is_numbered_socket() const { return kind == Kind::socket && name.starts_with(FileNumber::sigil); }
   std::string describe() const;
   auto operator<=>(const Thing&) const = default;
@@ -105,7 +111,11 @@ struct Executed {
   std::vector<std::string> arguments, environment;
   bool is_parents_binary = false;
 };
-using TieNews = std::variant<Surroundings, Made, OpeningFifo, TriedLock, Executed>;
+// The process may write a shared file through its memory, and so may its new child.
+struct SharedMappings {
+  Pid child;
+};
+using TieNews = std::variant<Surroundings, Made, OpeningFifo, TriedLock, Executed, SharedMappings>;
 
 // What hosts ask, by Vproc::seek. The call succeeds if the caller should go on where it is. It gives
 // `interrupted` while the caller is being moved to the thing, and should then try its system call again. It
@@ -125,7 +135,7 @@ struct Sought {
   bool cannot_move = false;        // For a mapping of a file that it has locked.
   bool only_asks = false;          // The caller is not to be moved for the answer, or taken to hold the lock.
   bool waits_its_turn = false;     // For a lock, of which it holds none in that file.
-  std::optional<FileNumber> file;  // For a folder, or for a connection to a socket on a shared path.
+  std::optional<FileNumber> file;  // For a folder, a mapped file, or a socket on a shared path.
 };
 
 class Ties {

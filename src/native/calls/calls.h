@@ -200,6 +200,9 @@ Task resume_in_kernel(Syscall& call);
 
 // file_locks.cc
 Task map_shared_file(Syscall& call);
+Task watch_protections(
+    Syscall& call);  // For a shared mapping that is not writable yet. It may have the call made again.
+Task protect(Syscall& call);
 Task flock(Syscall& call);
 bool is_record_lock(const Syscall& call);
 Task lock_at_once(Syscall& call);  // For an F_SETLK that was asked.

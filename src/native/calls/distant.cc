@@ -534,8 +534,9 @@ Task map(Syscall& call) {
     co_return co_await go_home(call, proxy->stream(), ENODEV, "map a file");
   }
   if ((flags & MAP_SHARED) != 0 && call.int_arg(2) != PROT_READ) co_await share_memory(call);
-  if ((flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED && (call.int_arg(2) & PROT_WRITE) != 0)
-    co_await map_shared_file(call);
+  if ((flags & (MAP_SHARED | MAP_ANONYMOUS)) != MAP_SHARED) co_return;
+  if ((call.int_arg(2) & PROT_WRITE) == 0) co_return co_await watch_protections(call);
+  co_await map_shared_file(call);
 }
 
 // Only a socket pair gets a proxy, and neither of its ends has a name. Shells and runtimes ask at their

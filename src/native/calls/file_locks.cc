@@ -4,11 +4,13 @@
 #include <fmt/format.h>
 #include <linux/kcmp.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include "files/anchor.h"
 #include "native/calls/calls.h"
+#include "native/calls/on_worker.h"
 #include "native/process/process.h"
 #include "native/trace/filter.h"
 
@@ -309,12 +311,23 @@ std::optional<bool> is_written_since_job_began(const Syscall& call, int fd) {
 
 // A descriptor that stays behind brings the program back, so its trips are counted.
 Task join_mappers(Syscall& call, std::string path, bool is_locked, bool is_output) {
+  // A file may be listed for longer than it exists, and its inode be given to another.
+  const auto number = [path]() -> std::optional<FileNumber> {
+    const RealFd file = RealFd::open(path, O_PATH);
+    const auto found = files::glance(file.get());
+    if (!found) return std::nullopt;
+    const LogName name = files::name_log(path, found->stx_ino, files::identity_of_file(file.get()));
+    return FileNumber{name.mount ^ name.birth, name.inode};
+  };
+  std::optional<FileNumber> file;
+  co_await on_worker(call, path, number, file);
   int& trips = call.process.accounts.trips_to_map;
   const bool may_go = is_output && (trips < most_trips_to_map || call.process.file_quest.is_leaving_to_map);
   const Sought mapping{.aim = Aim::map,
                        .thing = Thing::at(std::move(path)),
                        .cannot_move = is_locked,
-                       .only_asks = !is_locked && !may_go};
+                       .only_asks = !is_locked && !may_go,
+                       .file = file};
   std::optional<Error> error;
   co_await seek(call, mapping, error);
   const bool is_moving = error == Error::interrupted;
@@ -428,6 +441,36 @@ Task lock_record(Syscall& call) {
   if (lock && !is_test && lock->l_start == sqlite_first_lock && lock->l_type == F_RDLCK)
     co_return co_await lock_database(call, lock_record_here);
   co_await lock_record_here(call);
+}
+
+// To trap every program's mprotect would slow its allocator.
+Task watch_protections(Syscall& call) {
+  Traits& traits = call.process.traits;
+  const auto& shared = call.process.services().shared_paths();
+  if (shared == nullptr || traits.filters.protections ||
+      (procfs::flags_of(call.tracee.tid(), call.int_arg(4)) & O_ACCMODE) != O_RDWR)
+    co_return;
+  const auto verdict = shared->verdict_behind(call.tracee.tid(), call.int_arg(4));
+  if (!verdict || !verdict->keeps_pages) co_return;
+  if (call.was_asked()) co_return call.restart_trapped();
+  if (traits.has_own_filter) co_return co_await map_shared_file(call);
+  co_await skip(call);
+  const Traps traps{.protections = true, .is_added = true};
+  co_await inject_long_filter(call, traps, traits.filters.protections);
+  call.answer(traits.filters.protections ? restart_always : -ENOMEM);
+}
+
+Task protect(Syscall& call) {
+  if (!call.process.open_files.mapped().has_written()) co_return;
+  const auto look = [tid = call.tracee.tid()] { return procfs::brief_mappings(tid); };
+  std::vector<procfs::Mapping> mappings;
+  co_await on_worker(call, "", look, mappings);
+  for (const procfs::Mapping& mapping : mappings) {
+    const bool gains_right = mapping.start < call.arg(0) + call.arg(1) && call.arg(0) < mapping.end &&
+                             (mapping.protection & PROT_WRITE) == 0;
+    if (gains_right && mapping.shared && call.process.open_files.mapped().has(mapping.inode))
+      co_await join_mappers(call, mapping.name, /*is_locked=*/false, /*is_output=*/false);
+  }
 }
 
 // A lock shows that the memory is for talking to others. It is then too late to move the program, so it is

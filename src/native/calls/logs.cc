@@ -253,6 +253,15 @@ Task send_earlier_writes(Syscall& call, int fd, std::string path) {
     call.process.services().agent.channel().send(files::BytesRefused{flushed ? flushed->error() : ENOMEM});
 }
 
+// fcntl cannot add O_DSYNC, so the appends are made through new openings: see files::flags_to_open.
+Task keep_appends_out_of_cache(Syscall& call, int fd, procfs::Inode log, std::string path) {
+  const auto verdict = call.process.services().shared_paths()->verdict_behind(call.tracee.tid(), fd);
+  if (verdict && verdict->coherence != mounts::Coherence::refreshable) co_return;
+  co_await send_earlier_writes(call, fd, path);
+  bool is_done = false;
+  co_await watch_appends(call, log, is_done);
+}
+
 // `flags` are those of `fd`.
 bool is_shared_log(const Syscall& call, int fd, int flags) {
   const auto& places = call.process.services().places;
@@ -273,6 +282,7 @@ Task gather(Syscall& call, int fd, int flags, bool is_new) {
   LogName name;
   co_await find_name(call, fd, path, file->number, name);
   co_await seek_keeper(call, name, is_here);
+  if (is_here && !is_new && (flags & O_DSYNC) == 0) co_await keep_appends_out_of_cache(call, fd, *file, path);
   if (is_here) co_return co_await learn_size(call, fd, path);
   const Opening opening = is_new ? Opening::own : opening_behind(call, fd);
   if (opening == Opening::shared) co_return co_await refuse_to_append(call, path);

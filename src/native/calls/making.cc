@@ -22,7 +22,8 @@ namespace {
 using Kind = Thing::Kind;
 
 constexpr int no_folder_argument = -1;
-constexpr Duration usual_open = 50ms;  // One that takes longer may be waiting at a FIFO.
+constexpr Duration longest_tick = 10ms;  // By which a file's time may be early.
+constexpr Duration usual_open = 50ms;    // One that takes longer may be waiting at a FIFO.
 
 const ties::Places& places_of(const Syscall& call) { return *call.process.services().places; }
 
@@ -77,6 +78,25 @@ Task change(Syscall& call) {
   if (!places_of(call).ties_maker(path)) co_return;
   co_await call.run();
   if (call.result() == 0) call.self.note(Made{Thing::at(path)});
+}
+
+// What the job has made ties only until it is removed. But every machine may have a name that is older than
+// the job, so to remove one changes its folder for good.
+Task remove(Syscall& call) {
+  const std::string path = call.reached[0].path;
+  if (!places_of(call).ties_maker(path)) co_return;
+  const auto look = [path, began = call.self.job().began_ns * 1ns] {
+    struct statx found {};
+    if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BTIME | STATX_CTIME, &found) != 0)
+      return false;
+    const statx_timestamp made = (found.stx_mask & STATX_BTIME) != 0 ? found.stx_btime : found.stx_ctime;
+    return made.tv_sec * 1s + made.tv_nsec * 1ns + longest_tick < began;
+  };
+  bool is_old = false;
+  co_await on_worker(call, path, look, is_old);
+  if (!is_old) co_return;
+  co_await call.run();
+  if (call.result() == 0) call.self.note(Made{Thing::at(std::string(ties::folder_of(path)))});
 }
 
 Task make_node(Syscall& call, int mode) {
@@ -220,7 +240,8 @@ Task bind(Syscall& call) {
   Sought sought{Sought::Aim::listen, *socket};
   co_await number_socket(call, *socket, sought.file);
   const auto bound = sought.file ? procfs::inode_behind(call.tracee.tid(), call.int_arg(0)) : std::nullopt;
-  if (bound) call.self.note(Made{Thing::bound_socket(*sought.file, bound->number)});
+  for (const std::string& name : bound ? sought.file->names() : std::vector<std::string>())
+    call.self.note(Made{Thing::bound_socket(name, bound->number)});
   co_await seek(call, sought);
 }
 
@@ -332,6 +353,8 @@ Task look(Syscall& call) {
   if (!call.process.services().places) co_return;
   if (call.number() == SYS_inotify_add_watch) co_await warn_watcher(call);
   if (std::ranges::count(altering_calls, call.number()) != 0) co_await change(call);
+  if (call.number() == SYS_unlink || call.number() == SYS_unlinkat || call.number() == SYS_rmdir)
+    co_await remove(call);
 }
 
 Task make(Syscall& call) {

@@ -32,6 +32,26 @@ Stream standard_error(const Blueprint& blueprint) {
   return nullptr;
 }
 
+int agents_descriptor(const SpawnRequest::Open& open) {
+  if (const auto* lent = std::get_if<LentFd>(&open.source)) return lent->fd;
+  const auto* own = std::get_if<RealFd>(&open.source);
+  return own != nullptr ? own->get() : -1;
+}
+
+// Whether the program may give up a shared file's lock by closing a descriptor that it starts with. Nothing
+// here knows of a far file's locks, so any counts that is not only a standard stream.
+bool may_hold_lock(const Services& services, const SpawnRequest& request) {
+  return services.shared_paths() != nullptr &&
+         std::ranges::any_of(request.opens, [&](const SpawnRequest::Open& open) {
+           const auto file = procfs::inode_behind(procfs::self, agents_descriptor(open));
+           if (!file) return false;
+           const auto proxy = services.proxies.find(*file);
+           if (proxy == nullptr) return services.locked_shared_files.contains(*file);
+           return proxy->carrier() == Carrier::far_file &&
+                  std::ranges::any_of(open.numbers, [](int fd) { return fd > STDERR_FILENO; });
+         });
+}
+
 // Of a process that has only just executed its program.
 Task call_at_start(Tracee& tracee, RemoteCall call) {
   const Injector injector(tracee, procfs::brief_mappings(tracee.tid()));
@@ -310,16 +330,15 @@ SpawnRequest Startup::prepare_request() {
   request.traps.watched.is_all = has_own_terminal;
   open_descriptors(process_, *blueprint_, request);
   process_.traits.uses_fifo = std::ranges::any_of(request.opens, [&](const SpawnRequest::Open& open) {
-    const auto* lent = std::get_if<LentFd>(&open.source);
-    const auto* own = std::get_if<RealFd>(&open.source);
-    return (lent != nullptr || own != nullptr) &&
-           services.is_fifo_to_neighbour(procfs::self, lent != nullptr ? lent->fd : own->get());
+    return services.is_fifo_to_neighbour(procfs::self, agents_descriptor(open));
   });
   if (process_.traits.uses_fifo) {
     request.traps.level = std::max(request.traps.level, TrapLevel::streams);
     request.traps.watched.is_all = true;
-    request.traps.closes = true;
   }
+  request.traps.closes =
+      process_.traits.uses_fifo || process_.traits.filters.closes || may_hold_lock(services, request);
+  request.traps.protections = process_.traits.filters.protections;
   process_.traits.traps = request.traps.level;
   process_.traits.watched = request.traps.watched;
   // Only where all opens are seen does every number of a proxy get watched.
@@ -329,7 +348,9 @@ SpawnRequest Startup::prepare_request() {
                                 !request.traps.devices && services.unseen_looks.allow();
   request.traps.asks_locks = services.unseen_looks.are_mounts_exact();
   process_.traits.looks = request.traps.lets_looks_by ? LookState::unseen : LookState::seen;
-  process_.traits.filters = {.count = furnishing_.has_value()};  // A bare one is beneath its main one.
+  process_.traits.filters = {.count = furnishing_.has_value(),  // A bare one is beneath its main one.
+                             .closes = request.traps.closes,
+                             .protections = request.traps.protections};
   process_.traits.uses_signalfd = !blueprint_->descriptors.event_files<SignalReader>().empty();
   return request;
 }

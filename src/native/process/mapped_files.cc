@@ -23,13 +23,14 @@ bool is_surely_fresh(const std::string& path, const std::vector<Mount>& all,
   return verdict.coherence == mounts::Coherence::exact && !verdict.keeps_pages;
 }
 
-// NFS drops a changed file's pages, the mapped ones too, when somebody next reads it.
-OrErrno<void> read_a_byte(const std::string& path) {
+// NFS drops a changed file's pages, the mapped ones too, when somebody next reads it, unless the machine
+// has it open for writing.
+OrErrno<void> renew_pages(files::SharedPaths& shared, const std::string& path) {
   const RealFd opened = RealFd::open(path, O_RDONLY | O_NONBLOCK | O_NOCTTY);
   if (!opened && is_no_answer(errno)) return tl::unexpected(errno);
   char byte = 0;
   std::ignore = read(opened.get(), &byte, 1);
-  return {};
+  return shared.drop_stale_pages(opened.get());
 }
 
 // The program's own opening may have a lock, which must not outlast it. If the file's mode forbids a new
@@ -196,7 +197,7 @@ OrErrno<bool> MappedFiles::refresh(files::SharedPaths& shared, pid_t thread) {
     for (const std::string& way : ways) {
       has_any = true;
       const files::SharedPaths::Wait wait(shared, path);
-      if (const auto read = read_a_byte(way); !read) return tl::unexpected(read.error());
+      if (const auto read = renew_pages(shared, way); !read) return tl::unexpected(read.error());
     }
   }
   return has_any;

@@ -50,8 +50,7 @@ void describe_log(Services& services, const bridge::DescribeLog& question) {
   if (!found) return answer(tl::unexpected(found.error()));
   const auto describe = [log =
                              std::make_shared<files::Descriptor>(found->release(), std::uint32_t{S_IFREG})] {
-    files::refresh(*log);
-    OrErrno<OpenFileStatus> status = files::describe(*log);
+    OrErrno<OpenFileStatus> status = files::refresh(*log).and_then([&] { return files::describe(*log); });
     send_to_server(*log);  // A client that compares its own file must find all that the size counts.
     return status;
   };

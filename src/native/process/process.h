@@ -56,9 +56,10 @@ enum class OutputState : std::uint8_t { none, lent, recalled, returning };
 // Those of ours that a real process has besides its main one. A copy that a move makes begins without them.
 struct ExtraFilters {
   std::uint8_t count = 0;
-  bool opens = false;   // Its session may have its own terminal: calls/terminal.cc.
-  bool closes = false;  // It has locked a shared file: calls/added_filters.cc.
-  DistantKinds logs;    // It has opened a log that is kept elsewhere: calls/logs.cc.
+  bool opens = false;        // Its session may have its own terminal: calls/terminal.cc.
+  bool closes = false;       // It has locked a shared file: calls/added_filters.cc.
+  bool protections = false;  // It may make a mapping of a shared file writable: calls/file_locks.cc.
+  DistantKinds logs;         // It has opened a log that is kept elsewhere: calls/logs.cc.
 };
 
 // Those that have a proxy, and no filter yet: calls/watching.cc.

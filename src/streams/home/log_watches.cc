@@ -48,10 +48,13 @@ void Logs::listen_for_watches() {
   post_.on<EndWatch>([this](Incarnation from, const EndWatch& end) {
     const WatchName name{end.inode, {from, end.ticket}};
     watchers_.erase(name);
+    std::vector<std::function<void()>> due;
     for (Recalled& recalled : recalled_) {
-      if (recalled.watches.erase(name) != 0 && recalled.watches.empty()) recalled.then();
+      if (recalled.watches.erase(name) != 0 && recalled.watches.empty())
+        due.push_back(std::move(recalled.then));
     }
     std::erase_if(recalled_, [](const Recalled& recalled) { return recalled.watches.empty(); });
+    for (const auto& then : due) then();
   });
 }
 
@@ -97,6 +100,9 @@ void Logs::on(Incarnation from, const BeginWatch& begin) {
   for (auto log = table_.lower_bound({begin.inode}); log != table_.end() && log->first.inode == begin.inode;
        ++log)
     answer.keepers.emplace_back(log->first, log->second.keeper);
+  const auto rival = watchers_.lower_bound({begin.inode, {}});
+  if (answer.keepers.empty() && rival != watchers_.end() && rival->first == begin.inode)
+    return recall_watches(begin.inode, [this, from, begin] { on(from, begin); });
   watchers_.insert(name);
   post_.send(from, answer);
 }

@@ -7,7 +7,8 @@
 // and no new keeper is named until a muster has shown that they all have.
 //
 // A gateway may *watch* an inode for a client that appends by itself. No log with that inode then gets a new
-// keeper until the watch has been recalled and has ended. log_watches.cc has that part.
+// keeper until the watch has been recalled and has ended. While it has no keeper, clients take turns
+// in the same way. log_watches.cc has that part.
 //
 // Invariant: a node gives a log up only when none of its openings there can write, and a new keeper asks the
 // file server for the size before any of its own does. A keeper may be declared dead and yet go on, so no

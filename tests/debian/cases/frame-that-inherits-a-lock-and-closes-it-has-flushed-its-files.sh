@@ -1,0 +1,1 @@
+../../cases/lost/frame-that-inherits-a-lock-and-closes-it-has-flushed-its-files.sh
