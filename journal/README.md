@@ -34,6 +34,8 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Queued work waits, and stays with its script](queued-work.md), and [the tests that changed](retired/queued-work.md)
 - [Receipts: not rendering a finished frame twice](receipts.md)
 - [A job's next attempt: running frames finish first, and `vp resume`](next-attempts.md)
+- [When a need is finished](finished-needs.md)
+- [Lost work, and one source for "stopped"](lost-work.md)
 - [The history of frames](history.md)
 - [A night's render, compressed](night.md)
 - [Machines that differ from their job's](unlike-machines.md)

@@ -64,7 +64,5 @@ A job whose one frame has a folder of 20,000 files as its input took under 1 s.
 ## Limits
 
 - An input that is not listed is the user's risk, and so is a program that writes to the outputs from outside the need while it runs.
-- Success is the command's own. A wrapper that returns while its renderer still writes gets a receipt for the files as they are then, which the next write voids.
-  Refusing one whenever a descendant lives would refuse `tee` in a process substitution, and Python's resource tracker. A descendant that is signalled after its parent has ended marks nobody.
-- The tick is not waited for if a file seems over ten minutes old, so a server whose clock is that far behind has the window again.
+- [A later decision](finished-needs.md) covers descendants that outlive the command, and stdin.
 - Each coordinator removes the folder as the last record expires. If all are lost at that moment, or the cluster is taken down for good, it stays.

@@ -40,6 +40,28 @@ void Deadline::strike(const Job& job) {
   if (job.attempt != 0 && kernel_.find(leader_of(job.id)) != nullptr) struck_.insert(job.id);
 }
 
+// When a farm's daemons stop in turn, a script outlives its frames. It must fare as if they had all stopped
+// at once.
+void Deadline::note_loss(Vproc& process) const {
+  if (!is_stopping_ || process.job().attempt == 0) return;
+  const bool is_transient = roster_.find(roster_.here())->capacity.is_transient;
+  process.add_notice({.text = std::string(is_transient ? ended_by_reclaim : ended_by_stop),
+                      .forbids_success = false,
+                      .nodes = {process.node()}});
+}
+
+void Deadline::announce_end(const room::Hold& hold, const Lease& lease) const {
+  Vproc& tenant = *kernel_.find(*hold.tenants.begin());
+  const Vproc* holder = kernel_.find(lease.holder);
+  const bool is_unheard = holder != nullptr
+                              ? holder->ppid() == init_pid && holder->pid() != leader_of(tenant.job().id)
+                              : hold.peers().empty();
+  if (is_unheard) tenant.add_notice({.text = std::string(need_lost_unheard), .nodes = {tenant.node()}});
+  if (lease.is_attempt && !is_unheard) return;
+  announce(tenant, true);
+  note_loss(tenant);
+}
+
 void Deadline::set(Duration left) {
   const Instant end = timers_.now() + left;
   if (times_ && times_->end <= end) return;
@@ -91,7 +113,7 @@ void Deadline::press_need(HoldId id, const room::Hold& hold, const Lease& lease,
   const Instant now = timers_.now();
   if (room_.evictions().is_parking(id) && now < times_->kill) return;
   if (now >= times_->terminate) {
-    if (!lease.fate && !lease.is_attempt) announce(*kernel_.find(*hold.tenants.begin()), true);
+    if (!lease.fate) announce_end(hold, lease);
     strike(kernel_.find(*hold.tenants.begin())->job());
     const Duration grace = std::max(times_->kill - now, Duration());
     return room_.leases().end(id, lease.holder, {Status::evicted(), SIGTERM, grace});
@@ -117,6 +139,7 @@ void Deadline::press_process(Vproc& process) {
   const Uid user = process.job().uid;
   if (terminated_.insert(process.pid()).second) {
     announce(process, false);
+    note_loss(process);
     strike(process.job());
     process.raise({.signal = SIGTERM, .uid = user});
     if (Kernel::is_stopped(process)) process.raise({.signal = SIGCONT, .uid = user});

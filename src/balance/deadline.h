@@ -35,6 +35,8 @@ class Deadline {
 
   void step();
   void strike(const Job& job);
+  void note_loss(Vproc& process) const;
+  void announce_end(const room::Hold& hold, const Lease& lease) const;
   Instant time_to_park() const;
   void press_need(HoldId id, const room::Hold& hold, const Lease& lease, Instant park);
   void press_process(Vproc& process);

@@ -40,6 +40,14 @@ std::string without_links(const std::string& path) {
   return error ? path : resolved;
 }
 
+Answer<JobId> latest_attempt(client::Client& cluster, JobId job) {
+  for (int refusals = 0;; std::this_thread::sleep_for(refusal_pause)) {
+    Answer<JobId> latest = cluster.call(client::FindLatestAttempt{job});
+    if (latest || latest.error().error != Error::unavailable || ++refusals == max_refusals) return latest;
+    cluster.move_on();
+  }
+}
+
 // Here a file that cannot be written can be explained, and no job is started in vain.
 net::Outcome<> prepare_output(const client::StartJob& request) {
   if (!request.output.empty()) return OutputFile(request.output).create(true);
@@ -105,10 +113,11 @@ void Foreground::seek_permits() {
       [this](const Answer<client::Done>&) { streams_.leave_gateway(); }, client::IfLost::repeat);
 }
 
-// The record of a job that has ended for want of its first process, once its next attempt has been decided.
+// The record of a job that has lost its first process or other work, once its next attempt has been decided.
 // The cluster itself runs a detached job again, and nobody runs one that is stopped.
 std::optional<JobRecord> Foreground::await_fate(int status) {
-  if (!has_lost_first_process_ || status != Status::node_failure().shell_code()) return std::nullopt;
+  const bool is_lost = has_lost_first_process_ && status == Status::node_failure().shell_code();
+  if (!is_lost && !notices_.tell_of_lost_work()) return std::nullopt;
   for (bool has_warned = false; !was_interrupted_; std::this_thread::sleep_for(refusal_pause)) {
     const auto listed = cluster_.call(client::ListJobs{.job = job_});
     if (!listed && is_retryable(listed.error().error) && !cluster_.is_out_of_touch()) continue;
@@ -174,6 +183,9 @@ int Foreground::attach(JobId job) {
   for (;;) {
     const auto cluster = client::Client::connect(options);
     if (!cluster) return report(cluster.error());
+    const Answer<JobId> latest = latest_attempt(**cluster, job);
+    if (!latest) return report(latest.error(), fmt::format("job {}", job.number));
+    job = *latest;
     Foreground self(**cluster, Keys::foreground_group);
     self.job_ = job;
     self.streams_.treat_outputs_as_pipes();

@@ -94,6 +94,8 @@ bool SignalRelay::is_echo(int signal, pid_t sender) {
 }
 
 void SignalRelay::take(int signal, bool from_terminal) {
+  if (is_leaving_)
+    return;  // As it ends, bash follows its SIGHUP with SIGTERM to the jobs that it had stopped.
   if (signal == SIGINT && from_terminal && deaf_to_terminal_) return;
   had_ctrl_c_ |= signal == SIGINT && from_terminal;
   const bool ends = signal == SIGINT || signal == SIGTERM || signal == SIGHUP;
@@ -127,6 +129,7 @@ void SignalRelay::take(int signal, bool from_terminal) {
 // A job that was started detached outlives the terminal that shows it. It must first get the signals that it
 // is owed, such as the SIGCONT that ends a Ctrl-Z.
 void SignalRelay::leave_detached_job() {
+  is_leaving_ = true;
   const auto leave = [this] {
     hooks_.stopping();
     sigset_t only;

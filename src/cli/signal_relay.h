@@ -100,6 +100,7 @@ class SignalRelay {
     bool is_jobs_wish = false;
   };
   std::optional<Suspension> suspension_;
+  bool is_leaving_ = false;  // A detached job, since the terminal has been closed.
   bool job_has_ended_ = false, is_released_ = false;
   std::uint64_t suspensions_ = 0, announcements_ = 0;  // Tell late answers from those that are awaited.
   boost::asio::steady_timer suspend_deadline_;

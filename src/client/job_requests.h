@@ -211,6 +211,12 @@ struct WaitJob {
   JobId job;
 };
 
+struct FindLatestAttempt {
+  static constexpr std::string_view name = "find latest attempt";
+  using Reply = JobId;
+  JobId job;
+};
+
 // `vp resume`. If the cluster has run the job again by itself, its last attempt is meant. The reply is the
 // one successor that the attempt ever gets, so this may be repeated.
 struct RunJobAgain {

@@ -51,9 +51,11 @@ constexpr auto fields<StartJob> = std::tuple{
 };
 template <>
 constexpr auto fields<JobPlan> = std::tuple{
-    Field{1, &JobPlan::caller},        Field{2, &JobPlan::request},  Field{3, &JobPlan::home},
-    Field{4, &JobPlan::usual_needs},   Field{5, &JobPlan::receipts}, Field{6, &JobPlan::first_retries},
-    NotStored{20, &JobPlan::settings},
+    Field{1, &JobPlan::caller},        Field{2, &JobPlan::request},
+    Field{3, &JobPlan::home},          Field{4, &JobPlan::usual_needs},
+    Field{5, &JobPlan::receipts},      Field{6, &JobPlan::first_retries},
+    NotStored{20, &JobPlan::settings}, NotStored{21, &JobPlan::awaits_directory},
+    NotStored{22, &JobPlan::programs},
 };
 
 }  // namespace vproc::stored
@@ -92,9 +94,13 @@ tl::expected<JobPlan, std::string> plan_next_attempt(const JobRecord& ended) {
   if (!plan) return tl::unexpected<std::string>("its stored request is damaged");
   plan->first_retries =
       std::max(plan->first_retries, plan->request.retries);  // An earlier release kept none.
-  plan->request.retries = ended.is_being_resumed() ? plan->first_retries : ended.retries - 1;
+  // Daemons that stop in turn may end any number of attempts.
+  const std::uint32_t used = ended.has_notice(ended_by_stop) ? 0 : 1;
+  plan->request.retries = ended.is_being_resumed() ? plan->first_retries : ended.retries - used;
   ++plan->request.attempt;
+  plan->awaits_directory = ended.background && !ended.is_being_resumed();
   plan->settings = ended.settings;
+  plan->programs = ended.programs;
   return std::move(*plan);
 }
 

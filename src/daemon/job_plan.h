@@ -14,6 +14,8 @@ struct JobPlan {
   std::string receipts;             // As in Job. Empty for a first attempt.
   std::uint32_t first_retries = 0;  // Of the first attempt. Each `vp resume` has as many again.
   room::JobSettings settings;  // To begin with. A later attempt has those with which the one before it ended.
+  bool awaits_directory = false;  // Nobody has asked for this attempt, and a file server may be starting too.
+  ModelsPrograms programs;        // As Job::earlier_programs.
 };
 
 // For JobRecord::plan. A later attempt reads its script for itself.

@@ -87,20 +87,39 @@ bool was_taken_for_exited(const JobRecord& job) {
   return job.client.is_detached() && job.kill_after && !job.background && job.notices.exit_code(0) == 0;
 }
 
-std::optional<Failure> objection_to_account(const Session& session, std::string_view name, const View& view) {
+std::optional<Failure> objection_to_account(const Caller& caller, bool is_operator, std::string_view name,
+                                            const View& view) {
   const room::Shares shares = room::shares_in(view);
   const auto share = shares.find(name);
   if (share == shares.end())
     return Failure{Error::refused,
                    fmt::format("the farm has no account '{:.40}'; 'vp share' lists those it has", name)};
   const std::optional<std::uint32_t> group = share->second.group;
-  const Caller& caller = session.caller();
-  if (!group || session.is_operator() || caller.gid == group ||
-      std::ranges::count(caller.groups, *group) != 0)
+  if (!group || is_operator || caller.gid == group || std::ranges::count(caller.groups, *group) != 0)
     return std::nullopt;
   return Failure{
       Error::not_permitted,
       fmt::format("only members of group {} may use the account '{}'; see 'vp share'", *group, name)};
+}
+
+std::string_view cause_of_rerun(const JobRecord& ended) {
+  if (ended.is_being_resumed()) return "it resumes";
+  return ended.status == Status::node_failure() ? "node failure killed the first process of"
+                                                : "work was lost in";
+}
+
+NodeSet nodes_passed_over(const JobRecord& job, const View& view) {
+  std::set<std::string_view> machines;
+  for (const Notice& notice : job.notices.all()) {
+    if (!notice.text.starts_with(machine_passed_over)) continue;
+    for (const Member& member : view.members) {
+      if (std::ranges::binary_search(notice.nodes, member.node)) machines.insert(member.machine);
+    }
+  }
+  NodeSet nodes;
+  for (const Member& member : view.members)
+    nodes.set(number_of(member.node), machines.contains(member.machine));
+  return nodes;
 }
 
 void give_job(Session& session, const JobRecord& job, std::uint64_t client) {
@@ -137,6 +156,8 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
   serve(sessions, &JobService::may_start);
   serve(sessions, &JobService::start);
   serve(sessions, &JobService::settle_start);
+  serve(sessions, &JobService::find_latest);
+  sessions.limit_each_user<FindLatestAttempt>(most_waits_per_user);
   serve(sessions, &JobService::attach);
   serve(sessions, &JobService::resume);
   serve(sessions, &JobService::interrupt);
@@ -202,8 +223,8 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   const Steering::Order order{session.caller().uid, session.is_operator(), {.priority = request.priority}};
   if (const auto objection = steering_.objection_to(order))
     return call.fail(objection->error, objection->reason);
-  if (const auto objection =
-          objection_to_account(session, room::account_name(request.account), node_.roster().view()))
+  if (const auto objection = objection_to_account(session.caller(), session.is_operator(),
+                                                  room::account_name(request.account), node_.roster().view()))
     return call.fail(objection->error, objection->message);
   if (request.account == room::default_account) request.account.clear();
   JobPlan plan{session.caller(), std::move(request), "", usual_needs_};
@@ -313,7 +334,8 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                 .name = request.label,
                 .retries = request.retries,
                 .account = request.account,
-                .settings = plan.settings};
+                .settings = plan.settings,
+                .programs = plan.programs};
   if (request.has_attempts()) {
     // On a farm with no scratch folder, the job's directory is all that is known to be shared.
     if (plan.receipts.empty())
@@ -343,7 +365,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   net::name_farm_in(request.launch.environment, farm_);
   const bool has_default_output = request.output.empty();
   if (!earlier_output.empty()) request.output = earlier_output;
-  if (has_prologue) add_prologue(request, has_default_output);
+  if (has_prologue) add_prologue(request, has_default_output, plan.awaits_directory);
 
   const Job owner{.uid = caller.uid,
                   .gid = caller.gid,
@@ -361,7 +383,8 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                   .attempt = job.attempt,
                   .receipts = plan.receipts,
                   .added_to_path = has_added_to_path ? folder_of_need_ : "",
-                  .account = request.account};
+                  .account = request.account,
+                  .earlier_programs = plan.programs};
   std::vector<std::string>& environment = request.launch.environment;
   if (!owner.tmpdir.empty() || host_.places.has_farms_tmp)
     std::erase_if(environment, [](const std::string& variable) { return variable.starts_with("TMPDIR="); });
@@ -411,8 +434,15 @@ JobRecord JobService::open(const JobRecord& job, std::optional<Attacher> client,
 }
 
 tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ended) {
-  const auto plan = plan_next_attempt(ended);
+  if (!rights_.are_known(ended)) return tl::unexpected(Reruns::Refusal{Error::unavailable});
+  auto plan = plan_next_attempt(ended);
   if (!plan) return tl::unexpected(Reruns::Refusal{Error::refused, plan.error()});
+  const PresentRights::Standing standing = rights_.bring_up_to_date(plan->caller, ended);
+  if (standing.ban) return tl::unexpected(Reruns::Refusal{Error::refused, *standing.ban});
+  const auto objection = objection_to_account(plan->caller, standing.is_operator,
+                                              room::account_name(ended.account), node_.roster().view());
+  if (objection && objection->error == Error::not_permitted)
+    return tl::unexpected(Reruns::Refusal{Error::refused, objection->message});
   const StartJob& request = plan->request;
   const Roster& roster = node_.roster();
   if (!roster.is_open(roster.here()) && node_.balance().placer().next_peer() == no_node)
@@ -427,13 +457,11 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
     return tl::unexpected(Reruns::Refusal{Error::unavailable, "no node of its machine takes work now"});
   auto job = create(*plan, is_from_afar && at_home == no_node, ended.output);
   if (!job) return tl::unexpected(Reruns::Refusal{job.error().error, job.error().message});
-  const std::string_view cause =
-      ended.is_being_resumed() ? "it resumes" : "node failure killed the first process of";
-  job->notices.add(
-      {.text = fmt::format("this is attempt {}: {} job {}", request.attempt, cause, ended.id.number),
-       .forbids_success = false});
-  open(*job, std::nullopt, [this, id = job->id, at_home] {
-    if (at_home == no_node) return begin_again(id);
+  job->notices.add({.text = fmt::format("this is attempt {}: {} job {}", request.attempt,
+                                        cause_of_rerun(ended), ended.id.number),
+                    .forbids_success = false});
+  open(*job, std::nullopt, [this, id = job->id, at_home, unlike = nodes_passed_over(ended, roster.view())] {
+    if (at_home == no_node) return begin_again(id, unlike);
     begin_again_on(id, at_home);
   });
   return job->id;
@@ -442,11 +470,13 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
 void JobService::resume_ended(Session& session, RunJobAgain request, const ClientCall<RunJobAgain>& call) {
   if (const auto objection = objection_to_starting(session, session.caller().uid))
     return call.fail(objection->error, objection->message);
-  reruns_.resume(request.job, session.caller().uid, [call](const tl::expected<JobId, Reruns::Refusal>& next) {
-    if (next) return call.reply(*next);
-    if (next.error().reason.empty()) return fail_to_find(call, next.error().error);
-    call.fail(next.error().error, next.error().reason);
-  });
+  const Caller& caller = session.caller();
+  reruns_.resume(request.job, caller.uid, {caller.gid, caller.groups},
+                 [call](const tl::expected<JobId, Reruns::Refusal>& next) {
+                   if (next) return call.reply(*next);
+                   if (next.error().reason.empty()) return fail_to_find(call, next.error().error);
+                   call.fail(next.error().error, next.error().reason);
+                 });
 }
 
 void JobService::steer(Session& session, SteerJob request, const ClientCall<SteerJob>& call) {
@@ -457,8 +487,9 @@ void JobService::steer(Session& session, SteerJob request, const ClientCall<Stee
   });
 }
 
-void JobService::begin_again(JobId job) {
-  send_off_.begin(job, [this, job](bool is_here, const std::string& reason) {
+// If the job's model has gone, the machine of its first process stands in for that.
+void JobService::begin_again(JobId job, const NodeSet& unlike_model) {
+  send_off_.begin(job, unlike_model, [this, job](bool is_here, const std::string& reason) {
     if (!is_here) return;
     if (takes_work()) return node_.kernel().let_go(job);
     turn_back(job, reason);
@@ -488,7 +519,7 @@ void JobService::begin(JobId job, const std::string& tie) {
     turn_back(job, tie);
     return;
   }
-  send_off_.begin(job, [this, job](bool is_here, const std::string& reason) {
+  send_off_.begin(job, {}, [this, job](bool is_here, const std::string& reason) {
     if (is_here) turn_back(job, reason);
   });
 }
@@ -511,7 +542,7 @@ void JobService::begin_detached(const Attached& job, Starter starter, PlacePolic
   };
   if (place == PlacePolicy::here && takes_work()) return settled(true, "");
   if (!tie.empty()) return settled(true, tie);
-  send_off_.begin(job.job, settled);
+  send_off_.begin(job.job, {}, settled);
 }
 
 void JobService::settle_start(Session& session, SettleStart request, const ClientCall<SettleStart>& call) {
@@ -534,6 +565,13 @@ std::string JobService::turn_back(JobId job, const std::string& reason) {
   node_.kernel().add_notice(job, {why, true});
   node_.kernel().cancel_start(job, Status::exited(cannot_run));
   return why;
+}
+
+void JobService::find_latest(Session&, FindLatestAttempt request, const ClientCall<FindLatestAttempt>& call) {
+  reruns_.find_latest(request.job, ledger_patience, [call](const Result<JobRecord>& latest) {
+    if (!latest) return fail_to_find(call, latest.error());
+    call.reply(latest->id);
+  });
 }
 
 void JobService::attach(Session& session, AttachJob request, const ClientCall<AttachJob>& call) {
@@ -595,8 +633,8 @@ void JobService::interrupt(Session& session, InterruptJob request, const ClientC
   // A repeated ID is answered from memory, so the ID must name the job too.
   const RequestId id{request_named(caller.uid, request.id.caller, request.job.number).caller,
                      request.id.sequence};
-  if (request.signal != 0 && !clients_.has_job_without_retries(session, request.job))
-    reruns_.note_signal(id, request.job, {.signal = request.signal, .uid = caller.uid}, [](bool) {});
+  if (JobKills::ends_job(request.signal) && !clients_.has_job_without_retries(session, request.job))
+    reruns_.kills().call_off(id, request.job, {.signal = request.signal, .uid = caller.uid});
   interrupts_.interrupt({id, request.job, caller.uid, request.signal, request.grace},
                         [call](Result<> result) {
                           if (result) {

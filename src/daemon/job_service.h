@@ -5,6 +5,7 @@
 #include "daemon/job_plan.h"
 #include "daemon/job_start.h"
 #include "daemon/listing_queue.h"
+#include "daemon/present_rights.h"
 #include "jobs/progress_collector.h"
 #include "jobs/progress_reporter.h"
 #include "jobs/reruns.h"
@@ -32,6 +33,7 @@ class JobService {
 
   // The operator's needs for programs, and the folder that has the program `need`.
   void provide(ProgramNeeds needs, std::string folder_of_need, const net::Farm& farm);
+  void check_rights(const AccessRules& rules) { rights_.heed(rules); }  // At each later attempt.
   // `start` is called for a job that is sure to need its agent here, while its record is being stored.
   void start_agents_early(std::function<void(const Job&)> start) { start_agent_ = std::move(start); }
 
@@ -61,7 +63,7 @@ class JobService {
                     const ClientCall<client::RunJobAgain>& call);
   void steer(Session& session, client::SteerJob request, const ClientCall<client::SteerJob>& call);
   void begin(JobId job, const std::string& tie);
-  void begin_again(JobId job);
+  void begin_again(JobId job, const NodeSet& unlike_model);
   void begin_again_on(JobId job, NodeId node);
   void begin_detached(const client::Attached& job, Starter starter, PlacePolicy place, const std::string& tie,
                       const ClientCall<client::StartJob>& call);
@@ -69,6 +71,8 @@ class JobService {
                     const ClientCall<client::SettleStart>& call);
   std::string turn_back(JobId job, const std::string& reason);
   bool takes_work() const;
+  void find_latest(Session& session, client::FindLatestAttempt request,
+                   const ClientCall<client::FindLatestAttempt>& call);
   void attach(Session& session, client::AttachJob request, const ClientCall<client::AttachJob>& call);
   void resume(Session& session, client::ResumeJob request, const ClientCall<client::ResumeJob>& call);
   void take_over(Session& session, const Attacher& client, const Result<JobRecord>& job,
@@ -106,6 +110,7 @@ class JobService {
   Stalls stalls_;
   AttachedClients clients_;
   SendOff send_off_;
+  PresentRights rights_{node_.timers()};
   Reruns reruns_;
   Steering steering_{node_.timers(), ledger_, node_.room()};
   progress::Reporter reporter_;

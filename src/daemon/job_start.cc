@@ -11,6 +11,11 @@
 namespace vproc {
 namespace {
 
+constexpr std::string_view await_directory = R"sh(
+until [ -d "$1" ] || (: <.) 2>/dev/null; do
+  vpnotice "the job had to wait for its directory, $1: a file server may be missing"
+  command -p sleep 1
+done)sh";
 // A failure is tried again in a subshell, to catch its message.
 constexpr std::string_view check_directory = R"sh(
 [ -d "$1" ] || (: <.) 2>/dev/null || {
@@ -126,8 +131,8 @@ const std::string& physical_directory(const client::Launch& launch) {
   return is_known ? paths.front() : launch.directory;
 }
 
-void add_prologue(client::StartJob& request, bool has_default_output) {
-  std::string script(check_directory);
+void add_prologue(client::StartJob& request, bool has_default_output, bool awaits_directory) {
+  std::string script(awaits_directory ? await_directory : check_directory);
   if (request.detached && request.output.empty()) script += use_default_file;
   if (request.detached) {
     script += has_default_output ? open_default_output : open_named_output;

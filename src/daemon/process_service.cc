@@ -72,28 +72,13 @@ bool may_stand_for_job(const Session& session, Scope target) {
 // It may wait for KillTargets, by when its session may be gone.
 void send(Kernel& kernel, Reruns& reruns, RequestId id, const SignalInfo& info, bool affects_rerun,
           const SendSignal& request, const ClientCall<SendSignal>& call) {
-  struct Outcome {
-    Result<> delivery;
-    bool has_met_rerun = false;
+  const Kill kill{.target = request.target, .info = info, .begun_in = request.begun_in};
+  const auto answer = [call](Result<> result) {
+    if (!result) return call.fail(result.error());
+    call.reply();
   };
-  const auto outcome = std::make_shared<Outcome>();
-
-  const auto one_less = after_all(affects_rerun ? 2 : 1, [call, outcome] {
-    const Result<>& delivery = outcome->delivery;
-    if (delivery || (outcome->has_met_rerun && delivery.error() == Error::no_such_process))
-      return call.reply();
-    call.fail(delivery.error());
-  });
-  kernel.kill(id, {.target = request.target, .info = info, .begun_in = request.begun_in},
-              [outcome, one_less](Result<> result) {
-                outcome->delivery = result;
-                one_less();
-              });
-  if (!affects_rerun) return;
-  reruns.note_signal(id, job_led_by(request.target.id), info, [outcome, one_less](bool has_met_rerun) {
-    outcome->has_met_rerun = has_met_rerun;
-    one_less();
-  });
+  if (affects_rerun) return reruns.kills().kill(id, kill, answer);
+  kernel.kill(id, kill, answer);
 }
 
 // A group lies within one job, so any member shows which, and a silent node need not be waited for.
@@ -120,9 +105,8 @@ void kill(Kernel& kernel, Reruns& reruns, KillTargets& targets, const Session& s
                         .is_suspension = request.signal == SIGSTOP && session.own_job &&
                                          request.target == Scope::of(*session.own_job)};
   // The stop of Ctrl-Z lasts only as long as its client.
-  const bool is_job_control = session.own_job && (request.signal == SIGSTOP || request.signal == SIGCONT);
   const bool affects_rerun =
-      may_stand_for_job(session, request.target) && Reruns::is_affected_by(request.signal) && !is_job_control;
+      may_stand_for_job(session, request.target) && (!session.own_job || JobKills::ends_job(request.signal));
   const Pid target = request.target.id;
   const auto lapse = session.restrictions.lapse ? session.restrictions.lapse() : std::nullopt;
   if (lapse && session.own_job && request.target.kind == Scope::Kind::group) {

@@ -87,6 +87,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
   if (!config.history.empty()) clients_.history().write_in(pen_);
   sessions().limit_users(config.user_limits);
   clients_.jobs().provide(config.needs, config.folder_of_need, config.farm);
+  clients_.jobs().check_rights(config.access);
   clients_.jobs().start_agents_early([this](const Job& job) { std::ignore = agents_.of(job); });
   add_drain_duties(node_, streams_, ledger_, clients_.jobs());
   node_.balance().drain().add_duty([this] {

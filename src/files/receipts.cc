@@ -25,8 +25,7 @@ using Purpose = local::Stamp::Purpose;
 constexpr std::size_t most_files = 1'000'000;
 constexpr std::size_t deepest_folder = 64;
 constexpr Duration fine_tick = 11ms,
-                   coarse_tick = 2s;   // Of Linux's clock for files, and of old file systems'.
-constexpr Duration most_skew = 10min;  // Between this machine's clock and a server's.
+                   coarse_tick = 2s;  // Of Linux's clock for files, and of old file systems'.
 
 OrErrno<os::Fd> open_at(int folder, const std::string& path, int flags) {
   os::Fd file(openat(folder, path.c_str(), flags | O_CLOEXEC | O_NOCTTY | O_NONBLOCK, S_IRUSR | S_IWUSR));
@@ -54,6 +53,17 @@ OrErrno<std::set<std::string>> names_in(int start, const std::string& folder) {
     names.insert(entry->path().filename());
   if (error) return tl::unexpected(error.value());
   return names;
+}
+
+// Empty ones, in this order.
+OrErrno<void> add_files(const fs::path& folder, const std::vector<std::string>& names) {
+  OrErrno<void> added = provide_own_folder(folder);
+  for (const std::string& name : names) {
+    added = added.and_then([&] {
+      return open_at(AT_FDCWD, folder / name, O_WRONLY | O_CREAT | O_NOFOLLOW).map([](const os::Fd&) {});
+    });
+  }
+  return added.and_then([&] { return sync_at(AT_FDCWD, folder); });
 }
 
 class Stamps {
@@ -92,6 +102,11 @@ OrErrno<struct statx> Stamps::status_of(const std::string& path) const {
 OrErrno<void> Stamps::add(const std::string& path) {
   if (++files_ > most_files || depth_ > deepest_folder) return tl::unexpected(E2BIG);
   OrErrno<struct statx> found = status_of(path);
+  // A broken link. Its folder's stamp covers the link itself, and its own changes if it is mended.
+  if (!found && depth_ != 0 && (found.error() == ENOENT || found.error() == ENOTDIR)) {
+    Writer{text_}(path);
+    return {};
+  }
   if (found && purpose_ == Purpose::outputs) {
     found = sync_at(start_, path).and_then([&] { return status_of(path); });
     // If the name is lost, so is the receipt's use, and nothing else.
@@ -116,11 +131,10 @@ OrErrno<void> Stamps::add_contents(const std::string& folder) {
   return {};
 }
 
-// A second change within one tick of the file's clock would leave its stamp as it is.
+// A second change within one tick of the file's clock would leave its stamp as it is. That clock may be a
+// server's, so no file is too old for this.
 void Stamps::note_change(statx_timestamp time) {
-  using namespace std::chrono;
-  const auto age = floor<seconds>(system_clock::now().time_since_epoch()) - seconds(time.tv_sec);
-  if (purpose_ == Purpose::comparison || age > most_skew) return;
+  if (purpose_ == Purpose::comparison) return;
   tick_ = std::max(tick_, time.tv_nsec == 0 ? coarse_tick : fine_tick);
 }
 
@@ -164,22 +178,25 @@ OrErrno<local::Reply> make_receipt(const local::MakeReceipt& receipt) {
 
 // Invariant: `unfinished` is gone while a run has not been entered, as it may not be on a full disk.
 OrErrno<local::Reply> stamp_run(const local::StampRun& request, SharedPaths* shared) {
-  const fs::path folder = request.path;
+  const fs::path runs = request.path;
   const std::string unfinished(local::StampRun::unfinished);
-  std::set<std::string> names;
-  if (fresh_status(shared, AT_FDCWD, folder)) names = names_in(AT_FDCWD, folder).value_or(names);
-  const bool is_users = !names.empty() && provide_own_folder(folder.parent_path());
-  if (is_users && names == std::set{request.run, unfinished}) return local::Reply{.digest = request.run};
-  const auto add = [&](const std::string& name) {
-    return open_at(AT_FDCWD, folder / name, O_WRONLY | O_CREAT | O_NOFOLLOW).map([](const os::Fd&) {});
+  const auto has_only = [shared](const std::string& folder, const std::set<std::string>& names) {
+    return fresh_status(shared, AT_FDCWD, folder) && names_in(AT_FDCWD, folder) == names;
   };
-  return unlink_file({folder / unfinished}, shared)
-      .and_then([&](const local::Reply&) { return provide_own_folder(folder.parent_path()); })
-      .and_then([&] { return provide_own_folder(folder); })
-      .and_then([&] { return add(request.run); })
-      .and_then([&] { return add(unfinished); })
-      .and_then([&] { return sync_at(AT_FDCWD, folder); })
-      .map([] { return local::Reply{}; });
+  OrErrno<void> entered = provide_own_folder(runs.parent_path());
+  bool may_resume = request.is_attempt && has_only(runs, {request.run, unfinished});
+  if (request.is_attempt && !may_resume) {
+    entered = unlink_file({runs / unfinished}, shared)
+                  .and_then([&](const local::Reply&) { return entered; })
+                  .and_then([&] {
+                    return add_files(runs, {request.run, unfinished});
+                  });
+  }
+  for (const std::string& writers : request.writers) {
+    entered = entered.and_then([&] { return add_files(writers, {request.run}); });
+    may_resume = may_resume && has_only(writers, {request.run});
+  }
+  return entered.map([&] { return local::Reply{.digest = may_resume ? request.run : ""}; });
 }
 
 OrErrno<local::Reply> unlink_file(const local::Unlink& request, SharedPaths* shared) {

@@ -37,9 +37,15 @@ void JobRecord::note_successor(JobId next) {
       {.text = fmt::format("the job was run again as job {}", next.number), .forbids_success = false});
 }
 
+void JobRecord::call_off_rerun() {
+  retries = 0;
+  if (is_being_resumed()) ++resumes;
+}
+
 void JobRecord::drop_secrets() {
   plan.clear();
   receipts.reset();
+  programs.clear();
 }
 
 void JobRecord::merge(const JobRecord& other) {
@@ -63,8 +69,11 @@ void JobRecord::merge(const JobRecord& other) {
   if (plan.empty()) plan = other.plan;
   if (other.progress) progress.ensure().merge(*other.progress);
   if (!receipts) receipts = other.receipts;
+  for (const auto& [path, program] : other.programs) programs[path] = std::max(programs[path], program);
+  while (programs.size() > most_models_programs) programs.erase(std::prev(programs.end()));
   stops = std::max(stops, other.stops);
-  resumes = std::max(resumes, other.resumes);
+  std::tie(resumes, resumers_groups) =
+      std::max(std::pair(resumes, resumers_groups), std::pair(other.resumes, other.resumers_groups));
   if (other.first_input_from)
     first_input_from = std::min(*other.first_input_from, first_input_from.value_or(*other.first_input_from));
   standby_heard_for = std::max(standby_heard_for, other.standby_heard_for);

@@ -48,6 +48,12 @@ struct JobScratch {
   bool operator==(const JobScratch&) const = default;
 };
 
+struct UsersGroups {
+  std::uint32_t gid = 0;
+  std::vector<std::uint32_t> groups;
+  auto operator<=>(const UsersGroups&) const = default;
+};
+
 // The texts of notices that `JobRecord` reads, besides those of vproc/notice.h. They are stored.
 inline constexpr std::string_view probably_killed_by_node_failure =
     "some of the job's processes were probably killed by node failure";
@@ -73,7 +79,7 @@ struct JobRecord {
   std::string name;        // Its user's label, if any.
   Box<Progress> progress;  // Only of a job that has had a need or a real program.
 
-  // How often it may yet be run again, should node failure kill its first process. The cluster does that for
+  // How often it may yet be run again, should it be lost. The cluster does that for
   // a job in the background, and its client for any other. It falls to 0 if a user tells the job to end.
   std::uint32_t retries = 0;
   // How to do that. It holds the user's environment, so no client is ever sent it.
@@ -81,7 +87,7 @@ struct JobRecord {
   std::optional<JobId> successor;  // The job that runs it again.
   // Unless it is empty, `output` is that host's own, and the same path elsewhere leads to another file.
   std::string output_host;
-  std::uint32_t stops = 0;  // How often a user has stopped or continued it, while it might be run again.
+  std::uint32_t stops = 0;  // Odd while a job that has attempts is stopped. See jobs/job_stops.h.
   // The `sequence` and `session` of the latest stopped client whose standby is known to reach the farm.
   std::pair<std::uint32_t, std::uint64_t> standby_heard_for;
   // The file that takes what it writes while it has no client. Empty in the background.
@@ -99,11 +105,16 @@ struct JobRecord {
   std::optional<std::pair<std::uint32_t, std::uint64_t>> first_input_from;
   std::string account;  // As in Job.
   room::JobSettings settings;
+  ModelsPrograms programs;                     // Of this attempt and the earlier ones.
+  std::optional<UsersGroups> resumers_groups;  // If its own user was the last to ask for a successor.
 
   static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 1 << 20;
-  bool is_lost_with_retries() const {
-    return retries > 0 && status == Status::node_failure() && !kill_after && !successor;
+  // Its first process was lost, or has run its course though other work was.
+  bool is_lost() const {
+    return status == Status::node_failure() ||
+           (ended && status->kind == Status::Kind::exited && notices.tell_of_lost_work());
   }
+  bool is_lost_with_retries() const { return retries > 0 && is_lost() && !kill_after && !successor; }
   bool is_resumable() const { return background && (attempt != 0 || retries != 0); }  // Once it has ended.
   bool is_being_resumed() const { return resumes % 2 == 1 && !successor; }
   // By the cluster, and not by a client.
@@ -122,7 +133,8 @@ struct JobRecord {
     return {.id = id, .uid = uid, .gid = folder.gid, .groups = folder.groups};
   }
   void note_successor(JobId next);
-  void drop_secrets();  // The plan, and the folder of receipts.
+  void call_off_rerun();
+  void drop_secrets();  // The plan, the folder of receipts and the programs.
 
   bool has_notice(std::string_view text) const;
   // Whether node failure has killed any of its processes. Empty if nobody can tell.

@@ -17,14 +17,21 @@ Notice no_receipt(std::string_view reason) {
 
 Receipts::Receipts(Kernel& kernel, Ledger& ledger, FileSystem& files) : kernel_(kernel), files_(files) {
   kernel.hooks().record_end = [this](const Vproc& process, Status status,
-                                     const std::vector<std::string>& pledges, std::function<void()> done) {
-    const auto one_less = after_all(pledges.size(), std::move(done));
+                                     const std::vector<std::string>& pledges,
+                                     const std::function<void(KernelHooks::Receipts)>& done) {
+    const auto receipts = std::make_shared<KernelHooks::Receipts>();
+    const auto one_less = after_all(pledges.size(), [receipts, done] { done(*receipts); });
+    const auto gather = [receipts, one_less](std::optional<std::string> receipt) {
+      if (receipt) receipts->push_back(std::move(*receipt));
+      one_less();
+    };
     for (const std::string& bytes : pledges) {
       const std::optional<Pledge> pledge = decode<Pledge>(bytes);
-      if (pledge) end_run(process, status, *pledge, one_less);
+      if (pledge) end_run(process, status, *pledge, gather);
       if (!pledge) one_less();
     }
   };
+  kernel.hooks().issue_receipts = std::bind_front(&Receipts::issue, this);
   ledger.on_expired([this](const JobRecord& job) {
     if (!job.receipts || job.successor) return;
     expired_.emplace_back(job.owner_of(*job.receipts), job.receipts->path);
@@ -32,12 +39,11 @@ Receipts::Receipts(Kernel& kernel, Ledger& ledger, FileSystem& files) : kernel_(
   });
 }
 
-void Receipts::end_run(const Vproc& process, Status status, const Pledge& pledge,
-                       const std::function<void()>& done) {
+void Receipts::end_run(const Vproc& process, Status status, const Pledge& pledge, const DrawnUp& done) {
   if (status == Status::exited(0) || pledge.checkpoint.empty())
     return finish_run(process, status, pledge, done);
   stamp_outputs(process, pledge, [=, this](const Vproc& ended, const OrErrno<local::Reply>& reply) {
-    if (reply && reply->digest == pledge.checkpoint) return done();
+    if (reply && reply->digest == pledge.checkpoint) return done(std::nullopt);
     finish_run(ended, status, pledge, done);
   });
 }
@@ -56,42 +62,50 @@ void Receipts::stamp_outputs(const Vproc& process, const Pledge& pledge, const S
 }
 
 // It comes before the receipt, or an output that was damaged later could pass for a checkpoint.
-void Receipts::finish_run(const Vproc& process, Status status, const Pledge& pledge,
-                          const std::function<void()>& done) {
+void Receipts::finish_run(const Vproc& process, Status status, const Pledge& pledge, const DrawnUp& done) {
   const auto finished = [=, this, pid = process.pid()](const OrErrno<local::Reply>& reply) {
     const Vproc* ended = kernel_.awaiting_receipt(pid);
     if (ended == nullptr) return;
-    if (status != Status::exited(0)) return done();
-    if (reply) return record(*ended, pledge, done);
+    if (status != Status::exited(0)) return done(std::nullopt);
+    if (reply) return draw_up(*ended, pledge, done);
     kernel_.add_notice(ended->job().id, no_receipt("its receipt cannot be written: " +
                                                    local::explain_stamp_error(reply.error())));
-    done();
+    done(std::nullopt);
   };
   if (pledge.unfinished.empty()) return finished(local::Reply{});
   files_.tend(process.job(), local::Unlink{pledge.unfinished}, lifetime_.guard(finished));
 }
 
-void Receipts::record(const Vproc& process, const Pledge& pledge, const std::function<void()>& done) {
+// The stamps are taken now, though other processes of the need may last: once the command's exit has been
+// reported, what is written to the outputs may be anybody's.
+void Receipts::draw_up(const Vproc& process, const Pledge& pledge, const DrawnUp& done) {
   const auto give_up = [this, job = process.job().id, done](std::string_view reason) {
     kernel_.add_notice(job, no_receipt(reason));
-    done();
+    done(std::nullopt);
   };
   const auto is_local = [&](const std::string& output) {
     return files_.is_local((std::filesystem::path(pledge.folder.path) / output).lexically_normal().native());
   };
   if (std::ranges::any_of(pledge.outputs, is_local)) return give_up("a file of its -o is one machine's own");
 
-  const auto made = lifetime_.guard([give_up, done](const OrErrno<local::Reply>& reply) {
-    if (!reply) return give_up("its receipt cannot be written: " + local::explain_stamp_error(reply.error()));
-    done();
+  stamp_outputs(process, pledge, [=, stem = pledge.stem](const Vproc&, const OrErrno<local::Reply>& reply) {
+    if (reply) return done(stem + reply->digest);
+    if (reply.error() == ENOENT)
+      return give_up("a file of its -o was never made: check the name that the command writes to");
+    give_up("a file of its -o cannot be synced: " + local::explain_stamp_error(reply.error()));
   });
-  stamp_outputs(
-      process, pledge, [=, this, stem = pledge.stem](const Vproc& ended, const OrErrno<local::Reply>& reply) {
-        if (reply) return files_.tend(ended.job(), local::MakeReceipt{stem + reply->digest}, made);
-        if (reply.error() == ENOENT)
-          return give_up("a file of its -o was never made: check the name that the command writes to");
-        give_up("a file of its -o cannot be synced: " + local::explain_stamp_error(reply.error()));
-      });
+}
+
+void Receipts::issue(const Vproc& last, const KernelHooks::Receipts& receipts, std::function<void()> done) {
+  const auto made = [this, job = last.job().id, one_less = after_all(receipts.size(), std::move(done))](
+                        const OrErrno<local::Reply>& reply) {
+    if (!reply)
+      kernel_.add_notice(
+          job, no_receipt("its receipt cannot be written: " + local::explain_stamp_error(reply.error())));
+    one_less();
+  };
+  for (const std::string& receipt : receipts)
+    files_.tend(last.job(), local::MakeReceipt{receipt}, lifetime_.guard(made));
 }
 
 // One at a time, since each acts as another user. Every coordinator does it, so no one failure leaves a

@@ -13,17 +13,18 @@ namespace vproc {
 
 class Receipts {
  public:
-  // Takes KernelHooks::record_end and Ledger::on_expired.
+  // Takes KernelHooks::record_end and issue_receipts, and Ledger::on_expired.
   Receipts(Kernel& kernel, Ledger& ledger, FileSystem& files);
 
  private:
   using Stamped = std::function<void(const Vproc& ended, const OrErrno<local::Reply>&)>;
+  using DrawnUp = std::function<void(std::optional<std::string> receipt)>;
 
-  void end_run(const Vproc& process, Status status, const Pledge& pledge, const std::function<void()>& done);
+  void end_run(const Vproc& process, Status status, const Pledge& pledge, const DrawnUp& done);
   void stamp_outputs(const Vproc& process, const Pledge& pledge, const Stamped& then);
-  void finish_run(const Vproc& process, Status status, const Pledge& pledge,
-                  const std::function<void()>& done);
-  void record(const Vproc& process, const Pledge& pledge, const std::function<void()>& done);
+  void finish_run(const Vproc& process, Status status, const Pledge& pledge, const DrawnUp& done);
+  void draw_up(const Vproc& process, const Pledge& pledge, const DrawnUp& done);
+  void issue(const Vproc& last, const KernelHooks::Receipts& receipts, std::function<void()> done);
   void remove_next();
 
   Kernel& kernel_;

@@ -9,13 +9,9 @@ namespace vproc {
 namespace {
 
 constexpr Duration pause = 1s;
-constexpr Duration callers_patience = 1s, own_patience = 10min, resumers_patience = 10s;
+constexpr Duration gap_between_starts = 2ms;
+constexpr Duration resumers_patience = 10s;
 constexpr std::string_view cannot_run_again = "the job cannot be run again: ";
-
-void call_off_rerun(JobRecord& job) {
-  job.retries = 0;
-  if (job.is_being_resumed()) ++job.resumes;
-}
 
 std::optional<std::string> objection_to_resuming(const JobRecord& job) {
   const auto number = job.id.number;
@@ -30,76 +26,42 @@ std::optional<std::string> objection_to_resuming(const JobRecord& job) {
 }  // namespace
 
 Reruns::Reruns(Roster& roster, Timers& timers, Kernel& kernel, Ledger& ledger, Start start)
-    : roster_(roster), kernel_(kernel), ledger_(ledger), start_(std::move(start)), timer_(timers, [this] {
-        review_all();
-      }) {
+    : roster_(roster),
+      timers_(timers),
+      kernel_(kernel),
+      ledger_(ledger),
+      start_(std::move(start)),
+      stops_(timers, kernel, ledger) {
   ledger.on_rerun_owed([this](const JobRecord& job) { see_to_end(job); });
   kernel.hooks().attempt_orphaned = std::bind_front(&Reruns::end_unless_script_is_lost, this);
+  kernel.hooks().models_programs_seen = [this](JobId job, const ModelsPrograms& programs) {
+    ledger_.amend({.id = job, .programs = programs});
+  };
   roster.on_change([this](const ViewChange&) {
     if (std::exchange(term_, roster_.view().seated_in) == roster_.view().seated_in) return;
     for (const auto& [job, owed] : std::exchange(owed_, {})) ledger_.cancel(owed.question);
   });
 }
 
-bool Reruns::is_affected_by(int signal) {
-  return signal == SIGKILL || signal == SIGTERM || signal == SIGINT || signal == SIGHUP ||
-         signal == SIGQUIT || signal == SIGSTOP || signal == SIGCONT;
-}
-
-void Reruns::note_signal(RequestId id, JobId job, const SignalInfo& info, std::function<void(bool)> done) {
-  if (job.birth == never_born) job.birth = 0;  // It has no process, but may be listed.
-  impose({id, job, info, std::move(done)}, callers_patience);
-}
-
-// Invariant: a successor is submitted only by a first coordinator whose table allows it. So once the ban is
-// stored, reading the record again shows any successor that there will be.
-void Reruns::impose(const Ban& ban, Duration patience) {
-  ledger_.get(ban.job, patience, [this, ban = ban, patience](Result<JobRecord> record) mutable {
-    if (!record && is_retryable(record.error()) && patience != own_patience) {
-      std::exchange(ban.done, [](bool) {})(ban.has_met_rerun);
-      return impose(ban, own_patience);
-    }
-    if (!record || !may_control(ban.info.uid, record->uid)) return ban.done(ban.has_met_rerun);
-    if (record->successor) return pass_on(ban, *record->successor);
-    // A client runs its job again at once, unless that is stopped.
-    const bool is_pending =
-        record->is_owed_rerun() || (record->is_lost_with_retries() && record->is_stopped());
-    if (!is_pending && (record->retries == 0 || record->ended)) return ban.done(ban.has_met_rerun);
-    ban.has_met_rerun |= is_pending;
-    const int signal = ban.info.signal;
-    if (signal != SIGSTOP && signal != SIGCONT) {
-      call_off_rerun(*record);
-    } else if (record->is_stopped() != (signal == SIGSTOP) && !ban.is_on_record) {
-      ++record->stops;
-    } else {
-      return ban.done(ban.has_met_rerun);
-    }
-    ban.is_on_record = true;
-    ledger_.amend(*record, [this, ban] { impose(ban, own_patience); });
+void Reruns::find_latest(JobId job, Duration patience, const Ledger::Answer& done) {
+  ledger_.get(job, patience, [=, this](Result<JobRecord> record) {
+    if (record && record->successor) return find_latest(*record->successor, patience, done);
+    done(std::move(record));
   });
 }
 
-void Reruns::pass_on(Ban ban, JobId successor) {
-  RARE("a signal follows a job that was run again");
-  ban.job = successor;
-  const Kill kill{.target = Scope::of(successor), .info = ban.info};
-  kernel_.kill(request_named(ban.id, successor), kill, [this, ban](Result<> result) mutable {
-    ban.has_met_rerun |= result.has_value();
-    impose(ban, own_patience);
-  });
-}
-
-void Reruns::resume(JobId job, Uid caller, Resumed done) {
+void Reruns::resume(JobId job, Uid caller, const UsersGroups& groups, Resumed done) {
   ledger_.get(job, resumers_patience, [=, this](Result<JobRecord> record) {
     if (!record) return done(tl::unexpected(Refusal{record.error()}));
     if (!may_control(caller, record->uid)) return done(tl::unexpected(Refusal{Error::not_permitted}));
     const bool was_asked = record->resumes % 2 == 1;
     if (record->successor && !was_asked && record->background)
-      return resume(*record->successor, caller, done);
+      return resume(*record->successor, caller, groups, done);
     if (was_asked) return await_successor(record->id, record->resumes, done);
     if (const auto objection = objection_to_resuming(*record))
       return done(tl::unexpected(Refusal{Error::refused, *objection}));
     ++record->resumes;
+    record->resumers_groups = caller == record->uid ? std::optional(groups) : std::nullopt;
     if (record->is_stopped()) ++record->stops;  // It was stopped, and then killed.
     ledger_.amend(*record, [=, this, id = record->id, resumes = record->resumes] {
       await_successor(id, resumes, done);
@@ -136,16 +98,17 @@ void Reruns::end_unless_script_is_lost(const Vproc& attempt) {
 
 void Reruns::see_to_end(const JobRecord& job) {
   if (owed_.contains(job.id) || settled_.contains(job.id)) return;
+  owed_[job.id].user = job.uid;
   owed_[job.id].question = ledger_.await_end(job.id, [this, id = job.id](const Result<JobRecord>&) {
     owed_.at(id).has_ended = true;
-    timer_.set_within(0s);
+    start_timer_.set_within(gap_between_starts);
   });
   if (!job.ended) sweep(job.id);
 }
 
 // It is repeated, since what a need leaves behind is no longer part of it.
 void Reruns::sweep(JobId job) {
-  timer_.set_within(pause);
+  sweep_timer_.set_within(pause);
   if (std::exchange(owed_.at(job).is_being_swept, true)) return;
   const Kill kill{.target = Scope::of(job),
                   .info = {.signal = SIGKILL, .uid = root_uid, .spares_running_needs = true}};
@@ -155,12 +118,30 @@ void Reruns::sweep(JobId job) {
   });
 }
 
-void Reruns::review_all() {
-  for (auto entry = owed_.begin(); entry != owed_.end();) {
-    if (!entry->second.has_ended) sweep(entry->first);
-    const bool is_settled = entry->second.has_ended && start(entry->first);
-    entry = is_settled ? owed_.erase(entry) : std::next(entry);
+void Reruns::sweep_all() {
+  for (const auto& [job, owed] : owed_) {
+    if (!owed.has_ended) sweep(job);
   }
+}
+
+// A plan may take as long to unpack as the longest request does. So a turn starts one job, and users take
+// turns.
+void Reruns::start_next() {
+  const Instant now = timers_.now();
+  const auto rank = [&](const auto& entry) {
+    const Owed& owed = entry.second;
+    return std::tuple(!owed.has_ended, std::max(owed.start_at, now), owed.user <= last_user_, owed.user,
+                      owed.start_at);
+  };
+  const auto next = std::ranges::min_element(owed_, {}, rank);
+  if (next == owed_.end() || !next->second.has_ended) return;
+  Owed& owed = next->second;
+  start_timer_.set(std::max(owed.start_at - now, gap_between_starts));
+  if (owed.start_at > now) return;
+  last_user_ = owed.user;
+  owed.delay = std::clamp(2 * owed.delay, gap_between_starts, pause);
+  owed.start_at = now + owed.delay;
+  if (start(next->first)) owed_.erase(next);
 }
 
 // Both records change in one turn, and so reach each coordinator together.
@@ -168,10 +149,7 @@ bool Reruns::start(JobId job) {
   std::optional<JobRecord> news = ledger_.due_to_rerun(job);
   if (!news) return true;
   const auto successor = news->ended ? start_(*news) : tl::unexpected(Refusal{Error::unavailable});
-  if (!successor && successor.error().error != Error::refused) {
-    timer_.set_within(pause);
-    return false;
-  }
+  if (!successor && successor.error().error != Error::refused) return false;
   news->drop_secrets();
   if (successor) {
     RARE("a job is run again");
@@ -180,7 +158,7 @@ bool Reruns::start(JobId job) {
     // The status of a job that was to be resumed has been told already.
     news->notices.add({.text = std::string(cannot_run_again) + successor.error().reason,
                        .forbids_success = !news->is_being_resumed()});
-    call_off_rerun(*news);
+    news->call_off_rerun();
   }
   settled_.insert(job);
   ledger_.amend(*news, [this, job, term = term_] {

@@ -11,13 +11,14 @@ constexpr int tries_each = 3;
 
 }  // namespace
 
-void SendOff::begin(JobId job, Done done) {
+void SendOff::begin(JobId job, const NodeSet& shunned, Done done) {
   kernel_.let_move(job);
-  try_next({job, std::move(done)});
+  try_next({job, shunned, std::move(done)});
 }
 
 void SendOff::try_next(Errand errand) {
-  const NodeId to = errand.refusals < 2 * tries_each ? choose(errand.refusals >= tries_each) : no_node;
+  const NodeId to =
+      errand.refusals < 2 * tries_each ? choose(errand.refusals >= tries_each, errand.shunned) : no_node;
   if (to == no_node) return errand.done(true, errand.reason);
   const bool stays = is_neighbour(to);
   const Pid leader = leader_of(errand.job);
@@ -39,13 +40,16 @@ bool SendOff::is_neighbour(NodeId node) const {
 }
 
 // One of the other kind, if there is none of the kind that is wanted.
-NodeId SendOff::choose(bool wants_neighbour) const {
-  NodeId node = no_node;
+NodeId SendOff::choose(bool wants_neighbour, const NodeSet& shunned) const {
+  NodeId chosen = no_node;
   for (std::size_t left = roster_.view().members.size(); left > 0; --left) {
-    node = next_peer_();
-    if (node == no_node || is_neighbour(node) == wants_neighbour) break;
+    const NodeId node = next_peer_();
+    if (node == no_node) break;
+    const bool is_shunned = shunned.test(number_of(node));
+    if (!is_shunned || chosen == no_node) chosen = node;
+    if (!is_shunned && is_neighbour(node) == wants_neighbour) break;
   }
-  return node;
+  return chosen;
 }
 
 }  // namespace vproc

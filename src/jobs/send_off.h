@@ -22,11 +22,13 @@ class SendOff {
       : roster_(roster), kernel_(kernel), next_peer_(std::move(next_peer)) {}
 
   // The job's leader is held back here. If `done` says that it is still here, it is still held back.
-  void begin(JobId job, Done done);
+  // It goes to one of `shunned` only if there is no other peer.
+  void begin(JobId job, const NodeSet& shunned, Done done);
 
  private:
   struct Errand {
     JobId job;
+    NodeSet shunned;
     Done done;
     int refusals = 0;
     std::string reason;  // For the first refusal by another machine.
@@ -34,7 +36,7 @@ class SendOff {
 
   void try_next(Errand errand);
   bool is_neighbour(NodeId node) const;
-  NodeId choose(bool wants_neighbour) const;
+  NodeId choose(bool wants_neighbour, const NodeSet& shunned) const;
 
   const Roster& roster_;
   Kernel& kernel_;

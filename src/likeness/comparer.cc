@@ -7,6 +7,7 @@ namespace vproc::likeness {
 namespace {
 
 constexpr Duration verdicts_life = 5s, answers_life = 1s, review_period = 100ms, idle_review_period = 5s;
+constexpr Duration kept_commands_life = 30s;
 
 // Empty unless the path leads straight to a plain file, or to a missing name, on the machine's own disk.
 std::string folder_holding(const FileUse& use, const Sighting& seen) {
@@ -71,6 +72,7 @@ Comparer::Comparer(const Roster& roster, Timers& timers, Post& post, Kernel& ker
 }
 
 void Comparer::on(Incarnation from, const Ask& ask) {
+  keep_for_later_attempts(ask.job, ask.question);
   Question question = ask.question;
   question.bare_folder = ask.bare_folder;
   question.reads_large_files = ask.reads_large_files;
@@ -84,7 +86,7 @@ void Comparer::on(Incarnation from, const Ask& ask) {
     if (found)
       told.footing = is_model_for(ask.job) || !ask.is_for_model
                          ? *found
-                         : known_.as_on_model(ask.job.id, ask.question.file, *found);
+                         : known_of(ask.job).as_on_model(ask.job.id, ask.question.file, *found);
     const auto awaited = answers_.extract(key);
     for (const Incarnation asker : awaited.mapped().askers) post_.send(asker, told);
     if (!found || !ask.question.is_about_file()) return;
@@ -123,6 +125,36 @@ void Comparer::find(const Job& job, Question question, std::function<void(OrErrn
   }));
 }
 
+const KnownPrograms& Comparer::known_of(const Job& job) {
+  known_.note_earlier_programs(job);
+  if (!known_.empty()) review_timer_.set_within(idle_review_period);
+  return known_;
+}
+
+// All else that is known of a model is lost with the attempt.
+void Comparer::keep_for_later_attempts(const Job& job, const Question& question) {
+  if (job.attempt == 0 || question.command.empty() || job.home != roster_.machine() ||
+      roster_.machines().count() == 1 || !kernel_.hooks().models_programs_seen)
+    return;
+  if (!kept_
+           .try_emplace({job.id, question.command + '\0' + question.search_path},
+                        timers_.now() + kept_commands_life)
+           .second)
+    return;
+  review_timer_.set_within(idle_review_period);
+  Question whole = question;
+  whole.reads_large_files = true;
+  find(job, std::move(whole), [this, id = job.id, began = job.began_ns](const OrErrno<Footing>& found) {
+    if (!found) return;
+    ModelsPrograms programs;
+    for (const Stamp& program : found->programs) {
+      if (!program.is_served && !program.is_own && !program.is_recent)
+        programs[program.path] = {began, program.size, program.modified_ns, program.digest, program.end};
+    }
+    if (!programs.empty()) kernel_.hooks().models_programs_seen(id, programs);
+  });
+}
+
 Tags Comparer::tags_that_count(const Vproc& process) const {
   Tags tags = tags_of_(process);
   const auto is_model_with_them = [&](const Member& member) {
@@ -134,6 +166,7 @@ Tags Comparer::tags_that_count(const Vproc& process) const {
 }
 
 void Comparer::compare(const Vproc& process, const Question& question, Done done) {
+  keep_for_later_attempts(process.job(), question);
   if (is_needless(process.job(), question)) return done({});
   const Key key = inquire(process, question);
   if (const auto inquiry = inquiries_.find(key); inquiry != inquiries_.end())
@@ -142,6 +175,7 @@ void Comparer::compare(const Vproc& process, const Question& question, Done done
 }
 
 std::optional<Verdict> Comparer::poll(Vproc& process, const Question& question) {
+  keep_for_later_attempts(process.job(), question);
   if (is_needless(process.job(), question)) return Verdict{};
   const Key key = inquire(process, question);
   const auto inquiry = inquiries_.find(key);
@@ -263,7 +297,7 @@ void Comparer::ask_model(const Key& key) {
   Inquiry& inquiry = inquiries_.at(key);
   const Member* model = choose_model(inquiry.job, inquiry.ancestors);
   const FileUse& file = inquiry.question.file;
-  const Footing as_known = known_.as_on_model(key.first, file, *inquiry.here);
+  const Footing as_known = known_of(inquiry.job).as_on_model(key.first, file, *inquiry.here);
   if (model == nullptr) return judge(key, as_known, no_node);
   const bool was_alike = inquiry.is_folder_sure && known_.has_all_of(key.first, file, *inquiry.here) &&
                          !difference(inquiry.question, *inquiry.here, as_known);
@@ -347,7 +381,12 @@ void Comparer::judge(const Key& key, const Footing& model, NodeId its_node) {
     const auto& answer = inquiry.models_answer;
     const bool is_model_server =
         answer && !difference(inquiry.question, answer->second, served_part(model, answer->second));
-    its_node = is_model_server ? answer->first : no_node;
+    // If the job has run before, the lack is no sign that it was submitted in a bare folder.
+    if (is_model_server) {
+      its_node = answer->first;
+    } else if (inquiry.job.attempt < 2) {
+      its_node = no_node;
+    }
   }
   if (inquiry.source == Source::holder_of_mount && its_node == no_node) {
     return conclude(key,
@@ -356,7 +395,7 @@ void Comparer::judge(const Key& key, const Footing& model, NodeId its_node) {
                      .is_model_no_better = true});
   }
   kernel_.add_notice(key.first,
-                     {.text = fmt::format("a machine was passed over: unlike machine {}, it {}", name, *lack),
+                     {.text = fmt::format("{}: unlike machine {}, it {}", machine_passed_over, name, *lack),
                       .forbids_success = false,
                       .nodes = {roster_.here()}});
   conclude(key, {.kind = Verdict::Kind::differs,
@@ -388,6 +427,7 @@ void Comparer::review() {
   std::erase_if(served_, [this](const auto& entry) { return entry.second <= timers_.now(); });
   std::erase_if(answers_, [this](const auto& entry) { return entry.second.until <= timers_.now(); });
   std::erase_if(common_folders_, [this](const auto& entry) { return !kernel_.has_processes(entry.first); });
+  std::erase_if(kept_, [this](const auto& entry) { return entry.second <= timers_.now(); });
   known_.keep_only(std::bind_front(&Kernel::has_processes, &kernel_));
   std::vector<Key> unanswered;
   for (const auto& [key, inquiry] : inquiries_) {
@@ -400,7 +440,7 @@ void Comparer::review() {
       inquiries_.erase(key);
     }
   }
-  if (!known_.empty()) review_timer_.set(idle_review_period);
+  if (!known_.empty() || !kept_.empty()) review_timer_.set(idle_review_period);
   if (!findings_.empty() || !answers_.empty() || !inquiries_.empty()) review_timer_.set(review_period);
 }
 

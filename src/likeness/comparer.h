@@ -54,6 +54,7 @@ class Comparer {
   NodeId source_of_marks(const Vproc& process, bool is_for_tags) const;  // It may be this one.
   void remember(JobId job, const Marks& marks, NodeId ancestors);        // They are the model's.
   const KnownPrograms& known() const { return known_; }
+  const KnownPrograms& known_of(const Job& job);  // With its earlier attempts' programs.
 
  private:
   struct Ask;
@@ -95,6 +96,7 @@ class Comparer {
   bool is_in_own_tmp(const Question& question) const;
   bool is_needless(const Job& job, const Question& question) const;
   void find(const Job& job, Question question, std::function<void(OrErrno<Footing>)> done);
+  void keep_for_later_attempts(const Job& job, const Question& question);
   const Member* choose_model(const Job& job, NodeId ancestors) const;
   const Member* first_with(const Tags& tags) const;
   NodeId holder_of_lacked_mount(const Inquiry& inquiry) const;
@@ -129,6 +131,8 @@ class Comparer {
   std::set<std::pair<JobId, std::string>> common_folders_;
   std::map<Key, Answer> answers_;
   KnownPrograms known_;
+  std::map<Key, Instant>
+      kept_;  // Commands that have been kept for later attempts, until they are looked at anew.
   Timer review_timer_{timers_, [this] { review(); }};
   Lifetime lifetime_;
 };

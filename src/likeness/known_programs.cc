@@ -25,6 +25,18 @@ void KnownPrograms::note(JobId job, const FileUse& file, const Footing& footing)
   for (const Stamp& program : footing.programs) known.paths.insert(program.path);
 }
 
+void KnownPrograms::note_earlier_programs(const Job& job) {
+  for (const auto& [path, program] : job.earlier_programs) {
+    Known& known = jobs_[job.id];
+    if (!known.paths.insert(path).second) continue;
+    known.programs[path] = {.path = path,
+                            .size = program.size,
+                            .modified_ns = program.modified_ns,
+                            .digest = program.digest,
+                            .end = program.end};
+  }
+}
+
 void KnownPrograms::note(JobId job, const Marks& marks) {
   Known& known = jobs_[job];
   for (const auto& [item, mark] : marks) {

@@ -11,12 +11,14 @@
 #include "base/ids.h"
 #include "likeness/footing.h"
 #include "likeness/marks.h"
+#include "vproc/types.h"
 
 namespace vproc::likeness {
 
 class KnownPrograms {
  public:
   void note(JobId job, const FileUse& file, const Footing& footing);
+  void note_earlier_programs(const Job& job);  // Unless something else is known of them.
   // With what the model has in place of the things of the same paths.
   Footing as_on_model(JobId job, const FileUse& file, Footing footing) const;
   bool has_all_of(JobId job, const FileUse& file, const Footing& footing) const;

@@ -113,7 +113,7 @@ void MarkExchange::answer_first(Queue& queue, Instant since) {
              (line->mark == mark_of_nothing && mounts::is_at_or_below(mount, line->item.path));
     };
     const Mark mark =
-        stands_in ? comparer_.known().as_on_model(ask.job.id, line->item, line->mark) : line->mark;
+        stands_in ? comparer_.known_of(ask.job).as_on_model(ask.job.id, line->item, line->mark) : line->mark;
     told.marks.emplace_back(line->item.key(), std::ranges::any_of(ask.lacked, is_in_doubt) ? no_mark : mark);
   }
   post_.send(asker, told);

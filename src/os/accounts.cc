@@ -3,6 +3,7 @@
 #include <grp.h>
 #include <pwd.h>
 
+#include <climits>
 #include <vector>
 
 #include "base/numbers.h"
@@ -38,6 +39,19 @@ std::string name_of_user(std::uint32_t id) {
   passwd* found = nullptr;
   getpwuid_r(id, &entry, space.data(), space.size(), &found);
   return found != nullptr ? entry.pw_name : std::to_string(id);
+}
+
+OrErrno<std::optional<Memberships>> memberships_of(std::uint32_t user) {
+  std::vector<char> space(1 << 16);
+  passwd entry{};
+  passwd* found = nullptr;
+  const int error = getpwuid_r(user, &entry, space.data(), space.size(), &found);
+  if (error != 0 && error != ENOENT) return tl::unexpected(error);
+  if (found == nullptr) return std::nullopt;
+  int count = NGROUPS_MAX;
+  std::vector<gid_t> groups(count);
+  if (getgrouplist(entry.pw_name, entry.pw_gid, groups.data(), &count) >= 0) groups.resize(count);
+  return Memberships{entry.pw_gid, {groups.begin(), groups.end()}};
 }
 
 }  // namespace vproc::os

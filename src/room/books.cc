@@ -26,6 +26,9 @@ std::vector<NodeId> Books::follow_view(Tenure tenure) {
   totals_ = counts_in(roster_.view());
   std::vector<NodeId> opened;
   for (const Member& member : roster_.view().members) {
+    // Devices are always counted, so that a count which is set later covers those that are held or awaited.
+    for (const auto& [kind, count] : member.capacity.devices.or_blank())
+      totals_.try_emplace(kind, UINT32_MAX);
     if (NodeBook* known = node(member.node)) {
       known->member = member;
       continue;

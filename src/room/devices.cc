@@ -96,10 +96,8 @@ Need DeviceKinds::resolve(Need need) const {
       for (const auto& [kind, count] : member->capacity.devices.or_blank()) kinds_.insert(kind);
     }
   }
-  for (const auto& [name, count] : Counts(need.counts)) {
-    if (!kinds_.contains(name)) continue;
-    need.devices[name] = count;
-    if (!view.settings.contains(std::string(count_prefix) + name)) need.counts.erase(name);
+  for (const auto& [name, count] : need.counts) {
+    if (kinds_.contains(name)) need.devices[name] = count;
   }
   return need;
 }

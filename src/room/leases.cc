@@ -145,6 +145,13 @@ Status Leases::on_dying(Vproc& tenant, Status status) {
     const auto lease = std::ranges::find_if(tenancy.leases, heeds_memory);
     if (lease != tenancy.leases.end()) end(id, lease->holder, {status});
   }
+  // It may be the first to know its need's fate, as when it has read a stdin that was withheld.
+  if (!tenancy.leases.empty() && tenancy.leases.front().fate) {
+    const Lease lease = tenancy.leases.front();
+    const Vproc* holder = kernel_.find(lease.holder);
+    if (holder == nullptr || (Kernel::tenancy_of(*holder) != nullptr && !fate_of(*holder)))
+      end(id, lease.holder, {*lease.fate, 0, *lease.time_left});
+  }
   if (lease_of(tenant, tenant.pid()) == nullptr) return status;
   status = fate_of(tenant).value_or(status);
   if (const Hold* hold = holds_.find(id); hold != nullptr && status == Status::out_of_memory())
@@ -237,6 +244,9 @@ void Leases::expire(HoldId id, const Lease& lease) {
     if (kernel_.find(lease.holder) == nullptr && std::ranges::any_of(holds_.find(id)->elders_at, is_alive))
       return;
     RARE("a need times out");
+    if (kernel_.find(lease.holder) == nullptr)
+      kernel_.add_notice(holds_.find(id)->demand.job,
+                         {"a need timed out after its command had returned, and the rest of it was killed"});
     end(id, lease.holder, {Status::timed_out()});
   }
   for (Vproc* tenant : tenants_under(id, lease.holder)) tenant->exit(Status::killed(SIGKILL));

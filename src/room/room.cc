@@ -18,6 +18,15 @@ using State = Room::Answer::State;
 constexpr Duration short_sleep = 20ms;
 constexpr Duration survey_patience = 1s;
 
+// A stray that leaves its hold frees nothing while others, such as the parent that waits for it, are still
+// there.
+bool would_wait_for_itself(const Hold* of_strays, const Need& need) {
+  return of_strays != nullptr && of_strays->tenants.size() > 1 &&
+         std::ranges::any_of(need.counts, [&](const auto& count) {
+           return of_strays->demand.need.counts.contains(count.first);
+         });
+}
+
 }  // namespace
 
 Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord on_record)
@@ -98,7 +107,8 @@ std::size_t Room::size() const {
 Room::Answer Room::ask(Place& place, Vproc& process, const Request& request) {
   if (const Tenancy* tenancy = Kernel::tenancy_of(process)) {
     if (tenancy->is_on_its_way) return begin(process, *tenancy, request);
-    if (!tenancy->is_stray) return share(process, *tenancy, request);
+    if (!tenancy->is_stray || would_wait_for_itself(holds_.find(tenancy->hold), request.need))
+      return share(process, *tenancy, request);
     leave_hold(process);  // It has no room to share.
   }
   if (place.is_in_line()) return {};
@@ -148,6 +158,7 @@ std::string Room::obstacle(const Demand& demand, bool with_counts) {
     const Counts totals = counts_in(roster_.view());
     for (const auto& [name, count] : need.counts) {
       const auto total = totals.find(name);
+      if (total == totals.end() && need.devices.contains(name)) continue;
       if (total == totals.end())
         return fmt::format("the farm has no {0}; 'vp count {0} N' says how many it has", name);
       if (total->second < count)
@@ -200,9 +211,12 @@ Room::Answer Room::share(Vproc& process, Tenancy tenancy, const Request& request
     return {State::failed, "only the need around it can be evicted; give that --evict"};
   const Hold* hold = holds_.find(tenancy.hold);
   if (hold == nullptr) return {State::failed, "the need around it has lost its room"};
-  const Capacity around{.cores = static_cast<std::uint32_t>(hold->amount.cores),
-                        .memory = hold->amount.memory,
-                        .tags = roster_.find(roster_.here())->capacity.tags,
+  const Capacity& here = roster_.find(roster_.here())->capacity;
+  const Amount amount =
+      tenancy.is_stray ? Amount::of(here) : hold->amount;  // As for all work that asks for nothing.
+  const Capacity around{.cores = static_cast<std::uint32_t>(amount.cores),
+                        .memory = amount.memory,
+                        .tags = here.tags,
                         .devices = hold->demand.need.devices};
   if (!need.suits(around)) {
     Need outer = hold->demand.need;

@@ -9,7 +9,9 @@
 
 #include <algorithm>
 #include <array>
+#include <filesystem>
 
+#include "shell/rewind.h"
 #include "shell/run/process.h"
 #include "streams/receipt.h"
 
@@ -45,6 +47,13 @@ std::string folder_of_runs(const Subject& need) {
   return fmt::format("{}/runs-{}", need.self.job().receipts, digest_of(text));
 }
 
+// All spellings of a path that use no link share one.
+std::string folder_of_writers(const Subject& need, const std::string& output) {
+  const auto path =
+      (std::filesystem::path(need.state.settings->folder.path) / output / "").lexically_normal();
+  return fmt::format("{}/.writers-{}", need.self.job().receipts, digest_of(path.native()));
+}
+
 // A file server may give root's files to nobody.
 bool is_users(const FileStatus& file, Uid user) {
   constexpr std::uint32_t nobody = 65534;
@@ -54,6 +63,19 @@ bool is_users(const FileStatus& file, Uid user) {
 bool has_other_input(const State& state) {
   const Stream& input = state.descriptors.get(STDIN_FILENO);
   return input != nullptr && input->kind() != Description::Kind::null && !Streams::is_jobs_own(input);
+}
+
+// From now on, real programs too read these only through the daemon.
+std::vector<std::uint64_t> watch_outside_pipes(const Subject& need) {
+  std::vector<std::uint64_t> pipes;
+  for (const auto& [fd, stream] : need.state.descriptors.entries()) {
+    if (stream->is_writable() || !S_ISFIFO(need.services.streams.type_of(stream))) continue;
+    const bool is_pipe = stream->kind() == Description::Kind::pipe;
+    if (is_pipe && holds_write_end(need.state.descriptors, stream)) continue;
+    if (is_pipe) pipes.push_back(Streams::pipe_number(stream));
+    if (is_pipe || stream->kind() == Description::Kind::file) stream->keep_count();
+  }
+  return pipes;
 }
 
 // Whether the command that is about to be called is the first of a pipeline's later stage.
@@ -85,11 +107,14 @@ bool is_given_input(const State& parent) {
   return is_redirected || is_piped_into(parent.at);
 }
 
-// A file or pipe may be a loop's list, or make's, or meant for the command. As under nohup, a read then
-// fails.
+// A file or pipe may be a loop's list, or make's, or meant for the command. Only a read can tell.
 Deed describe_deed(Process& parent, State& state, bool is_own) {
-  state.descriptors.set_like_siblings(
-      STDIN_FILENO, parent.services.streams.null(has_other_input(state) ? O_WRONLY : O_RDONLY));
+  Streams& streams = parent.services.streams;
+  const Stream& input = state.descriptors.get(STDIN_FILENO);
+  const bool may_have_data =
+      input != nullptr && input->kind() != Description::Kind::null && !input->is_terminal();
+  state.descriptors.set_like_siblings(STDIN_FILENO,
+                                      may_have_data ? streams.withheld_input() : streams.null(O_RDONLY));
   if (parent.self.job().receipts.empty()) return {};
   std::string text;
   Writer out(text);
@@ -195,16 +220,18 @@ bool DeedChecks::stamp_inputs(const Subject& need, Deed& deed) {
 }
 
 bool DeedChecks::stamp_run(const Subject& need, Deed& deed) {
-  if (deed.digest.empty() || deed.may_resume) return true;
+  if (deed.digest.empty() || deed.follows_own_run) return true;
   const auto result = perform(need, [&] {
-    return Io::stamp(local::StampRun{folder_of_runs(need), deed.digest + deed.inputs});
+    local::StampRun run{folder_of_runs(need), deed.digest + deed.inputs, need.is_attempt};
+    for (const std::string& output : need.files.outputs) run.writers.insert(folder_of_writers(need, output));
+    return Io::stamp(run);
   });
-  if (result) deed.may_resume = result->error == 0 && !result->data.empty() && deed.inputs != no_stamps;
+  if (result) deed.follows_own_run = result->error == 0 && !result->data.empty() && deed.inputs != no_stamps;
   return result.has_value();
 }
 
 bool DeedChecks::stamp_checkpoint(const Subject& need, Deed& deed) {
-  if (deed.may_resume != true || !deed.checkpoint.empty()) return true;
+  if (deed.follows_own_run != true || !deed.checkpoint.empty()) return true;
   const auto digest = stamp(need, need.files.outputs, Purpose::inputs);
   if (digest) deed.checkpoint = digest->value_or(std::string(no_stamps));
   return digest.has_value();
@@ -213,10 +240,10 @@ bool DeedChecks::stamp_checkpoint(const Subject& need, Deed& deed) {
 void DeedChecks::pledge(const Subject& need, const Deed& deed) {
   if (deed.digest.empty() || deed.inputs == no_stamps) return;
   Pledge pledge{need.state.settings->folder, need.files.outputs, stem_of(need, deed) + deed.inputs};
-  if (deed.may_resume)
+  if (need.is_attempt)
     pledge.unfinished = fmt::format("{}/{}", folder_of_runs(need), local::StampRun::unfinished);
   if (deed.checkpoint != no_stamps) pledge.checkpoint = deed.checkpoint;
-  Kernel::pledge(need.self, encode(pledge));
+  Kernel::pledge(need.self, encode(pledge), watch_outside_pipes(need));
 }
 
 }  // namespace vproc::shell

@@ -11,18 +11,20 @@ namespace vproc::shell {
 class Process;
 
 struct Deed {
-  std::string digest;              // Of the command, its directory and its environment.
-  bool is_to_do = false;           // Its streams will do, and no receipt has been found.
-  std::string inputs;              // Their stamps from when it had room, once they have been taken.
-  std::optional<bool> may_resume;  // By its folder of runs, once it has been entered there.
-  bool has_log = false;            // By --log, so that its streams do not matter.
+  std::string digest;     // Of the command, its directory and its environment.
+  bool is_to_do = false;  // Its streams will do, and no receipt has been found.
+  std::string inputs;     // Their stamps from when it had room, once they have been taken.
+  // Once it is in its folders of runs: whether the last run was cut short, and none had another command or
+  // inputs.
+  std::optional<bool> follows_own_run;
+  bool has_log = false;  // By --log, so that its streams do not matter.
   std::string
       checkpoint;  // Its outputs' stamps as it resumes, if a failure that leaves them so is to spare them.
 };
 
 // Whether the command that `parent` is calling has a redirection or a pipe of its own as stdin.
 bool is_given_input(const State& parent);
-// `state` is about to run the command, and is given /dev/null as its stdin. A function or a builtin, which
+// `state` is about to run the command, and loses its stdin. A function or a builtin, which
 // `is_own`, also depends on the shell's other variables and on its functions.
 Deed describe_deed(Process& parent, State& state, bool is_own);
 
@@ -35,13 +37,14 @@ class DeedChecks {
     Vproc& self;
     const State& state;
     const room::NeedFiles& files;
+    bool is_attempt = false;  // Of `need --retry`.
   };
   enum class Finding : std::uint8_t { to_do, done, bad_stdout, bad_stderr };
 
   std::optional<Finding> examine(const Subject& need, const Deed& deed);
   // For a need that has its room. If the inputs have no stamps, it runs and gets no receipt.
   bool stamp_inputs(const Subject& need, Deed& deed);
-  bool stamp_run(const Subject& need, Deed& deed);            // After that, for an attempt of `need --retry`.
+  bool stamp_run(const Subject& need, Deed& deed);            // After that.
   bool stamp_checkpoint(const Subject& need, Deed& deed);     // After that.
   static void pledge(const Subject& need, const Deed& deed);  // As the command begins.
 

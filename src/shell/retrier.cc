@@ -114,7 +114,7 @@ bool Retrier::answer_evictor() {
     const auto stamps = checks_.stamp(as_subject(), wish_.files.inputs, local::Stamp::Purpose::inputs);
     if (!stamps) return false;
     if (purpose == going_on) {
-      evictions.answer(self_->pid(), stamps->value_or("") == wish_.parked_inputs.or_blank());
+      evictions.answer(self_->pid(), *stamps == wish_.parked_inputs.or_blank());
       return true;
     }
     wish_.parked_inputs = stamps->value_or("");
@@ -140,6 +140,10 @@ bool Retrier::prepare_streams() {
     Notice notice{.text = fmt::format("a need was tried again after {}", cause), .forbids_success = false};
     if (wish_.last_node != no_node) notice.nodes = {wish_.last_node};
     self_->add_notice(notice);
+    if (wish_.may_resume && wish_.first_inputs && wish_.first_inputs->empty()) {
+      self_->add_notice({.text = "a need began afresh, since a file of its -i could not be looked at",
+                         .forbids_success = false});
+    }
     wish_.must_rewind = false;
   }
   return rewind_.mark(services_.streams, *self_, state_.descriptors, wish_.marks);

@@ -8,13 +8,6 @@
 namespace vproc::shell {
 namespace {
 
-// A pipe whose two ends are both held is a job server's or a semaphore's.
-bool holds_write_end(const Descriptors& descriptors, const Stream& pipe) {
-  return std::ranges::any_of(descriptors.entries(), [&](const Descriptors::Entry& other) {
-    return other.stream->is_writable() && Streams::pipe_number(other.stream) == Streams::pipe_number(pipe);
-  });
-}
-
 // Other outputs than stdout are logs. What is read from a FIFO with a name is not counted.
 bool is_watched(const Streams& streams, const Descriptors& descriptors, const Descriptors::Entry& entry) {
   const Stream& stream = entry.stream;
@@ -63,6 +56,12 @@ FileStatus status_in(const IoResult& described) {
 }
 
 }  // namespace
+
+bool holds_write_end(const Descriptors& descriptors, const Stream& pipe) {
+  return std::ranges::any_of(descriptors.entries(), [&](const Descriptors::Entry& other) {
+    return other.stream->is_writable() && Streams::pipe_number(other.stream) == Streams::pipe_number(pipe);
+  });
+}
 
 bool Rewind::mark(Streams& streams, Vproc& self, const Descriptors& descriptors,
                   std::vector<StreamMark>& marks) {

@@ -21,6 +21,9 @@ struct StreamMark {
   bool was_attempt_lost = false;  // With its node.
 };
 
+// A pipe whose two ends are both held is a job server's or a semaphore's.
+bool holds_write_end(const Descriptors& descriptors, const Stream& pipe);
+
 // Its calls may be made twice, so it can be dropped, and begun again, whenever none is in flight.
 class Rewind {
  public:

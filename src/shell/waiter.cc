@@ -22,6 +22,17 @@ constexpr std::string_view usage =
     "            [--retry N [--on fail,memory,timeout]] [--timeout S] [--evict SIGNAL:SECONDS|park] COMMAND "
     "[ARG...]";
 constexpr int usage_error = 2;
+constexpr std::size_t copies_at_start = 3;  // Of its files' names: its own, the way back's and the pledge's.
+constexpr std::size_t short_names =
+    4096;  // A need is not to blame for a full account unless its files' are longer.
+
+std::size_t footprint_of(const room::NeedFiles& files) {
+  std::size_t bytes = 0;
+  for (const auto* names : {&files.inputs, &files.outputs}) {
+    for (const std::string& name : *names) bytes += sizeof(std::string) + name.size();
+  }
+  return bytes;
+}
 
 void set_code(State& state, Services& services, std::string_view text) {
   state.at = {services.library.compile({"need", 1, text}, {}).code};
@@ -176,7 +187,9 @@ void Waiter::give_up(Status status) {
 
 bool Waiter::settle_in() {
   if (!std::exchange(is_weighed_, true)) weigh();
-  if (is_too_large()) {
+  const bool is_new = !files_charge_.has_account();
+  if (is_new) files_charge_ = Charge(&self_->memory(), copies_at_start * footprint_of(wish_.files));
+  if (is_too_large() || (is_new && files_charge_.bytes() > short_names && files_charge_.is_account_full())) {
     fail(describe(Error::out_of_memory), 1);
     return false;
   }
@@ -256,9 +269,18 @@ bool Waiter::has_compared_inputs() {
 // That is done as late as can be, since an input may change while the need is queued.
 bool Waiter::has_stamped_inputs() {
   if (!wish_.deed || !has_room_here()) return true;
-  return checks_.stamp_inputs(as_subject(), *wish_.deed) &&
-         (!wish_.is_attempt || checks_.stamp_run(as_subject(), *wish_.deed)) &&
+  return checks_.stamp_inputs(as_subject(), *wish_.deed) && checks_.stamp_run(as_subject(), *wish_.deed) &&
          (!wish_.spares_checkpoint || checks_.stamp_checkpoint(as_subject(), *wish_.deed));
+}
+
+// Whether the command may go on from a checkpoint. In a job that has attempts, earlier ones or other needs
+// may have written the outputs, and only the folders of runs know of those.
+bool Waiter::may_resume() const {
+  if (!wish_.is_attempt) return false;
+  const bool was_cut_short = are_inputs_same_ == true;
+  if (!wish_.deed || wish_.deed->digest.empty()) return was_cut_short;
+  return wish_.deed->follows_own_run == true &&
+         (was_cut_short || self_->job().attempt > 1 || wish_.follows_sparing_failure);
 }
 
 void Waiter::run() {
@@ -285,9 +307,7 @@ void Waiter::run() {
     const Name variable(name);
     state_.variables.put({variable.text, Text(value), variable.hash, true, true});
   }
-  const bool goes_by_runs = self_->job().attempt > 1 || wish_.follows_sparing_failure;
-  if (are_inputs_same_ == true || (goes_by_runs && wish_.deed && wish_.deed->may_resume == true))
-    state_.variables.put({resume_name.text, Text::of(1), resume_name.hash, true, true});
+  if (may_resume()) state_.variables.put({resume_name.text, Text::of(1), resume_name.hash, true, true});
   if (wish_.deed && !was_put_back) DeedChecks::pledge(as_subject(), *wish_.deed);
   if (const std::string& log = wish_.labels.or_blank().log; !log.empty()) put_first(state_, log);
   self_->exec(std::make_unique<Shell>(services_, std::move(state_)));
@@ -308,7 +328,8 @@ void Waiter::open_way_back() {
   kept->wish.followed = no_node;
   std::array<Disposition, max_signal + 1> dispositions{};
   for (int signal = 1; signal <= max_signal; ++signal) dispositions.at(signal) = self_->disposition(signal);
-  const auto way = [kept, dispositions, blocked = self_->blocked(), &services = services_](
+  const auto charge = std::make_shared<Charge>(&self_->memory(), footprint_of(wish_.files));
+  const auto way = [kept, charge, dispositions, blocked = self_->blocked(), &services = services_](
                        Vproc& self, std::string defect) {
     if (!defect.empty())
       kept->wish.passed_over.push_back({services.room.machine_of(self.node()), std::move(defect)});

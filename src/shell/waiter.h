@@ -35,7 +35,7 @@ class Waiter : public Shell {
   bool settle_in();
   // False until the command is known to be worth running. If it is not, the process ends.
   bool is_to_do();
-  DeedChecks::Subject as_subject() { return {services_, *self_, state_, wish_.files}; }
+  DeedChecks::Subject as_subject() { return {services_, *self_, state_, wish_.files, wish_.is_attempt}; }
   void follow_parent() { wish_.followed = services_.room.follow_parent(*self_, wish_.followed); }
   void fail(std::string_view reason, int status);
   State copy_of_state();
@@ -51,10 +51,12 @@ class Waiter : public Shell {
   bool has_room_here() const;
   bool has_stamped_inputs();
   bool has_compared_inputs();
+  bool may_resume() const;
   void open_way_back();
 
   room::Place place_;
   bool is_weighed_ = false;
+  Charge files_charge_;                  // For the names of -i and -o.
   std::optional<bool> are_inputs_same_;  // As before the first attempt. Found out each time that it has room.
 };
 

@@ -16,7 +16,7 @@ namespace vproc {
 // closes its share of the stream when the last reference goes.
 class Description {
  public:
-  enum class Kind : std::uint8_t { null, pipe, file, client };
+  enum class Kind : std::uint8_t { null, pipe, file, client, withheld };  // See Streams::withheld_input.
 
   Kind kind() const { return kind_; }
   // Whether it takes a FileCall, if it has these S_IFMT bits.

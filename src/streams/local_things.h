@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -77,6 +78,8 @@ struct StampRun {
   static constexpr std::string_view unfinished = "unfinished";
   std::string path;
   std::string run;
+  bool is_attempt = false;        // Any other run never resumes, and is added only to these:
+  std::set<std::string> writers;  // Each output's folder of them.
 };
 
 // A file of the user's. It need not exist.

@@ -4,8 +4,10 @@
 // other. models/receipts.py has the rules, and journal/receipts.md the reasons.
 //
 // Beside the receipts, each set of outputs has a *folder of runs*. That has an empty file for each command
-// and inputs that has ever begun to make them, and the file `unfinished` unless the last ended by itself. If
-// it has only those two, whatever checkpoint there is belongs to that command and those inputs.
+// and inputs that has ever begun to make them, and the file `unfinished` unless the last ended by itself.
+// Sets may overlap, so each output also has a *folder of writers*, with the same empty files. If `unfinished`
+// is there, and none of these folders names a second run, any checkpoint belongs to that command and those
+// inputs.
 #pragma once
 
 #include <string>

@@ -237,6 +237,8 @@ Stream Streams::terminal() {
 
 Stream Streams::null(int flags) { return parts_->descriptions.null(flags); }
 
+Stream Streams::withheld_input() { return parts_->descriptions.withheld_input(); }
+
 Stream Streams::adopt(const Job& job, std::shared_ptr<File> file, int flags) {
   const char* name = file->type() == S_IFIFO ? "a FIFO" : "a descriptor";
   Stream stream = parts_->descriptions.adopt(

@@ -1,1 +1,1 @@
-vproc_library(core USES vproc_link)
+vproc_library(core USES vproc_link xxhash)

@@ -205,10 +205,17 @@ Usage Kernel::usage_of(const Vproc& resident) {
   return process.extras ? process.extras->usage : Usage();
 }
 
-void Kernel::pledge(Vproc& resident, std::string pledge) {
+void Kernel::pledge(Vproc& resident, std::string pledge, const std::vector<std::uint64_t>& outside_pipes) {
   Undertaking& undertaking = static_cast<Resident&>(resident).ensure_extras().undertaking.ensure();
-  undertaking.runner = resident.pid();
+  if (undertaking.runner() != resident.pid()) undertaking.shares.push_back({resident.pid()});
+  std::ranges::copy(outside_pipes, std::back_inserter(undertaking.outside_pipes));
   undertaking.pledges.push_back(std::move(pledge));
+  undertaking.charge_to(resident.memory());
+}
+
+void Kernel::note_input(Vproc& resident, std::uint64_t pipe) {
+  if (Undertaking* undertaking = static_cast<Resident&>(resident).undertaking())
+    undertaking->has_outside_input |= pipe == 0 || std::ranges::count(undertaking->outside_pipes, pipe) != 0;
 }
 
 const Vproc* Kernel::awaiting_receipt(Pid runner) const {
@@ -276,6 +283,23 @@ void Kernel::note_need(const Vproc& resident) {
 bool Kernel::waits_for_need(const Vproc& resident) {
   const auto& process = static_cast<const Resident&>(resident);
   return process.children && process.children->leads_to_need() && !process.is_tenant();
+}
+
+bool Kernel::has_orphaned_need(JobId job) const {
+  const Presence* presence = core_->presences.find(Scope::of(job));
+  const Resident* leader = core_->residents.find(leader_of(job));
+  const bool is_leader_ending = leader != nullptr && leader->state.has_died();
+  return presence != nullptr && std::ranges::any_of(presence->residents, [&](const Resident* process) {
+           const bool is_orphan =
+               process->is_orphan() || (is_leader_ending && process->ppid() == leader->pid());
+           if (!is_orphan || process == leader || process->state.has_died()) return false;
+           if (const Tenancy* tenancy = tenancy_of(*process); tenancy != nullptr && !tenancy->is_stray) {
+             const Pid holder = tenancy->leases.empty() ? process->pid() : tenancy->leases.front().holder;
+             return holder == process->pid() || find(holder) == nullptr;
+           }
+           return process->is_parked() || waits_for_need(*process) || process->pproc->attempt() != 0 ||
+                  process->pproc->queued_need();
+         });
 }
 
 bool Kernel::has_lost_copy(JobId job) const { return core_->departures.has_lost_copy(job); }

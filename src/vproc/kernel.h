@@ -59,6 +59,8 @@ struct KernelHooks {
   std::function<Status(const Vproc& leader, Status)> leader_dying;
   // Runs on the node where the leader ended. A leader that is lost with its node causes no call.
   std::function<void(const LeaderExit&)> leader_exited;
+  // A job's first process has stopped or been continued, other than by Ctrl-Z. `changes` counts those times.
+  std::function<void(const Job&, std::uint32_t changes, bool is_stopped)> leader_changed;
   // While it says so, this node agrees to no move of the job's leader. Kernel::review_arrivals asks again.
   std::function<bool(JobId)> shuts_out_leader = [](JobId) { return false; };
   // A job's first group is orphaned, but a client at a terminal stands as its parent. So SIGTSTP does stop a
@@ -108,13 +110,19 @@ struct KernelHooks {
   std::function<Debt(Vproc& leaving)> last_debt;
   // The same, for one that is about to be seen elsewhere: by a signal, a move or its placement.
   std::function<Debt(Vproc& actor)> debt_of_act;
-  // An undertaking's runner has ended by itself. Its exit is reported once `done` has been called.
+  // An undertaking's runner has ended by itself, and its exit waits for `done`. That is given the receipts
+  // which are due if the undertaking proves to be finished.
+  using Receipts = std::vector<std::string>;
   std::function<void(const Vproc& runner, Status, std::vector<std::string> pledges,
-                     std::function<void()> done)>
+                     std::function<void(Receipts)> done)>
       record_end;
+  // It has proved so, by the end of that process.
+  std::function<void(const Vproc& last, const Receipts&, std::function<void()> done)> issue_receipts;
   // In a job that may be run again, a running attempt of `need --retry` has lost that process, perhaps to
   // node failure. With this hook the core leaves the attempt alive.
   std::function<void(const Vproc& attempt)> attempt_orphaned;
+  // A job that has attempts runs these.
+  std::function<void(JobId, const ModelsPrograms&)> models_programs_seen;
   // A signal has reached a process here, whatever then becomes of it. It may only wake that process.
   std::function<void(const Vproc& process, const SignalInfo&)> signalled;
   // Reads a clock that runs during a turn, by which jobs share the node. Without one, all slices count alike.
@@ -228,7 +236,9 @@ class Kernel {
   static bool is_at_rest(const Vproc& resident);
   static void shed(Vproc& resident);  // See Pproc::shed. Not from inside a pproc's method.
   // Makes it the runner of an undertaking. See undertaking.h.
-  static void pledge(Vproc& resident, std::string pledge);
+  static void pledge(Vproc& resident, std::string pledge, const std::vector<std::uint64_t>& outside_pipes);
+  // It has read from that pipe, or with 0 from a stream that no undertaking can call its own.
+  static void note_input(Vproc& resident, std::uint64_t pipe);
   const Vproc* awaiting_receipt(Pid runner) const;  // Null once its exit waits no longer.
   // It gets SIGKILL when its parent ends, which Vproc::set_parent_death_signal cannot undo.
   static void make_die_with_parent(Vproc& resident);
@@ -242,6 +252,7 @@ class Kernel {
   // The process waits for room, or for a need. Each ancestor here then does, until it collects that child.
   void note_need(const Vproc& resident);
   static bool waits_for_need(const Vproc& resident);
+  bool has_orphaned_need(JobId job) const;  // One on this node, of whose loss with it no parent would hear.
   std::size_t resident_count() const;
   std::size_t residents_of(Uid user) const;
   bool has_processes(JobId job) const;          // On this node.

@@ -9,9 +9,13 @@ namespace {
 
 constexpr std::size_t max_named_nodes = 8;
 
+bool is_of_lost_work(const Notice& notice) {
+  return notice.text == need_lost_unheard || notice.text == ended_by_reclaim || notice.text == ended_by_stop;
+}
+
 // The gravest come first.
 std::pair<bool, bool> class_of(const Notice& notice) {
-  return {notice.text != killed_by_node_failure, !notice.forbids_success};
+  return {notice.text != killed_by_node_failure && !is_of_lost_work(notice), !notice.forbids_success};
 }
 
 auto rank_of(const Notice& notice) { return std::pair(class_of(notice), std::string_view(notice.text)); }
@@ -77,6 +81,8 @@ std::vector<std::string> Notices::describe() const {
 }
 
 std::uint32_t Notices::count_prompt() const { return std::ranges::count_if(notices_, &Notice::is_prompt); }
+
+bool Notices::tell_of_lost_work() const { return std::ranges::any_of(notices_, is_of_lost_work); }
 
 int Notices::exit_code(int code) const {
   return code == 0 && std::ranges::any_of(notices_, &Notice::forbids_success) ? 1 : code;

@@ -31,9 +31,19 @@ inline constexpr std::string_view output_in_doubt =
 inline constexpr std::string_view killed_by_node_failure =
     "some of the job's processes were killed by node failure";
 
+inline constexpr std::string_view machine_passed_over = "a machine was passed over";  // The reason follows.
+
+// A job with one of these has *lost work*, and is run again when it ends if it has a retry left. They are
+// stored.
+inline constexpr std::string_view need_lost_unheard = "a need was lost, and no parent was left to hear of it";
+inline constexpr std::string_view ended_by_reclaim =
+    "some of the job's work was ended, as its machine was reclaimed";
+inline constexpr std::string_view ended_by_stop =
+    "some of the job's work was ended, as its daemon was stopped";
+
 // A bounded set, which is the same in whatever order it is filled. Notices that differ only in their nodes
-// become one. When it is full, those that forbid success displace the others, and none displaces that of
-// node failure.
+// become one. When it is full, those that forbid success displace the others, and none displaces those of
+// node failure and of lost work.
 class Notices {
  public:
   static constexpr std::size_t max_notices = 16, max_text = 400;
@@ -46,6 +56,7 @@ class Notices {
 
   const std::vector<Notice>& all() const { return notices_; }
   std::uint32_t count_prompt() const;
+  bool tell_of_lost_work() const;
   // A line for each, and a last one if some may have been left out.
   std::vector<std::string> describe() const;
   // The status to give for a job whose first process's is `code`.

@@ -28,6 +28,18 @@ struct JobClock {
   Duration zero{};         // When it began, on the wall clock.
 };
 
+// A program as a job's model had it on its own disk: see likeness::Stamp.
+struct ModelsProgram {
+  std::int64_t seen_ns = 0;  // Job::began_ns of the attempt that ran it.
+  std::uint64_t size = 0;
+  std::int64_t modified_ns = 0;
+  std::uint64_t digest = 0;
+  std::string end;
+  auto operator<=>(const ModelsProgram&) const = default;
+};
+using ModelsPrograms = std::map<std::string, ModelsProgram>;  // By path.
+inline constexpr std::size_t most_models_programs = 32;
+
 // What every process of a job shares, fixed when the job starts.
 struct Job {
   JobId id;
@@ -49,6 +61,8 @@ struct Job {
   std::string receipts;       // If it has attempts: the folder that they share for `need -o`.
   std::string added_to_path;  // The folder of `need`, if the node that began it has put that on its PATH.
   std::string account;        // Whose share of the farm its needs use. Empty for the default one.
+  ModelsPrograms
+      earlier_programs;  // Those that its earlier attempts ran. They bind it if its model has gone.
 };
 
 constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }

@@ -1,22 +1,58 @@
-// An undertaking is the command of a `need -o`, with its descendants. Its success is recorded before its exit
-// is reported, unless something has disturbed it: a renderer may answer a signal by saving half a picture and
-// exiting with 0.
+// An undertaking is the command of a `need -o`, with its descendants. Its receipt is drawn up as the command
+// ends, and issued only on proof that it is finished: see `is_finished`.
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
+#include "base/memory_account.h"
+#include "base/wire.h"
 #include "vproc/signal.h"
 
 namespace vproc {
 
-// One process's part in it.
+// One process's part in it. As the process ends, that goes to another of the undertaking, its *heir*, so that
+// the last to end has them all.
 struct Undertaking {
-  Pid runner;  // The process that ran the innermost such need. Children inherit only this.
-  // It, or a child that has ended, has had a signal from outside the undertaking or was killed by the layer.
+  struct Share {
+    Pid runner;  // The process that ran the need.
+    // A fork puts one number in the parent's and the child's, by exclusive or. So this is 0 only when the
+    // shares of all who were ever forked have come together.
+    std::uint64_t tickets = 0;
+    std::vector<std::string> receipts;  // From KernelHooks::record_end.
+  };
+  // What the pledges cost the node that the process is on.
+  struct Cost {
+    std::shared_ptr<Charge> charge;
+    void write(Writer&) const {}
+    void read(Reader&) {}
+  };
+
+  std::vector<Share> shares;  // One for each such need around the process, the outermost first.
+  std::vector<std::uint64_t> outside_pipes;  // That those needs were given to read, by Streams::pipe_number.
+  // These two cover the processes whose heir it is. The first says that one has had a signal from outside the
+  // undertaking or was killed by the layer: a renderer may answer that by saving half a picture and exiting
+  // with 0.
   bool is_disturbed = false;
+  bool has_outside_input = false;
+  bool is_dismissed = false;         // It has been told to end, in a way that disturbs nothing.
   std::vector<std::string> pledges;  // The runner's: what KernelHooks::record_end is to be given.
-  bool is_being_recorded = false;
+  Cost cost;
+  enum class Stage : std::uint8_t { open, being_recorded, closed } stage = Stage::open;
+
+  Pid runner() const { return shares.empty() ? Pid() : shares.back().runner; }  // The innermost.
+  bool may_inherit(const Share& share) const;
+  void charge_to(MemoryAccount& account);
+  Undertaking fork(Pid child);
+  // Takes those of the other's shares that it may.
+  void inherit(Undertaking& ended);
+  // For a process that has ended: those that are to be issued now.
+  std::vector<std::string> take_due_receipts();
+  // Whether every process of the need has ended, undisturbed, and none has read what no file stands for.
+  bool is_finished(const Share& share) const {
+    return share.tickets == 0 && !is_disturbed && !has_outside_input;
+  }
 };
 
 }  // namespace vproc

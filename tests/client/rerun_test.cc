@@ -100,6 +100,55 @@ TEST(Rerun, AKillEndsTheJobForGoodWheneverItComes) {
   });
 }
 
+// The answer to a signal that is sent through the last node of the view.
+std::optional<Error> signal_job(ServedCluster& cluster, JobId job, std::uint8_t signal) {
+  FrameClient killer(cluster, cluster.view().members.back().node);
+  const RequestId id{static_cast<std::uint64_t>(cluster.now().count()), 1};
+  const CallId call = killer.start(SendSignal{id, Scope::of(job), signal});
+  if (killer.await<Done>(call, Kind::reply, 30s)) return std::nullopt;
+  return killer.await<Failure>(call, Kind::failure, 1s).value().error;
+}
+
+TEST(Rerun, ItIsHeldBackOnlyIfTheLastSignalWasAStopThoughTheStoreStalls) {
+  sim::for_each_seed(sim::Seeds::fixed(60), [](std::uint64_t seed, bool trace) {
+    ServedCluster cluster({.nodes = 7, .seed = seed, .trace = trace});
+    ASSERT_TRUE(cluster.await_ready());
+    const JobId first = detach(cluster, "sleep 9999 & wait", 1);
+    cluster.run_for(1s);
+    cluster.stall_store(cluster.random().between(0s, 6s));
+    bool is_stopped = false;
+    for (std::uint64_t signals = 1 + seed % 4; signals != 0; --signals) {
+      is_stopped = !is_stopped;
+      ASSERT_EQ(signal_job(cluster, first, is_stopped ? SIGSTOP : SIGCONT), std::nullopt);
+    }
+    cluster.crash(node_of(cluster, first));
+    cluster.run_for(30s);
+    EXPECT_EQ(all_jobs(cluster).size(), is_stopped ? 1U : 2U);
+    EXPECT_EQ(signal_job(cluster, first, SIGCONT), std::nullopt);
+    cluster.run_for(10s);
+    EXPECT_EQ(all_jobs(cluster).size(), 2U);
+  });
+}
+
+TEST(Rerun, EverySignalFindsTheLatestAttemptThoughTheCoordinatorsPause) {
+  sim::for_each_seed(sim::Seeds::fixed(60), [](std::uint64_t seed, bool trace) {
+    ServedCluster cluster({.nodes = 7, .seed = seed, .trace = trace});
+    ASSERT_TRUE(cluster.await_ready());
+    const JobId first = detach(cluster, "sleep 100", 3);
+    cluster.run_for(1s);
+    cluster.crash(node_of(cluster, first));
+    cluster.run_for(20s);
+    const Duration pause = cluster.random().between(0ms, 2500ms);
+    for (const NodeId node : cluster.view().coordinators) {
+      cluster.pause(node);
+      cluster.after(pause, [&cluster, node] { cluster.resume(node); });
+    }
+    const auto signal = std::to_array<std::uint8_t>({0, SIGCONT, SIGUSR1, SIGTERM, SIGKILL}).at(seed % 5);
+    EXPECT_EQ(signal_job(cluster, first, signal), std::nullopt);
+    EXPECT_EQ(wait_for(cluster, first).status, seed % 5 < 2 ? Status::exited(0) : Status::killed(signal));
+  });
+}
+
 TEST(Rerun, AJobThatFailsByItselfIsNotRunAgain) {
   ServedCluster cluster(4);
   EXPECT_EQ(wait_for(cluster, detach(cluster, "kill -9 $$", 3)).status, Status::killed(SIGKILL));

@@ -6,6 +6,25 @@
 #include "stored/earlier_layouts.h"
 #include "stored/format.h"
 
+namespace vproc {
+namespace {
+
+struct List {
+  Incarnation node;
+  std::set<JobId> all, with_needs;
+};
+
+}  // namespace
+
+namespace stored {
+
+template <>
+constexpr auto fields<List> =
+    std::tuple{Field{1, &List::node}, Field{2, &List::all}, Field{3, &List::with_needs}};
+
+}  // namespace stored
+}  // namespace vproc
+
 namespace vproc::ledger {
 namespace {
 
@@ -13,8 +32,6 @@ constexpr const char* folder = "orphans/";
 // Together these bound what users can make the store hold.
 constexpr Duration write_delay = 250ms;
 constexpr std::size_t enough_bytes = 32 << 10;
-
-using List = std::pair<Incarnation, std::set<JobId>>;
 
 std::string key_of(Incarnation node) {
   return fmt::format("{}{}.{}", folder, number_of(node.node), node.since);
@@ -46,7 +63,7 @@ void OrphanArchive::read() {
     stored_.emplace();
     for (const auto& [key, value] : *entries) {
       if (auto list = stored::read<List>(stored::upgrade_orphans(value))) {
-        stored_->insert(std::move(*list));
+        (*stored_)[list->node] = {std::move(list->all), std::move(list->with_needs)};
       } else {
         context_.options.log(fmt::format("the store's {} is damaged", key));
       }
@@ -68,8 +85,10 @@ void OrphanArchive::write() {
   });
   for (const auto& [node, jobs] : *lists_) {
     if (!has_room() || std::exchange((*stored_)[node], jobs) == jobs) continue;
-    bytes += transaction.writes.emplace_back(Store::Entry{key_of(node), stored::write(List{node, jobs})})
-                 .value->size();
+    bytes +=
+        transaction.writes
+            .emplace_back(Store::Entry{key_of(node), stored::write(List{node, jobs.all, jobs.with_needs})})
+            .value->size();
   }
   if (transaction.writes.empty()) return;
   is_busy_ = true;

@@ -9,9 +9,16 @@
 
 namespace vproc::ledger {
 
+// The jobs that have orphans on one node.
+struct OrphanedJobs {
+  std::set<JobId> all;
+  std::set<JobId> with_needs;  // By Kernel::has_orphaned_need.
+  bool operator==(const OrphanedJobs&) const = default;
+};
+
 class OrphanArchive {
  public:
-  using Lists = std::map<Incarnation, std::set<JobId>>;
+  using Lists = std::map<Incarnation, OrphanedJobs>;
   // It lasts for one term. `loaded` is given what earlier terms have left in the store.
   OrphanArchive(Context& context, std::function<void(const Lists&)> loaded);
 

@@ -8,13 +8,15 @@ namespace {
 
 // Most orphans of a Ctrl-C have ended by then, and so cost no message.
 constexpr Duration telling_delay = 10ms;
+constexpr Duration needs_period =
+    50ms;  // Nothing announces that an orphan has become a need, or ceased to be.
 
 }  // namespace
 
 struct OrphanWatch::Orphans {
   static constexpr std::string_view name = "JobsWithOrphans";
   std::uint64_t telling;
-  std::set<JobId> jobs;  // All of them, so that each message replaces the last.
+  OrphanedJobs jobs;  // All of them, so that each message replaces the last.
 };
 struct OrphanWatch::Noted {
   static constexpr std::string_view name = "OrphansNoted";
@@ -32,13 +34,13 @@ OrphanWatch::OrphanWatch(Context& context, Submitter& submitter, const RecordTab
     heard_.insert(from);
     if (term_ && term_->archive) term_->archive->note_change();
     elsewhere_.erase(from);
-    if (news.jobs.empty()) return;
+    if (news.jobs.all.empty()) return;
     elsewhere_[from] = std::move(news.jobs);
     context_.post.send(from, Noted{news.telling}, Urgency::prompt, Bearing::none());
   });
   context.post.on<Testimony>([this](Incarnation from, Testimony&& news) {
     witnessed_.erase(from);
-    if (!news.jobs.empty()) witnessed_[from] = std::move(news);
+    if (!news.jobs.all.empty()) witnessed_[from] = std::move(news);
   });
   context.post.on<Noted>([this](Incarnation from, Noted noted) {
     if (noted.telling != last_telling_ || std::ranges::count(context_.coordinators(), from.node) == 0) return;
@@ -71,10 +73,23 @@ void OrphanWatch::expect_orphans(JobId job) {
   timer_.set_within(telling_delay);
 }
 
+std::set<JobId> OrphanWatch::find_needs(const std::set<JobId>& jobs) const {
+  std::set<JobId> found = jobs;
+  std::erase_if(found, [this](JobId job) { return !context_.kernel.has_orphaned_need(job); });
+  return found;
+}
+
+void OrphanWatch::review_needs() {
+  if (find_needs(here_) != with_needs_) tell(here_);
+  if (!here_.empty()) needs_timer_.set_within(needs_period);
+}
+
 void OrphanWatch::tell(const std::set<JobId>& jobs) {
-  tell_witnesses(jobs);
+  with_needs_ = find_needs(jobs);
+  if (!jobs.empty()) needs_timer_.set_within(needs_period);
+  tell_witnesses({jobs, with_needs_});
   if (!jobs.empty()) told_.insert(context_.coordinators().begin(), context_.coordinators().end());
-  const Orphans news{++last_telling_, jobs};
+  const Orphans news{++last_telling_, {jobs, with_needs_}};
   noted_.reset();
   for (const NodeId node : told_) {
     if (context_.roster.is_up(node)) context_.post.send(node, news, Urgency::prompt, Bearing::none());
@@ -84,13 +99,14 @@ void OrphanWatch::tell(const std::set<JobId>& jobs) {
   release_waiters();
 }
 
-void OrphanWatch::tell_witnesses(const std::set<JobId>& jobs) {
+void OrphanWatch::tell_witnesses(const OrphanedJobs& jobs) {
   std::map<NodeId, Testimony> news;
   for (const NodeId node : std::exchange(witnesses_, {})) news[node] = {};
-  for (const JobId job : jobs) news[job.origin()].jobs.insert(job);
+  for (const JobId job : jobs.all) news[job.origin()].jobs.all.insert(job);
+  for (const JobId job : jobs.with_needs) news[job.origin()].jobs.with_needs.insert(job);
   for (auto& [node, testimony] : news) {
     if (node == context_.roster.here() || !context_.roster.is_up(node)) continue;
-    if (!testimony.jobs.empty()) witnesses_.insert(node);
+    if (!testimony.jobs.all.empty()) witnesses_.insert(node);
     for (const NodeId coordinator : context_.coordinators())
       testimony.coordinators.push_back(context_.roster.incarnation_of(coordinator));
     context_.post.send(node, testimony, Urgency::prompt, Bearing::none());
@@ -103,8 +119,11 @@ void OrphanWatch::testify() {
     if (is_alive(node)) continue;
     context_.barrier.musters().await(context_.view(), [this, dead = node] { witnessed_.erase(dead); });
     if (std::ranges::any_of(testimony.coordinators, is_alive)) continue;
-    for (const JobId job : std::exchange(testimony.jobs, {}))
+    const OrphanedJobs jobs = std::exchange(testimony.jobs, {});
+    for (const JobId job : jobs.all) {
       submitter_.submit_notice(job, probably_killed_with(node.node));
+      mourn_needs(node.node, jobs, job);
+    }
   }
 }
 
@@ -113,15 +132,21 @@ void OrphanWatch::release_waiters() {
   for (const auto& waiter : std::exchange(waiters_, {})) waiter();
 }
 
+void OrphanWatch::mourn_needs(NodeId node, const OrphanedJobs& jobs, JobId job) {
+  if (jobs.with_needs.contains(job))
+    submitter_.submit_notice(job, {.text = std::string(need_lost_unheard), .nodes = {node}});
+}
+
 void OrphanWatch::mourn() {
   const auto is_dead = [this](const auto& entry) { return !context_.roster.is_alive(entry.first); };
   for (const auto& entry : elsewhere_) {
     if (!is_dead(entry)) continue;
-    for (const JobId job : entry.second) {
+    for (const JobId job : entry.second.all) {
       const RecordTable::Entry* listed = record_table_.find(job);
       if (listed == nullptr || listed->record().ended) continue;
       RARE("orphans are killed by node failure");
       submitter_.submit_notice(job, killed_with(entry.first.node));
+      mourn_needs(entry.first.node, entry.second, job);
     }
   }
   const bool is_loading = context_.has_seat(context_.roster.here()) && !term_;
@@ -132,9 +157,10 @@ void OrphanWatch::mourn() {
 void OrphanWatch::mourn_inherited() {
   for (const auto& [node, jobs] : term_->inherited) {
     if (context_.roster.is_alive(node) || heard_.contains(node)) continue;
-    for (const JobId job : jobs) {
+    for (const JobId job : jobs.all) {
       const RecordTable::Entry* listed = record_table_.find(job);
       if (listed == nullptr || listed->record().ended) continue;
+      mourn_needs(node.node, jobs, job);
       Notices notices = listed->record().notices;
       notices.add(killed_with(node.node));
       if (notices == listed->record().notices) continue;  // Another coordinator knew.

@@ -34,13 +34,16 @@ class OrphanWatch {
   struct Noted;
   struct Testimony {
     static constexpr std::string_view name = "OrphansToWitness";
-    std::set<JobId> jobs;                   // Of the receiver's origin. Each message replaces the last.
+    OrphanedJobs jobs;                      // Of the receiver's origin. Each message replaces the last.
     std::vector<Incarnation> coordinators;  // That were told.
   };
 
   void note(JobId job, bool has_orphans);
+  std::set<JobId> find_needs(const std::set<JobId>& jobs) const;
+  void review_needs();
   void tell(const std::set<JobId>& jobs);
-  void tell_witnesses(const std::set<JobId>& jobs);
+  void tell_witnesses(const OrphanedJobs& jobs);
+  void mourn_needs(NodeId node, const OrphanedJobs& jobs, JobId job);
   void testify();
   void mourn();
   void mourn_inherited();
@@ -57,6 +60,8 @@ class OrphanWatch {
   bool is_known_ = true;  // A majority has heard of all of `here_`.
   std::vector<std::function<void()>> waiters_;
   Timer timer_;
+  std::set<JobId> with_needs_;  // As last told.
+  Timer needs_timer_{context_.timers, [this] { review_needs(); }};
   OrphanArchive::Lists elsewhere_;
   std::set<NodeId> witnesses_;
   std::map<Incarnation, Testimony> witnessed_;  // A dead node's stays until the coordinators have answered.

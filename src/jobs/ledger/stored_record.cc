@@ -23,6 +23,13 @@ constexpr auto fields<Notice> = std::tuple{
     Field{3, &Notice::nodes},
 };
 template <>
+constexpr auto fields<UsersGroups> = std::tuple{Field{1, &UsersGroups::gid}, Field{2, &UsersGroups::groups}};
+template <>
+constexpr auto fields<ModelsProgram> = std::tuple{
+    Field{1, &ModelsProgram::seen_ns}, Field{2, &ModelsProgram::size}, Field{3, &ModelsProgram::modified_ns},
+    Field{4, &ModelsProgram::digest},  Field{5, &ModelsProgram::end},
+};
+template <>
 constexpr auto fields<JobScratch> = std::tuple{
     Field{1, &JobScratch::path},
     Field{2, &JobScratch::gid},
@@ -91,6 +98,8 @@ constexpr auto fields<JobRecord> = std::tuple{
     Field{41, &JobRecord::receipts},
     Field{42, &JobRecord::resumes},
     Field{43, &JobRecord::first_input_from},
+    Field{44, &JobRecord::resumers_groups},
+    Field{45, &JobRecord::programs},
     Field{60, &JobRecord::account},
     Field{61, &JobRecord::settings},
 };

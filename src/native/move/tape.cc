@@ -149,6 +149,30 @@ Task on_thread(Services& services, std::shared_ptr<Errand> errand, std::function
   if (!errand->refusal.empty()) throw Refusal(errand->refusal);
 }
 
+bool is_farms_file(Process& process, int fd) {
+  const auto inode = procfs::inode_behind(process.real_pid(), fd);
+  if (!inode) throw Refusal(fmt::format("its descriptor {} cannot be looked at", fd));
+  const auto proxy = process.services().proxies.find(*inode);
+  if (proxy == nullptr) return inode->type == S_IFREG;
+  return proxy->stream()->kind() == Description::Kind::file &&
+         RemoteStreams::type_of(proxy->stream()) == S_IFREG;
+}
+
+// For a file that another process has opened, as for a redirection.
+Task add_inherited_input(Process& process, int fd, Tape& tape) {
+  std::optional<std::string> path;
+  Rendezvous named;
+  const Lifetime wait;
+  process.services().proxies.translate_link(procfs::read_link(process.real_pid(), fmt::format("fd/{}", fd)),
+                                            wait.guard([&](std::string found) {
+                                              path = std::move(found);
+                                              named.notify();
+                                            }));
+  while (!path) co_await named.wait();
+  if (path->empty()) throw Refusal(fmt::format("the file of its descriptor {} cannot be found", fd));
+  if (!path->ends_with(" (deleted)")) tape.open_files.push_back({*path});
+}
+
 }  // namespace
 
 // Others may append to a log at any time.
@@ -158,6 +182,10 @@ Task write_tape(Process& process, std::uint64_t freeze, const DescriptorImage& d
     const auto* file = std::get_if<FileAtPath>(&open.source);
     if (file != nullptr && open.identity && S_ISREG(open.identity->mode) && (file->flags & O_APPEND) == 0)
       tape.open_files.push_back({file->path});
+    const auto* end = std::get_if<DescriptorImage::StreamEnd>(&open.source);
+    if (end != nullptr && (end->flags & O_ACCMODE) == O_RDONLY &&
+        is_farms_file(process, open.numbers.front()))
+      co_await add_inherited_input(process, open.numbers.front(), tape);
   }
   const auto errand = std::make_shared<Errand>(tape, process.services().shared_paths());
   const std::function<void()> work = [errand, pages] { record(*errand, *pages); };

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "base/callbacks.h"
+#include "streams/streams.h"
 
 namespace vproc::streams {
 namespace {
@@ -28,11 +29,52 @@ bool looks_again(const Call& call) {
   return !call.is_linked() && call.operation<Read>() != nullptr && !call.stream->is_terminal();
 }
 
+bool takes_input(const Call& call) {
+  const FileCall* on_file = call.operation<FileCall>();
+  return call.operation<Read>() != nullptr || (on_file != nullptr && on_file->takes_input());
+}
+
+// Its need gets that status too, whatever a wrapper makes of it. If that may go unheard, the job fails
+// instead.
+void end_for_withheld_input(Vproc& reader) {
+  const Status failed = Status::exited(1);
+  const Tenancy* tenancy = Kernel::tenancy_of(reader);
+  const bool is_heard = tenancy != nullptr && tenancy->leases.size() == 1 && tenancy->session == Sid();
+  if (is_heard && !tenancy->leases.front().fate) {
+    Tenancy doomed = *tenancy;
+    doomed.leases.front().fate = failed;
+    doomed.leases.front().time_left = 0s;
+    Kernel::set_tenancy(reader, std::move(doomed));
+  }
+  reader.add_notice(
+      {.text = "a command under 'need -o' read its stdin, which it does not get: name the file with -i, and "
+               "redirect inside the need, as in sh -c 'render <scene', or give the need </dev/null",
+       .forbids_success = !is_heard});
+  Kernel::note_input(reader, 0);
+  reader.exit(failed);
+}
+
+// No receipt can vouch for what a need has read from a stream. False if the reader has been ended.
+bool accounts_for_input(const Call& call, Vproc& self) {
+  if (call.stream == nullptr || !call.stream->is_readable() || !takes_input(call)) return true;
+  if (call.stream->kind() == Description::Kind::withheld) {
+    end_for_withheld_input(self);
+    return false;
+  }
+  // A FIFO that is open both ways is a job server's or a semaphore's.
+  const bool is_one_way = S_ISFIFO(Descriptions::type_of(*call.stream)) && !call.stream->is_writable();
+  if (is_one_way || call.stream->kind() == Description::Kind::client)
+    Kernel::note_input(self, Streams::pipe_number(call.stream));
+  return true;
+}
+
 // The result of a call that need not trouble the stream's home, if it is one.
 std::optional<int> local_verdict(Call& call) {
   const Description* stream = call.stream.get();
   if (stream == nullptr) return EBADF;
-  const bool is_null = stream->kind() == Description::Kind::null;
+  const bool is_withheld = stream->kind() == Description::Kind::withheld;
+  if (is_withheld && call.operation<Await>() != nullptr && !call.task.may_wait) return EAGAIN;
+  const bool is_null = is_withheld || stream->kind() == Description::Kind::null;
   return std::visit(Overloaded{[&](const Read& op) -> std::optional<int> {
                                  if (!stream->is_readable()) return EBADF;
                                  return is_null || op.limit == 0 ? std::optional(0) : std::nullopt;
@@ -118,7 +160,8 @@ bool Calls::advance(const std::shared_ptr<Call>& call, Vproc& self) {
   while (step(call, self)) {
   }
   call->is_polled = false;
-  if (call->task.stage != Stage::done || !survives_loss(*call, self)) return false;
+  if (call->task.stage != Stage::done || !survives_loss(*call, self) || !accounts_for_input(*call, self))
+    return false;
   conclude(*call, self);
   return true;
 }
@@ -335,13 +378,11 @@ bool Calls::survives_loss(Call& call, Vproc& self) {
   int& error = call.result.error;
   if (error != lost_stream && error != damaged_file && error != lost_answer) return true;
   const JobId job = self.job().id;
-  const FileCall* on_file = call.operation<FileCall>();
   const bool writes = call.writes();
-  const bool reads = call.operation<Read>() != nullptr || (on_file != nullptr && on_file->takes_input());
   if (error == damaged_file) {
     tell_of_damage(job);
     error = EIO;
-  } else if (reads) {
+  } else if (takes_input(call)) {
     if (!self.must_yield()) notify_(job, {"a process was killed for lost input, after node failure", false});
     self.exit(Status::lost_input());
     return false;

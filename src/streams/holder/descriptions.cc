@@ -8,7 +8,11 @@
 namespace vproc::streams {
 namespace {
 
-using Saved = std::variant<std::monostate, Plain::Fields, Reference>;
+struct SavedReference {
+  Reference reference;
+  bool is_counted = false;  // Of a pipe, so that no move lets a real program read it unseen.
+};
+using Saved = std::variant<std::monostate, Plain::Fields, SavedReference>;
 
 bool allows_reading(int flags) { return (flags & O_ACCMODE) != O_WRONLY; }
 bool allows_writing(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
@@ -197,7 +201,8 @@ void Descriptions::save(Writer& image, const Stream& stream, RequestName sent) {
   if (const Plain* plain = as_plain(*stream)) return image(Saved{plain->fields});
   Reference reference = reference_of(*stream);
   reference.sent = reference.is_close_awaited() ? sent : RequestName{};
-  image(Saved{std::move(reference)});
+  const bool is_counted = stream->is_counted() && S_ISFIFO(reference.type);
+  image(Saved{SavedReference{std::move(reference), is_counted}});
 }
 
 Stream Descriptions::restore(Reader& image) {
@@ -205,8 +210,12 @@ Stream Descriptions::restore(Reader& image) {
   if (!image.ok() || saved.index() == 0) return nullptr;
   const auto* fields = std::get_if<Plain::Fields>(&saved);
   if (fields != nullptr && fields->channel <= Channel::terminal) return plain(*fields);
-  const auto* reference = std::get_if<Reference>(&saved);
-  if (reference != nullptr && reference->end.side <= Direction::out) return holdings_.share(*reference);
+  const auto* held = std::get_if<SavedReference>(&saved);
+  if (held != nullptr && held->reference.end.side <= Direction::out) {
+    Stream stream = holdings_.share(held->reference);
+    if (held->is_counted) stream->keep_count();
+    return stream;
+  }
   image.reject();
   return nullptr;
 }

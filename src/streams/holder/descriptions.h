@@ -5,23 +5,29 @@
 
 namespace vproc::streams {
 
-// /dev/null, or a channel of the client of whichever job uses it. Neither has anything to count or close.
+// /dev/null, withheld input, or a channel of the client of whichever job uses it. None has anything to count
+// or close.
 struct Plain final : Description {
   struct Fields {
     std::optional<Channel> channel;
     bool readable = false, writable = false, terminal = false;
     bool is_file = false;
     std::uint32_t opening = 0;  // As in ClientRequest.
+    bool is_withheld = false;
+
+    Kind kind() const {
+      if (channel) return Kind::client;
+      return is_withheld ? Kind::withheld : Kind::null;
+    }
     auto operator<=>(const Fields&) const = default;
   };
   explicit Plain(const Fields& of)
-      : Description(of.channel ? Kind::client : Kind::null, of.readable, of.writable, of.terminal),
-        fields(of) {}
+      : Description(of.kind(), of.readable, of.writable, of.terminal), fields(of) {}
   Fields fields;
 };
 
 inline const Plain* as_plain(const Description& stream) {
-  const bool plain = stream.kind() == Description::Kind::null || stream.kind() == Description::Kind::client;
+  const bool plain = stream.kind() != Description::Kind::pipe && stream.kind() != Description::Kind::file;
   return plain ? static_cast<const Plain*>(&stream) : nullptr;
 }
 
@@ -38,6 +44,7 @@ class Descriptions {
   Stream input_at_home(const Home& file);
   Stream find_file(JobId job, int descriptor, int flags);
   Stream null(int flags);
+  Stream withheld_input() { return plain({.readable = true, .is_withheld = true}); }
   Stream client(Channel channel, ClientLayout::Kind kind);
   Stream new_opening(const Description& file, std::string_view answer,
                      int flags);  // To FileCall::Kind::open_anew.

@@ -118,7 +118,7 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
     if (subreapers.size() > PvprocExtras::most_subreapers) subreapers.pop_back();
   }
   if (caller.undertaking() != nullptr)
-    child.ensure_extras().undertaking = Undertaking{caller.undertaking()->runner};
+    child.ensure_extras().undertaking = caller.undertaking()->fork(child.pv.pid);
   child.debt = caller.debt;
   if (presences_.unconfirmed_origins(child.presence).any()) child.unlisted_up_to = UINT64_MAX;
   if (options.group == ForkOptions::Group::join || options.as_sibling) groups_.on_forked_into_group(child);

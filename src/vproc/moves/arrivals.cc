@@ -270,6 +270,7 @@ void Arrivals::unpack(Resident& process, move::Parcel& parcel, const move::Commi
     process.ensure_extras() = std::move(*parcel.extras);
     if (process.extras->alarm) process.extras->alarm->shift(timers_.now().time_since_epoch());
     process.extras->marks.charge_to(process.memory());
+    if (process.undertaking() != nullptr) process.undertaking()->charge_to(process.memory());
     if (process.is_tenant() && hooks_.room != nullptr) hooks_.room->on_entered(process);
     active_waves_.age_marks_later();
     if (process.has_ties() && hooks_.ties != nullptr) hooks_.ties->watch();

@@ -329,7 +329,8 @@ void Children::take(Resident& parent, const request::Report& report, NodeSet& un
     hooks_.need_ended(parent.job(), child.pid, report.where.at, report.status, report.usage);
   child.regrouped_by = report.regrouped_by;
   parent.pv.left_orphans |= report.left_orphans;
-  if (report.was_disturbed) parent.note_disturbance();
+  if (Box<Undertaking> left = report.undertaking; left && parent.undertaking() != nullptr)
+    parent.undertaking()->inherit(*left);
   if (report.usage != Usage{}) parent.children->usage[child.pid.number] = report.usage;
   if (report.user) parent.ensure_extras().zombie_users[child.pid.number] = *report.user;
 

@@ -12,13 +12,30 @@ bool may_leave_things(const Resident& process) {
 }
 
 // A SIGKILL that the core has not delivered came from the process's machine, as when that is out of memory.
+// And nobody hears of the failure of a renderer that its launcher has left.
 bool was_disturbed(const Resident& process) {
-  if (process.undertaking() == nullptr) return false;
   const Status death = *process.state.death();
-  if (process.undertaking()->is_disturbed) return true;
+  const Undertaking& undertaking = *process.undertaking();
+  if (undertaking.is_disturbed) return true;
   if (death == Status::killed(SIGKILL)) return !process.has_had_sigkill;
+  if (process.is_orphan() && !undertaking.is_dismissed && death != Status::exited(0)) return true;
   return death.kind != Status::Kind::exited && death.kind != Status::Kind::killed &&
          death.kind != Status::Kind::dumped_core;
+}
+
+// What finds no heir on this node goes to the parent, with the report.
+void find_heirs(const Resident& process, const Resident* parent) {
+  Undertaking& left = *process.undertaking();
+  left.stage = Undertaking::Stage::closed;
+  const auto takes_the_rest = [&left](const Resident* heir) {
+    if (heir != nullptr && heir->undertaking() != nullptr && heir->state.is_resident())
+      heir->undertaking()->inherit(left);
+    return left.shares.empty();
+  };
+  const auto is_whole = [](const Undertaking::Share& share) { return share.tickets == 0; };
+  std::erase_if(left.shares, is_whole);
+  if (!takes_the_rest(parent))
+    std::ranges::find_if(process.presence[Resident::in_job]->residents, takes_the_rest);
 }
 
 }  // namespace
@@ -134,23 +151,37 @@ void Exits::conclude(Resident& process, const KernelHooks::Confirm& closes) {
   told.close();
 }
 
-// Invariant: a success that has been reported has its receipt, unless SIGKILL would not wait for that.
+// Invariant: once the last exit of a finished undertaking has been reported, it has its receipt, unless
+// SIGKILL would not wait for that.
 bool Exits::awaits_receipt(Resident& process) {
+  using enum Undertaking::Stage;
   Undertaking* undertaking = process.undertaking();
-  if (undertaking == nullptr || undertaking->pledges.empty() || process.has_had_sigkill) return false;
-  if (undertaking->is_being_recorded) return true;
-  const Status death = *process.state.death();
-  const bool was_cut_short =
-      death == Status::evicted() || death == Status::timed_out() || death == Status::node_failure();
-  if (undertaking->is_disturbed || was_cut_short || !hooks_.record_end) return false;
-  undertaking->is_being_recorded = true;
-  hooks_.record_end(process, death, undertaking->pledges, [this, pid = process.pv.pid] {
+  if (undertaking == nullptr || undertaking->stage == closed || !hooks_.record_end) return false;
+  const auto go_on = [this, pid = process.pv.pid](KernelHooks::Receipts receipts) {
     Resident* recorded = residents_.find(pid);
-    if (recorded == nullptr) return;
-    recorded->undertaking()->pledges.clear();
+    if (recorded == nullptr || recorded->undertaking()->stage == closed) return;
+    recorded->undertaking()->stage = open;
+    if (!receipts.empty()) recorded->undertaking()->shares.back().receipts = std::move(receipts);
     scheduler_.wake(*recorded);
-  });
-  return !undertaking->pledges.empty();
+  };
+  const Status death = *process.state.death();
+  const bool was_cut_short = process.has_had_sigkill || undertaking->is_disturbed ||
+                             death == Status::evicted() || death == Status::timed_out() ||
+                             death == Status::node_failure();
+  if (auto pledges = std::exchange(undertaking->pledges, {}); !pledges.empty() && !was_cut_short) {
+    undertaking->stage = being_recorded;
+    hooks_.record_end(process, death, std::move(pledges), go_on);
+  }
+  undertaking->is_disturbed = was_disturbed(process);
+  if (undertaking->stage == open) {
+    if (const auto due = undertaking->take_due_receipts(); !due.empty()) {
+      undertaking->stage = being_recorded;
+      hooks_.issue_receipts(process, due, [go_on] { go_on({}); });
+    }
+  }
+  if (undertaking->stage == being_recorded && !process.has_had_sigkill) return true;
+  find_heirs(process, residents_.find(process.pv.parent.pid));
+  return false;
 }
 
 // A drain cannot move a process that is dying, and does not wait for a silent client.
@@ -228,7 +259,8 @@ void Exits::leave(Resident& process, const KernelHooks::Confirm& closes) {
   request::Report report = parents_.describe(process);
   report.status = *process.state.death();
   report.left_orphans = pv.left_orphans;
-  report.was_disturbed = was_disturbed(process);
+  if (const Undertaking* left = process.undertaking(); left != nullptr && !left->shares.empty())
+    report.undertaking = *left;
   report.has_execed = pv.has_execed;
   report.regrouped_by = pv.regrouped_by;
   if (process.extras) {

@@ -5,6 +5,7 @@
 
 #include "vproc/notice.h"
 #include "vproc/process/pvproc.h"
+#include "vproc/undertaking.h"
 
 namespace vproc::request {
 
@@ -26,7 +27,7 @@ struct Report {
   Duration born{};
   bool leaves_its_room = false;  // It is a need whose command has begun, and is about to move.
   bool shares_stop = false;      // See Waited.
-  bool was_disturbed = false;    // At its exit. See Undertaking.
+  Box<Undertaking> undertaking;  // At its exit, if it has found no heir on its own node.
   bool is_need = false;  // It is the command of a need that is in no other, or is on its way to begin that.
 };
 

@@ -89,7 +89,10 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
   if (hooks_.signalled) hooks_.signalled(target, info);
   if (info.signal == SIGKILL) exits_.on_sigkill(target);
   if (target.state.has_died()) return;
-  if (target.undertaking() != nullptr && disturbs(target, info)) target.note_disturbance();
+  if (Undertaking* undertaking = target.undertaking()) {
+    undertaking->is_disturbed |= disturbs(target, info);
+    undertaking->is_dismissed |= default_action(info.signal) == DefaultAction::terminate;
+  }
 
   if (default_action(info.signal) == DefaultAction::stop) {
     if (target.signals) target.signals->discard(bit_of(SIGCONT));
@@ -113,15 +116,17 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
 
 // A process cannot tell that it was stopped and continued, unless it has handlers for that. A real program's
 // host catches every signal, and tells us itself. And a command may signal helpers of its own, as a wrapper
-// ends the display server that it has started.
+// ends the display server that it has started. Those that are no longer part of the need are ended before
+// the job's next attempt.
 bool Signals::disturbs(const Resident& target, const SignalInfo& info) const {
   const bool is_taken =
       (target.pv.caught & bit_of(info.signal)) != 0 && target.pproc->kind() != HostKind::native;
   if (info.child || (!is_taken && default_action(info.signal) != DefaultAction::terminate)) return false;
-  const Pid runner = target.undertaking()->runner;
+  if (info.spares_running_needs && !target.is_parked()) return false;
+  const Pid runner = target.undertaking()->runner();
   const Resident* sender = info.sender != 0 ? residents_.find(Pid{info.sender}) : nullptr;
   const bool is_from_inside =
-      sender != nullptr && sender->undertaking() != nullptr && sender->undertaking()->runner == runner;
+      sender != nullptr && sender->undertaking() != nullptr && sender->undertaking()->runner() == runner;
   return !is_from_inside || target.pv.pid == runner;
 }
 

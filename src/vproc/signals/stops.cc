@@ -7,6 +7,13 @@ namespace {
 
 constexpr SignalMask terminal_stops = bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of(SIGTTOU);
 
+void count_change(const KernelHooks& hooks, Resident& process) {
+  Pvproc& pv = process.pv;
+  ++pv.changes;
+  if (pv.pid == leader_of(pv.job) && hooks.leader_changed)
+    hooks.leader_changed(process.job(), pv.changes, pv.stopped_by != 0);
+}
+
 }  // namespace
 
 Stops::Stops(const KernelHooks& hooks, Scheduler& scheduler, GroupRoles& group_roles,
@@ -94,7 +101,7 @@ void Stops::decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned) {
 }
 
 void Stops::report_stop(Resident& process) {
-  ++process.pv.changes;
+  count_change(hooks_, process);
   process.pproc->once_stopped([this, pid = process.pv.pid] { report_after_debt(pid); });
 }
 
@@ -127,7 +134,7 @@ void Stops::resume(Resident& process) {
   group_roles_.update(process);
   if (!was_stopped) return;
   if (std::exchange(process.pv.is_suspended, false)) return;
-  ++process.pv.changes;
+  count_change(hooks_, process);
   if (Change& change = change_of(pid); change.reports++ == 0)
     change.resumption = in_flight_.begin_resumption(pid);
   parents_.report(process, [this, pid] {

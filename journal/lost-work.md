@@ -1,0 +1,19 @@
+# Lost work, and one source for "stopped"
+
+**The problem.** A job was run again only if its first process was lost. It could lose all its frames in other ways, and give 0: when the script had ended without `wait`, or when an upgrade stopped the frames' daemons first.
+
+| Option | Verdict |
+|---|---|
+| Any loss fails the job | A script that handles a loss must give its own status |
+| Any lost orphan does | A licence helper on a reclaimed machine would fail a finished shot |
+| The stopping node kills the first process | Frames on healthy machines would be held up by one restart |
+| **A notice on the record, read once the job has ended** | Built. No job ends before its notices are stored, so this needs no new agreement |
+
+A node looks every 50 ms at whether its orphans include a need, while it has orphans. An orphan that became a need within that time of its node's death is told of only as a lost process.
+
+## Stopped
+
+The record's count of stops was changed by `vp kill`, and so missed a plain `kill`, and could be changed out of order. The first process already counts its stops for its parent, and the count moves with it.
+Its node now records that count. Asking the processes at the time of the rerun cannot work, since they may all have been lost.
+
+Ctrl-Z is left out, as before: it lasts only as long as its client, and nothing would continue a job whose client had gone.

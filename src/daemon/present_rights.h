@@ -1,0 +1,48 @@
+// The rights with which a job's later attempt runs. A user who resumes a job shows them, as for `vp run`.
+// Otherwise the job loses each group of which this machine's accounts say that its user is not a member.
+#pragma once
+
+#include <future>
+#include <map>
+
+#include "daemon/admission.h"
+#include "daemon/session.h"
+#include "jobs/job_record.h"
+#include "os/accounts.h"
+
+namespace vproc {
+
+class PresentRights {
+ public:
+  struct Standing {
+    bool is_operator = false;
+    std::optional<std::string> ban;
+  };
+
+  explicit PresentRights(const Timers& timers) : timers_(timers) {}
+
+  // Until this is called, as in the simulator, there are no rules and no account is looked up.
+  void heed(const AccessRules& rules) { rules_ = &rules; }
+  // False while the job's user is being looked up, which may take a server's answer.
+  bool are_known(const JobRecord& ended);
+  // In the same turn. `user` is from the job's plan.
+  Standing bring_up_to_date(Caller& user, const JobRecord& ended) const;
+
+ private:
+  struct Lookup {
+    std::shared_future<OrErrno<std::optional<os::Memberships>>> found;
+    Instant stale_at{};
+
+    bool is_over() const { return found.wait_for(0s) == std::future_status::ready; }
+  };
+
+  bool needs_lookup(const JobRecord& ended) const {
+    return rules_ != nullptr && ended.uid != root_uid && !(ended.is_being_resumed() && ended.resumers_groups);
+  }
+
+  const Timers& timers_;
+  const AccessRules* rules_ = nullptr;
+  std::map<Uid, Lookup> lookups_;
+};
+
+}  // namespace vproc

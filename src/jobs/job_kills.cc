@@ -1,0 +1,126 @@
+#include "jobs/job_kills.h"
+
+#include "base/invariant.h"
+#include "jobs/request_ids.h"
+
+namespace vproc {
+namespace {
+
+constexpr Duration short_patience = 1s, long_patience = 10s, endless_patience = 10min;
+
+bool is_job_control(int signal) { return signal == SIGSTOP || signal == SIGCONT; }
+
+JobId listed_as(Scope target) {
+  JobId job = job_led_by(target.id);
+  if (job.birth == never_born) job.birth = 0;  // It has no process, but may be listed.
+  return job;
+}
+
+}  // namespace
+
+bool JobKills::ends_job(int signal) {
+  return signal == SIGKILL || signal == SIGTERM || signal == SIGINT || signal == SIGHUP || signal == SIGQUIT;
+}
+
+void JobKills::Call::note(Result<> outcome) {
+  if (outcome || (!result && result.error() == Error::no_such_process)) result = outcome;
+}
+
+// That a group or a session has no member is true whatever the ledger says. Of a job it is not.
+void JobKills::Call::answer_if_known() {
+  const bool may_be_elsewhere =
+      !result && result.error() == Error::no_such_process && kill.target.kind == Scope::Kind::job;
+  if (done && is_delivered && (is_followed || (is_late && !may_be_elsewhere)))
+    std::exchange(done, nullptr)(result);
+}
+
+void JobKills::finish(const CallPtr& call) {
+  call->is_followed = true;
+  call->answer_if_known();
+}
+
+// A kill may wait for the verdict that brings on the next attempt, so that is called off meanwhile.
+void JobKills::kill(RequestId id, const Kill& kill, Done done) {
+  const auto call = std::make_shared<Call>(id, kill, std::move(done));
+  const int signal = kill.info.signal;
+  kernel_.kill(id, kill, [this, call, signal](Result<> delivery) {
+    call->note(delivery);
+    call->is_delivered = true;
+    const bool has_missed = !delivery && delivery.error() == Error::no_such_process;
+    if (is_job_control(signal) ||
+        (!ends_job(signal) && has_missed && call->kill.target.kind == Scope::Kind::job))
+      return follow(call, listed_as(call->kill.target));
+    call->is_followed |= !ends_job(signal);
+    call->answer_if_known();
+  });
+  if (ends_job(signal)) follow(call, listed_as(kill.target));
+}
+
+void JobKills::call_off(RequestId id, JobId job, const SignalInfo& info) {
+  follow(std::make_shared<Call>(id, Kill{Scope::of(job), info}), listed_as(Scope::of(job)));
+}
+
+void JobKills::deliver(const CallPtr& call, JobId attempt) {
+  RARE("a signal follows a job that was run again");
+  kernel_.kill(request_named(call->id, attempt), {Scope::of(attempt), call->kill.info},
+               [=, this](Result<> delivery) {
+                 call->note(delivery);
+                 follow(call, attempt);
+               });
+}
+
+void JobKills::follow(const CallPtr& call, JobId attempt) {
+  if (!is_job_control(call->kill.info.signal)) return read(call, attempt, false);
+  const auto listed = [=, this](const Result<Listing>& leader) {
+    const bool has_gone = leader ? leader->rows.empty() : leader.error() == Error::no_such_process;
+    read(call, attempt, has_gone);
+  };
+  kernel_.list(Scope::of(leader_of(attempt)), long_patience, /*partial=*/false, listed);
+}
+
+// Only an end may take effect after its caller has been answered. Any other signal could overtake a later
+// one.
+void JobKills::read(const CallPtr& call, JobId attempt, bool may_toggle) {
+  const bool was_late = call->is_late;
+  const bool outlasts_caller = ends_job(call->kill.info.signal);
+  if (!call->done && !outlasts_caller) return;
+  const Duration patience = was_late ? (call->done ? long_patience : endless_patience) : short_patience;
+  ledger_.get(attempt, patience, [=, this](Result<JobRecord> record) {
+    if (record) return on_record(call, std::move(*record), may_toggle);
+    if (!is_retryable(record.error()) || patience == endless_patience) return finish(call);
+    call->is_late = true;
+    if (was_late && may_toggle) call->result = fail(Error::outcome_unknown);
+    if (was_late) call->note(fail(Error::outcome_unknown));
+    call->is_followed = was_late;
+    if (was_late || !may_toggle) call->answer_if_known();
+    read(call, attempt, may_toggle);
+  });
+}
+
+// Invariant: a successor is submitted only by a first coordinator whose table allows it. So once a change is
+// stored, reading the record again shows any successor that there will be.
+void JobKills::on_record(const CallPtr& call, JobRecord record, bool may_toggle) {
+  if (record.successor) return deliver(call, *record.successor);
+  // A client runs its job again at once, unless that is stopped.
+  const bool is_pending = record.is_owed_rerun() || (record.is_lost_with_retries() && record.is_stopped());
+  if (!is_pending && (record.retries == 0 || record.ended)) return finish(call);
+  if (!may_control(call->kill.info.uid, record.uid)) {
+    call->note(fail(Error::not_permitted));
+    return finish(call);
+  }
+  if (is_pending || !record.status) call->note({});
+  const int signal = call->kill.info.signal;
+  if (ends_job(signal)) {
+    record.call_off_rerun();
+  } else if (!may_toggle || record.is_stopped() == (signal == SIGSTOP)) {
+    return finish(call);
+  } else if (signal == SIGSTOP && ledger_.excess_of(record.uid) == Excess::written) {
+    call->result = fail(Error::outcome_unknown);
+    return finish(call);
+  } else {
+    ++record.stops;
+  }
+  ledger_.amend(record, [this, call, attempt = record.id] { read(call, attempt, false); });
+}
+
+}  // namespace vproc

@@ -1,0 +1,51 @@
+#include "vproc/undertaking.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace vproc {
+
+bool Undertaking::may_inherit(const Share& share) const {
+  return stage != Stage::closed && std::ranges::count(shares, share.runner, &Share::runner) != 0;
+}
+
+void Undertaking::charge_to(MemoryAccount& account) {
+  std::size_t bytes = 0;
+  for (const std::string& pledge : pledges) bytes += pledge.capacity();
+  cost.charge = std::make_shared<Charge>(&account, bytes);
+}
+
+Undertaking Undertaking::fork(Pid child) {
+  const std::string name = encode(child);
+  const std::uint64_t ticket = XXH3_64bits(name.data(), name.size());
+  Undertaking childs{.outside_pipes = outside_pipes};
+  for (Share& share : shares) {
+    share.tickets ^= ticket;
+    childs.shares.push_back({share.runner, ticket});
+  }
+  return childs;
+}
+
+void Undertaking::inherit(Undertaking& ended) {
+  std::erase_if(ended.shares, [&](const Share& left) {
+    if (!may_inherit(left)) return false;
+    Share& own = *std::ranges::find(shares, left.runner, &Share::runner);
+    own.tickets ^= left.tickets;
+    own.receipts.insert(own.receipts.end(), left.receipts.begin(), left.receipts.end());
+    is_disturbed |= ended.is_disturbed;
+    has_outside_input |= ended.has_outside_input;
+    return true;
+  });
+}
+
+std::vector<std::string> Undertaking::take_due_receipts() {
+  std::vector<std::string> due;
+  for (Share& share : shares) {
+    if (is_finished(share)) std::ranges::move(std::exchange(share.receipts, {}), std::back_inserter(due));
+  }
+  return due;
+}
+
+}  // namespace vproc
