@@ -125,6 +125,7 @@ class Planner {
   // Free or being freed, and not promised. It is below 0 if a count has been lowered.
   std::map<std::string, std::int64_t> spare_counts_;
   std::set<const Backlog*> served_;
+  std::map<JobId, std::uint64_t> cores_promised_;
 };
 
 Planner::Planner(Books& books, const Turns& turns, const Claims& claims, Instant now, const MayRun& may_run)
@@ -217,11 +218,14 @@ void Planner::find_room_for(const Backlog& backlog) {
     const std::optional<Offer> offer = offer_of(site, backlog, {});
     if (offer && may_run_(backlog, *site.node)) ranking.emplace(offer->cost, &site);
   }
-  for (std::uint32_t left = backlog.available; left != 0; --left) {
+  const std::uint32_t cores = backlog.demand->need.cores;
+  std::uint64_t& promised = cores_promised_[backlog.demand->job];
+  for (std::uint32_t left = backlog.available; left != 0 && promised + cores <= backlog.cores_left; --left) {
     const std::optional<Victims> given = victims_for_counts(backlog);
     const std::optional<Offer> offer = given ? best_offer(backlog, *given, ranking) : std::nullopt;
     if (!offer) return;
     accept(*offer, backlog);
+    promised += cores;
   }
 }
 

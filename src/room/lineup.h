@@ -27,8 +27,9 @@ struct Backlog {
   // How much of each counted thing its user's later work has taken, since it was served or left that idle.
   Counts counts_passed;
   // As of the last Turns::contenders.
-  std::uint32_t available = 0;  // No more than its job's limit leaves room for.
-  bool is_held_back = false;    // That limit leaves room for none.
+  std::uint32_t available = 0;            // No more than its job's limit leaves room for.
+  std::uint64_t cores_left = UINT64_MAX;  // Under that limit, for all of the job's backlogs together.
+  bool is_held_back = false;              // That limit leaves room for none.
   NodeId next_source = no_node;
   // These give its place in a lineup, and must not change while it is in one.
   double share_of_job = 0;

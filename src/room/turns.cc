@@ -372,6 +372,7 @@ void Turns::apply_limit(JobBook& job, std::uint64_t limit) const {
     const std::uint32_t cores = std::max(backlog->demand->need.cores, 1U);
     backlog->available =
         static_cast<std::uint32_t>(std::min<std::uint64_t>(backlog->available, left / cores));
+    backlog->cores_left = left;
     backlog->is_held_back = backlog->available == 0;
     if (backlog->is_held_back && cores <= limit) left = 0;
   }
@@ -383,6 +384,7 @@ void Turns::line_up(JobBook& job) {
     lineup.leave(backlog);
     backlog.share_of_job = share_of(job.held);
     backlog.available = 0;
+    backlog.cores_left = UINT64_MAX;
     backlog.is_held_back = false;
     for (const auto& [node, source] : backlog.sources) {
       if (!job.settings || source.count <= source.offered || roster_.is_suspect(node)) continue;
