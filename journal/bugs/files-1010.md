@@ -6,9 +6,8 @@ Forty files of 4 MiB, each removed as soon as it was made and closed soon after,
 
 **Cause.** A removed file of up to 1 MiB keeps its hidden name until the job ends. Its size was taken at the removal, when a temporary file is empty.
 
-**Fix.** Such a file is weighed again after 0.1 s, and then at pauses that double. Once it is large, the job is asked who has it.
-To ask about every file would be simpler, but each question visits the whole job, and every frame of a shot removes small files.
+**What failed.** [A mend](../paths/weigh-removed-files.patch) weighed such a file again at pauses that doubled, and asked the job about it once it was large. That passed the first case, but not for a file that is filled late.
+And only real programs answer the question, so it took the last name from a file that a script had open ([clients-1302](clients-1302.md)), which is worse. It was taken out.
+The question must first reach every agent that holds a file for `vsh`, even on a node where the job has no process.
 
-**Test.** `closed-temporary-files-give-their-room-back`.
-
-**Cost.** About ten looks at each small removed file in its first two minutes, and ten more in a day. Up to 1,024 files of up to 1 MiB on each node still stay until the job ends.
+**Open.** `closed-temporary-files-give-their-room-back` and `temporary-file-that-is-filled-late-gives-its-room-back`.

@@ -7,7 +7,6 @@ A link named `$TMPDIR-removed` in the scratch folder, to a folder of the job's u
 **Cause.** An agent that takes over removed files listed that name without looking at its owner, and unlinked by path.
 
 **Fix.** One routine opens the folder without following links and checks its owner. Files are linked, weighed and removed through that descriptor, and only under a number's name.
-A stranger who took the name could also stop files from being kept, so they are then kept inside the `TMPDIR`.
-A name that nobody can guess was considered: it would have to be made before every job's `TMPDIR`, at one more request to the server for each job.
+A stranger who takes the name can still [stop files from being kept](guards-1007.md).
 
-**Test.** `strangers-link-in-scratch-removes-none-of-a-users-files` and `strangers-folder-in-scratch-costs-a-job-no-removed-file`.
+**Test.** `strangers-link-in-scratch-removes-none-of-a-users-files`.

@@ -71,38 +71,26 @@ OrErrno<Tmpdir::Kept> Tmpdir::keep(const std::string& file) const {
   if (lstat(file.c_str(), &found) != 0) return tl::unexpected(errno);
   if (!S_ISREG(found.st_mode) || found.st_nlink != 1 || !is_on_file_server(file))
     return tl::unexpected(EINVAL);
-  OrErrno<os::Fd> folder;
-  for (const std::string& place : places_of_kept()) {
-    folder = provide_own_folder(place).and_then([&] { return open_own_folder(place); });
-    if (!folder) continue;
-    if (linkat(AT_FDCWD, file.c_str(), folder->get(), std::to_string(found.st_ino).c_str(), 0) != 0)
-      return tl::unexpected(errno);
-    return Kept{place, found.st_ino, static_cast<std::uint64_t>(found.st_size)};
-  }
-  return tl::unexpected(folder.error());
-}
-
-std::vector<Tmpdir::Kept> Tmpdir::kept_files() const {
-  std::vector<Kept> kept;
-  for (const std::string& place : places_of_kept()) {
-    if (!open_own_folder(place)) continue;
-    std::error_code error;
-    for (std::filesystem::directory_iterator entry(place, error), end; !error && entry != end;
-         entry.increment(error)) {
-      const auto inode = parse_number<std::uint64_t>(entry->path().filename().native());
-      if (const OrErrno<Kept> file = Kept{place, inode.value_or(0)}.as_of_now()) kept.push_back(*file);
-    }
-  }
+  const Kept kept{folder_of_kept(path_), found.st_ino, static_cast<std::uint64_t>(found.st_size)};
+  const auto folder = provide_own_folder(kept.folder).and_then([&] { return open_own_folder(kept.folder); });
+  if (!folder) return tl::unexpected(folder.error());
+  if (linkat(AT_FDCWD, file.c_str(), folder->get(), std::to_string(kept.inode).c_str(), 0) != 0)
+    return tl::unexpected(errno);
   return kept;
 }
 
-OrErrno<Tmpdir::Kept> Tmpdir::Kept::as_of_now() const {
-  return open_own_folder(folder).and_then([this](const os::Fd& opened) -> OrErrno<Kept> {
-    struct statx found {};
-    if (statx(opened.get(), std::to_string(inode).c_str(), AT_SYMLINK_NOFOLLOW, STATX_SIZE, &found) != 0)
-      return tl::unexpected(errno);
-    return Kept{folder, inode, found.stx_size};
-  });
+std::vector<Tmpdir::Kept> Tmpdir::kept_files() const {
+  const std::string folder = folder_of_kept(path_);
+  std::vector<Kept> kept;
+  if (!open_own_folder(folder)) return kept;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;
+       entry.increment(error)) {
+    const auto inode = parse_number<std::uint64_t>(entry->path().filename().native());
+    if (struct stat found{}; inode && lstat(entry->path().c_str(), &found) == 0)
+      kept.push_back({folder, *inode, static_cast<std::uint64_t>(found.st_size)});
+  }
+  return kept;
 }
 
 void Tmpdir::Kept::remove() const {

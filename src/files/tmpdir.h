@@ -2,7 +2,6 @@
 // folder. Several threads may use this.
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <string>
 #include <vector>
@@ -22,9 +21,7 @@ class Tmpdir {
     std::string folder;
     std::uint64_t inode = 0, size = 0;  // The inode's number is its name.
 
-    // Both leave alone a `folder` that is not the user's own.
-    OrErrno<Kept> as_of_now() const;
-    void remove() const;
+    void remove() const;  // Unless `folder` is not the user's own.
   };
   static std::string folder_of_kept(const std::string& tmpdir) { return tmpdir + "-removed"; }
 
@@ -41,12 +38,6 @@ class Tmpdir {
   std::vector<Kept> kept_files() const;  // By any of the job's agents.
 
  private:
-  // Any user can take the first name, since the TMPDIR's is no secret. Nobody can take the second, but the
-  // job would see it.
-  std::array<std::string, 2> places_of_kept() const {
-    return {folder_of_kept(path_), path_ + "/.vp-removed"};
-  }
-
   const std::string path_;  // Empty if the job has none.
   std::atomic<bool> is_there_ = false;
 };

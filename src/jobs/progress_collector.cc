@@ -168,7 +168,7 @@ void Collector::on(Incarnation from, const Report& report) {
   }
   share.running.insert(report.share.running.begin(), report.share.running.end());
   if ((report.announces_needs || share.tally.begun != 0) && !std::exchange(entry.has_needs, true))
-    save_within(entry, 0s);
+    entry.saving->set(0s);  // Whatever our rank: the first coordinator may be dead.
   save_within(entry, entry.has_ended ? settling_delay : saving_period);
   if (entry.has_ended) entry.forgetting->set(memory_span);
 }
@@ -206,7 +206,13 @@ Collector::Entry& Collector::enter(JobId job) {
 void Collector::on_view_change() {
   bury_the_dead();
   const ViewNumber changed_in = roster_.view().seated_in;
-  if (std::exchange(seats_changed_in_, changed_in) != changed_in) bequeath();
+  if (std::exchange(seats_changed_in_, changed_in) == changed_in) return;
+  bequeath();
+  for (const auto& [job, entry] : jobs_) {  // The last first coordinator may have died without asking.
+    for (const auto& [node, share] : entry.shares) {
+      if (entry.has_ended && !share.is_closed) ask_to_close(entry, node);
+    }
+  }
 }
 
 void Collector::bequeath() const {

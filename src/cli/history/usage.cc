@@ -237,8 +237,20 @@ struct Findings {
 client::Answer<Findings> survey(client::Client& cluster, WallTime since) {
   const auto listed = client::list_jobs(cluster, std::nullopt);
   if (!listed) return tl::unexpected(listed.error());
-  return Recent::ask(cluster, 0, since).map([&](const Recent& recent) {
-    return Findings{Survey(recent, *listed, since).run(), recent.troubles};
+  const client::Answer<Recent> recent = Recent::ask(cluster, 0, since);
+  if (!recent) return tl::unexpected(recent.error());
+  Findings found{Survey(*recent, *listed, since).run(), recent->troubles};
+  const auto is_among = [](const std::vector<client::JobRow>& rows, const JobsUse& use) {
+    return std::ranges::any_of(rows, [&](const auto& row) {
+      return row.record.id.number == use.job && is_same_start(use.began, row.record.started);
+    });
+  };
+  // A job that has begun since the listing has files, and no record or page to say that it is still running.
+  const auto may_be_new = [&](const JobsUse& use) { return !use.gaps.empty() && !is_among(*listed, use); };
+  if (std::ranges::none_of(found.uses, may_be_new)) return found;
+  return client::list_jobs(cluster, std::nullopt).map([&](const std::vector<client::JobRow>& later) {
+    std::erase_if(found.uses, [&](const JobsUse& use) { return may_be_new(use) && is_among(later, use); });
+    return std::move(found);
   });
 }
 

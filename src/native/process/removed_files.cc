@@ -16,49 +16,14 @@ constexpr Duration shortest_pause = 100ms, least_pause_for_user = 2s, longest_pa
 }  // namespace
 
 RemovedFiles::RemovedFiles(Services& services)
-    : services_(services),
-      timer_(services.timers, [this] { ask(); }),
-      weighing_timer_(services.timers, [this] { weigh_small(); }) {}
+    : services_(services), timer_(services.timers, [this] { ask(); }) {}
 
 void RemovedFiles::add(files::Tmpdir::Kept file) {
-  if (file.size <= largest_left_to_job && ++left_to_job_ <= most_left_to_job)
-    return weigh_after(std::move(file), shortest_pause);
+  if (file.size <= largest_left_to_job && ++left_to_job_ <= most_left_to_job) return;
   if (kept_.empty()) services_.agent.channel().send(agent::Chores{true});
   kept_.push_back(std::move(file));
   last_added_at_ = services_.timers.now();
   if (reply_ == nullptr) timer_.set_within(shortest_pause);
-}
-
-void RemovedFiles::weigh_after(files::Tmpdir::Kept file, Duration pause) {
-  small_.emplace(services_.timers.now() + pause, Small{std::move(file), pause});
-  weighing_timer_.set_within(pause);
-}
-
-// A temporary file is often removed first, and filled afterwards. Each pause is twice the last, so one that
-// stays small costs its server fewer than 20 requests a day.
-void RemovedFiles::weigh_small() {
-  std::vector<Small> due;
-  while (!small_.empty() && small_.begin()->first <= services_.timers.now())
-    due.push_back(std::move(small_.extract(small_.begin()).mapped()));
-  if (!small_.empty())
-    weighing_timer_.set(std::max(small_.begin()->first - services_.timers.now(), shortest_pause));
-  using Weighed = OrErrno<std::vector<Small>>;
-  const auto weigh = [due] {
-    Weighed weighed = due;
-    for (Small& each : *weighed) each.file = each.file.as_of_now().value_or(each.file);
-    return weighed;
-  };
-  services_.agent.workers().run(std::hash<const void*>()(this), weigh, [this, due](const Weighed& weighed) {
-    services_.make_token([this, all = weighed.value_or(due)] {
-      for (const Small& each : all) {
-        if (each.file.size > largest_left_to_job) {
-          add(each.file);
-        } else {
-          weigh_after(each.file, 2 * each.pause);
-        }
-      }
-    });
-  });
 }
 
 void RemovedFiles::adopt() {

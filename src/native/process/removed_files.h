@@ -4,7 +4,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 
 #include "base/timers.h"
 #include "files/tmpdir.h"
@@ -21,24 +20,16 @@ class RemovedFiles {
   void adopt();
 
  private:
-  struct Small {
-    files::Tmpdir::Kept file;
-    Duration pause;  // Since its size was last looked at.
-  };
-
-  void weigh_after(files::Tmpdir::Kept file, Duration pause);
-  void weigh_small();
   void ask();
   void release_unused(std::size_t asked);
 
   Services& services_;
   bool has_adopted_ = false;
   std::size_t left_to_job_ = 0;
-  std::multimap<Instant, Small> small_;  // By when each is next weighed.
   std::deque<files::Tmpdir::Kept> kept_;
   Instant last_added_at_;
   Adjustments::Reply reply_;  // While the job is being asked about the first of those.
-  Timer timer_, weighing_timer_;
+  Timer timer_;
 };
 
 }  // namespace vproc::native
