@@ -12,6 +12,6 @@ And one coordinator finds another lossy only if that one has lately missed an an
 
 Our first fix met only the first cause, and left 2 seeds of 3,000. The third showed once the second was mended. Against that we first made no finding for 3 s after beginning to hear badly, which seed 16664 got past.
 
-**Tests.** `ACoordinatorThatBrieflyMissesBothOthersLeavesThemTheirSeats`, and `ALossyCoordinatorDoesNotTakeOverFromHealthyOnes`, which allowed three takeovers and now allows none. Both fail without the fix.
+**Tests.** `ACoordinatorThatBrieflyMissesBothOthersLeavesThemTheirSeats`, and `ALossyCoordinatorDoesNotTakeOverFromHealthyOnes`, which allowed three takeovers and now allows none. Both fail without the fix. The second has passed 40,000 seeds.
 
 **Cost.** One byte in each heartbeat. If all three coordinators are cut from one another but not from the workers, one takes over 3 s later.

@@ -153,7 +153,9 @@ class Writer {
 
 class Reader {
  public:
-  explicit Reader(std::string_view in) : in_(in) {}
+  // With more than `most_items` in all its collections, the input counts as damaged.
+  explicit Reader(std::string_view in, std::size_t most_items = SIZE_MAX)
+      : in_(in), items_left_(most_items) {}
 
   bool ok() const { return ok_; }
   std::string_view rest() const { return in_; }
@@ -249,11 +251,18 @@ class Reader {
       for (auto& item : value) get(item);
     } else if constexpr (wire::Collection<T>) {
       value.clear();
-      for (std::size_t left = length(); left > 0 && ok_; --left) get_item(value);
+      for (std::size_t left = count_of_items(); left > 0 && ok_; --left) get_item(value);
     } else if constexpr (!std::is_empty_v<T>) {
       wire::note_struct<T, decltype(boost::pfr::structure_tie(value))>();
       boost::pfr::for_each_field(value, [this](auto& field) { this->get(field); });
     }
+  }
+
+  std::size_t count_of_items() {
+    const std::size_t count = length();
+    if (count > items_left_) reject();
+    if (ok_) items_left_ -= count;
+    return count;
   }
 
   template <class T>
@@ -277,6 +286,7 @@ class Reader {
   }
 
   std::string_view in_;
+  std::size_t items_left_;
   bool ok_ = true;
   std::vector<std::pair<const std::type_info*, std::shared_ptr<void>>> shared_;
 };
@@ -291,8 +301,8 @@ std::string encode(const T& value) {
 
 // Empty unless `bytes` are exactly one T. Enumerators are not checked: switches need a way out.
 template <class T>
-std::optional<T> decode(std::string_view bytes) {
-  Reader in(bytes);
+std::optional<T> decode(std::string_view bytes, std::size_t most_items = SIZE_MAX) {
+  Reader in(bytes, most_items);
   auto value = in.take<T>();
   if (!in.ok() || !in.rest().empty()) return std::nullopt;
   return value;

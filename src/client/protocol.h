@@ -25,6 +25,9 @@ constexpr std::uint32_t oldest_version_of() {
 }
 
 inline constexpr std::size_t longest_request = 8 << 20;  // Bytes. Answers may be longer.
+// In all of a request's lists. An item of one byte may take a hundred on the node. Linux gives no program so
+// many arguments.
+inline constexpr std::size_t most_items_in_request = 3 << 18;
 
 // Chosen by the client, and unique among its unanswered calls.
 using CallId = std::uint64_t;

@@ -161,7 +161,8 @@ void Session::handle(std::string_view frame) {
   }
   sessions_.node().post().recorder().count(Recorder::Kind::request, name);
   if (!handler.serve(*this, request->call, request->body)) {
-    dismiss({Error::invalid, fmt::format("the node got a damaged '{}' request", name)});
+    dismiss({Error::invalid, fmt::format("the node got a damaged '{}' request, or one with over {} items",
+                                         name, client::most_items_in_request)});
   }
 }
 

@@ -54,7 +54,7 @@ class Sessions {
   void on(Handler handler, std::size_t at_once = 16) {
     routes_[Request::name] = {at_once, client::oldest_version_of<Request>(),
                               [handler](Session& session, client::CallId id, std::string_view body) {
-                                auto request = decode<Request>(body);
+                                auto request = decode<Request>(body, client::most_items_in_request);
                                 if (!request) return false;
                                 const ClientCall<Request> call(session.shared_from_this(), id);
                                 if (const auto lapse = objection_to(*request, session)) {

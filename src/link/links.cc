@@ -22,6 +22,7 @@ constexpr Duration way_out_pause = 2s;
 constexpr std::size_t most_by_way_out = 32;  // Peers that are probed through it at a time.
 constexpr std::size_t small_probe = 16 << 10;
 constexpr Duration longest_usual_wait = 5s;
+constexpr Duration long_stall = 15s;
 constexpr Duration strain_span = 5s;
 
 struct Piece {
@@ -81,6 +82,10 @@ Links::Links(Roster& roster, Timers& timers, Post& post, const LinkOptions& opti
   post.check_acknowledgements_by([this](NodeId node) {
     const std::size_t index = number_of(node);
     return index < peers_.size() && peers_[index] != nullptr && peers_[index]->queue.empty();
+  });
+  post.check_obstruction_by([this] {
+    return std::ranges::any_of(stalls(timers_.now(), long_stall),
+                               [this](const Stall& stall) { return is_walled_off(peer_at(stall.peer)); });
   });
 }
 

@@ -95,6 +95,9 @@ class Post {
   }
   // For Links, which knows whether all the batches that it was handed are acknowledged.
   void check_acknowledgements_by(std::function<bool(NodeId)> check) { is_acknowledged_ = std::move(check); }
+  // Whether data has long failed to get through to a node that is no suspect. Load alone does not do that.
+  bool is_obstructed() const { return is_obstructed_ && is_obstructed_(); }
+  void check_obstruction_by(std::function<bool()> check) { is_obstructed_ = std::move(check); }
 
   Recorder& recorder() { return recorder_; }
 
@@ -135,6 +138,7 @@ class Post {
   Roster& roster_;
   std::function<bool()> must_pause_;
   std::function<bool(NodeId)> is_acknowledged_;
+  std::function<bool()> is_obstructed_;
   std::list<Unfinished> unfinished_;
   absl::flat_hash_map<std::uint16_t, Handler> handlers_;
   absl::flat_hash_map<NodeId, Outbox> outboxes_;

@@ -121,7 +121,7 @@ void Kernel::list(Scope scope, Duration patience, bool partial, std::function<vo
   };
   const auto query = std::make_shared<Query>(std::move(done));
   query->deadline.emplace(core_->timers, [&core = *core_, &query = *query, scope, partial, patience] {
-    if (!partial && core.roster.suspects().none())
+    if (!partial && core.roster.suspects().none() && !core.post.is_obstructed())
       return query.deadline->set(patience);  // Load alone must not fail it.
     Listing gap{{}, core.courier.awaited_for(scope.id)};
     if (gap.gaps.empty()) gap.gaps = {core.tracker.tracker_of(scope.id.origin())};

@@ -147,6 +147,14 @@ TEST_F(SessionTest, WorkCannotBeStartedByNoticesWhichNothingCounts) {
   EXPECT_NE(dismissal().find("call number"), std::string::npos);
 }
 
+TEST_F(SessionTest, ARequestOfMillionsOfEmptyWordsIsRefused) {
+  StartJob request{.launch = shell_text(":")};
+  request.launch.arguments.resize(2 << 20);
+  client.start(request);
+  EXPECT_NE(dismissal().find("items"), std::string::npos);
+  EXPECT_TRUE(is_served(bystander));
+}
+
 TEST_F(SessionTest, ValuesOutOfRangeAreRefused) {
   const auto is_invalid = [&](const auto& request) {
     const auto why = client.await<Failure>(client.start(request), Kind::failure);

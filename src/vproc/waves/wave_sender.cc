@@ -96,6 +96,15 @@ RequestId WaveSender::fresh_id() {
   return {prefix << 32 | (++last_number_ & 0xffffffff), 1};
 }
 
+// Every node that a wave meets keeps a mark for its caller, for minutes. Waves that only look come without
+// limit, so each follows on from one that is over, and shares its mark.
+RequestId WaveSender::id_for_looking() {
+  if (over_.empty()) return fresh_id();
+  const RequestId last = over_.back();
+  over_.pop_back();
+  return {last.caller, last.sequence + 1};
+}
+
 void WaveSender::signal(RequestId id, const Kill& request, std::function<void(std::size_t)> measured,
                         std::function<void(Result<>)> done) {
   Wave wave{id, request.target, purpose::Probe{request.info}};
@@ -164,7 +173,8 @@ void WaveSender::list(Scope scope, purpose::List manner, Duration patience, bool
     // Load alone must not fail it, nor silent nodes that are getting their verdicts.
     const bool is_advancing =
         std::exchange(sending.loss_at_deadline, roster_.last_loss()) != roster_.last_loss();
-    if (!partial && (roster_.suspects().none() || (is_advancing && ++sending.extensions <= most_verdicts)))
+    const bool is_only_slow = roster_.suspects().none() && !post_.is_obstructed();
+    if (!partial && (is_only_slow || (is_advancing && ++sending.extensions <= most_verdicts)))
       return sending.deadline->set(patience);
     give_up_listing(key, sending, partial);
   };
@@ -198,7 +208,7 @@ WaveSender::Key WaveSender::start(const Wave& wave, std::function<void(Sending&)
 
 void WaveSender::restart(Key key, Sending& sending) {
   if (!sending.wave.is<purpose::Signal>()) {
-    sending.wave.id = fresh_id();
+    sending.wave.id = id_for_looking();
     sending.findings = {};
     if (sending.wave.is<purpose::List>()) sending.tally = std::make_shared<RowTally>();
     sending.targets.reset();
@@ -400,6 +410,7 @@ void WaveSender::retire(Sending& sending) {
   WaveOutcome& outcome = sending.findings.outcome;
   if (const auto earlier = active_waves_.retired(sending.wave.id)) outcome.merge(*earlier);
   active_waves_.retire(sending.wave.id, outcome);
+  if (!sending.wave.is<purpose::Signal>()) over_.push_back(sending.wave.id);
   active_waves_.charge_for(sending.wave);
   if (outcome.burdens || active_waves_.is_burden(sending.wave))
     active_waves_.slow_down(sending.wave.sender().uid);

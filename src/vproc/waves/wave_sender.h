@@ -86,6 +86,7 @@ class WaveSender {
   };
   using Key = std::uint64_t;
 
+  RequestId id_for_looking();
   Key start(const Wave& wave, std::function<void(Sending&)> done);
   void adopt(NodeId asker, const AdoptWave& request);
   void restart(Key key, Sending& sending);
@@ -114,6 +115,7 @@ class WaveSender {
   WaveTree& wave_tree_;
   Listings& listings_;
   std::map<Key, Sending> sendings_;
+  std::vector<RequestId> over_;  // Retired waves that only looked, and have no successor yet.
   std::uint64_t last_number_ = 0;
 };
 
