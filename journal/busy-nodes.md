@@ -39,3 +39,18 @@ After 5 s the whole thread stands still, which is a pause, and so needs no new a
 - A loop that hangs is reported after 9 s, not 4. A crash or a pause is reported as before.
 - A busy node is no longer a suspect, so nothing avoids it but by its load, and a busy matcher keeps its seat.
 - The ledger's client of the store no longer learns from membership's that a member of etcd is silent. Its first call after that may take 600 ms more.
+
+## Figures
+
+The main job at a tenth of its size: 48 nodes on six cores of a busy host, 2,000 workers beside 36,000, and 25 trials. The builds ran alternately, three times each. The second also has the fixes to [listings](bugs/core-1005.md).
+
+| | 949b455b | With the thread |
+|---|---|---|
+| Ctrl-C to prompt, median, ms | 12.1, 13.7, 10.0 | 12.6, 11.5, 12.2 |
+| The worst | 22.1, 25.8, 19.6 | 24.1, 17.6, 21.0 |
+| Launch, median, ms | 27.7, 30.4, 23.7 | 26.6, 24.1, 25.1 |
+| An idle node's processor time, ms a second | 0.76, 0.81, 0.79 | 1.00, 0.98, 0.95 |
+| Its own memory, kB | 1,421, 1,419, 1,425 | 1,485, 1,487, 1,501 |
+
+We also began forty shots of 5,000 workers on 62 nodes that shared two cores with 200 busy programs, once with each build. Neither had them all running after 100 s. 949b455b had by then declared 4 nodes dead, and the new build none.
+With 32 rivals and shots of 1,200, neither lost any.
