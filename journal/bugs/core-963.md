@@ -11,4 +11,4 @@
 A trace of the first one's packets shows the cause. Two gateways of one machine had crashed, and had no verdicts yet. A link remembers only one doubted way, and chooses its way without regard to that by which its peer's data has just come.
 So answers go by a dead gateway, the asker blames the way that worked, and goes back to the other dead one. A link could keep to the way that last answered, and reply by the way that data came. That has not been tried.
 
-The scenario `silent-gateways` in `sim/scenarios/open.txt` shows those delays whatever the seed: seven moves, each between healthy nodes behind two dead gateways, take over 2 s in all. No scenario shows the third schedule's fault.
+The scenario `silent-gateways` in `sim/scenarios/open.txt` shows those delays under each of the 20 seeds tried that add no fault: seven moves, each between healthy nodes behind two dead gateways, take over 2 s in all. No scenario shows the third schedule's fault.
