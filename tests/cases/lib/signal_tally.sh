@@ -19,12 +19,12 @@ tally_signals() {
 
 move() { on 1 vp migrate "$1" $((RANDOM % 4 + 1)); }
 park() { on 1 vp run --priority 1 need -t lot /bin/true && sleep 0.1; }
-keep_doing() { until [ -e sent ]; do ! "$@" || echo done; done; }
+keep_doing() { until [ -e sent ]; do ! "$@" || echo disturbed; done; }
 
 # tally_one HABIT SEED DISTURBANCE LAUNCHER...
 tally_one() {
-	local pid signals=(10 10 12 23 28 28 35) round order=cat
-	[[ $1 != executes && $1 != blocks ]] || order=sort
+	local pid signals=(10 10 12 23 28 28 35) round order='cat'
+	[[ $1 != executes && $1 != blocks ]] || order='sort'
 	RANDOM=$2
 	for round in {1..150}; do
 		for _ in 1 2 3 4; do echo "kill -${signals[RANDOM % ${#signals[@]}]} \$1 || exit"; done
@@ -35,7 +35,7 @@ tally_one() {
 	await said receiver .
 	pid=$(head -n 1 receiver.out)
 	trigger start disturber keep_doing "$3" "$pid"
-	trigger await said disturber done
+	trigger await said disturber disturbed
 	try sender 60 on 1 vp run series "$pid"
 	expect 0 ""
 	touch sent
