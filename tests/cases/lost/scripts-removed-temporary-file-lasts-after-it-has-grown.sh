@@ -1,10 +1,17 @@
 # A script opens a file in its TMPDIR, which is removed on another machine, and only then filled with 2 MB. It lasts while the script has
 # it open. The imitation of NFS spares any open file, so the case looks for its hidden name on the server. Control: it is filled with 1 MB.
-plan='--cores 2 --tag 2=far' machines 2
+install -dm1777 export
+mkdir scratch
+ip link add name switch up type bridge
+vp cluster plan /run/farm 198.18.0.{1,2} --scratch /mnt/scratch --exact fuse --cores 2 --tag 2=far >/dev/null
 for n in 1 2; do
-	start "view$n" on "$n" nfs-like -o actimeo=1 scratch
+	machine "$n"
+	start "view$n" on "$n" nfs-like -o server=/mnt/export,noac,lookupcache=none,rw scratch
 	await said "view$n" mounted
 done
+for n in 1 2; do start "up$n" on "$n" vp cluster up; done
+for n in 1 2; do finish "up$n" 40; done
+await all_up 2
 size=$(either 2000000 1000000)
 cat >shot <<END
 need -t far /bin/sleep 60 &
@@ -18,4 +25,4 @@ start shot on 1 vp run --place here vsh shot
 await said shot filled
 sleep 9
 ! ended shot || fail "set-up: the script has ended"
-[ -n "$(find scratch -type f -size "${size}c")" ] || fail "the file has no name on the server, though the script has it open"
+[ -n "$(find export -type f -size "${size}c")" ] || fail "the file has no name on the server, though the script has it open"
