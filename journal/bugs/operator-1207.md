@@ -6,6 +6,6 @@ The frame was tried again with the memory that it had outgrown, and failed for g
 
 **Cause.** The doubled memory was cut to the largest open node's.
 
-**Fix.** It is cut to the largest known node's, as a need is judged when it is queued.
+**Fix.** Nodes that are draining count too, unless they are transient. The first mend also counted those that are down, which was [wrong](night-1300.md).
 
 **Test.** `retry-gets-more-memory-though-the-large-machine-is-drained`.

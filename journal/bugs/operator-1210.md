@@ -6,6 +6,6 @@ Under `vp limit --memory 100M`, a frame that outgrew that was given the script's
 
 **Cause.** The retry never asked for less than its `-m`, which the limit had replaced.
 
-**Fix.** It asks for twice what it outgrew.
+**Fix.** A limit may lower it to twice what it outgrew. The first mend overwrote the `-m`, which was [wrong](night-1315.md).
 
 **Test.** `retry-under-a-memory-limit-gets-twice-what-it-outgrew`.

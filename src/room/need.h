@@ -35,9 +35,10 @@ struct Need {
   Counts counts;
   std::set<std::string> tags;
   Counts devices;  // By kind. They are among `counts` until the need asks for room: see DeviceKinds.
-  // How `vp limit` may change its memory: not downward after an attempt has outgrown less, and not at all
+  // How `vp limit` may change its memory: not to what an attempt has outgrown, and not at all
   // once it has begun.
-  enum class Leeway : std::uint8_t { any, upward, none } leeway = Leeway::any;
+  std::uint64_t least_memory = 0;
+  bool is_memory_fixed = false;
 
   Amount on(const Capacity& node) const;
   // Whether the node could meet it when empty. Counts are no matter for one node.

@@ -160,7 +160,7 @@ void Parker::hand_over(HoldId id) {
   const std::vector<Pid> here(hold.tenants.begin(), hold.tenants.end());
   ticket.company.insert(ticket.company.end(), here.begin(), here.end());
   ticket.demand.need.memory = hold.amount.memory;
-  ticket.demand.need.leeway = Need::Leeway::none;
+  ticket.demand.need.is_memory_fixed = true;
   ticket.demand.reach = {.tags = mover_.inner_tags(hold), .failed_on = hold.demand.reach.failed_on};
   lot_.admit(here, ticket);
   if (effort.asker) post_.send(*effort.asker, RestParked{id, here});

@@ -277,10 +277,9 @@ std::uint64_t Room::most_memory_for(Need need) const {
   need = device_kinds_.resolve(std::move(need));
   need.memory = 0;
   std::uint64_t most = 0;
-  for (std::uint16_t number = 1; number <= max_node; ++number) {
-    const Member* node = latest_of(NodeId{number});
-    if (node != nullptr && node->takes_work && need.suits(node->capacity))
-      most = std::max(most, node->capacity.memory);
+  for (const Member& node : roster_.view().members) {
+    const bool will_take_needs = node.takes_needs() || (node.takes_work && !node.capacity.is_transient);
+    if (will_take_needs && need.suits(node.capacity)) most = std::max(most, node.capacity.memory);
   }
   return most;
 }

@@ -45,11 +45,11 @@ void follow(Backlog& backlog, const JobSettings& settings) {
   backlog.priority = settings.priority.value;
   backlog.demand = backlog.asked;
   backlog.adjusted.reset();
-  if (!settings.memory.value || backlog.asked->need.leeway == Need::Leeway::none) return;
+  if (!settings.memory.value || backlog.asked->need.is_memory_fixed) return;
   backlog.adjusted = *backlog.asked;
   backlog.demand = &*backlog.adjusted;
   Need& need = backlog.adjusted->need;
-  need.memory = std::max(*settings.memory.value, need.leeway == Need::Leeway::upward ? need.memory : 0);
+  need.memory = std::max(*settings.memory.value, need.least_memory);
 }
 
 }  // namespace

@@ -98,8 +98,8 @@ void Retrier::on_attempt_ended(const Waited& attempt) {
 
 void Retrier::ask_for_more_memory(std::uint64_t outgrown) {
   const std::uint64_t most = services_.room.most_memory_for(wish_.need);
-  if (outgrown != 0) wish_.need.memory = std::max(outgrown, std::min(2 * outgrown, most));
-  wish_.need.leeway = room::Need::Leeway::upward;
+  wish_.need.least_memory = std::max({wish_.need.least_memory, outgrown, std::min(2 * outgrown, most)});
+  wish_.need.memory = std::max(wish_.need.memory, wish_.need.least_memory);
 }
 
 // False while the inputs or the streams are being looked at.
