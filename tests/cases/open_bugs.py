@@ -1,4 +1,4 @@
-"""Reads open.txt, the list of open bugs. As a program, it holds docs/known-issues.md and the README's count to that list."""
+"""Reads open.txt, the list of open bugs. As a program, it holds the README's known issues and their count to that list."""
 import re
 import sys
 from pathlib import Path
@@ -24,8 +24,8 @@ def exists(test):
 
 def complaints():
     bugs, readme = read(), (TOP / "README.md").read_text()
-    section = (TOP / "docs/known-issues.md").read_text()
-    described = re.findall(r"^- .*\(([a-z]+-\d+)\)$", section, re.M)
+    section = readme.partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    described = [bug for names in re.findall(r"^- .*\(((?:[a-z]+-\d+(?:, )?)+)\)$", section, re.M) for bug in names.split(", ")]
     if described != list(bugs):
         yield f"The known issues are {described}, but the open bugs are {list(bugs)}."
     if f"{len(bugs)} known bug{'.' if len(bugs) == 1 else 's'}" not in readme.partition("\n## ")[0]:
@@ -33,6 +33,8 @@ def complaints():
     for bug, tests in bugs.items():
         if not tests:
             yield f"No test shows {bug}."
+        if not (TOP / f"journal/bugs/{bug}.md").exists():
+            yield f"The journal has no file for {bug}."
         yield from (f"{bug} names {test}, which is no test." for test in tests if not exists(test))
 
 
