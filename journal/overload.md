@@ -59,7 +59,7 @@ Two other ways were rejected by reasoning. Backing off after a failure acts only
 
 A second run, of 150 faults in 180 s, also shared the machine with compilers. etcd then used under half a core, but the farm was overloaded from its 80th second, and had settled no view when it was stopped 3 minutes after the last fault.
 - About 200 clients took 6 cores, and the nodes more in turning them away. A client that was told to try again went straight to the next node: 8,000 calls a second, in a test. No view was made for 100 s, and views came again at about the time that we paused the clients. After 64 refusals a client now makes ten calls a second.
-- Without the clients, the daemons still took every core. The coordinators logged their own views seconds after other nodes did, and healthy nodes were declared dead. The largest single cost, at 14%, was `Peers::is_blocked`, which scans all connections for each slow peer. That is not mended.
+- Without the clients, the daemons still took every core. The coordinators logged their own views seconds after other nodes did, and healthy nodes were declared dead. The largest single cost, at 14%, was `Peers::is_blocked`, which scans all connections for each slow peer. It now scans only for a peer that has several.
 
 ## What is left
 

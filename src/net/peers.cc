@@ -66,6 +66,7 @@ Peers::Peers(Poller& poller, NodeId self, const Credentials& credentials, PeerHo
       hooks_(std::move(hooks)),
       options_(options),
       chosen_(max_node + 1),
+      line_counts_(max_node + 1),
       idle_timer_(poller.timers(), [this] { close_idle(); }) {}
 
 Peers::~Peers() = default;
@@ -154,6 +155,8 @@ bool Peers::reaches(NodeId node) const {
 // The bytes that are stuck may be on a spare connection, if the node has dialed us since we sent them.
 bool Peers::is_blocked(NodeId node) const {
   if (chosen_[number_of(node)] == nullptr) return failed_[number_of(node)];
+  if (line_counts_[number_of(node)] == 1)
+    return !reaches(node);  // In an overload this is asked of every peer.
   return std::ranges::any_of(lines_, [&](const Line& line) {
     return line.node == node && !is_getting_through(line.connection->channel().fd());
   });
@@ -161,6 +164,7 @@ bool Peers::is_blocked(NodeId node) const {
 
 Peers::Line& Peers::add_line(NodeId node) {
   Line& line = lines_.emplace_back(*this, node);
+  ++line_counts_[number_of(node)];
   line.place = std::prev(lines_.end());
   line.touch();
   idle_timer_.set_within(options_.crowd_idle);
@@ -169,6 +173,7 @@ Peers::Line& Peers::add_line(NodeId node) {
 
 void Peers::remove(Line& line) {
   if (Line*& chosen = chosen_[number_of(line.node)]; chosen == &line) chosen = nullptr;
+  --line_counts_[number_of(line.node)];
   lines_.erase(line.place);
 }
 

@@ -69,7 +69,8 @@ class Peers {
   PeerOptions options_;
   std::list<Line> lines_;      // The least recently used first.
   std::vector<Line*> chosen_;  // By node: the one we send on. Two nodes that dial at once have a spare.
-  std::bitset<max_node + 1> failed_;  // The latest connection was refused, or timed out.
+  std::vector<std::uint16_t> line_counts_;  // By node.
+  std::bitset<max_node + 1> failed_;        // The latest connection was refused, or timed out.
   std::vector<std::shared_ptr<Connection>> unflushed_;
   Timer idle_timer_;
 };
