@@ -143,7 +143,7 @@ struct StandardDevices::State {
   template <class T>
   OrErrno<T> watch_if_blocked(Device& device, Direction direction, OrErrno<T> result) {
     if (!result && result.error() == EAGAIN) {
-      device.watches[static_cast<int>(direction)] = watch(loop, device.descriptor.fd(), direction, on_ready);
+      device.watches[static_cast<int>(direction)] = watch(loop, device.descriptor, direction, on_ready);
     }
     return result;
   }
@@ -178,8 +178,7 @@ struct StandardDevices::State {
   OrErrno<std::string> look(const FileCall& call) {
     Device& file = device(Channel::input);
     return ask(file, encode(call), [call, held = file.shared] {
-      refresh(*held);
-      return Apply{call}.perform(*held);
+      return refresh(*held).and_then([&] { return Apply{call}.perform(*held); });
     });
   }
 

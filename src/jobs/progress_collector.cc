@@ -168,7 +168,7 @@ void Collector::on(Incarnation from, const Report& report) {
   }
   share.running.insert(report.share.running.begin(), report.share.running.end());
   if ((report.announces_needs || share.tally.begun != 0) && !std::exchange(entry.has_needs, true))
-    save_within(entry, 0s);
+    entry.saving->set(0s);  // Whatever our rank: the first coordinator may be dead.
   save_within(entry, entry.has_ended ? settling_delay : saving_period);
   if (entry.has_ended) entry.forgetting->set(memory_span);
 }
@@ -206,7 +206,13 @@ Collector::Entry& Collector::enter(JobId job) {
 void Collector::on_view_change() {
   bury_the_dead();
   const ViewNumber changed_in = roster_.view().seated_in;
-  if (std::exchange(seats_changed_in_, changed_in) != changed_in) bequeath();
+  if (std::exchange(seats_changed_in_, changed_in) == changed_in) return;
+  bequeath();
+  for (const auto& [job, entry] : jobs_) {  // The last first coordinator may have died without asking.
+    for (const auto& [node, share] : entry.shares) {
+      if (entry.has_ended && !share.is_closed) ask_to_close(entry, node);
+    }
+  }
 }
 
 void Collector::bequeath() const {
@@ -297,13 +303,22 @@ void Collector::save(JobId job) {
       return;
     }
     entry.has_unsaved_loss = false;
+    entry.is_submitted = !record;
     if (!record) return;
     if (has_seat_ && !musters_.is_over(seated_in_)) musters_.await(seated_in_, [this, job] { save(job); });
     const Progress before = record->progress.or_blank();
     summarize(entry).apply_to(*record);
+    entry.is_submitted = record->ended && !record->lacks_last_reports();
     if (record->progress.or_blank() != before)
       ledger_.amend({.id = job, .progress = std::move(record->progress)});
   });
+}
+
+bool Collector::owes_counts() const {
+  const auto is_idle = [](const auto& share) { return share.second.activity == Activity(); };
+  return has_seat_ && std::ranges::any_of(jobs_, [&](const auto& job) {
+           return !job.second.is_submitted && std::ranges::all_of(job.second.shares, is_idle);
+         });
 }
 
 void Collector::forget(JobId job) {

@@ -42,6 +42,7 @@ struct Grant {
   Description::Kind kind = Description::Kind::null;
   bool readable = false, writable = false, terminal = false;
   std::uint32_t type = 0;  // The S_IFMT bits.
+  std::string device;      // As in Provenance.
 };
 
 struct GiveBack {
@@ -54,6 +55,8 @@ struct Loan {
   int descriptor = -1;      // The agent's own.
   bool needs_pipe = false;  // It may, if the agent offers a kernel pipe to hold the stream's bytes.
   std::optional<ClientsOutput> clients_output;
+  Key grantor =
+      0;  // It changes when the daemon drops every grant, as it does with the job's last program here.
 };
 
 struct RecallOutputs {};  // As StreamHooks::recall_outputs.
@@ -88,6 +91,7 @@ struct AdoptFile {
   using Answer = std::optional<Grant>;
   files::AdoptedFile file;
   int flags = 0;
+  Provenance provenance;
 };
 
 struct WatchOffsets {  // As StreamHooks::watch_offsets.
@@ -322,6 +326,11 @@ struct PipeUsers {
 
 struct DoubtPipe {  // See StreamHooks::doubt_pipe.
   int descriptor = -1;
+};
+
+struct OwePipe {  // See StreamHooks::owe_pipe.
+  int descriptor = -1;
+  bool is_owed = false;
 };
 
 // ---- From the daemon, about a process
@@ -691,6 +700,7 @@ struct Halted {
 // The real process is gone, and the agent has forgotten it.
 struct Finished {
   Key process = 0;
+  std::optional<Status> real_end;  // As the kernel reported it.
 };
 
 // ---- Moves

@@ -128,6 +128,7 @@ void StandIn::start() {
 }
 
 void StandIn::send_start(Image image) {
+  services_->streams.owe_inflows(self_->job().id);
   is_without_pipes = std::ranges::none_of(image.streams, [](const Stream& stream) {
     return stream != nullptr && stream->kind() == Description::Kind::pipe;
   });
@@ -324,7 +325,8 @@ void StandIn::stop() {
 
 // A program runs on until its agent has heard of the stop, and may write meanwhile.
 void StandIn::once_stopped(std::function<void()> then) {
-  if (agent_ == nullptr || is_gone_ || state_.order != Order::run) return then();
+  const bool may_run = state_.order == Order::run || (state_.order == Order::freeze && !is_ready_);
+  if (agent_ == nullptr || is_gone_ || !may_run) return then();
   once_stopped_ = std::move(then);
   asks_again_ = awaits_halted_;
   if (!awaits_halted_) ask_if_halted();
@@ -355,6 +357,7 @@ void StandIn::end_stopping() {
 
 // The wake brings the State for which the agent then waits.
 void StandIn::on_signalled(const SignalInfo& info) {
+  services_->streams.owe_inflows(self_->job().id);
   owes_state_ = true;
   if (info.child || !may_act()) return;
   agent_->link().send(bridge::Hold{state_.process, info.signal});
@@ -604,7 +607,10 @@ void StandIn::on(const bridge::WantMarks& question) {
 }
 
 // An honest agent has given the status already.
-void StandIn::on(const bridge::Finished& /*finished*/) { end(Status::killed(SIGKILL), "it has ended"); }
+void StandIn::on(const bridge::Finished& finished) {
+  if (finished.real_end && is_own_end(*finished.real_end)) real_end_ = finished.real_end;
+  end(Status::killed(SIGKILL), "it has ended");
+}
 
 void StandIn::on(bridge::MoveReply reply) {
   const bool is_moving = state_.order == Order::freeze || state_.order == Order::prepare;
