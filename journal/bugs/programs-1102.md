@@ -1,0 +1,7 @@
+# programs-1102: a repeated signal is overtaken if its handler takes over a second
+
+**Open.** Found by reading, while [promises-1005](promises-1005.md) was mended.
+
+The second USR1 is blocked by the first one's handler. After a second the gate lets USR2 pass it, as Linux would at once.
+To wait for longer would hang a handler that is waiting for USR2, and a program that has left its handler by `longjmp` with USR1 still blocked. The gate cannot tell those from a slow handler.
+The case is `repeated-signal-is-not-overtaken-in-a-slow-handler`.
