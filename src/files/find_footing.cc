@@ -72,9 +72,7 @@ OrErrno<likeness::Footing> FindFooting::perform() const {
   while (!next.empty() && !is_kernels_file(next.native()) && footing.programs.size() <= most_interpreters) {
     std::optional<Stamp> program = stamp_of(next, S_IFREG, all, question.job_began_ns);
     if (!program) break;
-    const bool is_digested =
-        !program->is_served && (program->size <= likeness::largest_digested || question.reads_large_files);
-    const OrErrno<std::uint64_t> digest = is_digested ? digest_of_file(next) : 0;
+    const OrErrno<std::uint64_t> digest = program->is_served ? 0 : digest_of_file(next);
     if (!digest) return tl::unexpected(digest.error());
     program->digest = *digest;
     if (!program->is_served) program->end = fs::canonical(next, leads_nowhere);

@@ -84,9 +84,10 @@ Mark mark_of_folder(Place place, Facet facet) {
 Mark mark_of_thing(const Item& item, Place place, const struct statx& thing) {
   const std::uint64_t type = thing.stx_mode & S_IFMT;
   if (item.facet == Facet::bytes) {
-    if (type != S_IFREG || thing.stx_size > likeness::largest_digested) return no_mark;
-    const std::uint64_t known = known_digest(thing);
-    return known != 0 ? known : digest_of_file(item.path).value_or(no_mark);
+    if (type != S_IFREG) return no_mark;
+    if (const std::uint64_t known = known_digest(thing); known != 0) return known;
+    return thing.stx_size > likeness::largest_digested ? no_mark
+                                                       : digest_of_file(item.path).value_or(no_mark);
   }
   if (type == S_IFDIR) return mark_of_folder(place, item.facet);
   if (type == S_IFLNK) {

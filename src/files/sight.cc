@@ -69,6 +69,10 @@ class Sight {
       return is_no_answer(errno) ? OrErrno<bool>(tl::unexpected(errno)) : false;
     const auto mount = std::ranges::find(mounts_, found.stx_mnt_id, &mounts::Mount::id);
     if (mount == mounts_.end()) return tl::unexpected(EAGAIN);  // It has just been mounted.
+    // Until its first use, the top of a FUSE mount has no times, and the inode 1 in place of its server's.
+    if (mount->is_served() && found.stx_ctime.tv_sec == 0 &&
+        statx(AT_FDCWD, way.c_str(), flags, wanted, &found) != 0 && is_no_answer(errno))
+      return tl::unexpected(errno);
     mount_ = &*mount;
     thing_ = found;
     seen_.last.is_served = mount->is_served() && !question_.enters_server;
@@ -112,7 +116,8 @@ class Sight {
     if (seen_.type != S_IFREG) return {};
     seen_.is_runnable = (thing_.stx_mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
     if (question_.file.kind == FileUse::Kind::change) return {};
-    if (last.size > likeness::largest_digested && !question_.reads_large_files) return {};
+    if (last.size > likeness::largest_digested && !question_.reads_large_files && !question_.file.is_opened)
+      return {};
     return digest_of_file(way).map([&](std::uint64_t digest) { last.digest = digest; });
   }
 

@@ -17,6 +17,8 @@ struct FileUse {
   std::string path;  // Absolute, and with its links still in it.
   Kind kind = Kind::read;
   bool follows_last = true;
+  bool is_opened =
+      false;  // Then even a large file is compared by its bytes. It may be left out for a small one.
 
   auto operator<=>(const FileUse&) const = default;
 };

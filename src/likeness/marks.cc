@@ -14,7 +14,7 @@ using IsRecent = std::function<bool(const std::string&)>;
 
 Facet facet_of_end(const Way& way) {
   if (way.type == S_IFREG && way.kind == FileUse::Kind::read)
-    return way.is_opened && way.size <= largest_digested ? Facet::bytes : Facet::time;
+    return way.is_opened ? Facet::bytes : Facet::time;
   const bool lists = way.type == S_IFDIR && way.kind == FileUse::Kind::list;
   return lists && is_listing_compared(way.steps.back()) ? Facet::names : Facet::status;
 }

@@ -14,7 +14,8 @@
 
 namespace vproc::likeness {
 
-// A larger file is read only if its size is like another machine's and its time is not.
+// A larger file is never read for a mark. One that is only tested is read if its size is like another
+// machine's and its time is not.
 inline constexpr std::size_t largest_digested = 1 << 20;
 
 enum class Facet : std::uint8_t {

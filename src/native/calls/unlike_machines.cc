@@ -98,6 +98,7 @@ likeness::FileUse use_of(const Services& services, bridge::Key process, const fi
       (!may_differ(use.path, *services.places) ||
        services.file_comparisons.known(process, use) == Outcome::alike))
     use = {reached.path, kind, route.follows_last};
+  use.is_opened = route.aim == files::Route::Aim::open && reached.size > likeness::largest_digested;
   if (reached.lacks_interpreter) use = {reached.path, Kind::run};
   use.path.resize(std::min<std::size_t>(use.path.size(), PATH_MAX));
   return use;

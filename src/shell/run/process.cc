@@ -236,7 +236,9 @@ bool Process::can_access(std::string_view path, int mode) {
 const Answer& Process::open_once(std::string_view path, int flags) {
   if (scratch().io && has_signal()) scratch().io.interrupt();
   const Use kind = ties::may_change_file(flags) ? Use::change : Use::read;
-  const Answer& opened = ask_to_use(use_of(path, kind), [&] {
+  likeness::FileUse use = use_of(path, kind);
+  use.is_opened = true;
+  const Answer& opened = ask_to_use(use, [&] {
     Io io = Io::open(absolute(path), flags, 0666 & ~state.settings->umask, state.descriptors);
     if (has_signal()) io.interrupt();
     return io;
