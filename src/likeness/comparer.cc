@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration verdicts_life = 5s, answers_life = 1s, review_period = 100ms, idle_review_period = 5s;
 constexpr Duration kept_commands_life = 30s;
+constexpr std::size_t most_kept_commands = 4096;  // Any more are kept when they are next run.
 
 // Empty unless the path leads straight to a plain file, or to a missing name, on the machine's own disk.
 std::string folder_holding(const FileUse& use, const Sighting& seen) {
@@ -134,7 +135,8 @@ const KnownPrograms& Comparer::known_of(const Job& job) {
 // All else that is known of a model is lost with the attempt.
 void Comparer::keep_for_later_attempts(const Job& job, const Question& question) {
   if (job.attempt == 0 || question.command.empty() || job.home != roster_.machine() ||
-      roster_.machines().count() == 1 || !kernel_.hooks().models_programs_seen)
+      roster_.machines().count() == 1 || !kernel_.hooks().models_programs_seen ||
+      kept_.size() >= most_kept_commands)
     return;
   if (!kept_
            .try_emplace({job.id, question.command + '\0' + question.search_path},

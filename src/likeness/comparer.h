@@ -46,6 +46,9 @@ class Comparer {
   // The same for a process that asks again when it is woken.
   std::optional<Verdict> poll(Vproc& process, const Question& question);
 
+  // For a command that is run here with no comparison. On the job's model, it goes on the job's record.
+  void keep_for_later_attempts(const Job& job, const Question& question);
+
   // The folder on a file server that holds the path, if nothing in it need be compared. Otherwise empty.
   std::string served_folder_of(JobId job, std::string_view path) const;
 
@@ -96,7 +99,6 @@ class Comparer {
   bool is_in_own_tmp(const Question& question) const;
   bool is_needless(const Job& job, const Question& question) const;
   void find(const Job& job, Question question, std::function<void(OrErrno<Footing>)> done);
-  void keep_for_later_attempts(const Job& job, const Question& question);
   const Member* choose_model(const Job& job, NodeId ancestors) const;
   const Member* first_with(const Tags& tags) const;
   NodeId holder_of_lacked_mount(const Inquiry& inquiry) const;

@@ -218,6 +218,11 @@ void Kernel::note_input(Vproc& resident, std::uint64_t pipe) {
     undertaking->has_outside_input |= pipe == 0 || std::ranges::count(undertaking->outside_pipes, pipe) != 0;
 }
 
+void Kernel::note_fifo(Vproc& resident, std::string_view path, bool is_made) {
+  if (Undertaking* undertaking = static_cast<Resident&>(resident).undertaking())
+    undertaking->note_fifo(path, is_made);
+}
+
 const Vproc* Kernel::awaiting_receipt(Pid runner) const {
   const Resident* process = core_->residents.find(runner);
   return process != nullptr && !process->has_had_sigkill ? process : nullptr;

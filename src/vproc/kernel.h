@@ -239,6 +239,8 @@ class Kernel {
   static void pledge(Vproc& resident, std::string pledge, const std::vector<std::uint64_t>& outside_pipes);
   // It has read from that pipe, or with 0 from a stream that no undertaking can call its own.
   static void note_input(Vproc& resident, std::uint64_t pipe);
+  // It has made a FIFO, or opens one to read. One that its undertaking has not made is input from outside.
+  static void note_fifo(Vproc& resident, std::string_view path, bool is_made);
   const Vproc* awaiting_receipt(Pid runner) const;  // Null once its exit waits no longer.
   // It gets SIGKILL when its parent ends, which Vproc::set_parent_death_signal cannot undo.
   static void make_die_with_parent(Vproc& resident);

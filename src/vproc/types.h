@@ -38,7 +38,7 @@ struct ModelsProgram {
   auto operator<=>(const ModelsProgram&) const = default;
 };
 using ModelsPrograms = std::map<std::string, ModelsProgram>;  // By path.
-inline constexpr std::size_t most_models_programs = 32;
+inline constexpr std::size_t most_models_programs = 64;
 
 // What every process of a job shares, fixed when the job starts.
 struct Job {

@@ -3,9 +3,15 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <utility>
 
 namespace vproc {
+namespace {
+
+constexpr std::size_t most_own_fifos = 16;
+
+}  // namespace
 
 bool Undertaking::may_inherit(const Share& share) const {
   return stage != Stage::closed && std::ranges::count(shares, share.runner, &Share::runner) != 0;
@@ -17,10 +23,17 @@ void Undertaking::charge_to(MemoryAccount& account) {
   cost.charge = std::make_shared<Charge>(&account, bytes);
 }
 
+void Undertaking::note_fifo(std::string_view path, bool is_made) {
+  const std::string name = std::filesystem::path(path).lexically_normal();
+  const std::uint64_t fifo = XXH3_64bits(name.data(), name.size());
+  if (is_made && own_fifos.size() < most_own_fifos) own_fifos.insert(fifo);
+  has_outside_input |= !is_made && !own_fifos.contains(fifo);
+}
+
 Undertaking Undertaking::fork(Pid child) {
   const std::string name = encode(child);
   const std::uint64_t ticket = XXH3_64bits(name.data(), name.size());
-  Undertaking childs{.outside_pipes = outside_pipes};
+  Undertaking childs{.outside_pipes = outside_pipes, .own_fifos = own_fifos};
   for (Share& share : shares) {
     share.tickets ^= ticket;
     childs.shares.push_back({share.runner, ticket});
@@ -34,6 +47,9 @@ void Undertaking::inherit(Undertaking& ended) {
     Share& own = *std::ranges::find(shares, left.runner, &Share::runner);
     own.tickets ^= left.tickets;
     own.receipts.insert(own.receipts.end(), left.receipts.begin(), left.receipts.end());
+    for (const std::uint64_t fifo : ended.own_fifos) {
+      if (own_fifos.size() < most_own_fifos) own_fifos.insert(fifo);
+    }
     is_disturbed |= ended.is_disturbed;
     has_outside_input |= ended.has_outside_input;
     return true;

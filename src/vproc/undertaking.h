@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,7 @@ struct Undertaking {
 
   std::vector<Share> shares;  // One for each such need around the process, the outermost first.
   std::vector<std::uint64_t> outside_pipes;  // That those needs were given to read, by Streams::pipe_number.
+  std::set<std::uint64_t> own_fifos;         // Digests of the paths of those that it knows them to have made.
   // These two cover the processes whose heir it is. The first says that one has had a signal from outside the
   // undertaking or was killed by the layer: a renderer may answer that by saving half a picture and exiting
   // with 0.
@@ -44,6 +46,7 @@ struct Undertaking {
   Pid runner() const { return shares.empty() ? Pid() : shares.back().runner; }  // The innermost.
   bool may_inherit(const Share& share) const;
   void charge_to(MemoryAccount& account);
+  void note_fifo(std::string_view path, bool is_made);
   Undertaking fork(Pid child);
   // Takes those of the other's shares that it may.
   void inherit(Undertaking& ended);

@@ -434,6 +434,7 @@ struct Weighed {
 struct Executed {
   Key process = 0;
   std::string command;
+  std::string path;  // Of its file, if it is under a need on its job's model.
 };
 
 // The process has executed that file, and does not begin until it is sent Compared: see likeness/comparer.h.
@@ -508,6 +509,11 @@ struct SetParentDeathSignal {
 
 struct NoteDisturbance {
   Key process = 0;
+};
+struct NoteFifo {  // As Kernel::note_fifo.
+  Key process = 0;
+  std::string path;
+  bool is_made = false;
 };
 
 struct SetUser {

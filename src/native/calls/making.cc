@@ -84,7 +84,9 @@ Task make_node(Syscall& call, int mode) {
   const Sought sought{Sought::Aim::listen, {Kind::fifo, call.reached[0].path}};
   if (places_of(call).is_untied(sought.thing.name)) co_return;
   co_await call.run();
-  if (call.result() == 0) co_await seek(call, sought);
+  if (call.result() != 0) co_return;
+  call.process.self().note_fifo(sought.thing.name, /*is_made=*/true);
+  co_await seek(call, sought);
 }
 
 // A FIFO that has no reader here may have one on its maker's machine. Supervisors take their orders so.

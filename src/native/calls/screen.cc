@@ -320,6 +320,9 @@ Task screen(Syscall& call, Task (*handler)(Syscall&)) {
     if (call.is_answered()) co_return;
     opens_shared_file =
         how && (how->flags & O_PATH) == 0 && call.reached[0].is_cached && call.reached[0].type == S_IFREG;
+    if (how && (how->flags & (O_PATH | O_ACCMODE)) == O_RDONLY && call.reached[0].type == S_IFIFO &&
+        call.reached[0].path.starts_with('/') && !call.reached[0].path.starts_with("/proc/"))
+      call.process.self().note_fifo(call.reached[0].path, /*is_made=*/false);
     const bool is_handled = needs_handler(call, *known, how);
     if (call.was_asked() && (is_handled || opens_shared_file)) co_return call.restart_trapped();
     const files::Tmpdir& tmpdir = call.process.services().shared_paths()->tmpdir();

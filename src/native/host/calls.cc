@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include "base/callbacks.h"
+#include "likeness/likeness.h"
 #include "native/host/stand_in.h"
 
 namespace vproc::stand_in {
@@ -32,6 +33,10 @@ void StandIn::act(bridge::Executed executed) {
   command_ = executed.command.substr(0, bridge::longest_command);
   last_refusal_.clear();
   self_->note_exec();
+  if (likeness::Likeness* likeness = services_->hooks.likeness;
+      likeness != nullptr && executed.path.starts_with('/'))
+    likeness->comparer().keep_for_later_attempts(
+        self_->job(), likeness::Question::about({executed.path, likeness::FileUse::Kind::run}));
 }
 
 void StandIn::act(const bridge::SetHandling& change) {

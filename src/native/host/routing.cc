@@ -107,12 +107,12 @@ void route_messages(Services& services) {
             b::AdoptPipe, b::TerminalSignal, b::NoteLock, b::OffsetMoved, b::SeekKeeper, b::PollIo, b::DropIo,
             b::Facts, b::Metered, b::Stays, b::Weighed, b::Executed, b::Compare, b::CompareFile, b::WantMarks,
             b::Mounted, b::ProbeLock, b::SetHandling, b::SetChildFlags, b::SetParentDeathSignal,
-            b::NoteDisturbance, b::AddNotice, b::SetUser, b::Note, b::TookSignal, b::TakeSignal, b::Raise,
-            b::Identify, b::Fork, b::Wait, b::VisitHome, b::FetchFile, b::WhichEnded, b::Probe, b::Call,
-            b::BecomeShell, b::Exit, b::AddUsage, b::Halted, b::Finished, b::MoveReply, b::WantAllowance,
-            b::WroteBehind, b::WroteAstray, b::Borrow, b::ReadBorrowed, b::PipeUsers, b::LogDescribed,
-            b::WantChunk, b::Chunk, b::NameFile, b::Copied, b::CouldNotStart, b::Taping, b::OutputsRecalled>(
-      services);
+            b::NoteDisturbance, b::NoteFifo, b::AddNotice, b::SetUser, b::Note, b::TookSignal, b::TakeSignal,
+            b::Raise, b::Identify, b::Fork, b::Wait, b::VisitHome, b::FetchFile, b::WhichEnded, b::Probe,
+            b::Call, b::BecomeShell, b::Exit, b::AddUsage, b::Halted, b::Finished, b::MoveReply,
+            b::WantAllowance, b::WroteBehind, b::WroteAstray, b::Borrow, b::ReadBorrowed, b::PipeUsers,
+            b::LogDescribed, b::WantChunk, b::Chunk, b::NameFile, b::Copied, b::CouldNotStart, b::Taping,
+            b::OutputsRecalled>(services);
   route_pages(services);
   services.streams.hooks().is_without_pipes = [&services](const Vproc& program) {
     const auto found = services.started.find(&program);

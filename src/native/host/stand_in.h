@@ -87,6 +87,7 @@ class StandIn final : public Pproc {
   void act(const bridge::SetChildFlags& flags);
   void act(const bridge::SetParentDeathSignal& change);
   void act(const bridge::NoteDisturbance& /*news*/) { self_->note_disturbance(); }
+  void act(const bridge::NoteFifo& news) { Kernel::note_fifo(*self_, news.path, news.is_made); }
   void act(const bridge::SetUser& change) { self_->set_user(change.user); }
   void act(const bridge::TookSignal& taken);
   void act(const bridge::Call& call);

@@ -1,4 +1,5 @@
 #include "base/invariant.h"
+#include "native/move/shell_exec.h"
 #include "native/process/process.h"
 
 namespace vproc::native {
@@ -60,12 +61,17 @@ Result<Vproc*> RemoteVproc::fork(std::unique_ptr<Pproc> child, const ForkOptions
 }
 
 void RemoteVproc::note_exec() {
-  tell(bridge::Executed{key_, process_->command()});
+  const bool is_to_be_kept = is_tenant_ && process_->services().is_on_jobs_model;
+  tell(bridge::Executed{key_, process_->command(), is_to_be_kept ? execution_of(*process_).path : ""});
   if (sender) tell(bridge::Copied{key_, sender->transfer(), false});
   sender.reset();
 }
 
 void RemoteVproc::note_disturbance() { tell(bridge::NoteDisturbance{key_}); }
+
+void RemoteVproc::note_fifo(const std::string& path, bool is_made) {
+  if (is_tenant_) tell(bridge::NoteFifo{key_, path, is_made});
+}
 
 // The core ignores the exit of a copy that has not landed. That exits when it is first run.
 void RemoteVproc::exit(Status status) {

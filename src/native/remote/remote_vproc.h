@@ -59,6 +59,7 @@ class RemoteVproc final : public Vproc {
                       bool signals_deferred) override;
   void note_exec() override;
   void note_disturbance() override;
+  void note_fifo(const std::string& path, bool is_made);  // As Kernel::note_fifo.
   void exit(Status status) override;
   void add_usage(const Usage& usage) override;
   void add_notice(const Notice& notice) override;

@@ -41,7 +41,12 @@ void require_like(Process& process, const WorkingFolder& folder, std::string_vie
 }  // namespace
 
 void require_like_machine(Process& process, std::string_view command, std::string_view search_path) {
-  require_like(process, process.state.settings->folder, command, search_path);
+  const WorkingFolder& folder = process.state.settings->folder;
+  if (likeness::Likeness* likeness = process.services.options.likeness;
+      likeness != nullptr && process.self.job().attempt != 0 && !command.empty())
+    likeness->comparer().keep_for_later_attempts(process.self.job(),
+                                                 likeness::Question::about(folder, command, search_path));
+  require_like(process, folder, command, search_path);
 }
 
 void require_like_folder(Process& process, const WorkingFolder& folder) {

@@ -56,15 +56,21 @@ void end_for_withheld_input(Vproc& reader) {
 
 // No receipt can vouch for what a need has read from a stream. False if the reader has been ended.
 bool accounts_for_input(const Call& call, Vproc& self) {
-  if (call.stream == nullptr || !call.stream->is_readable() || !takes_input(call)) return true;
+  if (call.stream == nullptr || !call.stream->is_readable()) return true;
+  if (call.task.opening && call.operation<AwaitWriter>() != nullptr)
+    Kernel::note_fifo(self, Streams::path_of(call.stream), /*is_made=*/false);
+  if (!takes_input(call)) return true;
   if (call.stream->kind() == Description::Kind::withheld) {
     end_for_withheld_input(self);
     return false;
   }
   // A FIFO that is open both ways is a job server's or a semaphore's.
   const bool is_one_way = S_ISFIFO(Descriptions::type_of(*call.stream)) && !call.stream->is_writable();
-  if (is_one_way || call.stream->kind() == Description::Kind::client)
+  if (is_one_way && call.stream->kind() == Description::Kind::file) {
+    Kernel::note_fifo(self, Streams::path_of(call.stream), /*is_made=*/false);
+  } else if (is_one_way || call.stream->kind() == Description::Kind::client) {
     Kernel::note_input(self, Streams::pipe_number(call.stream));
+  }
   return true;
 }
 
