@@ -63,6 +63,15 @@ class EtcdStore final : public KeyedStore {
           });
   }
 
+  // A member of etcd 3.4 that was paused can answer a plain read from the past, so this one names its moment.
+  void confirm(Entry expected, std::function<void(Result<bool>)> done) override {
+    start(barrier_request(options_.prefix), [this, expected, done](const Result<std::string>& body, bool) {
+      const auto moment = body ? parse_revision(*body) : std::nullopt;
+      if (!moment) return done(fail(Error::unavailable));
+      compare({.prefix = expected.key, .from = Bookmark{.moment = *moment}}, expected, done);
+    });
+  }
+
   void ask_if_led_from_here(std::function<void(bool)> done) override {
     const std::optional<std::size_t> member = options_.own_member;
     if (!member || is_cut()) return;

@@ -22,7 +22,7 @@ enum class KeyValue : Tag { key = 1, value = 5 };
 enum class TxnResponse : Tag { succeeded = 2 };
 enum class StatusResponse : Tag { leader = 4 };
 enum class MemberAddRequest : Tag { peer_urls = 1, is_learner = 2 };
-enum class MemberRequest : Tag { id = 1 };  // To remove it, promote it or make it the leader.
+enum class MemberRequest : Tag { id = 1 };  // To remove it or promote it.
 enum class MemberListResponse : Tag { members = 2 };
 enum class Member : Tag { id = 1, peer_urls = 3, client_urls = 4, is_learner = 5 };
 
@@ -71,7 +71,8 @@ std::optional<T> parse_answer(std::string_view body, Extract extract) {
 Request range_request(const std::string& root, const Store::Range& range) {
   std::string body;
   pbf_builder<RangeRequest> request(body);
-  request.add_bytes(RangeRequest::key, root + (range.from ? range.from->after + '\0' : range.prefix));
+  request.add_bytes(RangeRequest::key,
+                    root + (range.from ? std::max(range.from->after + '\0', range.prefix) : range.prefix));
   request.add_bytes(RangeRequest::range_end, root + range.prefix + '\xff');
   request.add_uint64(RangeRequest::limit, range.limit);
   if (range.from) {  // The past needs no word from the leader: a member that has not reached it refuses.
@@ -87,6 +88,12 @@ Request transaction_request(const std::string& root, const Store::Transaction& t
   for (const auto& [key, value] : transaction.expected) add_comparison(request, root + key, value);
   for (const auto& [key, value] : transaction.writes) add_write(request, root + key, value);
   return {"/etcdserverpb.KV/Txn", std::move(body)};
+}
+
+Request barrier_request(const std::string& root) {
+  std::string body;
+  pbf_builder<WriteRequest>(body).add_bytes(WriteRequest::key, root + "never-written");
+  return {"/etcdserverpb.KV/DeleteRange", std::move(body)};
 }
 
 Request status_request() { return {"/etcdserverpb.Maintenance/Status", ""}; }
@@ -109,10 +116,6 @@ Request promote_member_request(std::uint64_t id) {
   return {"/etcdserverpb.Cluster/MemberPromote", naming_member(id)};
 }
 
-Request move_leader_request(std::uint64_t id) {
-  return {"/etcdserverpb.Maintenance/MoveLeader", naming_member(id)};
-}
-
 std::optional<Store::Page> parse_range(const std::string& root, std::string_view body) {
   return parse_answer<Store::Page>(body, [&](std::string_view header) {
     Store::Page page;
@@ -125,6 +128,11 @@ std::optional<Store::Page> parse_range(const std::string& root, std::string_view
       page.next = {page.entries.rbegin()->first, number_in(header, ResponseHeader::revision)};
     return page;
   });
+}
+
+std::optional<std::uint64_t> parse_revision(std::string_view body) {
+  return parse_answer<std::uint64_t>(
+      body, [](std::string_view header) { return number_in(header, ResponseHeader::revision); });
 }
 
 std::optional<Commit> parse_transaction(std::string_view body) {

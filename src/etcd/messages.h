@@ -9,12 +9,13 @@ namespace vproc::etcd {
 // `root` is put before every key, and taken off again in answers.
 Request range_request(const std::string& root, const Store::Range& range);
 Request transaction_request(const std::string& root, const Store::Transaction& transaction);
+// Changes nothing, but goes through the log as a write does. A store that is full takes it too.
+Request barrier_request(const std::string& root);
 Request status_request();
 Request member_list_request();
 Request add_learner_request(const std::string& peer_url);
 Request remove_member_request(std::uint64_t id);
 Request promote_member_request(std::uint64_t id);
-Request move_leader_request(std::uint64_t id);  // Only the leader takes it.
 
 struct Seat {
   std::uint64_t id = 0;
@@ -30,6 +31,7 @@ struct Commit {
 
 // Empty if the body is not such an answer.
 std::optional<Store::Page> parse_range(const std::string& root, std::string_view body);
+std::optional<std::uint64_t> parse_revision(std::string_view body);
 std::optional<Commit> parse_transaction(std::string_view body);
 std::optional<std::vector<Seat>> parse_member_list(std::string_view body);
 // The term in which the member that gave this status leads. Empty if it does not.

@@ -59,6 +59,7 @@ struct Segment {
       end.position = {number_in(data, Entry::term), number_in(data, Entry::index)};
       has_entry = true;
     }
+    if (kind == Kind::snapshot && number_in(data, Snapshot::index) != 0) end.has_snapshot = true;
     // The member's own snapshots lie within its log, and those that a leader sent lie beyond it.
     if (kind == Kind::snapshot && number_in(data, Snapshot::index) > end.position.index)
       end.position = {number_in(data, Snapshot::term), number_in(data, Snapshot::index)};
@@ -93,6 +94,20 @@ LogEnd read_log_end(const fs::path& data_folder) {
     if (segment.has_entry) break;
   }
   return end;
+}
+
+tl::expected<void, std::string> forget_restored_data(const fs::path& data_folder) {
+  const fs::path path = read_log_end(data_folder).file;
+  try {
+    std::ifstream file(path, std::ios::binary);
+    std::streamoff head = 0;
+    while (Kind{number_in(read_record(file).value(), Record::kind)} != Kind::entry) head = file.tellg();
+    fs::resize_file(path, head);
+    fs::remove_all(data_folder / "member/snap");
+    return {};
+  } catch (const std::exception& error) {
+    return tl::unexpected(path.native() + ": " + error.what());
+  }
 }
 
 }  // namespace vproc::etcd

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <tl/expected.hpp>
 
 namespace vproc::etcd {
 
@@ -19,9 +20,16 @@ struct LogEnd {
   std::uint64_t member = 0;    // The ID under which it was written.
   std::uint32_t checksum = 0;  // Of all that was ever written, votes included.
   std::filesystem::path file;  // The newest.
+  bool has_snapshot = false;   // In that file.
+
+  // By `etcdctl snapshot restore`, with no leader since: the first is elected in term 2.
+  bool is_just_restored() const { return has_snapshot && position.term == 1; }
 };
 
 // A record that is torn or damaged ends its file.
 LogEnd read_log_end(const std::filesystem::path& data_folder);
+
+// Leaves a member that is just restored with its ID, and with no entry and no database.
+tl::expected<void, std::string> forget_restored_data(const std::filesystem::path& data_folder);
 
 }  // namespace vproc::etcd

@@ -53,19 +53,34 @@ void Mandate::renew() {
 void Mandate::write_proof() {
   if (std::exchange(asking_store_, true)) return;
   const Instant asked = context_.now();
+  const ViewNumber view = context_.charter.number;
   next_ask_ = asked + context_.timing().heartbeat;
   // A write, because a member of etcd 3.4 that was paused can answer a read from the past.
-  Store::Transaction proof{.expected = {view_fence(context_.charter.number)},
+  Store::Transaction proof{.expected = {view_fence(view)},
                            .writes = {{proof_key(context_), encode(asked.time_since_epoch())}}};
-  context_.store.commit(std::move(proof), lifetime_.guard([this, asked](Result<bool> made) {
-    asking_store_ = false;
-    if (!made) return;
-    if (!*made) return charter_sync_.read_store();
-    RARE("a mandate was proved by the store");
-    proved_ = std::max(proved_, std::optional(asked));
+  context_.store.commit(std::move(proof), lifetime_.guard([this, asked, view](Result<bool> made) {
+    if (made == fail(Store::full)) {
+      return context_.store.confirm(view_fence(view), lifetime_.guard([this, asked](Result<bool> holds) {
+        take_answer(asked, holds);
+      }));
+    }
+    if (!take_answer(asked, made)) return;
     written_at_ = context_.now();
     written_();
   }));
+}
+
+// True if it is a proof.
+bool Mandate::take_answer(Instant asked, Result<bool> is_our_view) {
+  asking_store_ = false;
+  if (!is_our_view) return false;
+  if (!*is_our_view) {
+    charter_sync_.read_store();
+    return false;
+  }
+  RARE("a mandate was proved by the store");
+  proved_ = std::max(proved_, std::optional(asked));
+  return true;
 }
 
 }  // namespace vproc::membership

@@ -4,7 +4,7 @@
 // coordinators that are cut off from the news could keep alive a node that their successors declare dead.
 // There are two proofs that a term had not ended at some moment. Only coordinators can end it, so the word
 // of all of them will do, which costs nothing and outlasts an outage of the store. Failing that, a write to
-// the store that is fenced by the view.
+// the store that is fenced by the view, or a full store's confirmation of the view.
 #pragma once
 
 #include "base/lifetime.h"
@@ -42,6 +42,7 @@ class Mandate {
   };
   void count_words();
   void write_proof();
+  bool take_answer(Instant asked, Result<bool> is_our_view);
 
   Context& context_;
   CharterSync& charter_sync_;

@@ -54,11 +54,24 @@ class Store {
       }
     });
   }
+  // Whether a key has this value, as surely as a commit would say. Unlike that, it works in a full store.
+  virtual void confirm(Entry expected, std::function<void(Result<bool>)> done) {
+    compare({expected.key}, expected, std::move(done));
+  }
   // Makes all the writes if all that is expected holds, and says whether it did. After an error they may
   // have been made, or may still be made at any later time when the expectations hold.
   virtual void commit(Transaction transaction, std::function<void(Result<bool>)> done) = 0;
   // Whether the member on this machine, if there is one, leads. It is only a hint, and may go unanswered.
   virtual void ask_if_led_from_here(std::function<void(bool)> /*done*/) {}
+
+ protected:
+  void compare(Range range, const Entry& expected, std::function<void(Result<bool>)> done) {
+    read_page(std::move(range), [expected, done = std::move(done)](const Result<Page>& page) {
+      if (!page) return done(fail(page.error()));
+      const auto found = page->entries.find(expected.key);
+      done(found == page->entries.end() ? !expected.value : found->second == expected.value);
+    });
+  }
 };
 
 }  // namespace vproc

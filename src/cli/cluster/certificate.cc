@@ -39,14 +39,14 @@ auto parsed(const std::string& pem) {
 
 // `name_hosts` adds the extension that lists them.
 net::Outcome<Certificate> make_certificate_with(const std::function<bool(X509*)>& name_hosts) {
-  constexpr long day = 24L * 60 * 60;
   const auto key = owned(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
   const auto owner = owned(X509_new(), X509_free);
   X509* certificate = owner.get();
   X509_set_version(certificate, X509_VERSION_3);
   ASN1_INTEGER_set(X509_get_serialNumber(certificate), 1);
-  X509_gmtime_adj(X509_getm_notBefore(certificate), -day);  // Machines' clocks differ.
-  X509_gmtime_adj(X509_getm_notAfter(certificate), 3650 * day);
+  // No machine's clock may cut it off from the store. The last date is RFC 5280's for "never".
+  ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), "19690101000000Z");
+  ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), "99991231235959Z");
   X509_NAME* name = X509_get_subject_name(certificate);
   // OpenSSL finds a trusted certificate by its name, and two are trusted while the key is being changed.
   const std::string common_name = fmt::format("vproc {:08x}", std::random_device()());

@@ -209,6 +209,8 @@ Json etcd_config(std::size_t index, const std::string& client_url,
           {"initial-advertise-peer-urls", peer_urls[index]},
           {"initial-cluster", fmt::to_string(fmt::join(members, ","))},
           {"pre-vote", true},  // A member that was cut off does not unseat the leader on its return.
+          // The guard checks that both others are well. etcd's own check would hold it up for 5 s.
+          {"strict-reconfig-check", false},
           {"auto-compaction-mode", "revision"},
           {"auto-compaction-retention", "1000"},
           {"snapshot-count", 5000},

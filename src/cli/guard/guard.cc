@@ -41,6 +41,21 @@ void explain_wait(const Member& member, bool has_data) {
                         member.name));
 }
 
+struct Others {
+  std::size_t lesser = 0;           // How many wait with a lesser log.
+  std::vector<std::string> absent;  // Those that do not wait.
+};
+
+Others call_roll(const Member& member, etcd::LogPosition ours) {
+  Others others;
+  for (const std::string& other : member.others) {
+    const auto theirs = RollCall::ask(member, other);
+    if (!theirs) others.absent.push_back(other);
+    if (theirs && std::tie(*theirs, other) < std::tie(ours, member.peer_url)) ++others.lesser;
+  }
+  return others;
+}
+
 Outcome<> await_others(const Member& member, const SavedLogEnd& saved_log_end) {
   const etcd::LogEnd log = etcd::read_log_end(member.data);
   // A learner cannot vote, so it must be the one that stays out.
@@ -49,17 +64,16 @@ Outcome<> await_others(const Member& member, const SavedLogEnd& saved_log_end) {
   if (!roll) return net::failure(roll.error());
   const Instant began = net::now();
   for (bool explained = false; !saved_log_end.take();) {
-    bool others_may_run = true;
-    for (const std::string& other : member.others) {
-      const auto theirs = RollCall::ask(member, other);
-      if (!theirs) continue;
-      if (!member.is_joining() && std::tie(*theirs, other) < std::tie(position, member.peer_url)) return {};
-      others_may_run = false;
-    }
-    if (others_may_run) {
+    const Others others = call_roll(member, position);
+    if (others.absent.size() == member.others.size()) {
       const auto prepared = prepare_seat(member, log);
       if (!prepared) return net::failure(prepared.error());
-      if (*prepared) return {};
+      if (*prepared) break;
+    } else if (others.lesser != 0 && !member.is_joining()) {
+      if (!log.is_just_restored() || others.lesser == member.others.size()) break;
+      // With no entries it can only elect the member that runs, and is then sent that one's database.
+      if (std::ranges::any_of(others.absent, RollCall::finds_running))
+        return etcd::forget_restored_data(member.data);
     }
     const Duration waited = net::now() - began;
     if (waited > silent_wait && !std::exchange(explained, true)) explain_wait(member, position.index != 0);

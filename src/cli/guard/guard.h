@@ -5,6 +5,10 @@
 //   - Another member is waiting too, with a lesser log. So the least of the waiting stays out, and the two
 //     that can vote have between them the greatest log of the three, which Raft elects.
 //   - Both others run, and have just shown that each has all that was committed, whatever this one forgot.
+//     It then gives up its disk, and gets their data.
+//
+// Members that were restored from snapshots have equal logs, whatever their databases hold. So only one of
+// them keeps its data.
 #pragma once
 
 #include "cli/guard/member.h"

@@ -51,6 +51,21 @@ std::optional<asio::generic::stream_protocol::endpoint> place_of(const std::stri
   return asio::generic::stream_protocol::endpoint(address->data(), address->size());
 }
 
+// All that is said there before it hangs up.
+std::optional<std::string> reply_to(const std::string& question, const std::string& peer_url) {
+  const auto place = place_of(peer_url);
+  if (!place) return std::nullopt;
+  std::optional<std::string> reply;
+  asio::io_context loop;
+  asio::generic::stream_protocol::socket socket(loop);
+  socket.async_connect(*place, [&](error_code error) {
+    if (!error) asio::write(socket, asio::buffer(question), error);
+    if (!error) asio::async_read(socket, asio::dynamic_buffer(reply.emplace(), max_answer), [](auto...) {});
+  });
+  loop.run_for(1s);
+  return loop.stopped() ? reply : std::nullopt;
+}
+
 }  // namespace
 
 Outcome<std::unique_ptr<RollCall>> RollCall::open(const Member& member, etcd::LogPosition position) {
@@ -91,23 +106,19 @@ void RollCall::answer(Protocol::socket socket) const {
 }
 
 std::optional<etcd::LogPosition> RollCall::ask(const Member& asker, const std::string& peer_url) {
-  const auto place = place_of(peer_url);
-  if (!place) return std::nullopt;
   const std::string question = new_question();
-  std::string reply;
-  asio::io_context loop;
-  Protocol::socket socket(loop);
-  socket.async_connect(*place, [&](error_code error) {
-    if (!error) asio::write(socket, asio::buffer(question), error);
-    if (!error) asio::async_read(socket, asio::dynamic_buffer(reply, max_answer), [](auto...) {});
-  });
-  loop.run_for(1s);
-  const auto answer = loop.stopped() ? decode<Answer>(reply) : std::nullopt;
+  const auto reply = reply_to(question, peer_url);
+  const auto answer = reply ? decode<Answer>(*reply) : std::nullopt;
   const auto has_signed = [&](const net::Key& key) {
     return answer->signature == sign(key, question, peer_url, answer->position);
   };
   if (!answer || std::ranges::none_of(asker.keys, has_signed)) return std::nullopt;
   return answer->position;
+}
+
+bool RollCall::finds_running(const std::string& peer_url) {
+  const auto reply = reply_to(new_question(), peer_url);
+  return reply && !decode<Answer>(*reply);
 }
 
 }  // namespace vproc::guard

@@ -21,6 +21,8 @@ class RollCall {
 
   // Empty unless the member with that URL is waiting just now.
   static std::optional<etcd::LogPosition> ask(const Member& asker, const std::string& peer_url);
+  // Whether its etcd listens there, even with no leader.
+  static bool finds_running(const std::string& peer_url);
 
  private:
   using Protocol = boost::asio::generic::stream_protocol;

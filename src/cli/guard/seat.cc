@@ -12,7 +12,7 @@ using Seats = std::vector<etcd::Seat>;
 // A member answers a write once it has applied it, and so all that was committed before. A read would not do:
 // a member of etcd 3.4 that was paused can answer one from the past.
 bool brings_up_to_date(const std::string& helper) {
-  return call(helper, etcd::transaction_request("", {.writes = {{"/vproc-guard", ""}}})).has_value();
+  return call(helper, etcd::barrier_request("/vproc-guard/")).has_value();
 }
 
 std::optional<Seats> list_seats(const std::string& helper) {
@@ -22,16 +22,6 @@ std::optional<Seats> list_seats(const std::string& helper) {
 const etcd::Seat* find(const Seats& seats, const std::string& peer_url) {
   const auto found = std::ranges::find(seats, peer_url, &etcd::Seat::peer_url);
   return found == seats.end() ? nullptr : &*found;
-}
-
-// A leader remembers how far each log went, and etcd aborts if it is told of more than it has. A new leader
-// asks.
-bool change_leader(const Member& member, const Seats& seats) {
-  const auto hand_over = [&](const std::string& from, const std::string& to) {
-    const etcd::Seat* heir = find(seats, to);
-    return heir != nullptr && call(from, etcd::move_leader_request(heir->id));
-  };
-  return hand_over(member.others[0], member.others[1]) || hand_over(member.others[1], member.others[0]);
 }
 
 Outcome<bool> become_learner(const Member& member, const etcd::LogEnd& log, const etcd::Seat* seat) {
@@ -54,10 +44,9 @@ Outcome<bool> prepare_seat(const Member& member, const etcd::LogEnd& log) {
   const auto seats = list_seats(member.others[0]);
   if (!seats) return false;
   const etcd::Seat* seat = find(*seats, member.peer_url);
-  if (seat != nullptr && !seat->is_learner && !member.is_joining()) {
-    if (seat->id == log.member) return change_leader(member, *seats);
-    if (log.member == 0 && !seat->has_run) return true;  // The last of the founders.
-  }
+  const bool is_last_founder =
+      seat != nullptr && !seat->is_learner && !seat->has_run && !member.is_joining() && log.member == 0;
+  if (is_last_founder) return true;
   return become_learner(member, log, seat);
 }
 

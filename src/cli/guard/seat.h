@@ -8,7 +8,8 @@
 
 namespace vproc::guard {
 
-// Makes it safe to start. If the log is not that of a voter, it is deleted and the member joins as a learner.
+// Makes it safe to start. The data is deleted, and the member joins as a learner. Even a log under its own ID
+// may be of a history that was abandoned when all were put back, and Raft would not notice.
 Outcome<bool> prepare_seat(const Member& member, const etcd::LogEnd& log);
 
 // For a learner that runs. The others refuse until it has caught up.

@@ -11,8 +11,15 @@ constexpr const char* unreadable_folder = "unreadable/";
 constexpr const char* stamp_key = "jobs/last-write";
 constexpr Duration retry_delay = 200ms;
 constexpr std::size_t enough_bytes = 256 << 10;  // For one write or page. etcd takes 1.5 MiB.
+constexpr std::size_t large_page = 4 << 20;
 
 std::uint64_t writes_up_to(const Stamp& stamp) { return stamp ? Reader(*stamp).take<std::uint64_t>() : 0; }
+
+// etcd walks all the keys that are left for each page, so pages of small records grow.
+std::size_t next_page_size(std::size_t keys, std::size_t bytes, std::size_t usual) {
+  const std::size_t most = bytes < enough_bytes / 2 ? 10 * usual : std::max(keys, usual);
+  return std::clamp<std::size_t>(keys * large_page / (bytes + 1), 1, std::min(2 * keys, most));
+}
 
 }  // namespace
 
@@ -127,14 +134,16 @@ void Archive::begin_loading() {
 
 void Archive::load_page(const Load& load) {
   const auto on_page = [this, load = load](const Result<Store::Page>& page) mutable {
+    if (!page && load.page_size > 1) {  // The store counts only keys, so the page may have been too large.
+      load.page_size = 1;
+      return load_page(load);
+    }
     if (!page) {
       activity_ = Activity::pausing;
       return pause_timer_.set(retry_delay);
     }
     if (page->entries.contains(stamp_key)) load.stamp = page->entries.at(stamp_key);
-    // etcd walks all the keys that are left for each page, so pages of small records grow.
-    if (take(page->entries) < enough_bytes / 2)
-      load.page_size = std::min(2 * load.page_size, 10 * context_.options.page_size);
+    load.page_size = next_page_size(load.page_size, take(page->entries), context_.options.page_size);
     load.from = page->next;
     if (load.from) return load_page(load);
     changed_.merge(std::exchange(unseen_, {}));  // In case the store has gone back.
