@@ -127,15 +127,26 @@ void Balance::order_drain(NodeId node, const DrainWish& wish, Progress done) {
   post_.send(node, DrainOrder{number, wish});
 }
 
-DrainProgress Balance::obey(const DrainWish& wish) {
+void Balance::take_order(const DrainWish& wish) {
+  told_to_drain_ = wish.draining;
   closing_.set_draining(wish.draining);
   if (!wish.draining) {
     deadline_.cancel();
+    drain_reason_.clear();
+    return;
+  }
+  if (wish.deadline) deadline_.set(*wish.deadline);
+  if (!wish.reason.empty()) drain_reason_ = wish.reason;
+}
+
+DrainProgress Balance::obey(const DrainWish& wish) {
+  if (!wish.is_repeated || !told_to_drain_) take_order(wish);
+  if (told_to_drain_ != wish.draining) return {.is_overruled = true};
+  if (!wish.draining) {
     if (closing_.set_drain_reason("") && !roster_.is_draining(roster_.here())) return {};
     return {.waiting_for = "the coordinators to open it to work"};
   }
-  if (wish.deadline) deadline_.set(*wish.deadline);
-  if (!wish.reason.empty() && !closing_.set_drain_reason(wish.reason))
+  if (!drain_reason_.empty() && !closing_.set_drain_reason(drain_reason_))
     return {.waiting_for = "the coordinators to record the reason"};
   DrainProgress progress = drain_.progress();
   if (deadline_.is_set() && progress.waiting_for.empty() && kernel_.resident_count() != 0)

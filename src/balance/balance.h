@@ -30,7 +30,7 @@ class Balance final : private Residents {
   Drain& drain() { return drain_; }
   Deadline& deadline() { return deadline_; }
 
-  // Starts or ends the drain of any node, and gives its progress so far. To follow it, ask again.
+  // Starts or ends the drain of any node, and gives its progress so far. To follow it, repeat the wish.
   // `unavailable` if the node does not answer soon.
   using Progress = std::function<void(Result<DrainProgress>)>;
   void order_drain(NodeId node, const DrainWish& wish, Progress done);
@@ -54,6 +54,7 @@ class Balance final : private Residents {
   std::vector<Resident> describe(const std::vector<Vproc*>& processes) const;
 
   NodeId refuge_for(const Vproc& process, NodeId offered);
+  void take_order(const DrainWish& wish);
   DrainProgress obey(const DrainWish& wish);
   void finish(std::uint64_t order, Result<DrainProgress> progress);
 
@@ -68,6 +69,8 @@ class Balance final : private Residents {
   Balancer balancer_;
   Drain drain_;
   Deadline deadline_;
+  std::optional<bool> told_to_drain_;  // By the latest order.
+  std::string drain_reason_;
   std::map<JobId, NodeId> refuges_;  // During a drain.
   std::map<std::uint64_t, Order> orders_;
   std::uint64_t last_order_ = 0;

@@ -18,7 +18,8 @@ struct DrainProgress {
   std::string waiting_for;          // What is under way. Empty once nothing is.
   std::vector<std::string> stuck;   // What cannot leave, and why.
   bool needs_another_node = false;  // Something that is stuck will not end by itself.
-  bool is_complete() const { return waiting_for.empty() && stuck.empty(); }
+  bool is_overruled = false;        // The opposite has been ordered since.
+  bool is_complete() const { return waiting_for.empty() && stuck.empty() && !is_overruled; }
 };
 
 struct DrainWish {
@@ -28,6 +29,7 @@ struct DrainWish {
   bool draining = true;
   std::string reason;  // With one, the node stays closed through restarts.
   std::optional<Duration> deadline;
+  bool is_repeated = false;  // It only asks how far the node is, and undoes no later order.
 };
 
 class Drain {

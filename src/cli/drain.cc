@@ -27,7 +27,7 @@ using Clock = std::chrono::steady_clock;
 constexpr double usual_timeout = 600;
 
 // With `outwaits`, it waits for what cannot leave to end.
-int drain(const DrainNode& request, double timeout, bool outwaits) {
+int drain(DrainNode request, double timeout, bool outwaits) {
   const std::string node = fmt::format("node {}", number_of(request.node));
   const auto will_wait = [&](const balance::DrainProgress& so_far) {
     return outwaits && !so_far.stuck.empty() && !so_far.needs_another_node;
@@ -36,6 +36,7 @@ int drain(const DrainNode& request, double timeout, bool outwaits) {
   auto next_word = began + 2s;
   std::set<std::string> named;
   const auto progress = follow(request, timeout, [&](const balance::DrainProgress& so_far) {
+    request.wish.is_repeated = true;
     const bool is_late = request.wish.deadline && Clock::now() - began > *request.wish.deadline + 2s;
     if (!so_far.waiting_for.empty() && Clock::now() > next_word && (is_late || isatty(STDERR_FILENO) != 0)) {
       warn(fmt::format("{} is waiting for {}", node, so_far.waiting_for));
@@ -50,6 +51,10 @@ int drain(const DrainNode& request, double timeout, bool outwaits) {
     return false;
   });
   if (!progress) return report(progress.error(), node);
+  if (progress->is_overruled) {
+    return complain(final_no, fmt::format("{} has been {} by another command", node,
+                                          request.wish.draining ? "opened to work" : "drained"));
+  }
   for (const std::string& thing : progress->stuck) warn(fmt::format("{} keeps {}", node, printable(thing)));
   if (!progress->waiting_for.empty()) {
     return complain(try_again, fmt::format("{} is still waiting for {}", node, progress->waiting_for));
@@ -67,8 +72,9 @@ int drain_together(const std::string& name, const std::vector<NodeRow>& nodes, c
   for (const NodeRow& row : nodes) {
     if (client::is_in_view(row) || requests.empty()) requests.push_back({row.node, wish});
   }
-  for (const DrainNode& request : requests) {
+  for (DrainNode& request : requests) {
     if (const auto begun = client::ask(request); !begun) return report(begun.error(), name);
+    request.wish.is_repeated = true;
   }
   const auto began = Clock::now();
   int worst = success;
@@ -79,10 +85,28 @@ int drain_together(const std::string& name, const std::vector<NodeRow>& nodes, c
   return worst;
 }
 
+// Not if a node with another number has taken its address.
+bool may_come_back(const NodeRow& row, const std::vector<NodeRow>& nodes) {
+  return std::ranges::none_of(
+      nodes, [&](const NodeRow& other) { return client::is_in_view(other) && other.address == row.address; });
+}
+
+// Only a node that runs can withdraw its reason.
+int check_all_open(const std::string& name, const std::vector<NodeRow>& nodes) {
+  int status = success;
+  for (const NodeRow& row : nodes) {
+    if (!may_come_back(row, nodes) || row.drain_reason.empty()) continue;
+    status = complain(try_again,
+                      fmt::format("node {} of {} is out, and stays closed ({}). Undrain it once it is back",
+                                  number_of(row.node), name, printable(row.drain_reason)));
+  }
+  return status;
+}
+
 // A node that did not leave in good order may come back at any moment, and would be open to work.
 int check_absentees(const std::string& name, const std::vector<NodeRow>& nodes, const DrainWish& wish) {
   const auto absent = std::ranges::find_if(nodes, [&](const NodeRow& row) {
-    return !client::is_in_view(row) && row.drain_reason.empty() &&
+    return may_come_back(row, nodes) && row.drain_reason.empty() &&
            (row.why != "it left" || !wish.reason.empty());
   });
   if (absent == nodes.end()) return success;
@@ -108,7 +132,8 @@ int drain_machine(const std::string& name, const DrainWish& wish, double timeout
     }
     if (!is_first && emptied.size() == known) return check_absentees(name, *nodes, wish);
     const int status = drain_together(name, *nodes, wish, timeout - (Clock::now() - began) / 1.0s, outwaits);
-    if (status != success || !wish.draining) return status;
+    if (status != success) return status;
+    if (!wish.draining) return check_all_open(name, *nodes);
   }
 }
 

@@ -17,6 +17,7 @@ using client::TakeCensus;
 using client::WatchEvents;
 
 constexpr std::size_t most_watchers_per_user = 16, most_censuses_per_user = 64;
+constexpr Duration turn_patience = 500ms;  // For a caller that has stopped asking.
 constexpr Duration ticket_check_period = 250ms;
 constexpr std::size_t most_unread_events = 1 << 20;  // Bytes.
 constexpr std::size_t room_for_counts = 440;         // Bytes of the 500 that the settings may have.
@@ -104,9 +105,20 @@ void FarmService::adjust(const Session& session, AdjustBalance request,
   call.reply({present, is_set && wanted == present && are_settings_everywhere()});
 }
 
-// A value that is already in force is set again, which voids whatever a failed call has left on its way.
-bool FarmService::set(std::string key, std::string value) const {
-  return set_setting_(std::move(key), std::move(value), node_.roster().view().number);
+// True once every node has the value. One that is already in force is set again, which voids whatever a
+// failed call has left on its way. Callers with other values wait their turn, or each would undo the others'
+// work.
+bool FarmService::set(const std::string& key, const std::string& value) {
+  const Instant now = node_.timers().now();
+  std::erase_if(turns_, [&](const auto& entry) { return entry.second.until <= now; });
+  Turn& turn = turns_.try_emplace(key, Turn{value}).first->second;
+  if (turn.value != value) return false;
+  turn.until = now + turn_patience;
+  const bool is_in_view = (settings_.contains(key) ? settings_.at(key) : "") == value;
+  if (!set_setting_(key, value, node_.roster().view().number) || !is_in_view || !are_settings_everywhere())
+    return false;
+  turns_.erase(key);
+  return true;
 }
 
 void FarmService::count(const Session& session, const AdjustCount& request,
@@ -153,8 +165,7 @@ void FarmService::share(const Session& session, const AdjustShare& request,
     value = room::Share{*request.weight, group}.as_stored();
   }
   const std::string key = std::string(room::share_prefix) + request.account;
-  const bool is_in_view = (settings_.contains(key) ? settings_.at(key) : "") == value;
-  call.reply({shares, set(key, value) && is_in_view && are_settings_everywhere()});
+  call.reply({shares, set(key, value)});
 }
 
 void FarmService::revoke(const Session& session, RevokeTickets request,
@@ -163,7 +174,7 @@ void FarmService::revoke(const Session& session, RevokeTickets request,
   const View& view = node_.roster().view();
   const bool is_on_record = latest_revocation(view, request.user).asked_in >= request.up_to;
   if (!is_on_record && request.up_to <= view.number)
-    set(revocation_key(request.user), Revocation{request.up_to, request.stamp}.text());
+    set_setting_(revocation_key(request.user), Revocation{request.up_to, request.stamp}.text(), view.number);
   call.reply({view.number, is_on_record && are_settings_everywhere()});
 }
 

@@ -26,6 +26,11 @@ class FarmService {
   observe::Events& events() { return events_; }
 
  private:
+  struct Turn {
+    std::string value;
+    Instant until;
+  };
+
   void drain(const Session& session, client::DrainNode request, const ClientCall<client::DrainNode>& call);
   void adjust(const Session& session, client::AdjustBalance request,
               const ClientCall<client::AdjustBalance>& call);
@@ -37,7 +42,7 @@ class FarmService {
               const ClientCall<client::RevokeTickets>& call);
   void follow_settings();
   bool are_settings_everywhere();
-  bool set(std::string key, std::string value) const;
+  bool set(const std::string& key, const std::string& value);
   void watch(const Restrictions& restrictions, const ClientCall<client::WatchEvents>& call);
   void unwatch(std::uint64_t token);
   void check_tickets();
@@ -46,6 +51,7 @@ class FarmService {
   Sessions& sessions_;
   Node& node_;
   SetSetting set_setting_;
+  std::map<std::string, Turn> turns_;  // By the key that is being set.
   ViewNumber last_view_ = 0;
   std::map<std::string, std::string> settings_;  // In that view.
   PolledMuster settings_muster_{0};              // For the view that brought them.
