@@ -15,16 +15,26 @@
 namespace vproc {
 namespace {
 
+struct Complaint {
+  std::string text;
+  bool is_of_unknown_name = false;
+};
+
 // Reads one table's settings. Only the first complaint is kept.
 class Section {
  public:
-  Section(const toml::table& table, const std::filesystem::path& file, std::string& complaint)
+  Section(const toml::table& table, const std::filesystem::path& file, Complaint& complaint)
       : table_(table), file_(file), complaint_(complaint) {}
 
   void complain(std::string_view key, std::string_view what) {
     const toml::node* place = table_.contains(key) ? table_.get(key) : &table_;
-    if (complaint_.empty())
-      complaint_ = fmt::format("{}:{}: '{}' {}", file_.native(), place->source().begin.line, key, what);
+    if (complaint_.text.empty())
+      complaint_.text = fmt::format("{}:{}: '{}' {}", file_.native(), place->source().begin.line, key, what);
+  }
+
+  void miss_name(std::string_view key, std::string_view what) {
+    if (complaint_.text.empty()) complaint_.is_of_unknown_name = true;
+    complain(key, what);
   }
 
   // Call it first: a misspelt key explains a missing one.
@@ -102,12 +112,17 @@ class Section {
  private:
   const toml::table& table_;
   const std::filesystem::path& file_;
-  std::string& complaint_;
+  Complaint& complaint_;
 };
 
 net::Address read_address(Section& top) {
-  const auto address = net::Address::resolve(top.text("address").value_or(""));
-  if (!address) top.complain("address", "cannot be used: " + address.error());
+  const std::string text = top.text("address").value_or("");
+  const auto address = net::Address::resolve(text);
+  if (!address && HostPort::parse(text)) {
+    top.miss_name("address", "cannot be used: " + address.error());
+  } else if (!address) {
+    top.complain("address", "cannot be used: " + address.error());
+  }
   if (address && (address->text().starts_with("0.0.0.0:") || address->text().starts_with("[::]:")))
     top.complain("address", "must be one that other nodes can call, not a wildcard");
   return address.value_or(net::Address());
@@ -188,6 +203,7 @@ Capacity read_capacity(Section& top) {
   if (const auto text = top.text("memory")) {
     const auto bytes = room::parse_size(*text);
     if (!bytes) top.complain("memory", "is wrong: " + bytes.error());
+    if (bytes && *bytes < 1 << 20) top.complain("memory", R"(is under 1M: give it a unit, as in "120G")");
     capacity.memory = bytes.value_or(0);
   }
   // `tags`, or `--tag`: `need -t` can then ask for this node. It is empty because only the operator knows how
@@ -252,7 +268,7 @@ std::optional<std::set<std::uint32_t>> read_ids(Section& top, std::string_view k
     if (const auto id = look_up(name)) {
       ids.insert(*id);
     } else {
-      top.complain(
+      top.miss_name(
           key, fmt::format("has '{}', which this machine does not know; a number in quotes will do", name));
     }
   }
@@ -328,12 +344,14 @@ Config read_config(Section top) {
 
 }  // namespace
 
-net::Outcome<Config> parse_config(std::string_view text, const std::filesystem::path& path) {
+net::Outcome<Config> parse_config(std::string_view text, const std::filesystem::path& path,
+                                  bool* lacks_name) {
   try {
-    std::string complaint;
+    Complaint complaint;
     const toml::table table = toml::parse(text);
     Config config = read_config(Section(table, path, complaint));
-    if (!complaint.empty()) return net::failure(complaint);
+    if (lacks_name != nullptr) *lacks_name = complaint.is_of_unknown_name;
+    if (!complaint.text.empty()) return net::failure(complaint.text);
     config.file = path;
     return config;
   } catch (const toml::parse_error& error) {

@@ -78,7 +78,8 @@ struct Config {
   std::shared_ptr<const spawner::FarmTmp> farm_tmp;
   std::string name_of_cluster;
   std::array<std::uint8_t, 32> history_key{};
-  std::string remark;  // For `vp nodes`.
+  bool is_drained = false;  // By an operator. It lasts if the daemon starts itself again.
+  std::string remark;       // For `vp nodes`.
   // Whether other nodes may have other local places. Without ties, nine small cases on four machines gave
   // wrong results. They are off only on a loopback address, where all nodes share one machine, since they
   // cost about 80 µs for each open that may create a file. Setting `local_places` turns them on there too, as
@@ -89,6 +90,8 @@ struct Config {
 };
 
 // An error begins with the file's name and the line. Relative paths start from the file's folder.
-net::Outcome<Config> parse_config(std::string_view text, const std::filesystem::path& path);
+// `lacks_name` is set if the error is a name that the machine does not know, and may yet learn.
+net::Outcome<Config> parse_config(std::string_view text, const std::filesystem::path& path,
+                                  bool* lacks_name = nullptr);
 
 }  // namespace vproc

@@ -47,6 +47,9 @@ bool is_probe(std::string_view packet) { return packet.starts_with(static_cast<c
 void provide_farm_tmp(Config& config) {
   auto made = spawner::mount_farm_tmp(config.places.scratch, config.mounts);
   if (made) config.farm_tmp = std::make_shared<const spawner::FarmTmp>(std::move(*made));
+  if (made && !config.places.scratch.empty())
+    spawner::keep_farm_tmp(config.farm_tmp, config.places.scratch,
+                           [](const std::string& line) { spdlog::warn("{}", line); });
   if (config.places.scratch.empty())
     config.remark =
         "it has no `scratch`, so jobs' /tmp is empty and read-only, and it takes no work beside machines "
@@ -54,6 +57,7 @@ void provide_farm_tmp(Config& config) {
   if (!made) config.remark = "it takes no work, since it cannot give jobs the farm's /tmp: " + made.error();
   if (!config.takes_work) config.remark.clear();
   if (!config.remark.empty()) spdlog::warn("{}", config.remark);
+  config.capacity.awaits_scratch = config.takes_work && !made;
   config.takes_work &= made.has_value();
   if (config.takes_work) config.capacity.scratch = config.farm_tmp->scratch;
 }
@@ -88,6 +92,7 @@ net::Outcome<std::unique_ptr<Daemon>> Daemon::open(Config config, bool replace_c
   if (config.places.has_farms_tmp) provide_farm_tmp(config);
   if (config.is_single_machine && config.takes_work)
     config.capacity.scratch = spawner::own_tmp_of(config.machine);
+  config.capacity.host = os::host_identity();
   config.folder_of_need = provide_need(config.folder);
   std::unique_ptr<Daemon> daemon(
       new Daemon(std::move(config), {*credentials, std::move(*listeners), *faults, std::move(*lifeline)}));
@@ -142,7 +147,8 @@ net::Outcome<> Daemon::join(bool replace_coordinators, net::Fd udp, std::shared_
                                   .takes_work = config_.takes_work,
                                   .capacity = config_.capacity,
                                   .is_beside_store = is_beside_store,
-                                  .protocol = net::wire_version};
+                                  .protocol = net::wire_version,
+                                  .draining = config_.is_drained};
   const net::Directory directory(config_.folder);
   if (const auto announced = directory.announce(config_.node, address); !announced)
     return net::failure(announced.error() + " (set 'folder' to one that this user can write)");
@@ -371,6 +377,7 @@ void Daemon::begin_life(Incarnation self) {
     return is_over;
   };
   driver.closing.set_draining = [this](bool draining) {
+    config_.is_drained = draining;
     membership_->set_draining(draining || phase_ != Phase::serving);
   };
   driver.share_memory = !config_.always_tls;

@@ -36,6 +36,7 @@ class Daemon {
   void run();
   // It has left by itself, since it could now give jobs the farm's /tmp.
   bool wants_restart() const { return wants_restart_; }
+  bool is_drained() const { return config_.is_drained; }
 
  private:
   struct Resources;

@@ -1,5 +1,7 @@
 // vpd: one node of a cluster.
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -21,7 +23,10 @@
 
 namespace {
 
+constexpr const char* drained_flag = "--drained";
+
 void prepare_process() {
+  ::prctl(PR_SET_NAME, program_invocation_short_name);  // It is "exe" once we have started again.
   vproc::announce_crashes();
   ::close_range(3, ~0U, CLOSE_RANGE_CLOEXEC);  // What our starter left us is not for users' programs.
   std::signal(SIGPIPE, SIG_IGN);
@@ -37,11 +42,26 @@ int give_up(int status, std::string_view why) {
   return status;
 }
 
-int start_again(std::vector<char*> words) {
-  std::erase_if(words, [](std::string_view word) { return word == "--replace-coordinators"; });
-  words.push_back(nullptr);
+// Such as the lock by which `vp cluster` finds this process.
+std::vector<int> inherited_descriptors() {
+  std::vector<int> all;
   std::error_code ignored;
-  ::execv(std::filesystem::read_symlink("/proc/self/exe", ignored).c_str(), words.data());
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", ignored)) {
+    const int fd = std::stoi(entry.path().filename());
+    if (::fcntl(fd, F_GETFD) == 0) all.push_back(fd);
+  }
+  return all;
+}
+
+// As the same program, even if another has been installed since.
+int start_again(std::vector<char*> words, const std::vector<int>& inherited, bool is_drained) {
+  std::string drained = drained_flag;
+  std::erase_if(words,
+                [&](std::string_view word) { return word == "--replace-coordinators" || word == drained; });
+  if (is_drained) words.push_back(drained.data());
+  words.push_back(nullptr);
+  for (const int fd : inherited) ::fcntl(fd, F_SETFD, 0);
+  ::execv("/proc/self/exe", words.data());
   return give_up(1, "cannot start again: " + std::generic_category().message(errno));
 }
 
@@ -95,6 +115,7 @@ int main(int argc, char** argv) {
   // upgrade that changes the protocol (docs/operations.md). No gain was measured; journal/leases.md says why
   // the farm freezes.
   bool replace_coordinators = false;
+  bool is_drained = false;
   {
     CLI::App app("One node of a vproc cluster. SIGTERM makes it move its processes away and leave.", "vpd");
     app.add_option("-c,--config", path, "A TOML file with node, address, credentials and [etcd] endpoints")
@@ -105,15 +126,20 @@ int main(int argc, char** argv) {
                          fmt::format("vpd {} (protocol {})", vproc::net::release, vproc::net::wire_version));
     app.add_flag("--replace-coordinators", replace_coordinators,
                  "Take over from the coordinators on record, which must all have stopped for good");
+    app.add_flag(drained_flag, is_drained)->group("");  // Only start_again gives it.
     try {
       app.parse(argc, argv);
     } catch (const CLI::ParseError& error) {
       return app.exit(error) == 0 ? 0 : usage_error;
     }
   }
-  auto config =
-      vproc::net::read_file(path).and_then([&](const auto& text) { return vproc::parse_config(text, path); });
-  if (!config) return give_up(usage_error, config.error());
+  const std::vector<int> inherited = inherited_descriptors();
+  bool lacks_name = false;
+  auto config = vproc::net::read_file(path).and_then(
+      [&](const auto& text) { return vproc::parse_config(text, path, &lacks_name); });
+  // At boot a name may be late, and the service is not started again after a usage error.
+  if (!config) return give_up(lacks_name ? 1 : usage_error, config.error());
+  config->is_drained = is_drained;
 
   if (!config->cgroup.empty()) {
     const auto folder = vproc::Cgroups::prepare(config->cgroup, config->node);
@@ -134,6 +160,7 @@ int main(int argc, char** argv) {
   if (!daemon) return give_up(1, daemon.error());
   (*daemon)->run();
   if (!(*daemon)->wants_restart()) return 0;
+  is_drained = (*daemon)->is_drained();
   daemon->reset();
-  return start_again({argv, argv + argc});
+  return start_again({argv, argv + argc}, inherited, is_drained);
 }

@@ -19,7 +19,7 @@ namespace vproc {
 struct Scratch {
   static constexpr std::uint32_t untold = 0;  // It asks for no work, or no other machine can join it.
   static constexpr std::uint32_t none = 1;    // They are empty and read-only.
-  std::uint32_t folders = untold;             // Otherwise a digest of their inodes.
+  std::uint32_t folders = untold;             // Otherwise a digest of an inode beside them.
   std::uint32_t disk =
       0;  // A digest of the machine's own disk, if they are on one. It may be the file server.
   auto operator<=>(const Scratch&) const = default;
@@ -41,6 +41,8 @@ struct Capacity {
   bool is_transient = false;  // Its machine may be reclaimed, so it is given nothing but needs.
   Box<std::map<std::string, std::uint32_t>> devices;  // How many of each kind, if it has any.
   Scratch scratch;
+  bool awaits_scratch = false;  // It will take work once it can mount that.
+  std::uint32_t host = 0;       // Tells apart machines of one name. It changes at each boot.
   bool operator==(const Capacity&) const = default;
 };
 
@@ -54,6 +56,10 @@ struct Member {
   std::string address;
   Capacity capacity;
 
+  // Whether it does, or only its `scratch` keeps it from that.
+  bool is_meant_to_work() const {
+    return takes_work || capacity.awaits_scratch || capacity.scratch.folders != Scratch::untold;
+  }
   bool takes_needs() const { return takes_work && !draining; }
   // Whether other processes, streams and duties may be sent to it too.
   bool is_open() const { return takes_needs() && !capacity.is_transient; }

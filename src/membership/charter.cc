@@ -21,6 +21,20 @@ const Enrolment* Charter::find_alive(NodeId node) const {
   return found != nodes.end() && found->second.alive ? &found->second : nullptr;
 }
 
+// A machine that has rebooted is another host, and there may be nobody to declare its old nodes dead.
+const Member* Charter::namesake_of(const Member& joiner) const {
+  const auto ip_of = [](std::string_view address) { return address.substr(0, address.rfind(':')); };
+  const Member* namesake = nullptr;
+  for (const auto& [node, enrolment] : nodes) {
+    const Member& member = enrolment.member;
+    if (!enrolment.alive || member.machine != joiner.machine) continue;
+    if (member.capacity.host == joiner.capacity.host || ip_of(member.address) == ip_of(joiner.address))
+      return nullptr;
+    namesake = &member;
+  }
+  return namesake;
+}
+
 bool Charter::is_coordinator(NodeId node) const { return std::ranges::count(coordinators, node) != 0; }
 
 std::vector<NodeId> Charter::coordinators_in_order() const {

@@ -58,6 +58,8 @@ struct Charter {
   boost::container::flat_map<NodeId, Enrolment> nodes;
 
   const Enrolment* find_alive(NodeId node) const;
+  // A member on another machine that goes by the name of the joiner's. While there is one it may not join.
+  const Member* namesake_of(const Member& joiner) const;
   bool is_coordinator(NodeId node) const;
   std::vector<NodeId> coordinators_in_order() const;  // As a View names them.
   NodeId steady_coordinator() const;                  // There must be one.

@@ -106,9 +106,19 @@ void CharterSync::disown(ViewNumber stored) {
   fresh.cluster = context_.random();
   fresh.number += leap;
   Store::Transaction swap{.expected = {view_fence(stored)}, .writes = writes_of_whole(fresh)};
-  context_.store.commit(std::move(swap), lifetime_.guard([this, stored](Result<bool> made) {
+  write(in_steps(std::move(swap)), [this, stored](Result<bool> made) {
     if (made && *made)
       context_.log("the store has gone back from view {} to {}", context_.charter.number, stored);
+  });
+}
+
+void CharterSync::write(std::vector<Store::Transaction> steps, std::function<void(Result<bool>)> done) {
+  Store::Transaction first = std::move(steps.front());
+  steps.erase(steps.begin());
+  context_.store.commit(std::move(first), lifetime_.guard([this, rest = std::move(steps),
+                                                           done = std::move(done)](Result<bool> made) {
+    if (rest.empty() || !made.value_or(false)) return done(made);
+    write(rest, done);
   }));
 }
 
@@ -121,7 +131,7 @@ void CharterSync::commit(Charter next) {
       std::exchange(next.protocol, context_.options.protocol) != context_.options.protocol;
   Store::Transaction swap{.expected = {view_fence(context_.charter.number)},
                           .writes = is_upgrade ? writes_of_whole(next) : writes_of_successor(next)};
-  context_.store.commit(std::move(swap), lifetime_.guard([this, next = std::move(next)](Result<bool> made) {
+  write(in_steps(std::move(swap)), [this, next = std::move(next)](Result<bool> made) {
     committing_ = false;
     if (next.number <= context_.charter.number) return;
     if (!made || !*made) {
@@ -132,7 +142,7 @@ void CharterSync::commit(Charter next) {
     context_.charter = next;
     announce();
     advanced_(changed);
-  }));
+  });
 }
 
 // The dead are told too: it is how a node that is only deaf, or leaving, learns soonest.

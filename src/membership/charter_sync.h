@@ -48,6 +48,7 @@ class CharterSync {
   bool may_use(const Charter& charter);
   void take_record(const Store::Entries& entries);
   void disown(ViewNumber stored);
+  void write(std::vector<Store::Transaction> steps, std::function<void(Result<bool>)> done);
   void announce();
   void adopt(Charter charter);
   void take_changes(Charter changes);

@@ -369,6 +369,7 @@ bool Coordinator::apply_joins(Charter& next) const {
                         .machine = join.machine,
                         .address = applicant.address,
                         .capacity = join.capacity};
+    if (next.namesake_of(member) != nullptr) continue;
     next.admit(member, join.nonce, join.lease).is_beside_store = join.is_beside_store;
     ++admitted;
   }

@@ -37,7 +37,7 @@ class Membership::Agent {
   Agent(MembershipOptions options, Timers& timers, Store& store, MembershipHooks hooks)
       : context(std::move(options), timers, store, std::move(hooks),
                 [this](std::string_view datagram) { receive(datagram); }),
-        wishes{SettingWishes(context)},
+        wishes{.settings = SettingWishes(context), .draining = context.options.draining},
         charter_sync_(context, [this](const NodeSet& changed) { follow_charter(changed); }),
         path_check_(
             context, [this] { return lease ? lease->suspects() : NodeSet(); },
@@ -76,6 +76,7 @@ class Membership::Agent {
   void join();
   void accept(const Invitation& invitation, NodeId from);
   Join application(std::size_t inviters) const;
+  Member as_member() const;
   void admit_self();
   void look_for_coordinators();
   void expect_coordinators();
@@ -254,7 +255,12 @@ void Membership::Agent::join() {
     context.log("node {} is on record at {}: waiting for that daemon to stop", number_of(context.here()),
                 old->member.address);
   }
-  const bool has_seat = charter.is_coordinator(context.here()) && !is_taken;
+  const Member* namesake = charter.namesake_of(as_member());
+  if (namesake != nullptr && !is_taken && std::exchange(complained_of_, namesake->since) != namesake->since) {
+    context.log("cannot join: the machine of node {}, at {}, is called '{}' too. Give each its own `machine`",
+                number_of(namesake->node), namesake->address, namesake->machine);
+  }
+  const bool has_seat = charter.is_coordinator(context.here()) && !is_taken && namesake == nullptr;
   // The last seats may have gone to workstations, which were then switched off.
   const bool may_found_again =
       is_unanswered_ && !is_taken && context.options.takes_work && !charter.has_working_member();
@@ -292,19 +298,23 @@ Join Membership::Agent::application(std::size_t inviters) const {
           context.now().time_since_epoch()};
 }
 
+Member Membership::Agent::as_member() const {
+  const MembershipOptions& options = context.options;
+  return {.node = options.node,
+          .draining = wishes.draining,
+          .takes_work = options.takes_work,
+          .machine = options.machine,
+          .address = options.address,
+          .capacity = options.capacity};
+}
+
 // Founds the cluster, or takes back the seat of the coordinator that last ran at this address.
 void Membership::Agent::admit_self() {
   if (charter_sync_.is_committing()) return;
   const MembershipOptions& options = context.options;
   Charter next = context.charter.successor();
   if (next.number == 1) next.cluster = context.random();
-  const Member member{.node = options.node,
-                      .draining = wishes.draining,
-                      .takes_work = options.takes_work,
-                      .machine = options.machine,
-                      .address = options.address,
-                      .capacity = options.capacity};
-  next.admit(member, nonce_, options.lease).is_beside_store = options.is_beside_store;
+  next.admit(as_member(), nonce_, options.lease).is_beside_store = options.is_beside_store;
   if (!next.is_coordinator(options.node)) next.appoint({options.node});
   next.choose_lease();
   charter_sync_.commit(std::move(next));

@@ -1,5 +1,7 @@
 #include "membership/stored_charter.h"
 
+#include <fmt/core.h>
+
 #include "membership/view_fence.h"
 #include "stored/earlier_layouts.h"
 #include "stored/format.h"
@@ -12,9 +14,9 @@ template <>
 constexpr auto fields<Scratch> = std::tuple{Field{1, &Scratch::folders}, Field{2, &Scratch::disk}};
 template <>
 constexpr auto fields<Capacity> = std::tuple{
-    Field{1, &Capacity::cores},        Field{2, &Capacity::memory},       Field{3, &Capacity::tags},
-    Field{4, &Capacity::copies_ahead}, Field{5, &Capacity::is_transient}, Field{6, &Capacity::devices},
-    Field{7, &Capacity::scratch},
+    Field{1, &Capacity::cores},        Field{2, &Capacity::memory},         Field{3, &Capacity::tags},
+    Field{4, &Capacity::copies_ahead}, Field{5, &Capacity::is_transient},   Field{6, &Capacity::devices},
+    Field{7, &Capacity::scratch},      Field{8, &Capacity::awaits_scratch}, Field{9, &Capacity::host},
 };
 template <>
 constexpr auto fields<Member> = std::tuple{
@@ -49,6 +51,37 @@ constexpr auto fields<Charter> = std::tuple{
 }  // namespace vproc::stored
 
 namespace vproc::membership {
+namespace {
+
+// What a record has beyond this size is in sequels, which are filed under its view. etcd takes 1.5 MiB, and
+// the largest farm has about five.
+constexpr std::size_t volume_size = 1 << 20, most_sequels = 15;
+constexpr std::size_t nodes_that_always_fit = 256;
+constexpr const char* sequels_key = "view/record/sequels";  // Names the folder of those that count.
+constexpr std::string_view sequels_root = "view/record/sequel/";
+
+std::string folder_of_sequels(ViewNumber view) { return fmt::format("{}{}/", sequels_root, view); }
+
+// Also removes any that a rival for this view has left.
+void add_sequels(std::vector<Store::Entry>& writes, ViewNumber view, std::string_view record) {
+  for (std::size_t index = 1; index <= most_sequels; ++index) {
+    writes.push_back({folder_of_sequels(view) + std::to_string(index)});
+    if (index * volume_size < record.size())
+      writes.back().value = record.substr(index * volume_size, volume_size);
+  }
+}
+
+std::string whole_record(const Store::Entries& entries) {
+  std::string record = entries.at(record_key);
+  if (!entries.contains(sequels_key)) return record;
+  for (std::size_t index = 1; index <= most_sequels; ++index) {
+    const auto sequel = entries.find(entries.at(sequels_key) + std::to_string(index));
+    if (sequel != entries.end()) record += sequel->second;
+  }
+  return record;
+}
+
+}  // namespace
 
 std::string encode_stored_charter(const Charter& charter) {
   return encode(charter.protocol) + stored::write(charter);
@@ -63,8 +96,16 @@ std::optional<Charter> decode_stored_charter(std::string_view record) {
 }
 
 std::vector<Store::Entry> writes_of_whole(Charter& charter) {
-  charter.whole_in = charter.number;
-  return {view_fence(charter.number), {record_key, encode_stored_charter(charter)}, {changes_key}};
+  const ViewNumber replaced = std::exchange(charter.whole_in, charter.number);
+  const std::string record = encode_stored_charter(charter);
+  const bool has_sequels = record.size() > volume_size;
+  std::vector<Store::Entry> writes{
+      view_fence(charter.number), {record_key, record.substr(0, volume_size)}, {changes_key}, {sequels_key}};
+  if (has_sequels) writes.back().value = folder_of_sequels(charter.number);
+  if (!has_sequels && charter.nodes.size() <= nodes_that_always_fit) return writes;
+  add_sequels(writes, charter.number, record);
+  if (replaced != charter.number) add_sequels(writes, replaced, "");
+  return writes;
 }
 
 // The changes grow with each view, and the whole is written once they are a sixteenth of it.
@@ -72,15 +113,34 @@ std::vector<Store::Entry> writes_of_successor(Charter& next) {
   if (!is_stored_in_parts(next)) return writes_of_whole(next);
   const Charter changes = next.changes_since(next.whole_in);
   if (changes.nodes.size() * 16 > next.nodes.size()) return writes_of_whole(next);
-  return {view_fence(next.number), {changes_key, encode_stored_charter(changes)}};
+  std::vector<Store::Entry> writes{view_fence(next.number), {changes_key, encode_stored_charter(changes)}};
+  if (next.nodes.size() > nodes_that_always_fit) add_sequels(writes, next.number, "");
+  return writes;
+}
+
+// A rival for the same view writes to the same keys, so the last step checks a digest of each sequel.
+std::vector<Store::Transaction> in_steps(Store::Transaction swap) {
+  std::vector<Store::Transaction> steps;
+  Store::Transaction last{.expected = swap.expected};
+  for (Store::Entry& write : swap.writes) {
+    if (!write.value || !write.key.starts_with(sequels_root)) {
+      last.writes.push_back(std::move(write));
+      continue;
+    }
+    const Store::Entry digest{fmt::format("view/sequel-digests/{}", steps.size() + 1),
+                              std::to_string(std::hash<std::string>()(*write.value))};
+    last.expected.push_back(digest);
+    steps.push_back({.expected = swap.expected, .writes = {std::move(write), digest}});
+  }
+  steps.push_back(std::move(last));
+  return steps;
 }
 
 bool is_stored_in_parts(const Charter& charter) { return charter.nodes.size() > 64; }
 
 std::optional<Charter> charter_in(const Store::Entries& entries) {
-  const auto whole = entries.find(record_key);
-  if (whole == entries.end()) return Charter{};
-  std::optional<Charter> charter = decode_stored_charter(whole->second);
+  if (!entries.contains(record_key)) return Charter{};
+  std::optional<Charter> charter = decode_stored_charter(whole_record(entries));
   if (!charter || !charter->is_well_formed()) return std::nullopt;
   if (!entries.contains(changes_key)) return charter;
   std::optional<Charter> changes = changes_in(entries, *charter);

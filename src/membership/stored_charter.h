@@ -18,6 +18,9 @@ bool is_stored_in_parts(const Charter& charter);
 // Both include the view's fence, and keep Charter::whole_in true.
 std::vector<Store::Entry> writes_of_whole(Charter& charter);
 std::vector<Store::Entry> writes_of_successor(Charter& next);
+// A record may be too large for one request. This gives commits that are not, to be made in order. None but
+// the last changes what a reader finds.
+std::vector<Store::Transaction> in_steps(Store::Transaction swap);
 
 std::optional<Charter> charter_in(const Store::Entries& entries);  // Empty if it is damaged.
 // Empty unless there are changes, and they are all that `earlier` lacks.

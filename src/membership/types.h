@@ -114,6 +114,7 @@ struct MembershipOptions {
   // The version of the messages between nodes. A node joins a cluster of another only to replace its
   // coordinators.
   std::uint32_t protocol = 0;
+  bool draining = false;  // From the start.
 };
 
 // The way that packets go between nodes, which may fail while datagrams pass.

@@ -41,4 +41,12 @@ MemoryNow memory_now() {
   return {};
 }
 
+std::uint32_t host_identity() {
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  std::error_code ignored;
+  const std::string network = std::filesystem::read_symlink("/proc/self/ns/net", ignored);
+  return static_cast<std::uint32_t>(std::hash<std::string>()(boot + network));
+}
+
 }  // namespace vproc::os

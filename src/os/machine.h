@@ -15,4 +15,7 @@ struct MemoryNow {
 };
 MemoryNow memory_now();
 
+// A digest of this boot and this network namespace: the same for processes that can share a local socket.
+std::uint32_t host_identity();
+
 }  // namespace vproc::os

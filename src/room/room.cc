@@ -135,7 +135,7 @@ bool Room::could_meet(const Demand& demand) {
   for (std::uint16_t tried = 0; tried < max_node; ++tried) {
     const NodeId node{last_suitable_};
     const Member* member = latest_of(node);
-    if (member != nullptr && member->takes_work && demand.suits(*member)) return true;
+    if (member != nullptr && member->is_meant_to_work() && demand.suits(*member)) return true;
     last_suitable_ = last_suitable_ % max_node + 1;
   }
   return false;

@@ -19,7 +19,7 @@
 namespace vproc::spawner {
 namespace {
 
-constexpr Duration patience = 15s, retry_interval = 5s;
+constexpr Duration patience = 15s, retry_interval = 5s, check_interval = 2s;
 constexpr mode_t mode_of_tmp = 01777;
 
 struct Place {
@@ -98,15 +98,12 @@ std::uint32_t digest_of(const std::string& text) {
   return std::max(static_cast<std::uint32_t>(std::hash<std::string>()(text)), Scratch::none + 1);
 }
 
-// A file server gives a folder the same number on every machine.
+// A file server gives a folder the same number on every machine. /var/tmp is left out, since it is often
+// empty for so long that a cleaner takes it.
 void identify(FarmTmp& made, const std::string& scratch) {
-  std::string inodes;
-  for (const Place& place : places) {
-    struct stat folder {};
-    require(stat(place.path, &folder) == 0, fmt::format("find {}", place.path));
-    inodes += fmt::format("{} ", folder.st_ino);
-  }
-  made.scratch.folders = digest_of(inodes);
+  struct stat folder {};
+  require(stat("/tmp", &folder) == 0, "find /tmp");
+  made.scratch.folders = digest_of(std::to_string(folder.st_ino));
   const mounts::Mount mount = mount_of(scratch);
   if (mount.is_served()) return;
   std::string boot;
@@ -136,9 +133,9 @@ FarmTmp make_namespace(const std::string& scratch, const mounts::Declarations& d
   }
   const bool is_remounted = !scratch.empty() && make_exact(scratch, declared);
   for (const auto& [path, name] : places) {
-    if (scratch.empty()) {
-      require(mount("vproc", path, "tmpfs", MS_RDONLY, "mode=1777") == 0, fmt::format("mount {}", path));
-    } else {
+    // This also hides the machine's own while the farm's is being replaced.
+    require(mount("vproc", path, "tmpfs", MS_RDONLY, "mode=1777") == 0, fmt::format("mount {}", path));
+    if (!scratch.empty()) {
       require(attach(copy_mount(provide_folder(scratch, name).get(), ""), path),
               fmt::format("mount {}", path));
     }
@@ -167,6 +164,18 @@ bool can_mount(const std::string& scratch, const mounts::Declarations& declared)
   }
 }
 
+// True if it had been removed.
+bool renew(const Place& place, const std::string& scratch) {
+  struct stat found {};
+  const bool is_removed =
+      stat(place.path, &found) == 0 ? found.st_nlink == 0 : errno == ESTALE || errno == ENOENT;
+  if (!is_removed) return false;
+  const os::Fd fresh = copy_mount(provide_folder(scratch, place.name).get(), "");
+  require(fresh && umount2(place.path, MNT_DETACH) == 0 && attach(fresh, place.path),
+          fmt::format("mount {}", place.path));
+  return true;
+}
+
 }  // namespace
 
 bool FarmTmp::is_covered() const {
@@ -187,6 +196,24 @@ tl::expected<FarmTmp, std::string> mount_farm_tmp(const std::string& scratch,
   } catch (const std::runtime_error& error) {
     return tl::unexpected(std::string(error.what()));
   }
+}
+
+void keep_farm_tmp(std::shared_ptr<const FarmTmp> made, std::string scratch,
+                   std::function<void(const std::string&)> log) {
+  std::thread([made = std::move(made), scratch = std::move(scratch), log = std::move(log)] {
+    if (unshare(CLONE_FS) != 0 || setns(made->space.get(), CLONE_NEWNS) != 0)
+      return log("cannot watch the farm's /tmp: " + std::generic_category().message(errno));
+    for (std::string trouble;; std::this_thread::sleep_for(check_interval)) {
+      try {
+        for (const Place& place : places) {
+          if (renew(place, scratch))
+            log(fmt::format("{}/{} was removed, and is made again", scratch, place.name));
+        }
+      } catch (const std::runtime_error& error) {
+        if (std::exchange(trouble, error.what()) != error.what()) log("no job can start here: " + trouble);
+      }
+    }
+  }).detach();
 }
 
 std::future<void> await_farm_tmp(const std::string& scratch, const mounts::Declarations& declared) {

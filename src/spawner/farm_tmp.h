@@ -1,6 +1,7 @@
 // Mounts the farm's /tmp and /var/tmp, once for each daemon: docs/machines.md.
 #pragma once
 
+#include <functional>
 #include <future>
 #include <string>
 #include <tl/expected.hpp>
@@ -31,6 +32,10 @@ Scratch own_tmp_of(const std::string& machine);
 // mounts do not change. It gives up on a file server that stays silent.
 tl::expected<FarmTmp, std::string> mount_farm_tmp(const std::string& scratch,
                                                   const mounts::Declarations& declared);
+
+// From now on, on a thread, makes either folder again if it is removed, as by a cleaner of old files.
+void keep_farm_tmp(std::shared_ptr<const FarmTmp> made, std::string scratch,
+                   std::function<void(const std::string&)> log);
 
 // Tries again and again, on a thread. The result becomes ready once `mount_farm_tmp` would succeed.
 std::future<void> await_farm_tmp(const std::string& scratch, const mounts::Declarations& declared);

@@ -90,6 +90,66 @@ TEST(LargeFarm, AViewIsStoredAsChangesAndReadWhole) {
   EXPECT_FALSE(changes_in(store, charter_of(max_node))) << "they are not all that view 1 lacks";
 }
 
+Charter largest_charter(char filler) {
+  Charter charter = charter_of(max_node);
+  for (auto& [node, enrolment] : charter.nodes) {
+    enrolment.member.machine = enrolment.drain_reason = std::string(200, filler);
+    for (std::size_t tag = 0; tag < Capacity::most_tags; ++tag)
+      enrolment.member.capacity.tags.insert(fmt::format("{:032}", tag));
+  }
+  return charter;
+}
+
+bool commit_to(Store::Entries& store, const Store::Transaction& step) {
+  for (const auto& [key, value] : step.expected) {
+    if (store[key] != value) return false;
+  }
+  std::size_t bytes = 0;
+  for (const auto& [key, value] : step.writes) {
+    store.erase(key);
+    if (value) bytes += store.emplace(key, *value).first->second.size();
+  }
+  EXPECT_LT(bytes, 1'500'000U);
+  EXPECT_LE(step.writes.size(), Store::max_writes);
+  return true;
+}
+
+TEST(LargeFarm, TheLargestRecordIsWrittenInStepsThatEtcdTakes) {
+  Store::Entries store;
+  std::set<std::size_t> numbers_of_keys;
+  for (Charter charter = largest_charter('a'); charter.number < 4; charter = charter.successor()) {
+    const std::string before = encode(charter_in(store));
+    for (const auto& step : in_steps({.writes = writes_of_whole(charter)})) {
+      EXPECT_TRUE(encode(charter_in(store)) == before);
+      EXPECT_TRUE(commit_to(store, step));
+    }
+    EXPECT_TRUE(encode(charter_in(store)) == encode(std::optional(charter)));
+    numbers_of_keys.insert(store.size());
+  }
+  EXPECT_EQ(numbers_of_keys.size(), 1U);
+}
+
+TEST(LargeFarm, RivalsForAViewDoNotMixTheirRecords) {
+  Store::Entries store;
+  Charter ours = largest_charter('a'), theirs = largest_charter('b');
+  const auto steps = in_steps({.writes = writes_of_whole(ours)});
+  for (std::size_t step = 0; step + 1 < steps.size(); ++step) commit_to(store, steps[step]);
+  commit_to(store, in_steps({.writes = writes_of_whole(theirs)}).front());
+  EXPECT_FALSE(commit_to(store, steps.back()));
+}
+
+TEST(LargeFarm, AMachineWithAnothersNameIsKeptOutButNotOneThatHasRebooted) {
+  const Charter charter = charter_of(2);
+  const auto is_kept_out = [&](const char* machine, const char* address, std::uint32_t host) {
+    return charter.namesake_of({.machine = machine, .address = address, .capacity = {.host = host}}) !=
+           nullptr;
+  };
+  EXPECT_TRUE(is_kept_out("host", "10.0.0.2:7402", 1));
+  EXPECT_FALSE(is_kept_out("other", "10.0.0.2:7402", 1));
+  EXPECT_FALSE(is_kept_out("host", "10.0.0.1:7403", 1));
+  EXPECT_FALSE(is_kept_out("host", "10.0.0.2:7402", 0)) << "a second address of the same machine";
+}
+
 TEST(LargeFarm, ANodeThatMissedTheNewsReadsItFromTheStore) {
   sim::Fleet fleet({.nodes = 80});
   ASSERT_TRUE(fleet.run_until([&] { return fleet.is_whole(); }, 20s));
