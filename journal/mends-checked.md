@@ -1,0 +1,20 @@
+# Checks of the mends to 0.3.0
+
+## At 1,000 nodes
+
+On one machine of 32 cores, with [membership on its own thread](busy-nodes.md), and before the mends to the operator's tools and the clients.
+
+| Run | Result |
+|---|---|
+| The main job at full size, 20 trials, three times on one farm, while `vp ps --json` listed that in a loop | All passed, and no node was declared dead. A listing of 800,000 rows took 3 to 4 s. Ctrl-C's medians were 28, 23 and 21 ms, and its worst 0.7 s |
+| Forty shots that begin and end together, with no competing load | Passed. 0.3.0 can pass that too. The project's case adds spinners, and has not been run at full size |
+| `make faults-farm`, seed 915872798 | 567 faults, no crash, and no check failed. The slowest report of a crash took 5.9 s while there were majorities |
+
+## The promise check
+
+Two runs on 0.3.0 itself, on four cores. Seed 120071, with five of the plots, found 146 promises held and P15, P31 and P182 broken, which nobody has reproduced. A run with every plot was stopped after 585 s, with no verdict.
+
+## What the tests of the mends taught
+
+Every independent test of a mend found regressions, although each mend had passed its own cases and those near it.
+Most came from a rule that was made stricter, and then caught ordinary work too.
