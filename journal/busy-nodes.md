@@ -31,18 +31,20 @@ After 5 s the whole thread stands still, which is a pause, and so needs no new a
 
 **Niceness would not do.** It counts only within a cgroup or a session, and each local daemon has a session of its own. The thread takes its priority only once it has joined, since thousands of joiners would otherwise keep etcd from the processors.
 
+**A starved loop must still answer.** Our first version only kept such a node alive, and a crash elsewhere was then [reported late](bugs/core-1300.md). Declaring it dead had hidden that. The thread now lends the loop its priority, within a budget.
+
 **The data path** can be seen only by the loop, which reports before each heartbeat, and every 125 ms while it probes. A report lapses after 750 ms, so a busy loop gives no grounds for removal.
 
 ## What it costs
 
 - A thread, a second client of the store, and four wake-ups for each heartbeat where there were two.
 - A loop that hangs is reported after 9 s, not 4. A crash or a pause is reported as before.
-- A busy node is no longer a suspect, so nothing avoids it but by its load, and a busy matcher keeps its seat.
+- A busy node is no longer a suspect, so nothing avoids it but by its load. Whatever needs every member's answer waits for it.
 - The ledger's client of the store no longer learns from membership's that a member of etcd is silent. Its first call after that may take 600 ms more.
 
 ## Figures
 
-The main job at a tenth of its size: 48 nodes on six cores of a busy host, 2,000 workers beside 36,000, and 25 trials. The builds ran alternately, three times each. The second also has the fixes to [listings](bugs/core-1005.md).
+The main job at a tenth of its size: 48 nodes on six cores of a busy host, 2,000 workers beside 36,000, and 25 trials. The builds ran alternately, three times each. The second also has the fixes to [listings](bugs/core-1005.md), but not yet the loans.
 
 | | 949b455b | With the thread |
 |---|---|---|

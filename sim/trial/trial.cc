@@ -115,7 +115,7 @@ class RandomTrial {
     }
   }
 
-  // A parent's own node must take a turn to tell it of a crash, so there it is not held up for long.
+  // Any node may have a parent to tell of a crash. Where that is timed, none is held up for long.
   void hold_up_nodes(Duration span) {
     const Duration longest = climate_ == Climate::crashes ? 200ms : 12s;
     for (int count = random_.between(1, 6); count > 0; --count) {

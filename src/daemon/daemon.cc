@@ -276,7 +276,6 @@ void Daemon::receive(std::string_view packet) {
 
 void Daemon::take_news() {
   timers_.set_now(net::now());
-  membership_->note_progress();
   membership_->take_news();
   membership_->set_silent(turn_watch_.must_be_silent(timers_.now()));
   membership_->set_in_demand(services_ && services_->node().room().matcher().size() != 0);
@@ -387,6 +386,10 @@ void Daemon::begin_life(Incarnation self) {
   services_ = std::make_unique<Services>(loop_, self, std::move(driver), *membership_, *store_, random_seed(),
                                          config_, watcher_.lifeline());
   services_->farm().show_credentials([this] { return credentials_.checksum(); });
+  services_->node().roster().on_change([this](const ViewChange&) {
+    membership_->note_nodes_of_machine(
+        services_->node().roster().machines().nodes_beside(config_.node).size());
+  });
   services_->node().barrier().on_settled([this] {
     const View& view = services_->node().roster().view();
     membership_->note_settled(view.number);

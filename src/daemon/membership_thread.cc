@@ -23,9 +23,9 @@ constexpr Duration between_catch_ups = 10ms;  // Every packet from a later view 
 // have.
 void go_ahead_of_other_work() {
   ::pthread_setname_np(::pthread_self(), "vpd-membership");
-  const sched_param ordinary{}, lowest_real_time{.sched_priority = 1};
+  const sched_param ordinary{}, above_any_loan{.sched_priority = 2};
   ::sched_setscheduler(0, SCHED_OTHER, &ordinary);
-  ::sched_setscheduler(0, SCHED_RR | SCHED_RESET_ON_FORK, &lowest_real_time);
+  ::sched_setscheduler(0, SCHED_RR | SCHED_RESET_ON_FORK, &above_any_loan);
 }
 
 // Signals are for the loop's thread, but for those of a crash.
@@ -62,10 +62,7 @@ MembershipThread::MembershipThread(net::Poller& poller, NodeId node, Means& mean
       fault_injector_(timers_, std::move(means.faults), node),
       datagrams_(poller_, std::move(means.socket), means.credentials,
                  {.received = [this](std::string_view payload) { membership_->receive(payload); },
-                  .rejected = std::bind_front(&MembershipThread::warn_of_datagram, this)}),
-      loop_watch_([this] {
-        return LoopWatch::Effort{loops_effort_.processor_time(), loops_effort_.is_runnable()};
-      }) {}
+                  .rejected = std::bind_front(&MembershipThread::warn_of_datagram, this)}) {}
 
 net::Outcome<> MembershipThread::launch(net::Poller& poller, const MembershipOptions& options,
                                         EtcdOptions etcd) {
@@ -98,6 +95,16 @@ MembershipThread::~MembershipThread() {
   is_stopping_ = true;
   orders_->post([] {});
   thread_.join();
+}
+
+void MembershipThread::take_news() {
+  ++rounds_;
+  note_progress();
+  news_->run_all();
+}
+
+void MembershipThread::note_nodes_of_machine(std::size_t nodes) {
+  nodes_per_core_ = static_cast<int>((nodes + cores_ - 1) / cores_);
 }
 
 void MembershipThread::report() {
@@ -202,6 +209,7 @@ MembershipHooks MembershipThread::membership_hooks() {
   };
   hooks.load = [this] { return load_; };
   hooks.is_in_demand = [this] { return is_in_demand_.load(); };
+  hooks.keeps_up = [this] { return loop_aid_.keeps_up(timers_.now()); };
   // The log has a lock, which the loop may hold while it waits for a processor.
   hooks.log = [this](std::string_view line) {
     news_->post([text = std::string(line)] { spdlog::info("{}", text); });
@@ -242,18 +250,43 @@ void MembershipThread::run() {
     orders_->run_all();
     if (time_left() <= 0s) datagrams_.receive();  // We may have been the silent one.
     timers_.fire_due();
+    aid_starved_loop();
     is_cut_off_ = membership_->is_cut_off();
     context_.run_one_for(time_left());
     // Enough for an answer of the store's, and bounded, since a flood of datagrams has no end.
     const Instant limit = net::now() + 50ms;
     for (int handlers = 0; handlers < 16 && net::now() < limit && context_.poll_one() != 0;) ++handlers;
   }
+  lend_priority(false);
+}
+
+LoopWatch::Effort MembershipThread::look_at_loop() const {
+  return {loops_effort_.processor_time(), loops_effort_.is_runnable()};
+}
+
+void MembershipThread::aid_starved_loop() {
+  loop_aid_.advance(timers_.now(), rounds_, nodes_per_core_);
+  if (const auto next = loop_aid_.next_look()) loan_timer_.set(*next - timers_.now());
+  lend_priority(loop_aid_.loan_ends() && membership_->holds_lease());
+}
+
+// The loop is the process's first thread.
+void MembershipThread::lend_priority(bool is_lent) {
+  if (is_lent == loops_own_class_.has_value()) return;
+  const sched_param ordinary{}, lowest_real_time{.sched_priority = 1};
+  if (const std::optional<int> own_class = std::exchange(loops_own_class_, std::nullopt)) {
+    ::sched_setscheduler(::getpid(), *own_class, &ordinary);
+    return;
+  }
+  loops_own_class_ = ::sched_getscheduler(::getpid());
+  ::sched_setscheduler(::getpid(), SCHED_RR | SCHED_RESET_ON_FORK, &lowest_real_time);
 }
 
 // To the rest of the cluster this is a pause of the whole daemon.
 void MembershipThread::stand_still_while_loop_hangs() {
   const auto is_hung = [this] { return !is_stopping_ && loop_watch_.is_hung(net::now(), steps_); };
   if (!is_hung()) return;
+  lend_priority(false);
   spdlog::error("this node's work has hung, so it stops its heartbeats to be declared dead");
   while (is_hung()) std::this_thread::sleep_for(look_at_hung_loop);
 }

@@ -11,10 +11,12 @@
 #include "daemon/config.h"
 #include "daemon/fault_injector.h"
 #include "daemon/path_reports.h"
+#include "membership/loop_aid.h"
 #include "membership/loop_watch.h"
 #include "membership/membership.h"
 #include "net/datagrams.h"
 #include "net/inbox.h"
+#include "os/machine.h"
 #include "os/thread_effort.h"
 
 namespace vproc {
@@ -46,11 +48,12 @@ class MembershipThread {
   ~MembershipThread();
 
   // Calls the hooks for what has happened. The poller does so too.
-  void take_news() { news_->run_all(); }
+  void take_news();
   // If these stop, so does the thread, and the node is declared dead: see LoopWatch.
   void note_progress() { ++steps_; }
   void set_silent(bool is_silent) { is_silent_ = is_silent; }
   void set_in_demand(bool is_in_demand) { is_in_demand_ = is_in_demand; }
+  void note_nodes_of_machine(std::size_t nodes);
   void rekey(const net::Credentials& credentials, const EtcdKeys& etcd_keys);
 
   // The rest are Membership's. These are as of the last news,
@@ -83,6 +86,9 @@ class MembershipThread {
   MembershipHooks membership_hooks();
   DataPathHooks data_path_hooks();
   void run();
+  LoopWatch::Effort look_at_loop() const;
+  void aid_starved_loop();
+  void lend_priority(bool is_lent);
   void stand_still_while_loop_hangs();
   void tell_of_view(ViewNews news);
   void tell_of_lease();
@@ -93,6 +99,7 @@ class MembershipThread {
   // The loop's.
   Timers& loops_timers_;
   Hooks hooks_;
+  std::size_t cores_ = os::usable_cores();
   PathReports path_reports_;
   Timer report_timer_{loops_timers_, [this] { report(); }};
   Instant lease_end_ = Instant::min();
@@ -110,7 +117,10 @@ class MembershipThread {
   std::unique_ptr<KeyedStore> store_;
   std::unique_ptr<Membership> membership_;
   os::ThreadEffort loops_effort_;
-  LoopWatch loop_watch_;
+  LoopWatch loop_watch_{[this] { return look_at_loop(); }};
+  LoopAid loop_aid_{[this] { return look_at_loop(); }};
+  std::optional<int> loops_own_class_;  // Of scheduling, during a loan.
+  Timer loan_timer_{timers_, [this] { aid_starved_loop(); }};
   Load load_;
   PathReport path_;
   Instant told_lease_end_ = Instant::max();  // Before an incarnation's first lease, none has lapsed.
@@ -120,7 +130,8 @@ class MembershipThread {
 
   // Both's.
   std::unique_ptr<net::Inbox> news_, orders_;  // To the loop, and to the thread.
-  std::atomic<std::uint64_t> steps_ = 1;
+  std::atomic<std::uint64_t> steps_ = 1, rounds_ = 1;
+  std::atomic<int> nodes_per_core_ = 1;
   std::atomic<bool> is_silent_ = false, is_in_demand_ = false, is_cut_off_ = false, is_stopping_ = false;
   std::thread thread_;
 };

@@ -40,6 +40,7 @@ void SteadySeat::send_pulse() {
   pulses_due_ = is_in_demand ? last_pulses : std::max(pulses_due_ - 1, 0);
   if (pulses_due_ == 0) return;
   const Pulse pulse{++serial_, is_in_demand};
+  if (is_in_demand && !context_.hooks.keeps_up()) return;
   for (const NodeId node : context_.charter.coordinators) {
     if (node != context_.here()) context_.send(node, pulse);
   }

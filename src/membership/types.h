@@ -145,6 +145,7 @@ struct MembershipHooks {
   std::function<Load()> load;  // Asked at each heartbeat.
   // Whether work is waiting for what only the coordinator in the steady seat does. See SteadySeat.
   std::function<bool()> is_in_demand = [] { return false; };
+  std::function<bool()> keeps_up = [] { return true; };  // Whether the node gets to that work promptly.
   std::function<void(std::string_view line)> log;
   // A datagram that ends this incarnation at once, and where to send it. Only whoever knows that the daemon
   // and all its programs have ended may do so.
