@@ -16,6 +16,6 @@ A shell or a far reader is held up in the same way, and its `FIONREAD` counts th
 
 The cases are `ended-childs-output-is-all-in-its-pipe` and the seeded `far-pipes-give-what-the-kernels-do`.
 
-**Cost.** Those readers are stepped until they have read what was owed. That was not timed. The daemon has a new message for the agent, `OwePipe`.
+**Cost.** Those readers are stepped until they have read what was owed. That is slow: see [programs-1303](programs-1303.md). The daemon has a new message for the agent, `OwePipe`.
 
 The pipe still holds more than Linux's would: see [programs-1101](programs-1101.md).

@@ -9,4 +9,4 @@ A stream keeps the answer, and a shell that holds such a stream is neither moved
 
 The case is `need-keeps-the-terminal-that-its-wrapper-made`.
 
-**Cost.** Needs that inherit a terminal of the job's own making, a socket, a device or a memfd no longer spread. Streams carry the reason when they travel.
+**Cost.** Files, folders and sockets are excepted: see [programs-1300](programs-1300.md). Needs that inherit a terminal of the job's own making, a device or a memfd no longer spread. Streams carry the reason when they travel.

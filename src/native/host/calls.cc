@@ -161,10 +161,12 @@ bridge::WhichEnded::Answer StandIn::act(const bridge::WhichEnded& question) {
 
 bridge::VisitHome::Answer StandIn::act(const bridge::VisitHome& visit) {
   if (visit_ != nullptr && visit_->is_under_way) return {};
-  if (visit_ != nullptr && visit_->refusal) return {std::exchange(visit_, nullptr)->refusal};
   const Stream stream = agent_->stream(visit.stream);
-  if (stream != nullptr && stream->kind() == Description::Kind::client) return {"only vp has it open"};
   const bool is_pipe = stream != nullptr && stream->kind() == Description::Kind::pipe;
+  if (is_pipe && visit_ != nullptr && visit_->refusal) refusal_of_pipes_ = visit_->refusal;
+  if (visit_ != nullptr && visit_->refusal) return {std::exchange(visit_, nullptr)->refusal};
+  if (is_pipe && refusal_of_pipes_) return {refusal_of_pipes_};
+  if (stream != nullptr && stream->kind() == Description::Kind::client) return {"only vp has it open"};
   const NodeId home = is_pipe ? Streams::home_of_pipe(stream) : Streams::home_of_file(stream);
   if (home == no_node) return {"that node has failed"};
   // A node that is being drained takes no process, so the file must come here.

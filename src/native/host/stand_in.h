@@ -189,7 +189,8 @@ class StandIn final : public Pproc {
     std::optional<std::string> refusal;
   };
   std::shared_ptr<Visit> visit_;
-  std::optional<Instant> awaits_drain_until_;  // Of the node that it must visit.
+  std::optional<std::string> refusal_of_pipes_;  // Remembered, since a program may lock one for each line.
+  std::optional<Instant> awaits_drain_until_;    // Of the node that it must visit.
   bool is_move_forced_ = false;
   std::string obstacle_, last_refusal_;  // For listings.
   bool has_last_debt_ = false;

@@ -172,7 +172,6 @@ class Capture {
 
   Descriptors adopt_all() {
     find_homes();
-    if (std::ranges::any_of(held_, &Held::is_locked)) find_sharers();
     Descriptors all;
     for (Held& held : held_) {
       const Stream stream = stream_for(held);
@@ -188,8 +187,12 @@ class Capture {
     if (Stream output = services_.lent_outputs.stream_behind(pid_, held.fd())) return output;
     if (held.name == "/dev/null") return granted(services_.streams.null(held.flags & O_ACCMODE), held);
     if (held.inode.type == S_IFIFO) return export_pipe(held);
-    return export_description(held,
-                              {is_stateless_device(held.name) ? held.name : "", obstacle_to_leaving(held)});
+    // A description that stays here keeps its locks and its offset, and its home serves the reads and writes
+    // of a file, a folder or a socket.
+    const bool is_served = held.inode.type == S_IFDIR || held.inode.type == S_IFSOCK ||
+                           (held.inode.type == S_IFREG && !held.name.starts_with("/memfd:"));
+    return export_description(
+        held, {is_stateless_device(held.name) ? held.name : "", is_served ? "" : obstacle_to_leaving(held)});
   }
 
   // For a move, and for the shell that takes a program's place.
