@@ -13,6 +13,6 @@ The gate sent a signal that a handler's mask blocked, took it for one that the p
 
 The cases are `repeated-signal-is-not-overtaken` and the seeded `signals-keep-count-and-order-*`. Without the fix, handlers that return, mask, jump, read or fork all failed those.
 
-**Cost.** A signal behind such a blocked one waits for the handler, for a second at most, and the program may see that signal's effects meanwhile. A move's image has the list of handlers.
+**Cost.** A signal behind such a blocked one waits for the handler, for a second at most, and the program may see that signal's effects meanwhile. [A fatal one does not wait](programs-1304.md). A move's image has the list of handlers.
 
 **What remains.** After that second the blocked signal is passed, since the handler may be waiting for the later one, as it can on Linux. A signal that the program itself blocks is passed at once.

@@ -42,6 +42,14 @@ Duration time_used_for(const Process& process, const SignalGate::State& state) {
   return static_cast<std::int64_t>(ticks) * Duration(1s) / sysconf(_SC_CLK_TCK);
 }
 
+bool has_fatal(SignalMask signals, const procfs::ThreadStatus& status) {
+  signals &= ~(status.blocked | status.caught | status.ignored);
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    if ((signals & bit_of(signal)) != 0 && default_action(signal) == DefaultAction::terminate) return true;
+  }
+  return false;
+}
+
 bool is_packed(const siginfo_t& info) {
   return info.si_code == SI_QUEUE && info.si_errno >> 16 == packed_mark;
 }
@@ -136,7 +144,8 @@ std::optional<SignalInfo> SignalGate::take_next(const procfs::ThreadStatus& stat
   const SignalMask masked =
       state_.handlers.empty() ? 0 : status.blocked & ~state_.handlers.front().blocked & ~bit_of(SIGCHLD);
   state_.is_next_masked = false;
-  if ((self.pending() & masked) == 0) return self.take_signal_in(wanted);
+  // The handler is about to fork or get news, which a program that has been killed must not do.
+  if ((self.pending() & masked) == 0 || has_fatal(self.pending(), status)) return self.take_signal_in(wanted);
   const std::optional<SignalInfo> first = self.take_first_signal_if_in(wanted & ~masked);
   state_.is_next_masked = !first;
   return first;
