@@ -24,5 +24,5 @@ The outputs are still stamped at the command's exit. After that the script goes 
 | Pass it on, and give no receipt if it is read | A frame would eat its loop's list, and could not be retried |
 | **A stream whose reader is ended** | Built |
 
-ffmpeg polls its stdin for a key, and reads it if it is ready. A stream that was always ready would end every ffmpeg under make. One that never was would hang a program that polls before it reads.
-So it is ready only for a poll that waits. A terminal is still replaced by `/dev/null`.
+ffmpeg polls its stdin for a key, and reads it if it is ready. To spare it, the stream was at first ready only for a poll that waits. But then `if read -t 0; then cat; fi` made an empty picture in silence.
+So it is always ready, and ffmpeg needs `-nostdin`. A terminal is still replaced by `/dev/null`.

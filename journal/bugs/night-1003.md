@@ -8,4 +8,4 @@ Found by an independent test of the night's work. `vp run need -o picture sort -
 
 **Cost.** A command that reads its stdin and does not need it must now be given `</dev/null`.
 
-**Tests.** `need-with-an-output-does-not-drop-the-jobs-own-input`, `frame-that-only-looks-at-its-stdin-is-not-ended`.
+**Tests.** `need-with-an-output-does-not-drop-the-jobs-own-input`, `frame-that-reads-its-stdin-fails-whatever-its-wrapper-does`.

@@ -8,6 +8,6 @@ Found by an independent test of the night's work. `need -o movie encode <(decode
 
 **Cost.** Such a frame runs again in every attempt, and reads its pipe as if that were on another node.
 
-**Not mended.** A real program's opening of a FIFO by name is missed where its opens are not trapped, as on a node that is alone on the job's model. So is what it reads from a socket.
+**Not mended.** A real program's opening of a FIFO by name is missed where its opens are not trapped, as on the job's model, or in a cluster of one machine. Forbidding unseen looks under a need did not mend that. So is what it reads from a socket.
 
 **Tests.** `frame-whose-feeder-dies-with-its-script-is-not-taken-for-finished`, `frame-that-read-a-pipe-of-its-scripts-has-no-receipt`, `frame-that-read-a-fifo-of-its-scripts-has-no-receipt`.

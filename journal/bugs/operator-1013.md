@@ -6,7 +6,7 @@ Found by an independent test of the operator's tools. After a power cut the daem
 
 **Fix.** An attempt that the cluster begins by itself waits for its directory, and says so.
 
-**Cost.** If the directory has been removed, it waits until it is killed.
+**Cost.** If the directory has been removed, and has left its parent empty, it waits until it is killed.
 
 **Not mended.** While no machine has a mount, nothing waits for it unless the job's directory is below it.
 

@@ -100,7 +100,7 @@ tl::expected<JobPlan, std::string> plan_next_attempt(const JobRecord& ended) {
   ++plan->request.attempt;
   plan->awaits_directory = ended.background && !ended.is_being_resumed();
   plan->settings = ended.settings;
-  plan->programs = ended.programs;
+  if (!ended.is_being_resumed()) plan->programs = ended.programs;  // A user may have had them mended.
   return std::move(*plan);
 }
 

@@ -11,8 +11,10 @@
 namespace vproc {
 namespace {
 
+// A mount that is missing leaves an empty folder on the way.
 constexpr std::string_view await_directory = R"sh(
-until [ -d "$1" ] || (: <.) 2>/dev/null; do
+until [ -d "$1" ] || (: <.) 2>/dev/null ||
+  (until [ -d "$1/" ]; do set -- "${1%/*}"; done; set -- "$1"/*; [ -e "$1" ]); do
   vpnotice "the job had to wait for its directory, $1: a file server may be missing"
   command -p sleep 1
 done)sh";
@@ -132,7 +134,8 @@ const std::string& physical_directory(const client::Launch& launch) {
 }
 
 void add_prologue(client::StartJob& request, bool has_default_output, bool awaits_directory) {
-  std::string script(awaits_directory ? await_directory : check_directory);
+  std::string script(awaits_directory ? await_directory : "");
+  script += check_directory;
   if (request.detached && request.output.empty()) script += use_default_file;
   if (request.detached) {
     script += has_default_output ? open_default_output : open_named_output;

@@ -40,8 +40,8 @@ PresentRights::Standing PresentRights::bring_up_to_date(Caller& user, const JobR
       if (!known->all.contains(user.gid)) user.gid = known->first;
     }
   } else if (ended.is_being_resumed() && ended.resumers_groups) {
-    user.gid = ended.resumers_groups->gid;
     user.groups = ended.resumers_groups->groups;
+    if (std::ranges::count(user.groups, user.gid) == 0) user.gid = ended.resumers_groups->gid;
   }
   if (rules_ == nullptr) return {user.uid == root_uid};
   const net::Identity identity{user.uid, user.gid, user.groups};

@@ -110,6 +110,8 @@ void JobKills::on_record(const CallPtr& call, JobRecord record, bool may_toggle)
   }
   if (is_pending || !record.status) call->note({});
   const int signal = call->kill.info.signal;
+  // Nothing would tell the record if a plain `kill` continued what an ended script has left.
+  if (signal == SIGSTOP && record.status && !record.is_lost() && !is_pending) may_toggle = false;
   if (ends_job(signal)) {
     record.call_off_rerun();
   } else if (!may_toggle || record.is_stopped() == (signal == SIGSTOP)) {

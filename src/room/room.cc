@@ -20,11 +20,17 @@ constexpr Duration survey_patience = 1s;
 
 // A stray that leaves its hold frees nothing while others, such as the parent that waits for it, are still
 // there.
-bool would_wait_for_itself(const Hold* of_strays, const Need& need) {
-  return of_strays != nullptr && of_strays->tenants.size() > 1 &&
-         std::ranges::any_of(need.counts, [&](const auto& count) {
-           return of_strays->demand.need.counts.contains(count.first);
-         });
+bool would_wait_for_itself(const Hold* of_strays, const Need& need, const View& view) {
+  if (of_strays == nullptr || of_strays->tenants.size() == 1) return false;
+  Counts devices;
+  for (const Member& member : view.members) add_to(devices, member.capacity.devices.or_blank());
+  Counts others = counts_in(view);
+  others.merge(devices);
+  const Counts& held = of_strays->demand.need.counts;
+  take_from(others, held);
+  return std::ranges::any_of(need.counts, [&](const auto& wanted) {
+    return held.contains(wanted.first) && count_in(others, wanted.first) < wanted.second;
+  });
 }
 
 }  // namespace
@@ -107,7 +113,7 @@ std::size_t Room::size() const {
 Room::Answer Room::ask(Place& place, Vproc& process, const Request& request) {
   if (const Tenancy* tenancy = Kernel::tenancy_of(process)) {
     if (tenancy->is_on_its_way) return begin(process, *tenancy, request);
-    if (!tenancy->is_stray || would_wait_for_itself(holds_.find(tenancy->hold), request.need))
+    if (!tenancy->is_stray || would_wait_for_itself(holds_.find(tenancy->hold), request.need, roster_.view()))
       return share(process, *tenancy, request);
     leave_hold(process);  // It has no room to share.
   }

@@ -49,7 +49,6 @@ class Streams {
   Stream terminal();       // The controlling terminal of its holder's job.
   Stream null(int flags);  // /dev/null. Here and below, `flags` is O_RDONLY, O_WRONLY or O_RDWR.
   // In place of a stdin that `need -o` has taken away. A process that reads it is ended, and its need fails.
-  // It is ready only for a poll that waits, so a program that merely looks for a key press goes on.
   Stream withheld_input();
   // A file that is already open on this node, which becomes its home. With O_APPEND it goes to its keeper.
   Stream adopt(const Job& job, std::shared_ptr<File> file, int flags);

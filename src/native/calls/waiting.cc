@@ -52,21 +52,6 @@ bool shorten_poll(Syscall& call) {
   }
 }
 
-bool only_looks(const Syscall& call) {
-  const auto points_to_no_time = [&call](int index) {  // A timeval is as long as a timespec.
-    const auto time = call.arg(index) != 0 ? call.tracee.load<timespec>(call.arg(index)) : std::nullopt;
-    return time && time->tv_sec == 0 && time->tv_nsec == 0;
-  };
-  switch (call.number()) {
-    case SYS_poll: return call.int_arg(2) == 0;
-    case SYS_ppoll: return points_to_no_time(2);
-    case SYS_select:
-    case SYS_pselect6: return points_to_no_time(4);
-    case SYS_epoll_pwait2: return points_to_no_time(timeout_argument);
-    default: return call.int_arg(timeout_argument) == 0;
-  }
-}
-
 // Has an interrupted call made again, with the same deadline.
 void resume_unless_handled(Syscall& call) {
   call.answer(restart_unless_handled);
@@ -269,10 +254,9 @@ Task poll(Syscall& call) {
     co_return co_await go_home(call, watches.turned_socket, EINVAL, "use both directions of a socket");
   watches.ask_all();
   while (!watches.take_answers()) co_await call.changed();
-  const bool waits = !only_looks(call);
   for (call.start(); call.is_running(); co_await call.changed()) {
     watches.take_answers();
-    if (waits) watches.await_unready();
+    watches.await_unready();
     watches.take_answers();
   }
   // restart_syscall is not trapped, so nobody would be watching.

@@ -79,7 +79,6 @@ std::optional<int> local_verdict(Call& call) {
   const Description* stream = call.stream.get();
   if (stream == nullptr) return EBADF;
   const bool is_withheld = stream->kind() == Description::Kind::withheld;
-  if (is_withheld && call.operation<Await>() != nullptr && !call.task.may_wait) return EAGAIN;
   const bool is_null = is_withheld || stream->kind() == Description::Kind::null;
   return std::visit(Overloaded{[&](const Read& op) -> std::optional<int> {
                                  if (!stream->is_readable()) return EBADF;

@@ -18,7 +18,9 @@ bool was_disturbed(const Resident& process) {
   const Undertaking& undertaking = *process.undertaking();
   if (undertaking.is_disturbed) return true;
   if (death == Status::killed(SIGKILL)) return !process.has_had_sigkill;
-  if (process.is_orphan() && !undertaking.is_dismissed && death != Status::exited(0)) return true;
+  if (process.is_orphan() && !undertaking.is_dismissed && death != Status::exited(0) &&
+      death != Status::killed(SIGPIPE))
+    return true;
   return death.kind != Status::Kind::exited && death.kind != Status::Kind::killed &&
          death.kind != Status::Kind::dumped_core;
 }

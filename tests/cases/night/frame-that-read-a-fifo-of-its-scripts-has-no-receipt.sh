@@ -1,9 +1,9 @@
 # A frame that opens its script's FIFO by name is rendered again by `vp resume`, whether its program or its shell opens it.
 # One that makes the FIFO itself is skipped. Control: the script's are files.
-plan='--cores 4' machines 2
+plan='--cores 4 --tag 2=far' machines 2
 echo scene >scene
 cat >shot <<END
-frame() { need -o \$1 "\$2" -c "echo \$1 >>runs; \$3 >\$1"; }
+frame() { need -t far -o \$1 "\$2" -c "echo \$1 >>runs; \$3 >\$1"; }
 feed() { $(either 'mkfifo $1; cat scene >$1 &' 'cp scene $1;') }
 rm -f ./*.in
 feed a.in; frame by-program bash 'cat a.in'
