@@ -1,11 +1,18 @@
-# operator-1100: an etcd disk from before a restore wins when all members start together
+# operator-1100: an etcd disk from before a restore won when all members started together
 
-Found while mending [operator-1200](operator-1200.md). It is open.
+Found while mending [operator-1200](operator-1200.md).
 
-All members are put back from an early copy. Later all are stopped, and one alone is put back from a copy that was made between that one and the restore. If its log is the longest, records confirmed since the restore are lost.
+All members were put back from an early copy. Later all were stopped, and one alone was put back from a copy of the abandoned history, which had the longest log. It was let start, and an etcd crashed.
 
-**Cause.** Members that wait together compare only the ends of their logs, and nothing on a disk says which history it is of.
+**Cause.** Members that waited together compared only the ends of their logs.
 
-**What was considered.** Letting two members outvote the third is wrong when one of the two lags and the other is an old copy. A random mark at each start would show that two logs have parted, but not which was abandoned. Dates would rest on clocks.
+**Fix.** Since operator-1200, every start of all members gives one a new random ID, which both others must store first. So the roll call now also tells which IDs a disk knows.
+A member that lacks one which both others know counts as the least. One that lacks an ID of a shorter log does not start on the strength of its length.
+A member that may start first lets the others ask it, since they need its answer to judge each other.
 
-**Test.** `status-survives-a-start-of-all-etcd-with-one-disk-from-before-a-restore`, which is expected to fail.
+A plain vote of two against one was rejected: two old copies would outvote the sound disk, which here knows all their IDs. A mark that each member notes for itself can lag. Dates would rest on clocks.
+
+**Tests.** `status-survives-a-start-of-all-etcd-with-one-disk-from-before-a-restore`. `tests/e2e/test_old_disk.py` has the older stories.
+
+**Cost.** A waiting member reads all of its log. Its roll call is not understood by 0.3.0's guard.
+If two disks of different histories wait while the third member has run all along, neither starts until the operator vouches for the sound one.

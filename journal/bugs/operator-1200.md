@@ -9,7 +9,7 @@ All members were put back from Monday's copies, and later one alone from Tuesday
 **Fix.** Beside two running members, one that cannot prove its disk gives it up and joins as a learner. The change of leader that let it keep its log is gone.
 This reverses a choice in [old-disks.md](../old-disks.md). Comparing the databases was rejected: only a running etcd gives its hash, and that one votes.
 
-The same copy can still do harm if another member is waiting too: [operator-1100](operator-1100.md).
+For members that wait together, see [operator-1100](operator-1100.md).
 
 **Tests.** `status-survives-one-etcd-disk-from-before-a-restore` and `status-survives-one-etcd-disk-with-a-longer-log-from-before-a-restore`.
 

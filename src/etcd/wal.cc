@@ -3,6 +3,7 @@
 #include <array>
 #include <boost/crc.hpp>
 #include <boost/endian/conversion.hpp>
+#include <charconv>
 #include <fstream>
 #include <optional>
 #include <set>
@@ -17,10 +18,12 @@ namespace fs = std::filesystem;
 // The numbers of the fields and of the kinds of record, as etcd's walpb and raftpb define them.
 enum class Record : Tag { kind = 1, checksum = 2, data = 3 };
 enum class Metadata : Tag { member = 1 };
-enum class Entry : Tag { term = 2, index = 3 };
+enum class Entry : Tag { type = 1, term = 2, index = 3, data = 4 };
+enum class ConfChange : Tag { member = 3 };
 enum class Snapshot : Tag { index = 1, term = 2 };
 enum class Kind : std::uint64_t { metadata = 1, entry = 2, checksum = 4, snapshot = 5 };
 
+constexpr std::uint64_t conf_change = 1;  // A type of entry.
 constexpr std::uint64_t max_record = 64 << 20;
 
 // Each record follows its length, whose top byte counts the padding after it. A file ends in zeros.
@@ -46,6 +49,7 @@ std::uint32_t extend(std::uint32_t sum, std::string_view bytes) {
 struct Segment {
   LogEnd end;
   bool has_entry = false;
+  std::set<std::uint64_t> members;
 
   // False if the record is not whole.
   bool take(std::string_view record) {
@@ -58,6 +62,8 @@ struct Segment {
     if (kind == Kind::entry) {  // It replaces any from its index on.
       end.position = {number_in(data, Entry::term), number_in(data, Entry::index)};
       has_entry = true;
+      if (number_in(data, Entry::type) == conf_change)
+        members.insert(number_in(bytes_in(data, Entry::data), ConfChange::member));
     }
     if (kind == Kind::snapshot && number_in(data, Snapshot::index) != 0) end.has_snapshot = true;
     // The member's own snapshots lie within its log, and those that a leader sent lie beyond it.
@@ -78,6 +84,20 @@ Segment read_segment(const fs::path& path) {
   return segment;
 }
 
+// A snapshot has a key for each, under /0/members or /0/removed_members, in JSON.
+std::set<std::uint64_t> members_in_snapshot(const fs::path& path) {
+  constexpr std::string_view folder = "members/";
+  std::ifstream file(path, std::ios::binary);
+  const std::string text{std::istreambuf_iterator<char>(file), {}};
+  std::set<std::uint64_t> members;
+  for (std::size_t at = text.find(folder); at != std::string::npos; at = text.find(folder, at + 1)) {
+    std::uint64_t id = 0;
+    std::from_chars(text.data() + at + folder.size(), text.data() + text.size(), id, 16);
+    members.insert(id);
+  }
+  return members;
+}
+
 }  // namespace
 
 LogEnd read_log_end(const fs::path& data_folder) {
@@ -94,6 +114,17 @@ LogEnd read_log_end(const fs::path& data_folder) {
     if (segment.has_entry) break;
   }
   return end;
+}
+
+std::set<std::uint64_t> read_known_members(const fs::path& data_folder) {
+  std::set<std::uint64_t> members;
+  std::error_code ignored;
+  for (const auto& file : fs::recursive_directory_iterator(data_folder / "member", ignored)) {
+    if (file.path().extension() == ".wal") members.merge(read_segment(file.path()).members);
+    if (file.path().extension() == ".snap") members.merge(members_in_snapshot(file.path()));
+  }
+  members.erase(0);
+  return members;
 }
 
 tl::expected<void, std::string> forget_restored_data(const fs::path& data_folder) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <set>
 #include <tl/expected.hpp>
 
 namespace vproc::etcd {
@@ -28,6 +29,9 @@ struct LogEnd {
 
 // A record that is torn or damaged ends its file.
 LogEnd read_log_end(const std::filesystem::path& data_folder);
+
+// The IDs of all the members, present or removed, that its log and its snapshots tell of.
+std::set<std::uint64_t> read_known_members(const std::filesystem::path& data_folder);
 
 // Leaves a member that is just restored with its ID, and with no entry and no database.
 tl::expected<void, std::string> forget_restored_data(const std::filesystem::path& data_folder);

@@ -19,7 +19,7 @@
 namespace vproc::guard {
 namespace {
 
-constexpr Duration silent_wait = 2s;
+constexpr Duration silent_wait = 2s, longest_pause = 1s;
 
 // etcd will not replace those that a crash left.
 void remove_sockets(const Member& member) {
@@ -41,43 +41,73 @@ void explain_wait(const Member& member, bool has_data) {
                         member.name));
 }
 
-struct Others {
-  std::size_t lesser = 0;           // How many wait with a lesser log.
-  std::vector<std::string> absent;  // Those that do not wait.
+struct Other {
+  bool waits = false;
+  Standing standing;  // As it was last heard.
 };
+using Others = std::array<Other, 2>;
 
-Others call_roll(const Member& member, etcd::LogPosition ours) {
-  Others others;
-  for (const std::string& other : member.others) {
-    const auto theirs = RollCall::ask(member, other);
-    if (!theirs) others.absent.push_back(other);
-    if (theirs && std::tie(*theirs, other) < std::tie(ours, member.peer_url)) ++others.lesser;
+void call_roll(const Member& member, Others& others) {
+  for (std::size_t index = 0; index < others.size(); ++index) {
+    const auto standing = RollCall::ask(member, member.others[index]);
+    others[index].waits = standing.has_value();
+    if (standing) others[index].standing = *standing;
   }
-  return others;
+}
+
+// The ends of two logs say nothing if their histories have parted. The third member then decides.
+std::size_t count_lesser_waiters(const Member& member, const Standing& ours, const Others& others) {
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < others.size(); ++index) {
+    const Standing& theirs = others[index].standing;
+    const bool is_behind =
+        std::tie(theirs.position, member.others[index]) < std::tie(ours.position, member.peer_url) &&
+        std::ranges::includes(ours.known_members, theirs.known_members);
+    const bool is_outvoted =
+        std::ranges::any_of(others[1 - index].standing.known_members, [&](std::uint64_t id) {
+          return ours.known_members.contains(id) && !theirs.known_members.contains(id);
+        });
+    if (others[index].waits && (is_behind || is_outvoted)) ++count;
+  }
+  return count;
+}
+
+// Once etcd runs here, those who wait cannot learn which history it has.
+void await_being_asked(const RollCall& roll, const Others& others) {
+  const Instant deadline = net::now() + 2 * longest_pause;
+  for (std::size_t index = 0; index < others.size(); ++index) {
+    while (others[index].waits && !roll.was_asked_by(index) && net::now() < deadline)
+      std::this_thread::sleep_for(5ms);
+  }
 }
 
 Outcome<> await_others(const Member& member, const SavedLogEnd& saved_log_end) {
   const etcd::LogEnd log = etcd::read_log_end(member.data);
   // A learner cannot vote, so it must be the one that stays out.
-  const etcd::LogPosition position = member.is_joining() ? etcd::LogPosition{} : log.position;
-  const auto roll = RollCall::open(member, position);
+  const Standing ours =
+      member.is_joining() ? Standing{} : Standing{log.position, etcd::read_known_members(member.data)};
+  const auto roll = RollCall::open(member, ours);
   if (!roll) return net::failure(roll.error());
   const Instant began = net::now();
+  Others others;
   for (bool explained = false; !saved_log_end.take();) {
-    const Others others = call_roll(member, position);
-    if (others.absent.size() == member.others.size()) {
+    call_roll(member, others);
+    const std::size_t lesser = count_lesser_waiters(member, ours, others);
+    if (std::ranges::none_of(others, &Other::waits)) {
       const auto prepared = prepare_seat(member, log);
       if (!prepared) return net::failure(prepared.error());
-      if (*prepared) break;
-    } else if (others.lesser != 0 && !member.is_joining()) {
-      if (!log.is_just_restored() || others.lesser == member.others.size()) break;
+      if (*prepared) return {};
+    } else if (lesser != 0 && !member.is_joining()) {
+      await_being_asked(**roll, others);
+      if (!log.is_just_restored() || lesser == others.size()) return {};
       // With no entries it can only elect the member that runs, and is then sent that one's database.
-      if (std::ranges::any_of(others.absent, RollCall::finds_running))
+      if (std::ranges::any_of(member.others, std::bind_front(RollCall::finds_running, std::cref(member))))
         return etcd::forget_restored_data(member.data);
     }
     const Duration waited = net::now() - began;
-    if (waited > silent_wait && !std::exchange(explained, true)) explain_wait(member, position.index != 0);
-    std::this_thread::sleep_for(std::clamp<Duration>(waited / 20, 20ms, 1s));
+    if (waited > silent_wait && !std::exchange(explained, true))
+      explain_wait(member, ours.position.index != 0);
+    std::this_thread::sleep_for(std::clamp<Duration>(waited / 20, 20ms, longest_pause));
   }
   return {};
 }

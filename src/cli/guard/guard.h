@@ -4,6 +4,7 @@
 //   - The machine's memory testifies that the log ends where etcd left it.
 //   - Another member is waiting too, with a lesser log. So the least of the waiting stays out, and the two
 //     that can vote have between them the greatest log of the three, which Raft elects.
+//     A log that lacks what both others know of the members is the least, however long.
 //   - Both others run, and have just shown that each has all that was committed, whatever this one forgot.
 //     It then gives up its disk, and gets their data.
 //

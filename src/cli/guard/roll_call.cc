@@ -21,23 +21,27 @@ using boost::system::error_code;
 
 // A question is a line that is never the same twice. A running etcd takes it for bad HTTP, and hangs up.
 constexpr std::string_view greeting = "vproc-roll-call-";
-constexpr std::size_t question_size = greeting.size() + 18;
-constexpr std::size_t max_answer = 256;
+constexpr std::size_t question_size = greeting.size() + 34;
+constexpr std::size_t max_answer = 1 << 20;
 
-std::string new_question() {
+std::string greeting_of(const std::string& peer_url) {
+  return fmt::format("{}{:016x}", greeting, std::hash<std::string>()(peer_url));
+}
+
+std::string new_question(const Member& asker) {
   std::random_device random;
-  return fmt::format("{}{:08x}{:08x}\r\n", greeting, random(), random());
+  return fmt::format("{}{:08x}{:08x}\r\n", greeting_of(asker.peer_url), random(), random());
 }
 
 struct Answer {
-  etcd::LogPosition position;
+  Standing standing;
   std::string signature;
 };
 
 std::string sign(const net::Key& key, std::string_view question, std::string_view peer_url,
-                 etcd::LogPosition position) {
+                 const Standing& standing) {
   const net::Key signature =
-      net::Signer(key).sign(fmt::format("{} {} {} {}", question, peer_url, position.term, position.index));
+      net::Signer(key).sign(fmt::format("{} {} {}", question, peer_url, encode(standing)));
   return {signature.begin(), signature.end()};
 }
 
@@ -68,10 +72,10 @@ std::optional<std::string> reply_to(const std::string& question, const std::stri
 
 }  // namespace
 
-Outcome<std::unique_ptr<RollCall>> RollCall::open(const Member& member, etcd::LogPosition position) {
+Outcome<std::unique_ptr<RollCall>> RollCall::open(const Member& member, Standing standing) {
   const auto place = place_of(member.peer_url);
   if (!place) return net::failure(fmt::format("'{}' is no URL to listen at", member.peer_url));
-  std::unique_ptr<RollCall> roll(new RollCall(member, position));
+  std::unique_ptr<RollCall> roll(new RollCall(member, std::move(standing)));
   try {
     roll->listener_ = {roll->thread_, *place};
   } catch (const boost::system::system_error& error) {
@@ -94,30 +98,33 @@ void RollCall::accept() {
 }
 
 // The other members' etcd calls here too, and is hung up on.
-void RollCall::answer(Protocol::socket socket) const {
+void RollCall::answer(Protocol::socket socket) {
   const auto caller = std::make_shared<Protocol::socket>(std::move(socket));
   const auto question = std::make_shared<std::string>(question_size, '\0');
   asio::async_read(*caller, asio::buffer(*question), [=, this](error_code error, std::size_t) {
     if (error || !question->starts_with(greeting)) return;
     const std::string reply =
-        encode(Answer{position_, sign(member_.keys.front(), *question, member_.peer_url, position_)});
+        encode(Answer{standing_, sign(member_.keys.front(), *question, member_.peer_url, standing_)});
     asio::write(*caller, asio::buffer(reply), error);
+    for (std::size_t other = 0; other < member_.others.size(); ++other) {
+      if (question->starts_with(greeting_of(member_.others[other]))) was_asked_by_.at(other) = true;
+    }
   });
 }
 
-std::optional<etcd::LogPosition> RollCall::ask(const Member& asker, const std::string& peer_url) {
-  const std::string question = new_question();
+std::optional<Standing> RollCall::ask(const Member& asker, const std::string& peer_url) {
+  const std::string question = new_question(asker);
   const auto reply = reply_to(question, peer_url);
   const auto answer = reply ? decode<Answer>(*reply) : std::nullopt;
   const auto has_signed = [&](const net::Key& key) {
-    return answer->signature == sign(key, question, peer_url, answer->position);
+    return answer->signature == sign(key, question, peer_url, answer->standing);
   };
   if (!answer || std::ranges::none_of(asker.keys, has_signed)) return std::nullopt;
-  return answer->position;
+  return answer->standing;
 }
 
-bool RollCall::finds_running(const std::string& peer_url) {
-  const auto reply = reply_to(new_question(), peer_url);
+bool RollCall::finds_running(const Member& asker, const std::string& peer_url) {
+  const auto reply = reply_to(new_question(asker), peer_url);
   return reply && !decode<Answer>(*reply);
 }
 

@@ -2,6 +2,8 @@
 // for peers, so no port is added, and nobody can say that it waits while its etcd runs.
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <boost/asio/basic_socket_acceptor.hpp>
 #include <boost/asio/generic/stream_protocol.hpp>
 #include <boost/asio/thread_pool.hpp>
@@ -11,28 +13,38 @@
 
 namespace vproc::guard {
 
+struct Standing {
+  etcd::LogPosition position;
+  // A member gets a new ID at each start without proof, and both others must store it. So these tell a
+  // history from one that was abandoned.
+  std::set<std::uint64_t> known_members;
+};
+
 class RollCall {
  public:
   // Answers from a thread of its own, until it is destroyed.
-  static Outcome<std::unique_ptr<RollCall>> open(const Member& member, etcd::LogPosition position);
+  static Outcome<std::unique_ptr<RollCall>> open(const Member& member, Standing standing);
   RollCall(const RollCall&) = delete;
   RollCall& operator=(const RollCall&) = delete;
   ~RollCall();
 
+  bool was_asked_by(std::size_t other) const { return was_asked_by_.at(other); }
+
   // Empty unless the member with that URL is waiting just now.
-  static std::optional<etcd::LogPosition> ask(const Member& asker, const std::string& peer_url);
+  static std::optional<Standing> ask(const Member& asker, const std::string& peer_url);
   // Whether its etcd listens there, even with no leader.
-  static bool finds_running(const std::string& peer_url);
+  static bool finds_running(const Member& asker, const std::string& peer_url);
 
  private:
   using Protocol = boost::asio::generic::stream_protocol;
 
-  RollCall(const Member& member, etcd::LogPosition position) : member_(member), position_(position) {}
+  RollCall(const Member& member, Standing standing) : member_(member), standing_(std::move(standing)) {}
   void accept();
-  void answer(Protocol::socket socket) const;
+  void answer(Protocol::socket socket);
 
   const Member& member_;
-  etcd::LogPosition position_;
+  Standing standing_;
+  std::array<std::atomic<bool>, 2> was_asked_by_{};  // In the order of Member::others.
   boost::asio::thread_pool thread_{1};
   boost::asio::basic_socket_acceptor<Protocol> listener_{thread_};
 };
