@@ -148,6 +148,7 @@ OrErrno<std::size_t> write_pieces(Descriptor& file, std::string_view data,
                                   const std::vector<std::uint32_t>& sizes) {
   std::size_t written = 0;
   for (const std::uint32_t size : sizes) {
+    file.pipe_room().note_piece(size);
     const auto count = file.write(data.substr(written, size));
     if (!count && written == 0) return count;
     written += count.value_or(0);
@@ -424,6 +425,11 @@ OrErrno<std::string> Apply::perform(Descriptor& file) const {
     case FileCall::Kind::claim: return claim(fd, call.size);
     case FileCall::Kind::blocking:
       return encode(file.exchange_mode(decode<std::optional<bool>>(call.data).value_or(std::nullopt)));
+    case FileCall::Kind::pipe_capacity: {
+      const int capacity = call.size != 0 ? fcntl(fd, F_SETPIPE_SZ, call.size) : fcntl(fd, F_GETPIPE_SZ);
+      if (capacity < 0) return last_error();
+      return encode(static_cast<std::uint32_t>(file.pipe_room().is_widened() ? capacity / 2 : capacity));
+    }
     case FileCall::Kind::open_anew: break;
     case FileCall::Kind::may_close_unseen:
     case FileCall::Kind::take_appends: return "";
@@ -460,7 +466,8 @@ OrErrno<void> AwaitWriter::perform(Descriptor& file) const {
 OrErrno<FilePlace> Locate::perform(Descriptor& file) const {
   const int fd = file.fd();
   const int flags = fcntl(fd, F_GETFL) & (O_ACCMODE | O_APPEND | O_SYNC);
-  if ((flags & O_APPEND) != 0) refresh(file);
+  if (const auto fresh = (flags & O_APPEND) != 0 ? refresh(file) : OrErrno<void>(); !fresh)
+    return tl::unexpected(fresh.error());
   struct stat status {};
   if (fstat(fd, &status) != 0) return last_error();
   if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode)) return tl::unexpected(ESPIPE);
@@ -487,9 +494,10 @@ OrErrno<FilePlace> Locate::perform(Descriptor& file) const {
 }
 
 OrErrno<LocatedWrite> WriteAndLocate::perform(Descriptor& file) const {
-  if ((fcntl(file.fd(), F_GETFL) & O_APPEND) != 0) refresh(file);
-  return write.perform(file).map(
-      [&](std::size_t count) { return LocatedWrite::from(count, Locate{}.perform(file)); });
+  const auto fresh = (fcntl(file.fd(), F_GETFL) & O_APPEND) != 0 ? refresh(file) : OrErrno<void>();
+  return fresh.and_then([&] { return write.perform(file); }).map([&](std::size_t count) {
+    return LocatedWrite::from(count, Locate{}.perform(file));
+  });
 }
 
 OrErrno<OpenFileStatus> describe(Descriptor& file) {
