@@ -16,11 +16,13 @@ struct Balance::DrainOrder {
   static constexpr std::string_view name = "DrainOrder";
   std::uint64_t order;
   DrainWish wish;
+  std::optional<DrainTurn> turn;
 };
 struct Balance::DrainReport {
   static constexpr std::string_view name = "DrainReport";
   std::uint64_t order;
-  DrainProgress progress;
+  std::optional<Error> error;
+  DrainAnswer answer;
 };
 
 Balance::Balance(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel,
@@ -51,11 +53,11 @@ Balance::Balance(Roster& roster, Timers& timers, Post& post, Barrier& barrier, K
     const bool done = kernel_.is_dispensable() || kernel_.resident_count() > 0;
     return DrainProgress{done ? "" : "moves, signals and exit reports to finish"};
   });
-  post.on<DrainOrder>([this](Incarnation from, const DrainOrder& order) {
-    post_.send(from, DrainReport{order.order, obey(order.wish)});
+  post.on<DrainOrder>([this](Incarnation from, const DrainOrder& order) { post_.send(from, answer(order)); });
+  post.on<DrainReport>([this](Incarnation, DrainReport report) {
+    if (report.error) return finish(report.order, fail(*report.error));
+    finish(report.order, std::move(report.answer));
   });
-  post.on<DrainReport>(
-      [this](Incarnation, DrainReport report) { finish(report.order, std::move(report.progress)); });
 }
 
 Load Balance::measure(const LoadHints& hints) {
@@ -116,7 +118,7 @@ NodeId Balance::refuge_for(const Vproc& process, NodeId offered) {
   return refuge;
 }
 
-void Balance::order_drain(NodeId node, const DrainWish& wish, Progress done) {
+void Balance::order_drain(NodeId node, const DrainWish& wish, std::optional<DrainTurn> turn, Progress done) {
   if (!roster_.is_up(node)) return done(fail(Error::no_such_node));
   const std::uint64_t number = ++last_order_;
   Order& order = orders_[number];
@@ -124,7 +126,17 @@ void Balance::order_drain(NodeId node, const DrainWish& wish, Progress done) {
   order.patience =
       std::make_unique<Timer>(timers_, [this, number] { finish(number, fail(Error::unavailable)); });
   order.patience->set(order_patience);
-  post_.send(node, DrainOrder{number, wish});
+  post_.send(node, DrainOrder{number, wish, turn});
+}
+
+Balance::DrainReport Balance::answer(const DrainOrder& order) {
+  const ViewNumber since = roster_.self().since;
+  if (!order.turn)
+    return {.order = order.order, .answer = {{since, turns_.next()}, {.waiting_for = "the order"}}};
+  if (order.turn->since != since) return {order.order, Error::unavailable};
+  const std::optional<DrainWish> wish = turns_.admit(order.turn->number, order.wish);
+  if (!wish) return {order.order, Error::refused};
+  return {.order = order.order, .answer = {*order.turn, obey(*wish)}};
 }
 
 DrainProgress Balance::obey(const DrainWish& wish) {
@@ -143,7 +155,7 @@ DrainProgress Balance::obey(const DrainWish& wish) {
   return progress;
 }
 
-void Balance::finish(std::uint64_t order, Result<DrainProgress> progress) {
+void Balance::finish(std::uint64_t order, Result<DrainAnswer> progress) {
   if (const auto entry = orders_.extract(order)) entry.mapped().done(std::move(progress));
 }
 

@@ -5,6 +5,7 @@
 #include "balance/balancer.h"
 #include "balance/deadline.h"
 #include "balance/drain.h"
+#include "balance/drain_turns.h"
 #include "balance/placer.h"
 #include "room/memory_watch.h"
 #include "vproc/kernel.h"
@@ -31,9 +32,10 @@ class Balance final : private Residents {
   Deadline& deadline() { return deadline_; }
 
   // Starts or ends the drain of any node, and gives its progress so far. To follow it, ask again.
-  // `unavailable` if the node does not answer soon.
-  using Progress = std::function<void(Result<DrainProgress>)>;
-  void order_drain(NodeId node, const DrainWish& wish, Progress done);
+  // With no turn it does nothing but give one. `refused` if a later order has undone this one, and
+  // `unavailable` if the node does not answer soon, or has restarted since it gave the turn.
+  using Progress = std::function<void(Result<DrainAnswer>)>;
+  void order_drain(NodeId node, const DrainWish& wish, std::optional<DrainTurn> turn, Progress done);
 
  private:
   struct DrainOrder;
@@ -54,8 +56,9 @@ class Balance final : private Residents {
   std::vector<Resident> describe(const std::vector<Vproc*>& processes) const;
 
   NodeId refuge_for(const Vproc& process, NodeId offered);
+  DrainReport answer(const DrainOrder& order);
   DrainProgress obey(const DrainWish& wish);
-  void finish(std::uint64_t order, Result<DrainProgress> progress);
+  void finish(std::uint64_t order, Result<DrainAnswer> progress);
 
   Roster& roster_;
   Timers& timers_;
@@ -68,6 +71,7 @@ class Balance final : private Residents {
   Balancer balancer_;
   Drain drain_;
   Deadline deadline_;
+  DrainTurns turns_;
   std::map<JobId, NodeId> refuges_;  // During a drain.
   std::map<std::uint64_t, Order> orders_;
   std::uint64_t last_order_ = 0;

@@ -11,6 +11,7 @@
 #include "cli/follow.h"
 #include "cli/table.h"
 #include "client/client.h"
+#include "client/drain_node.h"
 #include "client/farm_requests.h"
 #include "client/node_names.h"
 #include "client/node_requests.h"
@@ -26,6 +27,16 @@ using Clock = std::chrono::steady_clock;
 
 constexpr double usual_timeout = 600;
 
+// Gives the order, and the request with which to follow it.
+client::Answer<DrainNode> begin_drain(NodeId node, const DrainWish& wish) {
+  return client::Client::connect().and_then([&](const auto& cluster) {
+    std::optional<client::Answer<DrainNode::Reply>> answer;
+    client::drain_node(*cluster, {node, wish}, [&](auto given) { answer = std::move(given); });
+    while (!answer) cluster->wait();
+    return answer->map([&](const DrainNode::Reply& begun) { return DrainNode{node, wish, begun.turn}; });
+  });
+}
+
 // With `outwaits`, it waits for what cannot leave to end.
 int drain(const DrainNode& request, double timeout, bool outwaits) {
   const std::string node = fmt::format("node {}", number_of(request.node));
@@ -35,7 +46,8 @@ int drain(const DrainNode& request, double timeout, bool outwaits) {
   const auto began = Clock::now();
   auto next_word = began + 2s;
   std::set<std::string> named;
-  const auto progress = follow(request, timeout, [&](const balance::DrainProgress& so_far) {
+  const auto answer = follow(request, timeout, [&](const DrainNode::Reply& reply) {
+    const balance::DrainProgress& so_far = reply.progress;
     const bool is_late = request.wish.deadline && Clock::now() - began > *request.wish.deadline + 2s;
     if (!so_far.waiting_for.empty() && Clock::now() > next_word && (is_late || isatty(STDERR_FILENO) != 0)) {
       warn(fmt::format("{} is waiting for {}", node, so_far.waiting_for));
@@ -49,13 +61,14 @@ int drain(const DrainNode& request, double timeout, bool outwaits) {
     std::this_thread::sleep_for(200ms);  // This may last for hours.
     return false;
   });
-  if (!progress) return report(progress.error(), node);
-  for (const std::string& thing : progress->stuck) warn(fmt::format("{} keeps {}", node, printable(thing)));
-  if (!progress->waiting_for.empty()) {
-    return complain(try_again, fmt::format("{} is still waiting for {}", node, progress->waiting_for));
+  if (!answer) return report(answer.error(), node);
+  const balance::DrainProgress& progress = answer->progress;
+  for (const std::string& thing : progress.stuck) warn(fmt::format("{} keeps {}", node, printable(thing)));
+  if (!progress.waiting_for.empty()) {
+    return complain(try_again, fmt::format("{} is still waiting for {}", node, progress.waiting_for));
   }
-  if (progress->is_complete()) return success;
-  if (will_wait(*progress)) return complain(try_again, fmt::format("{} is still waiting for those", node));
+  if (progress.is_complete()) return success;
+  if (will_wait(progress)) return complain(try_again, fmt::format("{} is still waiting for those", node));
   return complain(final_no, fmt::format("{} is not safe to stop. It takes no new work until 'vp undrain {}'",
                                         node, number_of(request.node)));
 }
@@ -65,10 +78,10 @@ int drain_together(const std::string& name, const std::vector<NodeRow>& nodes, c
                    double timeout, bool outwaits) {
   std::vector<DrainNode> requests;
   for (const NodeRow& row : nodes) {
-    if (client::is_in_view(row) || requests.empty()) requests.push_back({row.node, wish});
-  }
-  for (const DrainNode& request : requests) {
-    if (const auto begun = client::ask(request); !begun) return report(begun.error(), name);
+    if (!client::is_in_view(row) && !requests.empty()) continue;
+    const auto begun = begin_drain(row.node, wish);
+    if (!begun) return report(begun.error(), name);
+    requests.push_back(*begun);
   }
   const auto began = Clock::now();
   int worst = success;
@@ -154,7 +167,8 @@ Action set_up_drain(CLI::App& app, bool draining) {
     const double seconds = timeout->value_or(*outwaits ? std::numeric_limits<double>::infinity()
                                                        : usual_timeout + wish->deadline.value_or(0s) / 1.0s);
     if (client::is_machine_name(*node)) return drain_machine(*node, *wish, seconds, *outwaits);
-    return drain({*net::parse_node(*node), *wish}, seconds, *outwaits);
+    const auto begun = begin_drain(*net::parse_node(*node), *wish);
+    return begun ? drain(*begun, seconds, *outwaits) : report(begun.error(), "node " + *node);
   };
 }
 

@@ -1,9 +1,13 @@
 // Requests for those who run the farm, or watch it. Each may be repeated.
+//
+// Invariant: a change of a setting bears the `view` of the last reply that its client had, and is void once a
+// later view has set the same thing. So a copy that was held up undoes no later change. Without one it only
+// reads.
 #pragma once
 
 #include <optional>
 
-#include "balance/drain.h"
+#include "balance/drain_turns.h"
 #include "balance/settings.h"
 #include "client/protocol.h"
 #include "observe/types.h"
@@ -13,11 +17,13 @@
 namespace vproc::client {
 
 // Answered at once, with the progress so far. The drain goes on by itself; repeat this to follow it.
+// With no turn it does nothing but get one: see `drain_node`.
 struct DrainNode {
   static constexpr std::string_view name = "drain";
-  using Reply = balance::DrainProgress;
+  using Reply = balance::DrainAnswer;
   NodeId node{};
   balance::DrainWish wish;
+  std::optional<balance::DrainTurn> turn;
 };
 
 // Answered at once. Repeat it until the changes are `in_force`.
@@ -26,9 +32,11 @@ struct AdjustBalance {
   struct Reply {
     balance::Settings settings;
     bool in_force = false;  // On every node.
+    ViewNumber view = 0;
   };
   std::optional<bool> enabled;
   std::optional<std::uint32_t> moves_per_minute;
+  std::optional<ViewNumber> view;
 };
 
 // Repeat it until the answer is `in_force`.
@@ -37,10 +45,12 @@ struct AdjustCount {
   struct Reply {
     Counts totals, held;
     bool in_force = false;  // On every node.
+    ViewNumber view = 0;
   };
   std::string label;
   std::optional<std::uint32_t> total;
   bool removes = false;  // With no total.
+  std::optional<ViewNumber> view;
 };
 
 // Repeat it until the answer is `in_force`. With no weight, and without `removes`, it only reads.
@@ -49,12 +59,14 @@ struct AdjustShare {
   struct Reply {
     room::Shares shares;
     bool in_force = false;  // On every node.
+    ViewNumber view = 0;
   };
   std::string account;
   std::optional<std::uint32_t> weight;
   std::optional<std::optional<std::uint32_t>>
       group;  // If it is empty, the account keeps the one that it has.
   bool removes = false;
+  std::optional<ViewNumber> view;
 };
 
 // Voids the tickets that a user was given up to a view. Repeat it until the answer is `in_force`.

@@ -31,6 +31,12 @@ bool would_fit(Counts totals, const std::string& label, std::uint32_t wanted) {
   return size <= room_for_counts;
 }
 
+const char* why_drain_failed(Error error, bool draining) {
+  if (error == Error::no_such_node) return "it is not up; see 'vp nodes'";
+  if (error != Error::refused) return "it does not answer, or has restarted";
+  return draining ? "a later 'vp undrain' has opened it again" : "a later 'vp drain' has closed it again";
+}
+
 }  // namespace
 
 FarmService::FarmService(Sessions& sessions, SetSetting set_setting)
@@ -85,11 +91,12 @@ void FarmService::drain(const Session& session, DrainNode request, const ClientC
   if (request.wish.reason.size() > balance::DrainWish::longest_reason || deadline < 0s ||
       deadline > balance::DrainWish::longest_deadline)
     return call.fail(Error::invalid, "the reason is too long, or the deadline is out of range");
-  node_.balance().order_drain(request.node, request.wish, [call](Result<balance::DrainProgress> progress) {
-    if (progress) return call.reply(*progress);
-    call.fail(progress.error(), progress.error() == Error::no_such_node ? "it is not up; see 'vp nodes'"
-                                                                        : "it does not answer");
-  });
+  node_.balance().order_drain(
+      request.node, request.wish, request.turn,
+      [call, draining = request.wish.draining](Result<balance::DrainAnswer> progress) {
+        if (progress) return call.reply(*progress);
+        call.fail(progress.error(), why_drain_failed(progress.error(), draining));
+      });
 }
 
 void FarmService::adjust(const Session& session, AdjustBalance request,
@@ -100,13 +107,14 @@ void FarmService::adjust(const Session& session, AdjustBalance request,
   const bool may_set = session.is_operator();
   if (wanted != present && !may_set) return call.fail(Error::not_permitted, operators_only);
   const bool sets = may_set && (request.enabled || request.moves_per_minute);
-  const bool is_set = !sets || set(balance::Settings::key, wanted.as_stored());
-  call.reply({present, is_set && wanted == present && are_settings_everywhere()});
+  const bool is_set = !sets || set(balance::Settings::key, wanted.as_stored(), request.view);
+  call.reply({present, is_set && wanted == present && are_settings_everywhere(), view_number()});
 }
 
 // A value that is already in force is set again, which voids whatever a failed call has left on its way.
-bool FarmService::set(std::string key, std::string value) const {
-  return set_setting_(std::move(key), std::move(value), node_.roster().view().number);
+bool FarmService::set(std::string key, std::string value, std::optional<ViewNumber> clients_view) const {
+  if (!clients_view) return false;
+  return set_setting_(std::move(key), std::move(value), std::min(*clients_view, view_number()));
 }
 
 void FarmService::count(const Session& session, const AdjustCount& request,
@@ -125,18 +133,18 @@ void FarmService::count(const Session& session, const AdjustCount& request,
                                    "--remove' forgets one",
                                    room_for_counts));
     const std::string value = request.total ? std::to_string(*request.total) : "";
-    const bool is_set = !may_set || set(std::string(room::count_prefix) + request.label, value);
-    if (!is_so || !is_set || !are_settings_everywhere()) return call.reply({});
+    const bool is_set = !may_set || set(std::string(room::count_prefix) + request.label, value, request.view);
+    if (!is_so || !is_set || !are_settings_everywhere()) return call.reply({.view = view_number()});
   }
-  node_.room().survey([call, totals](const Result<room::Occupancy>& held) {
-    call.reply({totals, held ? held->counts : Counts{}, held.has_value()});
+  node_.room().survey([call, totals, view = view_number()](const Result<room::Occupancy>& held) {
+    call.reply({totals, held ? held->counts : Counts{}, held.has_value(), view});
   });
 }
 
 void FarmService::share(const Session& session, const AdjustShare& request,
                         const ClientCall<AdjustShare>& call) {
   const room::Shares shares = room::shares_in(node_.roster().view());
-  if (!request.weight && !request.removes) return call.reply({shares, true});
+  if (!request.weight && !request.removes) return call.reply({shares, true, view_number()});
   if (!session.is_operator()) return call.fail(Error::not_permitted, operators_only);
   if (const auto label = room::parse_label(request.account); !label)
     return call.fail(Error::invalid, label.error());
@@ -154,7 +162,8 @@ void FarmService::share(const Session& session, const AdjustShare& request,
   }
   const std::string key = std::string(room::share_prefix) + request.account;
   const bool is_in_view = (settings_.contains(key) ? settings_.at(key) : "") == value;
-  call.reply({shares, set(key, value) && is_in_view && are_settings_everywhere()});
+  call.reply(
+      {shares, set(key, value, request.view) && is_in_view && are_settings_everywhere(), view_number()});
 }
 
 void FarmService::revoke(const Session& session, RevokeTickets request,
@@ -163,7 +172,7 @@ void FarmService::revoke(const Session& session, RevokeTickets request,
   const View& view = node_.roster().view();
   const bool is_on_record = latest_revocation(view, request.user).asked_in >= request.up_to;
   if (!is_on_record && request.up_to <= view.number)
-    set(revocation_key(request.user), Revocation{request.up_to, request.stamp}.text());
+    set(revocation_key(request.user), Revocation{request.up_to, request.stamp}.text(), view.number);
   call.reply({view.number, is_on_record && are_settings_everywhere()});
 }
 

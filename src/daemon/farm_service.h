@@ -37,7 +37,8 @@ class FarmService {
               const ClientCall<client::RevokeTickets>& call);
   void follow_settings();
   bool are_settings_everywhere();
-  bool set(std::string key, std::string value) const;
+  ViewNumber view_number() const { return node_.roster().view().number; }
+  bool set(std::string key, std::string value, std::optional<ViewNumber> clients_view) const;
   void watch(const Restrictions& restrictions, const ClientCall<client::WatchEvents>& call);
   void unwatch(std::uint64_t token);
   void check_tickets();

@@ -1,6 +1,7 @@
 """Bad input of every kind, sent to a local test cluster while another user's job has a process on each node."""
 import contextlib
 import os
+import re
 import select
 import signal
 import socket
@@ -131,7 +132,10 @@ class BadInput(ClusterTest):
         self.assertNotEqual((next_frame(door) or b"\0\0")[1], REPLY)
 
     def test_a_request_cut_short_at_any_byte_does_nothing(self):
-        whole = encode(self.version, 1, b"drain", encode(TARGET, 1, 0, 0))
+        with self.greet() as door:
+            door.sendall(self.request(1, b"drain", encode(TARGET, 1, 0, 0, 0)))
+            turn = re.match(rb"(?s)\x01\x01.(([\x80-\xff]*[\x00-\x7f]){2})", next_frame(door))[1]
+        whole = encode(self.version, 1, b"drain", encode(TARGET, 1, 0, 0, 1) + turn)
         for length in range(len(whole)):
             for data in (frame(whole)[:4 + length], frame(whole[:length])):
                 with self.greet() as door:
@@ -203,7 +207,7 @@ class BadInput(ClusterTest):
     def test_a_caller_cannot_claim_to_be_root_or_a_node(self):
         expiry = 2 * (int(time.time()) + 1000)
         door = self.greet(0, 1, 0, 0, 0, expiry, 1, 0, 0)  # A client, with root's claims.
-        door.sendall(self.request(1, b"drain", encode(TARGET, 1, 0, 0)))
+        door.sendall(self.request(1, b"drain", encode(TARGET, 1, 0, 0, 0)))
         self.assertRegex(next_frame(door), rb"(?s)\A\x01\x02.*only root")
         self.assertIsNone(self.greet(1, 1, TARGET, 0))  # Node 1.
         self.assertEqual({row["state"] for row in self.cluster.ask("nodes")}, {"up"})

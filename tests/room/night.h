@@ -64,8 +64,11 @@ class Night {
   // The order is given once. `progress` is what the node answers.
   void drain(NodeId target, balance::DrainWish wish) {
     cluster.on(target, [=, this](Node& node) {
-      node.balance().order_drain(target, wish, [this](const auto& answer) {
-        if (answer) progress = *answer;
+      node.balance().order_drain(target, wish, std::nullopt, [=, this, &node](const auto& first) {
+        if (!first) return;
+        node.balance().order_drain(target, wish, first->turn, [this](const auto& answer) {
+          if (answer) progress = answer->progress;
+        });
       });
     });
   }

@@ -16,6 +16,7 @@
 #include "cli/watch/farm.h"
 #include "cli/watch/frame_pages.h"
 #include "cli/watch/http.h"
+#include "client/drain_node.h"
 #include "client/signals.h"
 #include "client/steer_job.h"
 #include "files/start_apart.h"
@@ -302,9 +303,16 @@ class Dashboard {
   void drain(const http::Request& request, const http::Respond& respond) {
     const std::uint32_t node = number_in(request, "node");
     if (node == 0 || node > max_node) return respond({400, "Name a node.\n"});
-    client_.start(client::DrainNode{NodeId(node), {request.path == "/drain"}}, [respond](const auto& reply) {
-      respond(response_to(reply, [](const balance::DrainProgress& progress) {
-        return Json{{"waiting_for", progress.waiting_for}, {"stuck", progress.stuck}};
+    client::DrainNode order{NodeId(node), {request.path == "/drain"}};
+    const auto since = parse_number<ViewNumber>(word_in(request, "since"));
+    const auto turn = parse_number<std::uint64_t>(word_in(request, "turn"));
+    if (since && turn) order.turn = {*since, *turn};
+    client::drain_node(client_, order, [respond](const auto& reply) {
+      respond(response_to(reply, [](const balance::DrainAnswer& answer) {
+        return Json{{"waiting_for", answer.progress.waiting_for},
+                    {"stuck", answer.progress.stuck},
+                    {"since", answer.turn.since},
+                    {"turn", answer.turn.number}};
       }));
     });
   }
