@@ -5,6 +5,7 @@ import os
 import subprocess
 import uuid
 import warnings
+from signal import SIGHUP
 from typing import Any, Iterator, Optional, Sequence, Union
 
 from .errors import TryAgain, UsageError, error_for
@@ -22,6 +23,15 @@ def _options(**values) -> list:
 def _launch(command: Command, needs: Sequence[str], **options) -> list:
     return [*_options(**options), *(word for need in needs for word in ("--need", need)),
             *(["-c", command] if isinstance(command, str) else ["--", *command])]
+
+
+def _await_grace(vp: subprocess.Popen) -> None:
+    """After a Ctrl-C. If only this process had that signal, the job is hung up; otherwise vp ignores the SIGHUP."""
+    try:
+        vp.communicate(timeout=2)
+    except subprocess.TimeoutExpired:
+        vp.send_signal(SIGHUP)
+        vp.communicate()
 
 
 class Cluster:
@@ -166,13 +176,19 @@ class Cluster:
             finally:
                 watcher.terminate()
 
-    def _call(self, words: list, input: str = "", **options) -> subprocess.CompletedProcess:
+    def _call(self, words: list, input: str = "", timeout: Optional[float] = None, **options) -> subprocess.CompletedProcess:
         """The streams are decoded here, since subprocess would also change their line endings."""
         words = [word if isinstance(word, bytes) else str(word) for word in words]
-        done = subprocess.run([self._vp, *words], env={**os.environ, **self._variables},
-                              input=os.fsencode(input), capture_output=True, **options)
-        done.stdout, done.stderr = os.fsdecode(done.stdout), os.fsdecode(done.stderr)
-        return done
+        with subprocess.Popen([self._vp, *words], env={**os.environ, **self._variables},
+                              stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, **options) as vp:
+            try:
+                stdout, stderr = vp.communicate(os.fsencode(input), timeout)
+            except KeyboardInterrupt:
+                _await_grace(vp)
+                raise
+            finally:
+                vp.kill()
+        return subprocess.CompletedProcess(vp.args, vp.returncode, os.fsdecode(stdout), os.fsdecode(stderr))
 
     def _output(self, words: list, **options) -> str:
         done = self._call(words, **options)
