@@ -32,6 +32,15 @@ Outcome<std::optional<Passport>> saved_passport() {
   return passport;
 }
 
+bool is_of_another_cluster(const Directory& directory, const Passport& passport) {
+  const auto is_in_passport = [&](NodeId node) {
+    const auto entry = directory.find(node);
+    return entry && passport.addresses.contains(node) && passport.addresses.at(node) == entry->address;
+  };
+  const std::vector<NodeId> nodes = directory.nodes();
+  return !nodes.empty() && std::ranges::none_of(nodes, is_in_passport);
+}
+
 // A service leaves its folder behind when it stops, and may be only restarting.
 Refusal absence_of_nodes(const Directory& directory) {
   if (std::error_code ignored; directory.folder() == system_folder && exists(directory.folder(), ignored))
@@ -224,11 +233,22 @@ bool Dialer::learn_address(NodeId node, const std::string& address) {
   return true;
 }
 
+// Invariant: all our connections are to one cluster. It is the folder's, if that had nodes when we began.
+void Dialer::take_saved_passport(Passport saved) {
+  if (is_of_another_cluster(directory_, saved)) {
+    keeps_to_folder_ = !passport_;
+    if (keeps_to_folder_) return;
+    directory_.disregard();
+  }
+  passport_ = std::move(saved);
+}
+
 tl::expected<Dialed, Refusal> Dialer::connect(const DialOptions& options) {
   // The file is read again each time, since its ticket may have been replaced.
   auto saved = saved_passport();
   if (!saved && !passport_) return tl::unexpected(Refusal{false, saved.error()});
-  if (saved && *saved && (!passport_ || !is_passport_from_node_)) passport_ = std::move(*saved);
+  if (saved && *saved && !is_passport_from_node_ && !keeps_to_folder_)
+    take_saved_passport(std::move(**saved));
   if (!passport_ && !(options.node && directory_.find(*options.node))) {
     if (directory_.nodes().empty()) return tl::unexpected(absence_of_nodes(directory_));
     if (options.node) {  // It may be on another machine, to which a node of this one can introduce us.

@@ -52,6 +52,7 @@ class Dialer {
  private:
   class Search;
 
+  void take_saved_passport(Passport saved);
   std::string address_of(NodeId node) const;  // Empty if it is not known.
   bool needs_job_ticket() const { return job_ticket_ && passport_ && passport_->ticket.key == refused_key_; }
 
@@ -61,6 +62,7 @@ class Dialer {
   std::optional<Key> refused_key_;
   std::map<NodeId, std::string> learned_;
   bool is_passport_from_node_ = false;
+  bool keeps_to_folder_ = false;  // The saved ticket is another cluster's.
   Duration round_trip_{};
   bool has_searched_in_vain_ = false;  // The last search for any node.
 };

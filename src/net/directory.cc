@@ -39,6 +39,7 @@ std::optional<NodeId> parse_node(std::string_view text) {
 }
 
 std::vector<NodeId> Directory::nodes() const {
+  if (is_disregarded_) return {};
   if (jobs_farm_) return jobs_farm_->nodes_here();
   std::vector<NodeId> nodes;
   const std::unique_ptr<DIR, int (*)(DIR*)> listing(::opendir((folder_ / "nodes").c_str()), ::closedir);
@@ -54,6 +55,7 @@ std::filesystem::path Directory::path_of(NodeId node) const {
 }
 
 std::optional<Directory::Entry> Directory::find(NodeId node) const {
+  if (is_disregarded_) return std::nullopt;
   if (jobs_farm_) {
     if (!std::ranges::binary_search(nodes(), node)) return std::nullopt;
     return Entry{jobs_farm_->address_of(node), jobs_farm_->daemons_user};

@@ -28,6 +28,7 @@ class Directory {
   const std::filesystem::path& folder() const { return folder_; }
   std::vector<NodeId> nodes() const;
   std::optional<Entry> find(NodeId node) const;
+  void disregard() { is_disregarded_ = true; }  // From now on it has no nodes.
 
   Outcome<> announce(NodeId node, std::string_view address) const;
   void withdraw(NodeId node) const;
@@ -37,6 +38,7 @@ class Directory {
 
   std::filesystem::path folder_;
   std::optional<Farm> jobs_farm_;  // It stands in for the folder, which may be another machine's.
+  bool is_disregarded_ = false;
 };
 
 std::optional<NodeId> parse_node(std::string_view text);
