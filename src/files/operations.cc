@@ -426,6 +426,7 @@ OrErrno<std::string> Apply::perform(Descriptor& file) const {
       return encode(file.exchange_mode(decode<std::optional<bool>>(call.data).value_or(std::nullopt)));
     case FileCall::Kind::open_anew: break;
     case FileCall::Kind::may_close_unseen:
+    case FileCall::Kind::keep_output:
     case FileCall::Kind::take_appends: return "";
     case FileCall::Kind::sync:
       if (fsync(fd) != 0) return last_error();

@@ -139,6 +139,11 @@ std::optional<OrErrno<std::string>> DeedChecks::stamp(const Subject& need,
 // A command that is skipped writes nothing. That must cost no more than lines of a log.
 std::optional<bool> DeedChecks::is_fit_for_output(const Subject& need, int descriptor) {
   const Stream& stream = need.state.descriptors.get(descriptor);
+  const bool is_clients_file = stream != nullptr && stream->kind() == Description::Kind::client &&
+                               S_ISREG(need.services.streams.type_of(stream));
+  if (is_clients_file && !need.self.job().receipts.empty() &&
+      !perform(need, [&] { return Io::on_file(stream, {FileCall::Kind::keep_output}); }))
+    return std::nullopt;
   if (stream == nullptr || stream->kind() == Description::Kind::null || Streams::is_jobs_own(stream))
     return true;
   if (need.services.options.roster == nullptr) return true;  // With no cluster, nothing is ever skipped.
