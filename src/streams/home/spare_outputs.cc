@@ -65,6 +65,8 @@ class SpareOutputs::Output final : ClientDevices {
       append(std::string(data), lifetime_.guard([this](OrErrno<std::size_t> count) {
         state_ = count.map_error(
             [](int error) { return error == EAGAIN ? EEXIST : error; });  // A FIFO gives that.
+        if (count && !std::exchange(has_told_user_, true))
+          owner_.notify_(id_, {"what the job wrote after its client had gone was sent to " + path_, false});
         owner_.ready_timer_.set_within(0s);
       }));
     }
@@ -82,8 +84,6 @@ class SpareOutputs::Output final : ClientDevices {
       });
     };
     owner_.files_.open(*job_, path_, O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW, S_IRUSR | S_IWUSR, write);
-    if (!std::exchange(has_told_user_, true))
-      owner_.notify_(id_, {"what the job wrote after its client had gone was sent to " + path_, false});
   }
 
   void answer(const std::string& frame) {
