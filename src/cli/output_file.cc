@@ -23,6 +23,19 @@ bool has_room(int timeout_ms) {
   return ::poll(&output, 1, timeout_ms) > 0;
 }
 
+bool is_same_file(const net::Fd& one, const net::Fd& other) {
+  struct stat first {
+  }, second{};
+  return ::fstat(one.get(), &first) == 0 && ::fstat(other.get(), &second) == 0 &&
+         first.st_dev == second.st_dev && first.st_ino == second.st_ino;
+}
+
+// We read with our own rights, at a path that the job's user chose.
+bool may_have_written(Uid writer, const struct stat& file) {
+  return writer == root_uid || writer == Uid{::geteuid()} || writer == Uid{file.st_uid} ||
+         (file.st_mode & (S_IWGRP | S_IWOTH)) != 0;
+}
+
 }  // namespace
 
 std::optional<std::string> objection_to_reading(const std::string& path, const std::string& host) {
@@ -48,8 +61,15 @@ void OutputFile::skip_to_end() {
   if (::stat(path_.c_str(), &status) == 0) offset_ = status.st_size;
 }
 
-net::Outcome<std::string> OutputFile::tail(std::size_t bytes) const {
-  const net::Fd file(::open(path_.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
+net::Outcome<std::string> OutputFile::tail(std::size_t bytes, Uid writer) const {
+  const net::Fd found(::open(path_.c_str(), O_PATH | O_CLOEXEC));
+  struct stat status {};
+  if (!found || ::fstat(found.get(), &status) != 0)
+    return net::system_failure("cannot read " + printable(path_));
+  if (!S_ISREG(status.st_mode) || !may_have_written(writer, status))
+    return net::failure("cannot read " + printable(path_) + ": it is no file that the job can have written");
+  const std::string same = "/proc/self/fd/" + std::to_string(found.get());
+  const net::Fd file(::open(same.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   const off_t size = file ? ::lseek(file.get(), 0, SEEK_END) : -1;
   std::string text(std::min(bytes, static_cast<std::size_t>(std::max<off_t>(size, 0))), '\0');
   const ssize_t count =
@@ -60,23 +80,36 @@ net::Outcome<std::string> OutputFile::tail(std::size_t bytes) const {
 }
 
 // The file is opened anew each time, since NFS shows what other machines wrote only to a later open.
+net::Outcome<> OutputFile::open_anew() {
+  net::Fd named(::open(path_.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
+  if (!named && (errno == ENOENT || file_)) return {};
+  if (!named) return net::system_failure("cannot read " + printable(path_));
+  if (file_ && !is_same_file(*file_, named)) {
+    if (!goes_by_name_) return {};
+    offset_ = 0;
+  }
+  goes_by_name_ = false;
+  file_ = std::make_shared<net::Fd>(std::move(named));
+  return {};
+}
+
 net::Outcome<> OutputFile::copy(Pace pace) {
   is_ahead_ = false;
   const std::string name = printable(path_);
-  const net::Fd file(::open(path_.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
-  if (!file && errno == ENOENT) return {};
-  struct stat status {};
-  if (!file || ::fstat(file.get(), &status) != 0) return net::system_failure("cannot read " + name);
-  if (!S_ISREG(status.st_mode))
+  if (auto opened = open_anew(); !opened || !file_) return opened;
+  struct statx status {};
+  if (::statx(file_->get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_TYPE | STATX_SIZE, &status) != 0)
+    return net::system_failure("cannot read " + name);
+  if (!S_ISREG(status.stx_mode))
     return net::failure("the job's output goes to " + name + ", which is no file");
-  was_found_ = true;
-  if (status.st_size < offset_) offset_ = 0;  // It has been emptied.
+  const auto size = static_cast<std::int64_t>(status.stx_size);
+  if (size < offset_) offset_ = 0;  // It has been emptied.
 
   // A pipe that has any room has room for PIPE_BUF bytes.
   std::array<char, 16 * PIPE_BUF> buffer;
   const std::size_t piece = pace == Pace::whole ? buffer.size() : PIPE_BUF;
-  while (offset_ < status.st_size && has_room(pace == Pace::whole ? -1 : 0)) {
-    const ssize_t count = ::pread(file.get(), buffer.data(), piece, offset_);
+  while (offset_ < size && has_room(pace == Pace::whole ? -1 : 0)) {
+    const ssize_t count = ::pread(file_->get(), buffer.data(), piece, offset_);
     if (count < 0) return net::system_failure("cannot read " + name);
     if (count == 0) return {};
     const ssize_t written = ::write(STDOUT_FILENO, buffer.data(), static_cast<std::size_t>(count));
@@ -84,7 +117,7 @@ net::Outcome<> OutputFile::copy(Pace pace) {
     if (written < 0 && errno != EAGAIN) return net::system_failure("cannot write the job's output");
     offset_ += std::max<ssize_t>(written, 0);
   }
-  is_ahead_ = offset_ < status.st_size;
+  is_ahead_ = offset_ < size;
   return {};
 }
 

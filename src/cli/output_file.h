@@ -3,9 +3,11 @@
 
 #include <cstdint>
 #include <future>
+#include <memory>
 #include <optional>
 #include <string>
 
+#include "base/ids.h"
 #include "net/system.h"
 
 namespace vproc::cli {
@@ -26,16 +28,22 @@ class OutputFile {
 
   enum class Pace : std::uint8_t { whole, without_waiting };
   // Writes to stdout what the file has gained since the last call. A file that does not exist has nothing.
+  // One that has been found is followed under any other name, as the job's own descriptor follows it.
   net::Outcome<> copy(Pace pace);
-  net::Outcome<std::string> tail(std::size_t bytes) const;  // Its last bytes.
-  bool was_found() const { return was_found_; }
+  void go_by_name() { goes_by_name_ = true; }  // For a later attempt of the job, which has opened it anew.
+  // Its last bytes, if it is a file that this user's job can have written.
+  net::Outcome<std::string> tail(std::size_t bytes, Uid writer) const;
+  bool was_found() const { return file_ != nullptr; }
   std::int64_t offset() const { return offset_; }
   bool is_ahead() const { return is_ahead_; }  // The last copy left some of it, for want of room.
 
  private:
+  net::Outcome<> open_anew();
+
   std::string path_;
+  std::shared_ptr<net::Fd> file_;
   std::int64_t offset_ = 0;
-  bool was_found_ = false, is_ahead_ = false;
+  bool goes_by_name_ = false, is_ahead_ = false;
 };
 
 // Copies to stdout what a file gains from now on. Neither a file server nor the reader can hold it up.
@@ -46,7 +54,10 @@ class FollowedFile {
   // Begins a copy, unless one is still under way. A failure may be that of an earlier one.
   net::Outcome<> copy();
   void note_last_write() { is_complete_ = true; }  // The file will gain no more.
-  void expect_more() { is_complete_ = is_finished_ = is_copy_of_complete_file_ = false; }
+  void expect_more() {
+    is_complete_ = is_finished_ = is_copy_of_complete_file_ = false;
+    file_.go_by_name();
+  }
   bool is_copying() const { return copy_.valid(); }
   bool is_finished() const { return is_finished_; }  // All of it has been copied, since its last write.
   std::int64_t offset() const { return file_.offset(); }

@@ -8,8 +8,13 @@ namespace vproc::cli {
 namespace {
 
 int requeue_attempt(Pid pid) {
-  const auto answer = client::ask(client::Requeue{pid}, {.outwait_stalls = true});
-  return answer ? success : report(answer.error(), std::to_string(pid.number));
+  const auto cluster = client::Client::connect({.outwait_stalls = true});
+  if (!cluster) return report(cluster.error());
+  std::optional<client::Answer<client::Done>> answer;
+  (*cluster)->start(
+      client::Requeue{pid}, [&](auto given) { answer = std::move(given); }, client::IfLost::fail);
+  while (!answer) (*cluster)->wait();
+  return *answer ? success : report(answer->error(), std::to_string(pid.number));
 }
 
 const Command requeue(

@@ -1,4 +1,4 @@
-// Requests about processes. Each may be repeated on another node.
+// Requests about processes. Each but Requeue may be repeated on another node.
 #pragma once
 
 #include <vector>
@@ -48,7 +48,7 @@ struct Migrate {
   bool force = false;  // Even off a machine that it is tied to.
 };
 
-// Ends an attempt of `need --retry`, which then queues another at no cost.
+// Ends an attempt of `need --retry`, which then queues another at no cost. A repeat could end that one too.
 struct Requeue {
   static constexpr std::string_view name = "requeue";
   using Reply = Done;

@@ -11,7 +11,7 @@ namespace vproc {
 class ClientServices {
  public:
   ClientServices(Node& node, Store& store, Ledger& ledger, Streams& streams, NodeDirectory& directory,
-                 ShellHost& shell, ScratchFolders& scratch, HostFacts host = {});
+                 ShellHost& shell, ScratchFolders& scratch, const HostFacts& host = {});
 
   Sessions& sessions() { return sessions_; }
   JobService& jobs() { return jobs_; }

@@ -22,12 +22,6 @@ namespace {
 constexpr Duration patience = 15s, retry_interval = 5s;
 constexpr mode_t mode_of_tmp = 01777;
 
-struct Place {
-  const char* path;
-  const char* name;  // In the scratch folder.
-};
-constexpr std::array<Place, 2> places{{{"/tmp", "tmp"}, {"/var/tmp", "var-tmp"}}};
-
 void require(bool has_succeeded, const std::string& what) {
   if (!has_succeeded) throw std::system_error(errno, std::generic_category(), "cannot " + what);
 }
@@ -101,7 +95,7 @@ std::uint32_t digest_of(const std::string& text) {
 // A file server gives a folder the same number on every machine.
 void identify(FarmTmp& made, const std::string& scratch) {
   std::string inodes;
-  for (const Place& place : places) {
+  for (const ties::FarmsPlace& place : ties::farms_places) {
     struct stat folder {};
     require(stat(place.path, &folder) == 0, fmt::format("find {}", place.path));
     inodes += fmt::format("{} ", folder.st_ino);
@@ -135,7 +129,7 @@ FarmTmp make_namespace(const std::string& scratch, const mounts::Declarations& d
       throw std::runtime_error(fmt::format("they would hide {}: choose another `scratch`", scratch));
   }
   const bool is_remounted = !scratch.empty() && make_exact(scratch, declared);
-  for (const auto& [path, name] : places) {
+  for (const auto& [path, name] : ties::farms_places) {
     if (scratch.empty()) {
       require(mount("vproc", path, "tmpfs", MS_RDONLY, "mode=1777") == 0, fmt::format("mount {}", path));
     } else {

@@ -76,6 +76,16 @@ bool Places::is_local(std::string_view path) const {
          std::ranges::any_of(local, [&](const std::string& place) { return is_at_or_below(path, place); });
 }
 
+std::string Places::outside_jobs(std::string_view path) const {
+  if (!has_farms_tmp || !is_replaced(path)) return std::string(path);
+  for (const auto& [place, name] : farms_places) {
+    const std::string folder = std::string(place) + '/';
+    if (!scratch.empty() && path.starts_with(folder))
+      return (scratch + '/' + name + '/').append(path.substr(folder.size()));
+  }
+  return {};
+}
+
 bool Places::ties_maker(std::string_view path) const { return ties(path) && !is_at_or_below(path, "/run"); }
 
 bool Places::ties_opener(std::string_view path, int flags, std::uint32_t type) const {

@@ -13,6 +13,11 @@ namespace vproc::ties {
 // What a farm's jobs have in place of the machine's. The first two are the farm's, and the last is the job's.
 inline constexpr std::array<std::string_view, 3> replaced_places{"/tmp", "/var/tmp", "/dev/shm"};
 inline constexpr std::string_view shared_memory = replaced_places.back();
+struct FarmsPlace {
+  const char* path;
+  const char* name;  // In the scratch folder.
+};
+inline constexpr std::array<FarmsPlace, 2> farms_places{{{"/tmp", "tmp"}, {"/var/tmp", "var-tmp"}}};
 // Where a farm's job finds its own folder on the machine's disk.
 inline constexpr std::string_view jobs_disk = "/run/vproc-tmp";
 // The machine keeps each job's own folders in one whose name begins so, in its /dev/shm and its /var/tmp.
@@ -49,6 +54,8 @@ struct Places {
   bool is_local(std::string_view path) const;
   bool is_untied(std::string_view path) const { return matches_any(path, untied); }
   bool ties(std::string_view path) const { return is_local(path) && !is_untied(path); }
+  // The machine's own name for what a job finds at that path. Empty if it has none.
+  std::string outside_jobs(std::string_view path) const;
   // Whether making or changing it ties too. What is made in /run is meant for one machine.
   bool ties_maker(std::string_view path) const;
   // The same, for a successful open with those flags of a file of that type.

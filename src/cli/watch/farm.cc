@@ -47,6 +47,8 @@ struct Look {
 
   void finish() {
     if (failure) return done(tl::unexpected(*failure));
+    farm.knows_use &=
+        std::ranges::all_of(jobs, [](const client::JobRow& row) { return row.activity.has_value(); });
     std::ranges::reverse(jobs);
     for (const client::JobRow& row : jobs) farm.jobs.push_back(describe(row, farm.census));
     std::ranges::stable_sort(farm.jobs, std::greater{},
@@ -119,7 +121,8 @@ void look_at_farm(client::Client& client, std::function<void(client::Answer<Farm
   client::list_jobs(client, std::nullopt, into(look, look->jobs));
   client.start(client::AdjustShare{}, into(look, look->farm.accounts));
   client.start(client::TakeCensus{}, into(look, look->farm.census));
-  client.start(client::ListRoom{}, [take = into(look, look->farm.occupancy)](const auto& occupancy) {
+  client.start(client::ListRoom{}, [look, take = into(look, look->farm.occupancy)](const auto& occupancy) {
+    look->farm.knows_use = occupancy.has_value();
     take(occupancy.value_or(room::Occupancy()));
   });
 }

@@ -28,6 +28,7 @@ struct Farm {
   observe::Census census;
   client::AdjustShare::Reply accounts;
   room::Occupancy occupancy;  // Empty if it is not known just now.
+  bool knows_use = true;      // Whether that is known, and each job's `activity`.
 
   std::size_t count(NodeState state) const;
   room::Amount held_on(NodeId node) const;

@@ -63,12 +63,14 @@ void expose_nodes(const Farm& farm, Exposition& out) {
             [](const NodeRow& row) { return row.capacity.cores; });
   each_node("node_memory_bytes", "Memory that the node has for needs.",
             [](const NodeRow& row) { return row.capacity.memory; });
-  each_node("node_cores_held", "Cores that needs hold on the node.",
-            [&](const NodeRow& row) { return farm.held_on(row.node).cores; });
-  each_node("node_memory_held_bytes", "Memory that needs hold on the node.",
-            [&](const NodeRow& row) { return farm.held_on(row.node).memory; });
-  each_node("node_closed", "1 if the node is closed to some or all needs, as 'vp nodes' explains.",
-            [&](const NodeRow& row) { return int{is_closed(row, farm.occupancy)}; });
+  if (farm.knows_use) {
+    each_node("node_cores_held", "Cores that needs hold on the node.",
+              [&](const NodeRow& row) { return farm.held_on(row.node).cores; });
+    each_node("node_memory_held_bytes", "Memory that needs hold on the node.",
+              [&](const NodeRow& row) { return farm.held_on(row.node).memory; });
+    each_node("node_closed", "1 if the node is closed to some or all needs, as 'vp nodes' explains.",
+              [&](const NodeRow& row) { return int{is_closed(row, farm.occupancy)}; });
+  }
   for (const auto& [name, help] : node_measures) {
     out.family(fmt::format("node_{}", name), help);
     for (const auto& [node, measures] : farm.census.nodes) {
@@ -105,6 +107,7 @@ void expose_usage(const Farm& farm, Exposition& out) {
   using Job = const Farm::Job&;
   by_user("jobs", "Running jobs", [](Job job) { return job.ended ? 0 : 1; });
   by_user_and_job("processes", "Processes", [](Job job) { return job.share.processes; });
+  if (!farm.knows_use) return;
   by_user_and_job("needs_queued", "Needs that wait for room", [](Job job) { return job.activity.queued; });
   by_user_and_job("needs_done", "Needs that ended with status 0", [](Job job) { return job.total.done; });
   by_user_and_job("needs_failed", "Needs that ended with another status",
@@ -136,6 +139,7 @@ void expose_steering(const Farm& farm, Exposition& out) {
 
   out.family("account_weight", "The weight by which each account shares the farm.");
   for (const auto& [name, share] : farm.accounts.shares) out.sample("account", escaped(name), share.weight);
+  if (!farm.knows_use) return;
   auto uses = farm.occupancy.accounts;
   for (const auto& [name, share] : farm.accounts.shares) uses.try_emplace(name);
   out.family("account_cores_held", "Cores held by each account's needs.");
@@ -155,6 +159,7 @@ void expose_devices(const Farm& farm, Exposition& out) {
   }
   out.family("devices", "Devices of each kind, on nodes that are not down.");
   for (const auto& [kind, count] : all) out.sample("kind", escaped(kind), count);
+  if (!farm.knows_use) return;
   out.family("devices_held", "Devices of each kind that needs hold.");
   for (const auto& [kind, count] : all) out.sample("kind", escaped(kind), held[kind]);
 }

@@ -187,9 +187,11 @@ class Top {
                              std::ranges::count(farm_.jobs, false, &Farm::Job::ended), processes,
                              moves_per_minute_));
     const Activity needs = farm_.activity();
-    screen_.line(fmt::format("Room: {} of {} cores and {} of {} held, {} queued", needs.cores_held,
-                             farm_.room().cores, Bytes{needs.memory_held}.text(),
-                             Bytes{farm_.room().memory}.text(), needs.queued));
+    screen_.line(!farm_.knows_use
+                     ? "Room: what is held and queued is not known just now"
+                     : fmt::format("Room: {} of {} cores and {} of {} held, {} queued", needs.cores_held,
+                                   farm_.room().cores, Bytes{needs.memory_held}.text(),
+                                   Bytes{farm_.room().memory}.text(), needs.queued));
     if (!trouble_.empty()) screen_.line(trouble_, bad);
     if (shows_map_) draw_map(screen_, farm_.nodes);
     if (lists_nodes_) {

@@ -20,6 +20,7 @@
 #include "client/signals.h"
 #include "client/steer_job.h"
 #include "files/start_apart.h"
+#include "net/directory.h"
 #include "page.h"
 #include "room/devices.h"
 
@@ -35,10 +36,14 @@ http::Response as_json(const Json& json) {
   return {200, json.dump(-1, ' ', false, Json::error_handler_t::replace), "application/json"};
 }
 
+http::Response response_to(const client::Failure& failure) {
+  return {is_retryable(failure.error) ? 503U : 409U, failure.message};
+}
+
 template <class T, class Render>
 http::Response response_to(const client::Answer<T>& answer, Render render) {
   if (answer) return as_json(render(*answer));
-  return {is_retryable(answer.error().error) ? 503U : 409U, answer.error().message};
+  return response_to(answer.error());
 }
 
 auto acknowledge(const http::Respond& respond) {
@@ -102,27 +107,34 @@ Json json_of(const std::map<std::uint32_t, Group>& groups) {
 // Reads the ends of logs. One that is slow to come is given to the page's next question.
 class Tails {
  public:
-  std::string of(const std::string& path) {
-    auto& reading = under_way_[path];
+  std::string of(const std::string& path, Uid writer) {
+    auto& reading = under_way_[{path, writer}];
     if (!reading.valid()) {
-      reading = files::start_apart([path] { return OutputFile(path).tail(log_shown); });
+      reading = files::start_apart([path, writer] { return OutputFile(path).tail(log_shown, writer); });
       std::ignore = reading.wait_for(log_patience);
     }
     if (reading.wait_for(0s) != std::future_status::ready) return "waiting for the server of " + path;
-    const auto log = under_way_.extract(path).mapped().get();
+    const auto log = under_way_.extract({path, writer}).mapped().get();
     return log ? *log : log.error();
   }
 
  private:
-  std::map<std::string, std::future<net::Outcome<std::string>>> under_way_;
+  std::map<std::pair<std::string, Uid>, std::future<net::Outcome<std::string>>> under_way_;
 };
 
 Json details_of(const JobRecord& job, Tails& tails) {
   Json details{{"notices", job.notices.describe()}, {"output", job.output}};
   if (job.output.empty()) return details;
   const auto objection = objection_to_reading(job.output, job.output_host);
-  details["log"] = objection ? *objection : tails.of(job.output);
+  details["log"] = objection ? *objection : tails.of(job.output, job.uid);
   return details;
+}
+
+std::string log_of(const annals::Frame& frame, const client::FindJobsFile::Reply& file, Tails& tails) {
+  const bool ran_here = frame.node && net::Directory::for_client().find(NodeId(*frame.node));
+  if (file.path.empty() || (file.is_machines_own && !ran_here))
+    return printable(fmt::format("{} is {}'s own, and cannot be read from here", frame.log, frame.machine));
+  return tails.of(file.path, Uid(frame.uid));
 }
 
 class Dashboard {
@@ -231,6 +243,7 @@ class Dashboard {
     return {{"nodes", nodes},
             {"jobs", jobs},
             {"cores", farm.room().cores},
+            {"knows_use", farm.knows_use},
             {"arrivals", farm.total("arrivals_total")},
             {"moves", moves_},
             {"changes", changes_}};
@@ -253,14 +266,19 @@ class Dashboard {
   }
 
   void show_log(const http::Request& request, const http::Respond& respond) {
-    const auto render = [this, pid = number_in(request, "pid")](const JobsFrames& all) {
-      const auto frame = std::ranges::find(all.frames | std::views::reverse, pid, &annals::Frame::pid);
-      const bool has_log = frame != all.frames.rend() && !frame->log.empty();
-      return Json{{"log", has_log ? tails_.of(frame->log) : "It has no log."}};
+    const auto find = [this, respond,
+                       pid = number_in(request, "pid")](const client::Answer<JobsFrames>& all) {
+      if (!all) return respond(response_to(all.error()));
+      const auto last = std::ranges::find(all->frames | std::views::reverse, pid, &annals::Frame::pid);
+      if (last == all->frames.rend() || last->log.empty())
+        return respond(as_json({{"log", "It has no log."}}));
+      client_.start(client::FindJobsFile{last->log}, [this, respond, frame = *last](const auto& answer) {
+        respond(response_to(answer, [&](const auto& file) {
+          return Json{{"log", log_of(frame, file, tails_)}};
+        }));
+      });
     };
-    frames_.with_frames_of(JobId{number_in(request, "job")}, [=](const client::Answer<JobsFrames>& answer) {
-      respond(response_to(answer, render));
-    });
+    frames_.with_frames_of(JobId{number_in(request, "job")}, find);
   }
 
   void show_groups(JobId job, const http::Respond& respond) {
@@ -297,7 +315,7 @@ class Dashboard {
   }
 
   void requeue(Pid attempt, const http::Respond& respond) {
-    client_.start(client::Requeue{attempt}, acknowledge(respond));
+    client_.start(client::Requeue{attempt}, acknowledge(respond), client::IfLost::fail);
   }
 
   void drain(const http::Request& request, const http::Respond& respond) {
