@@ -31,15 +31,29 @@ inline bool is_posix_shell(std::string_view interpreter) {
   return name == "sh" || name == "vsh";
 }
 
-// The same words, if a byte-order mark or white space comes before the `#!`, and they name no POSIX shell.
-// The kernel overlooks such a line, but sh would misread the script. Otherwise none.
-inline std::vector<std::string> displaced_interpreter(std::string_view text) {
-  constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
+inline constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
+
+// Without any byte-order mark and white space, if a `#!` follows those.
+inline std::string_view from_shebang(std::string_view text) {
   const std::size_t start =
       text.find_first_not_of(" \t\r\n", text.starts_with(byte_order_mark) ? byte_order_mark.size() : 0);
-  if (start == 0 || start == text.npos || !text.substr(start).starts_with("#!")) return {};
-  std::vector<std::string> words = interpreter_and_options(text.substr(start));
-  if (!words.empty() && is_posix_shell(words.front())) words.clear();
+  return start != text.npos && text.substr(start).starts_with("#!") ? text.substr(start) : text;
+}
+
+// The command to which a script's path is to be given, if a byte-order mark or white space comes before its
+// `#!`. The kernel overlooks such a line, but sh would misread the script. Otherwise none.
+inline std::vector<std::string> displaced_interpreter(std::string_view text) {
+  if (from_shebang(text).size() == text.size()) return {};
+  std::vector<std::string> words = interpreter_and_options(from_shebang(text));
+  const bool has_options = words.size() > 1;
+  if (!words.empty() && is_posix_shell(words.front())) {
+    if (!has_options) return {};
+    words.front() = "vsh";
+  } else if (has_options && text.starts_with(byte_order_mark) && ("/" + words.front()).ends_with("/bash")) {
+    // Bash calls the mark as a command, whose failure would end it under -e.
+    const std::string command(text.substr(0, text.find_first_of(" \t\n")));
+    words.insert(words.end(), {"-c", "function " + command + R"( { :; }; . "$0")"});
+  }
   return words;
 }
 

@@ -52,6 +52,18 @@ std::string objection_to_label(const std::string& name) {
   return label ? "" : label.error();
 }
 
+void read_numbers_as_decimal(CLI::App& app) {
+  const auto without_zeros = [](const std::string& text) {
+    const std::optional<std::int64_t> number = parse_number<std::int64_t>(text);
+    return number ? std::to_string(*number) : text;
+  };
+  for (CLI::Option* option : app.get_options()) {
+    const std::string type = option->get_type_name();
+    if (type.starts_with("INT") || type.starts_with("UINT")) option->transform(without_zeros);
+  }
+  for (CLI::App* command : app.get_subcommands({})) read_numbers_as_decimal(*command);
+}
+
 void add_json(CLI::App& app, bool& json) { app.add_flag("--json", json, "Print a JSON array of objects"); }
 
 std::string_view user_name(Uid uid) {

@@ -34,10 +34,25 @@ bool is_refusal(const Answer<client::Done>& may_start) {
   return !may_start && may_start.error().error != Error::invalid;
 }
 
+// The last link may lead to a file that is yet to be made.
 std::string without_links(const std::string& path) {
+  constexpr int most_links = 40;
+  if (path.empty()) return path;
   std::error_code error;
-  const std::string resolved = path.empty() ? path : std::filesystem::weakly_canonical(path, error).native();
+  std::filesystem::path target = path;
+  for (int links = 0; links < most_links && is_symlink(target, error); ++links)
+    target = target.parent_path() / read_symlink(target, error);
+  const std::string resolved = weakly_canonical(target, error).native();
   return error ? path : resolved;
+}
+
+// A job that is going to be refused must not cost its output file's contents.
+Answer<client::Done> ask_to_start_detached(client::Client& cluster, const client::StartJob& request) {
+  std::error_code error;
+  if (std::filesystem::file_size(request.output, error) != 0 && !error) {
+    if (auto verdict = cluster.call(client::JudgeStart{request}); !verdict) return verdict;
+  }
+  return cluster.call(client::MayStart{request.launch.host, without_links(request.output)});
 }
 
 // Here a file that cannot be written can be explained, and no job is started in vain.
@@ -149,7 +164,7 @@ int Foreground::run_attempts(client::StartJob request, Keys keys, client::Client
     Foreground self(**cluster, keys);
     request.client = self.token_;
     request.layout = self.streams_.layout();
-    for (const int fd : {STDOUT_FILENO, STDERR_FILENO}) {
+    for (const int fd : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
       if (was_closed(fd)) request.layout.kinds[fd] = ClientLayout::Kind::closed;
     }
     request.logs = self.devices_.shared_logs();
@@ -538,8 +553,7 @@ int start_detached(client::StartJob request) {
   std::optional<net::Outcome<>> prepared;
   NodeId asked{};
   const auto send = [&] {
-    const Answer<client::Done> may_start =
-        cluster.call(client::MayStart{request.launch.host, without_links(request.output)});
+    const Answer<client::Done> may_start = ask_to_start_detached(cluster, request);
     may_have_begun = !is_refusal(may_start);
     if (!may_have_begun) {
       answer = tl::unexpected(may_start.error());

@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "cli/arguments.h"
 #include "cli/command.h"
 #include "cli/standard_descriptors.h"
 #include "net/version.h"
@@ -52,6 +53,7 @@ Run 'vp COMMAND --help' for a command's options.
 int run(const Command& command, std::vector<std::string> arguments) {
   CLI::App app(std::string(command.summary), fmt::format("vp {}", command.name));
   const Action action = command.setup(app);
+  read_numbers_as_decimal(app);
   if (command.rewrite != nullptr) command.rewrite(arguments);
   std::ranges::reverse(arguments);  // As CLI11 takes them.
   try {

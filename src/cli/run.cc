@@ -27,7 +27,6 @@ namespace fs = std::filesystem;
 using Words = std::vector<std::string>;
 
 constexpr int not_found = 127;
-constexpr std::size_t longest_sent_script = 32 << 10;  // The job reads a longer one for itself.
 const std::string shell_name = "vsh";
 
 struct Options {
@@ -40,7 +39,8 @@ struct Options {
 
 // Whether vsh should read it: it is no binary, and has no `#!` or names sh or vsh there.
 bool is_shell_script(std::string_view head) {
-  if (head.starts_with("\177ELF") || !displaced_interpreter(head).empty()) return false;
+  if (head.starts_with("\177ELF")) return false;
+  head = from_shebang(head);
   head = head.substr(0, head.find('\n'));
   if (!head.starts_with("#!")) return head.find('\0') == std::string_view::npos;
   const Words words = interpreter_and_options(head);
@@ -49,6 +49,7 @@ bool is_shell_script(std::string_view head) {
 
 // Options for the shell from a first line such as "#!/bin/sh -e".
 Words shebang_options(std::string_view head, const Words& more) {
+  head = from_shebang(head);
   Words words = head.starts_with("#!") ? interpreter_and_options(head) : Words{};
   if (!words.empty()) words.erase(words.begin());
   words.insert(words.end(), more.begin(), more.end());
@@ -70,6 +71,17 @@ bool names_own_output(const std::string& name) {
     path = path.parent_path() / fs::read_symlink(path, is_no_link);
   }
   return false;
+}
+
+// All of it, unless it has more than `most` bytes.
+std::string read_up_to(std::ifstream& source, std::size_t most) {
+  std::string text;
+  std::array<char, 16 << 10> piece;
+  while (source && text.size() < most) {
+    source.read(piece.data(), static_cast<std::streamsize>(std::min(piece.size(), most - text.size())));
+    text.append(piece.data(), static_cast<std::size_t>(source.gcount()));
+  }
+  return text;
 }
 
 struct Invocation {
@@ -99,9 +111,7 @@ std::optional<Invocation> invocation_of(std::string& name) {
     warn(fmt::format("{}: only a script for sh can be read from there: put the program in a file", name));
     return std::nullopt;
   }
-  std::string text(longest_sent_script, '\0');
-  text.resize(static_cast<std::size_t>(source.read(text.data(), std::ssize(text)).gcount()));
-  const std::string head = text.substr(0, 256);
+  const std::string head = read_up_to(source, 256);
   if (has_windows_first_line(head) ||
       (is_shell_script(head) && head.substr(0, head.find('\n')).ends_with('\r'))) {
     warn(fmt::format("{}: {}", name, advice_on_windows_lines));
@@ -113,6 +123,7 @@ std::optional<Invocation> invocation_of(std::string& name) {
     return program;
   }
   Invocation script{shebang_options(head, {"--"})};
+  std::string text = head + read_up_to(source, client::Launch::longest_script - head.size());
   if (source.eof() && !source.bad()) script.script = std::move(text);
   return script;
 }
@@ -160,7 +171,8 @@ int launch(Options& options, Words arguments, Keys keys) {
   umask(launch.umask);
   launch.limits = client::own_limits();
   launch.niceness = getpriority(PRIO_PROCESS, 0);
-  if (client::request_frame(1, options.request).size() > client::longest_request / 2) {
+  const std::size_t script_size = launch.script ? launch.script->size() : 0;
+  if (client::request_frame(1, options.request).size() - script_size > client::longest_request / 2) {
     return complain(final_no, "the script and environment are too long to send: put the script in a file");
   }
   if (options.detach) {
@@ -248,13 +260,15 @@ const Command run_command("run", "Run a script or program as a job", [](CLI::App
   // "Running a job again"). No reason for the default is recorded, but the whole script runs again, and the
   // job keeps up to 1 MiB in etcd for it (journal/access.md). Use it for a script whose frames have `need
   // -o`.
-  app.add_option(
-         "--retry", options->request.retries,
+  const auto take_retries = [options](const std::string& text) {
+    options->request.retries = static_cast<std::uint32_t>(whole_number("--retry", text, 0, 1000));
+    options->request.has_retry_option = true;
+  };
+  app.add_option_function<std::string>(
+         "--retry", take_retries,
          "If node failure kills its first process, let its running needs finish, end the rest, and run "
          "it again, up to N times. With --detach, 'vp resume' can run it again too")
-      ->each([options](const std::string&) { options->request.has_retry_option = true; })
-      ->type_name("N")
-      ->check(CLI::Range(0, 1000));
+      ->type_name("N");
   // A detached job does not depend on the client or its machine. No reason for the default is recorded, but
   // such a job has no input, and its status and output must be fetched. Use it for a job that must outlast
   // the login. The gain was reasoned, not measured (journal/artists-machine.md).

@@ -5,7 +5,7 @@ namespace vproc::cli {
 
 // A closed one would otherwise be taken by the connection to the node.
 void fill_standard_descriptors();
-// Whether stdout or stderr had to be filled. The job begins without it.
-bool was_closed(int output);
+// Whether that one had to be filled. The job begins without it.
+bool was_closed(int fd);
 
 }  // namespace vproc::cli

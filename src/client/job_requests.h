@@ -18,6 +18,8 @@ inline constexpr Duration max_grace = 24h * 365;
 
 // The first process of a job, which is always a shell: a real program is its `exec "$@"`.
 struct Launch {
+  static constexpr std::size_t longest_script = 3 << 20;  // The job reads a longer one for itself.
+
   std::vector<std::string> arguments;  // The shell's own, as for sh(1).
   std::vector<std::string> environment;
   std::string directory;
@@ -30,7 +32,7 @@ struct Launch {
   // anywhere. They have no links in them. Unless the client has the farm's /tmp, as it does in a job, there
   // follow an empty one and the user's names in the client's /tmp.
   std::vector<std::string> own_paths;
-  std::optional<std::string> script;  // The text of the file that `arguments` name, if it is short.
+  std::optional<std::string> script;  // The text of the file that `arguments` name, if it is for vsh.
 };
 
 // Random, and the same on all of one client's connections.
@@ -88,12 +90,19 @@ struct StartJob {
   bool has_terminal = false;      // The client ends with one, which may be on none of its standard streams.
   bool has_retry_option = false;  // With no retries, it can then still be resumed.
   // An ended job, and the token with which this client had it last. The new one is that job's next attempt,
-  // and takes only the client's streams and `script` from this request.
+  // and takes only the client's streams from this request.
   std::optional<std::pair<JobId, ClientToken>> follows;
   std::string account;  // Empty for the default one.
   room::Priority priority = 0;
 
   bool has_attempts() const { return has_retry_option || retries > 0 || attempt > 1; }
+};
+
+// Fails as that request would be refused, and starts nothing.
+struct JudgeStart {
+  static constexpr std::string_view name = "judge run";
+  using Reply = Done;
+  StartJob start;
 };
 
 // For a client that has lost the answer to a detached StartJob, and asks the same node. Once that has said

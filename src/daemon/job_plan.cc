@@ -26,7 +26,7 @@ template <>
 constexpr auto fields<Launch> = std::tuple{
     Field{1, &Launch::arguments}, Field{2, &Launch::environment}, Field{3, &Launch::directory},
     Field{4, &Launch::umask},     Field{5, &Launch::limits},      Field{6, &Launch::niceness},
-    Field{7, &Launch::host},      Field{8, &Launch::own_paths},   NotStored{9, &Launch::script},
+    Field{7, &Launch::host},      Field{8, &Launch::own_paths},   Field{9, &Launch::script},
 };
 template <>
 constexpr auto fields<StartJob> = std::tuple{
@@ -95,6 +95,7 @@ tl::expected<JobPlan, std::string> plan_next_attempt(const JobRecord& ended) {
   plan->request.retries = ended.is_being_resumed() ? plan->first_retries : ended.retries - 1;
   ++plan->request.attempt;
   plan->settings = ended.settings;
+  if (ended.is_being_resumed()) plan->request.launch.script.reset();  // Its user may have mended the file.
   return std::move(*plan);
 }
 

@@ -103,6 +103,21 @@ std::optional<Failure> objection_to_account(const Session& session, std::string_
       fmt::format("only members of group {} may use the account '{}'; see 'vp share'", *group, name)};
 }
 
+constexpr const char* too_long_to_keep =
+    "the script and environment are too long to keep for --retry: put the script in a file";
+
+// If a script's text does not fit, later attempts read its file.
+std::string encode_to_keep(JobPlan plan) {
+  std::string whole = encode_stored_plan(plan);
+  if (whole.size() <= JobRecord::max_plan || !plan.request.launch.script) return whole;
+  plan.request.launch.script.reset();
+  return encode_stored_plan(plan);
+}
+
+Steering::Order first_order(const Session& session, const StartJob& request) {
+  return {session.caller().uid, session.is_operator(), {.priority = request.priority}};
+}
+
 void give_job(Session& session, const JobRecord& job, std::uint64_t client) {
   session.own_job = job.id;
   session.owner_of_own_job = job.uid;
@@ -135,6 +150,7 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
       reporter_(node_.roster(), node_.timers(), node_.post(), node_.kernel(), node_.room()),
       collector_(node_.roster(), node_.timers(), node_.post(), node_.barrier().musters(), ledger) {
   serve(sessions, &JobService::may_start);
+  serve(sessions, &JobService::judge_start);
   serve(sessions, &JobService::start);
   serve(sessions, &JobService::settle_start);
   serve(sessions, &JobService::attach);
@@ -195,19 +211,37 @@ void JobService::may_start(Session& session, MayStart request, const ClientCall<
   call.reply();
 }
 
+std::optional<Failure> JobService::objection_to_terms(const Session& session, const StartJob& request) {
+  if (const auto objection = steering_.objection_to(first_order(session, request)))
+    return Failure{objection->error, objection->reason};
+  return objection_to_account(session, room::account_name(request.account), node_.roster().view());
+}
+
+void JobService::judge_start(Session& session, client::JudgeStart request,
+                             const ClientCall<client::JudgeStart>& call) {
+  const JobPlan plan{session.caller(), std::move(request.start), "", usual_needs_};
+  const StartJob& start = plan.request;
+  std::optional<Failure> objection = objection_to_terms(session, start);
+  if (!objection) objection = objection_to_starting(session, session.caller().uid);
+  if (objection) return call.fail(objection->error, objection->message);
+  if (const auto reason = reason_to_start_elsewhere()) return call.fail(Error::unavailable, *reason);
+  const bool is_from_afar = session.is_remote() && start.launch.host != host_.name;
+  if (const auto reason = object_to_paths(start.launch, host_, is_from_afar))
+    return call.fail(Error::refused, *reason);
+  if (start.has_attempts() && encode_to_keep(plan).size() > JobRecord::max_plan)
+    return call.fail(Error::refused, too_long_to_keep);
+  call.reply();
+}
+
 void JobService::start(Session& session, StartJob request, const ClientCall<StartJob>& call) {
   if (starts_expected_ != 0) --starts_expected_;
   if (request.follows) return start_next_attempt(session, std::move(request), call);
   const bool is_from_afar = session.is_remote() && request.launch.host != host_.name;
-  const Steering::Order order{session.caller().uid, session.is_operator(), {.priority = request.priority}};
-  if (const auto objection = steering_.objection_to(order))
-    return call.fail(objection->error, objection->reason);
-  if (const auto objection =
-          objection_to_account(session, room::account_name(request.account), node_.roster().view()))
+  if (const auto objection = objection_to_terms(session, request))
     return call.fail(objection->error, objection->message);
   if (request.account == room::default_account) request.account.clear();
   JobPlan plan{session.caller(), std::move(request), "", usual_needs_};
-  plan.settings.apply(order.change, 1);
+  plan.settings.apply(first_order(session, plan.request).change, 1);
   start_planned(session, std::move(plan), is_from_afar, call);
 }
 
@@ -230,7 +264,6 @@ void JobService::start_next_attempt(Session& session, StartJob request, const Cl
         next.layout = request.layout;
         next.logs = request.logs;
         next.has_terminal = request.has_terminal;
-        next.launch.script = request.launch.script;
         const bool is_from_afar = (session.is_remote() || request.launch.host != next.launch.host) &&
                                   next.launch.host != host_.name;
         plan->home.clear();
@@ -323,15 +356,13 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
     job.receipts = JobScratch{plan.receipts, caller.gid, caller.groups};
     JobPlan kept = plan;
     if (kept.home.empty()) kept.home = node_.roster().machine();
-    job.plan = encode_stored_plan(kept);
-    if (job.plan.size() > JobRecord::max_plan)
-      return failure(Error::refused,
-                     "the script and environment are too long to keep for --retry: put the script in a file");
+    job.plan = encode_to_keep(std::move(kept));
+    if (job.plan.size() > JobRecord::max_plan) return failure(Error::refused, too_long_to_keep);
   }
   const bool has_prologue = request.detached || is_from_afar || !takes_work();
   Briefing briefing = take_briefing(request.launch, has_prologue);
-  // A detached job's caller may change the file as soon as it has the job's ID.
-  if (has_prologue && !request.detached) briefing.script.reset();
+  // The file may change as soon as a detached job's caller has its ID, or between two attempts.
+  if (has_prologue && !request.detached && !request.has_attempts()) briefing.script.reset();
   if (streams_.are_machines_apart()) briefing.logs = std::move(request.logs);
   if (request.detached) request.layout.kinds[STDIN_FILENO] = ClientLayout::Kind::null;
   const SignalMask ignored = take_number(request.launch, ignored_signals_variable);

@@ -43,6 +43,8 @@ class JobService {
   };
 
   std::optional<std::string> reason_to_start_elsewhere();
+  void judge_start(Session& session, client::JudgeStart request, const ClientCall<client::JudgeStart>& call);
+  std::optional<client::Failure> objection_to_terms(const Session& session, const client::StartJob& request);
   void may_start(Session& session, client::MayStart request, const ClientCall<client::MayStart>& call);
   bool expects_start() const {
     return starts_expected_ != 0 && node_.timers().now() < starts_expected_until_;

@@ -96,9 +96,9 @@ std::vector<std::string> take_names_in_tmp(client::Launch& launch, const HostFac
 }
 
 Briefing take_briefing(client::Launch& launch, bool has_prologue) {
-  constexpr std::size_t longest_script = 32 << 10;  // The job reads a longer one for itself.
   Briefing briefing;
-  if (launch.script && launch.script->size() <= longest_script) briefing.script = launch.script;
+  if (launch.script && launch.script->size() <= client::Launch::longest_script)
+    briefing.script = launch.script;
   WorkingFolder::Identity identity;
   if (!launch.environment.empty() && launch.environment.back().starts_with(folder_identity_variable)) {
     std::istringstream(launch.environment.back().substr(folder_identity_variable.size())) >>

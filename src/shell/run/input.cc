@@ -1,5 +1,6 @@
 #include "shell/run/input.h"
 
+#include "base/first_line.h"
 #include "shell/run/control.h"
 #include "shell/run/jobs.h"
 #include "shell/run/traps.h"
@@ -119,6 +120,9 @@ Flow read_command(Process& process) {
   auto& input = top_frame<Input>(process.state);
   if (input.stream != nullptr) return read_file(process, input);
   if (!input.at_end && (input.needs_line || unread(input).empty())) return read_line(process, input);
+  if (input.kind == Input::Kind::script && input.offset == 0 && unread(input).starts_with(byte_order_mark) &&
+      from_shebang(unread(input)).starts_with("#!"))
+    input.offset = byte_order_mark.size();
   if (unread(input).empty()) return end_input(process, input);
   run_next_command(process, input);
   return Flow::again;

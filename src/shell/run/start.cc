@@ -225,8 +225,7 @@ Flow start_shell(Process& process) {
   const bool hands_on = is_need(settings.name);
   settings.name = command_line.name;
   // A job's prologue keeps the script for the shell that it executes.
-  const bool is_prologue = command_line.has_text && process.self.job().is_detached;
-  settings.briefing = {.script = is_prologue ? std::move(settings.briefing.script) : std::nullopt};
+  settings.briefing = {.script = command_line.has_text ? std::move(settings.briefing.script) : std::nullopt};
   settings.shell_pid = process.self.pid().number;
   // To ignore SIGCHLD would be to lose our children's statuses.
   if (!hands_on) process.self.set_disposition(SIGCHLD, Disposition::default_action);
