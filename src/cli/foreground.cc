@@ -143,6 +143,7 @@ std::optional<JobRecord> Foreground::await_fate(int status) {
     if (is_held && !std::exchange(has_warned, true))
       warn(fmt::format("the job is stopped: 'vp kill -s CONT --job {}' lets it run again", job_->number));
   }
+  while (relay_.is_interrupting()) cluster_.wait();  // The signal is meant for any later attempt too.
   return std::nullopt;
 }
 
@@ -151,11 +152,14 @@ bool Foreground::should_run_again(const JobRecord& lost) {
   if (lost.background || !lost.is_lost_with_retries()) return false;
   const bool has_anothers_input =
       lost.first_input_from && client::ClientToken{lost.first_input_from->second} != token_;
-  if (has_anothers_input || (streams_.has_taken_input() && !devices_.is_input_a_file())) {
+  const bool lacks_input = has_anothers_input || (streams_.has_taken_input() && !devices_.is_input_a_file());
+  if (lacks_input)
     warn("the job is not run again, since it has read input that cannot be given to it a second time");
+  if (lacks_input || streams_.lost_output() != 0) {
+    // This calls the next attempt off, so that nobody waits for it.
+    cluster_.call(client::SendSignal{{client::random_name(), 1}, Scope::of(lost.id), SIGKILL});
     return false;
   }
-  if (streams_.lost_output() != 0) return false;
   devices_.rewind();
   warn(fmt::format("running the job again (attempt {})", lost.attempt + 1));
   return true;

@@ -42,8 +42,9 @@ class SignalRelay {
   void on_shell_has_read();
   void send_kept_stop(bool has_continued);  // Unless it would still be lost.
   void on_out_of_touch();
-  void follow_stop();                              // The job has stopped itself.
-  bool had_ctrl_c() const { return had_ctrl_c_; }  // From the terminal.
+  void follow_stop();                                                     // The job has stopped itself.
+  bool had_ctrl_c() const { return had_ctrl_c_; }                         // From the terminal.
+  bool is_interrupting() const { return stage_ == Stage::interrupting; }  // No node has answered yet.
   void on_job_ended();
   void release();  // The job is not ours, so from now on signals are for vp alone.
   bool awaits_record_of_stop() const { return suspension_ && suspension_->is_sent; }

@@ -320,7 +320,7 @@ void AttachedClients::take_over(const Session& session, const Attacher& client, 
 void AttachedClients::continue_if_suspended(const JobRecord& job) {
   if (!job.client.has_stopped_job) return;
   const Kill kill{.target = Scope::of(job.id), .info = {.signal = SIGCONT, .uid = job.uid}};
-  node_.kernel().kill(request_named(std::string_view("continue"), job.id, job.client), kill, [](Result<>) {});
+  kills_.kill(request_named(std::string_view("continue"), job.id, job.client), kill, [](Result<>) {});
 }
 
 // Not asked until a node may have died, so that a job that meets no failure pays nothing for it.

@@ -9,6 +9,7 @@
 #include "daemon/sessions.h"
 #include "daemon/terminal_notes.h"
 #include "jobs/interrupts.h"
+#include "jobs/job_kills.h"
 #include "jobs/ledger.h"
 #include "jobs/scratch_folders.h"
 #include "jobs/stalls.h"
@@ -79,6 +80,7 @@ class AttachedClients {
 
   Node& node_;
   Ledger& ledger_;
+  JobKills kills_{node_.kernel(), ledger_};
   Streams& streams_;
   Interrupts& interrupts_;
   ScratchFolders& scratch_;

@@ -137,6 +137,14 @@ Steering::Order first_order(const Session& session, const StartJob& request) {
   return {session.caller().uid, session.is_operator(), {.priority = request.priority}};
 }
 
+bool is_held_by_stop(const JobRecord& job) { return job.is_stopped() || job.client.is_stopped(); }
+
+// To ask for the next attempt. Nobody watches the client of a job that has ended.
+bool may_client_return(const JobRecord& ended, const LedgerOptions& options) {
+  const Duration window = is_held_by_stop(ended) ? options.stopped_window : options.silent_window;
+  return !ended.client.is_detached() && options.wall_clock() - *ended.ended < window;
+}
+
 void give_job(Session& session, const JobRecord& job, std::uint64_t client) {
   session.own_job = job.id;
   session.owner_of_own_job = job.uid;
@@ -665,16 +673,18 @@ void JobService::interrupt(Session& session, InterruptJob request, const ClientC
   // A repeated ID is answered from memory, so the ID must name the job too.
   const RequestId id{request_named(caller.uid, request.id.caller, request.job.number).caller,
                      request.id.sequence};
+  const auto send = [this, request, user = caller.uid](RequestId next, JobId attempt, JobKills::Done sent) {
+    interrupts_.interrupt({next, attempt, user, request.signal, request.grace}, std::move(sent));
+  };
   if (JobKills::ends_job(request.signal) && !clients_.has_job_without_retries(session, request.job))
-    reruns_.kills().call_off(id, request.job, {.signal = request.signal, .uid = caller.uid});
-  interrupts_.interrupt({id, request.job, caller.uid, request.signal, request.grace},
-                        [call](Result<> result) {
-                          if (result) {
-                            call.reply();
-                          } else {
-                            call.fail(result.error());
-                          }
-                        });
+    reruns_.kills().call_off(id, request.job, {.signal = request.signal, .uid = caller.uid}, send);
+  send(id, request.job, [call](Result<> result) {
+    if (result) {
+      call.reply();
+    } else {
+      call.fail(result.error());
+    }
+  });
 }
 
 void JobService::explain_job(Session&, ExplainJob request, const ClientCall<ExplainJob>& call) {
@@ -700,7 +710,7 @@ void JobService::wait(Session&, WaitJob request, const ClientCall<WaitJob>& call
   await_last_attempt(request.job, call);
 }
 
-void JobService::await_last_attempt(JobId job, const ClientCall<WaitJob>& call) {
+void JobService::await_last_attempt(JobId job, const ClientCall<WaitJob>& call, bool was_stopped) {
   const auto cancel_with_call = [this, call](Ledger::Token question) {
     call.on_abandoned([this, question] { ledger_.cancel(question); });
   };
@@ -710,8 +720,20 @@ void JobService::await_last_attempt(JobId job, const ClientCall<WaitJob>& call) 
     tell_of_end(*ended, call, node_.timers().now() + patience_with_gateway);
   };
   cancel_with_call(ledger_.await_end(job, [=, this](Result<JobRecord> ended) {
-    if (!ended || !ended->is_owed_rerun()) return go_on(std::move(ended));
-    cancel_with_call(ledger_.await_rerun(ended->id, go_on));
+    if (!ended || !ended->awaits_successor()) return go_on(std::move(ended));
+    if (ended->background) return cancel_with_call(ledger_.await_rerun(ended->id, go_on));
+    if (!was_stopped && !may_client_return(*ended, ledger_.options())) return go_on(std::move(ended));
+    const Ledger::Token question = ledger_.await_rerun(ended->id, [call, go_on](Result<JobRecord> settled) {
+      call.on_abandoned(nullptr);  // That ends the timer.
+      go_on(std::move(settled));
+    });
+    const auto look_again =
+        std::make_shared<Timer>(node_.timers(), [=, this, is_held = is_held_by_stop(*ended)] {
+          ledger_.cancel(question);
+          await_last_attempt(job, call, is_held);
+        });
+    look_again->set(ledger_.options().silent_window);
+    call.on_abandoned([this, question, look_again] { ledger_.cancel(question); });
   }));
 }
 

@@ -85,7 +85,7 @@ class JobService {
   void explain_job(Session& session, client::ExplainJob request, const ClientCall<client::ExplainJob>& call);
   void wait(Session& session, client::WaitJob request, const ClientCall<client::WaitJob>& call);
   void tell_of_end(const JobRecord& job, const ClientCall<client::WaitJob>& call, Instant until);
-  void await_last_attempt(JobId job, const ClientCall<client::WaitJob>& call);
+  void await_last_attempt(JobId job, const ClientCall<client::WaitJob>& call, bool was_stopped = false);
   void list(Session& session, client::ListJobs request, const ClientCall<client::ListJobs>& call);
   void list_now(client::ListJobs request, const ClientCall<client::ListJobs>& call,
                 const std::function<void()>& done);

@@ -76,9 +76,10 @@ void kill(Kernel& kernel, Reruns& reruns, KillTargets& targets, const Session& s
                         .uid = sender_of(session, request.target),
                         .is_suspension = request.signal == SIGSTOP && session.own_job &&
                                          request.target == Scope::of(*session.own_job)};
-  // The stop of Ctrl-Z lasts only as long as its client.
+  // A stop by Ctrl-Z is recorded by the job's first process, which may have gone by the time of `fg`.
   const bool affects_rerun =
-      may_stand_for_job(session, request.target) && (!session.own_job || JobKills::ends_job(request.signal));
+      may_stand_for_job(session, request.target) &&
+      (!session.own_job || JobKills::ends_job(request.signal) || request.signal == SIGCONT);
   const Pid target = request.target.id;
   const auto lapse = session.restrictions.lapse ? session.restrictions.lapse() : std::nullopt;
   if (lapse && session.own_job && request.target.kind == Scope::Kind::group) {

@@ -41,7 +41,10 @@ void JobKills::finish(const CallPtr& call) {
 
 // A kill may wait for the verdict that brings on the next attempt, so that is called off meanwhile.
 void JobKills::kill(RequestId id, const Kill& kill, Done done) {
-  const auto call = std::make_shared<Call>(id, kill, std::move(done));
+  const auto send = [this, info = kill.info](RequestId next, JobId attempt, Done sent) {
+    kernel_.kill(next, {Scope::of(attempt), info}, std::move(sent));
+  };
+  const auto call = std::make_shared<Call>(id, kill, std::move(done), send);
   const int signal = kill.info.signal;
   kernel_.kill(id, kill, [this, call, signal](Result<> delivery) {
     call->note(delivery);
@@ -56,17 +59,17 @@ void JobKills::kill(RequestId id, const Kill& kill, Done done) {
   if (ends_job(signal)) follow(call, listed_as(kill.target));
 }
 
-void JobKills::call_off(RequestId id, JobId job, const SignalInfo& info) {
-  follow(std::make_shared<Call>(id, Kill{Scope::of(job), info}), listed_as(Scope::of(job)));
+void JobKills::call_off(RequestId id, JobId job, const SignalInfo& info, Send send) {
+  follow(std::make_shared<Call>(id, Kill{Scope::of(job), info}, nullptr, std::move(send)),
+         listed_as(Scope::of(job)));
 }
 
 void JobKills::deliver(const CallPtr& call, JobId attempt) {
   RARE("a signal follows a job that was run again");
-  kernel_.kill(request_named(call->id, attempt), {Scope::of(attempt), call->kill.info},
-               [=, this](Result<> delivery) {
-                 call->note(delivery);
-                 follow(call, attempt);
-               });
+  call->send(request_named(call->id, attempt), attempt, [=, this](Result<> delivery) {
+    call->note(delivery);
+    follow(call, attempt);
+  });
 }
 
 void JobKills::follow(const CallPtr& call, JobId attempt) {
@@ -100,16 +103,29 @@ void JobKills::read(const CallPtr& call, JobId attempt, bool may_toggle) {
 // Invariant: a successor is submitted only by a first coordinator whose table allows it. So once a change is
 // stored, reading the record again shows any successor that there will be.
 void JobKills::on_record(const CallPtr& call, JobRecord record, bool may_toggle) {
+  const int signal = call->kill.info.signal;
+  const std::uint64_t name = request_named(call->id).caller;
+  const bool is_noted = call->noted_on == record.id || record.told_to_end_by.contains(name);
+  const bool was_resumed_since = record.resumes % 2 == 1 && is_noted;
+  if (was_resumed_since) return finish(call);
   if (record.successor) return deliver(call, *record.successor);
-  // A client runs its job again at once, unless that is stopped.
-  const bool is_pending = record.is_owed_rerun() || (record.is_lost_with_retries() && record.is_stopped());
-  if (!is_pending && (record.retries == 0 || record.ended)) return finish(call);
-  if (!may_control(call->kill.info.uid, record.uid)) {
+  const bool is_pending = record.awaits_successor();
+  const bool is_permitted = may_control(call->kill.info.uid, record.uid);
+  const bool is_news = ends_job(signal) && record.is_resumable() && is_permitted && !is_noted &&
+                       record.told_to_end_by.size() < JobRecord::most_calls_kept;
+  if (is_news) {
+    record.told_to_end_by.insert(name);
+    call->noted_on = record.id;
+  }
+  if (!is_pending && (record.retries == 0 || record.ended)) {
+    if (is_news) ledger_.amend(record);
+    return finish(call);
+  }
+  if (!is_permitted) {
     call->note(fail(Error::not_permitted));
     return finish(call);
   }
   if (is_pending || !record.status) call->note({});
-  const int signal = call->kill.info.signal;
   if (ends_job(signal)) {
     record.call_off_rerun();
   } else if (!may_toggle || record.is_stopped() == (signal == SIGSTOP)) {

@@ -12,6 +12,7 @@ namespace vproc {
 class JobKills {
  public:
   using Done = std::function<void(Result<>)>;
+  using Send = std::function<void(RequestId, JobId attempt, Done)>;
 
   JobKills(Kernel& kernel, Ledger& ledger) : kernel_(kernel), ledger_(ledger) {}
 
@@ -20,17 +21,20 @@ class JobKills {
   // has the signal, it does not wait long for the ledger, and the work there goes on without the caller.
   void kill(RequestId id, const Kill& kill, Done done);
   // For a signal that ends the job, and that the caller sends to this attempt's processes itself.
-  void call_off(RequestId id, JobId job, const SignalInfo& info);
+  // Each later attempt is given to `send`.
+  void call_off(RequestId id, JobId job, const SignalInfo& info, Send send);
 
  private:
   struct Call {
     RequestId id;
     Kill kill;
     Done done;  // Null once it has been called.
+    Send send;
     Result<> result = fail(Error::no_such_process);
-    bool is_delivered = false;  // To the attempt that was named.
-    bool is_followed = false;   // To the latest, or as far as the ledger allowed.
-    bool is_late = false;       // The ledger is slow.
+    bool is_delivered = false;      // To the attempt that was named.
+    bool is_followed = false;       // To the latest, or as far as the ledger allowed.
+    bool is_late = false;           // The ledger is slow.
+    std::optional<JobId> noted_on;  // The last attempt whose record it has been added to.
 
     void note(Result<> outcome);
     void answer_if_known();

@@ -75,6 +75,8 @@ void JobRecord::merge(const JobRecord& other) {
   if (!receipts) receipts = other.receipts;
   for (const auto& [path, program] : other.programs) programs[path] = std::max(programs[path], program);
   while (programs.size() > most_models_programs) programs.erase(std::prev(programs.end()));
+  told_to_end_by.insert(other.told_to_end_by.begin(), other.told_to_end_by.end());
+  while (told_to_end_by.size() > most_calls_kept) told_to_end_by.erase(told_to_end_by.begin());
   stops = std::max(stops, other.stops);
   std::tie(resumes, resumers_groups) =
       std::max(std::pair(resumes, resumers_groups), std::pair(other.resumes, other.resumers_groups));

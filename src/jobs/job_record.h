@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -107,7 +108,10 @@ struct JobRecord {
   room::JobSettings settings;
   ModelsPrograms programs;                     // Of this attempt and the earlier ones.
   std::optional<UsersGroups> resumers_groups;  // If its own user was the last to ask for a successor.
+  // Hashes of the calls that have told it to end, if it can be resumed. Their repeats spare that successor.
+  std::set<std::uint64_t> told_to_end_by;
 
+  static constexpr std::size_t most_calls_kept = 32;
   static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 1 << 20;
   // Its first process was lost, or has run its course though other work was.
   bool is_lost() const {
@@ -119,6 +123,7 @@ struct JobRecord {
   bool is_being_resumed() const { return resumes % 2 == 1 && !successor; }
   // By the cluster, and not by a client.
   bool is_owed_rerun() const { return background && (is_lost_with_retries() || is_being_resumed()); }
+  bool awaits_successor() const { return is_owed_rerun() || is_lost_with_retries(); }  // From either.
   bool is_stopped() const { return stops % 2 == 1; }
   bool is_due_to_rerun() const { return is_owed_rerun() && !is_stopped(); }
   // False while only news of the job has arrived, ahead of the record of its start.

@@ -37,10 +37,27 @@ RecordTable::Entry& RecordTable::begin_change(JobId job) {
   return found->second;
 }
 
+// A user knows a job by its first ID. So its earlier attempts count as having ended when its last one did.
 void RecordTable::end_change(const Entry& entry) {
+  if (entry.stored.successor) predecessors_[*entry.stored.successor] = entry.stored.id;
+  shelve(entry);
+  const bool is_current = current_.contains(entry.stored.id);
+  for (auto link = predecessors_.find(entry.stored.id);
+       link != predecessors_.end() && current_.contains(link->second) != is_current;
+       link = predecessors_.find(link->second)) {
+    Entry& earlier = begin_change(link->second);
+    if (!is_current && earlier.known_at) {
+      earlier.known_at = entry.known_at;
+      earlier.ended_at = entry.ended_at;
+    }
+    shelve(earlier);
+  }
+}
+
+void RecordTable::shelve(const Entry& entry) {
   const JobRecord& record = entry.record();
   if (!entry.is_stored()) unstored_.insert(record.id);
-  if (entry.may_expire()) {
+  if (entry.may_expire() && !(record.successor && current_.contains(*record.successor))) {
     expiry_.add(record.id,
                 {record.uid, was_left(record), weight_of(record), *entry.known_at, *entry.ended_at});
     expiry_timer_.set_within(expiry_period);
@@ -81,6 +98,7 @@ RecordTable::Gain RecordTable::merge_stored(const JobRecord& record) {
 }
 
 void RecordTable::drop(JobId job) {
+  if (const auto next = entries_.at(job).stored.successor) predecessors_.erase(*next);
   entries_.erase(job);
   expiry_.remove(job);
   context_.kernel.unreserve(job);
@@ -92,6 +110,7 @@ std::vector<JobId> RecordTable::clear() {
   for (const auto& [job, entry] : std::exchange(entries_, {})) jobs.push_back(job);
   unstored_.clear();
   current_.clear();
+  predecessors_.clear();
   current_weights_.clear();
   expiry_.clear();
   expiry_timer_.cancel();

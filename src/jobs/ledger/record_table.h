@@ -35,7 +35,7 @@ class RecordTable {
 
   const std::map<JobId, Entry>& entries() const { return entries_; }
   const std::set<JobId>& unstored() const { return unstored_; }
-  // The records that may not expire, and each user's weight of them.
+  // The records that may not expire, and each user's weight of them. An attempt stays while a later one does.
   const std::set<JobId>& current() const { return current_; }
   const std::map<Uid, std::size_t>& current_weights() const { return current_weights_; }
   // Only a job whose start is on record.
@@ -46,12 +46,14 @@ class RecordTable {
  private:
   Entry& begin_change(JobId job);
   void end_change(const Entry& entry);
+  void shelve(const Entry& entry);
   void expire();
 
   Context& context_;
   std::function<void(const JobRecord&)> expired_;
   std::map<JobId, Entry> entries_;
   std::set<JobId> unstored_, current_;
+  std::map<JobId, JobId> predecessors_;
   std::map<Uid, std::size_t> current_weights_;
   Expiry expiry_{context_.options};
   Timer expiry_timer_;

@@ -102,6 +102,7 @@ constexpr auto fields<JobRecord> = std::tuple{
     Field{45, &JobRecord::programs},
     Field{60, &JobRecord::account},
     Field{61, &JobRecord::settings},
+    Field{80, &JobRecord::told_to_end_by},
 };
 
 }  // namespace vproc::stored

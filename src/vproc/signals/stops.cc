@@ -14,6 +14,11 @@ void count_change(const KernelHooks& hooks, Resident& process) {
     hooks.leader_changed(process.job(), pv.changes, pv.stopped_by != 0);
 }
 
+// The cluster would run a detached job again while its client is stopped.
+void count_suspension(const KernelHooks& hooks, Resident& process) {
+  if (process.pv.pid == leader_of(process.pv.job) && process.job().is_detached) count_change(hooks, process);
+}
+
 }  // namespace
 
 Stops::Stops(const KernelHooks& hooks, Scheduler& scheduler, GroupRoles& group_roles,
@@ -97,6 +102,7 @@ void Stops::decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned) {
     orphaned_groups_.ask(group, [](bool) {});
   }
   if (pv.stopped_by != 0 && !pv.is_suspended) report_stop(*process);
+  if (pv.stopped_by != 0 && pv.is_suspended) count_suspension(hooks_, *process);
   drop_question(pid);
 }
 
@@ -133,7 +139,7 @@ void Stops::resume(Resident& process) {
   scheduler_.wake(process);
   group_roles_.update(process);
   if (!was_stopped) return;
-  if (std::exchange(process.pv.is_suspended, false)) return;
+  if (std::exchange(process.pv.is_suspended, false)) return count_suspension(hooks_, process);
   count_change(hooks_, process);
   if (Change& change = change_of(pid); change.reports++ == 0)
     change.resumption = in_flight_.begin_resumption(pid);

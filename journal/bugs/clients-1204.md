@@ -1,0 +1,13 @@
+# clients-1204: Ctrl-C in `vp attach` left a later attempt's workers running
+
+If the job was run again while `vp attach` was cut off, a Ctrl-C gave the prompt back, and the `&` workers ran on.
+
+**Found by** an independent test of the clients.
+
+**Cause.** The successor got a bare SIGINT: no SIGTERM for background commands, no grace and no SIGKILL. Mending that was not enough: `vp` could also hear of the lost attempt's end, and leave, before its request had arrived.
+
+**Fix.** Each later attempt is interrupted just as the one that was named, and `vp` stays until its request is answered.
+
+**Test.** `ctrl-c-in-attach-stops-a-job-that-was-run-again-meanwhile`.
+
+**Left.** `vp attach` gives the lost attempt's status, and does not wait for the later one to end.
