@@ -235,7 +235,9 @@ bool Dialer::learn_address(NodeId node, const std::string& address) {
 
 // Invariant: all our connections are to one cluster. It is the folder's, if that had nodes when we began.
 void Dialer::take_saved_passport(Passport saved) {
-  if (is_of_another_cluster(directory_, saved)) {
+  // A job knows its farm's nodes by other addresses, so a ticket that it names itself cannot be compared.
+  const bool is_jobs_own = farm_that_passed_on("VP_CLUSTER") && !farm_that_passed_on("VP_TICKET");
+  if (!is_jobs_own && is_of_another_cluster(directory_, saved)) {
     keeps_to_folder_ = !passport_;
     if (keeps_to_folder_) return;
     directory_.disregard();

@@ -45,6 +45,7 @@ void RecordTable::end_change(const Entry& entry) {
   for (auto link = predecessors_.find(entry.stored.id);
        link != predecessors_.end() && current_.contains(link->second) != is_current;
        link = predecessors_.find(link->second)) {
+    if (!entries_.contains(link->second)) break;
     Entry& earlier = begin_change(link->second);
     if (!is_current && earlier.known_at) {
       earlier.known_at = entry.known_at;
