@@ -1,7 +1,6 @@
 """Bad input of every kind, sent to a local test cluster while another user's job has a process on each node."""
 import contextlib
 import os
-import re
 import select
 import signal
 import socket
@@ -132,10 +131,7 @@ class BadInput(ClusterTest):
         self.assertNotEqual((next_frame(door) or b"\0\0")[1], REPLY)
 
     def test_a_request_cut_short_at_any_byte_does_nothing(self):
-        with self.greet() as door:
-            door.sendall(self.request(1, b"drain", encode(TARGET, 1, 0, 0, 0)))
-            turn = re.match(rb"(?s)\x01\x01.(([\x80-\xff]*[\x00-\x7f]){2})", next_frame(door))[1]
-        whole = encode(self.version, 1, b"drain", encode(TARGET, 1, 0, 0, 1) + turn)
+        whole = encode(self.version, 1, b"drain", encode(TARGET, 1, 0, 0, 1, 1, 1))
         for length in range(len(whole)):
             for data in (frame(whole)[:4 + length], frame(whole[:length])):
                 with self.greet() as door:
