@@ -92,10 +92,28 @@ int drain_together(const std::string& name, const std::vector<NodeRow>& nodes, c
   return worst;
 }
 
+// Not if a node with another number has taken its address.
+bool may_come_back(const NodeRow& row, const std::vector<NodeRow>& nodes) {
+  return std::ranges::none_of(
+      nodes, [&](const NodeRow& other) { return client::is_in_view(other) && other.address == row.address; });
+}
+
+// Only a node that runs can withdraw its reason.
+int check_all_open(const std::string& name, const std::vector<NodeRow>& nodes) {
+  int status = success;
+  for (const NodeRow& row : nodes) {
+    if (!may_come_back(row, nodes) || row.drain_reason.empty()) continue;
+    status = complain(try_again,
+                      fmt::format("node {} of {} is out, and stays closed ({}). Undrain it once it is back",
+                                  number_of(row.node), name, printable(row.drain_reason)));
+  }
+  return status;
+}
+
 // A node that did not leave in good order may come back at any moment, and would be open to work.
 int check_absentees(const std::string& name, const std::vector<NodeRow>& nodes, const DrainWish& wish) {
   const auto absent = std::ranges::find_if(nodes, [&](const NodeRow& row) {
-    return !client::is_in_view(row) && row.drain_reason.empty() &&
+    return may_come_back(row, nodes) && row.drain_reason.empty() &&
            (row.why != "it left" || !wish.reason.empty());
   });
   if (absent == nodes.end()) return success;
@@ -121,7 +139,8 @@ int drain_machine(const std::string& name, const DrainWish& wish, double timeout
     }
     if (!is_first && emptied.size() == known) return check_absentees(name, *nodes, wish);
     const int status = drain_together(name, *nodes, wish, timeout - (Clock::now() - began) / 1.0s, outwaits);
-    if (status != success || !wish.draining) return status;
+    if (status != success) return status;
+    if (!wish.draining) return check_all_open(name, *nodes);
   }
 }
 

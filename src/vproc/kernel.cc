@@ -121,7 +121,7 @@ void Kernel::list(Scope scope, Duration patience, bool partial, std::function<vo
   };
   const auto query = std::make_shared<Query>(std::move(done));
   query->deadline.emplace(core_->timers, [&core = *core_, &query = *query, scope, partial, patience] {
-    if (!partial && core.roster.suspects().none())
+    if (!partial && core.roster.suspects().none() && !core.post.is_obstructed())
       return query.deadline->set(patience);  // Load alone must not fail it.
     Listing gap{{}, core.courier.awaited_for(scope.id)};
     if (gap.gaps.empty()) gap.gaps = {core.tracker.tracker_of(scope.id.origin())};
@@ -216,6 +216,11 @@ void Kernel::pledge(Vproc& resident, std::string pledge, const std::vector<std::
 void Kernel::note_input(Vproc& resident, std::uint64_t pipe) {
   if (Undertaking* undertaking = static_cast<Resident&>(resident).undertaking())
     undertaking->has_outside_input |= pipe == 0 || std::ranges::count(undertaking->outside_pipes, pipe) != 0;
+}
+
+void Kernel::note_fifo(Vproc& resident, std::string_view path, bool is_made) {
+  if (Undertaking* undertaking = static_cast<Resident&>(resident).undertaking())
+    undertaking->note_fifo(path, is_made);
 }
 
 const Vproc* Kernel::awaiting_receipt(Pid runner) const {
