@@ -159,7 +159,7 @@ bool can_mount(const std::string& scratch, const mounts::Declarations& declared)
 }
 
 // True if it had been removed.
-bool renew(const Place& place, const std::string& scratch) {
+bool renew(const ties::FarmsPlace& place, const std::string& scratch) {
   struct stat found {};
   const bool is_removed =
       stat(place.path, &found) == 0 ? found.st_nlink == 0 : errno == ESTALE || errno == ENOENT;
@@ -199,7 +199,7 @@ void keep_farm_tmp(std::shared_ptr<const FarmTmp> made, std::string scratch,
       return log("cannot watch the farm's /tmp: " + std::generic_category().message(errno));
     for (std::string trouble;; std::this_thread::sleep_for(check_interval)) {
       try {
-        for (const Place& place : places) {
+        for (const ties::FarmsPlace& place : ties::farms_places) {
           if (renew(place, scratch))
             log(fmt::format("{}/{} was removed, and is made again", scratch, place.name));
         }
