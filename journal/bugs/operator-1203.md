@@ -11,3 +11,5 @@ Found by an independent test of the operator's tools.
 **Tests.** `undrain-calls-off-a-deadline-whose-command-still-waits`.
 
 **Cost.** A field in `DrainWish` and one in `DrainProgress`.
+
+The flag for a repeated order has since given way to the turns of [clients-1200](clients-1200.md), which also order a first copy that was held up.

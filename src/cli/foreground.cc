@@ -34,9 +34,15 @@ bool is_refusal(const Answer<client::Done>& may_start) {
   return !may_start && may_start.error().error != Error::invalid;
 }
 
+// The last link may lead to a file that is yet to be made.
 std::string without_links(const std::string& path) {
+  constexpr int most_links = 40;
+  if (path.empty()) return path;
   std::error_code error;
-  const std::string resolved = path.empty() ? path : std::filesystem::weakly_canonical(path, error).native();
+  std::filesystem::path target = path;
+  for (int links = 0; links < most_links && is_symlink(target, error); ++links)
+    target = target.parent_path() / read_symlink(target, error);
+  const std::string resolved = weakly_canonical(target, error).native();
   return error ? path : resolved;
 }
 
@@ -46,6 +52,15 @@ Answer<JobId> latest_attempt(client::Client& cluster, JobId job) {
     if (latest || latest.error().error != Error::unavailable || ++refusals == max_refusals) return latest;
     cluster.move_on();
   }
+}
+
+// A job that is going to be refused must not cost its output file's contents.
+Answer<client::Done> ask_to_start_detached(client::Client& cluster, const client::StartJob& request) {
+  std::error_code error;
+  if (std::filesystem::file_size(request.output, error) != 0 && !error) {
+    if (auto verdict = cluster.call(client::JudgeStart{request}); !verdict) return verdict;
+  }
+  return cluster.call(client::MayStart{request.launch.host, without_links(request.output)});
 }
 
 // Here a file that cannot be written can be explained, and no job is started in vain.
@@ -128,6 +143,7 @@ std::optional<JobRecord> Foreground::await_fate(int status) {
     if (is_held && !std::exchange(has_warned, true))
       warn(fmt::format("the job is stopped: 'vp kill -s CONT --job {}' lets it run again", job_->number));
   }
+  while (relay_.is_interrupting()) cluster_.wait();  // The signal is meant for any later attempt too.
   return std::nullopt;
 }
 
@@ -136,11 +152,14 @@ bool Foreground::should_run_again(const JobRecord& lost) {
   if (lost.background || !lost.is_lost_with_retries()) return false;
   const bool has_anothers_input =
       lost.first_input_from && client::ClientToken{lost.first_input_from->second} != token_;
-  if (has_anothers_input || (streams_.has_taken_input() && !devices_.is_input_a_file())) {
+  const bool lacks_input = has_anothers_input || (streams_.has_taken_input() && !devices_.is_input_a_file());
+  if (lacks_input)
     warn("the job is not run again, since it has read input that cannot be given to it a second time");
+  if (lacks_input || streams_.lost_output() != 0) {
+    // This calls the next attempt off, so that nobody waits for it.
+    cluster_.call(client::SendSignal{{client::random_name(), 1}, Scope::of(lost.id), SIGKILL});
     return false;
   }
-  if (streams_.lost_output() != 0) return false;
   devices_.rewind();
   warn(fmt::format("running the job again (attempt {})", lost.attempt + 1));
   return true;
@@ -158,7 +177,7 @@ int Foreground::run_attempts(client::StartJob request, Keys keys, client::Client
     Foreground self(**cluster, keys);
     request.client = self.token_;
     request.layout = self.streams_.layout();
-    for (const int fd : {STDOUT_FILENO, STDERR_FILENO}) {
+    for (const int fd : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
       if (was_closed(fd)) request.layout.kinds[fd] = ClientLayout::Kind::closed;
     }
     request.logs = self.devices_.shared_logs();
@@ -550,8 +569,7 @@ int start_detached(client::StartJob request) {
   std::optional<net::Outcome<>> prepared;
   NodeId asked{};
   const auto send = [&] {
-    const Answer<client::Done> may_start =
-        cluster.call(client::MayStart{request.launch.host, without_links(request.output)});
+    const Answer<client::Done> may_start = ask_to_start_detached(cluster, request);
     may_have_begun = !is_refusal(may_start);
     if (!may_have_begun) {
       answer = tl::unexpected(may_start.error());

@@ -42,7 +42,8 @@ class FarmService {
               const ClientCall<client::RevokeTickets>& call);
   void follow_settings();
   bool are_settings_everywhere();
-  bool set(const std::string& key, const std::string& value);
+  ViewNumber view_number() const { return node_.roster().view().number; }
+  bool set(const std::string& key, const std::string& value, std::optional<ViewNumber> clients_view);
   void watch(const Restrictions& restrictions, const ClientCall<client::WatchEvents>& call);
   void unwatch(std::uint64_t token);
   void check_tickets();

@@ -46,6 +46,8 @@ class JobService {
   };
 
   std::optional<std::string> reason_to_start_elsewhere();
+  void judge_start(Session& session, client::JudgeStart request, const ClientCall<client::JudgeStart>& call);
+  std::optional<client::Failure> objection_to_terms(const Session& session, const client::StartJob& request);
   void may_start(Session& session, client::MayStart request, const ClientCall<client::MayStart>& call);
   bool expects_start() const {
     return starts_expected_ != 0 && node_.timers().now() < starts_expected_until_;
@@ -83,7 +85,7 @@ class JobService {
   void explain_job(Session& session, client::ExplainJob request, const ClientCall<client::ExplainJob>& call);
   void wait(Session& session, client::WaitJob request, const ClientCall<client::WaitJob>& call);
   void tell_of_end(const JobRecord& job, const ClientCall<client::WaitJob>& call, Instant until);
-  void await_last_attempt(JobId job, const ClientCall<client::WaitJob>& call);
+  void await_last_attempt(JobId job, const ClientCall<client::WaitJob>& call, bool was_stopped = false);
   void list(Session& session, client::ListJobs request, const ClientCall<client::ListJobs>& call);
   void list_now(client::ListJobs request, const ClientCall<client::ListJobs>& call,
                 const std::function<void()>& done);

@@ -22,12 +22,6 @@ namespace {
 constexpr Duration patience = 15s, retry_interval = 5s, check_interval = 2s;
 constexpr mode_t mode_of_tmp = 01777;
 
-struct Place {
-  const char* path;
-  const char* name;  // In the scratch folder.
-};
-constexpr std::array<Place, 2> places{{{"/tmp", "tmp"}, {"/var/tmp", "var-tmp"}}};
-
 void require(bool has_succeeded, const std::string& what) {
   if (!has_succeeded) throw std::system_error(errno, std::generic_category(), "cannot " + what);
 }
@@ -132,7 +126,7 @@ FarmTmp make_namespace(const std::string& scratch, const mounts::Declarations& d
       throw std::runtime_error(fmt::format("they would hide {}: choose another `scratch`", scratch));
   }
   const bool is_remounted = !scratch.empty() && make_exact(scratch, declared);
-  for (const auto& [path, name] : places) {
+  for (const auto& [path, name] : ties::farms_places) {
     // This also hides the machine's own while the farm's is being replaced.
     require(mount("vproc", path, "tmpfs", MS_RDONLY, "mode=1777") == 0, fmt::format("mount {}", path));
     if (!scratch.empty()) {
@@ -165,7 +159,7 @@ bool can_mount(const std::string& scratch, const mounts::Declarations& declared)
 }
 
 // True if it had been removed.
-bool renew(const Place& place, const std::string& scratch) {
+bool renew(const ties::FarmsPlace& place, const std::string& scratch) {
   struct stat found {};
   const bool is_removed =
       stat(place.path, &found) == 0 ? found.st_nlink == 0 : errno == ESTALE || errno == ENOENT;
@@ -205,7 +199,7 @@ void keep_farm_tmp(std::shared_ptr<const FarmTmp> made, std::string scratch,
       return log("cannot watch the farm's /tmp: " + std::generic_category().message(errno));
     for (std::string trouble;; std::this_thread::sleep_for(check_interval)) {
       try {
-        for (const Place& place : places) {
+        for (const ties::FarmsPlace& place : ties::farms_places) {
           if (renew(place, scratch))
             log(fmt::format("{}/{} was removed, and is made again", scratch, place.name));
         }
