@@ -109,7 +109,7 @@ Daemon::Daemon(Config config, Resources resources)
   timers_.set_now(net::now());
   if (config_.places.has_farms_tmp && !config_.farm_tmp)
     scratch_is_back_ = spawner::await_farm_tmp(config_.places.scratch, config_.mounts);
-  if (config_.places.has_farms_tmp || config_.is_single_machine) review_scratch();
+  if (config_.places.has_farms_tmp || config_.is_single_machine) scratch_timer_.set(1s);
   if (config_.always_tls) return;
   auto mailboxes = net::Mailboxes::open(loop_, config_.node, credentials_);
   if (mailboxes) mailboxes_ = std::move(*mailboxes);
@@ -560,7 +560,14 @@ std::string_view Daemon::change_of_scratch() {
   const Roster& roster = services_->node().roster();
   if (std::exchange(scratch_reviewed_in_, roster.view().number) == roster.view().number) return {};
   const Member* self = roster.find(config_.node);
-  if (self == nullptr || scratch_allows_work(*self, roster.view().members) == self->takes_work) return {};
+  if (self == nullptr) return {};
+  std::vector<Member> absent;  // They turn out no node that has work.
+  for (const NodeRow& row : self->takes_work ? std::vector<NodeRow>() : membership_->table()) {
+    if (row.state == NodeState::down || row.since == 0)
+      absent.push_back(
+          {.node = row.node, .takes_work = row.takes_work, .machine = row.machine, .capacity = row.capacity});
+  }
+  if (scratch_allows_work(*self, roster.view().members, absent) == self->takes_work) return {};
   return self->takes_work ? "more machines have another `scratch`" : "its `scratch` is now the farm's";
 }
 

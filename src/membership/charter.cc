@@ -170,9 +170,12 @@ Enrolment& Charter::admit(Member member, std::uint64_t nonce, Duration wanted_le
   const NodeId node = member.node;
   std::string drain_reason = nodes[node].drain_reason;
   member.draining |= !drain_reason.empty();
-  member.takes_work &=
-      scratch_allows_work(member, nodes | std::views::values | std::views::filter(&Enrolment::alive) |
-                                      std::views::transform(&Enrolment::member));
+  const auto members = [this](bool are_alive) {
+    return nodes | std::views::values |
+           std::views::filter([are_alive](const Enrolment& one) { return one.alive == are_alive; }) |
+           std::views::transform(&Enrolment::member);
+  };
+  member.takes_work &= scratch_allows_work(member, members(true), members(false));
   nodes[node] = {.member = std::move(member),
                  .nonce = nonce,
                  .lease = wanted_lease,
@@ -246,7 +249,12 @@ std::vector<NodeId> choose_coordinators(const Charter& charter, const NodeSet& u
   }
   // Nodes that are draining, or take no work, serve only when there is nobody else.
   if (std::ranges::any_of(in_line, &Member::is_open)) {
-    std::erase_if(in_line, [](const Member* member) { return !member->is_open(); });
+    std::erase_if(in_line, [](const Member* member) {
+      // Most nodes may be kept from work by their scratch, and the farm must still outlive a failure.
+      const bool awaits_work = member->capacity.scratch.folders != Scratch::untold && !member->draining &&
+                               !member->capacity.is_transient;
+      return !member->is_open() && !awaits_work;
+    });
   }
   std::ranges::stable_partition(
       in_line, [&](const Member* member) { return charter.nodes.at(member->node).is_beside_store; });

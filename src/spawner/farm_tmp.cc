@@ -98,6 +98,13 @@ std::uint32_t digest_of(const std::string& text) {
   return std::max(static_cast<std::uint32_t>(std::hash<std::string>()(text)), Scratch::none + 1);
 }
 
+// It goes by the order of the mounts, which misleads if one has been moved. So only a change in it counts.
+std::optional<std::uint64_t> device_listed_for(const std::string& folder) {
+  const os::Mounts all = os::read_mounts().value_or(os::Mounts());
+  const mounts::Mount* holder = mounts::mount_holding(folder, all);
+  return holder != nullptr ? std::optional<std::uint64_t>(holder->device) : std::nullopt;
+}
+
 // A file server gives a folder the same number on every machine.
 void identify(FarmTmp& made, const std::string& scratch) {
   std::string inodes;
@@ -108,12 +115,14 @@ void identify(FarmTmp& made, const std::string& scratch) {
   }
   made.scratch.folders = digest_of(inodes);
   const mounts::Mount mount = mount_of(scratch);
+  if (mount_of(scratch + "/tmp").device != mount_of("/tmp").device)
+    throw std::runtime_error(scratch + " has just been mounted");
   if (mount.is_served()) return;
   std::string boot;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
   made.scratch.disk = digest_of(fmt::format("{} {}", boot, mount.device));
   made.own_folder = std::filesystem::canonical(scratch);
-  made.own_device = mount.device;
+  made.own_device = device_listed_for(made.own_folder).value_or(mount.device);
 }
 
 // It has a thread to itself, which it takes into the new namespace.
@@ -170,10 +179,7 @@ bool can_mount(const std::string& scratch, const mounts::Declarations& declared)
 }  // namespace
 
 bool FarmTmp::is_covered() const {
-  if (own_folder.empty()) return false;
-  const os::Mounts all = os::read_mounts().value_or(os::Mounts());
-  const mounts::Mount* holder = mounts::mount_holding(own_folder, all);
-  return holder != nullptr && holder->device != own_device;
+  return !own_folder.empty() && device_listed_for(own_folder).value_or(own_device) != own_device;
 }
 
 Scratch own_tmp_of(const std::string& machine) { return {digest_of(machine), digest_of(machine)}; }
