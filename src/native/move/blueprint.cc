@@ -3,7 +3,7 @@
 namespace vproc::native {
 namespace {
 
-constexpr std::uint8_t format_version = 10;
+constexpr std::uint8_t format_version = 11;
 
 std::unique_ptr<Blueprint> unstarted(Program program) {
   auto blueprint = std::make_unique<Blueprint>();

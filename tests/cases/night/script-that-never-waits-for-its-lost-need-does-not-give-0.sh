@@ -1,0 +1,11 @@
+# A frame's node fails while its script is busy. The script then ends with no `wait`, so nobody has heard of the loss. The job must
+# not give 0 without its picture. Control: no node fails.
+vp cluster up --nodes 5 --tag 5=far --transient 5 >/dev/null
+start job vp run --place here -c 'need -t far sh -c ": >begun; until [ -e go ]; do sleep 0.1; done; : >picture" &
+	until [ -e go ]; do sleep 0.1; done'
+await test -e begun
+trigger vp cluster kill 5
+trigger await eval 'vp nodes --json | jq -e "any(.state == \"down\")" >/dev/null'
+touch go
+finish job 30
+[[ $status != none && ($status != 0 || -e picture) ]] || fail "there is no picture, and $seen"
