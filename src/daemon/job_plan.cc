@@ -100,7 +100,8 @@ tl::expected<JobPlan, std::string> plan_next_attempt(const JobRecord& ended) {
   ++plan->request.attempt;
   plan->awaits_directory = ended.background && !ended.is_being_resumed();
   plan->settings = ended.settings;
-  if (!ended.is_being_resumed()) plan->programs = ended.programs;  // A user may have had them mended.
+  if (!ended.is_being_resumed())
+    plan->programs = ended.programs.or_blank();                       // A user may have had them mended.
   if (ended.is_being_resumed()) plan->request.launch.script.reset();  // Its user may have mended the file.
   return std::move(*plan);
 }

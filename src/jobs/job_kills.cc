@@ -105,16 +105,16 @@ void JobKills::read(const CallPtr& call, JobId attempt, bool may_toggle) {
 void JobKills::on_record(const CallPtr& call, JobRecord record, bool may_toggle) {
   const int signal = call->kill.info.signal;
   const std::uint64_t name = request_named(call->id).caller;
-  const bool is_noted = call->noted_on == record.id || record.told_to_end_by.contains(name);
+  const bool is_noted = call->noted_on == record.id || record.told_to_end_by.or_blank().contains(name);
   const bool was_resumed_since = record.resumes % 2 == 1 && is_noted;
   if (was_resumed_since) return finish(call);
   if (record.successor) return deliver(call, *record.successor);
   const bool is_pending = record.awaits_successor();
   const bool is_permitted = may_control(call->kill.info.uid, record.uid);
   const bool is_news = ends_job(signal) && record.is_resumable() && is_permitted && !is_noted &&
-                       record.told_to_end_by.size() < JobRecord::most_calls_kept;
+                       record.told_to_end_by.or_blank().size() < JobRecord::most_calls_kept;
   if (is_news) {
-    record.told_to_end_by.insert(name);
+    record.told_to_end_by.ensure().insert(name);
     call->noted_on = record.id;
   }
   if (!is_pending && (record.retries == 0 || record.ended)) {

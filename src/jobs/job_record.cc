@@ -49,7 +49,7 @@ void JobRecord::call_off_rerun() {
 void JobRecord::drop_secrets() {
   plan.clear();
   receipts.reset();
-  programs.clear();
+  programs.reset();
 }
 
 void JobRecord::merge(const JobRecord& other) {
@@ -73,13 +73,20 @@ void JobRecord::merge(const JobRecord& other) {
   if (plan.empty()) plan = other.plan;
   if (other.progress) progress.ensure().merge(*other.progress);
   if (!receipts) receipts = other.receipts;
-  for (const auto& [path, program] : other.programs) programs[path] = std::max(programs[path], program);
-  while (programs.size() > most_models_programs) programs.erase(std::prev(programs.end()));
-  told_to_end_by.insert(other.told_to_end_by.begin(), other.told_to_end_by.end());
-  while (told_to_end_by.size() > most_calls_kept) told_to_end_by.erase(told_to_end_by.begin());
+  for (const auto& [path, program] : other.programs.or_blank()) {
+    ModelsProgram& known = programs.ensure()[path];
+    known = std::max(known, program);
+  }
+  while (programs && programs->size() > most_models_programs) programs->erase(std::prev(programs->end()));
+  for (const std::uint64_t call : other.told_to_end_by.or_blank()) told_to_end_by.ensure().insert(call);
+  while (told_to_end_by && told_to_end_by->size() > most_calls_kept)
+    told_to_end_by->erase(told_to_end_by->begin());
   stops = std::max(stops, other.stops);
-  std::tie(resumes, resumers_groups) =
-      std::max(std::pair(resumes, resumers_groups), std::pair(other.resumes, other.resumers_groups));
+  const auto resumption = [](const JobRecord& of) {
+    return std::tuple(of.resumes, static_cast<bool>(of.resumers_groups), of.resumers_groups.or_blank());
+  };
+  if (resumption(other) > resumption(*this)) resumers_groups = other.resumers_groups;
+  resumes = std::max(resumes, other.resumes);
   if (other.first_input_from)
     first_input_from = std::min(*other.first_input_from, first_input_from.value_or(*other.first_input_from));
   standby_heard_for = std::max(standby_heard_for, other.standby_heard_for);

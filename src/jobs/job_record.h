@@ -106,10 +106,10 @@ struct JobRecord {
   std::optional<std::pair<std::uint32_t, std::uint64_t>> first_input_from;
   std::string account;  // As in Job.
   room::JobSettings settings;
-  ModelsPrograms programs;                     // Of this attempt and the earlier ones.
-  std::optional<UsersGroups> resumers_groups;  // If its own user was the last to ask for a successor.
+  Box<ModelsPrograms> programs;      // Of this attempt and the earlier ones.
+  Box<UsersGroups> resumers_groups;  // If its own user was the last to ask for a successor.
   // Hashes of the calls that have told it to end, if it can be resumed. Their repeats spare that successor.
-  std::set<std::uint64_t> told_to_end_by;
+  Box<std::set<std::uint64_t>> told_to_end_by;
 
   static constexpr std::size_t most_calls_kept = 32;
   static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 1 << 20;

@@ -108,7 +108,7 @@ except BrokenPipeError:
         eventually(lambda: [row["node"] for row in self.cluster.ask("ps", "--job", client.job)].count(2) >= 100,
                    "the writers to leave")
         threads = f"/proc/{self.daemon(4)}/task"  # Another could outlive the tracer, and hide the race.
-        eventually(lambda: len(os.listdir(threads)) == 1, "its file threads to end")
+        eventually(lambda: len(os.listdir(threads)) == 2, "all but its loop's and membership's threads to end")
         self.cluster.admin("kill", 4)
         self.cluster.admin("restart", 4)
         self.cluster.await_all_up()

@@ -17,7 +17,7 @@ std::size_t weight_of(const JobRecord& record) {
   constexpr std::size_t fixed_part = 200, per_departed_node = 30;
   const Progress& progress = record.progress.or_blank();
   std::size_t programs = 0;
-  for (const auto& [path, program] : record.programs)
+  for (const auto& [path, program] : record.programs.or_blank())
     programs += sizeof program + path.size() + program.end.size();
   return fixed_part + programs + record.command.size() + record.output.size() + record.plan.size() +
          record.notices.all().size() * Notices::max_text +

@@ -22,8 +22,7 @@ namespace {
 using Kind = Thing::Kind;
 
 constexpr int no_folder_argument = -1;
-constexpr Duration longest_tick = 10ms;  // By which a file's time may be early.
-constexpr Duration usual_open = 50ms;    // One that takes longer may be waiting at a FIFO.
+constexpr Duration usual_open = 50ms;  // One that takes longer may be waiting at a FIFO.
 
 const ties::Places& places_of(const Syscall& call) { return *call.process.services().places; }
 
@@ -90,7 +89,7 @@ Task remove(Syscall& call) {
     if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BTIME | STATX_CTIME, &found) != 0)
       return false;
     const statx_timestamp made = (found.stx_mask & STATX_BTIME) != 0 ? found.stx_btime : found.stx_ctime;
-    return made.tv_sec * 1s + made.tv_nsec * 1ns + longest_tick < began;
+    return made.tv_sec * 1s + made.tv_nsec * 1ns < began;  // A file's time is never late.
   };
   bool is_old = false;
   co_await on_worker(call, path, look, is_old);
