@@ -1,12 +1,13 @@
-# files-1011: inotify missed its own machine's append to a far log
+# files-1011: inotify misses its own machine's append to a far log
 
 Found by an independent test of the shared files of 0.3.0.
 
-**Cause.** The keeper's kernel makes the append, so the watcher's machine has no event. The agent's check for missed changes took the local open and close for the explanation.
+**Cause.** The keeper's kernel makes the append, so the watcher's machine has no event. The agent's check for missed changes takes the local open and close for the explanation.
 
-**Fix.** After a real program's write to a far file that its job watches on that node, the agent sets the file's time of change, which raises `IN_MODIFY`. If it may not, the job fails.
+**Open again.** A fix had the agent set the file's time after a real program's write, which raises `IN_MODIFY`. It overwrote times that programs had set ([files-1305](files-1305.md)),
+and failed jobs that did not own the log ([files-1307](files-1307.md)). So it was undone, and is kept as `paths/echo-far-appends-to-watchers.patch`.
 
-**Test.** `watcher-hears-of-its-own-machines-append-to-a-far-log`.
+It never covered an append by `vsh`, which goes from the daemon to the keeper and never passes the agent. To raise the event when the agent's check sees the change was considered,
+but the new time is itself a change, and hides the next.
 
-**Still open** for an append by `vsh`, which goes from the daemon to the keeper and never passes the agent. To raise the event when the agent's check sees the change was considered,
-but the new time is itself a change, and hides the next. `watcher-hears-of-its-own-machines-vsh-appending-to-a-far-log` shows it.
+**Tests.** `watcher-hears-of-its-own-machines-append-to-a-far-log` and `watcher-hears-of-its-own-machines-vsh-appending-to-a-far-log` show it.

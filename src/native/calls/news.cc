@@ -83,12 +83,6 @@ bool has_brought_news(const Syscall& call, const NewsRule& rule) {
   return brings_news(call.number(), call.result()) && !is_from_file;
 }
 
-void echo_far_write(const Syscall& call, int fd) {
-  SharedWatches& watches = call.process.services().shared_watches;
-  const auto proxy = watches.empty() ? nullptr : proxy_at(call, fd);
-  if (proxy != nullptr && proxy->carrier() == Carrier::far_file) watches.echo(*proxy);
-}
-
 Task sweep_files(Syscall& call, Sweep sweep) {
   const std::weak_ptr<void> token = call.process.services().circles.sweep_for(call.process, sweep);
   while (!token.expired()) co_await call.changed();
@@ -155,8 +149,6 @@ Task with_sweeps(Syscall& call, Task (*handler)(Syscall&)) {
   const bool waits = call.number() == SYS_wait4 || call.number() == SYS_waitid;
   if (waits && call.was_asked() && may_be_handed_lock(call.process)) co_return call.restart_trapped();
   co_await handler(call);
-  if (rule.gives_to && call.is_answered() && call.result() > 0)
-    echo_far_write(call, call.int_arg(*rule.gives_to));
   if (rule.role == Role::locks) co_await follow_lock(call);
   if (waits && !call.was_asked() && may_be_handed_lock(call.process) && call.is_answered() &&
       has_brought_news(call, rule))

@@ -40,11 +40,6 @@ bool is_still_watching(const Process& watcher, int instance, std::uint64_t inode
              .find(fmt::format(" ino:{:x} ", inode)) != std::string::npos;
 }
 
-void tell_of_miss(Process& watcher, std::string_view path) {
-  watcher.self().add_notice({fmt::format(
-      "a program waits for inotify, which cannot report that another machine has changed {}", path)});
-}
-
 }  // namespace
 
 SharedWatches::SharedWatches(Services& services)
@@ -91,35 +86,8 @@ void SharedWatches::add(const Request& request, std::function<void(bool)> done) 
   };
   on_thread(services_, request.path, begin, [=, this, done = std::move(done)](const OrErrno<Watch>& watch) {
     if (watch && watch->number >= 0) watches_.try_emplace(request, *watch);
-    unwatched_.clear();
     timer_.set_within(look_interval);
     done(watch.has_value());
-  });
-}
-
-// To set a file's time of change, and nothing else, raises IN_MODIFY.
-void SharedWatches::echo(const Proxy& file) {
-  const std::uint64_t pipe = file.inode().number;
-  if (unwatched_.contains(pipe)) return;
-  services_.proxies.translate_link(fmt::format("pipe:[{}]", pipe), [this, pipe](const std::string& path) {
-    const auto watch = std::ranges::find_if(watches_, [&](const auto& entry) {
-      const Request& request = entry.first;
-      return (request.mask & IN_MODIFY) != 0 &&
-             (request.path == path || request.path == ties::folder_of(path));
-    });
-    if (watch == watches_.end()) {
-      if (!path.empty()) unwatched_.insert(pipe);
-      return;
-    }
-    const auto touch = [path] {
-      constexpr std::array<timespec, 2> times{{{0, UTIME_OMIT}, {0, UTIME_NOW}}};
-      return utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0 ? OrErrno<void>()
-                                                                     : tl::unexpected(errno);
-    };
-    on_thread(services_, path, touch, [this, request = watch->first](const OrErrno<void>& touched) {
-      Process* watcher = find_process(services_, request.watcher);
-      if (!touched && touched.error() != ENOENT && watcher != nullptr) tell_of_miss(*watcher, request.path);
-    });
   });
 }
 
@@ -175,7 +143,10 @@ void SharedWatches::judge(const Request& request, const OrErrno<Stamps>& stamps)
                        (!is_still_watching(*watcher, request.instance, watch.inode) ||
                         (watcher->threads().size() > 1 && request.path.find("/.") != std::string::npos));
   const bool has_missed = !is_idle && std::ranges::any_of(std::exchange(watch.suspects, {}), is_unexplained);
-  if (has_missed) tell_of_miss(*watcher, request.path);
+  if (has_missed)
+    watcher->self().add_notice(
+        {fmt::format("a program waits for inotify, which cannot report that another machine has changed {}",
+                     request.path)});
   if (stamps) {
     for (const auto& [name, stamp] : *stamps) {
       const auto old = watch.stamps.extract(name);

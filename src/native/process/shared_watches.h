@@ -15,7 +15,6 @@
 
 namespace vproc::native {
 
-class Proxy;
 struct Services;
 
 class SharedWatches {
@@ -32,9 +31,6 @@ class SharedWatches {
 
   // `done` learns whether the path is on a file server.
   void add(const Request& request, std::function<void(bool)> done);
-  // A program has just changed the file behind that proxy. The far kernel that did it tells no watcher here.
-  void echo(const Proxy& file);
-  bool empty() const { return watches_.empty(); }
   // For a program that has ended. It is woken once its paths have had a last look.
   bool have_had_last_look(Pid watcher);
 
@@ -62,7 +58,6 @@ class SharedWatches {
   Services& services_;
   std::shared_ptr<os::Fd> events_;
   std::map<Request, Watch> watches_;
-  std::set<std::uint64_t> unwatched_;  // The pipes of proxies whose files none of those is for.
   Timer timer_;
 };
 
