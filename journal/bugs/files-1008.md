@@ -7,7 +7,7 @@ A frame appended a line and kept the log open. Its node was paused and declared 
 **Cause.** At the keeper a program has the real descriptor. NFS fixes an append's offset at once, and keeps the bytes in its cache until the close.
 
 **Fix.** A file on a cached mount is opened with `O_DSYNC` if it is opened to append, by a real program or by `vsh`. Only a write that is under way can then land late.
-`fcntl` cannot add that flag. So a program that sets `O_APPEND` later has its appends trapped and made through new openings, as it would away from the keeper.
+`fcntl` cannot add that flag. So a program that sets `O_APPEND` later has its appends trapped and given `RWF_DSYNC`. New openings were tried first: see [files-1306](files-1306.md) and [files-1300](files-1300.md).
 
 A flush by the fence was rejected, since a paused machine runs no fence. A flush on a timer would only have narrowed the window.
 

@@ -15,3 +15,5 @@ To count every such mapping as writable at once was rejected: SQLite and LMDB ma
 **Tests.** `picture-that-is-renamed-while-mapped-gets-both-frames-parts`, `picture-that-mprotect-makes-writable-gets-both-frames-parts` and `picture-that-a-forked-child-fills-gets-both-frames-parts`.
 
 **Cost.** A second question to the registrar for each file that is mapped for writing.
+
+**Open again** for a rename or a second link on a FUSE mount that is not known to pass on its server's inode numbers: see [files-1309](files-1309.md).

@@ -97,7 +97,9 @@ void Locality::on(Vproc& process, const Made& made) {
   watch();
 }
 
+// With no child, the process has unmapped and flushed its files, and so shares them with nobody.
 void Locality::on(Vproc& process, const SharedMappings& shared) {
+  if (shared.child == Pid{}) return listeners_.unmap_files(process);
   const Vproc* child = kernel_.find(shared.child);
   if (child == nullptr || child->job().id != process.job().id) return;
   listeners_.inherit_files(process, child->pid());

@@ -528,6 +528,7 @@ Task change_file(Syscall& call) {
 
 Task map(Syscall& call) {
   const int flags = call.int_arg(3);
+  if ((flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED) co_await change_mappings(call);
   if (const auto proxy = (flags & MAP_ANONYMOUS) == 0 ? proxy_for(call, S_IFREG, 4) : nullptr) {
     if ((flags & MAP_SHARED) == 0 || call.int_arg(2) == PROT_READ)
       co_return co_await reopen_or_go_home(call, proxy->stream(), 4, ENODEV, "map a file");

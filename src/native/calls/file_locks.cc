@@ -310,13 +310,16 @@ std::optional<bool> is_written_since_job_began(const Syscall& call, int fd) {
 }
 
 // A descriptor that stays behind brings the program back, so its trips are counted.
-Task join_mappers(Syscall& call, std::string path, bool is_locked, bool is_output) {
+Task join_mappers(Syscall& call, std::string path, std::uint64_t inode, bool is_locked, bool is_output) {
+  co_await change_mappings(call);
+  call.process.shared_ranges.listed.insert(inode);
   // A file may be listed for longer than it exists, and its inode be given to another.
   const auto number = [path]() -> std::optional<FileNumber> {
     const RealFd file = RealFd::open(path, O_PATH);
     const auto found = files::glance(file.get());
-    if (!found) return std::nullopt;
-    const LogName name = files::name_log(path, found->stx_ino, files::identity_of_file(file.get()));
+    const auto identity = files::identity_of_file(file.get());
+    if (!found || identity.volume == 0) return std::nullopt;  // Each machine may number its own inodes.
+    const LogName name = files::name_log(path, found->stx_ino, identity);
     return FileNumber{name.mount ^ name.birth, name.inode};
   };
   std::optional<FileNumber> file;
@@ -336,6 +339,16 @@ Task join_mappers(Syscall& call, std::string path, bool is_locked, bool is_outpu
   call.process.file_quest.is_leaving_to_map = is_moving;
   if (is_moving) co_await await_departure(call);
   if (error == Error::refused) call.fail(ENODEV);
+}
+
+// `is_whole` unless another thread may have made or moved a shared one meanwhile.
+Task list_mappings(Syscall& call, std::vector<procfs::Mapping>& mappings, bool& is_whole) {
+  const std::uint64_t changes = call.process.shared_ranges.changes;
+  const bool was_calm = !call.process.lineage.shares_state &&
+                        std::ranges::none_of(call.process.threads(), &Thread::may_be_mapping);
+  const auto look = [tid = call.tracee.tid()] { return procfs::brief_mappings(tid); };
+  co_await on_worker(call, "", look, mappings);
+  is_whole = was_calm && !mappings.empty() && changes == call.process.shared_ranges.changes;
 }
 
 // The file that a lock is on. Its path is empty unless it may be shared with other machines.
@@ -460,16 +473,46 @@ Task watch_protections(Syscall& call) {
   call.answer(traits.filters.protections ? restart_always : -ENOMEM);
 }
 
+Task change_mappings(Syscall& call) {
+  call.thread.may_be_mapping = true;
+  ++call.process.shared_ranges.changes;
+  call.process.shared_ranges.known.reset();
+  co_return;
+}
+
+Task has_unmapped_files(Syscall& call, bool& has_unmapped) {
+  Process& process = call.process;
+  if (process.shared_ranges.listed.empty()) co_return;
+  std::vector<procfs::Mapping> mappings;
+  bool is_whole = false;
+  co_await list_mappings(call, mappings, is_whole);
+  has_unmapped = is_whole && std::ranges::none_of(mappings, [&](const procfs::Mapping& mapping) {
+                   return mapping.shared && (process.shared_ranges.listed.contains(mapping.inode) ||
+                                             process.open_files.mapped().has(mapping.inode));
+                 });
+}
+
+// An allocator makes this call for each page that it gains.
 Task protect(Syscall& call) {
   if (!call.process.open_files.mapped().has_written()) co_return;
-  const auto look = [tid = call.tracee.tid()] { return procfs::brief_mappings(tid); };
+  const auto is_touched = [&](const std::pair<Address, Address>& range) {
+    return range.first < call.arg(0) + call.arg(1) && call.arg(0) < range.second;
+  };
+  auto& known = call.process.shared_ranges.known;
+  if (known && std::ranges::none_of(*known, is_touched)) co_return;
   std::vector<procfs::Mapping> mappings;
-  co_await on_worker(call, "", look, mappings);
+  bool is_whole = false;
+  co_await list_mappings(call, mappings, is_whole);
+  std::erase_if(mappings, [](const procfs::Mapping& mapping) { return !mapping.shared; });
+  if (is_whole) {
+    known.emplace();
+    for (const procfs::Mapping& mapping : mappings) known->emplace_back(mapping.start, mapping.end);
+  }
   for (const procfs::Mapping& mapping : mappings) {
-    const bool gains_right = mapping.start < call.arg(0) + call.arg(1) && call.arg(0) < mapping.end &&
-                             (mapping.protection & PROT_WRITE) == 0;
-    if (gains_right && mapping.shared && call.process.open_files.mapped().has(mapping.inode))
-      co_await join_mappers(call, mapping.name, /*is_locked=*/false, /*is_output=*/false);
+    const bool gains_right =
+        is_touched({mapping.start, mapping.end}) && (mapping.protection & PROT_WRITE) == 0;
+    if (gains_right && call.process.open_files.mapped().has(mapping.inode))
+      co_await join_mappers(call, mapping.name, mapping.inode, /*is_locked=*/false, /*is_output=*/false);
   }
 }
 
@@ -489,7 +532,8 @@ Task map_shared_file(Syscall& call) {
     // Inputs, and the caches in hidden folders, are not worth a trip.
     const std::optional<bool> is_new = is_written_since_job_began(call, fd);
     const bool is_output = is_new == true && path.find("/.") == path.npos;
-    if (is_new && !is_kernels_file(path)) co_await join_mappers(call, path, is_locked, is_output);
+    if (is_new && !is_kernels_file(path))
+      co_await join_mappers(call, path, file->number, is_locked, is_output);
     co_return;
   }
   path.resize(path.size() - sqlite_memory_suffix.size());

@@ -74,12 +74,18 @@ Task put_proxy_in_place(Syscall& call, int fd, int flags, bool& is_done) {
   if (proxy) co_await replace_descriptor(call, fd, std::move(proxy), is_done);
 }
 
-// For a program that is left a real descriptor away from the keeper.
-Task watch_appends(Syscall& call, procfs::Inode log, bool& is_done) {
-  bool has_failed = call.process.traits.has_own_filter;
+Task trap_appends(Syscall& call, bool& has_failed) {
+  has_failed = call.process.traits.has_own_filter;
   if (!has_failed) co_await trap_use_of_logs(call, &DistantKinds::writable_file, has_failed);
   if (!has_failed) co_await watch(call, every_descriptor(), has_failed);
+}
+
+// For a program that is left a real descriptor away from the keeper.
+Task watch_appends(Syscall& call, procfs::Inode log, bool& is_done) {
+  bool has_failed = false;
+  co_await trap_appends(call, has_failed);
   if (has_failed) co_return;
+  call.process.services().near_logs.erase(log);
   call.process.services().far_logs.insert(log);
   is_done = true;
 }
@@ -253,13 +259,14 @@ Task send_earlier_writes(Syscall& call, int fd, std::string path) {
     call.process.services().agent.channel().send(files::BytesRefused{flushed ? flushed->error() : ENOMEM});
 }
 
-// fcntl cannot add O_DSYNC, so the appends are made through new openings: see files::flags_to_open.
+// fcntl cannot add O_DSYNC, so each append is trapped and given RWF_DSYNC: see files::flags_to_open.
 Task keep_appends_out_of_cache(Syscall& call, int fd, procfs::Inode log, std::string path) {
   const auto verdict = call.process.services().shared_paths()->verdict_behind(call.tracee.tid(), fd);
   if (verdict && verdict->coherence != mounts::Coherence::refreshable) co_return;
   co_await send_earlier_writes(call, fd, path);
-  bool is_done = false;
-  co_await watch_appends(call, log, is_done);
+  bool has_failed = false;
+  co_await trap_appends(call, has_failed);
+  if (!has_failed) call.process.services().near_logs.insert(log);
 }
 
 // `flags` are those of `fd`.
@@ -373,10 +380,12 @@ bool appends_to_far_log(const Syscall& call) {
   if (asks_to_append(call))
     return is_shared_log(call, call.int_arg(0),
                          procfs::flags_of(call.tracee.tid(), call.int_arg(0)) | O_APPEND);
-  const std::set<procfs::Inode>& logs = call.process.services().far_logs;
-  if (logs.empty() || !call.process.traits.filters.logs.writable_file) return false;
+  const Services& services = call.process.services();
+  if ((services.far_logs.empty() && services.near_logs.empty()) ||
+      !call.process.traits.filters.logs.writable_file)
+    return false;
   const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
-  if (!file || !logs.contains(*file)) return false;
+  if (!file || (!services.far_logs.contains(*file) && !services.near_logs.contains(*file))) return false;
   const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", call.int_arg(0)));
   return is_for_appending(static_cast<long>(procfs::field(info, "flags:", 8)));
 }

@@ -88,6 +88,26 @@ Task sweep_files(Syscall& call, Sweep sweep) {
   while (!token.expired()) co_await call.changed();
 }
 
+// No munmap is trapped. Whoever hears from the process next may map its files on another machine.
+Task leave_mappers(Syscall& call) {
+  SharedRanges& ranges = call.process.shared_ranges;
+  const std::uint64_t changes = ranges.changes;
+  bool has_unmapped = false;
+  co_await has_unmapped_files(call, has_unmapped);
+  if (!has_unmapped) co_return;
+  co_await sweep_files(call, Sweep::flush);
+  if (ranges.changes != changes) co_return;
+  ranges.listed.clear();
+  call.self.note(SharedMappings{.child = Pid{}});
+}
+
+bool makes_process(const Syscall& call) {
+  if (call.number() == SYS_clone) return (call.arg(0) & CLONE_THREAD) == 0;
+  if (call.number() == SYS_clone3)
+    return (call.tracee.load<std::uint64_t>(call.arg(0)).value_or(0) & CLONE_THREAD) == 0;
+  return call.number() == SYS_fork || call.number() == SYS_vfork;
+}
+
 // The file server grants a lock with no word from the daemon, and a close gives it up with no trap.
 Task follow_lock(Syscall& call) {
   if (!call.is_answered()) co_await call.run();
@@ -142,8 +162,10 @@ Task with_sweeps(Syscall& call, Task (*handler)(Syscall&)) {
     call.thread.may_be_opening = true;
     call.process.open_files.note_opening(/*is_for_writing=*/true);
   }
-  if (services.circles.is_due(call.process, Sweep::flush) && sends_news(call, rule))
-    co_await sweep_files(call, Sweep::flush);
+  const bool flushes = services.circles.is_due(call.process, Sweep::flush) && sends_news(call, rule);
+  if (flushes) co_await sweep_files(call, Sweep::flush);
+  if (!call.process.shared_ranges.listed.empty() && (flushes || makes_process(call)))
+    co_await leave_mappers(call);
   const bool reads = call.number() == SYS_read || call.number() == SYS_readv;
   if (reads && is_fifo_to_neighbour(call, call.int_arg(0))) handler = read_fifo;
   const bool waits = call.number() == SYS_wait4 || call.number() == SYS_waitid;

@@ -208,11 +208,30 @@ Task write_much(Syscall& call, Stream file, Buffers buffers) {
   call.answer(result.error != 0 ? -result.error : static_cast<long>(result.count));
 }
 
+// The program's own filter might kill it for another call. With RWF_APPEND nobody has sought the keeper.
+bool may_append_here(const Syscall& call) {
+  if (call.process.traits.has_own_filter || asks_to_append(call)) return false;
+  const auto log = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
+  return log && call.process.services().near_logs.contains(*log);
+}
+
+// The same write, which returns only once the file server has the bytes.
+Task write_through(Syscall& call) {
+  const bool is_plain = call.number() == SYS_write || call.number() == SYS_pwrite64;
+  const bool is_placed = call.number() != SYS_write && call.number() != SYS_writev;
+  const Address parts = is_plain ? call.stash(std::array{call.arg(1), call.arg(2)}) : call.arg(1);
+  const int flags = call.number() == SYS_pwritev2 ? call.int_arg(5) : 0;
+  call.rewrite(RemoteCall::to(SYS_pwritev2, call.arg(0), parts, is_plain ? 1 : call.arg(2),
+                              is_placed ? call.arg(3) : ~Address{0}, 0, flags | RWF_DSYNC));
+  co_await call.run();
+}
+
 // A program that has locked its log has a real descriptor, but this machine does not know where the log ends.
 Task append_at_keeper(Syscall& call, bool moves_offset) {
   if (call.was_asked()) co_return trap_instead(call);
   const Buffers buffers(call.tracee, call.entry);
   if (!buffers.is_valid() || buffers.size() == 0) co_return;
+  if (may_append_here(call)) co_return co_await write_through(call);
   Stream log;
   co_await open_at_keeper(call, log);
   if (log == nullptr) co_return co_await call.run();

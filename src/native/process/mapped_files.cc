@@ -53,6 +53,23 @@ OrErrno<void> send_pages_by_name(const std::string& path, std::uint64_t inode) {
   });
 }
 
+// Through a folder above `path` that is still there.
+OrErrno<void> sync_file_system(std::filesystem::path path, std::uint64_t device) {
+  while (path.has_relative_path()) {
+    path = path.parent_path();
+    const RealFd folder = RealFd::open(path.string(), O_RDONLY | O_DIRECTORY);
+    if (!folder) continue;
+    const auto found = files::glance(folder.get());
+    if (!found || makedev(found->stx_dev_major, found->stx_dev_minor) != device) continue;
+    return syncfs(folder.get()) == 0 ? OrErrno<void>() : tl::unexpected(errno);
+  }
+  return tl::unexpected(ENOENT);
+}
+
+bool has_lost_name(const OrErrno<void>& sent) {
+  return !sent && (sent.error() == ENOENT || sent.error() == ENOTDIR || sent.error() == ESTALE);
+}
+
 }  // namespace
 
 // With few descriptors to spare, the file is left to be found by its name.
@@ -136,16 +153,28 @@ OrErrno<void> MappedFiles::release_all(files::SharedPaths& shared) {
   return flushed;
 }
 
-OrErrno<bool> MappedFiles::flush(files::SharedPaths& shared) {
+OrErrno<bool> MappedFiles::flush(files::SharedPaths& shared, pid_t thread) {
   const Table files = written();
-  return flush(shared, files).map([&] { return !files.empty(); });
+  return flush(shared, files, thread).map([&] { return !files.empty(); });
 }
 
-OrErrno<void> MappedFiles::flush(files::SharedPaths& shared, const Table& files) {
+// A file that is not held may have been renamed. Its mapping tells its name. Once that is gone, FUSE has sent
+// the pages, and NFS sends them at syncfs.
+OrErrno<void> MappedFiles::flush(files::SharedPaths& shared, const Table& files,
+                                 std::optional<pid_t> thread) {
   OrErrno<void> outcome;
+  std::vector<procfs::Mapping> mappings;
+  std::set<std::uint64_t> synced;
   for (const auto& [inode, held] : files) {
     const files::SharedPaths::Wait wait(shared, held.path);
-    const auto sent = held.file != nullptr ? send_pages(*held.file) : send_pages_by_name(held.path, inode);
+    auto sent = held.file != nullptr ? send_pages(*held.file) : send_pages_by_name(held.path, inode);
+    if (has_lost_name(sent) && thread) {
+      if (mappings.empty()) mappings = procfs::brief_mappings(*thread);
+      const auto mapping = std::ranges::find(mappings, inode, &procfs::Mapping::inode);
+      if (mapping != mappings.end()) sent = send_pages_by_name(mapping->name, inode);
+    }
+    if (has_lost_name(sent))
+      sent = synced.insert(held.device).second ? sync_file_system(held.path, held.device) : OrErrno<void>();
     if (!sent) outcome = sent;
   }
   return outcome;

@@ -8,12 +8,22 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
+#include <set>
 #include <vector>
 
 #include "files/shared_paths.h"
 #include "native/trace/real_fd.h"
 
 namespace vproc::native {
+
+// What is known, with no look at /proc, of where a program has shared mappings.
+struct SharedRanges {
+  std::uint64_t changes = 0;  // The calls that may have made or moved one.
+  // Starts and ends, of which some may have been unmapped. Empty after a change.
+  std::optional<std::vector<std::pair<std::uint64_t, std::uint64_t>>> known;
+  std::set<std::uint64_t> listed;  // The inodes of the files whose mapper the core takes it to be.
+};
 
 class MappedFiles {
  public:
@@ -29,7 +39,7 @@ class MappedFiles {
   // These may wait, for the program's memory or for a file server.
   OrErrno<void> release_unmapped(files::SharedPaths& shared, pid_t thread);
   OrErrno<void> release_all(files::SharedPaths& shared);
-  OrErrno<bool> flush(files::SharedPaths& shared);                  // Gives whether there was any such file.
+  OrErrno<bool> flush(files::SharedPaths& shared, pid_t thread);    // Gives whether there was any such file.
   OrErrno<bool> refresh(files::SharedPaths& shared, pid_t thread);  // Gives whether there was any such file.
 
  private:
@@ -41,7 +51,8 @@ class MappedFiles {
     bool was_unmapped = false;  // At the last look, which may have come just before the mmap.
   };
   using Table = std::multimap<std::uint64_t, Held>;  // By inode.
-  static OrErrno<void> flush(files::SharedPaths& shared, const Table& files);
+  static OrErrno<void> flush(files::SharedPaths& shared, const Table& files,
+                             std::optional<pid_t> thread = std::nullopt);
   Table written();
   std::vector<std::shared_ptr<RealFd>> held_for(std::uint64_t inode);
 

@@ -52,7 +52,7 @@ OrErrno<bool> sweep_files(Sweep sweep, files::SharedPaths& shared, MappedFiles& 
   for (const pid_t tid : tids) {
     const auto found = descriptors_for(sweep, shared, tid);
     if (!found) return tl::unexpected(found.error());
-    OrErrno<bool> outcome = sweep == Sweep::refresh ? mapped.refresh(shared, tid) : mapped.flush(shared);
+    OrErrno<bool> outcome = sweep == Sweep::refresh ? mapped.refresh(shared, tid) : mapped.flush(shared, tid);
     if (outcome && !found->empty()) outcome = true;
     for (const int fd : *found) {
       const files::SharedPaths::Wait wait(shared, procfs::read_link(tid, fmt::format("fd/{}", fd)));

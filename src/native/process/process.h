@@ -230,6 +230,7 @@ class Process final : public Pproc {
   int solitary_calls = 0;                // While one is under way, the other threads are held.
   std::optional<int> connecting_socket;  // Goes along if the process is moved to a listener.
   FileQuest file_quest;
+  SharedRanges shared_ranges;
 
   Services& services() const { return *services_; }
   RemoteVproc& self() const { return *self_; }

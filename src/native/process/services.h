@@ -91,6 +91,7 @@ struct Services {
   std::set<procfs::Inode> locked_shared_files;  // By a program, at any time.
   const std::shared_ptr<PlainLocks> plain_locks = std::make_shared<PlainLocks>();
   std::set<procfs::Inode> far_logs;  // Kept elsewhere, though a program here has been left a real descriptor.
+  std::set<procfs::Inode> near_logs;  // Kept here, where a program has set O_APPEND without O_DSYNC.
   std::set<procfs::Inode>
       given_to_strangers;  // Through a socket. We cannot see whether they still have them.
   CloseWatchers close_watchers{agent, timers};

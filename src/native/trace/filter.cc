@@ -295,6 +295,7 @@ std::vector<sock_filter> compile(const Traps& traps) {
   if (traps.protections)
     rules.trap({SYS_mprotect, SYS_pkey_mprotect},
                {{2, SCMP_CMP_MASKED_EQ, PROT_WRITE, PROT_WRITE}, has_no_pass});
+  if (traps.protections) rules.trap({SYS_mremap}, {has_no_pass});
   if (traps.is_added) return rules.compile();
   trap_processes(rules);
   if (traps.asks_locks) rules.ask(std::array{SYS_fcntl}, {int_is(1, F_SETLK)});
