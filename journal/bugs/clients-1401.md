@@ -1,0 +1,7 @@
+# clients-1401: `vp logs -f` shows a next attempt's new log only at the job's end
+
+**Found by** an independent test of the mends to the clients.
+
+**Cause,** from reading. The mend of [clients-1213](clients-1213.md). It goes back to the name only once the last attempt has ended.
+
+**Open.** No fix has been tried. It is shown by `followed-log-shows-the-next-attempt-while-it-runs`.
