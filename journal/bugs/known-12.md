@@ -1,9 +1,9 @@
-# known-12: under single_machine, a second machine's jobs had another /tmp
+# known-12: under `single_machine`, a second machine's jobs have another /tmp
 
-It was a known limit, and an independent test of 0.3.0 gave it a case.
+**Found by** an independent test of shared files.
 
-**Cause.** Each job was kept to the `/tmp` of the machine where it was submitted, so two jobs could have two.
+**Cause.** Each machine that has that setting keeps its own `/tmp`, and nothing stops a second from joining.
 
-**Fix.** As in [operator-1001](operator-1001.md). Such a machine's `/tmp` is like no other's, so the second takes no work, and its clients' jobs run on the first.
+**What failed.** Giving such a machine [an identity like a scratch folder's](../paths/single-machine-scratch.patch) made the second take no work. That is only a refusal, and it broke four older cases in which a farm of one machine grows. It was taken out.
 
-**Test.** `jobs-share-one-tmp-though-a-second-machine-joins-a-lone-one`.
+**Open.** `jobs-share-one-tmp-though-a-second-machine-joins-a-lone-one`.

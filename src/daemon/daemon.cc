@@ -91,8 +91,6 @@ net::Outcome<std::unique_ptr<Daemon>> Daemon::open(Config config, bool replace_c
   config.name_of_cluster = credentials->name_of_cluster();
   config.history_key = credentials->lasting_name("the history's seal");
   if (config.places.has_farms_tmp) provide_farm_tmp(config);
-  if (config.is_single_machine && config.takes_work)
-    config.capacity.scratch = spawner::own_tmp_of(config.machine);
   config.capacity.host = os::host_identity();
   config.folder_of_need = provide_need(config.folder);
   std::unique_ptr<Daemon> daemon(
@@ -114,7 +112,7 @@ Daemon::Daemon(Config config, Resources resources)
   timers_.set_now(net::now());
   if (config_.places.has_farms_tmp && !config_.farm_tmp)
     scratch_is_back_ = spawner::await_farm_tmp(config_.places.scratch, config_.mounts);
-  if (config_.places.has_farms_tmp || config_.is_single_machine) scratch_timer_.set(1s);
+  if (config_.places.has_farms_tmp) scratch_timer_.set(1s);
   if (config_.always_tls) return;
   auto mailboxes = net::Mailboxes::open(loop_, config_.node, credentials_);
   if (mailboxes) mailboxes_ = std::move(*mailboxes);

@@ -185,8 +185,6 @@ bool FarmTmp::is_covered() const {
   return !own_folder.empty() && device_listed_for(own_folder).value_or(own_device) != own_device;
 }
 
-Scratch own_tmp_of(const std::string& machine) { return {digest_of(machine), digest_of(machine)}; }
-
 tl::expected<FarmTmp, std::string> mount_farm_tmp(const std::string& scratch,
                                                   const mounts::Declarations& declared) {
   try {

@@ -25,9 +25,6 @@ struct FarmTmp {
   bool is_covered() const;
 };
 
-// What stands for the /tmp of a machine that keeps its own.
-Scratch own_tmp_of(const std::string& machine);
-
 // An error is a sentence that says why. With no `scratch` they are empty and read-only. The caller's own
 // mounts do not change. It gives up on a file server that stays silent.
 tl::expected<FarmTmp, std::string> mount_farm_tmp(const std::string& scratch,

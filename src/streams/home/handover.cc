@@ -273,7 +273,7 @@ void Handover::conclude(Incarnation to, const Adopted& outcome) {
   INVARIANT(home->moving_to == to, "a home has served again while it was on offer");
   if (outcome.error == 0) {
     post_.send(to, Departed{outcome.id});
-    if (outcome.makes_deputy) homes_.deputies().keep_offered_record(*home, to);
+    if (outcome.makes_deputy && home->open) homes_.deputies().keep_offered_record(*home, to);
     homes_.depart(*home, {to, home->moves + 1});
   } else {
     if (home->open) home->open->immovable = outcome.error;
