@@ -9,6 +9,7 @@
 
 #include "base/wire.h"
 #include "os/lifeline.h"
+#include "os/readiness.h"
 #include "os/self.h"
 
 namespace vproc::agent {
@@ -29,8 +30,7 @@ OrErrno<std::unique_ptr<SpawnerLink>> SpawnerLink::start(boost::asio::io_context
     return tl::unexpected(is_no_answer(started.error()) ? started.error() : agent_lost);
   }
   link->process_ = std::move(*started);
-  link->orders_.async_wait(link->orders_.wait_read,
-                           link->lifetime_.guard([on_end = std::move(on_end)](const auto&) { on_end(); }));
+  os::when_ready(link->orders_, link->orders_.wait_read, link->lifetime_, std::move(on_end));
   return link;
 }
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "base/wire.h"
+#include "os/readiness.h"
 #include "os/self.h"
 
 namespace vproc::obituary {
@@ -33,9 +34,8 @@ bool WatcherLink::connect() {
   if (!connection) return false;
   if (listener && !os::execute_self(loop_, watcher_name, {listener.get()})) return false;
   connection_.assign(connection.release());
-  connection_.async_wait(connection_.wait_read, [this](boost::system::error_code cancelled) {
-    if (!cancelled) retry_later();  // The watcher says nothing, so it has gone.
-  });
+  // The watcher says nothing, so it has gone.
+  os::when_ready(connection_, connection_.wait_read, lifetime_, [this] { retry_later(); });
   return true;
 }
 

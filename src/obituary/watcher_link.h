@@ -5,6 +5,7 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "base/lifetime.h"
 #include "obituary/protocol.h"
 #include "os/lifeline.h"
 
@@ -30,6 +31,7 @@ class WatcherLink {
   Will will_;
   boost::asio::posix::stream_descriptor connection_;
   boost::asio::steady_timer retry_;
+  Lifetime lifetime_;
 };
 
 }  // namespace vproc::obituary

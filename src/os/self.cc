@@ -9,6 +9,8 @@
 #include <array>
 #include <boost/asio/posix/stream_descriptor.hpp>
 
+#include "os/readiness.h"
+
 namespace vproc::os {
 namespace {
 
@@ -56,9 +58,14 @@ OrErrno<pid_t> spawn(std::string name, const std::vector<int>& descriptors) {
 void reap_later(boost::asio::io_context& loop, pid_t child) {
   const auto pidfd = static_cast<int>(syscall(SYS_pidfd_open, child, 0));
   if (pidfd < 0) return;
-  const auto ended = std::make_shared<boost::asio::posix::stream_descriptor>(loop, pidfd);
-  ended->async_wait(ended->wait_read,
-                    [ended, child](const boost::system::error_code&) { waitpid(child, nullptr, WNOHANG); });
+  struct Wait {
+    Wait(boost::asio::io_context& loop, int pidfd) : ended(loop, pidfd) {}
+    boost::asio::posix::stream_descriptor ended;
+    Lifetime lifetime;
+  };
+  const auto wait = std::make_shared<Wait>(loop, pidfd);
+  when_ready(wait->ended, wait->ended.wait_read, wait->lifetime,
+             [wait, child] { waitpid(child, nullptr, WNOHANG); });
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "native/process/pid_files.h"
 
+#include "os/readiness.h"
+
 namespace vproc::native {
 namespace {
 
@@ -22,8 +24,8 @@ bool PidFiles::add(RealFd write_end, PidFile file, bridge::Key holder) {
   fcntl(write_end.get(), F_SETPIPE_SZ, page_size);  // A user's pipes share a quota.
   Entry& entry =
       entries_.emplace(*inode, Entry{{file.pid}, {agent_.loop(), write_end.release()}, holder}).first->second;
-  const auto on_last_close = [this, inode](const boost::system::error_code&) { entries_.erase(*inode); };
-  entry.our_end.async_wait(entry.our_end.wait_error, lifetime_.guard(on_last_close));
+  const auto on_last_close = [this, inode] { entries_.erase(*inode); };
+  os::when_ready(entry.our_end, entry.our_end.wait_error, lifetime_, on_last_close);
   if (file.has_ended) on_ended(file.pid);
   return true;
 }
