@@ -48,6 +48,12 @@ TEST_P(RecordedStore, HasItsJobs) {
 
   const Progress& frames = jobs["frames"].progress.or_blank();
   EXPECT_EQ(std::tuple(frames.total.begun, frames.total.done, frames.total.failed), std::tuple(3U, 2U, 1U));
+}
+
+class RecordedStoreWithFailures : public RecordedStore {};  // Release 0.3.0 keeps them in its history.
+
+TEST_P(RecordedStoreWithFailures, HasThem) {
+  const Progress& frames = jobs["frames"].progress.or_blank();
   ASSERT_EQ(frames.failures.by_pid.size(), 1U);
   EXPECT_EQ(frames.failures.by_pid.begin()->second.status, Status::exited(3));
   EXPECT_EQ(frames.failures.by_pid.begin()->second.command, "sh -c exit 3");
@@ -96,8 +102,9 @@ TEST_P(RecordedStore, HasItsMembersAndSettings) {
   EXPECT_EQ(encode(again), encode(std::optional(charter)));
 }
 
-INSTANTIATE_TEST_SUITE_P(Of, RecordedStore, testing::Values("f0d7619", "2262ee74"));
-INSTANTIATE_TEST_SUITE_P(Of, RecordedStoreWithOrphans, testing::Values("2262ee74"));
+INSTANTIATE_TEST_SUITE_P(Of, RecordedStore, testing::Values("f0d7619", "2262ee74", "949b455b"));
+INSTANTIATE_TEST_SUITE_P(Of, RecordedStoreWithFailures, testing::Values("f0d7619", "2262ee74"));
+INSTANTIATE_TEST_SUITE_P(Of, RecordedStoreWithOrphans, testing::Values("2262ee74", "949b455b"));
 
 }  // namespace
 }  // namespace vproc

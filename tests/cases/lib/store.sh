@@ -21,6 +21,7 @@ put_back_store() {
 		[ -z "$value" ] || base64 -d <<<"$value" | store put "$key"
 	done <"lib/stores/$1/store.txt"
 	cp "lib/stores/$1"/node-?.toml "$VP_CLUSTER/private"
+	[ ! -d "lib/stores/$1/history" ] || cp -r "lib/stores/$1/history" "$VP_CLUSTER"
 }
 
 statuses() {
@@ -44,4 +45,13 @@ upgrades_whole() {
 	expect 0 "attempt 2 of sh010"
 	vp count --json | jq -e '.[0] | .name == "licence" and .count == 7' >/dev/null || fail "the count is now $(vp count)"
 	vp balance --json | jq -e '.[0] | .balancer == "off" and .rate == 120' >/dev/null || fail "the balancer is now $(vp balance --json)"
+}
+
+# restore_store FILE N [OPTION...]: gives a stopped member that snapshot in place of its data.
+restore_store() {
+	local settings=$VP_CLUSTER/private/etcd$2.json
+	rm -rf "$VP_CLUSTER/private/etcd$2.data"
+	store snapshot restore "$1" "${@:3}" --name "etcd$2" --data-dir "etcd$2.data" --initial-advertise-peer-urls "unix://etcd$2:2380" \
+		--initial-cluster "$(jq -r '."initial-cluster"' "$settings")" \
+		--initial-cluster-token "$(jq -r '."initial-cluster-token" // "etcd-cluster"' "$settings")"
 }

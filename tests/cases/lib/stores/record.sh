@@ -19,3 +19,4 @@ sleep 5 # Orphans, and the counts of a job's frames, are stored late.
 mkdir /mnt/recorded
 store get --prefix /vproc/ -w json | jq -r '.kvs[] | "\(.key | @base64d) \(.value // "")"' >/mnt/recorded/store.txt
 cp "$VP_CLUSTER"/private/node-?.toml /mnt/recorded
+[ ! -d "$VP_CLUSTER/history" ] || cp -r "$VP_CLUSTER/history" /mnt/recorded

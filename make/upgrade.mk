@@ -1,0 +1,13 @@
+.PHONY: test-upgrade
+RELEASE ?= 949b455b
+RELEASED = $(BUILD)/released-$(RELEASE)
+
+# Builds the last release from the history, and upgrades a working farm from it. Needs root.
+test-upgrade: all $(RELEASED)/build/bin/vpd
+	@tools/install-packages tools/packages/test.txt
+	tests/upgrade/run $(BUILD)/bin $(RELEASED)/build/bin
+
+$(RELEASED)/build/bin/vpd:
+	mkdir -p $(RELEASED)
+	git archive $(RELEASE) | tar -x -C $(RELEASED)
+	$(MAKE) -C $(RELEASED) BUILD=build
