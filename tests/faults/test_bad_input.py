@@ -1,6 +1,7 @@
 """Bad input of every kind, sent to a local test cluster while another user's job has a process on each node."""
 import contextlib
 import os
+import re
 import select
 import signal
 import socket
@@ -131,7 +132,11 @@ class BadInput(ClusterTest):
         self.assertNotEqual((next_frame(door) or b"\0\0")[1], REPLY)
 
     def test_a_request_cut_short_at_any_byte_does_nothing(self):
-        whole = encode(self.version, 1, b"drain", encode(TARGET, 1, 0, 0, 1, 1, 1))
+        wish = encode(TARGET, 1, 0, 0)
+        with self.greet() as door:
+            door.sendall(self.request(1, b"drain", wish + encode(0)))  # Without a turn, it only asks for one.
+            turn = re.match(rb"\x01\x01((?:[\x80-\xff]*[\x00-\x7f]){2})", next_frame(door))[1]
+        whole = encode(self.version, 1, b"drain", wish + encode(1) + turn)
         for length in range(len(whole)):
             for data in (frame(whole)[:4 + length], frame(whole[:length])):
                 with self.greet() as door:
@@ -143,6 +148,11 @@ class BadInput(ClusterTest):
                 with self.greet() as door:
                     door.sendall(self.request(1, name, body) + self.request(1, name, body))
         self.assertEqual({row["state"] for row in self.cluster.ask("nodes")}, {"up"})
+        with self.greet() as door:
+            door.sendall(frame(whole))
+            eventually(lambda: [row["node"] for row in self.cluster.ask("nodes") if row["state"] != "up"] == [TARGET],
+                       "the whole request to close the node")
+        self.cluster.must("undrain", TARGET)
 
     def test_slow_callers_hold_nobody_up(self):
         idle = [self.connect(family) for family in (socket.AF_UNIX, socket.AF_INET) for _ in range(200)]
