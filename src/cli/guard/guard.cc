@@ -81,28 +81,45 @@ void await_being_asked(const RollCall& roll, const Others& others) {
   }
 }
 
+// The log of a restored member is that of a founder, which would therefore never be sent the database.
+Outcome<> join_restored_members(const Member& member, const etcd::LogEnd& log, const Others& others) {
+  const auto is_restored = [](const Other& other) { return other.standing.is_just_restored; };
+  if (log.member != 0 || member.is_joining() || std::ranges::none_of(others, is_restored)) return {};
+  cli::warn(
+      fmt::format("{} has an empty disk, but another member was restored from a snapshot. "
+                  "Unless both others were, restore it here too",
+                  member.name));
+  return member.begin_joining();
+}
+
 Outcome<> await_others(const Member& member, const SavedLogEnd& saved_log_end) {
   const etcd::LogEnd log = etcd::read_log_end(member.data);
   // A learner cannot vote, so it must be the one that stays out.
-  const Standing ours =
-      member.is_joining() ? Standing{} : Standing{log.position, etcd::read_known_members(member.data)};
+  const Standing ours = member.is_joining() ? Standing{}
+                                            : Standing{log.position, etcd::read_known_members(member.data),
+                                                       log.is_just_restored()};
   const auto roll = RollCall::open(member, ours);
   if (!roll) return net::failure(roll.error());
   const Instant began = net::now();
   Others others;
+  bool has_heard_another = false;
   for (bool explained = false; !saved_log_end.take();) {
     call_roll(member, others);
+    has_heard_another |= std::ranges::any_of(others, &Other::waits);
+    if (auto begun = join_restored_members(member, log, others); !begun) return begun;
     const std::size_t lesser = count_lesser_waiters(member, ours, others);
     if (std::ranges::none_of(others, &Other::waits)) {
-      const auto prepared = prepare_seat(member, log);
+      const auto prepared = prepare_seat(member, log, /*may_be_founder=*/has_heard_another);
       if (!prepared) return net::failure(prepared.error());
       if (*prepared) return {};
     } else if (lesser != 0 && !member.is_joining()) {
       await_being_asked(**roll, others);
-      if (!log.is_just_restored() || lesser == others.size()) return {};
+      // The first to start on no history of its own must have seen both others: either may have a better one.
+      const bool has_history = log.member != 0 && !log.is_just_restored();
+      if (has_history || lesser == others.size()) return {};
       // With no entries it can only elect the member that runs, and is then sent that one's database.
-      if (std::ranges::any_of(member.others, std::bind_front(RollCall::finds_running, std::cref(member))))
-        return etcd::forget_restored_data(member.data);
+      if (std::ranges::any_of(member.others, RollCall::finds_running))
+        return log.is_just_restored() ? etcd::forget_restored_data(member.data) : Outcome<>();
     }
     const Duration waited = net::now() - began;
     if (waited > silent_wait && !std::exchange(explained, true))

@@ -28,9 +28,9 @@ std::string greeting_of(const std::string& peer_url) {
   return fmt::format("{}{:016x}", greeting, std::hash<std::string>()(peer_url));
 }
 
-std::string new_question(const Member& asker) {
+std::string new_question(const std::string& askers_url) {
   std::random_device random;
-  return fmt::format("{}{:08x}{:08x}\r\n", greeting_of(asker.peer_url), random(), random());
+  return fmt::format("{}{:08x}{:08x}\r\n", greeting_of(askers_url), random(), random());
 }
 
 struct Answer {
@@ -113,7 +113,7 @@ void RollCall::answer(Protocol::socket socket) {
 }
 
 std::optional<Standing> RollCall::ask(const Member& asker, const std::string& peer_url) {
-  const std::string question = new_question(asker);
+  const std::string question = new_question(asker.peer_url);
   const auto reply = reply_to(question, peer_url);
   const auto answer = reply ? decode<Answer>(*reply) : std::nullopt;
   const auto has_signed = [&](const net::Key& key) {
@@ -123,8 +123,9 @@ std::optional<Standing> RollCall::ask(const Member& asker, const std::string& pe
   return answer->standing;
 }
 
-bool RollCall::finds_running(const Member& asker, const std::string& peer_url) {
-  const auto reply = reply_to(new_question(asker), peer_url);
+// It asks in nobody's name, since it keeps no answer.
+bool RollCall::finds_running(const std::string& peer_url) {
+  const auto reply = reply_to(new_question(""), peer_url);
   return reply && !decode<Answer>(*reply);
 }
 

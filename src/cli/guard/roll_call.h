@@ -18,6 +18,7 @@ struct Standing {
   // A member gets a new ID at each start without proof, and both others must store it. So these tell a
   // history from one that was abandoned.
   std::set<std::uint64_t> known_members;
+  bool is_just_restored = false;
 };
 
 class RollCall {
@@ -33,7 +34,7 @@ class RollCall {
   // Empty unless the member with that URL is waiting just now.
   static std::optional<Standing> ask(const Member& asker, const std::string& peer_url);
   // Whether its etcd listens there, even with no leader.
-  static bool finds_running(const Member& asker, const std::string& peer_url);
+  static bool finds_running(const std::string& peer_url);
 
  private:
   using Protocol = boost::asio::generic::stream_protocol;

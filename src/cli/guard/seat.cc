@@ -39,14 +39,14 @@ Outcome<bool> become_learner(const Member& member, const etcd::LogEnd& log, cons
 
 }  // namespace
 
-Outcome<bool> prepare_seat(const Member& member, const etcd::LogEnd& log) {
+Outcome<bool> prepare_seat(const Member& member, const etcd::LogEnd& log, bool may_be_founder) {
   if (!std::ranges::all_of(member.others, brings_up_to_date)) return false;
   const auto seats = list_seats(member.others[0]);
   if (!seats) return false;
   const etcd::Seat* seat = find(*seats, member.peer_url);
   const bool is_last_founder =
       seat != nullptr && !seat->is_learner && !seat->has_run && !member.is_joining() && log.member == 0;
-  if (is_last_founder) return true;
+  if (may_be_founder && is_last_founder) return true;
   return become_learner(member, log, seat);
 }
 
