@@ -265,8 +265,8 @@ std::vector<NodeId> choose_coordinators(const Charter& charter, const NodeSet& u
   if (std::ranges::any_of(in_line, &Member::is_open)) {
     std::erase_if(in_line, [](const Member* member) {
       // Most nodes may be kept from work by their scratch, and the farm must still outlive a failure.
-      const bool awaits_work = member->capacity.scratch.folders != Scratch::untold && !member->draining &&
-                               !member->capacity.is_transient;
+      const bool awaits_work =
+          member->is_meant_to_work() && !member->draining && !member->capacity.is_transient;
       return !member->is_open() && !awaits_work;
     });
   }

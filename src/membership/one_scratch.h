@@ -13,6 +13,7 @@ namespace vproc {
 
 // `members` gives each live Member, and may have `node` itself. `absent` are those that are down. If only
 // another scratch was in use among them, one machine is too few to replace it, since they may be restarting.
+// Machines that have none must outnumber them.
 bool scratch_allows_work(const Member& node, auto&& members, auto&& absent) {
   const Scratch own = node.capacity.scratch;
   std::map<Scratch, std::set<std::string_view>> rivals;
@@ -22,21 +23,23 @@ bool scratch_allows_work(const Member& node, auto&& members, auto&& absent) {
     if (member.capacity.scratch.folders != Scratch::none)
       rivals[member.capacity.scratch].insert(member.machine);
   }
-  bool was_own_in_use = false, was_other_in_use = false;
+  bool was_own_in_use = false;
+  std::set<std::string_view> absent_rivals;
   for (const Member& member : absent) {
     const Scratch theirs = member.capacity.scratch;
     if (!member.takes_work || theirs.folders <= Scratch::none) continue;
     was_own_in_use |= own.may_be(theirs);
-    was_other_in_use |= !own.may_be(theirs) && member.machine != node.machine && member.node != node.node;
+    if (!own.may_be(theirs) && member.machine != node.machine && member.node != node.node)
+      absent_rivals.insert(member.machine);
   }
-  const bool needs_ally = was_other_in_use && !was_own_in_use;
+  const bool needs_ally = !absent_rivals.empty() && !was_own_in_use;
   if (rivals.empty() && !needs_ally) return true;
   std::set<std::string_view> allies{node.machine};
   for (const Member& member : members) {
     const Scratch theirs = member.capacity.scratch;
     if (theirs.folders != Scratch::untold && own.may_be(theirs)) allies.insert(member.machine);
   }
-  if (needs_ally && (allies.size() == 1 || own.folders == Scratch::none)) return false;
+  if (needs_ally && allies.size() <= (own.folders == Scratch::none ? absent_rivals.size() : 1)) return false;
   return std::ranges::none_of(rivals, [&](const auto& rival) { return rival.second.size() > allies.size(); });
 }
 
