@@ -106,6 +106,8 @@ struct Collector::Bequest {
 // parents say otherwise.
 void Summary::apply_to(JobRecord& record) const {
   Progress& progress = record.progress.ensure();
+  // One that has forgotten the job, and hears of it again, knows less than the record.
+  if (progress.stage == Progress::Stage::closed && !progress.is_in_doubt) return;
   progress.is_in_doubt |= is_in_doubt;
   if (has_needs) progress.stage = std::max(progress.stage, Progress::Stage::open);
   if (record.lacks_last_reports() && !awaits_reports) progress.stage = Progress::Stage::closed;
