@@ -46,7 +46,9 @@ Balance::Balance(Roster& roster, Timers& timers, Post& post, Barrier& barrier, K
     const Settings settings = Settings::in(roster_.view());
     balancer_.configure(settings);
     room_.matcher().allow_moves(settings.enabled);
-    if (!roster_.is_draining(roster_.here())) refuges_.clear();
+    if (roster_.is_draining(roster_.here())) return;
+    refuges_.clear();
+    is_opening_ = false;
   });
   drain_.add_duty([this] {
     // A process that is still here at this stage has been named as stuck.
@@ -140,8 +142,11 @@ Balance::DrainReport Balance::answer(const DrainOrder& order) {
 }
 
 DrainProgress Balance::obey(const DrainWish& wish) {
-  closing_.set_draining(wish.draining);
-  if (!wish.draining) {
+  // A wish to open cannot be taken back, since it may be in a view that is being stored.
+  const bool opens = !wish.draining || is_opening_;
+  closing_.set_draining(!opens);
+  if (opens) {
+    is_opening_ = roster_.is_draining(roster_.here());
     deadline_.cancel();
     if (closing_.set_drain_reason("") && !roster_.is_draining(roster_.here())) return {};
     return {.waiting_for = "the coordinators to open it to work"};

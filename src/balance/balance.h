@@ -72,6 +72,7 @@ class Balance final : private Residents {
   Drain drain_;
   Deadline deadline_;
   DrainTurns turns_;
+  bool is_opening_ = false;          // We have asked for that, and no view shows it yet.
   std::map<JobId, NodeId> refuges_;  // During a drain.
   std::map<std::uint64_t, Order> orders_;
   std::uint64_t last_order_ = 0;

@@ -187,6 +187,11 @@ void Reporter::send(JobId job, Entry& entry) {
   tell(report);
 }
 
+bool Reporter::is_flushed() const {
+  return std::ranges::all_of(
+      due_, [this](const auto& due) { return jobs_.at(due.first).share.activity.memory != 0; });
+}
+
 bool Reporter::owes_last_report() const {
   return std::ranges::any_of(jobs_, [](const auto& job) {
     const Share& share = job.second.share;

@@ -14,7 +14,7 @@ class Reporter {
   // Adds itself to the room's hooks and to KernelHooks::metered.
   Reporter(Roster& roster, Timers& timers, Post& post, Kernel& kernel, room::Room& room);
 
-  bool is_flushed() const { return due_.empty(); }
+  bool is_flushed() const;  // But for jobs whose programs still run here, which always have more to tell.
   std::size_t size() const { return jobs_.size(); }
   bool owes_last_report() const;  // Of a job that has nothing left here.
 
