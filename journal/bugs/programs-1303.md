@@ -1,9 +1,21 @@
-# programs-1303: a program that leaves an owed pipe unread is slowed
+# programs-1303: a program that left an owed pipe unread was slowed
 
-**Open.** It is the cost of [programs-1001](programs-1001.md). 200,000 calls took 12.2 s, where they had taken 0.06 s.
+200,000 calls took 8 to 12 s, where they had taken 0.08 s.
 
-**Found by** an independent test of that fix.
+**Found by** an independent test of the fix of [programs-1001](programs-1001.md).
 
-Every call of a program that can read such a pipe is stepped until the owed bytes are read. To stop stepping after a while would bring back the wrong answer.
-After many steps the program could add a seccomp filter for the pipe's numbers instead, as a pump's holder does. That was not built.
-The case is `program-is-not-slowed-by-a-full-pipe-that-it-reads-later`.
+**Cause.** Every call of a program that could read such a pipe was stepped until the owed bytes were read.
+
+**Fix.** After 2,000 steps the program adds a filter, which traps reads and copies of the pipe's numbers, polls, splices and opens. A trapped call waits until the pipe has been filled.
+A new number for the pipe, an `exec` or another owed pipe brings the steps back.
+
+| Other option | Trouble (reasoned, not built) |
+|---|---|
+| Just stop stepping | The wrong answer comes back |
+| Add the filter at once | Most readers take what is owed within a few hundred calls, and a filter is for good |
+| Widen the kernel's pipe to 1 MiB | More than that may be owed, and 64 such pipes use up a user's quota |
+| Owe nothing, as [programs-1101](programs-1101.md) needs | Every write of a far program would wait for a round trip |
+
+**Tests.** `program-is-not-slowed-by-a-full-pipe-that-it-reads-later`. `ended-childs-output-is-in-its-pipe-after-many-other-calls` checks that the answers are still right.
+
+**Cost.** Those calls stay trapped, in its descendants too, until it moves. A program with a seccomp filter of its own, or that shares its descriptors' table with another process, is still stepped throughout.

@@ -3,11 +3,13 @@
 
 #include "native/calls/calls.h"
 #include "native/process/process.h"
+#include "native/process/sharers.h"
 
 namespace vproc::native::calls {
 namespace {
 
 constexpr Duration doubt_interval = 20ms;
+constexpr std::size_t most_owed_numbers = 64;  // The length of filters is limited.
 
 // There must be room for a sock_fprog below `filter`.
 Task inject_filter(Syscall& call, Address filter, unsigned short length, bool& is_added) {
@@ -73,6 +75,37 @@ Task await_end_of_doubt(Syscall& call) {
     call.process.wake_within(doubt_interval);
     co_await call.changed();
   }
+  call.restart();
+}
+
+bool may_trap_owed_pipes(const Process& process, const Registers& call) {
+  return process.owed.wants_filter() && !process.lineage.shares_state && may_add_filter_before(process, call);
+}
+
+// Opens are trapped for the sake of /dev/fd.
+Task trap_owed_pipes(Syscall& call) {
+  OwedReader& reader = call.process.owed;
+  const auto untrapped = [&] {
+    Watched numbers;
+    const bool has_seen = look_at_descriptors(call.process, [&](pid_t tid, int fd) {
+      const auto file = reader.trapped.contains(fd) ? std::nullopt : procfs::inode_behind(tid, fd);
+      if (file && call.process.services().owed_pipes.has(*file)) numbers.reads.insert(fd);
+    });
+    if (reader.traps_all) return Watched{};
+    const bool fits = reader.trapped.size() + numbers.reads.size() <= most_owed_numbers;
+    return has_seen && fits ? numbers : every_descriptor();
+  };
+  reader.steps = 0;
+  co_await skip(call);
+  Traps traps{
+      .level = TrapLevel::streams, .watched = untrapped(), .opens_for_reading = true, .is_added = true};
+  bool is_added = false;
+  if (!traps.watched.empty()) co_await inject_long_filter(call, traps, is_added);
+  if (is_added) {
+    reader.trapped.merge(traps.watched.reads);
+    reader.traps_all |= traps.watched.is_all;
+  }
+  reader.needs_steps = !untrapped().empty();  // Another thread may have made a copy.
   call.restart();
 }
 

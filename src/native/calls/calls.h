@@ -307,6 +307,9 @@ Task add_own_filter(Syscall& call);
 Task inject_closes_filter(Syscall& call);  // Once the call has been answered.
 bool writes_to_pipe_in_doubt(const Process& process, pid_t tid, const Registers& call);  // See PipesInDoubt.
 Task await_end_of_doubt(Syscall& call);
+// See process/owed_pipes.h.
+bool may_trap_owed_pipes(const Process& process, const Registers& call);
+Task trap_owed_pipes(Syscall& call);  // And then has the call made again.
 
 // watching.cc. A program with a filter of its own can be given no more.
 Watched every_descriptor();

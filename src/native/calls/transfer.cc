@@ -121,6 +121,7 @@ void note_needless_question(const Syscall& call) {
   if (!call.was_asked() || call.process.traits.watched.is_all || call.process.traits.has_changed_user) return;
   const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
   if (!file || call.process.services().proxies.find(*file) != nullptr) return;
+  if (call.process.services().owed_pipes.has(*file)) return;
   const std::string link = fmt::format("fd/{}", call.int_arg(0));
   if (file->type == S_IFCHR && procfs::read_link(call.tracee.tid(), link).starts_with("/dev/pts/"))
     return;  // A proxy may get its inode later.

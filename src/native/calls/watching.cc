@@ -97,6 +97,7 @@ Task watch_first(Syscall& call, Watched wanted) {
 }
 
 Task watch_if_proxy(Syscall& call, int fd, bool& has_failed) {
+  call.process.services().owed_pipes.note_copy(call.process, call.tracee.tid(), fd);
   const auto proxy = call.process.services().proxies.behind(call.tracee.tid(), fd);
   if (proxy == nullptr) co_return;
   if ((procfs::flags_of(call.tracee.tid(), fd) & (O_NONBLOCK | shares_mode)) == O_NONBLOCK)
@@ -117,6 +118,7 @@ Task watch_result(Syscall& call) {
 
 bool note_step(Process& process, pid_t tid, const Registers& call) {
   if (process.services().pumps.must_step(process)) ++process.pumps.steps;
+  if (process.services().owed_pipes.must_step(process)) ++process.owed.steps;
   SteppedNumbers& stepped = process.stepped;
   std::erase_if(stepped.numbers, [&](int fd) {
     return process.traits.watched.is_all || process.services().proxies.behind(tid, fd) == nullptr;
@@ -158,6 +160,7 @@ Task watch_held_proxies(Syscall& call) {
 }
 
 Task duplicate(Syscall& call) {
+  call.process.services().owed_pipes.note_copy(call.process, call.tracee.tid(), call.int_arg(0));
   const bool has_number = call.number() == SYS_dup2 || call.number() == SYS_dup3;
   const Watched wanted = needs_of_copy(call, call.int_arg(0), has_number ? call.int_arg(1) : 0);
   if (wanted.empty() || (has_number && call.int_arg(1) < 0)) co_return;
@@ -169,7 +172,8 @@ Task duplicate(Syscall& call) {
 
 Task open_and_watch(Syscall& call, Task open, int path_index) {
   co_await open;
-  if (call.process.services().proxies.empty() || call.is_running()) co_return;
+  if ((call.process.services().proxies.empty() && call.process.owed.needs_steps) || call.is_running())
+    co_return;
   if (!call.is_answered() && !call.was_interrupted() &&
       may_lead_through_link(call, path_index - 1, path_index))
     co_await call.run();

@@ -540,6 +540,7 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   auto child = std::make_unique<Process>(*services_, nullptr);
   child->traits = traits;
   child->pumps = {.held = pumps.held, .are_watched = pumps.are_watched};
+  child->owed = {.trapped = owed.trapped, .traps_all = owed.traps_all};
   child->traits.outputs = std::min(traits.outputs, OutputState::recalled);
   services_->circles.join_by_pipes(*this);
   child->circle = circle;

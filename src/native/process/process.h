@@ -224,6 +224,7 @@ class Process final : public Pproc {
   OpenFiles open_files{*this};
   HeldPumps pumps;
   SteppedNumbers stepped;
+  OwedReader owed;
   Circle circle = Circle::none;
   // Until they have returned, which after vfork is when the child has executed a program.
   int clones_under_way = 0;

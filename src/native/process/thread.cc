@@ -198,6 +198,7 @@ void Thread::on_boundary(Stop::Kind kind) {
   if (is_entry && (!is_watched_ || calls::must_be_caught(process_, registers) ||
                    calls::must_return_outputs(process_, registers) ||
                    calls::must_watch_held_proxies(process_, *this, registers) ||
+                   calls::may_trap_owed_pipes(process_, registers) ||
                    calls::writes_to_pipe_in_doubt(process_, tracee.tid(), registers)))
     return on_trap(false);
   // A watched thread parks after each call, since this stop may have used up an interruption.
@@ -227,21 +228,23 @@ void Thread::on_trap(bool is_asked) {
   may_be_opening = false;
   may_be_mapping = false;
   call_.emplace(process_, *this, tracee.registers(), is_asked);
-  if (!process_.is_held()) {
+  const bool is_put_off =
+      process_.is_held() || (!process_.owed.needs_steps && process_.services().owed_pipes.holds_up(process_));
+  if (!is_put_off) {
     wants_trap = false;
     io = std::move(unanswered);
   }
-  handler_.emplace(choose_handler());
+  handler_.emplace(is_put_off ? calls::put_off(*call_) : choose_handler());
   handler_->start();
 }
 
 Task Thread::choose_handler() {
-  if (process_.is_held()) return calls::put_off(*call_);
   if (is_watched_ && !call_->was_asked()) {
     if (calls::must_return_outputs(process_, call_->entry)) return calls::return_outputs(*call_);
     if (calls::may_begin_to_see_looks(process_, call_->entry)) return calls::begin_to_see_looks(*call_);
     if (calls::must_watch_held_proxies(process_, *this, call_->entry))
       return calls::watch_held_proxies(*call_);
+    if (calls::may_trap_owed_pipes(process_, call_->entry)) return calls::trap_owed_pipes(*call_);
   }
   return calls::handle(*call_);
 }

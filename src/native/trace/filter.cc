@@ -296,6 +296,8 @@ std::vector<sock_filter> compile(const Traps& traps) {
     rules.trap({SYS_mprotect, SYS_pkey_mprotect},
                {{2, SCMP_CMP_MASKED_EQ, PROT_WRITE, PROT_WRITE}, has_no_pass});
   if (traps.protections) rules.trap({SYS_mremap}, {has_no_pass});
+  if (traps.opens_for_reading && !traps.making)
+    rules.trap({SYS_open, SYS_openat, SYS_openat2}, {has_no_pass});
   if (traps.is_added) return rules.compile();
   trap_processes(rules);
   if (traps.asks_locks) rules.ask(std::array{SYS_fcntl}, {int_is(1, F_SETLK)});
@@ -310,8 +312,6 @@ std::vector<sock_filter> compile(const Traps& traps) {
   for (const int call : timed_waits) {
     if (call != SYS_semtimedop) see_poll(rules, call, is_set(timeout_argument));  // That is always trapped.
   }
-  if (traps.opens_for_reading && !traps.making)
-    rules.trap({SYS_open, SYS_openat, SYS_openat2}, {has_no_pass});
   if (traps.opens_for_writing && !traps.making) trap_opens_for_writing(rules);
   if (traps.distant.folder) {
     for (const int call : folder_calls) rules.trap({call});
