@@ -1,6 +1,11 @@
-# programs-1305: a signal that waits for a handler is lost if that handler calls `system`
+# programs-1305: a signal that waited for a handler was lost if that handler called `system`
 
-**Open.** **Found by** an independent test of the fix of [promises-1005](promises-1005.md). Version 0.3.0 has it too.
+**Found by** an independent test of the fix of [promises-1005](promises-1005.md). Version 0.3.0 has it too.
 
-SIGINT waits in the core while a handler runs. By reading: `system` then sets it to be ignored, and `SignalGate::discard` drops it, where Linux would have delivered it already. No fix was tried.
-The case is `signal-is-not-lost-when-an-earlier-handler-calls-system`.
+**Cause.** SIGINT waited in the core while a handler ran. `system` then set it to be ignored, which discarded it. Linux would have delivered it by then.
+
+**Fix.** A `sigaction` that would discard an unblocked signal gives way to it, as a fork does, and is then made again.
+
+**Test.** `signal-is-not-lost-when-an-earlier-handler-calls-system`.
+
+**Cost.** Such a call waits a millisecond, or up to a second behind another thread's handler.

@@ -115,6 +115,7 @@ Task with_known_device(Syscall& call, Task handler);  // For one of status_calls
 Task kill(Syscall& call);
 Task pidfd_send_signal(Syscall& call);
 Task kill_thread(Syscall& call);
+Task give_way_to_signal(Syscall& call);  // That the gate keeps back. The call is then made again.
 Task sigaction(Syscall& call);
 Task signalfd(Syscall& call);
 Task sigreturn(Syscall& call);

@@ -194,14 +194,6 @@ Task give_pid_file(Syscall& call, Pid child, Address where) {
   call.answer(fd < 0 ? fd : -EFAULT);
 }
 
-// No fork passes a signal that the thread could take, or the child would escape its group's signal.
-Task give_way_to_signal(Syscall& call) {
-  call.process.signals().stop_waiting_for(call.thread);
-  call.process.wake_within(1ms);
-  co_await call.changed();
-  call.restart();
-}
-
 constexpr int which_threads = __WALL | __WCLONE | __WNOTHREAD;
 
 }  // namespace
@@ -222,6 +214,7 @@ Task clone(Syscall& call) {
   const bool is_one_place_for_two = (flags & CLONE_PARENT_SETTID) != 0 && asked->pidfd == asked->parent_tid;
   if ((flags & CLONE_PIDFD) != 0 && (is_thread || is_one_place_for_two)) co_return call.fail(EINVAL);
   if (asked->exit_signal > max_signal) co_return call.fail(EINVAL);
+  // No fork passes a signal that the thread could take, or the child would escape its group's signal.
   if (!is_thread && call.process.signals().is_due(call.thread)) co_return co_await give_way_to_signal(call);
   if ((flags & (CLONE_VM | CLONE_VFORK)) == CLONE_VM && call.thread.word_to_clear)
     co_return co_await set_word_to_clear(call);

@@ -148,6 +148,13 @@ Task kill_thread(Syscall& call) {
   if (was_made && thread != nullptr) call.process.signals().deliver_at_once(call.thread, signal);
 }
 
+Task give_way_to_signal(Syscall& call) {
+  call.process.signals().stop_waiting_for(call.thread);
+  call.process.wake_within(1ms);
+  co_await call.changed();
+  call.restart();
+}
+
 Task sigaction(Syscall& call) {
   if (take_report_of_trap(call)) co_return;
   const int signal = call.int_arg(0);
@@ -156,6 +163,9 @@ Task sigaction(Syscall& call) {
   const bool ignores = action->handler == ignoring_handler;
   const bool discards =
       ignores || (action->handler == default_handler && default_action(signal) == DefaultAction::ignore);
+  // Linux would have delivered it already.
+  if (discards && call.process.signals().has_unblocked(call.thread, signal))
+    co_return co_await give_way_to_signal(call);
   co_await pace_timers(call, signal, discards);
   if (call.is_answered()) co_return;
   if (discards) call.process.signals().discard(signal);

@@ -175,6 +175,10 @@ bool SignalGate::is_due(const Thread& thread) const {
   return false;
 }
 
+bool SignalGate::has_unblocked(const Thread& thread, int signal) const {
+  return (process_.self().pending() & bit_of(signal)) != 0 && (thread.tracee.blocked() & bit_of(signal)) == 0;
+}
+
 bool SignalGate::keeps_back() const {
   return process_.self().pending() != 0 && (state_.sent != 0 || awaits_handler());
 }
