@@ -117,13 +117,20 @@ Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>
   Result<std::optional<Waited>> found;
   const auto is_unsure = [&] { return !found && found.error() == Error::unavailable; };
   const auto must_wait = [&] { return what.must_be_sure ? is_unsure() : found && !*found; };
+  // The handler of a signal that also killed the children should find them unreaped, as make's expects.
+  const auto has_other_signal = [&] {
+    const int sent = call.process.signals().state().sent;
+    return sent != 0 && sent != SIGCHLD;
+  };
+  if (call.thread.progress.has_waited && !what.must_be_sure) {
+    call.process.signals().deliver();
+    if (has_other_signal()) co_return call.answer(restart_if_asked);
+  }
   for (found = call.self.wait(what); must_wait() && !call.was_interrupted(); found = call.self.wait(what)) {
     if (call.was_asked()) co_return call.restart_trapped();
     call.doze();
     co_await call.changed();
-    // The handler of a signal that also killed the children should find them unreaped, as make's expects.
-    const int sent = call.process.signals().state().sent;
-    if (sent != 0 && sent != SIGCHLD) break;
+    if (has_other_signal()) break;
   }
   if (is_unsure()) co_return call.restart();
   if (!found) co_return call.fail(errno_for(found.error()));
@@ -132,6 +139,8 @@ Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>
   if (child && child->status.kind == Status::Kind::stopped)
     control = std::max(control, JobControl::has_seen_stop);
   call.answer(child || (options & WNOHANG) != 0 ? 0 : restart_if_asked);
+  // After a move the call looks for a status before SIGCHLD can interrupt it.
+  if (call.result() == restart_if_asked && call.process.is_freezing()) call.thread.wants_trap = true;
   if (!child || !child->status.is_final()) co_return;
   call.process.services().pid_files.on_ended(child->pid);
   if (!what.peek) {
