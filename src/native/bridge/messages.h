@@ -361,7 +361,7 @@ struct State {
 // may be an effect of that signal. A State follows, and the process stays stopped until then.
 struct Hold {
   Key process = 0;
-  std::uint8_t signal = 0;
+  SignalInfo info;
 };
 
 // What the core knows of how a process takes signals. Only the process's host changes it.
@@ -601,6 +601,7 @@ struct Fork {
   NodeId seat = no_node;    // As in Birth.
   bool as_sibling = false;
   std::uint8_t exit_signal = SIGCHLD;
+  std::vector<SignalInfo> shared;  // The child gets these too: see process/fork_signals.h.
 };
 
 struct Wait {

@@ -38,8 +38,9 @@ long adopt_child(Syscall& call, const clone_args& asked, const Thread::Birth& bi
   const std::uint8_t signal = (flags & CLONE_VFORK) != 0 ? SIGCHLD : (flags & CSIGNAL) | asked.exit_signal;
   if (signal != SIGCHLD && !is_sibling) process.accounts.known_as = Accounts::KnownAs::clone;
   if (call.process.traits.is_in_pid_namespace) call.process.set_child_handling(call.process.traits.children);
-  const Result<Vproc*> forked =
-      call.self.fork(std::move(child), {.as_sibling = is_sibling, .exit_signal = signal}, deferred);
+  const Result<Vproc*> forked = call.process.self().fork_sharing(
+      std::move(child), {.as_sibling = is_sibling, .exit_signal = signal}, deferred,
+      call.thread.fork_signals.for_child(call.tracee, (flags & CLONE_VFORK) != 0));
   if (!forked) {
     call.process.services().tracer().dismiss(tid);
     if (forked.error() == Error::refused) {
@@ -245,6 +246,7 @@ Task clone(Syscall& call) {
     const Tracer::Birth expected(call.process.services().tracer());
     const Counted forking(call.process.signals().forks_under_way);
     co_await call.run();
+    if (!call.has_cloned() && !is_restart(call.result())) call.thread.fork_signals.clear();
     if (!call.has_cloned()) co_return;
     INVARIANT(call.process.traits.own_answers.knows == OwnAnswers::Knows::nothing,
               "a child has been given a page that knows its parent's PID");
@@ -258,6 +260,7 @@ Task clone(Syscall& call) {
     call.tracee.store(asked->parent_tid, static_cast<pid_t>(id));
   co_await call.run();  // After vfork, until the child has executed a program.
   call.answer(id);
+  if (id != restart_always) call.thread.fork_signals.clear();
   if (id > 0 && (flags & CLONE_PIDFD) != 0 && !call.process.traits.is_in_pid_namespace)
     co_await give_pid_file(call, child, asked->pidfd);
 }

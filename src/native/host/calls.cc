@@ -27,6 +27,17 @@ SignalMask signals_that_stop_fork(const Vproc& self) {
   return next && next->info.child ? next->others : self.pending();
 }
 
+// What a program can see of a signal. An agent's word is good for no more.
+SignalInfo as_seen(const SignalInfo& info) {
+  return {.signal = info.signal,
+          .sender = info.sender,
+          .uid = info.uid,
+          .child = info.child,
+          .value = info.value,
+          .user_ticks = info.user_ticks,
+          .system_ticks = info.system_ticks};
+}
+
 }  // namespace
 
 void StandIn::act(bridge::Executed executed) {
@@ -96,6 +107,7 @@ bridge::Fork::Answer StandIn::act(const bridge::Fork& fork) {
                    .exit_signal = fork.as_sibling ? std::uint8_t{SIGCHLD} : fork.exit_signal},
                   (signals_that_stop_fork(*self_) & ~fork.deferred) == 0);
   if (!forked) return {forked.error()};
+  for (const SignalInfo& info : fork.shared) (*forked)->raise(as_seen(info));
   child.join(agent_, fork.child);
   child.send_state();
   return {std::nullopt, (*forked)->pid(), place(self_->pid(), is_valid(fork.seat) ? fork.seat : no_node)};

@@ -360,7 +360,7 @@ void StandIn::on_signalled(const SignalInfo& info) {
   services_->streams.owe_inflows(self_->job().id);
   owes_state_ = true;
   if (info.child || !may_act()) return;
-  agent_->link().send(bridge::Hold{state_.process, info.signal});
+  agent_->link().send(bridge::Hold{state_.process, info});
   agent_->link().keep_in_step();
   self_->wake();
 }

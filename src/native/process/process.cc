@@ -286,11 +286,11 @@ void Process::leave_kernel(const std::shared_ptr<void>& token) {
 }
 
 // The others of its group may be run first, and it must not see their ends through a pipe of the kernel's.
-void Process::on_signalled(int signal) {
+void Process::on_signalled(const SignalInfo& info) {
   throttle_.end_pause();
-  if (startup_ || std::ranges::all_of(threads_, &Thread::is_in_hand)) return;
-  if (!signals_.could_be_noticed(signal)) return;
+  if (startup_ || (!is_in_hand() && !signals_.could_be_noticed(info.signal))) return;
   for (const auto& thread : threads_) {
+    if (info.audience != SignalInfo::Audience::process) thread->note_signal_to_many(info);
     if (!thread->is_in_hand()) thread->hold();
   }
 }

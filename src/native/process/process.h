@@ -279,7 +279,7 @@ class Process final : public Pproc {
   void complain(std::string_view predicate);
   void tell_of_database(const std::string& path);  // That it was kept out of.
   // At once, and before it is run.
-  void on_signalled(int signal);
+  void on_signalled(const SignalInfo& info);
   // While its strand waits for memory. It may be given a signal, or be killed.
   void take_signals_while_waiting();
   void kill_real();

@@ -108,7 +108,7 @@ bool Thread::must_be_watched() const {
   return process_.traits.outputs >= OutputState::recalled || process_.traits.looks == LookState::wanted ||
          process_.signals().keeps_back() || may_hold_unwatched_proxy || !process_.stepped.numbers.empty() ||
          process_.services().pumps.must_step(process_) || !process_.services().pipes_in_doubt.empty() ||
-         process_.services().owed_pipes.must_step(process_);
+         process_.services().owed_pipes.must_step(process_) || !fork_signals.empty();
 }
 
 bool Thread::has_unhandled_return() const {
@@ -120,6 +120,10 @@ bool Thread::has_unhandled_return() const {
 void Thread::hold() const {
   if (!is_in_hand()) process_.services().pumps.note_interruption(process_);
   if (!parked_) tracee.interrupt();
+}
+
+void Thread::note_signal_to_many(const SignalInfo& info) {
+  if (!call_ || is_fork(call_->number())) fork_signals.add(info, parked_);
 }
 
 // Its registers are as they were when it first parked, so a later parking needs no handling.
@@ -153,6 +157,7 @@ void Thread::forget_call() {
 
 void Thread::handle(const Stop& stop) {
   if (birth) complete_birth();
+  if (!call_) fork_signals.on_stop(tracee, stop.kind);
   if (std::exchange(is_leaving_handler, false)) process_.signals().on_handler_returned(*this);
   if (own_mask_ && stop.kind != Stop::Kind::executed) tracee.set_blocked(*own_mask_);
   own_mask_.reset();

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/timers.h"
+#include "native/process/fork_signals.h"
 #include "native/process/syscall.h"
 
 namespace vproc::native {
@@ -35,6 +36,7 @@ class Thread {
   // Takes the thread as far as it can go.
   void advance();
   void hold() const;
+  void note_signal_to_many(const SignalInfo& info);
   // While its process is stopped. One that was only waiting for a lock must not count as its holder.
   void stop_taking_lock();
   // Interrupts a call that was not trapped, and keeps `token` until the thread is out of it.
@@ -60,6 +62,7 @@ class Thread {
   CallProgress progress;
   Usage before_moves;
   SignalMask awaited_signals = 0;  // In sigwait.
+  ForkSignals fork_signals;
   Io io;
   // A request that is set aside while the thread is wound back to the call that made it, which is then
   // trapped and takes it up again. No handler may run in between. That is how a call that was asked gets to

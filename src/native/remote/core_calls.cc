@@ -40,10 +40,15 @@ const bridge::Identify::Answer& RemoteVproc::identity() const {
 // The child is made before the question, since news of it may come ahead of the answer.
 Result<Vproc*> RemoteVproc::fork(std::unique_ptr<Pproc> child, const ForkOptions& options,
                                  bool signals_deferred) {
+  return fork_sharing(std::move(child), options, signals_deferred, {});
+}
+
+Result<Vproc*> RemoteVproc::fork_sharing(std::unique_ptr<Pproc> child, const ForkOptions& options,
+                                         bool signals_deferred, std::vector<SignalInfo> shared) {
   RemoteVproc& born = services_.add_child();
   const NodeId seat = process_->seats.offer();
   const auto answer = ask(bridge::Fork{key_, born.key_, signals_deferred ? pending_ : 0, seat,
-                                       options.as_sibling, options.exit_signal});
+                                       options.as_sibling, options.exit_signal, std::move(shared)});
   if (answer.error) {
     services_.forget(born.key_);
     return fail(*answer.error);

@@ -82,7 +82,7 @@ void RemoteVproc::on(bridge::State state) {
 
 void RemoteVproc::on(const bridge::Hold& hold) {
   awaits_state_ = true;
-  if (process_) process_->on_signalled(hold.signal);
+  if (process_) process_->on_signalled(hold.info);
 }
 
 void RemoteVproc::wake() {

@@ -57,6 +57,8 @@ class RemoteVproc final : public Vproc {
   bool must_yield() const override { return must_yield_ || has_exited_; }
   Result<Vproc*> fork(std::unique_ptr<Pproc> child, const ForkOptions& options,
                       bool signals_deferred) override;
+  Result<Vproc*> fork_sharing(std::unique_ptr<Pproc> child, const ForkOptions& options, bool signals_deferred,
+                              std::vector<SignalInfo> shared);  // See bridge::Fork.
   void note_exec() override;
   void note_disturbance() override;
   void note_fifo(const std::string& path, bool is_made);  // As Kernel::note_fifo.
