@@ -1,9 +1,9 @@
-# programs-1306: it reports a child that had exited as killed
+# programs-1306: a child that had exited was reported as killed with its group
 
-It reports a child that had exited as killed, after SIGKILL to its group.
+**Found by** an independent test of the mends to signals and pipes, for 81 of 2,000 children.
 
-**Found by** an independent test of the mends to signals and pipes.
+**Cause.** The fix of [core-1201](core-1201.md) left groups out, lest a reader exit with 0 on seeing its writer die.
 
-**Cause,** from reading. signals.cc `was_killed_alone` leaves out groups on purpose.
+**Fix.** An agent holds all its members before it kills any. One that has had SIGKILL now stays held for good, so any exit that it makes had begun before. So the kernel's status counts for a group too.
 
-**Open.** No fix has been tried. It is shown by `child-that-has-exited-keeps-its-status-after-its-group-is-killed`.
+**Tests.** `child-that-has-exited-keeps-its-status-after-its-group-is-killed`, and for the opposite mistake `killed-group-does-not-see-its-own-members-end`. It costs nothing.

@@ -76,12 +76,13 @@ void RemoteVproc::on(bridge::State state) {
   fruitless_wait_.reset();
   is_childless_ = false;
   may_have_news_of_children_ = true;
-  awaits_state_ = false;
+  awaits_state_ = has_had_sigkill_;
   wake();
 }
 
 void RemoteVproc::on(const bridge::Hold& hold) {
   awaits_state_ = true;
+  has_had_sigkill_ |= hold.info.signal == SIGKILL;
   if (process_) process_->on_signalled(hold.info);
 }
 

@@ -149,6 +149,8 @@ class RemoteVproc final : public Vproc {
   std::uint64_t signals_taken_ = 0;
   std::optional<CallResult> result_;
   bool awaits_state_ = false;  // After a Hold or a Start.
+  bool has_had_sigkill_ =
+      false;  // It is held for good, so it cannot exit on seeing the rest of its group die.
   bool owes_halted_ = false;
 
   bridge::SignalHandling handling_, sent_handling_;

@@ -85,10 +85,10 @@ class Resident : public Vproc, public Runnable {
 
   Debt debt = 0;
   ProcessState state;
-  Incarnation moving_to;          // The destination of its move, from the proposal until the commit.
-  bool has_had_sigkill = false;   // Even if it had another cause of death first.
-  bool was_killed_alone = false;  // Its cause of death is a SIGKILL that was sent to no other.
-  bool pproc_stopped = false;     // What the pproc was last told.
+  Incarnation moving_to;               // The destination of its move, from the proposal until the commit.
+  bool has_had_sigkill = false;        // Even if it had another cause of death first.
+  bool was_killed_by_process = false;  // Its cause of death is a SIGKILL that a process sent.
+  bool pproc_stopped = false;          // What the pproc was last told.
   std::uint8_t group_roles = 0;
   bool changing_group = false;   // It does not move meanwhile.
   bool awaits_adoption = false;  // By the subreaper that it names as its parent. It neither moves nor leaves.

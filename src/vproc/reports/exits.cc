@@ -88,8 +88,9 @@ void Exits::finish(Resident& process) {
     if (process.pproc->finish()) process.state.become(Stage::finished, process.pv.pid);
   });
   if (!process.state.has_finished()) return;
-  // In a group, it could have ended because it saw another member die of the same signal.
-  if (const std::optional<Status> end = process.was_killed_alone ? process.pproc->real_end() : std::nullopt)
+  // The cluster kills a pipeline's members one by one, so one may have ended because it saw another die.
+  if (const std::optional<Status> end =
+          process.was_killed_by_process ? process.pproc->real_end() : std::nullopt)
     process.state.correct_death(*end);
   if (process.debt != 0) leave_debt(process);
   const Pid pid = process.pv.pid;

@@ -100,8 +100,7 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
   }
   if (info.signal == SIGKILL) {
     exits_.begin(target, Status::killed(SIGKILL));
-    target.was_killed_alone = info.sender != 0 && info.audience == SignalInfo::Audience::process &&
-                              target.state.death() == Status::killed(SIGKILL);
+    target.was_killed_by_process = info.sender != 0 && target.state.death() == Status::killed(SIGKILL);
   } else if (info.signal == SIGSTOP) {
     target.pv.sigstop = info.audience;
     if (target.pv.stopped_by != 0) scheduler_.wake(target);  // It may have to pass this on.
