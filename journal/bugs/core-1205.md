@@ -1,9 +1,9 @@
-# core-1205: blocked signals lose their order and sender when a program executes `need`
-
-Blocked signals lose their order and sender when a program executes `need`.
+# core-1205: blocked signals lost their order and sender when a program executed `need`
 
 **Found by** an independent test of the core.
 
-**Cause,** from reading. `native/host/calls.cc:245-259`: `set_disposition` discards queued signals whose default is to be ignored; the kernel's, which are older, are raised last and by number alone.
+**Cause.** The kernel has the first pending signal of each number, and the core the rest. When the program became a shell, the kernel's were raised last, and by number alone.
 
-**Open.** No fix has been tried. It is shown by `pending-signals-pass-through-need-unchanged`.
+**Fix.** They go back to the front of the core's queue, with their sender, value and status.
+
+**Test.** `pending-signals-pass-through-need-unchanged`. The agent's message `BecomeShell` has changed.

@@ -157,6 +157,12 @@ std::optional<NextSignal> Kernel::next_signal(const Vproc& resident) {
   return NextSignal{signals->all().front(), signals->mask_after_first()};
 }
 
+void Kernel::put_back_signal(Vproc& resident, const SignalInfo& taken) {
+  auto& signals = static_cast<Resident&>(resident).signals;
+  if (!signals) signals = std::make_unique<PendingSignals>(resident.memory());
+  signals->put_back(taken);
+}
+
 Vproc* Kernel::find(Pid resident) const { return core_->residents.find(resident); }
 
 const Ties* Kernel::ties_of(const Vproc& resident) {

@@ -211,6 +211,7 @@ class Kernel {
   MemoryAccount& memory_of(Uid user);
   Pproc& pproc_of(Vproc& resident) const;
   static std::optional<NextSignal> next_signal(const Vproc& resident);
+  static void put_back_signal(Vproc& resident, const SignalInfo& taken);  // It is the next again.
   Vproc* find(Pid resident) const;
   // The first is null for most processes. The second makes the record.
   static const Ties* ties_of(const Vproc& resident);

@@ -677,7 +677,7 @@ struct BecomeShell {
   Launch program;
   std::vector<StreamKey> streams;
   SignalMask ignored = 0;
-  std::vector<std::uint8_t> pending;
+  std::vector<SignalInfo> pending;  // In the kernel. They came before those that the core still has.
   SignalMask blocked = 0;
   std::optional<Alarm> alarm;
 };

@@ -276,7 +276,10 @@ void StandIn::act(bridge::BecomeShell shell) {
     Kernel::exchange_alarm(*self_, shell.alarm);
   }
   self_->wake();
-  for (const std::uint8_t signal : shell.pending) self_->raise({.signal = signal, .uid = self_->job().uid});
+  std::ranges::reverse(shell.pending);
+  for (const SignalInfo& info : shell.pending) {
+    if (is_signal(info.signal)) Kernel::put_back_signal(*self_, as_seen(info));
+  }
 }
 
 }  // namespace vproc::stand_in

@@ -13,11 +13,11 @@
 namespace vproc::native {
 namespace {
 
-std::vector<std::uint8_t> signals_pending_in(const Process& process) {
-  std::vector<std::uint8_t> signals;
+std::vector<SignalInfo> signals_pending_in(Process& process) {
+  std::vector<SignalInfo> signals;
   for (const bool of_process : {false, true}) {
     for (const auto& [info] : pending_signals(process.threads().front()->tracee, of_process))
-      signals.push_back(static_cast<std::uint8_t>(info.si_signo));
+      signals.push_back(process.signals().describe(info));
   }
   return signals;
 }

@@ -54,6 +54,16 @@ bool is_packed(const siginfo_t& info) {
   return info.si_code == SI_QUEUE && info.si_errno >> 16 == packed_mark;
 }
 
+Status status_in(const siginfo_t& of_child) {
+  switch (of_child.si_code) {
+    case CLD_EXITED: return Status::exited(of_child.si_status);
+    case CLD_STOPPED: return Status::stopped(of_child.si_status);
+    case CLD_CONTINUED: return Status::continued();
+    case CLD_DUMPED: return {Status::Kind::dumped_core, static_cast<std::uint8_t>(of_child.si_status)};
+    default: return Status::killed(of_child.si_status);
+  }
+}
+
 // The fence uses tgkill. That looks like kill, with no sender, if the user's queue of signals is full.
 bool may_be_fences(const siginfo_t& info, const Process& process) {
   return info.si_pid == 0 || (info.si_code == SI_TKILL && !process.traits.is_in_pid_namespace);
@@ -340,6 +350,20 @@ SignalInfo SignalGate::from(const Thread& sender, int signal, std::optional<std:
       process_.traits.has_changed_user ? procfs::user_ids(sender.tracee.tid()).real : self.job().uid;
   return {
       .signal = static_cast<std::uint8_t>(signal), .sender = self.pid().number, .uid = user, .value = value};
+}
+
+SignalInfo SignalGate::describe(siginfo_t pending) const {
+  SignalInfo info{.signal = static_cast<std::uint8_t>(pending.si_signo), .uid = process_.self().job().uid};
+  if (!is_packed(pending)) return info;
+  unpack(pending);
+  info.sender = pending.si_pid;
+  info.uid = Uid{pending.si_uid};
+  if (pending.si_code == SI_QUEUE) info.value = std::bit_cast<std::uint64_t>(pending.si_value);
+  if (pending.si_code <= 0) return info;
+  info.child = status_in(pending);
+  info.user_ticks = pending.si_utime;
+  info.system_ticks = pending.si_stime;
+  return info;
 }
 
 int SignalGate::send_to(const Thread& thread, int signal, std::optional<std::uint64_t> value) {

@@ -51,6 +51,8 @@ class SignalGate {
   // What a signal that the thread sends says of itself.
   SignalInfo from(const Thread& sender, int signal, std::optional<std::uint64_t> value) const;
 
+  SignalInfo describe(siginfo_t pending) const;  // One that the kernel has, as the core would have it.
+
   enum class Fate : std::uint8_t { dropped, handled, left_to_kernel, made_sigstop };
   Fate on_delivery(Thread& thread, int signal);
   void on_handler_returning(const Thread& thread);  // At its rt_sigreturn, which may be made more than once.

@@ -202,7 +202,7 @@ bool RemoteVproc::finish() {
   return true;
 }
 
-void RemoteVproc::become_shell(Program program, SignalMask ignored, std::vector<std::uint8_t> pending) {
+void RemoteVproc::become_shell(Program program, SignalMask ignored, std::vector<SignalInfo> pending) {
   std::vector<Stream> streams;
   bridge::BecomeShell shell{
       key_, bridge::Launch::of(std::move(program), streams), {}, ignored, std::move(pending)};

@@ -42,7 +42,7 @@ class RemoteVproc final : public Vproc {
   std::optional<PageSender> sender;
   std::optional<PageReceiver> receiver;
   // Has a managed shell take the place of the real process, which is then killed.
-  void become_shell(Program program, SignalMask ignored, std::vector<std::uint8_t> pending);
+  void become_shell(Program program, SignalMask ignored, std::vector<SignalInfo> pending);
 
   // core_calls.cc
   Pid pid() const override { return pid_; }

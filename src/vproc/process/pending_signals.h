@@ -32,6 +32,12 @@ class PendingSignals {
     recharge();
   }
 
+  void put_back(const SignalInfo& info) {
+    push(info);
+    queue_.pop_back();
+    queue_.push_front(info);
+  }
+
   const SignalInfo* first_in(SignalMask wanted) const {
     return (mask_ & wanted) == 0 ? nullptr : &*find(wanted);
   }
