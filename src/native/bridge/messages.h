@@ -350,6 +350,7 @@ struct State {
   // Signals stay in the core's queue until they are taken, so those that are left move with the process.
   std::optional<NextSignal> next_signal;
   std::uint64_t signals_taken = 0;  // By TookSignal. If the agent has taken more, `next_signal` is stale.
+  SignalMask overtaken = 0;  // Those that were pending when SIGSTOP or SIGKILL found the process running.
   std::optional<Vproc::CallResult> result;
   std::vector<IoNews> ios;
   bool wants_look = false;    // Stands for Pproc::look_around,

@@ -359,10 +359,22 @@ void StandIn::end_stopping() {
 void StandIn::on_signalled(const SignalInfo& info) {
   services_->streams.owe_inflows(self_->job().id);
   owes_state_ = true;
+  if (info.signal == SIGCONT || info.is_interrupt) state_.overtaken = 0;
+  if ((info.signal == SIGSTOP || info.signal == SIGKILL) && !self_->must_yield()) {
+    state_.overtaken = self_->pending();
+    if (is_ready_) end_if_overtaken();
+  }
   if (info.child || !may_act()) return;
   agent_->link().send(bridge::Hold{state_.process, info});
   agent_->link().keep_in_step();
   self_->wake();
+}
+
+// Only while it is frozen. At other times its agent sees to that.
+void StandIn::end_if_overtaken() {
+  const std::optional<NextSignal> next = Kernel::next_signal(*self_);
+  if (next && (bit_of(next->info.signal) & state_.overtaken & fatal_signals()) != 0)
+    self_->exit(Status::killed(next->info.signal));
 }
 
 bool StandIn::finish() {
@@ -442,6 +454,7 @@ void StandIn::save(Writer& image, NodeId /*to*/) {
   for (const bridge::IoKey key : unanswered_) calls.push_back(&ios_->get(key));
   for (const Io& call : image_->unanswered) calls.push_back(&call);  // If it is parked.
   image_->cpu_us = footprint_.cpu_us;
+  image_->tape.fatal_signals = fatal_signals();
   image_->save(image, services_->streams, {self_->node(), state_.process, transfer()}, calls);
   if (!is_unstarted()) image_->origin = std::string();  // Only its streams are needed until the copy lands.
 }
@@ -486,6 +499,7 @@ bool StandIn::complete(Reader& rest, NodeId from) {
   if (!image || image->is_outline || !is_outline_) return false;
   command_ = image->command;
   footprint_.cpu_us = image->cpu_us;
+  tape_.fatal_signals = image->tape.fatal_signals;
   send_start(std::move(*image));
   return true;
 }
@@ -639,6 +653,7 @@ void StandIn::on(bridge::MoveReply reply) {
     unanswered_ = std::move(reply.image.unanswered);
     move_waits_since_.reset();  // Until it is saved, the move waits for its ties or its debt.
     take_on_debt();
+    end_if_overtaken();
   }
   is_ready_ = true;
 }

@@ -145,6 +145,7 @@ class StandIn final : public Pproc {
     return state_.order == bridge::Order::prepare || (state_.order == bridge::Order::freeze && is_ready_);
   }
   Freeze freeze_state() const;
+  void end_if_overtaken();
 
   std::shared_ptr<Services> services_;
   Vproc* self_ = nullptr;

@@ -318,7 +318,19 @@ void Process::stay_stopped() {
   outside_stop.on_stopped_step();
 }
 
+void Process::end_if_fatal(int signal) {
+  if (is_killed_ || (!departure_ && !is_settled())) return;
+  if (((departure_ ? fatal_at_departure_ : signals_.fatal_signals()) & bit_of(signal)) != 0) kill_by(signal);
+}
+
+std::optional<Status> Process::real_end() const {
+  if (!end_) return std::nullopt;
+  return killed_by_ != 0 && end_->status == Status::killed(SIGKILL) ? Status::killed(killed_by_)
+                                                                    : end_->status;
+}
+
 void Process::kill_by(int signal) {
+  killed_by_ = signal;
   is_killed_ = true;
   kill_real();
   self_->exit(Status::killed(signal));
@@ -379,6 +391,7 @@ Pproc::Freeze Process::freeze(NodeId /*to*/) {
       return await_parking();
     if (!open_files.flush_to_leave()) return {not_yet};
     look_around();
+    fatal_at_departure_ = signals_.fatal_signals();
     departure_ = std::make_unique<Departure>(*this, is_placing());
   }
   if (departure_->is_working() ||
@@ -435,7 +448,10 @@ Pproc::Freeze Process::await_parking() {
 bridge::Image Process::image() const {
   INVARIANT(startup_ || (freezing_ && departure_ && !departure_->is_working()),
             "the image of program {} is taken while it may run", self_->pid().number);
-  return (startup_ ? startup_->blueprint() : departure_->blueprint()).image(threads_);
+  bridge::Image image = (startup_ ? startup_->blueprint() : departure_->blueprint()).image(threads_);
+  image.fatal_signals |=
+      fatal_at_departure_;  // An outline, or a program that is being placed, has no threads.
+  return image;
 }
 
 void Process::thaw() {

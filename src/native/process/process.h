@@ -201,9 +201,7 @@ class Process final : public Pproc {
   void stop() override;
   void look_around() override;
   bool finish() override;
-  std::optional<Status> real_end() const override {
-    return end_ ? std::optional(end_->status) : std::nullopt;
-  }
+  std::optional<Status> real_end() const override;
   Freeze freeze(NodeId to) override;
   void save(Writer& out, NodeId /*to*/) override { out(image()); }
   void thaw() override;
@@ -292,6 +290,7 @@ class Process final : public Pproc {
   void stay_stopped();  // At each step while the core has it stopped.
   // Ends it as `signal` would, but saves it a stop.
   void kill_by(int signal);
+  void end_if_fatal(int signal);  // Even while it is held.
 
   // The core takes one call at a time from a process, and calls on a terminal make some of their own.
   using Reply = std::shared_ptr<std::optional<Vproc::CallResult>>;
@@ -339,6 +338,8 @@ class Process final : public Pproc {
   Reply awaited_reply_;
   std::vector<Io> orphaned_calls_;  // In flight when their threads ended.
   std::optional<Stop> end_;
+  int killed_by_ = 0;                  // The signal for which our SIGKILL stands.
+  SignalMask fatal_at_departure_ = 0;  // A departure changes the threads' masks.
   mutable std::string binary_;
   std::set<std::string, std::less<>> complaints_;  // Each is made once.
   enum class Comparison : std::uint8_t { unasked, asked, alike, differs } comparison_ = Comparison::unasked;

@@ -311,6 +311,15 @@ bool SignalGate::is_surely_fatal(int signal, const procfs::ThreadStatus& status)
          std::ranges::none_of(process_.threads(), &Thread::may_change_mask);
 }
 
+SignalMask SignalGate::fatal_signals() const {
+  const procfs::ThreadStatus status = read_status();
+  SignalMask fatal = 0;
+  for (int signal = 1; signal <= max_signal && status.has_memory; ++signal) {
+    if (is_surely_fatal(signal, status)) fatal |= bit_of(signal);
+  }
+  return fatal;
+}
+
 void SignalGate::note_taken_from_core(const SignalInfo& info) const {
   process_.accounts.has_unseen_interrupt |= info.is_interrupt && info.signal == SIGINT;
 }

@@ -69,6 +69,7 @@ void RemoteVproc::on(bridge::State state) {
   owes_halted_ |= state.wants_halted;
   pending_ = state.next_signal ? bit_of(state.next_signal->info.signal) | state.next_signal->others : 0;
   next_signal_ = state.signals_taken == signals_taken_ ? state.next_signal : std::nullopt;
+  overtaken_ = state.overtaken;
   if (state.result) result_ = std::move(state.result);
   for (bridge::IoNews& news : state.ios) ios_.on(std::move(news), services_.streams);
   wants_look_ |= state.wants_look;
@@ -122,6 +123,9 @@ bool RemoteVproc::awaits_pump() {
 bool RemoteVproc::advance() {
   identity_.reset();
   if (order_ == Order::forget) return false;
+  if (process_ && !has_exited_ && order_ != Order::prepare && next_signal_ &&
+      (overtaken_ & bit_of(next_signal_->info.signal)) != 0)
+    process_->end_if_fatal(next_signal_->info.signal);
   if (frozen_for_ && (order_ != Order::freeze || *frozen_for_ != freezes_)) {
     frozen_for_.reset();
     process_->thaw();

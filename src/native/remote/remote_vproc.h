@@ -147,6 +147,7 @@ class RemoteVproc final : public Vproc {
   SignalMask pending_ = 0;  // The core may have had more since, and may have fewer left.
   std::optional<NextSignal> next_signal_;
   std::uint64_t signals_taken_ = 0;
+  SignalMask overtaken_ = 0;
   std::optional<CallResult> result_;
   bool awaits_state_ = false;  // After a Hold or a Start.
   bool has_had_sigkill_ =

@@ -25,6 +25,12 @@ bool was_disturbed(const Resident& process) {
          death.kind != Status::Kind::dumped_core;
 }
 
+// Whether it has died of a signal that was in its queue when SIGKILL came.
+bool was_overtaken(const Resident& process, Status end) {
+  return process.state.death() == Status::killed(SIGKILL) && end.kind == Status::Kind::killed &&
+         (process.pending() & bit_of(end.code)) != 0;
+}
+
 // What finds no heir on this node goes to the parent, with the report.
 void find_heirs(const Resident& process, const Resident* parent) {
   Undertaking& left = *process.undertaking();
@@ -89,8 +95,8 @@ void Exits::finish(Resident& process) {
   });
   if (!process.state.has_finished()) return;
   // The cluster kills a pipeline's members one by one, so one may have ended because it saw another die.
-  if (const std::optional<Status> end =
-          process.was_killed_by_process ? process.pproc->real_end() : std::nullopt)
+  const std::optional<Status> end = process.pproc->real_end();
+  if (end && (process.was_killed_by_process || was_overtaken(process, *end)))
     process.state.correct_death(*end);
   if (process.debt != 0) leave_debt(process);
   const Pid pid = process.pv.pid;
