@@ -148,17 +148,14 @@ void Exits::conclude(Resident& process, const KernelHooks::Confirm& closes) {
     return leave(process, closes);
   }
   const WaitGroup told([this, &process, closes] { leave(process, closes); });
-  if (process.pv.pid == leader_of(process.pv.job) && process.has_children()) {
-    // Until they have heard, only this node would know that one of them had been lost.
-    change_orphan_count(hooks_, process, +1);
-    orphans_.orphan_all(process, [this, &process, done = told.add()] {
-      change_orphan_count(hooks_, process, -1);
-      done();
-    });
-  } else {
-    orphans_.orphan_all(process, told.add());
-  }
-  orphaned_groups_.follow_up(process, told.add());
+  // Until they have heard, only this node would know that one of them had been lost.
+  const bool counts_orphans = process.pv.pid == leader_of(process.pv.job) && process.has_children();
+  if (counts_orphans) change_orphan_count(hooks_, process, +1);
+  // A child that is hung up for this exit must know already that it is init's.
+  orphans_.orphan_all(process, [this, &process, counts_orphans, done = told.add()] {
+    if (counts_orphans) change_orphan_count(hooks_, process, -1);
+    orphaned_groups_.follow_up(process, done);
+  });
   announce(process);
   told.close();
 }
