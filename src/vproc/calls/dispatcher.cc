@@ -98,7 +98,8 @@ void Dispatcher::serve(Resident& target, const request::Any& request, ReturnAddr
                    const auto finish = [this, pid = target.pv.pid, signal, back] {
                      kills_.answer_once_passed_on(pid, signal, back);
                    };
-                   if (!Stops::is_awaited(signal.info.signal)) return finish();
+                   if (!Stops::is_awaited(signal.info.signal) && signal.info.signal != SIGKILL)
+                     return finish();
                    stops_.once_changed(target.pv.pid, finish);
                  },
                  [&](const request::Reparent& news) { reparent(target, news, back); },

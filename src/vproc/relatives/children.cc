@@ -337,8 +337,10 @@ void Children::take(Resident& parent, const request::Report& report, NodeSet& un
   const bool changed = std::exchange(child.changes, report.changes) != report.changes;
   if (changed) child.shares_stop = report.shares_stop;
   if (changed || report.status.is_final()) record(parent, *entry, report.status);
+  if (report.status.is_final()) return;
+  if (report.has_had_sigkill) parent.children->set_news(*entry, std::nullopt);
   // A report that was sent before a verdict may name the dead node.
-  if (!report.status.is_final()) check_alive(parent, *entry);
+  check_alive(parent, *entry);
 }
 
 // The child's node lets go of its group and session when it has this answer, so we must have them first.

@@ -65,6 +65,7 @@ request::Report Parents::describe(Resident& child) const {
       pv.pid, ++pv.report_version, pv.pgid, pv.sid, {roster_.self(), child.moving_to}, pv.changes, state};
   report.has_execed = pv.has_execed;
   report.born = pv.born;
+  report.has_had_sigkill = child.has_had_sigkill;
   report.leaves_its_room =
       report.where.is_moving() &&
       (child.is_parked() || (child.is_tenant() && !child.extras->tenancy->is_on_its_way));

@@ -99,6 +99,7 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
     target.pv.shares_stop |= may_reach_parent(target.pv, info.audience);
   }
   if (info.signal == SIGKILL) {
+    stops_.on_sigkill(target);
     exits_.begin(target, Status::killed(SIGKILL));
     target.was_killed_by_process = info.sender != 0 && target.state.death() == Status::killed(SIGKILL);
   } else if (info.signal == SIGSTOP) {

@@ -141,6 +141,19 @@ void Stops::resume(Resident& process) {
   if (!was_stopped) return;
   if (std::exchange(process.pv.is_suspended, false)) return count_suspension(hooks_, process);
   count_change(hooks_, process);
+  report_end_of_stop(process);
+}
+
+void Stops::on_sigkill(Resident& process) {
+  const Pvproc& pv = process.pv;
+  if (process.asking_to_stop) drop_question(pv.pid);
+  if (pv.changes == 0) return;
+  report_end_of_stop(process);
+  for (const Scope scope : {Scope::of(pv.pgid), Scope::of(pv.sid)}) on_leaving(process, scope);
+}
+
+void Stops::report_end_of_stop(Resident& process) {
+  const Pid pid = process.pv.pid;
   if (Change& change = change_of(pid); change.reports++ == 0)
     change.resumption = in_flight_.begin_resumption(pid);
   parents_.report(process, [this, pid] {

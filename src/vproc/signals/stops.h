@@ -30,6 +30,7 @@ class Stops {
   // first.
   void begin(Resident& process, int signal, bool as_anchor = false, bool suspension = false);
   void resume(Resident& process);
+  void on_sigkill(Resident& process);                     // Takes back what its parent has not collected.
   void on_leaving(const Resident& process, Scope scope);  // Its group or session.
 
   // A change is under way until a stop has been decided, or the parent has heard that one is over.
@@ -52,6 +53,7 @@ class Stops {
   void ask(Resident& process);
   void decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned);
   void report_stop(Resident& process);
+  void report_end_of_stop(Resident& process);
   void report_after_debt(Pid pid);
   void drop_question(Pid pid);
   void end_if_done(Pid pid);

@@ -530,6 +530,13 @@ bool ActiveWaves::is_hanging_up(Pgid group) const {
   });
 }
 
+bool ActiveWaves::is_sigkill(RequestId wave, Scope scope) const {
+  return std::ranges::any_of(index_.near(scope), [&](std::uint64_t order) {
+    const Wave& known = active_.at(order).wave;
+    return known.id == wave && known.sender().signal == SIGKILL;
+  });
+}
+
 Marks ActiveWaves::retired_signals(std::uint32_t number) const {
   Marks marks;
   for (auto at = signallers_.lower_bound({number, 0}); at != signallers_.end(); ++at) {

@@ -64,6 +64,7 @@ class ActiveWaves {
   // Those that may have been for the group or session that has this number.
   Marks retired_signals(std::uint32_t number) const;
   bool is_hanging_up(Pgid group) const;
+  bool is_sigkill(RequestId wave, Scope scope) const;
   // Rows are large, so they are given in two parts. The first ends when it is first asked for.
   enum class Part : std::uint8_t { none, first, rest, both };
   Findings findings(RequestId id, Part rows = Part::none);

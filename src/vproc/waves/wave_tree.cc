@@ -59,7 +59,11 @@ WaveTree::WaveTree(const Roster& roster, Timers& timers, Post& post, const Kerne
   post.on<Visit>([this](Incarnation from, const Visit& visit) {
     if (!visit.relay_to.empty()) return relay(from, visit);
     if (visit.round == Round::flush) post_.hurry();  // Other nodes wait for us to acknowledge their exits.
-    in_flight_.await(awaited_in(visit.round, visit.scope, visit.listing), [this, from, visit] {
+    InFlight::Awaited awaited = awaited_in(visit.round, visit.scope, visit.listing);
+    // A job's SIGKILL leaves no parent to be told: see Stops::on_sigkill.
+    awaited.resumptions |=
+        visit.scope.kind != Scope::Kind::job && active_waves_.is_sigkill(visit.wave, visit.scope);
+    in_flight_.await(awaited, [this, from, visit] {
       if (visit.urgency == Urgency::prompt || from == roster_.self()) return answer(from, visit);
       to_answer_later_.emplace_back(from, visit);
       answer_timer_.set_within(answer_delay);
