@@ -350,6 +350,7 @@ struct State {
   // Signals stay in the core's queue until they are taken, so those that are left move with the process.
   std::optional<NextSignal> next_signal;
   std::uint64_t signals_taken = 0;  // By TookSignal. If the agent has taken more, `next_signal` is stale.
+  SignalMask overtaken = 0;  // Those that were pending when SIGSTOP or SIGKILL found the process running.
   std::optional<Vproc::CallResult> result;
   std::vector<IoNews> ios;
   bool wants_look = false;    // Stands for Pproc::look_around,
@@ -361,7 +362,7 @@ struct State {
 // may be an effect of that signal. A State follows, and the process stays stopped until then.
 struct Hold {
   Key process = 0;
-  std::uint8_t signal = 0;
+  SignalInfo info;
 };
 
 // What the core knows of how a process takes signals. Only the process's host changes it.
@@ -601,6 +602,7 @@ struct Fork {
   NodeId seat = no_node;    // As in Birth.
   bool as_sibling = false;
   std::uint8_t exit_signal = SIGCHLD;
+  std::vector<SignalInfo> shared;  // The child gets these too: see process/fork_signals.h.
 };
 
 struct Wait {
@@ -676,7 +678,7 @@ struct BecomeShell {
   Launch program;
   std::vector<StreamKey> streams;
   SignalMask ignored = 0;
-  std::vector<std::uint8_t> pending;
+  std::vector<SignalInfo> pending;  // In the kernel. They came before those that the core still has.
   SignalMask blocked = 0;
   std::optional<Alarm> alarm;
 };

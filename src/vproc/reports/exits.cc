@@ -25,6 +25,12 @@ bool was_disturbed(const Resident& process) {
          death.kind != Status::Kind::dumped_core;
 }
 
+// Whether it has died of a signal that was in its queue when SIGKILL came.
+bool was_overtaken(const Resident& process, Status end) {
+  return process.state.death() == Status::killed(SIGKILL) && end.kind == Status::Kind::killed &&
+         (process.pending() & bit_of(end.code)) != 0;
+}
+
 // What finds no heir on this node goes to the parent, with the report.
 void find_heirs(const Resident& process, const Resident* parent) {
   Undertaking& left = *process.undertaking();
@@ -88,8 +94,9 @@ void Exits::finish(Resident& process) {
     if (process.pproc->finish()) process.state.become(Stage::finished, process.pv.pid);
   });
   if (!process.state.has_finished()) return;
-  // In a group, it could have ended because it saw another member die of the same signal.
-  if (const std::optional<Status> end = process.was_killed_alone ? process.pproc->real_end() : std::nullopt)
+  // The cluster kills a pipeline's members one by one, so one may have ended because it saw another die.
+  const std::optional<Status> end = process.pproc->real_end();
+  if (end && (process.was_killed_by_process || was_overtaken(process, *end)))
     process.state.correct_death(*end);
   if (process.debt != 0) leave_debt(process);
   const Pid pid = process.pv.pid;
@@ -141,17 +148,14 @@ void Exits::conclude(Resident& process, const KernelHooks::Confirm& closes) {
     return leave(process, closes);
   }
   const WaitGroup told([this, &process, closes] { leave(process, closes); });
-  if (process.pv.pid == leader_of(process.pv.job) && process.has_children()) {
-    // Until they have heard, only this node would know that one of them had been lost.
-    change_orphan_count(hooks_, process, +1);
-    orphans_.orphan_all(process, [this, &process, done = told.add()] {
-      change_orphan_count(hooks_, process, -1);
-      done();
-    });
-  } else {
-    orphans_.orphan_all(process, told.add());
-  }
-  orphaned_groups_.follow_up(process, told.add());
+  // Until they have heard, only this node would know that one of them had been lost.
+  const bool counts_orphans = process.pv.pid == leader_of(process.pv.job) && process.has_children();
+  if (counts_orphans) change_orphan_count(hooks_, process, +1);
+  // A child that is hung up for this exit must know already that it is init's.
+  orphans_.orphan_all(process, [this, &process, counts_orphans, done = told.add()] {
+    if (counts_orphans) change_orphan_count(hooks_, process, -1);
+    orphaned_groups_.follow_up(process, done);
+  });
   announce(process);
   told.close();
 }
