@@ -10,7 +10,7 @@ A loop that wrote `job.sh` and submitted it with `vp run --detach` ran another s
 
 **Test.** `detached-job-runs-the-long-script-that-was-submitted`.
 
-**Open** for a script of another interpreter, a longer one, and one that waits under a default need: `detached-job-runs-the-bash-script-that-was-submitted`. These were considered, and none was built.
+**Open** for a script of another interpreter, or a longer one: `detached-job-runs-the-bash-script-that-was-submitted`. These were considered, and none was built.
 
 | Way | What is wrong with it |
 |---|---|

@@ -6,10 +6,10 @@ After a node's failure, the job for sh010 rendered sh020, whose script had since
 
 **Cause.** The script's text was not in the stored request.
 
-**Fix.** It is stored, as a new field, and a foreground job's prologue hands it on too. A request without it reads the file, as before. `vp resume` still reads the file, since users mend a script and then resume.
+**Fix.** It is stored, as a new field, and a foreground job's prologue hands it on too, as does a default need. A request without it reads the file, as before. `vp resume` still reads the file, since users mend a script and then resume.
 
 **Test.** `retried-job-runs-the-script-that-was-submitted`.
 
-**Cost.** A `--retry` job's record is larger by its compressed script.
+**Cost.** A `--retry` job's record is larger by its compressed script, unless that is [long](clients-1409.md).
 
-**Left.** The scripts of [clients-1201](clients-1201.md) that are not sent, and one that does not fit in the record's 1 MiB, are read anew by each attempt.
+**Left.** The scripts of [clients-1201](clients-1201.md) that are not sent are read anew by each attempt.

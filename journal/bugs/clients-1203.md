@@ -6,10 +6,10 @@
 
 **Cause.** The client cut the file back for the next attempt, which then skipped those frames by their receipts.
 
-**Fix.** Before a need with `-o` runs, it tells the client to keep the file that is its output. The client then cuts nothing back, as with `>>` or `2>&1`.
+**Fix.** Once a need with `-o` that had the file as its output has finished, the client cuts nothing back, as with `>>` or `2>&1`. It learns that from [the job's record](clients-1402.md).
 
 **Test.** `retried-job-keeps-the-output-of-frames-that-it-skips`.
 
-**Cost.** One round trip to the client for each such output of each such need. The script's own lines can be in the file twice, as in [clients-548](clients-548.md).
+**Cost.** The script's own lines can be in the file twice, as in [clients-548](clients-548.md).
 
 **Rejected.** The record's count of finished needs is not exact after a failure, which is just when it would be asked.

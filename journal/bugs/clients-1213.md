@@ -6,6 +6,6 @@ It gave 0 without the last lines, if the log or its folder was renamed while the
 
 **Cause.** Each look opened the path, and took a missing file for one with no news.
 
-**Fix.** The reader keeps the file open, as the job does. It goes by the name again only for a later attempt.
+**Fix.** The reader keeps the file open, as the job does. It [also follows](clients-1400.md) any file that takes the name.
 
 **Test.** `followed-log-is-whole-though-its-folder-is-renamed`.

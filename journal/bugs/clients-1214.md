@@ -6,6 +6,6 @@ After a byte-order mark or a blank line, `#!/bin/sh -e` ran without `-e`, so a f
 
 **Cause.** [shell-880](shell-880.md) left such a line for `sh` as a comment. Both shells run a mark as a command, which fails.
 
-**Fix.** The options count, and vsh passes over the mark. Bash, if it has options, is given a function of that command's name and then reads the script with `.`, so that `$0` and `BASH_SOURCE` stay as they were.
+**Fix.** The options count, and vsh passes over the mark. Bash, if it has options, is given a function of that command's name ([how](clients-1406.md)).
 
 **Test.** `first-lines-options-count-after-a-byte-order-mark`.

@@ -2,6 +2,8 @@
 
 **Found by** an independent test of the mends to the clients.
 
-**Cause,** from reading. The mend of [clients-1213](clients-1213.md). It goes back to the name only once the last attempt has ended.
+**Cause.** The mend of [clients-1213](clients-1213.md). It goes back to the name only once the last attempt has ended.
 
-**Open.** No fix has been tried. It is shown by `followed-log-shows-the-next-attempt-while-it-runs`.
+**Fix.** That of [clients-1400](clients-1400.md), which needs no word of attempts.
+
+**Test.** `followed-log-shows-the-next-attempt-while-it-runs`.

@@ -2,6 +2,8 @@
 
 **Found by** an independent test of the mends to the clients.
 
-**Cause,** from reading. The mend of [clients-1203](clients-1203.md). Each asks the client to keep its output.
+**Cause.** The mend of [clients-1203](clients-1203.md). Each asks the client to keep its output.
 
-**Open.** No fix has been tried. It is shown by `silent-frames-go-on-while-their-client-is-away`.
+**Fix.** That of [clients-1402](clients-1402.md), which takes the call out.
+
+**Test.** `silent-frames-go-on-while-their-client-is-away`.

@@ -2,6 +2,10 @@
 
 **Found by** an independent test of the mends to the clients.
 
-**Cause,** from reading. The mend of [clients-1209](clients-1209.md). It waits for the next attempt, which only that client could start.
+**Cause.** The mend of [clients-1209](clients-1209.md). It waits for the next attempt, which only that client could start.
 
-**Open.** No fix has been tried. It is shown by `wait-returns-once-a-stopped-client-has-been-killed`.
+**Fix.** The next attempt is called off once the client is known to have exited. Its standby says so, or else the first coordinator finds it out, by asking a node of the client's machine every 10 s. A wait for a stopped client that has only fallen silent now ends after its day; it used to begin that day again.
+
+**Test.** `wait-returns-once-a-stopped-client-has-been-killed`.
+
+**A wrong guess.** The standby's word alone was not enough, since a client beside several nodes has no standby.

@@ -2,6 +2,8 @@
 
 **Found by** an independent test of the mends to the clients.
 
-**Cause,** from reading. The mend of [clients-1209](clients-1209.md). It waits for the client to return and start the next attempt.
+**Cause.** The mend of [clients-1209](clients-1209.md). It waits for the client to return and start the next attempt.
 
-**Open.** No fix has been tried. It is shown by `wait-returns-when-the-client-dies-with-its-script`.
+**Fix.** That of [clients-1405](clients-1405.md). A client whose whole machine is silent still has `client_timeout`, since it may return and run the job again.
+
+**Test.** `wait-returns-when-the-client-dies-with-its-script`.

@@ -2,6 +2,8 @@
 
 **Found by** an independent test of the mends to the clients.
 
-**Cause,** from reading. The mend of [clients-1207](clients-1207.md). Entries of dead nodes count as another cluster's.
+**Cause.** The mend of [clients-1207](clients-1207.md). Entries of dead nodes count as another cluster's.
 
-**Open.** No fix has been tried. It is shown by `ticket-works-after-a-trial-cluster-has-died`.
+**Fix.** The folder counts only if one of its sockets is not refused. A paused daemon's is not.
+
+**Test.** `ticket-works-after-a-trial-cluster-has-died`.

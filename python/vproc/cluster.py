@@ -5,7 +5,7 @@ import os
 import subprocess
 import uuid
 import warnings
-from signal import SIGHUP
+from signal import SIG_IGN, SIGHUP, SIGTERM, getsignal
 from typing import Any, Iterator, Optional, Sequence, Union
 
 from .errors import TryAgain, UsageError, error_for
@@ -25,12 +25,13 @@ def _launch(command: Command, needs: Sequence[str], **options) -> list:
             *(["-c", command] if isinstance(command, str) else ["--", *command])]
 
 
-def _await_grace(vp: subprocess.Popen) -> None:
-    """After a Ctrl-C. If only this process had that signal, the job is hung up; otherwise vp ignores the SIGHUP."""
+def _await_grace(vp: subprocess.Popen, grace: float) -> None:
+    """After a Ctrl-C, which vp may or may not have had too. If it has, it ignores a SIGHUP, and takes SIGTERM to mean SIGKILL."""
+    patience, signal = (2 + grace, SIGTERM) if getsignal(SIGHUP) == SIG_IGN else (2, SIGHUP)
     try:
-        vp.communicate(timeout=2)
+        vp.communicate(timeout=patience)
     except subprocess.TimeoutExpired:
-        vp.send_signal(SIGHUP)
+        vp.send_signal(signal)
         vp.communicate()
 
 
@@ -46,7 +47,7 @@ class Cluster:
             needs: Sequence[str] = (), account: Optional[str] = None, priority: Optional[int] = None) -> subprocess.CompletedProcess:
         """Runs a job to its end, and gives its status and output. Any status is a result, not an error."""
         words = _launch(command, needs, place=place, grace=grace, name=name, retry=retry, account=account, priority=priority)
-        return self._call(["run", *words], input=input, cwd=cwd)
+        return self._call(["run", *words], input=input, grace=2 if grace is None else float(grace), cwd=cwd)
 
     def start(self, command: Command, *, cwd=None, place: Optional[str] = None, output=None,
               name: Optional[str] = None, retry: Optional[int] = None, needs: Sequence[str] = (),
@@ -176,15 +177,18 @@ class Cluster:
             finally:
                 watcher.terminate()
 
-    def _call(self, words: list, input: str = "", timeout: Optional[float] = None, **options) -> subprocess.CompletedProcess:
+    def _call(self, words: list, input: str = "", timeout: Optional[float] = None, grace: Optional[float] = None,
+              **options) -> subprocess.CompletedProcess:
         """The streams are decoded here, since subprocess would also change their line endings."""
         words = [word if isinstance(word, bytes) else str(word) for word in words]
         with subprocess.Popen([self._vp, *words], env={**os.environ, **self._variables},
-                              stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, **options) as vp:
+                              stdin=subprocess.PIPE if input else subprocess.DEVNULL,
+                              stdout=subprocess.PIPE, stderr=subprocess.PIPE, **options) as vp:
             try:
-                stdout, stderr = vp.communicate(os.fsencode(input), timeout)
+                stdout, stderr = vp.communicate(os.fsencode(input) or None, timeout)
             except KeyboardInterrupt:
-                _await_grace(vp)
+                if grace is not None:
+                    _await_grace(vp, grace)
                 raise
             finally:
                 vp.kill()

@@ -50,9 +50,14 @@ inline std::vector<std::string> displaced_interpreter(std::string_view text) {
     if (!has_options) return {};
     words.front() = "vsh";
   } else if (has_options && text.starts_with(byte_order_mark) && ("/" + words.front()).ends_with("/bash")) {
-    // Bash calls the mark as a command, whose failure would end it under -e.
+    // Bash calls the mark as a command, whose failure would end it under -e. So it is given a function of
+    // that name, in a BASH_ENV that then makes way for the user's own.
     const std::string command(text.substr(0, text.find_first_of(" \t\n")));
-    words.insert(words.end(), {"-c", "function " + command + R"( { :; }; . "$0")"});
+    const std::string launcher = "exec {vp_start}<<<'function " + command + R"sh( { :; }
+eval "exec ${BASH_ENV##*/}<&-"; unset BASH_ENV
+'"${BASH_ENV+export BASH_ENV=${BASH_ENV@Q}}"'
+[ ! -r "${BASH_ENV-}" ] || . "$BASH_ENV"'; BASH_ENV=/dev/fd/$vp_start exec "$0" "$@")sh";
+    words.insert(words.begin(), {words.front(), "-c", launcher});
   }
   return words;
 }

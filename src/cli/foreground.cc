@@ -160,7 +160,8 @@ bool Foreground::should_run_again(const JobRecord& lost) {
     cluster_.call(client::SendSignal{{client::random_name(), 1}, Scope::of(lost.id), SIGKILL});
     return false;
   }
-  devices_.rewind();
+  devices_.rewind_input();
+  if (!lost.has_lasting_output) devices_.rewind_output();
   warn(fmt::format("running the job again (attempt {})", lost.attempt + 1));
   return true;
 }
@@ -169,8 +170,10 @@ int Foreground::start(client::StartJob request, Keys keys) {
   return run_attempts(std::move(request), keys, steadfast);
 }
 
-// Each attempt has a connection of its own, so that nothing of the last one's can call into it.
-int Foreground::run_attempts(client::StartJob request, Keys keys, client::ClientOptions options) {
+// Each attempt has a connection of its own, so that nothing of the last one's can call into it. The last
+// one's flag stays raised, or the cluster would take us to have exited, and call the next attempt off.
+int Foreground::run_attempts(client::StartJob request, Keys keys, client::ClientOptions options,
+                             net::Fd last_flag) {
   for (;; options.heeds_vp_node = false) {
     const auto cluster = client::Client::connect(options);
     if (!cluster) return report(cluster.error());
@@ -191,6 +194,7 @@ int Foreground::run_attempts(client::StartJob request, Keys keys, client::Client
     const std::optional<JobRecord> lost = may_have_retries ? self.await_fate(status) : std::nullopt;
     if (!lost || !self.should_run_again(*lost)) return status;
     options.passport = (*cluster)->passport();
+    last_flag = std::move(self.flag_);
     request.follows = {lost->id, self.token_};
   }
 }
@@ -199,6 +203,7 @@ int Foreground::attach(JobId job) {
   std::optional<FollowedFile> output;  // Of the last attempt. The next one appends to the same file.
   client::StartJob next{.launch = {.host = boost::asio::ip::host_name()}};
   client::ClientOptions options = steadfast;
+  net::Fd last_flag;
   for (;;) {
     const auto cluster = client::Client::connect(options);
     if (!cluster) return report(cluster.error());
@@ -218,6 +223,7 @@ int Foreground::attach(JobId job) {
     options.heeds_vp_node = false;
     options.passport = (*cluster)->passport();
     if (lost && self.should_run_again(*lost)) {
+      last_flag = std::move(self.flag_);
       next.follows = {lost->id, self.token_};
       break;
     }
@@ -227,7 +233,7 @@ int Foreground::attach(JobId job) {
     if (output) output->expect_more();
     warn(fmt::format("the job runs again as job {}", job.number));
   }
-  return run_attempts(std::move(next), Keys::foreground_group, options);
+  return run_attempts(std::move(next), Keys::foreground_group, options, std::move(last_flag));
 }
 
 void Foreground::send_start() {
@@ -360,7 +366,7 @@ void Foreground::on_answer(const Answer<Status>& answer) {
 
 void Foreground::drop_output_unless_read() {
   const auto progress = [this] {
-    return devices_.output_taken() + (output_file_ ? output_file_->offset() : 0);
+    return devices_.output_taken() + (output_file_ ? output_file_->bytes_copied() : 0);
   };
   after(reader_patience, [this, progress, before = progress()] {
     if (progress() != before) return drop_output_unless_read();

@@ -29,7 +29,8 @@ class Foreground {
  private:
   Foreground(client::Client& cluster, Keys keys);
 
-  static int run_attempts(client::StartJob request, Keys keys, client::ClientOptions options);
+  static int run_attempts(client::StartJob request, Keys keys, client::ClientOptions options,
+                          net::Fd last_flag = {});
   int run_to_end();
   std::optional<JobRecord> await_fate(int status);
   bool should_run_again(const JobRecord& lost);
@@ -74,8 +75,7 @@ class Foreground {
   client::Client& cluster_;
   const Keys keys_;
   const client::ClientToken token_{client::random_name()};
-  const net::Fd flag_ =
-      net::raise_flag(static_cast<std::uint64_t>(token_));  // Shows that we have not exited.
+  net::Fd flag_ = net::raise_flag(static_cast<std::uint64_t>(token_));  // Shows that we have not exited.
   WarningQueue warnings_{cluster_.loop()};
   LineEditor devices_;
   ClientStreams streams_;

@@ -49,15 +49,10 @@ int print_log(const Options& options) {
   }
 
   OutputFile output(job.output);
-  const JobId first_attempt = job.id;
   const int status = options.follow ? follow(**cluster, job, output) : success;
   if (status != success) return status;
-  auto copied = output.copy(OutputFile::Pace::whole);
-  if (copied && job.id != first_attempt) {
-    output.go_by_name();
-    copied = output.copy(OutputFile::Pace::whole);
-  }
-  if (!copied) return complain(final_no, copied.error());
+  if (const auto copied = output.copy(OutputFile::Pace::whole); !copied)
+    return complain(final_no, copied.error());
   report(job.notices);
   if (output.was_found()) return success;
   return complain(final_no,

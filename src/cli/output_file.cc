@@ -17,6 +17,7 @@ namespace vproc::cli {
 namespace {
 
 constexpr Duration file_patience = 100ms;  // For which one copy may keep us from signals.
+constexpr std::size_t most_sources = 32;
 
 bool has_room(int timeout_ms) {
   pollfd output{STDOUT_FILENO, POLLOUT};
@@ -58,7 +59,8 @@ net::Outcome<> OutputFile::create(bool emptied) const {
 
 void OutputFile::skip_to_end() {
   struct stat status {};
-  if (::stat(path_.c_str(), &status) == 0) offset_ = status.st_size;
+  if (open_anew() && was_found() && ::fstat(sources_.back().file->get(), &status) == 0)
+    sources_.back().offset = status.st_size;
 }
 
 net::Outcome<std::string> OutputFile::tail(std::size_t bytes, Uid writer) const {
@@ -82,42 +84,52 @@ net::Outcome<std::string> OutputFile::tail(std::size_t bytes, Uid writer) const 
 // The file is opened anew each time, since NFS shows what other machines wrote only to a later open.
 net::Outcome<> OutputFile::open_anew() {
   net::Fd named(::open(path_.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
-  if (!named && (errno == ENOENT || file_)) return {};
+  if (!named && (errno == ENOENT || was_found())) return {};
   if (!named) return net::system_failure("cannot read " + printable(path_));
-  if (file_ && !is_same_file(*file_, named)) {
-    if (!goes_by_name_) return {};
-    offset_ = 0;
-  }
-  goes_by_name_ = false;
-  file_ = std::make_shared<net::Fd>(std::move(named));
+  if (std::ranges::none_of(sources_, [&](const Source& known) { return is_same_file(*known.file, named); }))
+    sources_.push_back({std::make_shared<net::Fd>(std::move(named))});
   return {};
 }
 
+// The name is opened first, so that an old file's last lines come before the first of a new one.
 net::Outcome<> OutputFile::copy(Pace pace) {
   is_ahead_ = false;
+  if (auto opened = open_anew(); !opened) return opened;
+  for (Source& source : sources_) {
+    if (auto copied = copy_from(source, pace); !copied || is_ahead_) return copied;
+  }
+  // The first is the one that the job was given, and its processes may have that to the end.
+  if (sources_.size() > most_sources) sources_.erase(sources_.begin() + 1);
+  return {};
+}
+
+net::Outcome<> OutputFile::copy_from(Source& source, Pace pace) {
   const std::string name = printable(path_);
-  if (auto opened = open_anew(); !opened || !file_) return opened;
   struct statx status {};
-  if (::statx(file_->get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_TYPE | STATX_SIZE, &status) != 0)
+  if (::statx(source.file->get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_TYPE | STATX_SIZE,
+              &status) != 0) {
+    if (errno == ESTALE) return {};  // Another machine has removed it.
     return net::system_failure("cannot read " + name);
+  }
   if (!S_ISREG(status.stx_mode))
     return net::failure("the job's output goes to " + name + ", which is no file");
   const auto size = static_cast<std::int64_t>(status.stx_size);
-  if (size < offset_) offset_ = 0;  // It has been emptied.
+  if (size < source.offset) source.offset = 0;  // It has been emptied.
 
   // A pipe that has any room has room for PIPE_BUF bytes.
   std::array<char, 16 * PIPE_BUF> buffer;
   const std::size_t piece = pace == Pace::whole ? buffer.size() : PIPE_BUF;
-  while (offset_ < size && has_room(pace == Pace::whole ? -1 : 0)) {
-    const ssize_t count = ::pread(file_->get(), buffer.data(), piece, offset_);
+  while (source.offset < size && has_room(pace == Pace::whole ? -1 : 0)) {
+    const ssize_t count = ::pread(source.file->get(), buffer.data(), piece, source.offset);
     if (count < 0) return net::system_failure("cannot read " + name);
     if (count == 0) return {};
     const ssize_t written = ::write(STDOUT_FILENO, buffer.data(), static_cast<std::size_t>(count));
     if (written < 0 && errno == EPIPE) return {};
     if (written < 0 && errno != EAGAIN) return net::system_failure("cannot write the job's output");
-    offset_ += std::max<ssize_t>(written, 0);
+    source.offset += std::max<ssize_t>(written, 0);
+    bytes_copied_ += std::max<ssize_t>(written, 0);
   }
-  is_ahead_ = offset_ < size;
+  is_ahead_ = source.offset < size;
   return {};
 }
 

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "net/system.h"
@@ -28,22 +29,28 @@ class OutputFile {
 
   enum class Pace : std::uint8_t { whole, without_waiting };
   // Writes to stdout what the file has gained since the last call. A file that does not exist has nothing.
-  // One that has been found is followed under any other name, as the job's own descriptor follows it.
+  // One that has been found is followed under any other name, as the job's own descriptor follows it. So is
+  // each that takes its name, since the job or its next attempt may have opened that.
   net::Outcome<> copy(Pace pace);
-  void go_by_name() { goes_by_name_ = true; }  // For a later attempt of the job, which has opened it anew.
   // Its last bytes, if it is a file that this user's job can have written.
   net::Outcome<std::string> tail(std::size_t bytes, Uid writer) const;
-  bool was_found() const { return file_ != nullptr; }
-  std::int64_t offset() const { return offset_; }
+  bool was_found() const { return !sources_.empty(); }
+  std::int64_t bytes_copied() const { return bytes_copied_; }
   bool is_ahead() const { return is_ahead_; }  // The last copy left some of it, for want of room.
 
  private:
+  struct Source {
+    std::shared_ptr<net::Fd> file;
+    std::int64_t offset = 0;
+  };
+
   net::Outcome<> open_anew();
+  net::Outcome<> copy_from(Source& source, Pace pace);
 
   std::string path_;
-  std::shared_ptr<net::Fd> file_;
-  std::int64_t offset_ = 0;
-  bool goes_by_name_ = false, is_ahead_ = false;
+  std::vector<Source> sources_;  // The files that have had that name, oldest first.
+  std::int64_t bytes_copied_ = 0;
+  bool is_ahead_ = false;
 };
 
 // Copies to stdout what a file gains from now on. Neither a file server nor the reader can hold it up.
@@ -54,13 +61,10 @@ class FollowedFile {
   // Begins a copy, unless one is still under way. A failure may be that of an earlier one.
   net::Outcome<> copy();
   void note_last_write() { is_complete_ = true; }  // The file will gain no more.
-  void expect_more() {
-    is_complete_ = is_finished_ = is_copy_of_complete_file_ = false;
-    file_.go_by_name();
-  }
+  void expect_more() { is_complete_ = is_finished_ = is_copy_of_complete_file_ = false; }
   bool is_copying() const { return copy_.valid(); }
   bool is_finished() const { return is_finished_; }  // All of it has been copied, since its last write.
-  std::int64_t offset() const { return file_.offset(); }
+  std::int64_t bytes_copied() const { return file_.bytes_copied(); }
 
  private:
   OutputFile file_;

@@ -404,12 +404,26 @@ void AttachedClients::note_exit(const Session& witness, const ClientCall<client:
                 const auto is_known = [&](const Vacancy& vacancy) {
                   return vacancy.job.id == job->id && !job->client.supersedes(vacancy.job.client);
                 };
-                if (job && !job->ended && job->client.session == number_of(request.client) &&
-                    !job->client.is_detached() && job->client.node != node_.roster().self() &&
-                    caller.may_control(job->uid) && std::ranges::none_of(vacancies_, is_known))
-                  add_vacancy(*job, false, look_for_another_node);
+                if (job && job->client.session == number_of(request.client) && caller.may_control(job->uid)) {
+                  if (!job->ended && !job->client.is_detached() &&
+                      job->client.node != node_.roster().self() && std::ranges::none_of(vacancies_, is_known))
+                    add_vacancy(*job, false, look_for_another_node);
+                  forgo_next_attempt(*job);
+                }
                 call.reply();
               });
+}
+
+// For a job whose client has exited. Unless another takes it over, nobody is left to run it again.
+void AttachedClients::forgo_next_attempt(const JobRecord& job) {
+  const std::pair exited(job.id, job.client.session);
+  if (job.background || job.retries == 0 || !exited_.insert(exited).second) return;
+  ledger_.await_end(job.id, [this, exited](Result<JobRecord> ended) {
+    exited_.erase(exited);
+    if (!ended || !ended->is_lost_with_retries() || ended->client.session != exited.second) return;
+    ended->call_off_rerun();
+    ledger_.amend(*ended);
+  });
 }
 
 void AttachedClients::add_vacancy(const JobRecord& job, bool fell_silent, Duration delay) {

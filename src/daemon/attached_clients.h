@@ -71,6 +71,7 @@ class AttachedClients {
   void give_permits(const Session& session, const ClientCall<client::SeekPermits>& call);
   void note_exit(const Session& witness, const ClientCall<client::ClientExited>& call);
   void vacate(const Session& session);
+  void forgo_next_attempt(const JobRecord& job);
   void add_vacancy(const JobRecord& job, bool fell_silent, Duration delay);
   void review(std::list<Vacancy>::iterator vacancy);
   void abandon(JobRecord job, std::string_view why);
@@ -91,6 +92,7 @@ class AttachedClients {
   // Those that have been replaced, and have yet to say what output they have taken.
   std::map<const Session*, std::unique_ptr<Client>> retiring_;
   std::map<const Session*, std::unique_ptr<Attachment>> permit_seekers_;
+  std::set<std::pair<JobId, std::uint64_t>> exited_;  // Jobs with retries, and their clients' sessions.
   std::list<Vacancy> vacancies_;
 };
 

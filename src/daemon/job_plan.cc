@@ -55,7 +55,7 @@ constexpr auto fields<JobPlan> = std::tuple{
     Field{3, &JobPlan::home},          Field{4, &JobPlan::usual_needs},
     Field{5, &JobPlan::receipts},      Field{6, &JobPlan::first_retries},
     NotStored{20, &JobPlan::settings}, NotStored{21, &JobPlan::awaits_directory},
-    NotStored{22, &JobPlan::programs},
+    NotStored{22, &JobPlan::programs}, Field{40, &JobPlan::script_copy},
 };
 
 }  // namespace vproc::stored
@@ -80,7 +80,10 @@ std::string expanded(std::string_view bytes) {
 
 }  // namespace
 
-std::string encode_stored_plan(const JobPlan& plan) { return compressed(stored::write(plan)); }
+std::string encode_stored_plan(JobPlan plan) {
+  if (!plan.script_copy.empty()) plan.request.launch.script.reset();
+  return compressed(stored::write(plan));
+}
 
 std::optional<JobPlan> decode_stored_plan(std::string_view bytes) {
   std::optional<JobPlan> plan = stored::read<JobPlan>(stored::upgrade_plan(expanded(bytes)));
@@ -101,8 +104,11 @@ tl::expected<JobPlan, std::string> plan_next_attempt(const JobRecord& ended) {
   plan->awaits_directory = ended.background && !ended.is_being_resumed();
   plan->settings = ended.settings;
   if (!ended.is_being_resumed())
-    plan->programs = ended.programs.or_blank();                       // A user may have had them mended.
-  if (ended.is_being_resumed()) plan->request.launch.script.reset();  // Its user may have mended the file.
+    plan->programs = ended.programs.or_blank();  // A user may have had them mended.
+  if (ended.is_being_resumed()) {                // Its user may have mended the file.
+    plan->request.launch.script.reset();
+    plan->script_copy.clear();
+  }
   return std::move(*plan);
 }
 

@@ -16,10 +16,11 @@ struct JobPlan {
   room::JobSettings settings;  // To begin with. A later attempt has those with which the one before it ended.
   bool awaits_directory = false;  // Nobody has asked for this attempt, and a file server may be starting too.
   ModelsPrograms programs;        // As Job::earlier_programs.
+  std::string script_copy;        // Its name in `receipts`, if the script is too long to be stored.
 };
 
-// For JobRecord::plan. A later attempt reads its script for itself.
-std::string encode_stored_plan(const JobPlan& plan);
+// For JobRecord::plan.
+std::string encode_stored_plan(JobPlan plan);
 std::optional<JobPlan> decode_stored_plan(std::string_view bytes);
 // From a record that has its plan. The error is for the job's user.
 tl::expected<JobPlan, std::string> plan_next_attempt(const JobRecord& ended);

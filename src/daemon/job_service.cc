@@ -12,6 +12,7 @@
 #include "jobs/diagnosis.h"
 #include "jobs/request_ids.h"
 #include "room/shares.h"
+#include "shell/run/submitted_script.h"
 
 namespace vproc {
 namespace {
@@ -125,12 +126,13 @@ NodeSet nodes_passed_over(const JobRecord& job, const View& view) {
 constexpr const char* too_long_to_keep =
     "the script and environment are too long to keep for --retry: put the script in a file";
 
-// If a script's text does not fit, later attempts read its file.
-std::string encode_to_keep(JobPlan plan) {
-  std::string whole = encode_stored_plan(plan);
-  if (whole.size() <= JobRecord::max_plan || !plan.request.launch.script) return whole;
-  plan.request.launch.script.reset();
-  return encode_stored_plan(plan);
+JobPlan plan_first_attempt(const Session& session, StartJob request, const ProgramNeeds& usual_needs) {
+  constexpr std::size_t longest_stored_script = 8 << 10;
+  JobPlan plan{session.caller(), std::move(request), "", usual_needs};
+  const std::optional<std::string>& script = plan.request.launch.script;
+  if (plan.request.has_attempts() && script && script->size() > longest_stored_script)
+    plan.script_copy = shell::name_of_copy(*script);
+  return plan;
 }
 
 Steering::Order first_order(const Session& session, const StartJob& request) {
@@ -139,7 +141,7 @@ Steering::Order first_order(const Session& session, const StartJob& request) {
 
 bool is_held_by_stop(const JobRecord& job) { return job.is_stopped() || job.client.is_stopped(); }
 
-// To ask for the next attempt. Nobody watches the client of a job that has ended.
+// To ask for the next attempt. If it is known to have exited, that attempt has been called off.
 bool may_client_return(const JobRecord& ended, const LedgerOptions& options) {
   const Duration window = is_held_by_stop(ended) ? options.stopped_window : options.silent_window;
   return !ended.client.is_detached() && options.wall_clock() - *ended.ended < window;
@@ -249,7 +251,7 @@ std::optional<Failure> JobService::objection_to_terms(const Session& session, co
 
 void JobService::judge_start(Session& session, client::JudgeStart request,
                              const ClientCall<client::JudgeStart>& call) {
-  const JobPlan plan{session.caller(), std::move(request.start), "", usual_needs_};
+  const JobPlan plan = plan_first_attempt(session, std::move(request.start), usual_needs_);
   const StartJob& start = plan.request;
   std::optional<Failure> objection = objection_to_terms(session, start);
   if (!objection) objection = objection_to_starting(session, session.caller().uid);
@@ -258,7 +260,7 @@ void JobService::judge_start(Session& session, client::JudgeStart request,
   const bool is_from_afar = session.is_remote() && start.launch.host != host_.name;
   if (const auto reason = object_to_paths(start.launch, host_, is_from_afar))
     return call.fail(Error::refused, *reason);
-  if (start.has_attempts() && encode_to_keep(plan).size() > JobRecord::max_plan)
+  if (start.has_attempts() && encode_stored_plan(plan).size() > JobRecord::max_plan)
     return call.fail(Error::refused, too_long_to_keep);
   call.reply();
 }
@@ -270,7 +272,7 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   if (const auto objection = objection_to_terms(session, request))
     return call.fail(objection->error, objection->message);
   if (request.account == room::default_account) request.account.clear();
-  JobPlan plan{session.caller(), std::move(request), "", usual_needs_};
+  JobPlan plan = plan_first_attempt(session, std::move(request), usual_needs_);
   plan.settings.apply(first_order(session, plan.request).change, 1);
   start_planned(session, std::move(plan), is_from_afar, call);
 }
@@ -387,13 +389,14 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
     job.receipts = JobScratch{plan.receipts, caller.gid, caller.groups};
     JobPlan kept = plan;
     if (kept.home.empty()) kept.home = node_.roster().machine();
-    job.plan = encode_to_keep(std::move(kept));
+    job.plan = encode_stored_plan(std::move(kept));
     if (job.plan.size() > JobRecord::max_plan) return failure(Error::refused, too_long_to_keep);
   }
   const bool has_prologue = request.detached || is_from_afar || !takes_work();
   Briefing briefing = take_briefing(request.launch, has_prologue);
   // The file may change as soon as a detached job's caller has its ID, or between two attempts.
   if (has_prologue && !request.detached && !request.has_attempts()) briefing.script.reset();
+  if (!plan.script_copy.empty()) briefing.script_copy = plan.receipts + '/' + plan.script_copy;
   if (streams_.are_machines_apart()) briefing.logs = std::move(request.logs);
   if (request.detached) request.layout.kinds[STDIN_FILENO] = ClientLayout::Kind::null;
   const SignalMask ignored = take_number(request.launch, ignored_signals_variable);
@@ -722,7 +725,8 @@ void JobService::await_last_attempt(JobId job, const ClientCall<WaitJob>& call, 
   cancel_with_call(ledger_.await_end(job, [=, this](Result<JobRecord> ended) {
     if (!ended || !ended->awaits_successor()) return go_on(std::move(ended));
     if (ended->background) return cancel_with_call(ledger_.await_rerun(ended->id, go_on));
-    if (!was_stopped && !may_client_return(*ended, ledger_.options())) return go_on(std::move(ended));
+    const bool was_continued = was_stopped && !is_held_by_stop(*ended);
+    if (!was_continued && !may_client_return(*ended, ledger_.options())) return go_on(std::move(ended));
     const Ledger::Token question = ledger_.await_rerun(ended->id, [call, go_on](Result<JobRecord> settled) {
       call.on_abandoned(nullptr);  // That ends the timer.
       go_on(std::move(settled));

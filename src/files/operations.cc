@@ -432,7 +432,6 @@ OrErrno<std::string> Apply::perform(Descriptor& file) const {
     }
     case FileCall::Kind::open_anew: break;
     case FileCall::Kind::may_close_unseen:
-    case FileCall::Kind::keep_output:
     case FileCall::Kind::take_appends: return "";
     case FileCall::Kind::sync:
       if (fsync(fd) != 0) return last_error();

@@ -34,8 +34,13 @@ OrErrno<os::Fd> open_at(int folder, const std::string& path, int flags) {
 }
 
 // Some file systems cannot sync a folder, and keep nothing of it back.
-OrErrno<void> sync_at(int folder, const std::string& path, int flags = O_RDONLY) {
-  return open_at(folder, path, flags).and_then([](const os::Fd& file) -> OrErrno<void> {
+OrErrno<void> sync_at(int folder, const std::string& path, int flags = O_RDONLY, std::string_view text = {}) {
+  return open_at(folder, path, flags).and_then([&](const os::Fd& file) -> OrErrno<void> {
+    while (!text.empty()) {
+      const ssize_t written = write(file.get(), text.data(), text.size());
+      if (written < 0) return tl::unexpected(errno);
+      text.remove_prefix(static_cast<std::size_t>(written));
+    }
     if (fsync(file.get()) != 0 && errno != EINVAL && errno != ENOSYS) return tl::unexpected(errno);
     return {};
   });
@@ -168,7 +173,8 @@ OrErrno<local::Reply> take_stamps(const local::Stamp& request, SharedPaths* shar
 OrErrno<local::Reply> make_receipt(const local::MakeReceipt& receipt) {
   const std::string folder = fs::path(receipt.path).parent_path();
   return provide_own_folder(folder)
-      .and_then([&] { return sync_at(AT_FDCWD, receipt.path, O_WRONLY | O_CREAT | O_NOFOLLOW); })
+      .and_then(
+          [&] { return sync_at(AT_FDCWD, receipt.path, O_WRONLY | O_CREAT | O_NOFOLLOW, receipt.text); })
       .and_then([&] { return sync_at(AT_FDCWD, folder); })
       .map([&] {
         std::ignore = sync_at(AT_FDCWD, parent_of(folder));  // The user may have no right to read it.

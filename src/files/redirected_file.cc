@@ -61,10 +61,6 @@ bool RedirectedFile::appends(std::uint32_t opening) const {
 Answer RedirectedFile::perform(const streams::ClientRequest& request) {
   const auto* call = std::get_if<FileCall>(&request.operation);
   if (call != nullptr && call->kind == FileCall::Kind::open_anew) return answer_for(open_anew(*call));
-  if (call != nullptr && call->kind == FileCall::Kind::keep_output) {
-    keeps_output_ = true;
-    return {};
-  }
   if (const auto* write = std::get_if<streams::Write>(&request.operation); write != nullptr && request.log)
     return append(*request.log, *write);
   if (request.opening > openings_.size()) return {.error = EBADF};
@@ -135,7 +131,7 @@ void RedirectedFile::note_success(const streams::Operation& operation, std::uint
 void RedirectedFile::rewind() {
   const int fd = given_->fd();
   struct stat status {};
-  if (keeps_output_ || (fcntl(fd, F_GETFL) & O_APPEND) != 0 || fstat(fd, &status) != 0) return;
+  if ((fcntl(fd, F_GETFL) & O_APPEND) != 0 || fstat(fd, &status) != 0) return;
   if (status.st_size != own_.size || lseek(fd, 0, SEEK_CUR) != own_.offset) return;
   if (ftruncate(fd, start_) == 0) lseek(fd, start_, SEEK_SET);
 }

@@ -18,8 +18,7 @@ class RedirectedFile {
   OrErrno<std::size_t> write(std::string data);
   streams::Answer perform(const streams::ClientRequest& request);
   bool appends(std::uint32_t opening) const;  // As ClientDevices::appends.
-  // For a job that is to run again: takes its output out of the file, if that has had nobody else's since,
-  // and the next attempt is sure to write it all again.
+  // For a job that is to run again: takes its output out of the file, if that has had nobody else's since.
   void rewind();
 
  private:
@@ -42,7 +41,6 @@ class RedirectedFile {
   std::map<int, Descriptor> reopened_;  // By Opening::flags.
   off_t start_;
   Extent own_;
-  bool keeps_output_ = false;
 };
 
 }  // namespace vproc::files

@@ -294,8 +294,11 @@ OrErrno<void> StandardDevices::flush() {
   return {};
 }
 
-void StandardDevices::rewind() {
+void StandardDevices::rewind_input() {
   if (is_input_a_file()) std::ignore = seek(state_->device(Channel::input).start, SEEK_SET);
+}
+
+void StandardDevices::rewind_output() {
   const auto& output = state_->device(Channel::output);
   if (output.file != nullptr && !lead_to_one_place(Channel::output, Channel::error)) output.file->rewind();
 }

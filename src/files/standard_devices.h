@@ -31,7 +31,8 @@ class StandardDevices : public ClientDevices {
   OrErrno<void> flush();
   // For a job that is to run again. Puts a standard input that is a file back to where it was at first, and
   // takes our output out of a file that has had nothing else since.
-  void rewind();
+  void rewind_input();
+  void rewind_output();
   // For the end of a job. False if other readers of a standard input that is a file have missed lines that
   // the job did not read, or got some that it did.
   bool leave_input();

@@ -81,6 +81,7 @@ void JobRecord::merge(const JobRecord& other) {
   for (const std::uint64_t call : other.told_to_end_by.or_blank()) told_to_end_by.ensure().insert(call);
   while (told_to_end_by && told_to_end_by->size() > most_calls_kept)
     told_to_end_by->erase(told_to_end_by->begin());
+  has_lasting_output |= other.has_lasting_output;
   stops = std::max(stops, other.stops);
   const auto resumption = [](const JobRecord& of) {
     return std::tuple(of.resumes, static_cast<bool>(of.resumers_groups), of.resumers_groups.or_blank());

@@ -110,6 +110,8 @@ struct JobRecord {
   Box<UsersGroups> resumers_groups;  // If its own user was the last to ask for a successor.
   // Hashes of the calls that have told it to end, if it can be resumed. Their repeats spare that successor.
   Box<std::set<std::uint64_t>> told_to_end_by;
+  // A need that a later attempt may skip had the client's file as its output, so that must not be cut back.
+  bool has_lasting_output = false;
 
   static constexpr std::size_t most_calls_kept = 32;
   static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 1 << 20;

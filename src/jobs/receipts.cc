@@ -8,6 +8,8 @@
 namespace vproc {
 namespace {
 
+constexpr std::size_t most_jobs_remembered = 64;
+
 Notice no_receipt(std::string_view reason) {
   return {.text = "a need that succeeded will run again in a later attempt, since " + std::string(reason),
           .forbids_success = false};
@@ -15,7 +17,8 @@ Notice no_receipt(std::string_view reason) {
 
 }  // namespace
 
-Receipts::Receipts(Kernel& kernel, Ledger& ledger, FileSystem& files) : kernel_(kernel), files_(files) {
+Receipts::Receipts(Kernel& kernel, Ledger& ledger, FileSystem& files)
+    : kernel_(kernel), ledger_(ledger), files_(files) {
   kernel.hooks().record_end = [this](const Vproc& process, Status status,
                                      const std::vector<std::string>& pledges,
                                      const std::function<void(KernelHooks::Receipts)>& done) {
@@ -88,12 +91,26 @@ void Receipts::draw_up(const Vproc& process, const Pledge& pledge, const DrawnUp
   };
   if (std::ranges::any_of(pledge.outputs, is_local)) return give_up("a file of its -o is one machine's own");
 
-  stamp_outputs(process, pledge, [=, stem = pledge.stem](const Vproc&, const OrErrno<local::Reply>& reply) {
-    if (reply) return done(stem + reply->digest);
+  stamp_outputs(process, pledge, [=, this](const Vproc& ended, const OrErrno<local::Reply>& reply) {
+    if (reply && pledge.writes_clients_file)
+      return keep_output(ended, [done, receipt = pledge.stem + reply->digest] { done(receipt); });
+    if (reply) return done(pledge.stem + reply->digest);
     if (reply.error() == ENOENT)
       return give_up("a file of its -o was never made: check the name that the command writes to");
     give_up("a file of its -o cannot be synced: " + local::explain_stamp_error(reply.error()));
   });
+}
+
+// Invariant: the record forbids the client to cut its file back before any receipt lets a writer be skipped.
+void Receipts::keep_output(const Vproc& process, std::function<void()> kept) {
+  const JobId job = process.job().id;
+  if (std::ranges::count(with_lasting_output_, job) != 0) return kept();
+  const auto stored = [this, job, pid = process.pid(), kept = std::move(kept)] {
+    if (std::ranges::count(with_lasting_output_, job) == 0) with_lasting_output_.push_back(job);
+    if (with_lasting_output_.size() > most_jobs_remembered) with_lasting_output_.pop_front();
+    if (kernel_.awaiting_receipt(pid) != nullptr) kept();
+  };
+  ledger_.amend({.id = job, .has_lasting_output = true}, lifetime_.guard(stored));
 }
 
 void Receipts::issue(const Vproc& last, const KernelHooks::Receipts& receipts, std::function<void()> done) {

@@ -24,11 +24,14 @@ class Receipts {
   void stamp_outputs(const Vproc& process, const Pledge& pledge, const Stamped& then);
   void finish_run(const Vproc& process, Status status, const Pledge& pledge, const DrawnUp& done);
   void draw_up(const Vproc& process, const Pledge& pledge, const DrawnUp& done);
+  void keep_output(const Vproc& process, std::function<void()> kept);
   void issue(const Vproc& last, const KernelHooks::Receipts& receipts, std::function<void()> done);
   void remove_next();
 
   Kernel& kernel_;
+  Ledger& ledger_;
   FileSystem& files_;
+  std::deque<JobId> with_lasting_output_;            // The latest whose records are known to say so.
   std::deque<std::pair<Job, std::string>> expired_;  // Folders and their owners. The first is being removed.
   Lifetime lifetime_;
 };

@@ -41,6 +41,14 @@ bool is_of_another_cluster(const Directory& directory, const Passport& passport)
   return !nodes.empty() && std::ranges::none_of(nodes, is_in_passport);
 }
 
+// Daemons that were killed leave their entries behind. One that is paused still has its socket.
+bool has_daemon(const Directory& directory) {
+  return std::ranges::any_of(directory.nodes(), [&](NodeId node) {
+    const auto entry = directory.find(node);
+    return entry && (connect_local(entry->address, entry->owner) || errno != ECONNREFUSED);
+  });
+}
+
 // A service leaves its folder behind when it stops, and may be only restarting.
 Refusal absence_of_nodes(const Directory& directory) {
   if (std::error_code ignored; directory.folder() == system_folder && exists(directory.folder(), ignored))
@@ -233,12 +241,12 @@ bool Dialer::learn_address(NodeId node, const std::string& address) {
   return true;
 }
 
-// Invariant: all our connections are to one cluster. It is the folder's, if that had nodes when we began.
+// Invariant: all our connections are to one cluster. It is the folder's, if that had a daemon when we began.
 void Dialer::take_saved_passport(Passport saved) {
   // A job knows its farm's nodes by other addresses, so a ticket that it names itself cannot be compared.
   const bool is_jobs_own = farm_that_passed_on("VP_CLUSTER") && !farm_that_passed_on("VP_TICKET");
   if (!is_jobs_own && is_of_another_cluster(directory_, saved)) {
-    keeps_to_folder_ = !passport_;
+    keeps_to_folder_ = !passport_ && has_daemon(directory_);
     if (keeps_to_folder_) return;
     directory_.disregard();
   }

@@ -13,6 +13,7 @@ struct Briefing {
   std::optional<WorkingFolder> folder;  // The shell's directory.
   bool knows_folder = false;            // The folder's path has no links in it on this machine either.
   std::optional<std::string> script;    // The text of the file that its command line names.
+  std::string script_copy;  // The path at which that text is to be left, or without one to be found.
   std::vector<SharedLog> logs;
 };
 

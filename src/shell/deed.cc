@@ -65,6 +65,14 @@ bool has_other_input(const State& state) {
   return input != nullptr && input->kind() != Description::Kind::null && !Streams::is_jobs_own(input);
 }
 
+bool writes_clients_file(const Subject& need) {
+  return std::ranges::any_of(std::array{STDOUT_FILENO, STDERR_FILENO}, [&](int descriptor) {
+    const Stream& stream = need.state.descriptors.get(descriptor);
+    return stream != nullptr && Streams::channel_of(stream) == Channel::output &&
+           S_ISREG(need.services.streams.type_of(stream));
+  });
+}
+
 // From now on, real programs too read these only through the daemon.
 std::vector<std::uint64_t> watch_outside_pipes(const Subject& need) {
   std::vector<std::uint64_t> pipes;
@@ -164,11 +172,6 @@ std::optional<OrErrno<std::string>> DeedChecks::stamp(const Subject& need,
 // A command that is skipped writes nothing. That must cost no more than lines of a log.
 std::optional<bool> DeedChecks::is_fit_for_output(const Subject& need, int descriptor) {
   const Stream& stream = need.state.descriptors.get(descriptor);
-  const bool is_clients_file = stream != nullptr && stream->kind() == Description::Kind::client &&
-                               S_ISREG(need.services.streams.type_of(stream));
-  if (is_clients_file && !need.self.job().receipts.empty() &&
-      !perform(need, [&] { return Io::on_file(stream, {FileCall::Kind::keep_output}); }))
-    return std::nullopt;
   if (stream == nullptr || stream->kind() == Description::Kind::null || Streams::is_jobs_own(stream))
     return true;
   if (need.services.options.roster == nullptr) return true;  // With no cluster, nothing is ever skipped.
@@ -248,6 +251,7 @@ void DeedChecks::pledge(const Subject& need, const Deed& deed) {
   if (need.is_attempt)
     pledge.unfinished = fmt::format("{}/{}", folder_of_runs(need), local::StampRun::unfinished);
   if (deed.checkpoint != no_stamps) pledge.checkpoint = deed.checkpoint;
+  pledge.writes_clients_file = !deed.has_log && writes_clients_file(need);
   Kernel::pledge(need.self, encode(pledge), watch_outside_pipes(need));
 }
 

@@ -135,8 +135,6 @@ struct FileCall {
     may_close_unseen,  // Gives `close_is_watched`, if a watcher would take that for the end of its writing.
     blocking,  // `data` is an encoded Blocking::makes_nonblocking. Gives whether it then is non-blocking.
     pipe_capacity,  // Sets it to `size`, unless that is 0. Gives what it then is, encoded.
-    // For a client's file: a later attempt of the job may skip the writer, so this one's output must stay.
-    keep_output,
   };
   // With these answers, `take_back` has left the file as it was.
   static constexpr std::string_view has_more_in_it = "more";  // Its offset is beyond `size`.
@@ -146,7 +144,7 @@ struct FileCall {
   std::uint64_t offset = 0, size = 0;
   std::string data;
   std::optional<Maker> maker;  // For `write` and `truncate`, as in WriteTerms.
-  bool only_looks() const { return kind <= Kind::read || kind == Kind::keep_output; }
+  bool only_looks() const { return kind <= Kind::read; }
   bool takes_input() const { return kind == Kind::read || kind == Kind::claim; }
 };
 struct Claimed {

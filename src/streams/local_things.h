@@ -68,9 +68,10 @@ inline std::string explain_stamp_error(int error) {
   return error == E2BIG ? "it has too many files below it" : std::string(describe_errno(error));
 }
 
-// An empty file, synced, in a folder that only the user may enter and that is made if need be.
+// A file, synced, in a folder that only the user may enter and that is made if need be.
 struct MakeReceipt {
   std::string path;
+  std::string text;  // Whoever makes it again gives the same.
 };
 
 // Adds a run to a folder of runs (streams/receipt.h). Reply::digest is not empty if the run may resume.

@@ -24,6 +24,7 @@ struct Pledge {
   std::string stem;        // The receipt's path, without the last digest.
   std::string unfinished;  // That file in its folder of runs, if it has one.
   std::string checkpoint;  // If the command fails, and its outputs still have these stamps, that file stays.
+  bool writes_clients_file = false;  // The one that is the client's stdout.
 };
 
 }  // namespace vproc

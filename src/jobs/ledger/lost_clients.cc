@@ -6,7 +6,23 @@ namespace {
 constexpr Duration longest_search_period = 10s;
 constexpr Duration shortest_window = 5s;
 
+bool is_between_attempts(const JobRecord& job) {
+  return job.ended && !job.background && job.is_lost_with_retries();
+}
+
 }  // namespace
+
+LostClients::LostClients(Context& context, const RecordTable& record_table, Submitter& submitter,
+                         Absences& absences, std::function<void(const JobRecord&)> abandoned)
+    : context_(context),
+      record_table_(record_table),
+      submitter_(submitter),
+      absences_(absences),
+      abandoned_(std::move(abandoned)) {
+  for (const auto& [job, entry] : record_table.entries()) {
+    if (is_between_attempts(entry.record())) on_news(job);
+  }
+}
 
 // A client from another machine than its node's is seen only by its standby, which goes on while the client
 // is stopped. If that falls silent, so has the machine.
@@ -54,15 +70,37 @@ void LostClients::seek_client(JobId job) {
   const JobRecord* latest = record_table_.find_unfinished(job);
   if (latest == nullptr || latest->client != lost.attachment) return;
   lost.search->set(search_period());
+  seek_on_its_machine(job, lost.attachment);
+}
+
+const JobRecord* LostClients::find_between_attempts(JobId job) const {
+  const RecordTable::Entry* entry = record_table_.find(job);
+  return entry != nullptr && is_between_attempts(entry->record()) ? &entry->record() : nullptr;
+}
+
+void LostClients::seek_between_attempts() {
+  std::erase_if(between_attempts_, [this](JobId job) { return find_between_attempts(job) == nullptr; });
+  for (const JobId job : between_attempts_) seek_on_its_machine(job, find_between_attempts(job)->client);
+  if (!between_attempts_.empty()) next_search_.set(search_period());
+}
+
+void LostClients::seek_on_its_machine(JobId job, const ClientAttachment& client) {
   const auto& members = context_.roster.view().members;
   const auto neighbour = std::ranges::find_if(members, [&](const Member& member) {
-    return member.machine == lost.attachment.machine && !context_.roster.is_suspect(member.node);
+    return member.machine == client.machine && !context_.roster.is_suspect(member.node);
   });
   if (neighbour != members.end())
-    context_.post.send(neighbour->node, SeekClient{context_.term(), job, lost.attachment});
+    context_.post.send(neighbour->node, SeekClient{context_.term(), job, client});
 }
 
 void LostClients::on(const ClientSought& answer) {
+  if (const JobRecord* ended = find_between_attempts(answer.job);
+      ended != nullptr && ended->client == answer.client && !answer.exists) {
+    JobRecord last = *ended;
+    last.drop_secrets();
+    last.call_off_rerun();
+    return submitter_.submit(last);
+  }
   const auto lost = lost_clients_.find(answer.job);
   if (lost == lost_clients_.end() || lost->second.attachment != answer.client ||
       !lost->second.window->is_set())
@@ -78,6 +116,10 @@ void LostClients::on_news(JobId job) {
   if (record == nullptr) {
     lost_clients_.erase(job);
     standbys_.erase(job);
+    const JobRecord* ended = find_between_attempts(job);
+    if (ended == nullptr || ended->client.machine.empty()) return;
+    between_attempts_.insert(job);
+    next_search_.set_within(search_period());
     return;
   }
   const ClientAttachment& client = record->client;

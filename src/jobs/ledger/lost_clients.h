@@ -1,5 +1,5 @@
 // On the first coordinator: waits for each client whose node has died, and gives it up if it does not come
-// back.
+// back. It also looks for the client of each lost job, since nobody else would begin the next attempt.
 #pragma once
 
 #include "jobs/ledger/absences.h"
@@ -10,12 +10,7 @@ namespace vproc::ledger {
 class LostClients {
  public:
   LostClients(Context& context, const RecordTable& record_table, Submitter& submitter, Absences& absences,
-              std::function<void(const JobRecord&)> abandoned)
-      : context_(context),
-        record_table_(record_table),
-        submitter_(submitter),
-        absences_(absences),
-        abandoned_(std::move(abandoned)) {}
+              std::function<void(const JobRecord&)> abandoned);
 
   void examine(const JobRecord& record);
   void on_news(JobId job);
@@ -23,7 +18,7 @@ class LostClients {
   void on(const ClientSeen& news);
   void review_window(JobId job);
 
-  std::size_t size() const { return lost_clients_.size() + standbys_.size(); }
+  std::size_t size() const { return lost_clients_.size() + standbys_.size() + between_attempts_.size(); }
 
  private:
   struct LostClient {
@@ -35,6 +30,9 @@ class LostClients {
   Duration window_for(JobId job, const ClientAttachment& client) const;
   Duration search_period() const;
   void seek_client(JobId job);
+  void seek_on_its_machine(JobId job, const ClientAttachment& client);
+  const JobRecord* find_between_attempts(JobId job) const;
+  void seek_between_attempts();
   void give_up_client(JobId job);
 
   Context& context_;
@@ -44,6 +42,8 @@ class LostClients {
   std::function<void(const JobRecord&)> abandoned_;
   std::map<JobId, LostClient> lost_clients_;
   std::map<JobId, std::uint64_t> standbys_;  // The session of each client whose standby has been heard.
+  std::set<JobId> between_attempts_;
+  Timer next_search_{context_.timers, [this] { seek_between_attempts(); }};
 };
 
 }  // namespace vproc::ledger

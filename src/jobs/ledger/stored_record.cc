@@ -103,6 +103,7 @@ constexpr auto fields<JobRecord> = std::tuple{
     Field{60, &JobRecord::account},
     Field{61, &JobRecord::settings},
     Field{80, &JobRecord::told_to_end_by},
+    Field{81, &JobRecord::has_lasting_output},
 };
 
 }  // namespace vproc::stored

@@ -7,6 +7,7 @@
 #include "shell/run/interpreter.h"
 #include "shell/run/local_things.h"
 #include "shell/run/programs.h"
+#include "shell/run/submitted_script.h"
 #include "shell/run/traps.h"
 
 namespace vproc::shell {
@@ -65,7 +66,7 @@ WorkingFolder find_folder(Process& process) {
 }
 
 Input open_script(Process& process, const Text& name) {
-  if (std::optional<std::string> text = process.state.settings->briefing.script) {
+  if (std::optional<std::string> text = submitted_script(process, name)) {
     std::erase(*text, '\0');
     return {.text = Text(*text)};
   }
@@ -80,14 +81,15 @@ struct CommandLine {
   Input input;
   Text name;
   Arguments arguments;
-  bool has_text = false;  // By -c.
+  bool has_text = false;  // By -c, or to call `need`.
   bool is_login = false;  // By -l.
 };
 
 CommandLine calling_need(const Text& name, Arguments operands) {
   return {.input = {.file = name, .text = Text(R"(exec need "$@")")},
           .name = name,
-          .arguments = std::move(operands)};
+          .arguments = std::move(operands),
+          .has_text = true};
 }
 
 // A job's first script is executed like any program, though `vp run` has given it straight to us.
@@ -224,8 +226,10 @@ Flow start_shell(Process& process) {
   Settings& settings = unshare(state.settings);
   const bool hands_on = is_need(settings.name);
   settings.name = command_line.name;
-  // A job's prologue keeps the script for the shell that it executes.
-  settings.briefing = {.script = command_line.has_text ? std::move(settings.briefing.script) : std::nullopt};
+  // A job's prologue, or its default need, keeps the script for the shell that it executes.
+  Briefing given = std::exchange(settings.briefing, {});
+  if (command_line.has_text)
+    settings.briefing = {.script = std::move(given.script), .script_copy = std::move(given.script_copy)};
   settings.shell_pid = process.self.pid().number;
   // To ignore SIGCHLD would be to lose our children's statuses.
   if (!hands_on) process.self.set_disposition(SIGCHLD, Disposition::default_action);

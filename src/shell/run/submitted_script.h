@@ -1,0 +1,18 @@
+// Each attempt of a job runs the script that was submitted, whatever has become of its file. A short one is
+// in the job's record. Long ones would fill the store, so the first attempt leaves a copy beside its
+// receipts.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace vproc::shell {
+
+class Process;
+
+std::string name_of_copy(std::string_view script);  // It holds the text's digest.
+// For a shell that is starting, and is to read the file `name`. Nothing if it has only that to go by.
+std::optional<std::string> submitted_script(Process& process, std::string_view name);
+
+}  // namespace vproc::shell
