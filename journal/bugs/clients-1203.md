@@ -10,6 +10,6 @@
 
 **Test.** `retried-job-keeps-the-output-of-frames-that-it-skips`.
 
-**Cost.** The script's own lines can be in the file twice, as in [clients-548](clients-548.md).
+**Cost.** The script's own lines can be in the file twice: [clients-2101](clients-2101.md).
 
 **Rejected.** The record's count of finished needs is not exact after a failure, which is just when it would be asked.

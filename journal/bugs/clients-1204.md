@@ -10,4 +10,4 @@ If the job was run again while `vp attach` was cut off, a Ctrl-C gave the prompt
 
 **Test.** `ctrl-c-in-attach-stops-a-job-that-was-run-again-meanwhile`.
 
-**Left.** `vp attach` gives the lost attempt's status, and does not wait for the later one to end.
+**Also mended.** `vp attach` gave the lost attempt's status, and did not wait for the later one. It now waits, until another Ctrl-C, and gives that one's: `interrupted-attach-waits-for-the-later-attempt`.

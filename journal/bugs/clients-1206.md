@@ -10,4 +10,4 @@ After a kill and `vp resume`, the same kill under the same `--request-id` ended 
 
 **Test.** `repeated-kill-does-not-reach-the-resumed-job`.
 
-**Cost.** A new stored field. It holds the first 32 calls of each attempt. A repeat of a later one, or of a signal that does not end a job, still reaches the resumed attempt.
+**Cost.** A new stored field. It holds the first 32 calls of each attempt. A repeat of a later one, or of a signal that does not end a job, still reaches the resumed attempt: [clients-2100](clients-2100.md).

@@ -10,4 +10,6 @@ Its script's node failed, and the next attempt ran though nobody had continued t
 
 **Test.** `job-stopped-in-attach-is-not-run-again-until-fg`.
 
-**Cost.** `fg` reads the job's record after its signal. If every process has been lost, and the stopped client is then killed, the job waits for `vp kill -s CONT`.
+**Cost.** `fg` reads the job's record after its signal.
+
+**Also mended.** If every process had been lost, and the stopped client was then killed, the job waited for `vp kill -s CONT`. That client is now [looked for](clients-1405.md): `lost-job-is-run-again-once-its-stopped-attach-is-killed`.

@@ -12,6 +12,6 @@
 
 **Cost.** The request is then sent twice.
 
-**Left.** A job that passes, and then cannot start, as when its user has just reached a limit or no node accepts its first process, has emptied the file, as `command >LOG` does when its fork fails.
+**Left.** A job that passes, and then cannot start, as when its user has just reached a limit or no node accepts its first process, has emptied the file, as `command >LOG` does when its fork fails: [clients-2102](clients-2102.md).
 
 **Rejected.** If the job emptied the file, whoever read it just after `vp run` would see the last run's. If the client did so afterwards, it could cut the job's first lines.

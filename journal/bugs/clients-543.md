@@ -27,7 +27,8 @@ With two writers at once, of 300 lines each, the log had 589 lines of 600, since
 That case no longer accepts a failure, and `clients-file-is-appended-to-by-busy-frames` has writers that do not take turns. Another job's appends are [streams-600](streams-600.md).
 
 **A likeness by chance.** The client first knew its file by inode and last change alone. A log elsewhere with the same number, written in the same tick, lost a line to it, once in a loaded run.
-The size must now agree too: `log-with-the-number-and-time-of-the-clients-file-gets-its-own-lines`. Two files that agree in all three are still taken for one.
+The size must now agree too: `log-with-the-number-and-time-of-the-clients-file-gets-its-own-lines`. Two files that agree in all three were still taken for one.
 
-**Open.** With `vp run >out`, lines that are appended to a log on another file system go to `out` instead, with status 0, if the two have the same inode number, size and time of change.
-The case `log-with-the-number-time-and-size-of-the-clients-file-gets-its-own-lines` asks for the right result, and is expected to fail.
+**Mended.** A likeness is no longer taken on sight. The first time that a path looks like its file, the client sets that file's time to now, and the job must then see that change on the log.
+To be mistaken, another file must have the same inode number, and be written in the same tick as the client's, to the same size. It costs two more round trips for the first such append.
+The case is `log-with-the-number-time-and-size-of-the-clients-file-gets-its-own-lines`.

@@ -10,7 +10,7 @@ After Ctrl-Z on a workstation, the client's node died. When the workstation late
 
 **If the machine fell silent first: mended.** The coordinators could not tell that from a client with no standby, or one whose standby cannot connect, and to hang that up would lose its work.
 A standby is now reported as soon as it connects. When its client says that it stops, the first coordinator notes on the job's record that the standby was heard from another machine than the client's.
-The case is `stopped-job-is-hung-up-when-its-workstation-falls-silent-with-its-node`. A client on a machine with several nodes has no standby, and its stopped job is still kept for a day if that whole machine falls silent.
+The case is `stopped-job-is-hung-up-when-its-workstation-falls-silent-with-its-node`.
 
-**Open.** After Ctrl-Z on a machine with several nodes, the job keeps its room for a day if that machine falls silent.
-The case `stopped-job-is-hung-up-when-its-clients-machine-of-two-nodes-falls-silent` asks for the right result, and is expected to fail.
+**A machine with several nodes: mended.** Its client starts a standby as it stops, and that connects to another machine. A job that is never stopped pays nothing.
+The case is `stopped-job-is-hung-up-when-its-clients-machine-of-two-nodes-falls-silent`.

@@ -40,6 +40,26 @@ inline std::string_view from_shebang(std::string_view text) {
   return start != text.npos && text.substr(start).starts_with("#!") ? text.substr(start) : text;
 }
 
+// Whether vsh should read it: it is no binary, and has no `#!` or names sh or vsh there.
+inline bool is_shell_script(std::string_view head) {
+  if (head.starts_with("\177ELF")) return false;
+  head = from_shebang(head);
+  head = head.substr(0, head.find('\n'));
+  if (!head.starts_with("#!")) return head.find('\0') == std::string_view::npos;
+  const std::vector<std::string> words = interpreter_and_options(head);
+  return !words.empty() && is_posix_shell(words.front());
+}
+
+// Options for the shell from a first line such as "#!/bin/sh -e".
+inline std::vector<std::string> shebang_options(std::string_view head, const std::vector<std::string>& more) {
+  head = from_shebang(head);
+  std::vector<std::string> words =
+      head.starts_with("#!") ? interpreter_and_options(head) : std::vector<std::string>{};
+  if (!words.empty()) words.erase(words.begin());
+  words.insert(words.end(), more.begin(), more.end());
+  return words;
+}
+
 // The command to which a script's path is to be given, if a byte-order mark or white space comes before its
 // `#!`. The kernel overlooks such a line, but sh would misread the script. Otherwise none.
 inline std::vector<std::string> displaced_interpreter(std::string_view text) {

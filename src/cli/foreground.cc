@@ -147,6 +147,17 @@ std::optional<JobRecord> Foreground::await_fate(int status) {
   return std::nullopt;
 }
 
+// After a Ctrl-C, which has gone on to any attempt that the cluster had begun meanwhile. Another ends the
+// wait.
+int Foreground::await_last_attempt(int status) {
+  const auto last = std::make_shared<std::optional<Answer<JobRecord>>>();
+  cluster_.start(client::WaitJob{*job_}, [last](Answer<JobRecord> given) { *last = std::move(given); });
+  for (was_interrupted_ = false; (!*last && !was_interrupted_) || relay_.is_interrupting();) cluster_.wait();
+  if (!*last || !**last || (**last)->id == *job_) return status;
+  report((**last)->notices);
+  return (**last)->exit_code();
+}
+
 // If so, our streams are put back as they were.
 bool Foreground::should_run_again(const JobRecord& lost) {
   if (lost.background || !lost.is_lost_with_retries()) return false;
@@ -220,6 +231,8 @@ int Foreground::attach(JobId job) {
     self.send_attach();
     const int status = self.run_to_end();
     const std::optional<JobRecord> lost = self.await_fate(status);
+    if (!lost && self.was_interrupted_ && self.has_lost_first_process_ && status != try_again)
+      return self.await_last_attempt(status);
     options.heeds_vp_node = false;
     options.passport = (*cluster)->passport();
     if (lost && self.should_run_again(*lost)) {

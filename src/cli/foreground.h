@@ -33,6 +33,7 @@ class Foreground {
                           net::Fd last_flag = {});
   int run_to_end();
   std::optional<JobRecord> await_fate(int status);
+  int await_last_attempt(int status);
   bool should_run_again(const JobRecord& lost);
   void send_start();
   void send_attach();

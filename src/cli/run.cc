@@ -37,25 +37,6 @@ struct Options {
   std::string script;  // The file that is run, unless there is `text`.
 };
 
-// Whether vsh should read it: it is no binary, and has no `#!` or names sh or vsh there.
-bool is_shell_script(std::string_view head) {
-  if (head.starts_with("\177ELF")) return false;
-  head = from_shebang(head);
-  head = head.substr(0, head.find('\n'));
-  if (!head.starts_with("#!")) return head.find('\0') == std::string_view::npos;
-  const Words words = interpreter_and_options(head);
-  return !words.empty() && is_posix_shell(words.front());
-}
-
-// Options for the shell from a first line such as "#!/bin/sh -e".
-Words shebang_options(std::string_view head, const Words& more) {
-  head = from_shebang(head);
-  Words words = head.starts_with("#!") ? interpreter_and_options(head) : Words{};
-  if (!words.empty()) words.erase(words.begin());
-  words.insert(words.end(), more.begin(), more.end());
-  return words;
-}
-
 bool names_own_descriptor(const std::string& name) {
   const std::string path = fs::absolute(name).lexically_normal();
   return path == "/dev/stdin" || path.starts_with("/dev/fd/") || path.starts_with("/proc/self/fd/");

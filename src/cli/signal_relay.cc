@@ -115,8 +115,10 @@ void SignalRelay::take(int signal, bool from_terminal) {
   if (!job_ && ends) hooks_.interrupted();
   if (!job_) return hold(signal);
   if (signal == SIGUSR1 || signal == SIGUSR2) return send_in_turn(Scope::of(leader_of(job_->job)), signal);
-  if (signal == SIGHUP && !job_->output.empty() && stage_ == Stage::running) return leave_detached_job();
-  if (signal == SIGTERM || signal == SIGHUP) return interrupt(signal);
+  if (signal == SIGTERM || signal == SIGHUP) {
+    if (!job_->output.empty() && stage_ == Stage::running) return leave_detached_job(signal);
+    return interrupt(signal);
+  }
   if (signal == SIGTSTP && kept_stop_ != KeptStop::for_any_command && hooks_.handover() != Handover::none)
     return keep_stop();
   if (const auto group = hooks_.foreground(signal))
@@ -126,16 +128,16 @@ void SignalRelay::take(int signal, bool from_terminal) {
   send_in_turn(Scope::of(job_->job), signal);
 }
 
-// A job that was started detached outlives the terminal that shows it. It must first get the signals that it
-// is owed, such as the SIGCONT that ends a Ctrl-Z.
-void SignalRelay::leave_detached_job() {
+// A job that was started detached outlives the terminal or login that shows it. It must first get the signals
+// that it is owed, such as the SIGCONT that ends a Ctrl-Z.
+void SignalRelay::leave_detached_job(int signal) {
   is_leaving_ = true;
-  const auto leave = [this] {
+  const auto leave = [this, signal] {
     hooks_.stopping();
     sigset_t only;
     sigemptyset(&only);
-    sigaddset(&only, SIGHUP);
-    std::raise(SIGHUP);
+    sigaddset(&only, signal);
+    std::raise(signal);
     sigprocmask(SIG_UNBLOCK, &only, nullptr);
   };
   if (queue_.empty()) return leave();
@@ -309,6 +311,7 @@ void SignalRelay::end_suspension() {
 }
 
 void SignalRelay::stop_self(bool even_if_orphaned) {
+  cluster_.prepare_to_stop();
   // A SIGCONT that has come meanwhile would be discarded by our stop, and nobody would send another.
   sigset_t pending;
   if (sigpending(&pending) == 0 && sigismember(&pending, SIGCONT) == 1) return;

@@ -55,7 +55,7 @@ class SignalRelay {
   void hold(int signal);
   bool is_echo(int signal, pid_t sender);  // The terminal is sender 0.
   void interrupt(int signal);
-  void leave_detached_job();
+  void leave_detached_job(int signal);
   void interrupt_group(Pgid group);
   void keep_stop();
   void let_stop_lapse_at(Instant earliest);

@@ -92,6 +92,7 @@ class Client {
   void keep_elsewhere(const Request& request) {
     keep_frame_elsewhere(request_frame(1, request));
   }
+  void prepare_to_stop();  // Call it before this process stops itself.
   // Has no answer, and is lost with the connection.
   template <class Request>
   void notify(const Request& request) {

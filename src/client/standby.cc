@@ -116,13 +116,16 @@ void take_title() {
   os::close_all_but({lifeline});
   for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) os::blank(standard);
   if (::write(lifeline, "", 1) != 1) ::_exit(1);
+  const bool is_beside_node = dialer.directory().find(own_node).has_value();
+  const net::DialOptions elsewhere{.avoid =
+                                       is_beside_node ? dialer.directory().nodes() : std::vector{own_node}};
   try {
-    if (!dialer.directory().find(own_node))
+    if (!is_beside_node)
       std::thread(stand_by, dialer, net::DialOptions{.node = own_node}, frame, -1).detach();
   } catch (const std::system_error&) {
-    stand_by(dialer, {.avoid = {own_node}}, frame, lifeline);
+    stand_by(dialer, elsewhere, frame, lifeline);
   }
-  stand_by(dialer, {.avoid = {own_node}}, frame, lifeline);
+  stand_by(dialer, elsewhere, frame, lifeline);
 }
 
 }  // namespace

@@ -148,13 +148,19 @@ void Uplink::take_job_ticket(std::string_view bytes) {
   if (auto ticket = decode<net::JobTicket>(bytes)) dialer_.take_job_ticket(std::move(*ticket));
 }
 
-// Another node of this machine could look for us here, so then there is no need.
+// Another node of this machine could look for us here, so then there is no need, until we stop: a stopped
+// client is awaited for a day, unless a standby shows that its whole machine has fallen silent.
 void Uplink::keep_elsewhere(const std::string& frame) {
   kept_elsewhere_ = frame;
   standby_.reset();
   const std::vector<NodeId> local = dialer_.directory().nodes();
   const bool has_neighbour = local.size() > 1 && std::ranges::count(local, node_) != 0;
-  if (dialer_.passport() && !has_neighbour) standby_.emplace(dialer_, node_, frame);
+  if (dialer_.passport() && (!has_neighbour || has_stopped_)) standby_.emplace(dialer_, node_, frame);
+}
+
+void Uplink::prepare_to_stop() {
+  has_stopped_ = true;
+  if (!standby_ && !kept_elsewhere_.empty()) keep_elsewhere(kept_elsewhere_);
 }
 
 void Uplink::note_sign_of_life() {

@@ -48,6 +48,7 @@ class Uplink {
   bool has_saved_ticket() const { return dialer_.passport() && !dialer_.has_passport_from_node(); }
   void learn_addresses(const std::vector<NodeRow>& nodes);
   void keep_elsewhere(const std::string& frame);
+  void prepare_to_stop();
   bool is_out_of_touch() const { return is_out_of_touch_; }
   void yield_to(int fd) { yield_to_ = fd; }
   void while_searching(std::function<void()> listener) { dialer_.while_searching = std::move(listener); }
@@ -88,6 +89,7 @@ class Uplink {
   std::deque<net::Dialed> former_;
   std::optional<Standby> standby_;
   net::Key ticket_of_line_{};
+  bool has_stopped_ = false;
   std::string kept_elsewhere_;  // Its request, which waits here while the cluster has no other machine.
   Duration silent_for_{};  // Counts ticks, so that time that we spent stopped is not held against the node.
   Instant last_search_ended_{};

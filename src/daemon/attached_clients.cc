@@ -417,12 +417,11 @@ void AttachedClients::note_exit(const Session& witness, const ClientCall<client:
 // For a job whose client has exited. Unless another takes it over, nobody is left to run it again.
 void AttachedClients::forgo_next_attempt(const JobRecord& job) {
   const std::pair exited(job.id, job.client.session);
-  if (job.background || job.retries == 0 || !exited_.insert(exited).second) return;
+  if (job.retries == 0 || !exited_.insert(exited).second) return;
   ledger_.await_end(job.id, [this, exited](Result<JobRecord> ended) {
     exited_.erase(exited);
     if (!ended || !ended->is_lost_with_retries() || ended->client.session != exited.second) return;
-    ended->call_off_rerun();
-    ledger_.amend(*ended);
+    abandon(*ended, "");
   });
 }
 
@@ -466,6 +465,10 @@ void AttachedClients::abandon(JobRecord job, std::string_view why) {
     continue_if_suspended(job);
     ledger_.attach(job, std::nullopt);
     return;
+  }
+  if (job.ended) {
+    job.call_off_rerun();
+    return ledger_.amend(job);
   }
   if (!why.empty()) {
     job.notices.add({std::string(why), true});

@@ -2,6 +2,9 @@
 
 #include <zstd.h>
 
+#include <algorithm>
+#include <array>
+
 #include "stored/earlier_layouts.h"
 #include "stored/format.h"
 
@@ -51,11 +54,17 @@ constexpr auto fields<StartJob> = std::tuple{
 };
 template <>
 constexpr auto fields<JobPlan> = std::tuple{
-    Field{1, &JobPlan::caller},        Field{2, &JobPlan::request},
-    Field{3, &JobPlan::home},          Field{4, &JobPlan::usual_needs},
-    Field{5, &JobPlan::receipts},      Field{6, &JobPlan::first_retries},
-    NotStored{20, &JobPlan::settings}, NotStored{21, &JobPlan::awaits_directory},
-    NotStored{22, &JobPlan::programs}, Field{40, &JobPlan::script_copy},
+    Field{1, &JobPlan::caller},
+    Field{2, &JobPlan::request},
+    Field{3, &JobPlan::home},
+    Field{4, &JobPlan::usual_needs},
+    Field{5, &JobPlan::receipts},
+    Field{6, &JobPlan::first_retries},
+    NotStored{20, &JobPlan::settings},
+    NotStored{21, &JobPlan::awaits_directory},
+    NotStored{22, &JobPlan::programs},
+    Field{40, &JobPlan::script_copy},
+    Field{41, &JobPlan::heeds_first_line},
 };
 
 }  // namespace vproc::stored
@@ -76,6 +85,17 @@ std::string expanded(std::string_view bytes) {
   if (size > 2 * client::longest_request) return std::string(bytes);  // They are not compressed.
   std::string whole(size, '\0');
   return ZSTD_decompress(whole.data(), size, bytes.data(), bytes.size()) == size ? whole : std::string(bytes);
+}
+
+// A script for vsh is submitted as `vsh OPTION... -- FILE ARG...`, with the options of its first line.
+void forget_script(JobPlan& plan) {
+  plan.request.launch.script.reset();
+  plan.script_copy.clear();
+  std::vector<std::string>& words = plan.request.launch.arguments;
+  const auto end = std::ranges::find_first_of(words, std::array{"--", "-c"});
+  if (end == words.begin() || end == words.end() || *end != "--") return;
+  words.erase(words.begin() + 1, end);
+  plan.heeds_first_line = true;
 }
 
 }  // namespace
@@ -104,11 +124,8 @@ tl::expected<JobPlan, std::string> plan_next_attempt(const JobRecord& ended) {
   plan->awaits_directory = ended.background && !ended.is_being_resumed();
   plan->settings = ended.settings;
   if (!ended.is_being_resumed())
-    plan->programs = ended.programs.or_blank();  // A user may have had them mended.
-  if (ended.is_being_resumed()) {                // Its user may have mended the file.
-    plan->request.launch.script.reset();
-    plan->script_copy.clear();
-  }
+    plan->programs = ended.programs.or_blank();        // A user may have had them mended.
+  if (ended.is_being_resumed()) forget_script(*plan);  // Its user may have mended the file.
   return std::move(*plan);
 }
 

@@ -17,6 +17,7 @@ struct JobPlan {
   bool awaits_directory = false;  // Nobody has asked for this attempt, and a file server may be starting too.
   ModelsPrograms programs;        // As Job::earlier_programs.
   std::string script_copy;        // Its name in `receipts`, if the script is too long to be stored.
+  bool heeds_first_line = false;  // As in Briefing.
 };
 
 // For JobRecord::plan.

@@ -212,8 +212,9 @@ void JobService::provide(ProgramNeeds needs, std::string folder_of_need, const n
   farm_ = farm;
 }
 
+// When a deadline is at hand, clients that are still here go on as they would after this node's failure.
 std::string_view JobService::unfinished_duty(bool is_late) const {
-  if (clients_.is_needed()) return "its clients to go to other nodes";
+  if (!is_late && clients_.is_needed()) return "its clients to go to other nodes";
   if (is_late ? interrupts_.has_unrecorded_grace() : interrupts_.graces_running() != 0)
     return "the grace of a job that was interrupted through it";
   if (expects_start()) return "a client that is about to start a job";
@@ -397,6 +398,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   // The file may change as soon as a detached job's caller has its ID, or between two attempts.
   if (has_prologue && !request.detached && !request.has_attempts()) briefing.script.reset();
   if (!plan.script_copy.empty()) briefing.script_copy = plan.receipts + '/' + plan.script_copy;
+  briefing.heeds_first_line = plan.heeds_first_line;
   if (streams_.are_machines_apart()) briefing.logs = std::move(request.logs);
   if (request.detached) request.layout.kinds[STDIN_FILENO] = ClientLayout::Kind::null;
   const SignalMask ignored = take_number(request.launch, ignored_signals_variable);

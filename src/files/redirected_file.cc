@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/callbacks.h"
 #include "files/acting_as.h"
@@ -42,6 +43,17 @@ os::Fd reopen(const Descriptor& file, int flags) {
   return os::Fd(open(fmt::format("/proc/self/fd/{}", file.fd()).c_str(), flags | O_CLOEXEC));
 }
 
+// A file's time moves in the kernel's ticks, so this may have to wait for the next.
+FileStatus touch(Descriptor& file, const OpenFileStatus& before) {
+  constexpr int longest_tick_ms = 10;
+  for (int waited = 0; waited <= longest_tick_ms && futimens(file.fd(), nullptr) == 0; ++waited) {
+    const FileStatus after = describe(file).value_or(before).file;
+    if (after.modified_ns != before.file.modified_ns) return after;
+    std::this_thread::sleep_for(1ms);
+  }
+  return before.file;
+}
+
 }  // namespace
 
 RedirectedFile::RedirectedFile(std::shared_ptr<Descriptor> given)
@@ -76,16 +88,20 @@ Answer RedirectedFile::perform(const streams::ClientRequest& request) {
   return answer;
 }
 
-// A file server and its clients agree only on a file's inode, size and last change, and two files that are
-// written in one tick have the same last change. If we have written since the job's status was taken, that is
-// asked for again, and must fall between two of our own.
+// A file server and its clients agree only on a file's inode, size and last change, which two files may
+// share. So we change ours, unless we have since the job's status was taken. That is then asked for again,
+// and must fall between two of our own.
 Answer RedirectedFile::append(const streams::NamedLog& log, const streams::Write& write) {
   if (appends(0)) return {.error = streams::not_clients_log};  // Our own go to the keeper too.
   const OrErrno<OpenFileStatus> own = refresh(*given_).and_then([this] { return describe(*given_); });
   if (!own) return {.error = own.error()};
-  if (!own->is_same_file(log.status) || own->file.size != log.status.file.size) {
-    if (!log.earlier) return {.error = streams::maybe_clients_log, .data = encode(own->file)};
-    if (!log.status.file.falls_between(*log.earlier, own->file)) return {.error = streams::not_clients_log};
+  const bool is_alike = own->is_same_file(log.status) && own->file.size == log.status.file.size;
+  if (log.earlier) {
+    if (!is_alike && !log.status.file.falls_between(*log.earlier, own->file))
+      return {.error = streams::not_clients_log};
+    proven_path_ = log.status.path;
+  } else if (!is_alike || log.status.path != proven_path_) {
+    return {.error = streams::maybe_clients_log, .data = encode(is_alike ? touch(*given_, *own) : own->file)};
   }
   os::Fd anew = reopen(*given_, O_WRONLY | O_APPEND);
   if (!anew) return {.error = errno};

@@ -41,6 +41,7 @@ class RedirectedFile {
   std::map<int, Descriptor> reopened_;  // By Opening::flags.
   off_t start_;
   Extent own_;
+  std::optional<std::string> proven_path_;  // By which the job last appended to this very file.
 };
 
 }  // namespace vproc::files

@@ -6,8 +6,9 @@ namespace {
 constexpr Duration longest_search_period = 10s;
 constexpr Duration shortest_window = 5s;
 
+// And the next waits for its client, to begin it or to continue the job.
 bool is_between_attempts(const JobRecord& job) {
-  return job.ended && !job.background && job.is_lost_with_retries();
+  return job.ended && job.is_lost_with_retries() && (!job.background || job.client.has_stopped_job);
 }
 
 }  // namespace
@@ -95,12 +96,8 @@ void LostClients::seek_on_its_machine(JobId job, const ClientAttachment& client)
 
 void LostClients::on(const ClientSought& answer) {
   if (const JobRecord* ended = find_between_attempts(answer.job);
-      ended != nullptr && ended->client == answer.client && !answer.exists) {
-    JobRecord last = *ended;
-    last.drop_secrets();
-    last.call_off_rerun();
-    return submitter_.submit(last);
-  }
+      ended != nullptr && ended->client == answer.client && !answer.exists)
+    return abandoned_(*ended);
   const auto lost = lost_clients_.find(answer.job);
   if (lost == lost_clients_.end() || lost->second.attachment != answer.client ||
       !lost->second.window->is_set())

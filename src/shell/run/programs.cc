@@ -64,9 +64,8 @@ Program program_of(Process& process, std::string path, Words words) {
 std::unique_ptr<Pproc> new_shell(Process& process, Program program) {
   State state = initial_state(std::move(program), process.services);
   state.settings->folder = process.state.settings->folder;
+  state.settings->briefing = process.state.settings->briefing.of_script();
   state.settings->briefing.knows_folder = true;
-  state.settings->briefing.script = process.state.settings->briefing.script;
-  state.settings->briefing.script_copy = process.state.settings->briefing.script_copy;
   state.may_have_moved_folder = process.state.may_have_moved_folder;
   return std::make_unique<Shell>(process.services, std::move(state));
 }

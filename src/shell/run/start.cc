@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "base/first_line.h"
 #include "shell/run/control.h"
 #include "shell/run/interpreter.h"
 #include "shell/run/local_things.h"
@@ -43,16 +44,23 @@ VariableTable initial_variables(const Program& program, std::string_view name) {
   return table;
 }
 
+bool are_one_folder(Process& process, std::string_view one, std::string_view other) {
+  const Answer first = process.stat(one);
+  const FileStatus second = process.stat(other).status;
+  return first.error == 0 && first.status.inode == second.inode && first.status.device == second.device;
+}
+
 // An inherited PWD may be another name for our directory, through symbolic links, or be out of date.
 std::string logical_directory(Process& process) {
   const std::string& given = process.state.settings->folder.logical_path;
   const std::string_view pwd = process.value_of(names::pwd);
+  const Job& job = process.self.job();
+  const std::string& physical = process.state.settings->folder.path;
+  if (job.attempt > 1 && process.self.pid() == leader_of(job.id) && given != physical &&
+      process.stat(physical).error == 0)
+    return are_one_folder(process, given, physical) ? given : physical;  // A link may have been turned since.
   if (pwd == given || !pwd.starts_with('/') || pwd.find("/.") != std::string_view::npos) return given;
-  const Answer inherited = process.stat(pwd);
-  const FileStatus actual = process.stat(given).status;
-  const bool same = inherited.error == 0 && inherited.status.inode == actual.inode &&
-                    inherited.status.device == actual.device;
-  return same ? std::string(pwd) : given;
+  return are_one_folder(process, pwd, given) ? std::string(pwd) : given;
 }
 
 WorkingFolder find_folder(Process& process) {
@@ -103,11 +111,38 @@ std::optional<CommandLine> wait_for_job_need(Process& process, const Text& scrip
   return calling_need(script, make_arguments(operands));
 }
 
+// For a script that no client has looked at.
+std::string read_first_line(Process& process) {
+  constexpr std::size_t longest = 256;
+  const std::span<const Text> words = process.state.arguments.list();
+  if (!process.state.settings->briefing.heeds_first_line || words.size() < 2 || words[0] != "--") return {};
+  return process.ask_about(words[1], [&] { return Io::load(process.absolute(words[1]), longest); }).data;
+}
+
+CommandLine calling_program(const Text& name, std::string_view head, std::span<const Text> words) {
+  const std::vector<std::string> interpreter = displaced_interpreter(head);
+  std::vector<Text> command(interpreter.begin(), interpreter.end());
+  const std::string_view file = words.front().view();
+  command.emplace_back(fmt::format("{}{}", file.find('/') == std::string_view::npos ? "./" : "", file));
+  command.insert(command.end(), words.begin() + 1, words.end());
+  return {.input = {.file = name, .text = Text(R"(exec "$@")")},
+          .name = name,
+          .arguments = make_arguments(command)};
+}
+
 CommandLine read_command_line(Process& process) {
   const State& state = process.state;
   CommandLine result{.name = state.settings->name};
   std::span<const Text> words = state.arguments.list();
   if (is_need(result.name)) return calling_need(result.name, state.arguments);
+  const std::string head = read_first_line(process);
+  if (!is_shell_script(head)) return calling_program(result.name, head, words.subspan(1));
+  std::vector<Text> with_options;
+  for (const std::string& option : shebang_options(head, {})) with_options.emplace_back(option);
+  if (!with_options.empty()) {
+    with_options.insert(with_options.end(), words.begin(), words.end());
+    words = with_options;
+  }
   bool has_text = false, chose_monitor = false;
   words = words.subspan(parse_options(words, result.options, [&](char letter, bool) {
     has_text = has_text || letter == 'c';
@@ -226,10 +261,7 @@ Flow start_shell(Process& process) {
   Settings& settings = unshare(state.settings);
   const bool hands_on = is_need(settings.name);
   settings.name = command_line.name;
-  // A job's prologue, or its default need, keeps the script for the shell that it executes.
-  Briefing given = std::exchange(settings.briefing, {});
-  if (command_line.has_text)
-    settings.briefing = {.script = std::move(given.script), .script_copy = std::move(given.script_copy)};
+  settings.briefing = command_line.has_text ? settings.briefing.of_script() : Briefing{};
   settings.shell_pid = process.self.pid().number;
   // To ignore SIGCHLD would be to lose our children's statuses.
   if (!hands_on) process.self.set_disposition(SIGCHLD, Disposition::default_action);

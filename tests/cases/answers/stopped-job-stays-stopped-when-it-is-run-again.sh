@@ -2,7 +2,7 @@
 # Control: the machine lives.
 machines 6
 job=$(on 6 vp run --detach --retry 2 --place here -c 'echo began >>began; until [ -e go ]; do sleep 0.1; done; echo published >published')
-await test -e began
+await test -s began
 on 1 vp kill -STOP --job "$job"
 touch go
 trigger unplug 6

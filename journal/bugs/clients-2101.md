@@ -1,0 +1,7 @@
+# clients-2101: a retried job's report has the script's own lines twice
+
+**Found by** reading the mend of [clients-1203](clients-1203.md), which leaves it.
+
+**Cause.** Once a frame that may be skipped has had the client's file as its output, nothing is cut from that file.
+
+**Open.** The client cannot tell that frame's lines from the script's. A fix must keep each frame's output with its receipt, and write it again when the frame is skipped. To run such frames again instead would lose a whole night's work to one failure. Neither was built. It is shown by `retried-job-writes-its-own-lines-once-beside-skipped-frames`.
