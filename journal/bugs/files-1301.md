@@ -1,9 +1,11 @@
-# files-1301: removing an old file in `local_places` ties a job to that machine
+# files-1301: removing an old file in `local_places` tied a job to that machine
 
-Removing an old file in `local_places` ties a job to that machine, and doing so on two fails it.
+Found by an independent test of the mends to shared files. After `rm -f /ssd/stale`, a script's needs could run on no other machine.
 
-**Found by** an independent test of the mends to shared files.
+**Cause.** The mend of [known-11](known-11.md) tied the remover to the folder, which never goes away.
 
-**Cause,** from reading. `calls/making.cc:85` `remove` ties to the folder for good. The contract's "changing a file" may be read to allow this.
+**Fix.** That mend was taken out.
 
-**Open.** No fix has been tried. It is shown by `shot-that-clears-an-old-local-file-still-uses-the-farm`.
+**Cost.** known-11 is open again.
+
+**Test.** `shot-that-clears-an-old-local-file-still-uses-the-farm`.

@@ -1,9 +1,9 @@
-# files-1302: removing an old file in `local_places` ties a job to that machine
+# files-1302: frames that each cleared an old local file failed their job
 
-Removing an old file in `local_places` ties a job to that machine, and doing so on two fails it.
+Found by an independent test of the mends to shared files.
 
-**Found by** an independent test of the mends to shared files.
+**Cause.** The mend of [known-11](known-11.md) fetched the script to the first frame's machine and tied it there, so it could not go to the second's.
 
-**Cause,** from reading. The same.
+**Fix.** That mend was taken out, and known-11 is open again.
 
-**Open.** No fix has been tried. It is shown by `frames-may-each-clear-an-old-file-from-their-own-disk`.
+**Test.** `frames-may-each-clear-an-old-file-from-their-own-disk`.

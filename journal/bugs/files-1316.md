@@ -1,11 +1,7 @@
-# files-1316: a file in `local_places` that a frame replaces and then removes is still there for its script
+# files-1316: a local file that a frame replaces and then removes is still there for its script
 
-A file in `local_places` that a frame replaces and then removes is still there for its script.
+Found by an independent test of the mends to shared files.
 
-**Found by** an independent test of the mends to shared files.
+**Cause.** The mend of [known-11](known-11.md) judged the inode's age, and not the name's. That mend has been taken out, so this is now one more form of known-11.
 
-**Cause,** from reading. `making.cc:93` judges the inode's age, not the name's |
-
-The causes are from reading.
-
-**Open.** No fix has been tried. It is shown by `local-file-that-a-frame-edits-and-removes-is-gone`.
+**Open.** `local-file-that-a-frame-edits-and-removes-is-gone`.

@@ -79,25 +79,6 @@ Task change(Syscall& call) {
   if (call.result() == 0) call.self.note(Made{Thing::at(path)});
 }
 
-// What the job has made ties only until it is removed. But every machine may have a name that is older than
-// the job, so to remove one changes its folder for good.
-Task remove(Syscall& call) {
-  const std::string path = call.reached[0].path;
-  if (!places_of(call).ties_maker(path)) co_return;
-  const auto look = [path, began = call.self.job().began_ns * 1ns] {
-    struct statx found {};
-    if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BTIME | STATX_CTIME, &found) != 0)
-      return false;
-    const statx_timestamp made = (found.stx_mask & STATX_BTIME) != 0 ? found.stx_btime : found.stx_ctime;
-    return made.tv_sec * 1s + made.tv_nsec * 1ns < began;  // A file's time is never late.
-  };
-  bool is_old = false;
-  co_await on_worker(call, path, look, is_old);
-  if (!is_old) co_return;
-  co_await call.run();
-  if (call.result() == 0) call.self.note(Made{Thing::at(std::string(ties::folder_of(path)))});
-}
-
 Task make_node(Syscall& call, int mode) {
   if (!S_ISFIFO(mode)) co_return co_await change(call);
   const Sought sought{Sought::Aim::listen, {Kind::fifo, call.reached[0].path}};
@@ -354,8 +335,6 @@ Task look(Syscall& call) {
   if (!call.process.services().places) co_return;
   if (call.number() == SYS_inotify_add_watch) co_await warn_watcher(call);
   if (std::ranges::count(altering_calls, call.number()) != 0) co_await change(call);
-  if (call.number() == SYS_unlink || call.number() == SYS_unlinkat || call.number() == SYS_rmdir)
-    co_await remove(call);
 }
 
 Task make(Syscall& call) {
