@@ -13,4 +13,4 @@ A flush by the fence was rejected, since a paused machine runs no fence. A flush
 
 **Tests.** `healthy-jobs-lines-outlast-a-paused-node-that-appended-too` and `healthy-jobs-lines-outlast-a-paused-node-that-had-set-o-append`.
 
-**Cost.** Each append at the keeper waits for the file server, as those from all other nodes did. `F_GETFL` shows the flag. After `F_SETFL`, as in `make >log`, all reads and writes of the program and its descendants pass the agent.
+**Cost.** Each append at the keeper waits for the file server, as those from all other nodes did. `F_GETFL` shows the flag. After `F_SETFL`, as in `make >log`, each write under that number passes the agent.

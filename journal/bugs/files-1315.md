@@ -1,9 +1,11 @@
-# files-1315: closing a locked stdout flushes nothing
+# files-1315: closing a locked stdout flushed nothing
 
-Closing a locked stdout flushes nothing.
+Found by an independent test of the mends to shared files. Whoever took the lock next read old bytes.
 
-**Found by** an independent test of the mends to shared files.
+**Cause.** A program's closes were trapped if it began with a far file, unless that was only a standard stream. Most frames have such a log, and to trap all their closes would slow them.
 
-**Cause,** from reading. `move/startup.cc:51`.
+**Fix.** A program that begins with a far file has its closes trapped under each number that is watched, and so under its copies too.
 
-**Open.** No fix has been tried. It is shown by `frame-that-closes-its-locked-output-has-flushed-its-files`.
+**Cost.** One stop for each such close, and for `close_range`.
+
+**Test.** `frame-that-closes-its-locked-output-has-flushed-its-files`.

@@ -74,16 +74,11 @@ Task put_proxy_in_place(Syscall& call, int fd, int flags, bool& is_done) {
   if (proxy) co_await replace_descriptor(call, fd, std::move(proxy), is_done);
 }
 
-Task trap_appends(Syscall& call, bool& has_failed) {
-  has_failed = call.process.traits.has_own_filter;
-  if (!has_failed) co_await trap_use_of_logs(call, &DistantKinds::writable_file, has_failed);
-  if (!has_failed) co_await watch(call, every_descriptor(), has_failed);
-}
-
 // For a program that is left a real descriptor away from the keeper.
 Task watch_appends(Syscall& call, procfs::Inode log, bool& is_done) {
-  bool has_failed = false;
-  co_await trap_appends(call, has_failed);
+  bool has_failed = call.process.traits.has_own_filter;
+  if (!has_failed) co_await trap_use_of_logs(call, &DistantKinds::writable_file, has_failed);
+  if (!has_failed) co_await watch(call, every_descriptor(), has_failed);
   if (has_failed) co_return;
   call.process.services().near_logs.erase(log);
   call.process.services().far_logs.insert(log);
@@ -176,15 +171,17 @@ bool is_also_held_by(const Syscall& call, int fd, pid_t holder, const auto& desc
   });
 }
 
+bool shares_opening(const Syscall& call, int fd, const Process& other) {
+  return &other != &call.process && other.is_running() &&
+         is_also_held_by(call, fd, other.real_pid(), procfs::numbers_in(other.real_pid(), "fd"));
+}
+
 bool has_other_holder(const Syscall& call, int fd) {
   Services& services = call.process.services();
   if (call.process.lineage.shares_state || is_also_held_by(call, fd, getpid(), services.streams.homes()))
     return true;
-  return std::ranges::any_of(services.processes, [&](const auto& entry) {
-    const Process& other = *entry.second;
-    return &other != &call.process && other.is_running() &&
-           is_also_held_by(call, fd, other.real_pid(), procfs::numbers_in(other.real_pid(), "fd"));
-  });
+  return std::ranges::any_of(services.processes,
+                             [&](const auto& entry) { return shares_opening(call, fd, *entry.second); });
 }
 
 // Leaves `file` empty unless `stream` is a shared log, and its path leads to it here.
@@ -259,14 +256,26 @@ Task send_earlier_writes(Syscall& call, int fd, std::string path) {
     call.process.services().agent.channel().send(files::BytesRefused{flushed ? flushed->error() : ENOMEM});
 }
 
+// One thread adds the filter for all, so only one is disturbed.
+void have_descriptors_watched(Process& holder) {
+  for (const auto& thread : holder.threads()) {
+    thread->may_hold_unwatched_proxy = true;
+    if (!thread->is_in_hand()) return thread->hold();
+  }
+}
+
 // fcntl cannot add O_DSYNC, so each append is trapped and given RWF_DSYNC: see files::flags_to_open.
 Task keep_appends_out_of_cache(Syscall& call, int fd, procfs::Inode log, std::string path) {
   const auto verdict = call.process.services().shared_paths()->verdict_behind(call.tracee.tid(), fd);
   if (verdict && verdict->coherence != mounts::Coherence::refreshable) co_return;
+  Services& services = call.process.services();
+  services.near_logs.insert(log);
+  services.regulars->dismiss_all();
+  call.thread.may_hold_unwatched_proxy = true;
+  for (const auto& [self, other] : services.processes) {
+    if (shares_opening(call, fd, *other)) have_descriptors_watched(*other);
+  }
   co_await send_earlier_writes(call, fd, path);
-  bool has_failed = false;
-  co_await trap_appends(call, has_failed);
-  if (!has_failed) call.process.services().near_logs.insert(log);
 }
 
 // `flags` are those of `fd`.
@@ -381,11 +390,9 @@ bool appends_to_far_log(const Syscall& call) {
     return is_shared_log(call, call.int_arg(0),
                          procfs::flags_of(call.tracee.tid(), call.int_arg(0)) | O_APPEND);
   const Services& services = call.process.services();
-  if ((services.far_logs.empty() && services.near_logs.empty()) ||
-      !call.process.traits.filters.logs.writable_file)
-    return false;
+  if (services.far_logs.empty() || !call.process.traits.filters.logs.writable_file) return false;
   const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
-  if (!file || (!services.far_logs.contains(*file) && !services.near_logs.contains(*file))) return false;
+  if (!file || !services.far_logs.contains(*file) || services.near_logs.contains(*file)) return false;
   const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", call.int_arg(0)));
   return is_for_appending(static_cast<long>(procfs::field(info, "flags:", 8)));
 }

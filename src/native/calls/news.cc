@@ -69,7 +69,9 @@ bool sends_news(const Syscall& call, const NewsRule& rule) {
     case Role::uses: return !call.thread.io && is_due_through_descriptors(call, rule, Sweep::flush);
     case Role::signals: return is_signal_news(call, call.int_arg(rule.argument));
     case Role::closes: return is_closing_news(call, call.int_arg(rule.argument));
-    case Role::closes_any: return call.process.traits.filters.closes || call.process.traits.uses_fifo;
+    case Role::closes_any:
+      return call.process.traits.filters.closes || call.process.traits.uses_fifo ||
+             call.number() == SYS_close_range;
     default: return true;
   }
 }

@@ -120,7 +120,8 @@ Task read_borrowed(Syscall& call, std::shared_ptr<Proxy> proxy, Buffers buffers)
 void note_needless_question(const Syscall& call) {
   if (!call.was_asked() || call.process.traits.watched.is_all || call.process.traits.has_changed_user) return;
   const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
-  if (!file || call.process.services().proxies.find(*file) != nullptr) return;
+  const Services& services = call.process.services();
+  if (!file || services.proxies.find(*file) != nullptr || services.near_logs.contains(*file)) return;
   const std::string link = fmt::format("fd/{}", call.int_arg(0));
   if (file->type == S_IFCHR && procfs::read_link(call.tracee.tid(), link).starts_with("/dev/pts/"))
     return;  // A proxy may get its inode later.
@@ -209,14 +210,14 @@ Task write_much(Syscall& call, Stream file, Buffers buffers) {
 }
 
 // The program's own filter might kill it for another call. With RWF_APPEND nobody has sought the keeper.
-bool may_append_here(const Syscall& call) {
-  if (call.process.traits.has_own_filter || asks_to_append(call)) return false;
-  const auto log = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
-  return log && call.process.services().near_logs.contains(*log);
+bool must_write_through(const Syscall& call) {
+  return !call.process.traits.has_own_filter && !asks_to_append(call) &&
+         call.process.services().appends_to_cache(call.tracee.tid(), call.int_arg(0));
 }
 
 // The same write, which returns only once the file server has the bytes.
 Task write_through(Syscall& call) {
+  if (call.was_asked()) co_return trap_instead(call);
   const bool is_plain = call.number() == SYS_write || call.number() == SYS_pwrite64;
   const bool is_placed = call.number() != SYS_write && call.number() != SYS_writev;
   const Address parts = is_plain ? call.stash(std::array{call.arg(1), call.arg(2)}) : call.arg(1);
@@ -231,7 +232,6 @@ Task append_at_keeper(Syscall& call, bool moves_offset) {
   if (call.was_asked()) co_return trap_instead(call);
   const Buffers buffers(call.tracee, call.entry);
   if (!buffers.is_valid() || buffers.size() == 0) co_return;
-  if (may_append_here(call)) co_return co_await write_through(call);
   Stream log;
   co_await open_at_keeper(call, log);
   if (log == nullptr) co_return co_await call.run();
@@ -376,6 +376,7 @@ Task write(Syscall& call) {
   call.thread.progress.resumes_before = 0;
   const auto proxy = proxy_in(call);
   if (proxy == nullptr && is_on_own_terminal(call)) co_return co_await write_own_terminal(call);
+  if (proxy == nullptr && must_write_through(call)) co_return co_await write_through(call);
   if (proxy == nullptr && appends_to_far_log(call))
     co_return co_await append_at_keeper(call, !has_offset(call));
   if (proxy == nullptr) co_return note_needless_question(call);
@@ -444,6 +445,7 @@ Task read_file_at(Syscall& call, Stream file, Registers asked) {
 
 Task write_at(Syscall& call) {
   const auto proxy = proxy_for(call, S_IFREG);
+  if (proxy == nullptr && must_write_through(call)) co_return co_await write_through(call);
   if (proxy == nullptr && appends_to_far_log(call)) co_await append_at_keeper(call, /*moves_offset=*/false);
   if (proxy != nullptr) co_await write_file_at(call, proxy->stream(), call.entry);
 }

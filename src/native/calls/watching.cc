@@ -1,6 +1,6 @@
 // A filter cannot tell a proxy from a real descriptor, but it sees their numbers. So reads and writes are
 // trapped only under the numbers that are *watched*. A filter cannot be taken away, so descendants keep those
-// too.
+// too. The numbers of a log whose appends would wait in the cache are watched likewise: see logs.cc.
 //
 // Invariant: a program is not told that a number has a proxy until it has added a filter that watches it, or
 // stops at each call.
@@ -28,6 +28,7 @@ Watched lacking(const Traits& traits, Watched wanted) {
 Watched needs_of_copy(const Syscall& call, int fd, int copy) {
   Watched wanted;
   const auto proxy = call.process.services().proxies.behind(call.tracee.tid(), fd);
+  if (call.process.services().appends_to_cache(call.tracee.tid(), fd)) wanted.writes.insert(copy);
   if (proxy == nullptr) return wanted;
   add_needs(wanted, copy, *proxy);
   if (call.process.pumps.is_untrapped(proxy->pump)) wanted.writes.clear();
@@ -38,6 +39,7 @@ Watched needs_of_all(const Syscall& call, bool with_pumps) {
   Watched wanted;
   for (const int fd : procfs::numbers_in(call.tracee.tid(), "fd")) {
     const auto proxy = call.process.services().proxies.behind(call.tracee.tid(), fd);
+    if (call.process.services().appends_to_cache(call.tracee.tid(), fd)) wanted.writes.insert(fd);
     if (proxy == nullptr) continue;
     add_needs(wanted, fd, *proxy);
     if (!with_pumps && call.process.pumps.is_untrapped(proxy->pump)) wanted.writes.erase(fd);
@@ -119,7 +121,8 @@ bool note_step(Process& process, pid_t tid, const Registers& call) {
   if (process.services().pumps.must_step(process)) ++process.pumps.steps;
   SteppedNumbers& stepped = process.stepped;
   std::erase_if(stepped.numbers, [&](int fd) {
-    return process.traits.watched.is_all || process.services().proxies.behind(tid, fd) == nullptr;
+    return process.traits.watched.is_all || (process.services().proxies.behind(tid, fd) == nullptr &&
+                                             !process.services().appends_to_cache(tid, fd));
   });
   stepped.calls = stepped.numbers.empty() ? 0 : stepped.calls + 1;
   if (!stepped.numbers.empty()) ++stepped.all_calls;

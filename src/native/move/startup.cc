@@ -39,7 +39,8 @@ int agents_descriptor(const SpawnRequest::Open& open) {
 }
 
 // Whether the program may give up a shared file's lock by closing a descriptor that it starts with. Nothing
-// here knows of a far file's locks, so any counts that is not only a standard stream.
+// here knows of a far file's locks, so any counts that is not only a standard stream. The closes of that are
+// trapped by its number.
 bool may_hold_lock(const Services& services, const SpawnRequest& request) {
   return services.shared_paths() != nullptr &&
          std::ranges::any_of(request.opens, [&](const SpawnRequest::Open& open) {
@@ -50,6 +51,12 @@ bool may_hold_lock(const Services& services, const SpawnRequest& request) {
            return proxy->carrier() == Carrier::far_file &&
                   std::ranges::any_of(open.numbers, [](int fd) { return fd > STDERR_FILENO; });
          });
+}
+
+bool appends_to_cache(const Services& services, pid_t pid) {
+  return !services.near_logs.empty() && std::ranges::any_of(procfs::numbers_in(pid, "fd"), [&](int fd) {
+    return services.appends_to_cache(pid, fd);
+  });
 }
 
 // Of a process that has only just executed its program.
@@ -252,6 +259,7 @@ Task Startup::bring_up() {
       if (process_.accounts.alarm && blueprint_->stage == Blueprint::Stage::unstarted)
         co_await restore_alarm(leader.tracee, calls::pace_alarm(process_, *process_.accounts.alarm));
     }
+    leader.may_hold_unwatched_proxy |= appends_to_cache(process_.services(), process_.real_pid());
     // A move gives the files new inodes, and nothing then says which of them were given.
     GivenFiles& given = process_.traits.given_files;
     if (process_.self().is_tenant() && (!given || !given->empty()))

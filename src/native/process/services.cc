@@ -178,6 +178,11 @@ void Services::expect_proxy(pid_t tid) const {
   }
 }
 
+bool Services::appends_to_cache(pid_t tid, int fd) const {
+  const auto file = near_logs.empty() ? std::nullopt : procfs::inode_behind(tid, fd);
+  return file && near_logs.contains(*file) && (procfs::flags_of(tid, fd) & (O_APPEND | O_DSYNC)) == O_APPEND;
+}
+
 RemoteVproc& Services::add_child() {
   const bridge::Key key = 2 * children_++ + 1;
   return *vprocs_.emplace(key, std::make_unique<RemoteVproc>(*this, key)).first->second;

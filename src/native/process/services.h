@@ -61,6 +61,8 @@ struct Services {
   void note_if_on_model(bool is_so) { is_on_jobs_model = is_so && !unseen_looks.has_lost_mount(); }
   // Whether that is a FIFO whose other end may be on another node of this machine.
   bool is_fifo_to_neighbour(pid_t tid, int fd) const;
+  // Whether it appends to one of `near_logs`, and would leave the bytes in this machine's cache.
+  bool appends_to_cache(pid_t tid, int fd) const;
   bool serves(int fd) const { return std::ranges::count(files_.descriptors(), fd) != 0; }  // For the daemon.
   std::set<procfs::Inode> open_files() const;  // The agent's and its programs'.
 

@@ -133,6 +133,17 @@ void trap_advice(Rules& rules) {
   rules.trap({SYS_mmap}, {{3, SCMP_CMP_MASKED_EQ, MAP_TYPE, map_droppable}});
 }
 
+void trap_closes(Rules& rules, const Watched& watched) {
+  if (watched.is_all) return rules.trap({SYS_close, SYS_close_range, SYS_dup2, SYS_dup3}, {has_no_pass});
+  std::set<int> numbers = watched.reads;
+  numbers.insert(watched.writes.begin(), watched.writes.end());
+  rules.trap({SYS_close_range}, {has_no_pass});
+  for (const int fd : numbers) {
+    rules.trap({SYS_close}, {int_is(0, fd), has_no_pass});
+    rules.trap({SYS_dup2, SYS_dup3}, {int_is(1, fd), has_no_pass});
+  }
+}
+
 void trap_watched(Rules& rules, const Watched& watched) {
   const auto trap_reads = [&](std::initializer_list<scmp_arg_cmp> only_if) {
     rules.ask(std::array{SYS_read, SYS_readv, SYS_lseek}, only_if);
@@ -289,6 +300,7 @@ std::vector<sock_filter> compile(const Traps& traps) {
   }
   if (level >= TrapLevel::streams) trap_streams(rules);
   trap_watched(rules, traps.watched);
+  if (traps.watches_status) trap_closes(rules, traps.watched);
   if (traps.watches_status) trap_status_of_descriptors(rules, traps.watched);
   trap_distant(rules, traps.distant, traps.watches_status);
   if (traps.devices) trap_status(rules);

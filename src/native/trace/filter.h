@@ -92,7 +92,9 @@ struct Traps {
   bool asks_locks = false;     // F_SETLK, where most locks need nothing of the agent afterwards.
   DistantKinds distant;
   Watched watched;
-  bool watches_status = false;  // fstat is trapped under those numbers, and not under all for `distant`.
+  // fstat is trapped under those numbers, and not under all for `distant`. So are closes, which may give up a
+  // far file's lock.
+  bool watches_status = false;
   // For one that holds a proxy which it could open again, as by /dev/stdin, under a number that is not
   // watched.
   bool opens_for_reading = false, opens_for_writing = false;
