@@ -11,6 +11,20 @@
 
 A node looks every 50 ms at whether its orphans include a need, while it has orphans. An orphan that became a need within that time of its node's death is told of only as a lost process.
 
+## Who has heard
+
+Running a job again for every need that a stopping daemon ended published finished shots twice. One daemon's restart looks just like the start of an upgrade, so only the script can tell them apart.
+
+| Option | Verdict |
+|---|---|
+| Only a job that fails is run again | `need & wait` gives 0 with no frames |
+| Only for needs with `-o` | Both mistakes remain, for other scripts |
+| Not if a later need succeeds | The next frame, or the encoder, makes up for nothing |
+| **The loss follows the status** | Built |
+
+A parent gets the loss with its child's status, and passes it on if it fails in its turn. vsh knows when a script drops it: by a bare `wait`, by going on without a test or `$?`, or by ending with no `wait`.
+A real program is taken to have looked at every status but that of an `&` command.
+
 ## Stopped
 
 The record's count of stops was changed by `vp kill`, and so missed a plain `kill`, and could be changed out of order. The first process already counts its stops for its parent, and the count moves with it.

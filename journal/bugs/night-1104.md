@@ -1,10 +1,13 @@
-# night-1104: a next attempt can hang if most machines have another renderer
+# night-1104: a next attempt could hang if most machines had another renderer
 
-The submitting machine has gone, and a wrapper runs the renderer. The job neither ends nor says what it waits for. Version 0.3.0 ran the wrong renderer instead.
+The submitting machine had gone, and a wrapper ran the renderer. The job neither ended nor said what it waited for.
 
 **Found by** a full run of the cases. It then showed in 3 runs of 12.
 
-**Cause.** Not traced. It came with the mend of [operator-1007](operator-1007.md). The wrapper's child sleeps as `vsh -c 'exec "$@"'` on an outdated machine, inside its need's room there.
-The job's stand-in for its model is outdated too, so the child probably waits for a machine that it can never go to.
+**Cause.** A need that found another renderer waited, in its room, for room on the machine that stood in for the model. That one only remembered the model's renderer, and was outdated itself. Several jobs' needs so filled each other's stand-ins.
 
-**Open.** No fix has been tried. `next-attempt-is-held-to-the-renderer-behind-its-wrapper` shows it, in about one run of four.
+**Fix.** A stand-in says whether it is itself like what it remembers. If not, the need tries other machines, each once, and fails aloud after eight.
+
+**Cost.** A field in a message and in a tenancy.
+
+**Test.** `next-attempt-is-held-to-the-renderer-behind-its-wrapper`, which failed in about one run of four.

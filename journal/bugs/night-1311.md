@@ -1,9 +1,11 @@
-# night-1311: a leftover process of a finished need fails the job if it times out
+# night-1311: a watchdog's `sleep` failed a finished shot at its timeout
 
-A leftover process of a finished need fails the job if it times out.
+The wrapper had killed its watchdog, whose `sleep` stayed.
 
 **Found by** an independent test of the mends to retries.
 
-**Cause,** from reading. the new notice in room/leases.cc `expire`. (It is the price of night-1004; with `-o` you could compare the outputs' stamps.).
+**Cause.** Since [night-1004](night-1004.md), whatever outlived a need's command counted as a renderer behind a launcher.
 
-**Open.** No fix has been tried. It is shown by `finished-shot-succeeds-though-a-frames-leftover-times-out`.
+**Fix.** When a process of a need is killed by its own parent, its descendants are *abandoned*: the need has given them up. Their end fails no job. Knowing `sleep` by its name would have been a guess.
+
+**Test.** `finished-shot-succeeds-though-a-frames-leftover-times-out`.

@@ -1,9 +1,9 @@
-# night-1312: so does one that is lost
+# night-1312: a watchdog's `sleep` failed a finished shot when its node did
 
-So does one that is lost.
+The script had collected the frame's status already.
 
 **Found by** an independent test of the mends to retries.
 
-**Cause,** from reading. kernel.cc `has_orphaned_need`, `find(holder) == nullptr`.
+**Cause and fix.** Those of [night-1311](night-1311.md), for a node's failure and for a deadline.
 
-**Open.** No fix has been tried. It is shown by `finished-shot-succeeds-though-a-frames-leftover-is-lost`.
+**Test.** `finished-shot-succeeds-though-a-frames-leftover-is-lost`.

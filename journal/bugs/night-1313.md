@@ -1,9 +1,13 @@
-# night-1313: after such a loss
+# night-1313: a job that `vp kill PID` had ended came back
 
-After such a loss, a job that `vp kill PID` has ended comes back.
+A stopping daemon had ended one of its frames earlier, and its script exited from a trap.
 
 **Found by** an independent test of the mends to retries.
 
-**Cause,** from reading. `JobRecord::is_lost` takes any `exited` for "ran its course", and a kill by PID calls nothing off.
+**Cause.** `JobRecord::is_lost` took any exit for "ran its course", and any death by a signal for "was cancelled".
 
-**Open.** No fix has been tried. It is shown by `cancelled-job-does-not-come-back-for-an-earlier-loss`.
+**Fix.** The first process's status now comes with whether anybody else had told it to end.
+
+**Cost.** A field in the job's record.
+
+**Test.** `cancelled-job-does-not-come-back-for-an-earlier-loss`.

@@ -40,8 +40,8 @@ void Deadline::strike(const Job& job) {
   if (job.attempt != 0 && kernel_.find(leader_of(job.id)) != nullptr) struck_.insert(job.id);
 }
 
-// When a farm's daemons stop in turn, a script outlives its frames. It must fare as if they had all stopped
-// at once.
+// When a farm's daemons stop in turn, a script outlives its frames. Unless it makes up for them, it must fare
+// as if they had all stopped at once: see JobRecord::is_lost.
 void Deadline::note_loss(Vproc& process) const {
   if (!is_stopping_ || process.job().attempt == 0) return;
   const bool is_transient = roster_.find(roster_.here())->capacity.is_transient;
@@ -51,6 +51,8 @@ void Deadline::note_loss(Vproc& process) const {
 }
 
 void Deadline::announce_end(const room::Hold& hold, const Lease& lease) const {
+  const auto is_abandoned = [this](Pid pid) { return Kernel::tenancy_of(*kernel_.find(pid))->is_abandoned; };
+  if (std::ranges::all_of(hold.tenants, is_abandoned) && hold.peers().empty()) return;
   Vproc& tenant = *kernel_.find(*hold.tenants.begin());
   const Vproc* holder = kernel_.find(lease.holder);
   const bool is_unheard = holder != nullptr

@@ -9,7 +9,9 @@
 #include <algorithm>
 #include <chrono>
 #include <filesystem>
+#include <fstream>
 #include <set>
+#include <sstream>
 #include <thread>
 
 #include "files/operations.h"
@@ -55,12 +57,18 @@ OrErrno<std::set<std::string>> names_in(int start, const std::string& folder) {
   return names;
 }
 
-// Empty ones, in this order.
+std::string digest_of(std::string_view text) {
+  const XXH128_hash_t hash = XXH3_128bits(text.data(), text.size());
+  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
+}
+
+// Empty ones, in this order. One that is there gets a new stamp.
 OrErrno<void> add_files(const fs::path& folder, const std::vector<std::string>& names) {
   OrErrno<void> added = provide_own_folder(folder);
   for (const std::string& name : names) {
     added = added.and_then([&] {
-      return open_at(AT_FDCWD, folder / name, O_WRONLY | O_CREAT | O_NOFOLLOW).map([](const os::Fd&) {});
+      return open_at(AT_FDCWD, folder / name, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW)
+          .map([](const os::Fd&) {});
     });
   }
   return added.and_then([&] { return sync_at(AT_FDCWD, folder); });
@@ -73,10 +81,9 @@ class Stamps {
 
   OrErrno<void> add(const std::string& path);
   void outwait_tick() const { std::this_thread::sleep_for(tick_); }
-  std::string digest() const {
-    const XXH128_hash_t hash = XXH3_128bits(text_.data(), text_.size());
-    return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
-  }
+  std::string digest() const { return digest_of(text_); }
+  // One for each regular file, which stays the same if that is only renamed or given another mode.
+  const std::vector<std::uint64_t>& contents() const { return contents_; }
 
  private:
   OrErrno<struct statx> status_of(const std::string& path) const;
@@ -87,6 +94,7 @@ class Stamps {
   SharedPaths* const shared_;
   const int start_;
   std::string text_;
+  std::vector<std::uint64_t> contents_;
   std::size_t files_ = 0, depth_ = 0;
   Duration tick_{};
 };
@@ -117,6 +125,12 @@ OrErrno<void> Stamps::add(const std::string& path) {
                 std::int64_t{found->stx_mtime.tv_sec}, found->stx_mtime.tv_nsec,
                 std::int64_t{found->stx_ctime.tv_sec}, found->stx_ctime.tv_nsec);
   note_change(found->stx_ctime);
+  if (S_ISREG(found->stx_mode)) {
+    const std::array<std::uint64_t, 4> content{found->stx_ino, found->stx_size,
+                                               static_cast<std::uint64_t>(found->stx_mtime.tv_sec),
+                                               found->stx_mtime.tv_nsec};
+    contents_.push_back(XXH3_64bits(content.data(), sizeof content));
+  }
   return S_ISDIR(found->stx_mode) ? add_contents(path) : OrErrno<void>();
 }
 
@@ -136,6 +150,60 @@ OrErrno<void> Stamps::add_contents(const std::string& folder) {
 void Stamps::note_change(statx_timestamp time) {
   if (purpose_ == Purpose::comparison) return;
   tick_ = std::max(tick_, time.tv_nsec == 0 ? coarse_tick : fine_tick);
+}
+
+// In order, of those that exist.
+OrErrno<std::vector<std::uint64_t>> contents_of(const local::Stamp& outputs, SharedPaths* shared) {
+  Stamps stamps(outputs.purpose, shared, AT_FDCWD);
+  for (const std::string& output : outputs.files) {
+    const std::string path = fs::path(outputs.path) / output;
+    if (const auto found = fresh_status(shared, AT_FDCWD, path); !found && found.error() == ENOENT) continue;
+    if (const OrErrno<void> added = stamps.add(path); !added) return tl::unexpected(added.error());
+  }
+  stamps.outwait_tick();
+  std::vector<std::uint64_t> contents = stamps.contents();
+  std::ranges::sort(contents);
+  return contents;
+}
+
+// It has another whenever another run begins to write one of the outputs.
+OrErrno<std::string> name_of_first_stamps(const local::StampRun& request, SharedPaths* shared) {
+  Stamps others(Purpose::inputs, shared, AT_FDCWD);
+  for (const std::string& writers : request.writers) {
+    const auto names = fresh_status(shared, AT_FDCWD, writers).and_then([&](const struct statx&) {
+      return names_in(AT_FDCWD, writers);
+    });
+    if (!names) return tl::unexpected(names.error());
+    for (const std::string& name : *names) {
+      if (name == request.run) continue;
+      if (const OrErrno<void> added = others.add(fs::path(writers) / name); !added)
+        return tl::unexpected(added.error());
+    }
+  }
+  others.outwait_tick();
+  return ".first-" + digest_of(request.need + request.run + others.digest());
+}
+
+// Whether the need's earlier attempts have written every file that is among its outputs, and there is one.
+bool has_replaced_outputs(const local::StampRun& request, SharedPaths* shared) {
+  const auto name = name_of_first_stamps(request, shared);
+  const auto present = contents_of(request.outputs, shared);
+  if (!name || !present) return false;
+  const std::string path = fs::path(request.path).parent_path() / *name;
+  std::string bytes;
+  if (fresh_status(shared, AT_FDCWD, path)) {
+    std::ostringstream text;
+    text << std::ifstream(path).rdbuf();
+    bytes = std::move(text).str();
+  }
+  // The name at the end shows that the file is whole.
+  const auto first = decode<std::pair<std::vector<std::uint64_t>, std::string>>(bytes);
+  if (!first || first->second != *name) {
+    std::ofstream(path) << encode(std::pair(*present, *name));
+    return false;
+  }
+  const auto is_old = [&](std::uint64_t file) { return std::ranges::binary_search(first->first, file); };
+  return !present->empty() && std::ranges::none_of(*present, is_old);
 }
 
 }  // namespace
@@ -185,6 +253,7 @@ OrErrno<local::Reply> stamp_run(const local::StampRun& request, SharedPaths* sha
   };
   OrErrno<void> entered = provide_own_folder(runs.parent_path());
   bool may_resume = request.is_attempt && has_only(runs, {request.run, unfinished});
+  const bool was_cut_short = request.was_cut_short && fresh_status(shared, AT_FDCWD, runs / unfinished);
   if (request.is_attempt && !may_resume) {
     entered = unlink_file({runs / unfinished}, shared)
                   .and_then([&](const local::Reply&) { return entered; })
@@ -192,10 +261,12 @@ OrErrno<local::Reply> stamp_run(const local::StampRun& request, SharedPaths* sha
                     return add_files(runs, {request.run, unfinished});
                   });
   }
-  for (const std::string& writers : request.writers) {
+  for (const std::string& writers : request.writers)
     entered = entered.and_then([&] { return add_files(writers, {request.run}); });
-    may_resume = may_resume && has_only(writers, {request.run});
-  }
+  const auto has_others = [&](const std::string& writers) { return !has_only(writers, {request.run}); };
+  const bool follows_others =
+      entered && request.is_attempt && std::ranges::any_of(request.writers, has_others);
+  if (follows_others) may_resume = has_replaced_outputs(request, shared) && was_cut_short;
   return entered.map([&] { return local::Reply{.digest = may_resume ? request.run : ""}; });
 }
 

@@ -15,6 +15,12 @@ bool JobRecord::has_notice(std::string_view text) const {
   return std::ranges::count(notices.all(), text, &Notice::text) != 0;
 }
 
+bool JobRecord::is_lost() const {
+  if (status == Status::node_failure()) return true;
+  if (!ended || was_told_to_end || !notices.tell_of_lost_work()) return false;
+  return exit_code() != 0 || has_notice(loss_passed_over);
+}
+
 // A full set of notices may have left out any but that of a sure loss.
 std::optional<bool> JobRecord::has_lost_processes() const {
   if (has_notice(killed_by_node_failure) || status == Status::node_failure()) return true;
@@ -103,6 +109,7 @@ void JobRecord::merge(const JobRecord& other) {
   }
   if (!scratch) scratch = other.scratch;
   if (!status) status = other.status;
+  was_told_to_end |= other.was_told_to_end;
   // Two nodes may each see the end. All copies must come to agree on one time.
   if (other.ended && status) ended = std::min(*other.ended, ended.value_or(*other.ended));
   // A job in the background may yet be resumed.

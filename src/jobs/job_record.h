@@ -72,6 +72,7 @@ struct JobRecord {
   bool background = false;  // Started with no client, so the loss of a later one does not hang it up.
   ClientAttachment client;
   std::optional<Status> status;        // The first process's. Others may outlive it.
+  bool was_told_to_end = false;        // It comes with the status: see LeaderExit.
   std::optional<WallTime> ended;       // Once no process is left. Implies `status`.
   std::optional<WallTime> kill_after;  // The length of a grace that has begun, and so must end in SIGKILL.
   Notices notices;
@@ -113,11 +114,8 @@ struct JobRecord {
 
   static constexpr std::size_t most_calls_kept = 32;
   static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 1 << 20;
-  // Its first process was lost, or has run its course though other work was.
-  bool is_lost() const {
-    return status == Status::node_failure() ||
-           (ended && status->kind == Status::Kind::exited && notices.tell_of_lost_work());
-  }
+  // Its first process was lost, or has run its course without making up for other work that was.
+  bool is_lost() const;
   bool is_lost_with_retries() const { return retries > 0 && is_lost() && !kill_after && !successor; }
   bool is_resumable() const { return background && (attempt != 0 || retries != 0); }  // Once it has ended.
   bool is_being_resumed() const { return resumes % 2 == 1 && !successor; }

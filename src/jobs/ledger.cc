@@ -241,11 +241,14 @@ void Ledger::Parts::on_rebuilt() {
 
 void Ledger::Parts::on_leader_exit(const LeaderExit& exit) {
   const auto report_end = [this, exit] {
-    submitter.submit({.id = exit.job, .status = exit.status, .ended = context.options.wall_clock()});
+    submitter.submit({.id = exit.job,
+                      .status = exit.status,
+                      .was_told_to_end = exit.was_told_to_end,
+                      .ended = context.options.wall_clock()});
   };
   if (exit.job_ended) return report_end();
   orphan_watch.expect_orphans(exit.job);
-  submitter.submit({.id = exit.job, .status = exit.status});
+  submitter.submit({.id = exit.job, .status = exit.status, .was_told_to_end = exit.was_told_to_end});
   context.kernel.await_job_end(exit.job, true, report_end);
 }
 

@@ -36,6 +36,7 @@ struct Comparer::Told {
   JobId job;
   Question question;
   std::optional<Footing> footing;  // Empty if the sender's agent has failed.
+  bool is_senders_too = true;  // False from a stand-in that itself differs from what it knows of the model.
 };
 
 // To the node of the sender's ancestor, which outlasts the job's frames.
@@ -79,7 +80,9 @@ void Comparer::on(Incarnation from, const Ask& ask) {
   question.reads_large_files = ask.reads_large_files;
   const Key key{ask.job.id, encode(question)};
   const auto [answer, is_new] = answers_.try_emplace(key);
-  if (answer->second.footing) return post_.send(from, Told{ask.job.id, ask.question, answer->second.footing});
+  if (answer->second.footing)
+    return post_.send(from,
+                      Told{ask.job.id, ask.question, answer->second.footing, answer->second.is_ours_too});
   answer->second.askers.push_back(from);
   if (!is_new) return;
   find(ask.job, std::move(question), [this, key, ask](const OrErrno<Footing>& found) {
@@ -88,10 +91,12 @@ void Comparer::on(Incarnation from, const Ask& ask) {
       told.footing = is_model_for(ask.job) || !ask.is_for_model
                          ? *found
                          : known_of(ask.job).as_on_model(ask.job.id, ask.question.file, *found);
+    if (found && encode(*found) != encode(*told.footing))
+      told.is_senders_too = !difference(ask.question, *found, *told.footing);
     const auto awaited = answers_.extract(key);
     for (const Incarnation asker : awaited.mapped().askers) post_.send(asker, told);
     if (!found || !ask.question.is_about_file()) return;
-    answers_[key] = {std::move(told.footing), timers_.now() + answers_life};
+    answers_[key] = {std::move(told.footing), timers_.now() + answers_life, {}, told.is_senders_too};
     review_timer_.set_within(review_period);
   });
 }
@@ -264,9 +269,9 @@ void Comparer::on_looked(const Key& key, OrErrno<Footing> here) {
   inquiry.here = std::move(*here);
   if (is_sure && !is_in_own_tmp(question)) return conclude(key, {});
   if (is_model_for(inquiry.job)) inquiry.source = Source::holder_of_mount;
-  if (const auto early = std::exchange(inquiry.early_answer, std::nullopt);
-      early && roster_.is_alive(*inquiry.asked))
-    return on(early->first, Told{key.first, question, early->second});
+  if (const auto take = std::exchange(inquiry.take_early_answer, nullptr);
+      take && roster_.is_alive(*inquiry.asked))
+    return take();
   ask(key);
 }
 
@@ -340,7 +345,7 @@ void Comparer::on(NodeId from, const Told& told) {
   if (found == inquiries_.end() || !found->second.asked || found->second.asked->node != from) return;
   Inquiry& inquiry = found->second;
   if (!inquiry.here && told.footing) {
-    inquiry.early_answer.emplace(from, *told.footing);
+    inquiry.take_early_answer = [this, from, told] { on(from, told); };
     return;
   }
   inquiry.asked.reset();
@@ -355,7 +360,7 @@ void Comparer::on(NodeId from, const Told& told) {
     if (roster_.is_up(inquiry.ancestors) && inquiry.ancestors != from)
       post_.send(inquiry.ancestors, Remember{told.job, told.question.file, *told.footing});
   }
-  judge(key, *told.footing, from);
+  judge(key, *told.footing, told.is_senders_too ? from : no_node);
 }
 
 void Comparer::judge(const Key& key, const Footing& model, NodeId its_node) {

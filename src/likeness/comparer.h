@@ -78,7 +78,7 @@ class Comparer {
     bool has_rival = false;      // See has_own_copy.
     bool enters_server = false;  // As in a Question.
     std::optional<Incarnation> asked;
-    std::optional<std::pair<NodeId, Footing>> early_answer;  // It has come before `here`.
+    std::function<void()> take_early_answer;  // It has come before `here`.
     std::vector<Done> callbacks;
     std::set<Pid> pollers;
   };
@@ -92,6 +92,7 @@ class Comparer {
     std::optional<Footing> footing;
     Instant until = Instant::max();
     std::vector<Incarnation> askers;  // Until it has been found.
+    bool is_ours_too = true;          // As in Told.
   };
 
   void on(Incarnation from, const Ask& ask);

@@ -86,6 +86,7 @@ Footing KnownPrograms::as_on_model(JobId job, const FileUse& file, Footing footi
     footing.file.last.size = models->second.size;
     footing.file.last.modified_ns = models->second.modified_ns;
     footing.file.last.digest = models->second.digest;
+    footing.file.place = 0;  // Or it would pass for the very file that this machine has.
   }
   if (const auto models = files.find(file); models != files.end()) footing.file = models->second;
   return footing;

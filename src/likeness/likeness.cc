@@ -6,6 +6,8 @@ namespace vproc::likeness {
 namespace {
 
 constexpr Duration review_period = 100ms;
+constexpr std::size_t most_unlike_machines =
+    8;  // That a need tries, once none is known to be like its model.
 
 }  // namespace
 
@@ -70,14 +72,28 @@ void Likeness::go_to_model(Pid process) {
   Vproc* traveller = kernel_.find(process);
   const auto trip = trips_.find(process);
   const Member* model = trip != trips_.end() ? roster_.find(trip->second.model) : nullptr;
-  if (trip != trips_.end() && trip->second.model == no_node)
-    return on_answer(process, tl::unexpected(MoveError{
-                                  Error::refused, "the machine that its job was submitted on has gone"}));
+  if (traveller != nullptr && trip != trips_.end() && trip->second.model == no_node)
+    return try_another_machine(*traveller);
   if (traveller == nullptr || model == nullptr) return on_answer(process, MoveResult());  // It will ask anew.
   const auto answered = std::bind_front(&Likeness::on_answer, this, process);
   if (Kernel::tenancy_of(*traveller) != nullptr)
     return kernel_.hooks().room->move_to_machine(*traveller, model->machine, answered);
   kernel_.migrate(traveller->job().uid, process, model->node, answered);
+}
+
+void Likeness::try_another_machine(Vproc& process) {
+  const auto answered = [this, pid = process.pid()](std::optional<MoveResult> result) {
+    if (result && !*result) result->error().reason = "the machine that its job was submitted on has gone";
+    on_answer(pid, result);
+  };
+  const Tenancy* tenancy = Kernel::tenancy_of(process);
+  if (tenancy == nullptr || tenancy->unlike_machines.size() >= most_unlike_machines)
+    return answered(tl::unexpected(MoveError{Error::refused}));
+  Tenancy leaving = *tenancy;
+  std::set<std::string> avoided(leaving.unlike_machines.begin(), leaving.unlike_machines.end());
+  if (avoided.insert(roster_.machine()).second) leaving.unlike_machines.push_back(roster_.machine());
+  Kernel::set_tenancy(process, std::move(leaving));
+  room_.move_off_machines(process, std::move(avoided), answered);
 }
 
 void Likeness::on_answer(Pid process, const std::optional<MoveResult>& result) {

@@ -38,6 +38,7 @@ class Likeness {
   Tags tags_of(const Vproc& process) const;
   void set_out(Vproc& process, NodeId model, bool may_roam);
   void go_to_model(Pid process);
+  void try_another_machine(Vproc& process);
   void on_answer(Pid process, const std::optional<MoveResult>& result);
   void review();
 

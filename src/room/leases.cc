@@ -152,11 +152,30 @@ Status Leases::on_dying(Vproc& tenant, Status status) {
     if (holder == nullptr || (Kernel::tenancy_of(*holder) != nullptr && !fate_of(*holder)))
       end(id, lease.holder, {*lease.fate, 0, *lease.time_left});
   }
-  if (lease_of(tenant, tenant.pid()) == nullptr) return status;
+  if (lease_of(tenant, tenant.pid()) == nullptr) {
+    if (status.kind == Status::Kind::killed && Kernel::has_living_children(tenant))
+      abandon_descendants(id, tenant);
+    return status;
+  }
   status = fate_of(tenant).value_or(status);
   if (const Hold* hold = holds_.find(id); hold != nullptr && status == Status::out_of_memory())
     tenant.add_usage({.outgrown = hold->amount.memory});
   return status;
+}
+
+void Leases::abandon_descendants(HoldId id, const Vproc& killed) {
+  const std::vector<Lease>& leases = Kernel::tenancy_of(killed)->leases;
+  if (leases.empty() || fate_of(killed) || Kernel::is_interrupted(killed) ||
+      !Kernel::tenancy_of(killed)->is_dismissed)
+    return;
+  for (Vproc* tenant : tenants_under(id, leases.front().holder)) {
+    const Vproc* ancestor = kernel_.find(tenant->ppid());
+    while (ancestor != nullptr && ancestor != &killed) ancestor = kernel_.find(ancestor->ppid());
+    if (ancestor == nullptr) continue;
+    Tenancy tenancy = *Kernel::tenancy_of(*tenant);
+    tenancy.is_abandoned = true;
+    Kernel::set_tenancy(*tenant, std::move(tenancy));
+  }
 }
 
 bool Leases::awaits_remains(Vproc& tenant, Status status, std::function<void()> then) {
@@ -244,7 +263,9 @@ void Leases::expire(HoldId id, const Lease& lease) {
     if (kernel_.find(lease.holder) == nullptr && std::ranges::any_of(holds_.find(id)->elders_at, is_alive))
       return;
     RARE("a need times out");
-    if (kernel_.find(lease.holder) == nullptr)
+    const auto is_abandoned = [](const Vproc* tenant) { return Kernel::tenancy_of(*tenant)->is_abandoned; };
+    if (kernel_.find(lease.holder) == nullptr &&
+        !std::ranges::all_of(tenants_under(id, lease.holder), is_abandoned))
       kernel_.add_notice(holds_.find(id)->demand.job,
                          {"a need timed out after its command had returned, and the rest of it was killed"});
     end(id, lease.holder, {Status::timed_out()});

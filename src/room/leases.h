@@ -56,6 +56,7 @@ class Leases {
   void on(Incarnation from, const End& order);
   void tick();
   bool pass_time(HoldId id, Duration span);  // False if nothing in the hold is timed any more.
+  void abandon_descendants(HoldId id, const Vproc& killed);
   void expire(HoldId id, const Lease& lease);
   bool is_clear(Pid holder, Exit& exit) const;
   void watch(HoldId id);

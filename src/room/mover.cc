@@ -113,13 +113,12 @@ void Mover::move(HoldId id, NodeId to, bool force, Done done, Pid named) {
   ask(id);
 }
 
-void Mover::move_to_machine(HoldId id, const std::string& machine, Pid waiter, Done done) {
+void Mover::move_within(HoldId id, Reach reach, Pid waiter, Done done) {
   const Hold* hold = holds_.find(id);
   if (hold == nullptr || !hold->awaited.empty() || is_parked(*hold)) return done(std::nullopt);
   if (!hold->devices.empty()) return done(refusal_for_devices(*hold));
-  Move move{.reach = {.tags = inner_tags(*hold)}, .done = std::move(done), .named = waiter, .waits = true};
-  move.reach.machine = machine;
-  begin(id, std::move(move));
+  reach.tags = inner_tags(*hold);
+  begin(id, {.reach = std::move(reach), .done = std::move(done), .named = waiter, .waits = true});
   ask(id);
 }
 

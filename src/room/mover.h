@@ -20,7 +20,7 @@ class Mover {
   // that this one has not left, or is back.
   void move(HoldId id, NodeId to, bool force, Done done, Pid named = {});
   // Waits for room there for as long as `waiter` lives, if some node of the machine could ever have it.
-  void move_to_machine(HoldId id, const std::string& machine, Pid waiter, Done done);
+  void move_within(HoldId id, Reach reach, Pid waiter, Done done);
   // Room has been booked, because this node asked or because the matcher wants this node emptied.
   void on(Incarnation from, const Grant& grant);
   void send_back(HoldId id, NodeId to);

@@ -488,7 +488,12 @@ void Room::move(Vproc& tenant, NodeId to, bool force, Mover::Done done) {
 }
 
 void Room::move_to_machine(Vproc& tenant, const std::string& machine, Mover::Done done) {
-  mover_.move_to_machine(Kernel::tenancy_of(tenant)->hold, machine, tenant.pid(), std::move(done));
+  mover_.move_within(Kernel::tenancy_of(tenant)->hold, {.machine = machine}, tenant.pid(), std::move(done));
+}
+
+void Room::move_off_machines(Vproc& tenant, std::set<std::string> machines, Mover::Done done) {
+  mover_.move_within(Kernel::tenancy_of(tenant)->hold, {.avoided = std::move(machines)}, tenant.pid(),
+                     std::move(done));
 }
 
 void Room::requeue(Vproc& process, Mover::Done done) { evictions_->requeue(process, std::move(done)); }

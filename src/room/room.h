@@ -115,6 +115,8 @@ class Room final : private RoomKeeper {
 
   // Moves a tenant's need to any node that has room for it.
   void move_away(Vproc& tenant, std::function<void(MoveResult)> done);
+  // The same to a machine that is none of those. It waits for room.
+  void move_off_machines(Vproc& tenant, std::set<std::string> machines, Mover::Done done);
   // `unavailable` if the matcher does not answer soon.
   void survey(std::function<void(Result<Occupancy>)> done);
 

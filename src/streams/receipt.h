@@ -8,6 +8,9 @@
 // Sets may overlap, so each output also has a *folder of writers*, with the same empty files. If `unfinished`
 // is there, and none of these folders names a second run, any checkpoint belongs to that command and those
 // inputs.
+//
+// Otherwise, a `need --retry` lists the stamps of its outputs' files as its first attempt begins. Once all of
+// those have changed, and if no other run has begun meanwhile, the checkpoint is that need's own.
 #pragma once
 
 #include <string>

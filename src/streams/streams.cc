@@ -237,7 +237,11 @@ Stream Streams::terminal() {
 
 Stream Streams::null(int flags) { return parts_->descriptions.null(flags); }
 
-Stream Streams::withheld_input() { return parts_->descriptions.withheld_input(); }
+Stream Streams::withheld_input(const Stream& input) {
+  if (input->kind() == Description::Kind::withheld) return input;
+  const bool is_clients_pipe = channel_of(input) == Channel::input && S_ISFIFO(type_of(input));
+  return parts_->descriptions.withheld_input(is_clients_pipe ? channel_of(input) : std::nullopt);
+}
 
 Stream Streams::adopt(const Job& job, std::shared_ptr<File> file, int flags, Provenance provenance) {
   const char* name = file->type() == S_IFIFO ? "a FIFO" : "a descriptor";
@@ -428,7 +432,8 @@ Io Streams::confirm_output(Channel channel) {
 
 std::optional<Channel> Streams::channel_of(const Stream& stream) {
   const Plain* plain = stream != nullptr ? as_plain(*stream) : nullptr;
-  return plain != nullptr && plain->fields.opening == 0 ? plain->fields.channel : std::nullopt;
+  return plain != nullptr && plain->fields.opening == 0 && !plain->fields.is_withheld ? plain->fields.channel
+                                                                                      : std::nullopt;
 }
 
 std::string_view Streams::path_of(const Stream& stream) {

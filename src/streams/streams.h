@@ -49,8 +49,9 @@ class Streams {
   Stream make_text(std::string_view text, MemoryAccount::Ptr payer = nullptr);
   Stream terminal();       // The controlling terminal of its holder's job.
   Stream null(int flags);  // /dev/null. Here and below, `flags` is O_RDONLY, O_WRONLY or O_RDWR.
-  // In place of a stdin that `need -o` has taken away. A process that reads it is ended, and its need fails.
-  Stream withheld_input();
+  // In place of a stdin that `need -o` has taken away. A process that reads it is ended, and its need fails,
+  // unless `input` is a pipe of the client's and has nothing more.
+  Stream withheld_input(const Stream& input);
   // A file that is already open on this node, which becomes its home. With O_APPEND it goes to its keeper.
   Stream adopt(const Job& job, std::shared_ptr<File> file, int flags, Provenance provenance = {});
   // Why a process with these descriptors must stay on this node, if it must: see Provenance.

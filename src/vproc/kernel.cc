@@ -290,6 +290,10 @@ bool Kernel::waits_for_need(const Vproc& resident) {
   return process.children && process.children->leads_to_need() && !process.is_tenant();
 }
 
+void Kernel::pass_over_loss(Vproc& resident, bool is_passed_over) {
+  static_cast<Resident&>(resident).pv.has_passed_over_loss = is_passed_over;
+}
+
 bool Kernel::has_orphaned_need(JobId job) const {
   const Presence* presence = core_->presences.find(Scope::of(job));
   const Resident* leader = core_->residents.find(leader_of(job));
@@ -300,10 +304,10 @@ bool Kernel::has_orphaned_need(JobId job) const {
            if (!is_orphan || process == leader || process->state.has_died()) return false;
            if (const Tenancy* tenancy = tenancy_of(*process); tenancy != nullptr && !tenancy->is_stray) {
              const Pid holder = tenancy->leases.empty() ? process->pid() : tenancy->leases.front().holder;
-             return holder == process->pid() || find(holder) == nullptr;
+             return holder == process->pid() || (find(holder) == nullptr && !tenancy->is_abandoned);
            }
-           return process->is_parked() || waits_for_need(*process) || process->pproc->attempt() != 0 ||
-                  process->pproc->queued_need();
+           return process->pv.has_need_to_run || process->is_parked() || waits_for_need(*process) ||
+                  process->pproc->attempt() != 0 || process->pproc->queued_need();
          });
 }
 

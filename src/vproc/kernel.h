@@ -38,7 +38,8 @@ struct LeaderExit {
   Status status;
   // Every process of the job ended before its parent did, so none is left and await_job_end is not needed.
   bool job_ended = false;
-  Uid uid{};  // The job's.
+  Uid uid{};                     // The job's.
+  bool was_told_to_end = false;  // As in its pvproc.
 };
 
 // The first of a process's pending signals, and the numbers of those behind it.
@@ -76,6 +77,8 @@ struct KernelHooks {
   std::function<void(Pid child, Pid subreaper)> adopted;
   // An orphan was last heard of on a node that has died. It may also have ended, or left, just before.
   std::function<void(JobId job, NodeId node)> perhaps_lost = [](JobId, NodeId) {};
+  // The same of a need, whose parent has exited without waiting for it.
+  std::function<void(JobId job, NodeId node)> need_lost = [](JobId, NodeId) {};
   // A job now has, or no longer has, processes here whose parent is init. Its leader does not count.
   std::function<void(JobId, bool has_orphans)> orphans_changed;
   // Calls `done`, perhaps at once, when others would know of this node's orphans were it to die.
@@ -254,6 +257,8 @@ class Kernel {
   // The process waits for room, or for a need. Each ancestor here then does, until it collects that child.
   void note_need(const Vproc& resident);
   static bool waits_for_need(const Vproc& resident);
+  // A shell has gone on from a command that gave Loss::by_deadline, or with false has read `$?` after all.
+  static void pass_over_loss(Vproc& resident, bool is_passed_over = true);
   bool has_orphaned_need(JobId job) const;  // One on this node, of whose loss with it no parent would hear.
   std::size_t resident_count() const;
   std::size_t residents_of(Uid user) const;

@@ -82,7 +82,11 @@ struct Tenancy {
   std::vector<Lease> leases;   // The outermost first.
   Sid session;                 // That of the outermost need's command, once it has ended.
   bool is_stray = false;  // It has left that session and outlived the command, and holds only its counts.
-  bool has_local_tmp = false;  // By `need --local-tmp`, which ties the need to its node.
+  // The need has itself killed an ancestor of it, such as a watchdog, so it does none of the need's work.
+  bool is_abandoned = false;
+  std::vector<std::string> unlike_machines;  // That it has left, as they differ from its job's lost model.
+  bool has_local_tmp = false;                // By `need --local-tmp`, which ties the need to its node.
+  bool is_dismissed = false;                 // Its parent has told it to end. Not inherited.
   // These are set only in the process that asked, and are not inherited.
   bool is_on_its_way = false;  // It has been granted the room, and its command has not begun.
   std::optional<std::string> command;

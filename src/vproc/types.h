@@ -141,6 +141,7 @@ struct ForkOptions {
   NodeId node = no_node;  // With `place`: on this one, rather than where KernelHooks::place says.
   bool follows_sibling =
       false;  // With `place`: where the caller's previous child goes, if that is placed now too.
+  bool has_need_to_run = false;  // It is a subshell whose commands include one.
 };
 
 inline constexpr std::uint16_t whole_farm = 0xffff;
@@ -189,6 +190,10 @@ struct WaitFor {
   bool must_be_sure = false;
 };
 
+// A failure or a deadline has ended a need. The news goes to the need's parent with its status, and on to
+// that one's parent if it fails in its turn. See journal/lost-work.md.
+enum class Loss : std::uint8_t { none, by_failure, by_deadline };
+
 struct Waited {
   Pid pid;
   Status status;
@@ -196,6 +201,7 @@ struct Waited {
   bool may_have_changed_room = false;  // It is a need, whose command may have run on more than one node.
   bool shares_stop = false;  // It has stopped, by a signal that may have been sent to its parent too.
   NodeId node = no_node;     // Where it was then.
+  Loss loss = Loss::none;
 };
 
 enum class RunState : std::uint8_t { running, sleeping, stopped, zombie, queued };

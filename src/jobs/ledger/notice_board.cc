@@ -15,6 +15,9 @@ Notice probably_killed_with(NodeId node) {
 NoticeBoard::NoticeBoard(Context& context, Submitter& submitter) : submitter_(submitter) {
   Kernel& kernel = context.kernel;
   kernel.hooks().noticed = std::bind_front(&NoticeBoard::submit, this);
+  kernel.hooks().need_lost = [&kernel](JobId job, NodeId node) {
+    kernel.add_notice(job, {.text = std::string(need_lost_unheard), .nodes = {node}});
+  };
   kernel.hooks().perhaps_lost = [&kernel](JobId job, NodeId node) {
     kernel.add_notice(job, probably_killed_with(node));
   };

@@ -44,7 +44,8 @@ bool may_finish(Process& process) {
 
 Outcome wait_for_all(Process& process) {
   if (may_finish(process)) return go_on_waiting(process);
-  process.jobs().forget_finished();
+  if (process.jobs().forget_finished() == Loss::by_deadline && process.self.job().attempt != 0)
+    process.self.add_notice({.text = std::string(loss_passed_over), .forbids_success = false});
   return 0;
 }
 

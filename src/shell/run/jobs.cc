@@ -100,26 +100,35 @@ const Needs& needs_of(Process& process, const ForkSite& site) {
   return state.functions->needs_of(state.at.code, site, also_called, process.services.library);
 }
 
-// Such as `need a && need b`. One that cannot be seen to be so is brought back when it queues a need.
-bool only_waits_for_needs(Process& process, const ForkSite& site) {
+// As far as can be seen. A subshell that queues a need away from its script is brought back.
+struct Repertoire {
+  bool has_need = false, has_other_work = false;
+  bool only_waits_for_needs() const { return has_need && !has_other_work; }  // Such as `need a && need b`.
+};
+
+Repertoire repertoire_of(Process& process, const ForkSite& site) {
   constexpr std::size_t most_commands = 64;
-  if (site.mentions.outside_needs.size() > most_commands) return false;
-  std::vector<std::string_view> commands(site.mentions.outside_needs.begin(),
-                                         site.mentions.outside_needs.end());
-  bool has_need = false;
-  for (std::size_t next = 0; next < commands.size(); ++next) {
-    const std::string_view name = commands[next];
+  Repertoire found;
+  absl::InlinedVector<std::string_view, most_commands> commands;
+  const auto add = [&](const std::vector<std::string>& more) {
+    if (commands.size() + more.size() <= most_commands) {
+      commands.insert(commands.end(), more.begin(), more.end());
+    } else {
+      found = {found.has_need || std::ranges::count(more, "need") != 0, true};
+    }
+  };
+  add(site.mentions.outside_needs);
+  for (std::size_t next = 0; next < commands.size();) {
+    const std::string_view name = commands[next++];
     if (const Function* function = process.state.functions->find(name)) {
-      const std::vector<std::string>& called = function->site().mentions.outside_needs;
-      if (commands.size() + called.size() > most_commands) return false;
-      commands.insert(commands.end(), called.begin(), called.end());
+      add(function->site().mentions.outside_needs);
     } else if (name == "need") {
-      has_need = true;
-    } else if (name == "exec" || find_builtin(name) == nullptr) {
-      return false;
+      found.has_need = true;
+    } else if (!found.has_other_work) {
+      found.has_other_work = name == "exec" || find_builtin(name) == nullptr;
     }
   }
-  return has_need;
+  return found;
 }
 
 bool may_start_elsewhere(Process& process, const State& child) {
@@ -140,7 +149,8 @@ void fork_stages(Process& process, const ForkSite& site, bool tested, ShellJob& 
   const bool background = site.kind == Kind::background;
   const bool grouped = process.has(Option::monitor) && site.kind != Kind::substitution;
   const Needs& needs = needs_of(process, site);
-  const bool waits_for_room = site.waits_for_room || (background && only_waits_for_needs(process, site));
+  const Repertoire repertoire = background ? repertoire_of(process, site) : Repertoire{};
+  const bool waits_for_room = site.waits_for_room || repertoire.only_waits_for_needs();
   process.effort.add(cost_of_stage * (site.stages.size() - 1));
   Stream input = background && !grouped ? streams.null(O_RDONLY) : nullptr;
   for (const std::uint32_t entry : site.stages) {
@@ -151,6 +161,7 @@ void fork_stages(Process& process, const ForkSite& site, bool tested, ShellJob& 
     if (lists == ForkSite::Lists::traps) child.traps = traps_for_subshell(parent, true);
     if (lists == ForkSite::Lists::jobs && parent.jobs != nullptr) {
       child.jobs = std::make_unique<JobTable>(*parent.jobs);
+      child.jobs->forget_losses();
       process.burn(child.jobs->footprint());
     }
     if (input != nullptr) child.descriptors.set_like_siblings(0, std::exchange(input, nullptr));
@@ -166,7 +177,7 @@ void fork_stages(Process& process, const ForkSite& site, bool tested, ShellJob& 
         may_leave && first == First::append && process.services.options.locality != nullptr;
     const bool place = may_leave && !child.awaits_placement;
     Vproc& member = fork_member(process, std::make_unique<Shell>(process.services, std::move(child)), job,
-                                grouped, {.place = place});
+                                grouped, {.place = place, .has_need_to_run = repertoire.has_need});
     if (!background || grouped) continue;
     for (const int signal : {SIGINT, SIGQUIT}) {
       if (member.disposition(signal) != Disposition::ignored)
@@ -188,6 +199,14 @@ void fork_prompt(Process& process, std::string_view script, const Stream& output
   fork_member(process, std::make_unique<Shell>(process.services, std::move(child)), job, false,
               {.exit_signal = 0});
   make_foreground(process, std::move(job), Role::prompt);
+}
+
+// Whether the script goes one way or another by the status of the command that it is waiting for.
+bool is_tested(const State& state) {
+  if (state.tested || state.at.code == nullptr) return state.tested;
+  const std::span rest = std::span(state.at.code->instructions).subspan(state.at.next);
+  const auto check = std::ranges::find(rest, Op::check, &Instruction::op);
+  return check != rest.end() && check->has(Instruction::tested);
 }
 
 // False until the substitution's output has ended.
@@ -288,15 +307,20 @@ bool reap(Process& process) {
   while (process.fuel > 0) {
     const Result<std::optional<Waited>> news = process.self.wait({.stopped = monitor, .continued = monitor});
     if (!news || !*news) return true;
-    const auto& [pid, status, usage, may_have_changed_room, shares_stop, node] = **news;
+    const auto& [pid, status, usage, may_have_changed_room, shares_stop, node, loss] = **news;
     const bool with_shell = shares_stop && state.waits_through_stops && !process.is_interactive();
     state.may_have_moved_folder = state.settings->folder.grip.shared->is_held_open;
     state.glanced_in_vain = false;
     if (usage != Usage{}) process.jobs().usage.add(usage);
     if (state.foreground != nullptr) charge_search(&state.foreground->job);
-    if (state.foreground != nullptr && state.foreground->job.record(pid.number, status, with_shell)) continue;
+    if (state.foreground != nullptr && state.foreground->job.record(pid.number, status, with_shell)) {
+      state.foreground->job.loss = std::max(state.foreground->job.loss, loss);
+      continue;
+    }
     if (state.jobs == nullptr) continue;
-    charge_search(state.jobs->find(state.jobs->number_of(pid.number)));
+    ShellJob* job = state.jobs->find(state.jobs->number_of(pid.number));
+    charge_search(job);
+    if (job != nullptr) job->loss = std::max(job->loss, loss);
     state.jobs->record(pid.number, status, with_shell);
   }
   return false;
@@ -323,6 +347,9 @@ Flow await_foreground(Process& process) {
     throw ShellError{fmt::format("a program could not be started: {}", describe_errno(trouble)), 126,
                      /*is_fatal=*/true, trouble};
   const Status status = job.status();
+  if (job.loss == Loss::by_deadline &&
+      (status.shell_code() == 0 || role != Role::command || !is_tested(state)))
+    Kernel::pass_over_loss(process.self);
   if (role == Role::command) state.status = status.shell_code();
   if (role == Role::substitution) process.scratch().substitution_status = status.shell_code();
   const auto step = status.kind == Status::Kind::exited ? ForegroundStep::only : ForegroundStep::with_modes;

@@ -148,11 +148,21 @@ JobTable::Number JobTable::first_done() {
 
 bool JobTable::has_running() const { return unfinished_ > stopped_alone_; }
 
-void JobTable::forget_finished() {
-  while (const Number number = first_done()) take(number);
+bool JobTable::has_unheard_loss() const {
+  return std::ranges::any_of(jobs_, [](const auto& entry) { return entry.second.loss != Loss::none; });
+}
+
+void JobTable::forget_losses() {
+  for (auto& [number, job] : jobs_) job.loss = Loss::none;
+}
+
+Loss JobTable::forget_finished() {
+  Loss loss = Loss::none;
+  while (const Number number = first_done()) loss = std::max(loss, take(number).loss);
   retired_.clear();
   shed_.clear();
   retired_in_order_.clear();
+  return loss;
 }
 
 std::vector<JobTable::Number> JobTable::numbers() const {

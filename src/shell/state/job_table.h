@@ -10,7 +10,7 @@
 
 #include "base/serial_hash.h"
 #include "shell/text.h"
-#include "vproc/signal.h"
+#include "vproc/types.h"
 
 namespace vproc::shell {
 
@@ -37,6 +37,7 @@ struct ShellJob {
   bool pipefail = false;
   bool is_named = false;                 // The script has had its PID from `$!`.
   bool changed = false;                  // Since the user was last told.
+  Loss loss = Loss::none;                // That any member has told of.
   std::uint32_t ended = 0, stopped = 0;  // How many of the members. Only `record` changes a status.
 };
 
@@ -70,7 +71,9 @@ class JobTable {
   Number first_done();
   bool has_unfinished() const { return unfinished_ > 0; }
   bool has_running() const;  // One that was stopped along with the shell counts.
-  void forget_finished();
+  bool has_unheard_loss() const;
+  void forget_losses();                 // In the copy that a subshell has only to list.
+  Loss forget_finished();               // Gives the gravest that any of them tells of.
   std::vector<Number> numbers() const;  // Rising.
   std::pair<Number, Number> current_and_previous() const;
   std::size_t size() const { return jobs_.size(); }

@@ -34,9 +34,9 @@ bool takes_input(const Call& call) {
   return call.operation<Read>() != nullptr || (on_file != nullptr && on_file->takes_input());
 }
 
-// Its need gets that status too, whatever a wrapper makes of it. If that may go unheard, the job fails
-// instead.
-void end_for_withheld_input(Vproc& reader) {
+// Its need gets that status too, whatever a wrapper makes of it. The job fails if that may go unheard, or if
+// the reader has taken bytes that another may miss.
+void end_for_withheld_input(Vproc& reader, bool has_taken_bytes) {
   const Status failed = Status::exited(1);
   const Tenancy* tenancy = Kernel::tenancy_of(reader);
   const bool is_heard = tenancy != nullptr && tenancy->leases.size() == 1 && tenancy->session == Sid();
@@ -49,7 +49,7 @@ void end_for_withheld_input(Vproc& reader) {
   reader.add_notice(
       {.text = "a command under 'need -o' read its stdin, which it does not get: name the file with -i, and "
                "redirect inside the need, as in sh -c 'render <scene', or give the need </dev/null",
-       .forbids_success = !is_heard});
+       .forbids_success = !is_heard || has_taken_bytes});
   Kernel::note_input(reader, 0);
   reader.exit(failed);
 }
@@ -61,7 +61,9 @@ bool accounts_for_input(const Call& call, Vproc& self) {
     Kernel::note_fifo(self, Streams::path_of(call.stream), /*is_made=*/false);
   if (!takes_input(call)) return true;
   if (call.stream->kind() == Description::Kind::withheld) {
-    end_for_withheld_input(self);
+    const bool has_taken_bytes = !call.result.data.empty();
+    if (as_plain(*call.stream)->fields.channel && !has_taken_bytes) return true;
+    end_for_withheld_input(self, has_taken_bytes);
     return false;
   }
   // A FIFO that is open both ways is a job server's or a semaphore's.
@@ -78,8 +80,7 @@ bool accounts_for_input(const Call& call, Vproc& self) {
 std::optional<int> local_verdict(Call& call) {
   const Description* stream = call.stream.get();
   if (stream == nullptr) return EBADF;
-  const bool is_withheld = stream->kind() == Description::Kind::withheld;
-  const bool is_null = is_withheld || stream->kind() == Description::Kind::null;
+  const bool is_null = as_plain(*stream) != nullptr && !as_plain(*stream)->fields.channel;
   return std::visit(Overloaded{[&](const Read& op) -> std::optional<int> {
                                  if (!stream->is_readable()) return EBADF;
                                  return is_null || op.limit == 0 ? std::optional(0) : std::nullopt;

@@ -16,8 +16,8 @@ struct Plain final : Description {
     bool is_withheld = false;
 
     Kind kind() const {
-      if (channel) return Kind::client;
-      return is_withheld ? Kind::withheld : Kind::null;
+      if (is_withheld) return Kind::withheld;
+      return channel ? Kind::client : Kind::null;
     }
     auto operator<=>(const Fields&) const = default;
   };
@@ -44,7 +44,9 @@ class Descriptions {
   Stream input_at_home(const Home& file);
   Stream find_file(JobId job, int descriptor, int flags);
   Stream null(int flags);
-  Stream withheld_input() { return plain({.readable = true, .is_withheld = true}); }
+  Stream withheld_input(std::optional<Channel> behind) {
+    return plain({.channel = behind, .readable = true, .is_withheld = true});
+  }
   Stream client(Channel channel, ClientLayout::Kind kind);
   Stream new_opening(const Description& file, std::string_view answer,
                      int flags);  // To FileCall::Kind::open_anew.

@@ -94,8 +94,10 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
                   .blocked = from.blocked,
                   .no_stop_signals = from.no_stop_signals,
                   .no_zombies = from.no_zombies,
+                  .was_in_background = from.was_in_background,
                   .share = from.share,
                   .uses_job_control = from.uses_job_control,
+                  .has_need_to_run = options.has_need_to_run,
                   .birth_order = last_birth_,
                   .born = std::max(from.born, hooks_.wall_clock())};
   if (parent != nullptr) {
@@ -104,7 +106,8 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
                                   .sid = pv.sid,
                                   .where = {roster_.self()},
                                   .exit_signal = options.exit_signal,
-                                  .born = pv.born});
+                                  .born = pv.born,
+                                  .has_need_to_run = options.has_need_to_run});
   } else {
     caller.pv.left_orphans = true;
   }
@@ -124,8 +127,9 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
   if (options.group == ForkOptions::Group::join || options.as_sibling) groups_.on_forked_into_group(child);
   if (caller.is_tenant() && hooks_.room != nullptr) {
     const Tenancy& tenancy = *caller.extras->tenancy;
-    child.ensure_extras().tenancy = Tenancy{tenancy.hold,   tenancy.loans,   tenancy.asker,   tenancy.tags,
-                                            tenancy.leases, tenancy.session, tenancy.is_stray};
+    child.ensure_extras().tenancy = Tenancy{tenancy.hold,     tenancy.loans,        tenancy.asker,
+                                            tenancy.tags,     tenancy.leases,       tenancy.session,
+                                            tenancy.is_stray, tenancy.is_abandoned, tenancy.unlike_machines};
     hooks_.room->on_entered(child);
   } else if (options.place) {
     newborns_.add(child, caller, options);

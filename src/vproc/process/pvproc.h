@@ -81,6 +81,7 @@ struct Pvproc {
 
   SignalMask caught = 0, ignored = 0, in_background = 0, blocked = 0;
   bool no_stop_signals = false, no_zombies = false;
+  bool was_in_background = false;  // A shell started it, or an ancestor, with `&`.
 
   std::uint16_t share = whole_farm;  // See Birth.
   bool has_execed = false;           // So its parent may no longer change its group.
@@ -90,13 +91,17 @@ struct Pvproc {
   std::uint8_t stopped_by = 0;                  // The signal, or 0 while it runs.
   std::optional<SignalInfo::Audience> sigstop;  // Of the last, unless it has been continued since.
   bool is_suspended = false;                    // With its whole job, of which its parent hears nothing.
-  bool shares_stop = false;   // Since its last SIGCONT, a stop signal may have gone to it and its parent.
-  bool owed_hang_up = false;  // Should its group be orphaned before it is continued.
-  bool is_relied_on = false;  // It has been relied on as its group's anchor.
-  std::uint32_t changes = 0;  // How often it has stopped or continued.
-  bool left_orphans = false;  // Some descendant, or a notice, may have been left behind.
-  std::uint64_t calls = 0;    // The sequence number of its last call.
-  std::uint64_t regrouped_by = 0;  // That of its parent's last setpgid on it that succeeded.
+  bool shares_stop = false;      // Since its last SIGCONT, a stop signal may have gone to it and its parent.
+  bool owed_hang_up = false;     // Should its group be orphaned before it is continued.
+  bool is_relied_on = false;     // It has been relied on as its group's anchor.
+  std::uint32_t changes = 0;     // How often it has stopped or continued.
+  bool left_orphans = false;     // Some descendant, or a notice, may have been left behind.
+  bool has_need_to_run = false;  // As in ForkOptions.
+  Loss heard_loss = Loss::none;  // From the children that it has collected.
+  bool has_passed_over_loss = false;  // See Kernel::pass_over_loss.
+  bool was_told_to_end = false;       // By a signal from anybody but itself.
+  std::uint64_t calls = 0;            // The sequence number of its last call.
+  std::uint64_t regrouped_by = 0;     // That of its parent's last setpgid on it that succeeded.
 
   std::uint64_t birth_order = 0;     // See Kernel::birth_order_of.
   std::uint64_t youngest_child = 0;  // The same of the last that it forked.

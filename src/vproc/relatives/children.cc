@@ -325,6 +325,7 @@ void Children::take(Resident& parent, const request::Report& report, NodeSet& un
   child.has_execed = report.has_execed;
   child.may_have_changed_room |= report.leaves_its_room;
   child.is_need |= report.is_need;
+  child.passed_loss = report.passed_loss;
   if (report.is_need && report.status.is_final() && hooks_.need_ended)
     hooks_.need_ended(parent.job(), child.pid, report.where.at, report.status, report.usage);
   child.regrouped_by = report.regrouped_by;
@@ -333,6 +334,11 @@ void Children::take(Resident& parent, const request::Report& report, NodeSet& un
     parent.undertaking()->inherit(*left);
   if (report.usage != Usage{}) parent.children->usage[child.pid.number] = report.usage;
   if (report.user) parent.ensure_extras().zombie_users[child.pid.number] = *report.user;
+
+  // A real shell collects its `&` children whether or not its script asks for their statuses.
+  if (report.was_in_background && !parent.state.has_died() && parent.pproc->kind() == HostKind::native &&
+      (report.status == Status::evicted() || report.passed_loss == Loss::by_deadline))
+    parent.pv.has_passed_over_loss = true;
 
   const bool changed = std::exchange(child.changes, report.changes) != report.changes;
   if (changed) child.shares_stop = report.shares_stop;
@@ -433,6 +439,7 @@ Result<std::optional<Waited>> Children::wait(Resident& parent, const WaitFor& wh
   Entry& entry = **selected;
   Waited waited{entry.child.pid, *entry.child.news};
   waited.node = node_of_news(entry.child, roster_);
+  if (!parent.is_tenant()) waited.loss = entry.child.loss();
   waited.may_have_changed_room = entry.child.may_have_changed_room;
   waited.shares_stop = entry.child.shares_stop && waited.status.kind == Status::Kind::stopped;
   const auto usage = parent.children->usage.find(waited.pid.number);
@@ -440,6 +447,8 @@ Result<std::optional<Waited>> Children::wait(Resident& parent, const WaitFor& wh
   if (what.peek) return waited;
   if (entry.child.has_deposits) withdraw_deposits(parent, waited.pid);
   if (entry.child.has_deposits) return not_yet(what);
+  const bool is_attempt = waited.pid.number == parent.pproc->attempt();  // It makes up for those before it.
+  parent.pv.heard_loss = is_attempt ? waited.loss : std::max(parent.pv.heard_loss, waited.loss);
   if (waited.usage != Usage{}) parent.add_usage(waited.usage);
   if (entry.child.is_zombie()) {
     child_tables_.reap(parent, entry);

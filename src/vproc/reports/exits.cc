@@ -19,10 +19,26 @@ bool was_disturbed(const Resident& process) {
   if (undertaking.is_disturbed) return true;
   if (death == Status::killed(SIGKILL)) return !process.has_had_sigkill;
   if (process.is_orphan() && !undertaking.is_dismissed && death != Status::exited(0) &&
-      death != Status::killed(SIGPIPE))
+      death.shell_code() != Status::killed(SIGPIPE).shell_code())
     return true;
   return death.kind != Status::Kind::exited && death.kind != Status::Kind::killed &&
          death.kind != Status::Kind::dumped_core;
+}
+
+// One that is killed has been given up by whoever did that, together with its needs.
+Loss loss_passed_on_by(const Resident& process) {
+  const Status death = *process.state.death();
+  return death == Status::exited(0) || death.kind == Status::Kind::killed ? Loss::none
+                                                                          : process.pv.heard_loss;
+}
+
+bool leaves_loss_unheard(const Resident& process) {
+  if (process.is_tenant() || Kernel::is_interrupted(process)) return false;
+  if (process.is_orphan() && loss_passed_on_by(process) != Loss::none) return true;
+  const auto tells_of_loss = [](const ChildTable::Entry& entry) { return entry.child.loss() != Loss::none; };
+  return process.children && !process.has_subreapers() &&
+         process.state.death()->kind == Status::Kind::exited &&
+         std::ranges::any_of(process.children->entries(), tells_of_loss);
 }
 
 // What finds no heir on this node goes to the parent, with the report.
@@ -91,6 +107,10 @@ void Exits::finish(Resident& process) {
   // In a group, it could have ended because it saw another member die of the same signal.
   if (const std::optional<Status> end = process.was_killed_alone ? process.pproc->real_end() : std::nullopt)
     process.state.correct_death(*end);
+  if (leaves_loss_unheard(process)) job_notices_.add_for(process, {std::string(need_lost_unheard)});
+  if (process.pv.has_passed_over_loss && process.state.death() == Status::exited(0) &&
+      process.job().attempt != 0)
+    job_notices_.add_for(process, {.text = std::string(loss_passed_over), .forbids_success = false});
   if (process.debt != 0) leave_debt(process);
   const Pid pid = process.pv.pid;
   if (!may_leave_things(process) || hooks_.ties == nullptr) {
@@ -235,7 +255,8 @@ void Exits::announce(const Resident& process) {
     PROTOCOL_INVARIANT(pv.left_orphans || process.presence[Resident::in_job]->residents.size() == 1,
                        "job {} is said to end with its leader, but has other processes here", pv.job.number);
     if (hooks_.leader_exited)
-      hooks_.leader_exited({pv.job, *process.state.death(), !pv.left_orphans, process.job().uid});
+      hooks_.leader_exited(
+          {pv.job, *process.state.death(), !pv.left_orphans, process.job().uid, pv.was_told_to_end});
   } else if (pv.pid == leader_of(pv.sid) && hooks_.session_leader_exited) {
     hooks_.session_leader_exited(pv.sid);
   }
@@ -264,6 +285,8 @@ void Exits::leave(Resident& process, const KernelHooks::Confirm& closes) {
   request::Report report = parents_.describe(process);
   report.status = *process.state.death();
   report.left_orphans = pv.left_orphans;
+  report.passed_loss = loss_passed_on_by(process);
+  report.was_in_background = pv.was_in_background;
   if (const Undertaking* left = process.undertaking(); left != nullptr && !left->shares.empty())
     report.undertaking = *left;
   report.has_execed = pv.has_execed;

@@ -39,6 +39,9 @@ void Orphans::orphan_all(Resident& parent, std::function<void()> done) {
     }
     if (!entry.child.is_zombie()) {
       parent.pv.left_orphans = true;
+      if (entry.child.stands_for_need())
+        families_[pid].has_left_needs = parent.state.death()->kind == Status::Kind::exited &&
+                                        !parent.is_tenant() && !Kernel::is_interrupted(parent);
       tell(pid, entry, parent.pv.job);
     } else if (has_subreapers) {
       const InFlight::Token token = in_flight_.begin_exit(entry.child, parent.pv.job);
@@ -148,7 +151,10 @@ void Orphans::on_not_found(Pid parent, const Child& child, JobId job, std::funct
   for (const Incarnation end : {child.where.moving_to, child.where.at}) {
     if (end.node == no_node || roster_.is_alive(end)) continue;
     hooks_.perhaps_lost(job, end.node);
-    if (families_.at(parent).subreapers.empty()) break;
+    if (const Family& family = families_.at(parent); family.subreapers.empty()) {
+      if (family.has_left_needs && child.stands_for_need()) hooks_.need_lost(job, end.node);
+      break;
+    }
     const request::Report loss{.child = child.pid,
                                .pgid = child.pgid,
                                .sid = child.sid,

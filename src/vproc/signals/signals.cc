@@ -6,6 +6,8 @@ namespace vproc {
 namespace {
 
 constexpr SignalMask uncatchable = bit_of(SIGKILL) | bit_of(SIGSTOP);
+constexpr SignalMask orders_to_end =
+    bit_of(SIGKILL) | bit_of(SIGTERM) | bit_of(SIGINT) | bit_of(SIGHUP) | bit_of(SIGQUIT);
 
 // Signals arrive in order, so a fatal one lets the handlers ahead of it run. This is how long it waits for a
 // handler that is getting nowhere. It is counted in ticks of a running node, so that a pause uses up only
@@ -89,6 +91,12 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
   if (hooks_.signalled) hooks_.signalled(target, info);
   if (info.signal == SIGKILL) exits_.on_sigkill(target);
   if (target.state.has_died()) return;
+  if ((bit_of(info.signal) & orders_to_end & ~target.pv.ignored) != 0 &&
+      info.sender != target.pv.pid.number) {
+    target.pv.was_told_to_end = true;
+    if (target.is_tenant())
+      target.extras->tenancy->is_dismissed |= info.sender == target.pv.parent.pid.number;
+  }
   if (Undertaking* undertaking = target.undertaking()) {
     undertaking->is_disturbed |= disturbs(target, info);
     undertaking->is_dismissed |= default_action(info.signal) == DefaultAction::terminate;
@@ -193,6 +201,7 @@ void Signals::set_disposition(Resident& process, int signal, Disposition disposi
   assign(process.pv.caught, disposition == Disposition::caught);
   assign(process.pv.ignored, is_ignoring(disposition));
   assign(process.pv.in_background, disposition == Disposition::ignored_in_background);
+  process.pv.was_in_background |= process.pv.in_background != 0;
   if ((process.pending() & bit) == 0) return;
   if (would_ignore(process, signal)) process.signals->discard(bit);
   scheduler_.wake(process);
