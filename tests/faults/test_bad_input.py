@@ -86,20 +86,20 @@ class BadInput(ClusterTest):
         self.assertRegex(host, r"^127\.")
         return host, int(port)
 
-    def connect(self, family=socket.AF_UNIX):
+    def connect(self, family=socket.AF_UNIX, user=INTRUDER):
         door = socket.socket(family)
         self.addCleanup(door.close)
         host, port = self.address(TARGET)
-        with acting_as(INTRUDER):
+        with acting_as(user):
             door.connect(f"\0vproc/{host}:{port}" if family == socket.AF_UNIX else (host, port))
         for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
             door.setsockopt(socket.SOL_SOCKET, option, struct.pack("ll", PATIENCE, 0))
         return door
 
-    def greet(self, *caller):
+    def greet(self, *caller, user=INTRUDER):
         """A connection that has been welcomed, in whichever version the node speaks; or None."""
         for version in range(1, 10):
-            door = self.connect()
+            door = self.connect(user=user)
             door.sendall(frame(encode(version, *(caller or (0, 0, 0)))))
             if (next_frame(door) or b"\0")[0] == 1:
                 return door
@@ -133,13 +133,13 @@ class BadInput(ClusterTest):
 
     def test_a_request_cut_short_at_any_byte_does_nothing(self):
         wish = encode(TARGET, 1, 0, 0)
-        with self.greet() as door:
+        with self.greet(user=None) as door:
             door.sendall(self.request(1, b"drain", wish + encode(0)))  # Without a turn, it only asks for one.
-            turn = re.match(rb"\x01\x01((?:[\x80-\xff]*[\x00-\x7f]){2})", next_frame(door))[1]
+            turn = re.match(rb"(?s)\x01\x01.((?:[\x80-\xff]*[\x00-\x7f]){2})", next_frame(door))[1]
         whole = encode(self.version, 1, b"drain", wish + encode(1) + turn)
         for length in range(len(whole)):
             for data in (frame(whole)[:4 + length], frame(whole[:length])):
-                with self.greet() as door:
+                with self.greet(user=None) as door:
                     door.sendall(data)
                     door.shutdown(socket.SHUT_WR)
                     self.assert_closed(door)
@@ -148,7 +148,7 @@ class BadInput(ClusterTest):
                 with self.greet() as door:
                     door.sendall(self.request(1, name, body) + self.request(1, name, body))
         self.assertEqual({row["state"] for row in self.cluster.ask("nodes")}, {"up"})
-        with self.greet() as door:
+        with self.greet(user=None) as door:
             door.sendall(frame(whole))
             eventually(lambda: [row["node"] for row in self.cluster.ask("nodes") if row["state"] != "up"] == [TARGET],
                        "the whole request to close the node")
