@@ -10,6 +10,6 @@ A snapshot was restored on two members, and the third started empty. Once that o
 
 To let every last founder join as a learner would be simpler, but each new cluster would then begin with only two voters.
 
-**Test.** `status-survives-a-restore-beside-one-empty-etcd-disk`.
+**Tests.** `status-survives-a-restore-beside-one-empty-etcd-disk`, and `status-survives-an-empty-etcd-disk-beside-two-restored-members` from another test that found it too.
 
 **Cost.** None.
