@@ -17,11 +17,9 @@ endforeach()
 foreach(file costs large)  # An odd seed adds no fault.
   add_test(NAME sim.${file} COMMAND vpsim scenarios ${CMAKE_CURRENT_SOURCE_DIR}/scenarios/${file}.txt --runs 1 --from 1)
 endforeach()
-# Expected failures: see journal/bugs/core-963.md and programs-1103.md.
+# Expected failures: see journal/bugs/core-963.md.
 add_test(NAME sim.open.silent-gateways COMMAND vpsim scenarios ${CMAKE_CURRENT_SOURCE_DIR}/scenarios/open.txt silent-gateways --runs 10 --from 1 --workers 1)
 set_tests_properties(sim.open.silent-gateways PROPERTIES PASS_REGULAR_EXPRESSION "FAILED seed [0-9]+: expected: shot on 32")
-add_test(NAME sim.open.regrouped-zombie COMMAND vpsim scenarios ${CMAKE_CURRENT_SOURCE_DIR}/scenarios/open.txt regrouped-zombie --runs 10 --from 1 --workers 1)
-set_tests_properties(sim.open.regrouped-zombie PROPERTIES PASS_REGULAR_EXPRESSION "frame exited 3' gave: childless")
 # No scenario shows this one yet, and a change to the core may make another schedule of its seed.
 add_test(NAME sim.open.4007400000097886 COMMAND vpsim random --runs 1 --from 4007400000097886)
 set_tests_properties(sim.open.4007400000097886 PROPERTIES PASS_REGULAR_EXPRESSION "FAILED seed 4007400000097886: Progress")

@@ -135,6 +135,11 @@ void Children::on_deposit(Resident& subreaper, const request::Entrust& news) {
   if (!subreaper.extras || !subreaper.extras->is_subreaper || has_had(subreaper, news.child) ||
       (known != nullptr && known->parent == &subreaper))
     return;
+  if (news.only_regroups) {
+    const auto kept = subreaper.extras->deposits.find(news.child);
+    if (kept != subreaper.extras->deposits.end()) kept->second.pgid = news.deposit.pgid;
+    return;
+  }
   subreaper.extras->deposits[news.child] = news.deposit;
   check_deposit(subreaper, news.child);
 }

@@ -202,11 +202,21 @@ void Groups::once_confirmed(Change change, Step step) {
                   [this, change = std::move(change), step = std::move(step)] { proceed(change, step); });
 }
 
+// The subreapers above would adopt it from their deposits if this node failed.
+void Groups::regroup_zombie(const Resident& parent, const Change& change) {
+  const std::optional<Error> error = child_tables_.regroup_zombie(*change.zombie, *change.group);
+  if (error || !parent.has_subreapers()) return end(change, error);
+  const request::Entrust news{*change.zombie, {group_led_by(change.group->scope.id)}, /*only_regroups=*/true};
+  const WaitGroup told([this, change] { end(change, std::nullopt); });
+  for (const Pid keeper : parent.extras->subreapers) courier_.send(keeper, news, told.add());
+  told.close();
+}
+
 // By the time the call returns, its kin know, and so do the groups that have gained or lost an anchor.
 void Groups::enter(Resident& process, Change& change) {
   INVARIANT(presences_.unconfirmed_origins(std::array{change.group}).none(),
             "process {} enters a group whose waves may miss this node", process.pv.pid.number);
-  if (change.zombie) return end(change, child_tables_.regroup_zombie(*change.zombie, *change.group));
+  if (change.zombie) return regroup_zombie(process, change);
   Pvproc& pv = process.pv;
   // A call can outlive its caller, but must do nothing once that may have been waited for.
   if (change.parents_call != 0 && pv.parent.pid != change.parent) return end(change, Error::no_such_process);

@@ -60,6 +60,7 @@ class Groups {
   void join(Resident& process, Change change, std::uint32_t pgid);
   void join_distant(Change change, std::uint32_t pgid);
   void catch_up_and_enter(Change change, bool must_exist);
+  void regroup_zombie(const Resident& parent, const Change& change);
   void enter(Resident& process, Change& change);
   void transfer(Resident& process, Resident::Circle circle, Presence& to);
   void end(const Change& change, std::optional<Error> error);

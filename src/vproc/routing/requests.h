@@ -61,6 +61,7 @@ struct Adopt {
 struct Entrust {
   Pid child;
   Deposit deposit;
+  bool only_regroups = false;  // A zombie's parent gives the new group, for a deposit that is still there.
 };
 
 // A farther subreaper has found that nobody has this process. It adopts it unless the answer is success.
