@@ -5,3 +5,6 @@
 The second USR1 is blocked by the first one's handler. After a second the gate lets USR2 pass it, as Linux would at once.
 To wait for longer would hang a handler that is waiting for USR2, and a program that has left its handler by `longjmp` with USR1 still blocked. The gate cannot tell those from a slow handler.
 The case is `repeated-signal-is-not-overtaken-in-a-slow-handler`.
+
+No rule can serve both. A handler that runs `while (!flag) usleep(1000)` makes the same calls as one that sleeps 2,000 times and returns, until the second returns. To wait only for a single timed sleep would delay a handler whose `sleep(100)` is meant to be cut short by USR2.
+To deliver the second USR1 inside the first would break the handler's mask. A program that puts USR2 in USR1's `sa_mask` is not waiting for it, and could be waited for without limit; that was not built.
