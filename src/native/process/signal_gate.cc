@@ -186,7 +186,8 @@ bool SignalGate::is_due(const Thread& thread) const {
 }
 
 bool SignalGate::has_unblocked(const Thread& thread, int signal) const {
-  return (process_.self().pending() & bit_of(signal)) != 0 && (thread.tracee.blocked() & bit_of(signal)) == 0;
+  return (process_.self().pending() & bit_of(signal)) != 0 &&
+         (procfs::status(thread.tracee.tid()).blocked & bit_of(signal)) == 0;  // It may only have asked.
 }
 
 bool SignalGate::keeps_back() const {
