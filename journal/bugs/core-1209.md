@@ -1,9 +1,14 @@
-# core-1209: `kill A B` in `vsh` can reach B first
+# core-1209: `kill A B` in `vsh` could reach B first
 
-`kill A B` in `vsh` can reach B first.
+After `kill $script $frame`, the script saw its frame die, and went on to publish.
 
 **Found by** an independent test of the core.
 
-**Cause,** from reading. `shell/builtins/signals.cc:222` and `Calls::signal_each` send to all at once, and hold back no effects as a group's wave does.
+**Cause.** The builtin sent to all its operands at once. The promise of order covers only one target, but every shell on Linux takes its operands in turn.
 
-**Open.** No fix has been tried. It is shown by `kill-signals-its-operands-in-order`.
+**Fix.** A list of up to 64 is taken in turn, if the signal is one that can end a process. Other lists are still open: see [programs-2100](programs-2100.md).
+We first did so for every signal. But a shell that dies inside `kill -STOP A B` is to leave both stopped and hung up (`DyingStopper`).
+
+**Test.** `kill-signals-its-operands-in-order`.
+
+**Cost.** A round trip for each operand. One on a silent node holds up those after it until the verdict, as in `bash` or a loop.

@@ -149,7 +149,12 @@ void complain_of(Invocation& call, std::string_view operand, Error error) {
   status = std::max(status, status_of(error));
 }
 
-// `kill $pids` would otherwise wait for each process's node in turn.
+// An earlier operand must not see a later one die. But a long `kill $pids` cannot wait for each node in turn.
+bool is_sent_in_turn(int signal, std::size_t operands) {
+  constexpr std::size_t most_in_turn = 64;
+  return operands <= most_in_turn && is_signal(signal) && default_action(signal) == DefaultAction::terminate;
+}
+
 Outcome kill_each(Invocation& call, const std::vector<std::uint32_t>& pids, int signal) {
   Process& process = call.process;
   const auto result = call_core(process, [&] {
@@ -217,7 +222,7 @@ Outcome kill(Invocation& call) {
     resolve_job(call, progress.done);
     return Outcome::Kind::again;
   }
-  if (call.operands.size() - progress.done > 1) {
+  if (!is_sent_in_turn(signal, call.operands.size())) {
     const auto pids = leading_pids(process, call.operands.subspan(progress.done, left_in_block(call)));
     if (pids.size() > 1) return kill_each(call, pids, signal);
   }
