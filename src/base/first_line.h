@@ -40,6 +40,26 @@ inline std::string_view from_shebang(std::string_view text) {
   return start != text.npos && text.substr(start).starts_with("#!") ? text.substr(start) : text;
 }
 
+// Whether vsh should read it: it is no binary, and has no `#!` or names sh or vsh there.
+inline bool is_shell_script(std::string_view head) {
+  if (head.starts_with("\177ELF")) return false;
+  head = from_shebang(head);
+  head = head.substr(0, head.find('\n'));
+  if (!head.starts_with("#!")) return head.find('\0') == std::string_view::npos;
+  const std::vector<std::string> words = interpreter_and_options(head);
+  return !words.empty() && is_posix_shell(words.front());
+}
+
+// Options for the shell from a first line such as "#!/bin/sh -e".
+inline std::vector<std::string> shebang_options(std::string_view head, const std::vector<std::string>& more) {
+  head = from_shebang(head);
+  std::vector<std::string> words =
+      head.starts_with("#!") ? interpreter_and_options(head) : std::vector<std::string>{};
+  if (!words.empty()) words.erase(words.begin());
+  words.insert(words.end(), more.begin(), more.end());
+  return words;
+}
+
 // The command to which a script's path is to be given, if a byte-order mark or white space comes before its
 // `#!`. The kernel overlooks such a line, but sh would misread the script. Otherwise none.
 inline std::vector<std::string> displaced_interpreter(std::string_view text) {
@@ -50,9 +70,14 @@ inline std::vector<std::string> displaced_interpreter(std::string_view text) {
     if (!has_options) return {};
     words.front() = "vsh";
   } else if (has_options && text.starts_with(byte_order_mark) && ("/" + words.front()).ends_with("/bash")) {
-    // Bash calls the mark as a command, whose failure would end it under -e.
+    // Bash calls the mark as a command, whose failure would end it under -e. So it is given a function of
+    // that name, in a BASH_ENV that then makes way for the user's own.
     const std::string command(text.substr(0, text.find_first_of(" \t\n")));
-    words.insert(words.end(), {"-c", "function " + command + R"( { :; }; . "$0")"});
+    const std::string launcher = "exec {vp_start}<<<'function " + command + R"sh( { :; }
+eval "exec ${BASH_ENV##*/}<&-"; unset BASH_ENV
+'"${BASH_ENV+export BASH_ENV=${BASH_ENV@Q}}"'
+[ ! -r "${BASH_ENV-}" ] || . "$BASH_ENV"'; BASH_ENV=/dev/fd/$vp_start exec "$0" "$@")sh";
+    words.insert(words.begin(), {words.front(), "-c", launcher});
   }
   return words;
 }
