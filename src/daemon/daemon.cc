@@ -566,9 +566,11 @@ std::string_view Daemon::change_of_scratch() {
     return "`scratch` has been mounted after this daemon's start";
   if (!services_ || config_.capacity.scratch.folders == Scratch::untold) return {};
   const Roster& roster = services_->node().roster();
-  if (std::exchange(scratch_reviewed_in_, roster.view().number) == roster.view().number) return {};
   const Member* self = roster.find(config_.node);
   if (self == nullptr) return {};
+  if (!self->takes_work && *config_.farm_tmp->is_outdated)
+    return "the other nodes have taken up the new /tmp";
+  if (std::exchange(scratch_reviewed_in_, roster.view().number) == roster.view().number) return {};
   std::vector<Member> absent;  // They turn out no node that has work.
   for (const NodeRow& row : self->takes_work ? std::vector<NodeRow>() : membership_->table()) {
     if (row.state == NodeState::down || row.since == 0)

@@ -11,6 +11,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "base/numbers.h"
 #include "base/timers.h"
 #include "os/mountinfo.h"
 #include "spawner/proc_mount.h"
@@ -99,12 +100,36 @@ std::optional<std::uint64_t> device_listed_for(const std::string& folder) {
   return holder != nullptr ? std::optional<std::uint64_t>(holder->device) : std::nullopt;
 }
 
-// A file server gives a folder the same number on every machine. /var/tmp is left out, since it is often
+// A link that passes the number of a removed /tmp on to the one that has that inode.
+std::string succession_in(const std::string& scratch, ino_t inode) {
+  return fmt::format("{}/.vp-tmp-{}", scratch, inode);
+}
+
+// A file server gives a folder the same inode on every machine. /var/tmp is left out, since it is often
 // empty for so long that a cleaner takes it.
-void identify(FarmTmp& made, const std::string& scratch) {
+std::uint32_t number_of_tmp(const std::string& scratch) {
   struct stat folder {};
   require(stat("/tmp", &folder) == 0, "find /tmp");
-  made.scratch.folders = digest_of(std::to_string(folder.st_ino));
+  const std::uint32_t own = digest_of(std::to_string(folder.st_ino));
+  const std::string path = succession_in(scratch, folder.st_ino);
+  struct stat link {};
+  require(lstat(path.c_str(), &link) == 0 || errno == ENOENT, "find " + path);
+  if (!S_ISLNK(link.st_mode) || (link.st_uid != 0 && link.st_uid != folder.st_uid)) return own;
+  return parse_number<std::uint32_t>(std::filesystem::read_symlink(path).native()).value_or(own);
+}
+
+// Members' records have the number with which they joined. An inode may have been an earlier /tmp's.
+void pass_number_on(const std::string& scratch, std::uint32_t number) {
+  if (number_of_tmp(scratch) == number) return;
+  struct stat folder {};
+  require(stat("/tmp", &folder) == 0, "find /tmp");
+  const std::string path = succession_in(scratch, folder.st_ino);
+  std::remove(path.c_str());
+  require(symlink(std::to_string(number).c_str(), path.c_str()) == 0 || errno == EEXIST, "make " + path);
+}
+
+void identify(FarmTmp& made, const std::string& scratch) {
+  made.scratch.folders = number_of_tmp(scratch);
   const mounts::Mount mount = mount_of(scratch);
   if (mount_of(scratch + "/tmp").device != mount_of("/tmp").device)
     throw std::runtime_error(scratch + " has just been mounted");
@@ -204,9 +229,11 @@ void keep_farm_tmp(std::shared_ptr<const FarmTmp> made, std::string scratch,
     for (std::string trouble;; std::this_thread::sleep_for(check_interval)) {
       try {
         for (const ties::FarmsPlace& place : ties::farms_places) {
-          if (renew(place, scratch))
-            log(fmt::format("{}/{} was removed, and is made again", scratch, place.name));
+          if (!renew(place, scratch)) continue;
+          log(fmt::format("{}/{} was removed, and is made again", scratch, place.name));
+          if (&place == &ties::farms_places.front()) pass_number_on(scratch, made->scratch.folders);
         }
+        *made->is_outdated = number_of_tmp(scratch) != made->scratch.folders;
       } catch (const std::runtime_error& error) {
         if (std::exchange(trouble, error.what()) != error.what()) log("no job can start here: " + trouble);
       }

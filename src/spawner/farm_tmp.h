@@ -1,6 +1,7 @@
 // Mounts the farm's /tmp and /var/tmp, once for each daemon: docs/machines.md.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <future>
 #include <string>
@@ -20,6 +21,8 @@ struct FarmTmp {
   // If the scratch folder is on the machine's own disk: its path with no links, and that disk.
   std::string own_folder;
   std::uint64_t own_device = 0;
+  // Set by keep_farm_tmp, while a daemon that started now would have another `scratch`.
+  std::shared_ptr<std::atomic<bool>> is_outdated = std::make_shared<std::atomic<bool>>();
 
   // Whether something has since been mounted over that folder. It never waits for a file server.
   bool is_covered() const;
