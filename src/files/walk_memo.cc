@@ -10,8 +10,7 @@
 namespace vproc::files {
 namespace {
 
-constexpr Duration memos_life =
-    50ms;  // Programs outside the job may change a folder's way, and begin no epoch.
+constexpr Duration memos_life = 50ms;                        // It bounds the memo's size.
 constexpr std::size_t most_steps = 8, longest_folder = 256;  // The second bounds a recursion.
 
 std::uint64_t device_of(const struct statx& thing) {
@@ -37,6 +36,13 @@ OrErrno<struct statx> status_of(const std::string& path) {
             STATX_BASIC_STATS, &thing) != 0)
     return tl::unexpected(errno);
   return thing;
+}
+
+bool is_still_way_to(const Reached& end, bool follows) {
+  struct statx thing {};
+  const int flags = AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC | (follows ? 0 : AT_SYMLINK_NOFOLLOW);
+  return statx(AT_FDCWD, end.own_way.c_str(), flags, STATX_INO, &thing) == 0 &&
+         device_of(thing) == end.device && thing.stx_ino == end.inode;
 }
 
 // False unless the link leads to another name in its folder, as most libraries' do.
@@ -101,6 +107,14 @@ OrErrno<Reached> WalkMemo::walk(SharedPaths& shared, const Route& route) {
   const Reached* folder = start ? folder_of(shared, route, *start, length) : nullptr;
   std::optional<Reached> reached = folder != nullptr ? step(*folder, name, route.follows_last) : std::nullopt;
   if (!reached || shared.tmpdir().is_awaited_by(reached->path)) return walk_at_once(shared, route);
+  // Programs outside the job begin no epoch, and the job's own changes are counted before they are made.
+  const Reached* found = &*reached;
+  for (std::size_t end = length; found != nullptr && found->type == 0;
+       end = route.path.rfind('/', end - 2) + 1) {
+    found = folder_of(shared, route, *start, end);
+    if (end <= 1) break;
+  }
+  if (found == nullptr || !is_still_way_to(*found, route.follows_last)) return walk_at_once(shared, route);
   return std::move(*reached);
 }
 

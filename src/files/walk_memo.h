@@ -1,5 +1,6 @@
 // Walks as `walk_at_once` does, but goes to each folder on the machine's own disks only once in an epoch. A
-// name in it then costs one system call. It is for one thread, which may be kept waiting.
+// name in it then costs one system call, and another shows that the path still leads there. It is for one
+// thread, which may be kept waiting.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

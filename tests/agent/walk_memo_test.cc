@@ -45,6 +45,19 @@ class WalkMemoTest : public testing::Test {
   WalkMemo memo_;
 };
 
+TEST_F(WalkMemoTest, FollowsALinkThatAnOutsiderHasJustChanged) {
+  fs::create_directory(top_ + "/old");
+  fs::create_directories(top_ + "/new/more");
+  for (const char* file : {"/old/file", "/new/file", "/new/added", "/new/more/file"})
+    std::ofstream(top_ + file) << "text";
+  for (const char* version : {"old", "new", "old"}) {
+    fs::remove(top_ + "/current");
+    fs::create_symlink(version, top_ + "/current");
+    for (const char* path : {"current/file", "current/added", "current/more/file", "current/none/file"})
+      expect_as_walked(path);
+  }
+}
+
 TEST_F(WalkMemoTest, GivesWhatAWalkDoesForEveryMixOfNames) {
   for (const fs::path folder : {top_, top_ + "/folder", top_ + "/folder/folder"}) {
     fs::create_directory(folder / "folder");
