@@ -7,6 +7,9 @@ A mark has a large file's digest only if that is known already, so no stocktakin
 
 **Cost.** On each machine, the first open of each version of a file on its own disk reads all of it, there and on the model. `uncompared` spares that.
 
-**Still open** for a file that has changed on the frame's machine since the job began: `frame-reads-no-file-that-only-its-machine-has-upgraded`.
+**Mended** too for a file that has changed since the job began, if the job's user could not have changed it: it is another's, and neither it nor its folder may be written. That covers root's upgrades under ordinary users' jobs.
+The test is `users-frame-reads-no-file-that-root-upgraded-on-its-machine`. The cost is that running jobs pass over an upgraded machine until their model has been upgraded too, as new jobs did.
+
+**Still open** for a recent change that the job's user could have made: `frame-reads-no-file-that-only-its-machine-has-upgraded`.
 Such a change may be the job's own, which it must go on seeing, and nothing records which paths a job has changed on a machine. To compare all such files would send a frame away from what it has just written.
-No fix has been tried. One needs that record, for all of a machine's nodes and for longer than an agent lives.
+A fix needs that record, for all of a machine's nodes and for longer than an agent lives.

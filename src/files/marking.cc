@@ -13,6 +13,7 @@
 #include <climits>
 
 #include "files/digests.h"
+#include "files/sight.h"
 #include "os/fd.h"
 #include "os/mountinfo.h"
 #include "ties/places.h"
@@ -177,7 +178,7 @@ Mark mark_of(const Item& item, const Reached& walked) {
 
 bool has_changed_since(const std::string& path, std::int64_t time_ns) {
   const OrErrno<struct statx> thing = status_at({.name = path.c_str()});
-  return thing && nanoseconds(thing->stx_ctime) >= time_ns;
+  return thing && may_be_jobs_change(path, *thing, time_ns);
 }
 
 OrErrno<std::vector<Line>> TakeStock::perform() const {

@@ -104,7 +104,7 @@ class Sight {
     last.path = fs::read_symlink(in_proc(this_process, fmt::format("fd/{}", held.get())), gone);
     last.is_own = mount_->type == "autofs" && seen_.names_left == 0;  // Nobody has entered it yet.
     if (last.is_served || !last.path.starts_with('/') || mounts::is_kernels(last.path)) return {};
-    last.is_recent = nanoseconds(thing_.stx_ctime) >= question_.job_began_ns;
+    last.is_recent = may_be_jobs_change(last.path, thing_, question_.job_began_ns);
     const std::string inside = last.path.substr(std::min(mount_->path.size(), last.path.size()));
     seen_.place = digest_of(fmt::format(
         "{} {} {}", boot_id(), mount_->device,
@@ -145,6 +145,16 @@ class Sight {
 };
 
 }  // namespace
+
+// It may also have put another user's file there, by a link or a rename.
+bool may_be_jobs_change(const std::string& path, const struct statx& thing, std::int64_t job_began_ns) {
+  if (nanoseconds(thing.stx_ctime) < job_began_ns) return false;
+  if (!S_ISREG(thing.stx_mode) || thing.stx_uid == geteuid()) return true;
+  const auto may_write = [](const fs::path& place) {
+    return faccessat(AT_FDCWD, place.c_str(), W_OK, AT_EACCESS) == 0 || errno != EACCES;
+  };
+  return may_write(path) || may_write(fs::path(path).parent_path());
+}
 
 const std::string& boot_id() {
   static const std::string id = [] {
