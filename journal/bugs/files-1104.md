@@ -10,4 +10,4 @@ Found by reading, in an independent test of 0.3.0. None was shown on a running f
 | `files::refresh` | A log's size could not be fetched, and the append went to the old end | The call fails |
 | `files/redirected_file.cc` | The error of the close after an append | The append fails |
 
-**Tests.** `Digests` in `tests/agent`, and `OwnAppends` in `tests/streams`. The last two rows have none.
+**Tests.** `Digests` and `DroppedErrors` in `tests/agent`, and `OwnAppends` in `tests/streams`.
