@@ -16,4 +16,4 @@ To count every such mapping as writable at once was rejected: SQLite and LMDB ma
 
 **Cost.** A second question to the registrar for each file that is mapped for writing.
 
-**Open again** for a rename or a second link on a FUSE mount that is not known to pass on its server's inode numbers: see [files-1309](files-1309.md).
+**What remains** is [files-2101](files-2101.md), on unknown FUSE mounts, and [files-2102](files-2102.md), on the file server.

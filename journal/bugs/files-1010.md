@@ -6,8 +6,12 @@ Forty files of 4 MiB, each removed as soon as it was made and closed soon after,
 
 **Cause.** A removed file of up to 1 MiB keeps its hidden name until the job ends. Its size was taken at the removal, when a temporary file is empty.
 
-**What failed.** [A mend](../paths/weigh-removed-files.patch) weighed such a file again at pauses that doubled, and asked the job about it once it was large. That passed the first case, but not for a file that is filled late.
-And only real programs answer the question, so it took the last name from a file that a script had open ([clients-1302](clients-1302.md)), which is worse. It was taken out.
-The question must first reach every agent that holds a file for `vsh`, even on a node where the job has no process.
+**Fix.** If a program makes a file with `O_EXCL`, and removes it before it has sent any news, the file is weighed once nothing on that node has it open. If it is large, the job is then asked about it as usual.
 
-**Open.** `closed-temporary-files-give-their-room-back` and `temporary-file-that-is-filled-late-gives-its-room-back`.
+**What failed.** [The first mend](../paths/weigh-removed-files.patch) weighed every small file again at pauses that doubled. That missed a file that is filled late.
+And only real programs answer the question, so it took the last name from a file that a script had open ([clients-1302](clients-1302.md)).
+Until [files-2103](files-2103.md) is mended, any other file that grows after its removal therefore keeps its room until the job ends.
+
+**Cost.** While such a file is open, the agent lists its programs' descriptors twice a second.
+
+**Tests.** `closed-temporary-files-give-their-room-back` and `temporary-file-that-is-filled-late-gives-its-room-back`.

@@ -6,11 +6,11 @@ A program filled a picture through a mapping, unmapped it, renamed it and ran a 
 
 **Cause.** A mapper was listed until it ended or executed a program. Since [files-1009](files-1009.md) the listing follows the inode through a rename.
 
-**Fix.** Before a listed process forks, or sends news that needs a flush, the agent looks at its mappings. If it has unmapped all its shared files, they are flushed and the core takes it off the lists.
-The look counts only if no thread may be making a mapping meanwhile. The message is `SharedMappings` with no child.
+**Fix.** Before a listed process forks, and at each of its flushes, the agent looks at its mappings. It tells the core of each file that has been unmapped and flushed, in `Unmapped`.
+The look counts only if no thread is making a mapping meanwhile.
 
-**Test.** `pass-may-map-a-picture-that-was-published-by-renaming`.
+**What failed.** The first mend waited until all the process's files were unmapped, and until each thread that had mapped one had made another trapped call. See also [files-2300](files-2300.md) and [files-2301](files-2301.md).
 
-**Cost.** One reading of `/proc/PID/maps` at each such call of a listed process.
+**Tests.** `pass-may-map-a-picture-that-was-published-by-renaming`, `pass-may-map-a-picture-whose-painter-has-another-file-mapped` and `pass-may-map-a-picture-that-an-idle-thread-has-painted`.
 
-**Not mended.** A process stays listed for all its files while it has any of them mapped, or while one of its threads has made no trapped call since its `mmap`. The false alarm remains then.
+**Cost.** One reading of `/proc/PID/maps` at each fork or flush of a listed process.

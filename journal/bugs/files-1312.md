@@ -1,9 +1,13 @@
-# files-1312: a file that two machines map for writing loses one's part unnoticed if it is moved to another folder
+# files-1312: a twice-mapped file that was moved to another folder lost a part unnoticed
 
-A file that two machines map for writing loses one's part unnoticed if it is moved to another folder, or if one of them is the file server and uses a second link or `mprotect`.
+Found by an independent test of the mends to shared files.
 
-**Found by** an independent test of the mends to shared files.
+**Cause.** The judge of such a file looked for it only in its old folder, and took a missing one for unchanged.
 
-**Cause,** from reading. `twice_mapped.cc:98` searches only the same folder; ENOENT counts as unchanged.
+**Fix.** The agent holds each mapped file by a descriptor. When it lets go, it tells the core the file's last time, in `LetGoOfFile`. That decides for a file that cannot be found, and the job fails aloud, as for any [twice-mapped file](files-230.md).
 
-**Open.** No fix has been tried. It is shown by `picture-that-is-moved-to-another-folder-while-mapped-gets-both-frames-parts`.
+To have the judge hold the file open was rejected: NFS would keep a removed one, and its folder could not be removed.
+
+**Cost.** A request to the server and a message for each file that was mapped for writing.
+
+**Test.** `picture-that-is-moved-to-another-folder-while-mapped-gets-both-frames-parts`.

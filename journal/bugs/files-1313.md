@@ -1,9 +1,13 @@
-# files-1313: a file that two machines map for writing loses one's part unnoticed if it is moved to another folder
+# files-1313: the file server and a client mapped two links of one file unnoticed
 
-A file that two machines map for writing loses one's part unnoticed if it is moved to another folder, or if one of them is the file server and uses a second link or `mprotect`.
+Found by an independent test of the mends to shared files. One frame's part was lost, with status 0.
 
-**Found by** an independent test of the mends to shared files.
+**Cause.** A mapped file's number includes its mount and its birth, and the server has others than its clients.
 
-**Cause,** from reading. `file_locks.cc:319` drops the `Exports`.
+**Fix.** A file with several links is also listed by its inode and each folder that may be its export, as a socket is. The job then fails aloud, as for any [twice-mapped file](files-230.md).
 
-**Open.** No fix has been tried. It is shown by `picture-with-two-links-gets-the-file-servers-part-and-the-farms`.
+To do so for every file was rejected. With no birth, a scratch file that got a removed one's inode would fail a sound job. So a rename is still missed: [files-2102](files-2102.md).
+
+**Cost.** Up to eight more questions to the registrar for such a file.
+
+**Test.** `picture-with-two-links-gets-the-file-servers-part-and-the-farms`.

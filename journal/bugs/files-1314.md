@@ -1,9 +1,11 @@
-# files-1314: a file that two machines map for writing loses one's part unnoticed if it is moved to another folder
+# files-1314: `mprotect` on the file server made a mapping writable unnoticed
 
-A file that two machines map for writing loses one's part unnoticed if it is moved to another folder, or if one of them is the file server and uses a second link or `mprotect`.
+Found by an independent test of the mends to shared files. One frame's part was lost, with status 0.
 
-**Found by** an independent test of the mends to shared files.
+**Cause.** The agent knew of a mapping only if its pages needed flushing, which those on its own disk do not. So neither `mprotect` nor a fork was followed there.
 
-**Cause,** from reading. `file_locks.cc:469` wants `keeps_pages`.
+**Fix.** It also holds a writable shared mapping of a file on its own disk, outside the local places, but flushes nothing for it. The job then fails aloud, as for any [twice-mapped file](files-230.md).
 
-**Open.** No fix has been tried. It is shown by `picture-that-mprotect-makes-writable-on-the-file-server-gets-both-parts`.
+**Cost.** A program that maps such an opening without `PROT_WRITE` has its `mprotect` and `mremap` trapped.
+
+**Test.** `picture-that-mprotect-makes-writable-on-the-file-server-gets-both-parts`.

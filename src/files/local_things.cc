@@ -219,8 +219,9 @@ int empty_out(const local::Remove& removal) {
 // at most.
 Outcome carry_out(const local::Remove& removal) {
   if (!removal.inode && !is_marked(removal)) return {};
-  if (const std::string kept = Tmpdir::folder_of_kept(removal.path); empty_out({.path = kept}) == 0)
-    rmdir(kept.c_str());
+  for (const std::string& kept : Tmpdir::folders_of_kept(removal.path)) {
+    if (empty_out({.path = kept}) == 0) rmdir(kept.c_str());
+  }
   const int error = empty_out(removal);
   unlink(removal.marker.c_str());
   if (error != 0) return error == ENOENT ? Outcome() : failure(error);

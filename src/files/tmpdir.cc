@@ -32,6 +32,30 @@ OrErrno<os::Fd> open_own_folder(const std::string& path) {
   return folder;
 }
 
+std::string usual_folder_of_kept(const std::string& tmpdir) { return tmpdir + "-removed"; }
+
+std::vector<std::filesystem::path> entries_of(const std::filesystem::path& folder) {
+  std::vector<std::filesystem::path> entries;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;
+       entry.increment(error))
+    entries.push_back(entry->path());
+  return entries;
+}
+
+// A TMPDIR's sticky bit says that it has spare folders, so that other jobs need not list the scratch folder.
+OrErrno<std::string> make_spare_folder(const std::string& tmpdir) {
+  const auto marked = open_own_folder(tmpdir);
+  if (!marked) return tl::unexpected(marked.error());
+  std::string path = usual_folder_of_kept(tmpdir) + "-XXXXXX";
+  struct stat found {};
+  if (fstat(marked->get(), &found) != 0 ||
+      fchmodat(marked->get(), ".", (found.st_mode & ALLPERMS) | S_ISVTX, 0) != 0 ||
+      mkdtemp(path.data()) == nullptr)
+    return tl::unexpected(errno);
+  return path;
+}
+
 }  // namespace
 
 OrErrno<void> provide_own_folder(const std::string& path) {
@@ -66,13 +90,37 @@ OrErrno<void> Tmpdir::provide() {
   return {};
 }
 
-OrErrno<Tmpdir::Kept> Tmpdir::keep(const std::string& file) const {
+std::vector<std::string> Tmpdir::folders_of_kept(const std::string& tmpdir) {
+  std::vector<std::string> folders{usual_folder_of_kept(tmpdir)};
+  if (struct stat found{}; lstat(tmpdir.c_str(), &found) != 0 || (found.st_mode & S_ISVTX) == 0)
+    return folders;
+  for (const auto& entry : entries_of(std::filesystem::path(tmpdir).parent_path())) {
+    if (entry.native().starts_with(folders.front() + '-')) folders.push_back(entry);
+  }
+  return folders;
+}
+
+OrErrno<os::Fd> Tmpdir::provide_folder_of_kept(std::string& path) {
+  path = usual_folder_of_kept(path_);
+  auto usual = provide_own_folder(path).and_then([&] { return open_own_folder(path); });
+  if (usual) return usual;
+  const std::scoped_lock lock(mutex_);
+  if (spare_folder_.empty()) {
+    const auto made = make_spare_folder(path_);
+    if (!made) return tl::unexpected(made.error());
+    spare_folder_ = *made;
+  }
+  path = spare_folder_;
+  return open_own_folder(path);
+}
+
+OrErrno<Tmpdir::Kept> Tmpdir::keep(const std::string& file) {
   struct stat found {};
   if (lstat(file.c_str(), &found) != 0) return tl::unexpected(errno);
   if (!S_ISREG(found.st_mode) || found.st_nlink != 1 || !is_on_file_server(file))
     return tl::unexpected(EINVAL);
-  const Kept kept{folder_of_kept(path_), found.st_ino, static_cast<std::uint64_t>(found.st_size)};
-  const auto folder = provide_own_folder(kept.folder).and_then([&] { return open_own_folder(kept.folder); });
+  Kept kept{.inode = found.st_ino, .size = static_cast<std::uint64_t>(found.st_size)};
+  const auto folder = provide_folder_of_kept(kept.folder);
   if (!folder) return tl::unexpected(folder.error());
   if (linkat(AT_FDCWD, file.c_str(), folder->get(), std::to_string(kept.inode).c_str(), 0) != 0)
     return tl::unexpected(errno);
@@ -80,17 +128,21 @@ OrErrno<Tmpdir::Kept> Tmpdir::keep(const std::string& file) const {
 }
 
 std::vector<Tmpdir::Kept> Tmpdir::kept_files() const {
-  const std::string folder = folder_of_kept(path_);
   std::vector<Kept> kept;
-  if (!open_own_folder(folder)) return kept;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;
-       entry.increment(error)) {
-    const auto inode = parse_number<std::uint64_t>(entry->path().filename().native());
-    if (struct stat found{}; inode && lstat(entry->path().c_str(), &found) == 0)
-      kept.push_back({folder, *inode, static_cast<std::uint64_t>(found.st_size)});
+  for (const std::string& folder : folders_of_kept(path_)) {
+    if (!open_own_folder(folder)) continue;
+    for (const auto& entry : entries_of(folder)) {
+      const auto inode = parse_number<std::uint64_t>(entry.filename().native());
+      if (struct stat found{}; inode && lstat(entry.c_str(), &found) == 0)
+        kept.push_back({folder, *inode, static_cast<std::uint64_t>(found.st_size)});
+    }
   }
   return kept;
+}
+
+void Tmpdir::Kept::weigh() {
+  if (struct stat found{}; lstat((folder + '/' + std::to_string(inode)).c_str(), &found) == 0)
+    size = found.st_size;
 }
 
 void Tmpdir::Kept::remove() const {

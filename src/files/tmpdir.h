@@ -3,10 +3,12 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 #include <string>
 #include <vector>
 
 #include "base/errnos.h"
+#include "os/fd.h"
 
 namespace vproc::files {
 
@@ -21,9 +23,11 @@ class Tmpdir {
     std::string folder;
     std::uint64_t inode = 0, size = 0;  // The inode's number is its name.
 
+    void weigh();         // Brings `size` up to date, if it can.
     void remove() const;  // Unless `folder` is not the user's own.
   };
-  static std::string folder_of_kept(const std::string& tmpdir) { return tmpdir + "-removed"; }
+  // There is one, unless another user has taken its name. Any of them may be missing, or another user's.
+  static std::vector<std::string> folders_of_kept(const std::string& tmpdir);
 
   explicit Tmpdir(std::string path) : path_(std::move(path)) {}
 
@@ -34,12 +38,16 @@ class Tmpdir {
   OrErrno<void> provide();
   bool has_been_used() const { return is_there_; }
   // Gives another name to a file that is about to lose its last, if it would then be lost to other machines.
-  OrErrno<Kept> keep(const std::string& file) const;
+  OrErrno<Kept> keep(const std::string& file);
   std::vector<Kept> kept_files() const;  // By any of the job's agents.
 
  private:
+  OrErrno<os::Fd> provide_folder_of_kept(std::string& path);
+
   const std::string path_;  // Empty if the job has none.
   std::atomic<bool> is_there_ = false;
+  std::mutex mutex_;
+  std::string spare_folder_;  // Of kept files, once the usual name has been found taken.
 };
 
 }  // namespace vproc::files

@@ -6,8 +6,13 @@ namespace vproc::ties {
 namespace {
 
 constexpr Duration sweep_interval = 1s;
-constexpr std::ptrdiff_t most_names_of_files = 1 << 13;  // Of a job, on one node. A file has two.
+constexpr std::ptrdiff_t most_names_of_files = 1 << 13;  // Of a job, on one node. Most files have two.
 constexpr std::size_t bytes_per_announcement = 512;      // Besides its name, here and at the registrar.
+
+// The user chooses the names, so only their hashes are kept.
+Thing mapped_file(const std::string& name) {
+  return {Thing::Kind::file, std::to_string(std::hash<std::string>()(name))};
+}
 
 }  // namespace
 
@@ -130,9 +135,8 @@ void Listeners::ask(std::uint64_t token) {
   post_.send(registrar_of(question.key), Find{roster_.view().number, token, question.key, question.aim});
 }
 
-// The user chooses the names, so only their hashes are kept.
 bool Listeners::gather(const Vproc& process, const std::string& file, std::function<void(NodeId)> done) {
-  const Key key{process.job().id, {Thing::Kind::file, std::to_string(std::hash<std::string>()(file))}};
+  const Key key{process.job().id, mapped_file(file)};
   const auto found = [this, key, done = std::move(done), pid = process.pid()](NodeId node) {
     if (roster_.is_up(node) && !roster_.is_on_this_machine(node)) return done(node);
     if (const Vproc* caller = kernel_.find(pid)) {
@@ -160,6 +164,11 @@ void Listeners::inherit_files(const Vproc& parent, Pid child) {
   for (auto& [key, file] : files_of(parent.job().id)) {
     if (file.sharers.contains(parent.pid())) file.sharers.insert(child);
   }
+}
+
+void Listeners::unmap_file(const Vproc& process, const std::string& file) {
+  const auto listed = ours_.find({process.job().id, mapped_file(file)});
+  if (listed != ours_.end()) listed->second.sharers.erase(process.pid());
 }
 
 void Listeners::unmap_files(const Vproc& process) {

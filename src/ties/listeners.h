@@ -32,6 +32,7 @@ class Listeners {
   // the job may have no more listed, and then `done` is not called.
   bool gather(const Vproc& process, const std::string& file, std::function<void(NodeId)> done);
   void inherit_files(const Vproc& parent, Pid child);
+  void unmap_file(const Vproc& process, const std::string& file);
   void unmap_files(const Vproc& process);
 
   std::size_t size() const { return ours_.size() + table_.size() + questions_.size(); }

@@ -97,9 +97,7 @@ void Locality::on(Vproc& process, const Made& made) {
   watch();
 }
 
-// With no child, the process has unmapped and flushed its files, and so shares them with nobody.
 void Locality::on(Vproc& process, const SharedMappings& shared) {
-  if (shared.child == Pid{}) return listeners_.unmap_files(process);
   const Vproc* child = kernel_.find(shared.child);
   if (child == nullptr || child->job().id != process.job().id) return;
   listeners_.inherit_files(process, child->pid());
@@ -277,7 +275,7 @@ bool Locality::place_late(const Vproc& process) {
 void Locality::seek(Vproc& process, const Sought& sought, OnSought done) {
   if (sought.thing.name.size() > longest_name) return done({});
   if (sought.aim == Sought::Aim::connect) return connect(process, sought, done);
-  if (sought.aim == Sought::Aim::map) return join_mappers(process, sought, sought.thing.name, done);
+  if (sought.aim == Sought::Aim::map) return join_mappers(process, sought, sought.names(), done);
   if (sought.aim != Sought::Aim::listen) return claim_lock(process, sought, done);
   on(process, Made{sought.thing});
   if (!is_tied_to(process, sought.thing)) return done({});
@@ -323,14 +321,14 @@ void Locality::connect(const Vproc& process, const Sought& sought, const OnSough
 }
 
 // Each machine writes whole pages back, over what the others have written there.
-void Locality::join_mappers(const Vproc& process, const Sought& sought, const std::string& name,
+void Locality::join_mappers(const Vproc& process, const Sought& sought, std::vector<std::string> names,
                             const OnSought& done) {
   const JobId job = process.job().id;
   const auto found = [=, this, pid = process.pid()](NodeId other) {
     Vproc* caller = kernel_.find(pid);
     // It may have been mapped under another name.
-    if (caller != nullptr && other == no_node && sought.file && !name.starts_with(FileNumber::sigil))
-      return join_mappers(*caller, sought, sought.file->names().front(), done);
+    if (caller != nullptr && other == no_node && names.size() > 1)
+      return join_mappers(*caller, sought, {names.begin() + 1, names.end()}, done);
     if (caller == nullptr || other == no_node) return done({});
     const auto let_map = [&] { twice_mapped_.watch(*caller, sought.thing.name, [done] { done({}); }); };
     if (sought.only_asks) return let_map();
@@ -344,7 +342,7 @@ void Locality::join_mappers(const Vproc& process, const Sought& sought, const st
                                     sought.thing.name, number_of(other), *refusal)});
     done(Error::refused);
   };
-  if (listeners_.gather(process, name, found)) return;
+  if (listeners_.gather(process, names.front(), found)) return;
   kernel_.add_notice(job, {std::string(TwiceMapped::too_many)});
   done({});
 }

@@ -54,6 +54,8 @@ class Locality final : public TieKeeper {
   void on(Vproc& process, const TriedLock& lock) { locks_.tried(process, lock); }
   void on(Vproc& process, const Executed& program);
   void on(Vproc& process, const SharedMappings& shared);
+  void on(Vproc& process, const Unmapped& file) { listeners_.unmap_file(process, file.name); }
+  void on(Vproc& process, const LetGoOfFile& file) { twice_mapped_.note(process.pid(), file); }
   void check_with_shared_memory(Vproc& process, Checks::Purpose purpose, OnChecked done);
   void sweep_if_grown(Vproc& process);
   void meet(Pid pid, JobId job, const Thing& fifo, bool settles_here);
@@ -61,7 +63,7 @@ class Locality final : public TieKeeper {
   void find_listener(JobId job, const Thing& address, std::vector<std::string> numbers,
                      const std::function<void(NodeId)>& done);
   void connect(const Vproc& process, const Sought& sought, const OnSought& done);
-  void join_mappers(const Vproc& process, const Sought& sought, const std::string& name,
+  void join_mappers(const Vproc& process, const Sought& sought, std::vector<std::string> names,
                     const OnSought& done);
   void claim_lock(const Vproc& process, const Sought& sought, const OnSought& done);
   void send(Vproc& process, NodeId to, std::function<void(const MoveResult&)> done);

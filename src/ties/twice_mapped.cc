@@ -29,6 +29,15 @@ bool TwiceMapped::add(const Vproc& mapper, const std::string& path, Mapping mapp
   return true;
 }
 
+void TwiceMapped::note(Pid mapper, const LetGoOfFile& file) {
+  for (auto entry = mappings_.lower_bound({mapper, ""});
+       entry != mappings_.end() && entry->first.first == mapper; ++entry) {
+    Mapping& mapping = entry->second;
+    if (mapping.before && mapping.before->inode == file.inode)
+      mapping.was_seen_changed |= file.modified_ns != mapping.before->modified_ns;
+  }
+}
+
 void TwiceMapped::inherit(Pid parent, const Vproc& child) {
   for (auto entry = mappings_.lower_bound({parent, ""});
        entry != mappings_.end() && entry->first.first == parent; ++entry)
@@ -74,8 +83,8 @@ void TwiceMapped::judge_ended() {
 // The flush sends this machine's pages, and fetches the file's attributes anew.
 void TwiceMapped::judge(const std::string& path, const Mapping& mapping) {
   const auto seen = [=, this](const OrErrno<FileStatus>& file) {
-    if (mapping.before &&
-        (file ? file->modified_ns != mapping.before->modified_ns : file.error() != ENOENT)) {
+    if (mapping.before && (file ? file->modified_ns != mapping.before->modified_ns
+                                : file.error() != ENOENT || mapping.was_seen_changed)) {
       kernel_.add_notice(
           mapping.job.id,
           {path + " was changed while the job had it mapped for writing on two machines, "

@@ -19,6 +19,7 @@ class TwiceMapped {
 
   // The process may map the file once `done` is called.
   void watch(const Vproc& mapper, const std::string& path, std::function<void()> done);
+  void note(Pid mapper, const LetGoOfFile& file);
   void inherit(Pid parent, const Vproc& child);
   void disinherit(Pid child);  // It has executed a program.
   std::size_t size() const { return mappings_.size(); }
@@ -29,6 +30,7 @@ class TwiceMapped {
     std::optional<FileStatus> before;
     std::function<void()> let_job_end;
     bool is_inherited = false;
+    bool was_seen_changed = false;  // It counts only for a file that can no longer be found.
   };
 
   bool add(const Vproc& mapper, const std::string& path, Mapping mapping);

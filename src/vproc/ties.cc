@@ -26,6 +26,12 @@ std::vector<std::string> FileNumber::names() const {
   return all;
 }
 
+std::vector<std::string> Sought::names() const {
+  std::vector<std::string> all = file ? file->names() : std::vector<std::string>();
+  all.insert(all.begin(), thing.name);
+  return all;
+}
+
 Thing Thing::bound_socket(std::string_view name_of_file, std::uint64_t socket_inode) {
   return {Kind::socket, fmt::format("{} {}", name_of_file, socket_inode)};
 }

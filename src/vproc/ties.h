@@ -115,7 +115,17 @@ struct Executed {
 struct SharedMappings {
   Pid child;
 };
-using TieNews = std::variant<Surroundings, Made, OpeningFifo, TriedLock, Executed, SharedMappings>;
+// The process has unmapped and flushed a file that it had sought to map under that one of its names.
+struct Unmapped {
+  std::string name;
+};
+// The last that the process's host saw of a file that it could write through its memory.
+struct LetGoOfFile {
+  std::uint64_t inode = 0;
+  std::int64_t modified_ns = 0;
+};
+using TieNews =
+    std::variant<Surroundings, Made, OpeningFifo, TriedLock, Executed, SharedMappings, Unmapped, LetGoOfFile>;
 
 // What hosts ask, by Vproc::seek. The call succeeds if the caller should go on where it is. It gives
 // `interrupted` while the caller is being moved to the thing, and should then try its system call again. It
@@ -136,6 +146,8 @@ struct Sought {
   bool only_asks = false;          // The caller is not to be moved for the answer, or taken to hold the lock.
   bool waits_its_turn = false;     // For a lock, of which it holds none in that file.
   std::optional<FileNumber> file;  // For a folder, a mapped file, or a socket on a shared path.
+
+  std::vector<std::string> names() const;  // The thing's own, and then the file's.
 };
 
 class Ties {

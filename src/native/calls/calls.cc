@@ -141,7 +141,7 @@ Task dispatch(Syscall& call) {
     case SYS_eventfd2: return note_semaphore(call);
     case SYS_madvise: return call.int_arg(2) == MADV_DONTNEED ? drop_pages(call) : note_advice(call);
     case SYS_mmap: return (call.int_arg(3) & MAP_TYPE) == map_droppable ? note_advice(call) : map(call);
-    case SYS_mremap: return change_mappings(call);
+    case SYS_mremap: return remap(call);
     case SYS_mprotect:
     case SYS_pkey_mprotect: return protect(call);
     case SYS_shmat: return share_memory(call);

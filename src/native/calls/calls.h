@@ -204,8 +204,7 @@ Task watch_protections(
     Syscall& call);  // For a shared mapping that is not writable yet. It may have the call made again.
 Task protect(Syscall& call);
 Task change_mappings(Syscall& call);  // For a call that may make or move a shared one.
-// Whether the core lists the process as a mapper of shared files, though it has unmapped them all.
-Task has_unmapped_files(Syscall& call, bool& has_unmapped);
+Task remap(Syscall& call);
 Task flock(Syscall& call);
 bool is_record_lock(const Syscall& call);
 Task lock_at_once(Syscall& call);  // For an F_SETLK that was asked.

@@ -50,7 +50,8 @@ long adopt_child(Syscall& call, const clone_args& asked, const Thread::Birth& bi
                                                                                         : -EAGAIN;
   }
   whole = (*forked)->pid();
-  if (call.process.open_files.mapped().has_written()) call.self.note(SharedMappings{whole});
+  if (call.process.open_files.mapped().has_any(MappedFiles::Use::serving))
+    call.self.note(SharedMappings{whole});
   call.process.services().file_comparisons.note_fork(call.self.key(), process.self().key());
   const std::vector<pid_t> inner_ids = procfs::inner_ids(tid);
   process.traits.is_in_pid_namespace = !inner_ids.empty();

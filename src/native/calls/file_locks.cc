@@ -312,7 +312,6 @@ std::optional<bool> is_written_since_job_began(const Syscall& call, int fd) {
 // A descriptor that stays behind brings the program back, so its trips are counted.
 Task join_mappers(Syscall& call, std::string path, std::uint64_t inode, bool is_locked, bool is_output) {
   co_await change_mappings(call);
-  call.process.shared_ranges.listed.insert(inode);
   // A file may be listed for longer than it exists, and its inode be given to another.
   const auto number = [path]() -> std::optional<FileNumber> {
     const RealFd file = RealFd::open(path, O_PATH);
@@ -320,7 +319,11 @@ Task join_mappers(Syscall& call, std::string path, std::uint64_t inode, bool is_
     const auto identity = files::identity_of_file(file.get());
     if (!found || identity.volume == 0) return std::nullopt;  // Each machine may number its own inodes.
     const LogName name = files::name_log(path, found->stx_ino, identity);
-    return FileNumber{name.mount ^ name.birth, name.inode};
+    FileNumber numbered{name.mount ^ name.birth, name.inode};
+    // A file server and its clients know no common birth, so only a file that has other links goes without.
+    if (found->stx_nlink > 1)
+      numbered.exports = name.exports != Exports{} ? name.exports : Exports{name.mount};
+    return numbered;
   };
   std::optional<FileNumber> file;
   co_await on_worker(call, path, number, file);
@@ -331,6 +334,7 @@ Task join_mappers(Syscall& call, std::string path, std::uint64_t inode, bool is_
                        .cannot_move = is_locked,
                        .only_asks = !is_locked && !may_go,
                        .file = file};
+  for (std::string& name : mapping.names()) call.process.shared_ranges.listed[inode].insert(std::move(name));
   std::optional<Error> error;
   co_await seek(call, mapping, error);
   const bool is_moving = error == Error::interrupted;
@@ -341,11 +345,17 @@ Task join_mappers(Syscall& call, std::string path, std::uint64_t inode, bool is_
   if (error == Error::refused) call.fail(ENODEV);
 }
 
+// No look at the process's mappings counts until the kernel has made it.
+Task run_mapping_call(Syscall& call) {
+  if (call.was_asked()) co_return call.restart_trapped();
+  const auto under_way = call.process.shared_ranges.calls;
+  co_await call.run();
+}
+
 // `is_whole` unless another thread may have made or moved a shared one meanwhile.
 Task list_mappings(Syscall& call, std::vector<procfs::Mapping>& mappings, bool& is_whole) {
   const std::uint64_t changes = call.process.shared_ranges.changes;
-  const bool was_calm = !call.process.lineage.shares_state &&
-                        std::ranges::none_of(call.process.threads(), &Thread::may_be_mapping);
+  const bool was_calm = call.process.open_files.are_mappings_calm();
   const auto look = [tid = call.tracee.tid()] { return procfs::brief_mappings(tid); };
   co_await on_worker(call, "", look, mappings);
   is_whole = was_calm && !mappings.empty() && changes == call.process.shared_ranges.changes;
@@ -475,12 +485,14 @@ Task lock_record(Syscall& call) {
 Task watch_protections(Syscall& call) {
   Traits& traits = call.process.traits;
   const auto& shared = call.process.services().shared_paths();
-  if (shared == nullptr || traits.filters.protections ||
-      (procfs::flags_of(call.tracee.tid(), call.int_arg(4)) & O_ACCMODE) != O_RDWR)
+  if (shared == nullptr || (procfs::flags_of(call.tracee.tid(), call.int_arg(4)) & O_ACCMODE) != O_RDWR)
     co_return;
   const auto verdict = shared->verdict_behind(call.tracee.tid(), call.int_arg(4));
-  if (!verdict || !verdict->keeps_pages) co_return;
+  if (!(verdict && verdict->keeps_pages) &&
+      !call.process.open_files.may_be_served(call.tracee.tid(), call.int_arg(4)))
+    co_return;
   if (call.was_asked()) co_return call.restart_trapped();
+  if (traits.filters.protections) co_return co_await run_mapping_call(call);
   if (traits.has_own_filter) co_return co_await map_shared_file(call);
   co_await skip(call);
   const Traps traps{.protections = true, .is_added = true};
@@ -489,27 +501,25 @@ Task watch_protections(Syscall& call) {
 }
 
 Task change_mappings(Syscall& call) {
-  call.thread.may_be_mapping = true;
   ++call.process.shared_ranges.changes;
   call.process.shared_ranges.known.reset();
   co_return;
 }
 
-Task has_unmapped_files(Syscall& call, bool& has_unmapped) {
-  Process& process = call.process;
-  if (process.shared_ranges.listed.empty()) co_return;
-  std::vector<procfs::Mapping> mappings;
-  bool is_whole = false;
-  co_await list_mappings(call, mappings, is_whole);
-  has_unmapped = is_whole && std::ranges::none_of(mappings, [&](const procfs::Mapping& mapping) {
-                   return mapping.shared && (process.shared_ranges.listed.contains(mapping.inode) ||
-                                             process.open_files.mapped().has(mapping.inode));
-                 });
+// An allocator makes this call for each large block that grows.
+Task remap(Syscall& call) {
+  const auto has_start = [&](const std::pair<Address, Address>& range) {
+    return range.first <= call.arg(0) && call.arg(0) < range.second;
+  };
+  const auto& known = call.process.shared_ranges.known;
+  if (known && std::ranges::none_of(*known, has_start)) co_return;
+  co_await change_mappings(call);
+  co_await run_mapping_call(call);
 }
 
 // An allocator makes this call for each page that it gains.
 Task protect(Syscall& call) {
-  if (!call.process.open_files.mapped().has_written()) co_return;
+  if (!call.process.open_files.mapped().has_any(MappedFiles::Use::serving)) co_return;
   const auto is_touched = [&](const std::pair<Address, Address>& range) {
     return range.first < call.arg(0) + call.arg(1) && call.arg(0) < range.second;
   };
@@ -547,8 +557,11 @@ Task map_shared_file(Syscall& call) {
     // Inputs, and the caches in hidden folders, are not worth a trip.
     const std::optional<bool> is_new = is_written_since_job_began(call, fd);
     const bool is_output = is_new == true && path.find("/.") == path.npos;
-    if (is_new && !is_kernels_file(path))
-      co_await join_mappers(call, path, file->number, is_locked, is_output);
+    if (!is_new || is_kernels_file(path)) co_return;
+    if (call.was_asked()) co_return call.restart_trapped();
+    const auto under_way = call.process.shared_ranges.calls;
+    co_await join_mappers(call, path, file->number, is_locked, is_output);
+    if (!call.is_answered()) co_await call.run();
     co_return;
   }
   path.resize(path.size() - sqlite_memory_suffix.size());

@@ -90,17 +90,10 @@ Task sweep_files(Syscall& call, Sweep sweep) {
   while (!token.expired()) co_await call.changed();
 }
 
-// No munmap is trapped. Whoever hears from the process next may map its files on another machine.
+// A flush also takes the process off the lists of the files that it has unmapped.
 Task leave_mappers(Syscall& call) {
-  SharedRanges& ranges = call.process.shared_ranges;
-  const std::uint64_t changes = ranges.changes;
-  bool has_unmapped = false;
-  co_await has_unmapped_files(call, has_unmapped);
-  if (!has_unmapped) co_return;
-  co_await sweep_files(call, Sweep::flush);
-  if (ranges.changes != changes) co_return;
-  ranges.listed.clear();
-  call.self.note(SharedMappings{.child = Pid{}});
+  const std::weak_ptr<void> token = call.process.open_files.flush_and_wake();
+  while (!token.expired()) co_await call.changed();
 }
 
 bool makes_process(const Syscall& call) {
@@ -165,8 +158,10 @@ Task with_sweeps(Syscall& call, Task (*handler)(Syscall&)) {
     call.process.open_files.note_opening(/*is_for_writing=*/true);
   }
   const bool flushes = services.circles.is_due(call.process, Sweep::flush) && sends_news(call, rule);
+  if (std::string& made = call.process.open_files.private_path; !made.empty() && sends_news(call, rule))
+    made.clear();
   if (flushes) co_await sweep_files(call, Sweep::flush);
-  if (!call.process.shared_ranges.listed.empty() && (flushes || makes_process(call)))
+  if (!call.process.shared_ranges.listed.empty() && !flushes && makes_process(call))
     co_await leave_mappers(call);
   const bool reads = call.number() == SYS_read || call.number() == SYS_readv;
   if (reads && is_fifo_to_neighbour(call, call.int_arg(0))) handler = read_fifo;

@@ -111,6 +111,8 @@ Task walk_paths(Syscall& call, const PathCall& known, std::optional<open_how> ho
   const files::Reached& opened = call.reached[0];
   if (opened.type == S_IFIFO)
     call.process.services().circles.join(call.process, {opened.device, opened.inode, S_IFIFO});
+  if ((~how->flags & (O_CREAT | O_EXCL)) == 0 && opened.type == 0)
+    call.process.open_files.private_path = opened.path;
   if (!opened.is_cached) co_return;
   call.thread.may_be_opening = true;
   call.process.open_files.note_opening((how->flags & O_ACCMODE) != O_RDONLY);
@@ -168,7 +170,10 @@ Task keep_removed_file(Syscall& call) {
   const auto keep = [shared, path] { return shared->tmpdir().keep(path); };
   OrErrno<files::Tmpdir::Kept> kept;
   co_await on_thread(call, ties::folder_of(path), keep, kept);
-  if (kept) call.process.services().removed_files.add(std::move(*kept));
+  if (!kept) co_return;
+  RemovedFiles& removed = call.process.services().removed_files;
+  if (path == call.process.open_files.private_path) co_return removed.add_once_closed(std::move(*kept));
+  removed.add(std::move(*kept));
 }
 
 // False if another machine may have renamed it.
@@ -225,12 +230,12 @@ Task drop_stale_pages(Syscall& call) {
   if (!dropped) call.process.open_files.tell_of_failed_refresh(dropped.error());
 }
 
-// NFS would keep a removed file for as long as we hold it.
+// A file system keeps a removed file for as long as we hold it.
 void release_removed_file(const Syscall& call) {
   const files::Reached& removed = call.reached[call.reached[1].path.empty() ? 0 : 1];
-  if (!removed.is_cached || removed.type != S_IFREG || name_removed_by(call).empty()) return;
+  if (removed.type != S_IFREG || name_removed_by(call).empty()) return;
   for (const auto& [vproc, process] : call.process.services().processes)
-    process->open_files.mapped().release(removed.inode);
+    process->open_files.mapped().release(removed.device, removed.inode);
 }
 
 // Whether `screen` would only let the call go on. For a thread that has borrowed a listener.

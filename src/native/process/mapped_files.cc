@@ -93,8 +93,9 @@ void MappedFiles::hold(std::uint64_t inode, const std::string& link, Use use) {
   by_inode_.emplace(inode, std::move(held));
 }
 
-void MappedFiles::release(std::uint64_t inode) {
-  const auto is_still_owed = [](const Held& held) {
+void MappedFiles::release(std::uint64_t device, std::uint64_t inode) {
+  const auto is_still_owed = [device](const Held& held) {
+    if (held.device != device) return true;
     if (held.use == Use::reading || held.file == nullptr) return false;
     const auto file = files::glance(held.file->get());
     return file && file->stx_nlink > 1;
@@ -114,9 +115,9 @@ void MappedFiles::release_unwritten() {
   std::erase_if(by_inode_, [](const auto& entry) { return entry.second.use == Use::reading; });
 }
 
-bool MappedFiles::has_written() {
+bool MappedFiles::has_any(Use least) {
   const std::scoped_lock lock(mutex_);
-  return std::ranges::any_of(by_inode_, [](const auto& entry) { return entry.second.use == Use::writing; });
+  return std::ranges::any_of(by_inode_, [least](const auto& entry) { return entry.second.use >= least; });
 }
 
 bool MappedFiles::empty() {
@@ -129,6 +130,25 @@ bool MappedFiles::has(std::uint64_t inode) {
   return by_inode_.contains(inode);
 }
 
+std::vector<LetGoOfFile> MappedFiles::take_released() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(released_, {});
+}
+
+// A descriptor finds a file wherever it has been moved.
+void MappedFiles::note_released(const Table& files) {
+  for (const auto& [inode, held] : files) {
+    struct statx last {};
+    if (held.file == nullptr ||
+        statx(held.file->get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_MTIME | STATX_NLINK, &last) !=
+            0 ||
+        last.stx_nlink == 0)
+      continue;
+    const std::scoped_lock lock(mutex_);
+    released_.push_back({inode, last.stx_mtime.tv_sec * 1'000'000'000 + last.stx_mtime.tv_nsec});
+  }
+}
+
 OrErrno<void> MappedFiles::release_unmapped(files::SharedPaths& shared, pid_t thread) {
   std::set<std::uint64_t> mapped;
   for (const procfs::Mapping& mapping : procfs::brief_mappings(thread)) mapped.insert(mapping.inode);
@@ -137,6 +157,7 @@ OrErrno<void> MappedFiles::release_unmapped(files::SharedPaths& shared, pid_t th
   std::erase_if(
       leaving, [&](const auto& entry) { return mapped.contains(entry.first) || !entry.second.was_unmapped; });
   const OrErrno<void> flushed = flush(shared, leaving);
+  note_released(leaving);
   const std::scoped_lock lock(mutex_);
   for (auto entry = by_inode_.begin(); entry != by_inode_.end();) {
     const bool is_unmapped = !mapped.contains(entry->first);
@@ -148,14 +169,14 @@ OrErrno<void> MappedFiles::release_unmapped(files::SharedPaths& shared, pid_t th
 
 OrErrno<void> MappedFiles::release_all(files::SharedPaths& shared) {
   const OrErrno<void> flushed = flush(shared, written());
+  note_released(written());
   const std::scoped_lock lock(mutex_);
   by_inode_.clear();
   return flushed;
 }
 
 OrErrno<bool> MappedFiles::flush(files::SharedPaths& shared, pid_t thread) {
-  const Table files = written();
-  return flush(shared, files, thread).map([&] { return !files.empty(); });
+  return flush(shared, written(), thread).map([this] { return has_any(Use::writing); });
 }
 
 // A file that is not held may have been renamed. Its mapping tells its name. Once that is gone, FUSE has sent
@@ -166,6 +187,7 @@ OrErrno<void> MappedFiles::flush(files::SharedPaths& shared, const Table& files,
   std::vector<procfs::Mapping> mappings;
   std::set<std::uint64_t> synced;
   for (const auto& [inode, held] : files) {
+    if (held.use == Use::serving) continue;
     const files::SharedPaths::Wait wait(shared, held.path);
     auto sent = held.file != nullptr ? send_pages(*held.file) : send_pages_by_name(held.path, inode);
     if (has_lost_name(sent) && thread) {
@@ -184,7 +206,7 @@ MappedFiles::Table MappedFiles::written() {
   const std::scoped_lock lock(mutex_);
   Table files;
   for (const auto& entry : by_inode_) {
-    if (entry.second.use == Use::writing) files.insert(entry);
+    if (entry.second.use != Use::reading) files.insert(entry);
   }
   return files;
 }
@@ -193,7 +215,8 @@ std::vector<std::shared_ptr<RealFd>> MappedFiles::held_for(std::uint64_t inode) 
   const std::scoped_lock lock(mutex_);
   std::vector<std::shared_ptr<RealFd>> files;
   for (auto [entry, end] = by_inode_.equal_range(inode); entry != end; ++entry) {
-    if (entry->second.file != nullptr) files.push_back(entry->second.file);
+    if (entry->second.file != nullptr && entry->second.use != Use::serving)
+      files.push_back(entry->second.file);
   }
   return files;
 }

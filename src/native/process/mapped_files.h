@@ -14,6 +14,7 @@
 
 #include "files/shared_paths.h"
 #include "native/trace/real_fd.h"
+#include "vproc/ties.h"
 
 namespace vproc::native {
 
@@ -22,19 +23,27 @@ struct SharedRanges {
   std::uint64_t changes = 0;  // The calls that may have made or moved one.
   // Starts and ends, of which some may have been unmapped. Empty after a change.
   std::optional<std::vector<std::pair<std::uint64_t, std::uint64_t>>> known;
-  std::set<std::uint64_t> listed;  // The inodes of the files whose mapper the core takes it to be.
+  // The names under which the core takes it to be a file's mapper, by the file's inode.
+  std::map<std::uint64_t, std::set<std::string>> listed;
+  // Each call that makes or moves one that may be written has a copy, until the kernel has made it.
+  std::shared_ptr<const bool> calls = std::make_shared<bool>();
 };
 
 class MappedFiles {
  public:
-  enum class Use : std::uint8_t { reading, writing };
+  enum class Use : std::uint8_t {
+    reading,
+    serving,  // Writing, on the machine's own disk. That needs no flush, but others may have mounted it.
+    writing,
+  };
   void hold(std::uint64_t inode, const std::string& link, Use use);
-  void release(std::uint64_t inode);  // Before one of its names is removed.
+  void release(std::uint64_t device, std::uint64_t inode);  // Before one of its names is removed.
   void inherit(MappedFiles& parents);
   void release_unwritten();
-  bool has_written();
+  bool has_any(Use least);
   bool empty();
   bool has(std::uint64_t inode);
+  std::vector<LetGoOfFile> take_released();  // Of those that it could write.
 
   // These may wait, for the program's memory or for a file server.
   OrErrno<void> release_unmapped(files::SharedPaths& shared, pid_t thread);
@@ -54,10 +63,12 @@ class MappedFiles {
   static OrErrno<void> flush(files::SharedPaths& shared, const Table& files,
                              std::optional<pid_t> thread = std::nullopt);
   Table written();
+  void note_released(const Table& files);
   std::vector<std::shared_ptr<RealFd>> held_for(std::uint64_t inode);
 
   std::mutex mutex_;
   Table by_inode_;
+  std::vector<LetGoOfFile> released_;
 };
 
 }  // namespace vproc::native

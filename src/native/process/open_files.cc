@@ -8,6 +8,8 @@
 namespace vproc::native {
 namespace {
 
+using Use = MappedFiles::Use;
+
 constexpr int most_listings = 4;
 constexpr Duration mappings_period = 1s;
 
@@ -43,6 +45,14 @@ OrErrno<void> refresh_file(files::SharedPaths& shared, pid_t tid, int fd) {
   if (!copy) copy = RealFd::open(link_to(tid, fd), O_PATH);
   if (!copy && is_no_answer(errno)) return tl::unexpected(errno);
   return shared.refresh_open_file(copy.get());
+}
+
+void leave_out_mapped(std::set<std::uint64_t>& inodes, pid_t tid) {
+  const std::vector<procfs::Mapping> mappings = procfs::brief_mappings(tid);
+  if (mappings.empty()) inodes.clear();
+  for (const procfs::Mapping& mapping : mappings) {
+    if (mapping.shared) inodes.erase(mapping.inode);
+  }
 }
 
 // Gives whether the process had any such file. A thread that has ended shows no descriptors.
@@ -93,16 +103,57 @@ void OpenFiles::tell_of_failed_refresh(int error) {
       {fmt::format("a program's open files could not be refreshed: {}", describe_errno(error))});
 }
 
+bool OpenFiles::may_be_served(pid_t tid, int fd) const {
+  const Services& services = process_.services();
+  const auto verdict = services.shared_paths()->verdict_behind(tid, fd);
+  if (!verdict || verdict->coherence != mounts::Coherence::local) return false;
+  const std::string path = procfs::read_link(tid, fmt::format("fd/{}", fd));
+  return path.starts_with('/') && !mounts::is_removed(path) && !mounts::is_kernels(path) &&
+         !services.places->is_local(path) && !services.places->is_untied(path);
+}
+
+// No flush is due for such a file any more, and only a flush takes the process off its lists.
+void OpenFiles::tell_of_released() {
+  bool is_listed = false;
+  for (const LetGoOfFile& file : mapped_->take_released()) {
+    process_.self().note(file);
+    is_listed |= process_.shared_ranges.listed.contains(file.inode);
+  }
+  if (is_listed && process_.is_running()) flush_and_wake();
+}
+
+void OpenFiles::tell_of_unmapped(const std::set<std::uint64_t>& inodes) {
+  if (inodes.empty()) return;
+  auto& listed = process_.shared_ranges.listed;
+  std::set<std::string> names;
+  for (const std::uint64_t inode : inodes) {
+    if (auto file = listed.extract(inode)) names.merge(file.mapped());
+  }
+  // A path may have passed to a file that is still mapped.
+  for (const auto& [inode, kept] : listed) {
+    for (const std::string& name : kept) names.erase(name);
+  }
+  for (const std::string& name : names) process_.self().note(Unmapped{name});
+}
+
+bool OpenFiles::are_mappings_calm() const {
+  return !process_.lineage.shares_state && process_.shared_ranges.calls.use_count() == 1;
+}
+
 void OpenFiles::note_mapping(pid_t tid, int fd, int flags) {
   const std::string link = link_to(tid, fd);
   const auto file = files::glance(AT_FDCWD, link.c_str());
   if (!file || !S_ISREG(file->stx_mode) || file->stx_nlink == 0) return;
   const auto verdict = process_.services().shared_paths()->verdict_behind(tid, fd);
-  if (!verdict || !verdict->keeps_pages) return;
+  if (!verdict || (!verdict->keeps_pages && (flags & MAP_SHARED) == 0)) return;
   // Whatever its protection is now, mprotect may make it writable.
   const bool may_write = (flags & MAP_SHARED) != 0 && (procfs::flags_of(tid, fd) & O_ACCMODE) == O_RDWR;
-  mapped_->hold(file->stx_ino, link, may_write ? MappedFiles::Use::writing : MappedFiles::Use::reading);
-  if (may_write) note_opening(/*is_for_writing=*/true);
+  if (verdict->keeps_pages) {
+    mapped_->hold(file->stx_ino, link, may_write ? Use::writing : Use::reading);
+    if (may_write) note_opening(/*is_for_writing=*/true);
+  } else if (may_write && may_be_served(tid, fd)) {
+    mapped_->hold(file->stx_ino, link, Use::serving);
+  }
   watch_mappings();
 }
 
@@ -117,8 +168,11 @@ void OpenFiles::look_at_mappings() {
   if (process_.is_running() && mapped_.use_count() == 1) {
     const auto look = [mapped = mapped_, shared = process_.services().shared_paths(),
                        pid = process_.real_pid()] { return mapped->release_unmapped(*shared, pid); };
-    const auto end = [&channel = process_.services().agent.channel()](const OrErrno<void>& flushed) {
+    const auto end = [&channel = process_.services().agent.channel(), tell = lifetime_.guard([this] {
+      tell_of_released();
+    })](const OrErrno<void>& flushed) mutable {
       if (!flushed) channel.send(files::BytesRefused{flushed.error()});
+      tell();
     };
     process_.services().agent.workers().run(std::hash<const void*>()(this), look, end);
   }
@@ -146,7 +200,7 @@ void OpenFiles::note_opening(bool is_for_writing) {
 
 bool OpenFiles::is_due(Sweep sweep) const {
   const Duty& own = duties_.at(static_cast<int>(sweep));
-  if (sweep == Sweep::flush && mapped_->has_written()) return true;
+  if (sweep == Sweep::flush && mapped_->has_any(Use::writing)) return true;
   if (!own.may_have_files || !process_.is_running()) return false;
   return sweep == Sweep::flush || !own.served.empty() ||
          refreshed_in_ != process_.services().shared_paths()->epoch();
@@ -181,16 +235,26 @@ void OpenFiles::begin(Sweep sweep) {
   std::vector<pid_t> tids;
   for (const auto& thread : process_.threads()) tids.push_back(thread->tracee.tid());
   const bool is_opening = std::ranges::any_of(process_.threads(), &Thread::may_be_opening);
-  const auto end = [this, sweep, &own, is_opening, openings = own.openings](const OrErrno<bool>& had_files) {
+  // No munmap is trapped. Whoever hears from the process next may map its files on another machine.
+  const SharedRanges& ranges = process_.shared_ranges;
+  const auto unmapped = std::make_shared<std::set<std::uint64_t>>();
+  if (sweep == Sweep::flush && !tids.empty() && are_mappings_calm()) {
+    for (const auto& [inode, names] : ranges.listed) unmapped->insert(inode);
+  }
+  const auto end = [this, sweep, &own, is_opening, openings = own.openings, unmapped,
+                    changes = ranges.changes](const OrErrno<bool>& had_files) {
+    if (had_files && process_.shared_ranges.changes == changes) tell_of_unmapped(*unmapped);
     if (!had_files && sweep == Sweep::refresh) tell_of_failed_refresh(had_files.error());
     watch_mappings();
+    tell_of_released();
     if (!had_files.value_or(true) && !is_opening && own.openings == openings) own.may_have_files = false;
     own.served.clear();
     if (!own.waiting.empty()) begin(sweep);
   };
   services.agent.workers().run(
       std::hash<const void*>()(this),
-      [sweep, shared = services.shared_paths(), mapped = mapped_, tids] {
+      [sweep, shared = services.shared_paths(), mapped = mapped_, tids, unmapped] {
+        if (!unmapped->empty()) leave_out_mapped(*unmapped, tids.front());
         return sweep_files(sweep, *shared, *mapped, tids);
       },
       [sweep, &channel = services.agent.channel(),
@@ -203,17 +267,19 @@ void OpenFiles::begin(Sweep sweep) {
 void OpenFiles::abandon() {
   mapped_->release_unwritten();
   duty(Sweep::refresh) = {};
-  if (!mapped_->has_written()) duty(Sweep::flush) = {};
+  if (!mapped_->has_any(Use::serving)) duty(Sweep::flush) = {};
   stay();
 }
 
+std::weak_ptr<void> OpenFiles::flush_and_wake() {
+  Services& services = process_.services();
+  const auto token = services.make_token([&services, key = process_.self().key()] { services.wake(key); });
+  request(Sweep::flush, token);
+  return token;
+}
+
 bool OpenFiles::flush_after_end() {
-  if (!ending_ && mapped_->has_written()) {
-    Services& services = process_.services();
-    const auto token = services.make_token([&services, key = process_.self().key()] { services.wake(key); });
-    request(Sweep::flush, token);
-    ending_ = token;
-  }
+  if (!ending_ && mapped_->has_any(Use::serving)) ending_ = flush_and_wake();
   return !ending_ || ending_->expired();
 }
 

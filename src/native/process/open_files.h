@@ -28,6 +28,7 @@ class OpenFiles {
   void note_fork(const OpenFiles& parents);
   void note_opening(bool is_for_writing);           // Before a call that may give it such a file.
   void note_mapping(pid_t tid, int fd, int flags);  // Before the mmap.
+  bool may_be_served(pid_t tid, int fd) const;      // To other machines, from this one's own disk.
   MappedFiles& mapped() { return *mapped_; }
   void tell_of_failed_refresh(int error);
 
@@ -35,6 +36,9 @@ class OpenFiles {
   bool may_have(std::uint64_t inode);  // Open or mapped.
   // Keeps `token` until a sweep that begins no sooner than now has ended.
   void request(Sweep sweep, std::shared_ptr<void> token);
+  std::weak_ptr<void> flush_and_wake();  // Due or not. The result expires when it has ended.
+  // Whether no thread may be making or moving a shared mapping.
+  bool are_mappings_calm() const;
   // For a process that is ending. The kernel flushes its descriptors, so only its mappings are left to us.
   void abandon();
   bool flush_after_end();  // Ask again whenever it is woken, until this is true.
@@ -46,6 +50,9 @@ class OpenFiles {
   bool flush_to_leave();
   void stay() { leaving_.reset(); }
 
+  // What it has made with O_EXCL since it last sent news, so that nobody else knows the name.
+  std::string private_path;
+
  private:
   struct Duty {
     bool may_have_files = false;
@@ -56,6 +63,8 @@ class OpenFiles {
   void begin(Sweep sweep);
   void watch_mappings();
   void look_at_mappings();
+  void tell_of_released();
+  void tell_of_unmapped(const std::set<std::uint64_t>& inodes);
 
   Process& process_;
   std::array<Duty, 2> duties_;

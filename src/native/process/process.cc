@@ -545,6 +545,7 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   child->circle = circle;
   child->binary_ = binary_;
   child->open_files.note_fork(open_files);
+  child->shared_ranges.listed = shared_ranges.listed;
   child->signals_.maybe_ignored = signals_.maybe_ignored;
   child->traits.role = Role::ordinary;
   child->traits.pins.erase(PinScope::process);

@@ -11,19 +11,61 @@ namespace {
 // So many small files are not worth a question to the whole job.
 constexpr std::size_t most_left_to_job = 1024, largest_left_to_job = 1 << 20;
 constexpr std::size_t most_in_question = 100;
+constexpr Duration weighing_period = 500ms;
 constexpr Duration shortest_pause = 100ms, least_pause_for_user = 2s, longest_pause = 15s;
 
 }  // namespace
 
 RemovedFiles::RemovedFiles(Services& services)
-    : services_(services), timer_(services.timers, [this] { ask(); }) {}
+    : services_(services),
+      timer_(services.timers, [this] { ask(); }),
+      weighing_timer_(services.timers, [this] { weigh_closed(); }) {}
+
+void RemovedFiles::tell_of_chores() {
+  const bool has_any = !kept_.empty() || !open_.empty() || is_weighing_;
+  if (std::exchange(has_chores_, has_any) != has_any) services_.agent.channel().send(agent::Chores{has_any});
+}
 
 void RemovedFiles::add(files::Tmpdir::Kept file) {
   if (file.size <= largest_left_to_job && ++left_to_job_ <= most_left_to_job) return;
-  if (kept_.empty()) services_.agent.channel().send(agent::Chores{true});
   kept_.push_back(std::move(file));
+  tell_of_chores();
   last_added_at_ = services_.timers.now();
   if (reply_ == nullptr) timer_.set_within(shortest_pause);
+}
+
+void RemovedFiles::add_once_closed(files::Tmpdir::Kept file) {
+  open_.push_back(std::move(file));
+  tell_of_chores();
+  weighing_timer_.set_within(weighing_period);
+}
+
+void RemovedFiles::weigh_closed() {
+  if (open_.empty()) return;
+  weighing_timer_.set(weighing_period);
+  if (is_weighing_) return;
+  std::set<std::uint64_t> held;
+  for (const procfs::Inode& file : services_.open_files()) held.insert(file.number);
+  const auto closed =
+      std::ranges::partition(open_, [&](const auto& file) { return held.contains(file.inode); });
+  if (closed.empty()) return;
+  using Files = std::vector<files::Tmpdir::Kept>;
+  const Files due(closed.begin(), closed.end());
+  open_.erase(closed.begin(), closed.end());
+  is_weighing_ = true;
+  const auto weigh = [due] {
+    OrErrno<Files> weighed = due;
+    for (files::Tmpdir::Kept& file : *weighed) file.weigh();
+    return weighed;
+  };
+  services_.agent.workers().run(std::hash<const void*>()(this), weigh,
+                                [this, due](const OrErrno<Files>& weighed) {
+                                  services_.make_token([this, all = weighed.value_or(due)] {
+                                    for (const files::Tmpdir::Kept& file : all) add(file);
+                                    is_weighing_ = false;
+                                    tell_of_chores();
+                                  });
+                                });
 }
 
 void RemovedFiles::adopt() {
@@ -76,7 +118,7 @@ void RemovedFiles::release_unused(std::size_t asked) {
     };
     services_.agent.workers().run(std::hash<const void*>()(this), remove, [](const OrErrno<int>&) {});
   }
-  if (kept_.empty()) return services_.agent.channel().send(agent::Chores{false});
+  if (kept_.empty()) return tell_of_chores();
   timer_.set(first_unused == 0 ? shortest_pause : pause_for_user);
 }
 

@@ -16,10 +16,15 @@ class RemovedFiles {
   explicit RemovedFiles(Services& services);
 
   void add(files::Tmpdir::Kept file);
+  // For one that its maker has removed at once, as tmpfile does, and has yet to fill. No script can have that
+  // open, and only real programs are asked who has a file.
+  void add_once_closed(files::Tmpdir::Kept file);
   // Takes over the large files of agents that were lost. It does so once, when this one has used the TMPDIR.
   void adopt();
 
  private:
+  void tell_of_chores();
+  void weigh_closed();
   void ask();
   void release_unused(std::size_t asked);
 
@@ -27,9 +32,11 @@ class RemovedFiles {
   bool has_adopted_ = false;
   std::size_t left_to_job_ = 0;
   std::deque<files::Tmpdir::Kept> kept_;
+  std::vector<files::Tmpdir::Kept> open_;  // They are yet to be weighed.
+  bool is_weighing_ = false, has_chores_ = false;
   Instant last_added_at_;
   Adjustments::Reply reply_;  // While the job is being asked about the first of those.
-  Timer timer_;
+  Timer timer_, weighing_timer_;
 };
 
 }  // namespace vproc::native

@@ -225,7 +225,6 @@ void Thread::on_trap(bool is_asked) {
     return tracee.resume_to_call_boundary();
   }
   may_be_opening = false;
-  may_be_mapping = false;
   call_.emplace(process_, *this, tracee.registers(), is_asked);
   if (!process_.is_held()) {
     wants_trap = false;

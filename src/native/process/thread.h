@@ -76,7 +76,6 @@ class Thread {
   bool may_be_executing = false;
   bool is_leaving_handler = false;  // From an rt_sigreturn that it has only asked about, to its next stop.
   bool may_be_opening = false;      // A file on NFS: from the trap of that call to the trap of its next.
-  bool may_be_mapping = false;      // Its last call may yet make or move a shared mapping.
   // The new program is there, but the process's traits are still the old one's.
   bool has_just_executed() const { return unhandled_ && unhandled_->kind == Stop::Kind::executed; }
   bool is_wound_back() const { return unanswered || wants_trap; }
