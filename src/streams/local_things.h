@@ -68,9 +68,10 @@ inline std::string explain_stamp_error(int error) {
   return error == E2BIG ? "it has too many files below it" : std::string(describe_errno(error));
 }
 
-// An empty file, synced, in a folder that only the user may enter and that is made if need be.
+// A file, synced, in a folder that only the user may enter and that is made if need be.
 struct MakeReceipt {
   std::string path;
+  std::string text;  // Whoever makes it again gives the same.
 };
 
 // Adds a run to a folder of runs (streams/receipt.h). Reply::digest is not empty if the run may resume.
@@ -80,6 +81,10 @@ struct StampRun {
   std::string run;
   bool is_attempt = false;        // Any other run never resumes, and is added only to these:
   std::set<std::string> writers;  // Each output's folder of them.
+  // By these, an attempt may resume though there have been other runs: see streams/receipt.h.
+  std::string need;  // The same for all attempts of one `need --retry`, and for no others.
+  Stamp outputs;
+  bool was_cut_short = false;  // The need's last attempt.
 };
 
 // A file of the user's. It need not exist.

@@ -157,6 +157,12 @@ std::optional<NextSignal> Kernel::next_signal(const Vproc& resident) {
   return NextSignal{signals->all().front(), signals->mask_after_first()};
 }
 
+void Kernel::put_back_signal(Vproc& resident, const SignalInfo& taken) {
+  auto& signals = static_cast<Resident&>(resident).signals;
+  if (!signals) signals = std::make_unique<PendingSignals>(resident.memory());
+  signals->put_back(taken);
+}
+
 Vproc* Kernel::find(Pid resident) const { return core_->residents.find(resident); }
 
 const Ties* Kernel::ties_of(const Vproc& resident) {
@@ -290,6 +296,10 @@ bool Kernel::waits_for_need(const Vproc& resident) {
   return process.children && process.children->leads_to_need() && !process.is_tenant();
 }
 
+void Kernel::pass_over_loss(Vproc& resident, bool is_passed_over) {
+  static_cast<Resident&>(resident).pv.has_passed_over_loss = is_passed_over;
+}
+
 bool Kernel::has_orphaned_need(JobId job) const {
   const Presence* presence = core_->presences.find(Scope::of(job));
   const Resident* leader = core_->residents.find(leader_of(job));
@@ -300,10 +310,10 @@ bool Kernel::has_orphaned_need(JobId job) const {
            if (!is_orphan || process == leader || process->state.has_died()) return false;
            if (const Tenancy* tenancy = tenancy_of(*process); tenancy != nullptr && !tenancy->is_stray) {
              const Pid holder = tenancy->leases.empty() ? process->pid() : tenancy->leases.front().holder;
-             return holder == process->pid() || find(holder) == nullptr;
+             return holder == process->pid() || (find(holder) == nullptr && !tenancy->is_abandoned);
            }
-           return process->is_parked() || waits_for_need(*process) || process->pproc->attempt() != 0 ||
-                  process->pproc->queued_need();
+           return process->pv.has_need_to_run || process->is_parked() || waits_for_need(*process) ||
+                  process->pproc->attempt() != 0 || process->pproc->queued_need();
          });
 }
 

@@ -122,6 +122,7 @@ void note_needless_question(const Syscall& call) {
   const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
   const Services& services = call.process.services();
   if (!file || services.proxies.find(*file) != nullptr || services.near_logs.contains(*file)) return;
+  if (services.owed_pipes.has(*file)) return;
   const std::string link = fmt::format("fd/{}", call.int_arg(0));
   if (file->type == S_IFCHR && procfs::read_link(call.tracee.tid(), link).starts_with("/dev/pts/"))
     return;  // A proxy may get its inode later.

@@ -108,7 +108,7 @@ bool Thread::must_be_watched() const {
   return process_.traits.outputs >= OutputState::recalled || process_.traits.looks == LookState::wanted ||
          process_.signals().keeps_back() || may_hold_unwatched_proxy || !process_.stepped.numbers.empty() ||
          process_.services().pumps.must_step(process_) || !process_.services().pipes_in_doubt.empty() ||
-         process_.services().owed_pipes.must_step(process_);
+         process_.services().owed_pipes.must_step(process_) || !fork_signals.empty();
 }
 
 bool Thread::has_unhandled_return() const {
@@ -120,6 +120,10 @@ bool Thread::has_unhandled_return() const {
 void Thread::hold() const {
   if (!is_in_hand()) process_.services().pumps.note_interruption(process_);
   if (!parked_) tracee.interrupt();
+}
+
+void Thread::note_signal_to_many(const SignalInfo& info) {
+  if (!call_ || is_fork(call_->number())) fork_signals.add(info, parked_);
 }
 
 // Its registers are as they were when it first parked, so a later parking needs no handling.
@@ -153,6 +157,7 @@ void Thread::forget_call() {
 
 void Thread::handle(const Stop& stop) {
   if (birth) complete_birth();
+  if (!call_) fork_signals.on_stop(tracee, stop.kind);
   if (std::exchange(is_leaving_handler, false)) process_.signals().on_handler_returned(*this);
   if (own_mask_ && stop.kind != Stop::Kind::executed) tracee.set_blocked(*own_mask_);
   own_mask_.reset();
@@ -198,6 +203,7 @@ void Thread::on_boundary(Stop::Kind kind) {
   if (is_entry && (!is_watched_ || calls::must_be_caught(process_, registers) ||
                    calls::must_return_outputs(process_, registers) ||
                    calls::must_watch_held_proxies(process_, *this, registers) ||
+                   calls::may_trap_owed_pipes(process_, registers) ||
                    calls::writes_to_pipe_in_doubt(process_, tracee.tid(), registers)))
     return on_trap(false);
   // A watched thread parks after each call, since this stop may have used up an interruption.
@@ -226,21 +232,23 @@ void Thread::on_trap(bool is_asked) {
   }
   may_be_opening = false;
   call_.emplace(process_, *this, tracee.registers(), is_asked);
-  if (!process_.is_held()) {
+  const bool is_put_off =
+      process_.is_held() || (!process_.owed.needs_steps && process_.services().owed_pipes.holds_up(process_));
+  if (!is_put_off) {
     wants_trap = false;
     io = std::move(unanswered);
   }
-  handler_.emplace(choose_handler());
+  handler_.emplace(is_put_off ? calls::put_off(*call_) : choose_handler());
   handler_->start();
 }
 
 Task Thread::choose_handler() {
-  if (process_.is_held()) return calls::put_off(*call_);
   if (is_watched_ && !call_->was_asked()) {
     if (calls::must_return_outputs(process_, call_->entry)) return calls::return_outputs(*call_);
     if (calls::may_begin_to_see_looks(process_, call_->entry)) return calls::begin_to_see_looks(*call_);
     if (calls::must_watch_held_proxies(process_, *this, call_->entry))
       return calls::watch_held_proxies(*call_);
+    if (calls::may_trap_owed_pipes(process_, call_->entry)) return calls::trap_owed_pipes(*call_);
   }
   return calls::handle(*call_);
 }

@@ -69,6 +69,7 @@ void RemoteVproc::on(bridge::State state) {
   owes_halted_ |= state.wants_halted;
   pending_ = state.next_signal ? bit_of(state.next_signal->info.signal) | state.next_signal->others : 0;
   next_signal_ = state.signals_taken == signals_taken_ ? state.next_signal : std::nullopt;
+  overtaken_ = state.overtaken;
   if (state.result) result_ = std::move(state.result);
   for (bridge::IoNews& news : state.ios) ios_.on(std::move(news), services_.streams);
   wants_look_ |= state.wants_look;
@@ -76,13 +77,14 @@ void RemoteVproc::on(bridge::State state) {
   fruitless_wait_.reset();
   is_childless_ = false;
   may_have_news_of_children_ = true;
-  awaits_state_ = false;
+  awaits_state_ = has_had_sigkill_;
   wake();
 }
 
 void RemoteVproc::on(const bridge::Hold& hold) {
   awaits_state_ = true;
-  if (process_) process_->on_signalled(hold.signal);
+  has_had_sigkill_ |= hold.info.signal == SIGKILL;
+  if (process_) process_->on_signalled(hold.info);
 }
 
 void RemoteVproc::wake() {
@@ -121,6 +123,9 @@ bool RemoteVproc::awaits_pump() {
 bool RemoteVproc::advance() {
   identity_.reset();
   if (order_ == Order::forget) return false;
+  if (process_ && !has_exited_ && order_ != Order::prepare && next_signal_ &&
+      (overtaken_ & bit_of(next_signal_->info.signal)) != 0)
+    process_->end_if_fatal(next_signal_->info.signal);
   if (frozen_for_ && (order_ != Order::freeze || *frozen_for_ != freezes_)) {
     frozen_for_.reset();
     process_->thaw();
@@ -201,7 +206,7 @@ bool RemoteVproc::finish() {
   return true;
 }
 
-void RemoteVproc::become_shell(Program program, SignalMask ignored, std::vector<std::uint8_t> pending) {
+void RemoteVproc::become_shell(Program program, SignalMask ignored, std::vector<SignalInfo> pending) {
   std::vector<Stream> streams;
   bridge::BecomeShell shell{
       key_, bridge::Launch::of(std::move(program), streams), {}, ignored, std::move(pending)};

@@ -19,10 +19,32 @@ bool was_disturbed(const Resident& process) {
   if (undertaking.is_disturbed) return true;
   if (death == Status::killed(SIGKILL)) return !process.has_had_sigkill;
   if (process.is_orphan() && !undertaking.is_dismissed && death != Status::exited(0) &&
-      death != Status::killed(SIGPIPE))
+      death.shell_code() != Status::killed(SIGPIPE).shell_code())
     return true;
   return death.kind != Status::Kind::exited && death.kind != Status::Kind::killed &&
          death.kind != Status::Kind::dumped_core;
+}
+
+// Whether it has died of a signal that was in its queue when SIGKILL came.
+bool was_overtaken(const Resident& process, Status end) {
+  return process.state.death() == Status::killed(SIGKILL) && end.kind == Status::Kind::killed &&
+         (process.pending() & bit_of(end.code)) != 0;
+}
+
+// One that is killed has been given up by whoever did that, together with its needs.
+Loss loss_passed_on_by(const Resident& process) {
+  const Status death = *process.state.death();
+  return death == Status::exited(0) || death.kind == Status::Kind::killed ? Loss::none
+                                                                          : process.pv.heard_loss;
+}
+
+bool leaves_loss_unheard(const Resident& process) {
+  if (process.is_tenant() || Kernel::is_interrupted(process)) return false;
+  if (process.is_orphan() && loss_passed_on_by(process) != Loss::none) return true;
+  const auto tells_of_loss = [](const ChildTable::Entry& entry) { return entry.child.loss() != Loss::none; };
+  return process.children && !process.has_subreapers() &&
+         process.state.death()->kind == Status::Kind::exited &&
+         std::ranges::any_of(process.children->entries(), tells_of_loss);
 }
 
 // What finds no heir on this node goes to the parent, with the report.
@@ -88,9 +110,14 @@ void Exits::finish(Resident& process) {
     if (process.pproc->finish()) process.state.become(Stage::finished, process.pv.pid);
   });
   if (!process.state.has_finished()) return;
-  // In a group, it could have ended because it saw another member die of the same signal.
-  if (const std::optional<Status> end = process.was_killed_alone ? process.pproc->real_end() : std::nullopt)
+  // The cluster kills a pipeline's members one by one, so one may have ended because it saw another die.
+  const std::optional<Status> end = process.pproc->real_end();
+  if (end && (process.was_killed_by_process || was_overtaken(process, *end)))
     process.state.correct_death(*end);
+  if (leaves_loss_unheard(process)) job_notices_.add_for(process, {std::string(need_lost_unheard)});
+  if (process.pv.has_passed_over_loss && process.state.death() == Status::exited(0) &&
+      process.job().attempt != 0)
+    job_notices_.add_for(process, {.text = std::string(loss_passed_over), .forbids_success = false});
   if (process.debt != 0) leave_debt(process);
   const Pid pid = process.pv.pid;
   if (!may_leave_things(process) || hooks_.ties == nullptr) {
@@ -141,17 +168,14 @@ void Exits::conclude(Resident& process, const KernelHooks::Confirm& closes) {
     return leave(process, closes);
   }
   const WaitGroup told([this, &process, closes] { leave(process, closes); });
-  if (process.pv.pid == leader_of(process.pv.job) && process.has_children()) {
-    // Until they have heard, only this node would know that one of them had been lost.
-    change_orphan_count(hooks_, process, +1);
-    orphans_.orphan_all(process, [this, &process, done = told.add()] {
-      change_orphan_count(hooks_, process, -1);
-      done();
-    });
-  } else {
-    orphans_.orphan_all(process, told.add());
-  }
-  orphaned_groups_.follow_up(process, told.add());
+  // Until they have heard, only this node would know that one of them had been lost.
+  const bool counts_orphans = process.pv.pid == leader_of(process.pv.job) && process.has_children();
+  if (counts_orphans) change_orphan_count(hooks_, process, +1);
+  // A child that is hung up for this exit must know already that it is init's.
+  orphans_.orphan_all(process, [this, &process, counts_orphans, done = told.add()] {
+    if (counts_orphans) change_orphan_count(hooks_, process, -1);
+    orphaned_groups_.follow_up(process, done);
+  });
   announce(process);
   told.close();
 }
@@ -235,7 +259,8 @@ void Exits::announce(const Resident& process) {
     PROTOCOL_INVARIANT(pv.left_orphans || process.presence[Resident::in_job]->residents.size() == 1,
                        "job {} is said to end with its leader, but has other processes here", pv.job.number);
     if (hooks_.leader_exited)
-      hooks_.leader_exited({pv.job, *process.state.death(), !pv.left_orphans, process.job().uid});
+      hooks_.leader_exited(
+          {pv.job, *process.state.death(), !pv.left_orphans, process.job().uid, pv.was_told_to_end});
   } else if (pv.pid == leader_of(pv.sid) && hooks_.session_leader_exited) {
     hooks_.session_leader_exited(pv.sid);
   }
@@ -264,6 +289,8 @@ void Exits::leave(Resident& process, const KernelHooks::Confirm& closes) {
   request::Report report = parents_.describe(process);
   report.status = *process.state.death();
   report.left_orphans = pv.left_orphans;
+  report.passed_loss = loss_passed_on_by(process);
+  report.was_in_background = pv.was_in_background;
   if (const Undertaking* left = process.undertaking(); left != nullptr && !left->shares.empty())
     report.undertaking = *left;
   report.has_execed = pv.has_execed;
