@@ -37,10 +37,15 @@ bool scratch_allows_work(const Member& node, auto&& members, auto&& absent) {
   std::set<std::string_view> allies{node.machine};
   for (const Member& member : members) {
     const Scratch theirs = member.capacity.scratch;
-    if (theirs.folders != Scratch::untold && own.may_be(theirs)) allies.insert(member.machine);
+    if (theirs.folders == Scratch::untold || !own.may_be(theirs)) continue;
+    allies.insert(member.machine);
+    was_own_in_use |= member.takes_work;
   }
   if (needs_ally && allies.size() <= (own.folders == Scratch::none ? absent_rivals.size() : 1)) return false;
-  return std::ranges::none_of(rivals, [&](const auto& rival) { return rival.second.size() > allies.size(); });
+  // A new one on a machine's own disk may be a bare mount point, as after a power cut, so it wins no tie.
+  const bool may_be_bare = own.disk != 0 && !was_own_in_use && allies.size() == 1;
+  return std::ranges::none_of(
+      rivals, [&](const auto& rival) { return may_be_bare || rival.second.size() > allies.size(); });
 }
 
 }  // namespace vproc
