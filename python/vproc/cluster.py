@@ -2,8 +2,8 @@
 import datetime
 import json
 import os
+import re
 import subprocess
-import uuid
 import warnings
 from signal import SIG_IGN, SIGHUP, SIGTERM, getsignal
 from typing import Any, Iterator, Optional, Sequence, Union
@@ -133,14 +133,14 @@ class Cluster:
         """Signals a process, group, session or job. On return, each member has had the signal once."""
         if [pid, group, session, job].count(None) != 3:
             raise UsageError("name one of pid, group, session and job")
-        request_id = request_id or uuid.uuid4().hex
         options = _options(signal=int(signal) if isinstance(signal, int) else signal, session=session, job=job,
                            request_id=request_id, timeout=timeout)
         target = ["--", pid] if pid is not None else ["--", -group] if group is not None else []
         try:
             self._output(["kill", *options, *target])
         except TryAgain as error:
-            error.request_id = request_id
+            advice = re.search(r"add --request-id (.*)\Z", str(error), re.DOTALL)  # With none, nothing was sent.
+            error.request_id = advice[1] if advice else request_id
             raise
 
     def migrate(self, pid: int, node: NodeName, force: bool = False) -> None:

@@ -107,6 +107,7 @@ Foreground::Foreground(client::Client& cluster, Keys keys)
 int Foreground::run_to_end() {
   bool seeks_permits = false;
   while (!is_done()) {
+    if (status_ && output_closer_) output_closer_->stop();
     if (status_ && streams_.awaits_gateway() && !std::exchange(seeks_permits, true)) {
       seek_permits();
     } else if (devices_.wants_line()) {
@@ -321,6 +322,8 @@ void Foreground::on_attached(const client::Attached& attached) {
     if (!objection) output_file_.emplace(attached.output);
     follow_output();
   }
+  if (!attached_once_ && may_close_output())
+    output_closer_.emplace(cluster_, devices_, streams_, attached.job);
   job_ = attached.job;
   grace_ = attached.grace;
   shared_input_ = {};
@@ -340,6 +343,13 @@ void Foreground::on_attached(const client::Attached& attached) {
   shared_use_ = {};
   share_terminal_use();
   relay_.aim(attached);
+}
+
+// Not if a later attempt may need it, or our own messages go there.
+bool Foreground::may_close_output() const {
+  return start_ && start_->retries == 0 && !start_->follows &&
+         start_->layout.kinds[STDOUT_FILENO] == ClientLayout::Kind::pipe &&
+         devices_.is_pipe(Channel::output) && !devices_.lead_to_one_place(Channel::output, Channel::error);
 }
 
 void Foreground::follow_output() {

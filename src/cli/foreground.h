@@ -6,6 +6,7 @@
 
 #include "cli/explainer.h"
 #include "cli/line_editor.h"
+#include "cli/output_closer.h"
 #include "cli/output_file.h"
 #include "cli/signal_relay.h"
 #include "cli/warning_queue.h"
@@ -44,6 +45,7 @@ class Foreground {
   void on_attached(const client::Attached& attached);
   void on_answer(const client::Answer<Status>& answer);
   void on_failure(const client::Failure& failure);
+  bool may_close_output() const;
   void follow_output();
   void copy_output();
   void await_output_file();
@@ -82,6 +84,7 @@ class Foreground {
   ClientStreams streams_;
   SignalRelay relay_;
   Explainer explainer_;
+  std::optional<OutputCloser> output_closer_;
 
   std::optional<client::StartJob> start_;  // Until the job is rejoined.
   std::optional<JobId> job_;

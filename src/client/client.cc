@@ -68,8 +68,6 @@ std::vector<std::string_view> Client::urgent_frames() const {
 
 // A client that must outlive its node needs the addresses of those that have joined since its ticket was
 // saved.
-void Client::prepare_to_stop() { uplink_->prepare_to_stop(); }
-
 void Client::keep_frame_elsewhere(const std::string& frame) {
   uplink_->keep_elsewhere(frame);
   if (!uplink_->has_saved_ticket()) return;
@@ -78,6 +76,8 @@ void Client::keep_frame_elsewhere(const std::string& frame) {
   };
   start(ListNodes{}, learn, IfLost::forget);
 }
+
+void Client::prepare_to_stop() { uplink_->prepare_to_stop(); }
 
 tl::unexpected<Failure> Client::damaged() {
   return failure(Error::outcome_unknown, "the node's answer was damaged");

@@ -213,6 +213,17 @@ struct ExplainJob {
   JobId job;
 };
 
+// For a job whose first client's stdout is a pipe: looks for a process whose node may yet write to that.
+struct FindWriter {
+  static constexpr std::string_view name = "find writer";
+  struct Reply {
+    std::optional<Pid> writer;
+    std::uint32_t rows = 0;  // How many processes it had to list.
+  };
+  JobId job;
+  Pid likely;  // It is asked first.
+};
+
 // If the cluster runs the job again, the reply is the record of the last attempt.
 struct WaitJob {
   static constexpr std::string_view name = "wait";

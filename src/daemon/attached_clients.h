@@ -81,7 +81,7 @@ class AttachedClients {
 
   Node& node_;
   Ledger& ledger_;
-  JobKills kills_{node_.kernel(), ledger_};
+  JobKills kills_{node_.timers(), node_.kernel(), ledger_};
   Streams& streams_;
   Interrupts& interrupts_;
   ScratchFolders& scratch_;

@@ -65,6 +65,7 @@ constexpr auto fields<JobPlan> = std::tuple{
     NotStored{22, &JobPlan::programs},
     Field{40, &JobPlan::script_copy},
     Field{41, &JobPlan::heeds_first_line},
+    Field{42, &JobPlan::was_resumed},
 };
 
 }  // namespace vproc::stored
@@ -126,6 +127,7 @@ tl::expected<JobPlan, std::string> plan_next_attempt(const JobRecord& ended) {
   if (!ended.is_being_resumed())
     plan->programs = ended.programs.or_blank();        // A user may have had them mended.
   if (ended.is_being_resumed()) forget_script(*plan);  // Its user may have mended the file.
+  plan->was_resumed |= ended.is_being_resumed();
   return std::move(*plan);
 }
 

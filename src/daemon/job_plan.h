@@ -18,6 +18,7 @@ struct JobPlan {
   ModelsPrograms programs;        // As Job::earlier_programs.
   std::string script_copy;        // Its name in `receipts`, if the script is too long to be stored.
   bool heeds_first_line = false;  // As in Briefing.
+  bool was_resumed = false;       // This attempt or an earlier one.
 };
 
 // For JobRecord::plan.

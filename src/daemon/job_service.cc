@@ -135,6 +135,15 @@ JobPlan plan_first_attempt(const Session& session, StartJob request, const Progr
   return plan;
 }
 
+// A node that is kept from work by its `scratch` does not have the farm's.
+Incarnation choose_keeper_of_scratch(Node& node) {
+  const Roster& roster = node.roster();
+  const Member& self = *roster.find(roster.here());
+  const NodeId peer =
+      !self.takes_work && self.is_meant_to_work() ? node.balance().placer().next_peer() : no_node;
+  return peer != no_node ? roster.incarnation_of(peer) : roster.self();
+}
+
 Steering::Order first_order(const Session& session, const StartJob& request) {
   return {session.caller().uid, session.is_operator(), {.priority = request.priority}};
 }
@@ -399,6 +408,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   if (has_prologue && !request.detached && !request.has_attempts()) briefing.script.reset();
   if (!plan.script_copy.empty()) briefing.script_copy = plan.receipts + '/' + plan.script_copy;
   briefing.heeds_first_line = plan.heeds_first_line;
+  briefing.takes_namesake = plan.was_resumed;
   if (streams_.are_machines_apart()) briefing.logs = std::move(request.logs);
   if (request.detached) request.layout.kinds[STDIN_FILENO] = ClientLayout::Kind::null;
   const SignalMask ignored = take_number(request.launch, ignored_signals_variable);
@@ -436,7 +446,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   if (host_.places.has_farms_tmp) std::erase_if(environment, names_clients_tmp);
   if (!owner.tmpdir.empty()) {
     environment.push_back("TMPDIR=" + owner.tmpdir);
-    job.scratch = JobScratch{owner.tmpdir, owner.gid, owner.groups, node_.roster().self()};
+    job.scratch = JobScratch{owner.tmpdir, owner.gid, owner.groups, choose_keeper_of_scratch(node_)};
   }
   Program program{.arguments = std::move(request.launch.arguments),
                   .environment = std::move(request.launch.environment),
@@ -444,7 +454,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                   .umask = request.launch.umask & 0777,
                   .limits = limits_unlike_own(request.launch.limits),
                   .niceness = std::clamp(request.launch.niceness, 0, 19),
-                  .descriptors = streams_.client_descriptors(request.layout)};
+                  .descriptors = streams_.client_descriptors(request.layout, owner)};
   const Result<Vproc*> leader =
       node_.kernel().start_job(owner, shell_.start_briefed(std::move(program), briefing));
   if (!leader) return failure(leader.error());

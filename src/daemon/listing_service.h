@@ -3,6 +3,7 @@
 // queue of their own, since a whole one waits out an outage.
 #pragma once
 
+#include "client/job_requests.h"
 #include "client/process_requests.h"
 #include "daemon/listing_queue.h"
 
@@ -18,6 +19,7 @@ class ListingService {
 
   static constexpr Duration patience =
       20s;  // Well past a silent node's verdict, after which a list is whole.
+  void find_writer(Uid user, const client::FindWriter& request, const ClientCall<client::FindWriter>& call);
 
  private:
   void list(const client::ListProcesses& request, const Call& call, Instant asked,

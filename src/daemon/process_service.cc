@@ -183,6 +183,11 @@ void serve_processes(Sessions& sessions, Reruns& reruns, Store& store) {
   sessions.on<ListProcesses>([listings](Session& session, auto request,
                                         auto call) { listings->add(session.caller().uid, request, call); },
                              4);
+  sessions.on<client::FindWriter>(
+      [listings](Session& session, auto request, auto call) {
+        listings->find_writer(session.caller().uid, request, call);
+      },
+      1);
   sessions.on<Resolve>([&](Session&, auto request, auto call) { resolve(kernel, request, call); },
                        client::max_calls_at_once);
   sessions.on<SendSignal>([&, targets](Session& session, auto request,

@@ -37,7 +37,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
                .log = [](std::string_view line) { spdlog::error("{}", line); },
                .silent_window = config.client_timeout,
                .has_client = net::is_flag_raised}),
-      scratch_(node_.roster(), node_.timers(), node_.kernel(), ledger_, files_,
+      scratch_(node_.roster(), node_.timers(), node_.post(), node_.kernel(), ledger_, files_,
                config.farm_tmp && config.farm_tmp->is_remounted ? "/var/tmp" : config.places.scratch, seed),
       need_folders_(node_.kernel(), node_.room(), files_, config.places.disk(), std::random_device()()),
       directory_(node_.roster(), node_.timers(), node_.post(), [&membership] { return membership.table(); }),

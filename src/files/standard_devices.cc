@@ -16,6 +16,7 @@
 #include "files/operations.h"
 #include "files/redirected_file.h"
 #include "files/start_apart.h"
+#include "os/fd.h"
 
 namespace vproc {
 
@@ -301,6 +302,13 @@ void StandardDevices::rewind_input() {
 void StandardDevices::rewind_output() {
   const auto& output = state_->device(Channel::output);
   if (output.file != nullptr && !lead_to_one_place(Channel::output, Channel::error)) output.file->rewind();
+}
+
+std::int64_t StandardDevices::written(Channel channel) const { return state_->device(channel).written; }
+
+void StandardDevices::close_output() {
+  const os::Fd unwritable(open("/dev/null", O_RDONLY | O_CLOEXEC));
+  if (unwritable && dup2(unwritable.get(), STDOUT_FILENO) >= 0) state_->devices[STDOUT_FILENO].reset();
 }
 
 // A pipe has room again only once a whole page has been read, which may take a slow reader long.

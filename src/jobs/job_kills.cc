@@ -7,6 +7,7 @@ namespace vproc {
 namespace {
 
 constexpr Duration short_patience = 1s, long_patience = 10s, endless_patience = 10min;
+constexpr Duration patience_with_store = 30s;
 
 bool is_job_control(int signal) { return signal == SIGSTOP || signal == SIGCONT; }
 
@@ -138,7 +139,14 @@ void JobKills::on_record(const CallPtr& call, JobRecord record, bool may_toggle)
   } else {
     ++record.stops;
   }
-  ledger_.amend(record, [this, call, attempt = record.id] { read(call, attempt, false); });
+  const auto patience = std::make_shared<Timer>(timers_, [call] {
+    if (call->done) std::exchange(call->done, nullptr)(fail(Error::outcome_unknown));
+  });
+  patience->set(patience_with_store);
+  ledger_.amend(record, [this, call, patience, attempt = record.id] {
+    patience->cancel();
+    read(call, attempt, false);
+  });
 }
 
 }  // namespace vproc

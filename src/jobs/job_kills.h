@@ -14,7 +14,8 @@ class JobKills {
   using Done = std::function<void(Result<>)>;
   using Send = std::function<void(RequestId, JobId attempt, Done)>;
 
-  JobKills(Kernel& kernel, Ledger& ledger) : kernel_(kernel), ledger_(ledger) {}
+  JobKills(Timers& timers, Kernel& kernel, Ledger& ledger)
+      : timers_(timers), kernel_(kernel), ledger_(ledger) {}
 
   static bool ends_job(int signal);
   // In place of Kernel::kill, for a job, or for a session or group that may be a job's first. Once a process
@@ -47,6 +48,7 @@ class JobKills {
   void on_record(const CallPtr& call, JobRecord record, bool may_toggle);
   static void finish(const CallPtr& call);
 
+  Timers& timers_;
   Kernel& kernel_;
   Ledger& ledger_;
 };

@@ -60,7 +60,7 @@ class Reruns {
   Kernel& kernel_;
   Ledger& ledger_;
   Start start_;
-  JobKills kills_{kernel_, ledger_};
+  JobKills kills_{timers_, kernel_, ledger_};
   JobStops stops_;
   ViewNumber term_ = 0;
   std::map<JobId, Owed> owed_;  // In this term.

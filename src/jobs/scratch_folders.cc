@@ -14,6 +14,12 @@ namespace {
 
 constexpr Duration removal_patience = 1s, list_patience = 30s, look_interval = 50ms;
 
+struct MakeScratch {
+  static constexpr std::string_view name = "MakeScratch";
+  JobScratch folder;
+  Job owner;
+};
+
 std::uint64_t hash_of(const void* bytes, std::size_t size) {
   std::array<std::uint8_t, SHA256_DIGEST_LENGTH> hash{};
   SHA2_CTX context;
@@ -31,16 +37,20 @@ std::string marker_of(const JobRecord& job) {
 
 }  // namespace
 
-ScratchFolders::ScratchFolders(Roster& roster, Timers& timers, Kernel& kernel, Ledger& ledger,
+ScratchFolders::ScratchFolders(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Ledger& ledger,
                                FileSystem& files, std::string root, std::uint64_t seed)
     : roster_(roster),
       timers_(timers),
+      post_(post),
       kernel_(kernel),
       ledger_(ledger),
       files_(files),
       root_(std::move(root)),
       seed_(seed) {
   if (!root_.empty()) roster.on_change([this](const ViewChange&) { adopt(); });
+  post.on<MakeScratch>([this](Incarnation, const MakeScratch& order) {
+    make({.id = order.owner.id, .uid = order.owner.uid, .scratch = order.folder}, order.owner, [] {});
+  });
 }
 
 // Earlier ones tell nothing of it, so nobody can take a folder's name first.
@@ -85,6 +95,10 @@ std::function<void()> ScratchFolders::at_most_a_second(std::function<void()> the
 
 void ScratchFolders::make(const JobRecord& job, const Job& owner, std::function<void()> done) {
   if (!job.scratch) return done();
+  if (job.scratch->remover != roster_.self()) {
+    post_.send(job.scratch->remover, MakeScratch{*job.scratch, owner});
+    return done();
+  }
   if (kernel_.hooks().ties != nullptr) done = at_most_a_second(std::move(done));
   const auto made = [this, job, done = std::move(done)](const OrErrno<local::Reply>& reply) {
     if (reply) {

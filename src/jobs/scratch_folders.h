@@ -18,8 +18,8 @@ namespace vproc {
 class ScratchFolders {
  public:
   // With an empty `root`, jobs that begin here get none.
-  ScratchFolders(Roster& roster, Timers& timers, Kernel& kernel, Ledger& ledger, FileSystem& files,
-                 std::string root, std::uint64_t seed);
+  ScratchFolders(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Ledger& ledger,
+                 FileSystem& files, std::string root, std::uint64_t seed);
 
   // Picks a folder for a job that is about to begin here. Empty if it gets none.
   std::string choose();
@@ -27,6 +27,7 @@ class ScratchFolders {
   std::string choose_for_receipts(std::string_view otherwise);
   // Call once the record is in the store. If the folder cannot be made, the job is killed, with a notice.
   // On a farm `done` waits only a second, and an agent makes the folder if it is used before it is there.
+  // If the record names another node as the folder's remover, that makes it, and `done` does not wait.
   // This may start the job's agent, so `owner` must be the very Job that its processes have.
   void make(const JobRecord& job, const Job& owner, std::function<void()> done);
   // For an ended job. `done` waits for no file server that is slow, and is called at once if it had no
@@ -57,6 +58,7 @@ class ScratchFolders {
 
   Roster& roster_;
   Timers& timers_;
+  Post& post_;
   Kernel& kernel_;
   Ledger& ledger_;
   FileSystem& files_;

@@ -192,6 +192,9 @@ Streams::Streams(Roster& roster, Timers& timers, Post& post, Barrier& barrier, K
   kernel.hooks().saving = std::bind_front(&LeftCopies::on_saving, &parts_->left_copies);
   kernel.hooks().backlogs = &parts_->queues;
   kernel.hooks().last_debt = std::bind_front(&Parts::last_debt, parts_.get());
+  kernel.hooks().holds_output = [&parts = *parts_](const Job& job) {
+    return parts.descriptions.holds_piped_output(job) || parts.queues.end_of(job.id) != 0;
+  };
   kernel.hooks().debt_of_act = [&parts = *parts_](Vproc& actor) {
     return parts.debt_of_act(actor.job().id, &actor, nullptr);
   };
@@ -256,11 +259,14 @@ void Streams::seek_keeper(const Job& job, const LogName& log, std::function<void
 
 bool Streams::are_machines_apart() const { return parts_->logs.are_machines_apart(); }
 
-Descriptors Streams::client_descriptors(const ClientLayout& layout) {
+Descriptors Streams::client_descriptors(const ClientLayout& layout, const Job& job) {
   Descriptors descriptors;
   for (int fd = 0; fd < 3; ++fd) {
     descriptors.set(fd, parts_->descriptions.client(static_cast<Channel>(fd), layout.kinds[fd]));
   }
+  constexpr int output = static_cast<int>(Channel::output);
+  if (layout.kinds[output] == ClientLayout::Kind::pipe)
+    descriptors.set(output, parts_->descriptions.piped_output(job));
   return descriptors;
 }
 

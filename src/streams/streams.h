@@ -62,7 +62,7 @@ class Streams {
   // Whether the cluster may have more than one machine. Only then do logs have keepers.
   bool are_machines_apart() const;
   // Descriptors 0, 1 and 2 for a job's first process. They lead to the client of whichever job uses them.
-  Descriptors client_descriptors(const ClientLayout& layout);
+  Descriptors client_descriptors(const ClientLayout& layout, const Job& job = {});
   static std::optional<Channel> channel_of(const Stream& stream);  // If it is one of the client's own.
   // Ends as a write whose result was `unconfirmed` would have, had it waited.
   Io confirm_output(Channel channel);

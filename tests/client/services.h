@@ -29,7 +29,7 @@ struct Services {
                 .has_client = [&outside](std::uint64_t) { return outside.clients_exist; }}),
         directory(node.roster(), node.timers(), node.post(), [] { return std::vector<NodeRow>(); }),
         shell(node.timers(), streams, node.room(), nullptr),
-        scratch(node.roster(), node.timers(), kernel, ledger, no_files(), "", 0),
+        scratch(node.roster(), node.timers(), node.post(), kernel, ledger, no_files(), "", 0),
         book(outside, node.timers()),
         clients(node, store, ledger, streams, directory, shell, scratch) {
     kernel.add_host(HostKind::shell, shell);

@@ -16,7 +16,8 @@ using namespace client;
 constexpr std::array names{Ping::name,        ListNodes::name,    ListProcesses::name, SendSignal::name,
                            Resolve::name,     Migrate::name,      StartJob::name,      AttachJob::name,
                            DetachJob::name,   InterruptJob::name, WaitJob::name,       ListJobs::name,
-                           StreamFrame::name, ClientStops::name,  ExplainJob::name,    ListUnwritten::name};
+                           StreamFrame::name, ClientStops::name,  ExplainJob::name,    ListUnwritten::name,
+                           FindWriter::name};
 constexpr int max_steps = 32;
 
 // A job to aim at, which writes, reads, and has a child on the other node.

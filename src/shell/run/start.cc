@@ -63,6 +63,16 @@ std::string logical_directory(Process& process) {
   return are_one_folder(process, pwd, given) ? std::string(pwd) : given;
 }
 
+// The shell's later questions start from its folder, so that is changed at once. To repeat this does no harm.
+WorkingFolder take_namesake(Process& process) {
+  const WorkingFolder gone = process.state.settings->folder;
+  const Answer& found = process.ask([&] { return Io::identify(gone.path); });
+  WorkingFolder namesake = found.error == 0 ? decode<WorkingFolder>(found.data).value_or(gone) : gone;
+  namesake.logical_path = gone.logical_path;
+  unshare(process.state.settings).folder = namesake;
+  return namesake;
+}
+
 WorkingFolder find_folder(Process& process) {
   const Settings& settings = *process.state.settings;
   const bool heeds_ties = process.services.options.locality != nullptr;
@@ -70,6 +80,7 @@ WorkingFolder find_folder(Process& process) {
   if (settings.briefing.knows_folder || !has_real_files) return settings.folder;
   const Answer& found =
       process.ask([&] { return Io::identify(settings.folder.path).within(settings.folder); });
+  if (found.error == ESTALE && settings.briefing.takes_namesake) return take_namesake(process);
   return found.error == 0 ? decode<WorkingFolder>(found.data).value_or(settings.folder) : settings.folder;
 }
 

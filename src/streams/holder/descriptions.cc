@@ -107,6 +107,15 @@ Stream Descriptions::client(Channel channel, ClientLayout::Kind kind) {
                 kind == file || kind == two_way_file});
 }
 
+Stream Descriptions::piped_output(const Job& job) {
+  return plain({.channel = Channel::output, .writable = true, .job_began_ns = job.began_ns});
+}
+
+bool Descriptions::holds_piped_output(const Job& job) const {
+  const auto found = piped_outputs_.find(job.began_ns);
+  return found != piped_outputs_.end() && !found->second.expired();
+}
+
 Stream Descriptions::new_opening(const Description& file, std::string_view answer, int flags) {
   if (as_plain(file) == nullptr) {
     const auto reference = decode<Reference>(answer);
@@ -123,6 +132,13 @@ Stream Descriptions::new_opening(const Description& file, std::string_view answe
 
 Stream Descriptions::plain(const Plain::Fields& fields) {
   if (fields.opening != 0) return std::make_shared<Plain>(fields);
+  if (fields.job_began_ns != 0) {
+    if (Stream held = piped_outputs_[fields.job_began_ns].lock()) return held;
+    absl::erase_if(piped_outputs_, [](const auto& entry) { return entry.second.expired(); });
+    Stream made = std::make_shared<Plain>(fields);
+    piped_outputs_[fields.job_began_ns] = made;
+    return made;
+  }
   Stream& stream = plain_[fields];
   if (stream == nullptr) stream = std::make_shared<Plain>(fields);
   return stream;

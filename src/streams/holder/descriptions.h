@@ -14,6 +14,8 @@ struct Plain final : Description {
     bool is_file = false;
     std::uint32_t opening = 0;  // As in ClientRequest.
     bool is_withheld = false;
+    std::int64_t job_began_ns =
+        0;  // Unless 0, it is that job's alone, so that a node can tell if it holds it.
 
     Kind kind() const {
       if (channel) return Kind::client;
@@ -46,6 +48,8 @@ class Descriptions {
   Stream null(int flags);
   Stream withheld_input() { return plain({.readable = true, .is_withheld = true}); }
   Stream client(Channel channel, ClientLayout::Kind kind);
+  Stream piped_output(const Job& job);  // Of its client.
+  bool holds_piped_output(const Job& job) const;
   Stream new_opening(const Description& file, std::string_view answer,
                      int flags);  // To FileCall::Kind::open_anew.
 
@@ -68,6 +72,7 @@ class Descriptions {
   Homes& homes_;
   Holdings& holdings_;
   absl::btree_map<Plain::Fields, Stream> plain_;
+  absl::btree_map<std::int64_t, Stream::weak_type> piped_outputs_;  // By Plain::Fields::job_began_ns.
 };
 
 }  // namespace vproc::streams

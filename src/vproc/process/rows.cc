@@ -29,6 +29,10 @@ std::string why_it_stays(const KernelHooks& hooks, const Resident& process) {
                 process.pproc->why_it_stays());
 }
 
+bool holds_output(const KernelHooks& hooks, const Resident& process) {
+  return hooks.holds_output && hooks.holds_output(process.job());
+}
+
 }  // namespace
 
 Rows::Rows(const Roster& roster, const KernelHooks& hooks) : roster_(roster), hooks_(hooks) {}
@@ -52,6 +56,7 @@ ProcessRow Rows::of(const Resident& process) const {
     row.why = joined(*room, row.why);
     row.need = process.pproc->queued_need();
   }
+  row.is_beside_output = holds_output(hooks_, process);
   return row;
 }
 
@@ -59,18 +64,20 @@ ProcessRow Rows::of(const Resident& process) const {
 ProcessRow Rows::of(const Resident& parent, const Child& zombie) const {
   const Incarnation ended_at = zombie.where.at;
   const bool in_service = roster_.is_alive(ended_at) && !roster_.is_draining(ended_at.node);
-  return {zombie.pid,
-          parent.pv.pid.number,
-          zombie.pgid.number,
-          zombie.sid.number,
-          parent.pv.job.number,
-          in_service ? ended_at.node : roster_.here(),
-          parent.user_ids_of(zombie).real,
-          RunState::zombie,
-          "<defunct>",
-          {},
-          {},
-          zombie.born};
+  ProcessRow row{zombie.pid,
+                 parent.pv.pid.number,
+                 zombie.pgid.number,
+                 zombie.sid.number,
+                 parent.pv.job.number,
+                 in_service ? ended_at.node : roster_.here(),
+                 parent.user_ids_of(zombie).real,
+                 RunState::zombie,
+                 "<defunct>",
+                 {},
+                 {},
+                 zombie.born};
+  row.is_beside_output = holds_output(hooks_, parent);
+  return row;
 }
 
 }  // namespace vproc

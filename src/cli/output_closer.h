@@ -1,0 +1,33 @@
+// Gives the reader of our stdout its end of file once no process of the job holds that stream, though the job
+// goes on. journal/bugs/streams-231.md says why the holders are looked for, and not counted as they come and
+// go.
+#pragma once
+
+#include <boost/asio/steady_timer.hpp>
+
+#include "client/client.h"
+#include "client/job_requests.h"
+#include "files/standard_devices.h"
+
+namespace vproc::cli {
+
+class OutputCloser {
+ public:
+  OutputCloser(client::Client& cluster, StandardDevices& devices, const ClientStreams& streams, JobId job);
+  void stop() { is_stopped_ = true; }  // The job has ended, or is no longer ours.
+
+ private:
+  void look_after(Duration delay);
+  void on_answer(const client::Answer<client::FindWriter::Reply>& found);
+
+  client::Client& cluster_;
+  StandardDevices& devices_;
+  const ClientStreams& streams_;
+  client::FindWriter request_;
+  boost::asio::steady_timer timer_{cluster_.loop()};
+  std::optional<std::int64_t>
+      written_when_unheld_;  // If the last look found no holder, and nothing to write.
+  bool is_stopped_ = false;
+};
+
+}  // namespace vproc::cli
