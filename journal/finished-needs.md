@@ -25,4 +25,4 @@ The outputs are still stamped at the command's exit. After that the script goes 
 | **A stream whose reader is ended** | Built |
 
 ffmpeg polls its stdin for a key, and reads it if it is ready. To spare it, the stream was at first ready only for a poll that waits. But then `if read -t 0; then cat; fi` made an empty picture in silence.
-So it is always ready, and ffmpeg needs `-nostdin`. A terminal is still replaced by `/dev/null`.
+So it is always ready, and [a look for a key](bugs/clients-2208.md) is interrupted instead. A terminal is still replaced by `/dev/null`.

@@ -1,7 +1,13 @@
-# clients-1408: two leftover helpers that each hold one of two licences, and ask for one, deadlock
+# clients-1408: two leftover helpers that each held one of two licences, and asked for one, deadlocked
+
+Version 0.3.0 hung too.
 
 **Found by** an independent test of the mends to the clients.
 
-**Cause,** from reading. The mend of [night-1008](night-1008.md). Each takes the other's licence for one that will come free. Version 0.3.0 hangs too.
+**Cause.** Each took the other's licence for one that would come free.
 
-**Open.** No fix has been tried. It is shown by `helpers-of-two-needs-do-not-wait-for-each-other`.
+**Fix.** Such a helper joins the queue only if one is free. Otherwise it takes its own, as an inner need does, and waits for that if it has been lent.
+
+**Not mended.** A need that its helper's node cannot run, or that has `--evict`, still joins the queue.
+
+**Test.** `helpers-of-two-needs-do-not-wait-for-each-other`.

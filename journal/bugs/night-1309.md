@@ -1,9 +1,15 @@
-# night-1309: a frame that is fed through a named FIFO can get a receipt for half its output
+# night-1309: a frame that was fed through a named FIFO could get a receipt for half its output
 
-A frame that is fed through a named FIFO can get a receipt for half its output.
+Its feeder was killed, and `vp resume` skipped it.
 
 **Found by** an independent test of the mends to retries.
 
-**Cause,** from reading. deed.cc `watch_outside_pipes` sees only inherited descriptors.
+**Cause.** A real program's opens for reading were not trapped on a cluster of one machine, nor on the job's model if no mount needed that.
 
-**Open.** No fix has been tried. It is shown by `frame-fed-by-a-named-fifo-is-not-skipped-when-cut-short`.
+**Fix.** They always are for a program that may get a receipt, and so is `mknod`, by which its own FIFOs are known.
+
+**Cost.** A trap for each such open, under `need -o` in a job with `--retry`.
+
+**Not mended.** What a frame reads from a socket is still not seen.
+
+**Tests.** `frame-fed-by-a-named-fifo-is-not-skipped-when-cut-short`, `frame-with-a-fifo-of-its-own-is-skipped-on-one-machine`.

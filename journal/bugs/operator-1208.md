@@ -1,9 +1,13 @@
-# operator-1208: under `vp limit --memory`
+# operator-1208: under `vp limit --memory`, a need that no node could then meet waited for ever
 
-Under `vp limit --memory`, a need that no node could then meet waits for ever.
+It wanted a GPU, and only a node with none had that memory.
 
 **Found by** an independent test of the operator's tools.
 
-**Cause,** from reading. `jobs/steering.cc:49` and `room/room.cc:157` never check the adjusted need, which only the matcher has (`turns.cc:52`).
+**Cause.** The need's own node judges whether any node could meet it, and only the matcher knew the limit.
 
-**Open.** No fix has been tried. It is shown by `memory-limit-that-no-suitable-node-has-is-not-waited-for`.
+**Fix.** That node reads the limit from the job's record: every 2 s while the job has needs in its queue, and before it fails one for its memory.
+
+**Cost.** Those reads.
+
+**Test.** `memory-limit-that-no-suitable-node-has-is-not-waited-for`.

@@ -1,9 +1,9 @@
-# operator-1209: `vp limit --memory` cannot mend a `-m` that no node has
+# operator-1209: `vp limit --memory` could not mend a `-m` that no node has
 
-`vp limit --memory` cannot mend a `-m` that no node has.
+The resumed job failed as before.
 
 **Found by** an independent test of the operator's tools.
 
-**Cause,** from reading. `room/room.cc:157`, likewise.
+**Cause and fix.** Those of [operator-1208](operator-1208.md).
 
-**Open.** No fix has been tried. It is shown by `lower-memory-limit-mends-frames-that-ask-for-too-much`.
+**Test.** `lower-memory-limit-mends-frames-that-ask-for-too-much`.

@@ -23,6 +23,7 @@ class Permits {
   [[nodiscard]] std::shared_ptr<void> take(const Job& job);
 
   bool is_granted(JobId job) const;
+  bool is_in_line(JobId job) const { return applications_.contains(job) && !is_granted(job); }
   bool would_grant(const Job& job) const;
 
  private:

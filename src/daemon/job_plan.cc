@@ -55,7 +55,7 @@ constexpr auto fields<JobPlan> = std::tuple{
     Field{3, &JobPlan::home},          Field{4, &JobPlan::usual_needs},
     Field{5, &JobPlan::receipts},      Field{6, &JobPlan::first_retries},
     NotStored{20, &JobPlan::settings}, NotStored{21, &JobPlan::awaits_directory},
-    NotStored{22, &JobPlan::programs},
+    NotStored{22, &JobPlan::programs}, Field{23, &JobPlan::mounts},
 };
 
 }  // namespace vproc::stored

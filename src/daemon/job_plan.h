@@ -16,6 +16,7 @@ struct JobPlan {
   room::JobSettings settings;  // To begin with. A later attempt has those with which the one before it ended.
   bool awaits_directory = false;  // Nobody has asked for this attempt, and a file server may be starting too.
   ModelsPrograms programs;        // As Job::earlier_programs.
+  std::set<std::string> mounts;   // That every machine had as the first attempt began.
 };
 
 // For JobRecord::plan. A later attempt reads its script for itself.

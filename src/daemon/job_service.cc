@@ -19,6 +19,8 @@ namespace {
 using namespace client;
 
 constexpr Duration patience_with_home = 60s;  // For a daemon to be back, so that a tied job can run again.
+// For a file server to be back. The job may never have used it, and it may have been retired.
+constexpr Duration patience_with_mounts = 120s;
 constexpr Duration ledger_patience = 10s;
 constexpr Duration longest_hold = 1s;  // Less than a client waits for the answer to a ping.
 constexpr Duration patience_with_gateway = 2s;
@@ -386,6 +388,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
     job.attempt = request.attempt;
     job.receipts = JobScratch{plan.receipts, caller.gid, caller.groups};
     JobPlan kept = plan;
+    if (kept.home.empty() && mounts_ != nullptr) kept.mounts = mounts_->common();
     if (kept.home.empty()) kept.home = node_.roster().machine();
     job.plan = encode_to_keep(std::move(kept));
     if (job.plan.size() > JobRecord::max_plan) return failure(Error::refused, too_long_to_keep);
@@ -495,6 +498,11 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
   const auto waited = std::chrono::abs(ledger_.options().wall_clock() - ended.ended.value_or(WallTime()));
   if (is_tied && at_home == no_node && waited < patience_with_home)
     return tl::unexpected(Reruns::Refusal{Error::unavailable, "no node of its machine takes work now"});
+  const auto is_back = [this](const std::string& mount) {
+    return mounts_ == nullptr || mounts_->is_anywhere(mount);
+  };
+  if (plan->awaits_directory && waited < patience_with_mounts && !std::ranges::all_of(plan->mounts, is_back))
+    return tl::unexpected(Reruns::Refusal{Error::unavailable, "a file server is missing"});
   auto job = create(*plan, is_from_afar && at_home == no_node, ended.output);
   if (!job) return tl::unexpected(Reruns::Refusal{job.error().error, job.error().message});
   job->notices.add({.text = fmt::format("this is attempt {}: {} job {}", request.attempt,

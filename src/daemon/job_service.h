@@ -15,6 +15,8 @@
 #include "net/own_farm.h"
 #include "shell/host.h"
 
+#include "likeness/farms_mounts.h"
+
 namespace vproc {
 
 class JobService {
@@ -34,7 +36,8 @@ class JobService {
 
   // The operator's needs for programs, and the folder that has the program `need`.
   void provide(ProgramNeeds needs, std::string folder_of_need, const net::Farm& farm);
-  void check_rights(const AccessRules& rules) { rights_.heed(rules); }  // At each later attempt.
+  void check_rights(const AccessRules& rules) { rights_.heed(rules); }           // At each later attempt.
+  void await_mounts(const likeness::FarmsMounts& mounts) { mounts_ = &mounts; }  // Likewise.
   // `start` is called for a job that is sure to need its agent here, while its record is being stored.
   void start_agents_early(std::function<void(const Job&)> start) { start_agent_ = std::move(start); }
 
@@ -113,7 +116,8 @@ class JobService {
   Stalls stalls_;
   AttachedClients clients_;
   SendOff send_off_;
-  PresentRights rights_{node_.timers()};
+  PresentRights rights_{node_.timers(), ledger_};
+  const likeness::FarmsMounts* mounts_ = nullptr;
   Reruns reruns_;
   Steering steering_{node_.timers(), ledger_, node_.room()};
   progress::Reporter reporter_;

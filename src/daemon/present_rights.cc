@@ -7,27 +7,52 @@ namespace vproc {
 namespace {
 
 constexpr Duration lookups_life = 2s;  // Longer than Reruns takes to ask again.
+constexpr Duration note_period = 10ms;
 
 }  // namespace
 
+PresentRights::PresentRights(Timers& timers, Ledger& ledger)
+    : timers_(timers), ledger_(ledger), note_timer_(timers, [this] { note_accounts(); }) {
+  ledger.on_settings([this](std::optional<JobId> changed) {
+    const JobRecord* job = changed && rules_ != nullptr ? ledger_.find_as_first(*changed) : nullptr;
+    if (job == nullptr || !job->is_resumable() || job->ended || job->uid == root_uid || job->user_had_account)
+      return;
+    unnoted_.emplace(job->id, job->uid);
+    note_timer_.set_within(0s);
+  });
+}
+
+void PresentRights::note_accounts() {
+  for (const auto& [job, user] : std::exchange(unnoted_, {})) {
+    if (!has_looked_up(user)) {
+      unnoted_.emplace(job, user);
+      note_timer_.set_within(note_period);
+    } else if (lookups_.at(user).found.get()->has_value()) {
+      ledger_.amend({.id = job, .user_had_account = true});
+    }
+  }
+}
+
 bool PresentRights::are_known(const JobRecord& ended) {
-  if (!needs_lookup(ended)) return true;
+  return !needs_lookup(ended) || has_looked_up(ended.uid);
+}
+
+bool PresentRights::has_looked_up(Uid user) {
   const Instant now = timers_.now();
   std::erase_if(lookups_,
                 [now](const auto& entry) { return entry.second.stale_at < now && entry.second.is_over(); });
-  if (!lookups_.contains(ended.uid)) {
-    std::packaged_task task(
-        [user = ended.uid] { return os::memberships_of(static_cast<std::uint32_t>(user)); });
+  if (!lookups_.contains(user)) {
+    std::packaged_task task([user] { return os::memberships_of(static_cast<std::uint32_t>(user)); });
     Lookup lookup{task.get_future()};
     try {
       std::thread(std::move(task)).detach();
     } catch (const std::system_error&) {
       return false;  // There is no thread to spare just now.
     }
-    lookups_[ended.uid] = std::move(lookup);
-    lookups_[ended.uid].stale_at = now + lookups_life;
+    lookups_[user] = std::move(lookup);
+    lookups_[user].stale_at = now + lookups_life;
   }
-  Lookup& lookup = lookups_.at(ended.uid);
+  Lookup& lookup = lookups_.at(user);
   if (lookup.is_over()) return lookup.found.get().has_value();
   lookup.stale_at = now + lookups_life;
   return false;
@@ -38,6 +63,8 @@ PresentRights::Standing PresentRights::bring_up_to_date(Caller& user, const JobR
     if (const std::optional<os::Memberships>& known = *lookups_.at(ended.uid).found.get()) {
       std::erase_if(user.groups, [&](std::uint32_t group) { return !known->all.contains(group); });
       if (!known->all.contains(user.gid)) user.gid = known->first;
+    } else if (ended.user_had_account) {
+      return {.ban = "its user no longer has an account"};
     }
   } else if (ended.is_being_resumed() && ended.resumers_groups) {
     user.groups = ended.resumers_groups->groups;

@@ -1,5 +1,6 @@
 // The rights with which a job's later attempt runs. A user who resumes a job shows them, as for `vp run`.
 // Otherwise the job loses each group of which this machine's accounts say that its user is not a member.
+// It is not run again if its user had an account, and has it no longer. A farm's machines need have none.
 #pragma once
 
 #include <future>
@@ -7,7 +8,7 @@
 
 #include "daemon/admission.h"
 #include "daemon/session.h"
-#include "jobs/job_record.h"
+#include "jobs/ledger.h"
 #include "os/accounts.h"
 
 namespace vproc {
@@ -19,7 +20,7 @@ class PresentRights {
     std::optional<std::string> ban;
   };
 
-  explicit PresentRights(const Timers& timers) : timers_(timers) {}
+  PresentRights(Timers& timers, Ledger& ledger);
 
   // Until this is called, as in the simulator, there are no rules and no account is looked up.
   void heed(const AccessRules& rules) { rules_ = &rules; }
@@ -40,9 +41,15 @@ class PresentRights {
     return rules_ != nullptr && ended.uid != root_uid && !(ended.is_being_resumed() && ended.resumers_groups);
   }
 
+  bool has_looked_up(Uid user);
+  void note_accounts();
+
   const Timers& timers_;
+  Ledger& ledger_;
   const AccessRules* rules_ = nullptr;
   std::map<Uid, Lookup> lookups_;
+  std::map<JobId, Uid> unnoted_;  // Jobs whose records do not yet say that their users have accounts.
+  Timer note_timer_;
 };
 
 }  // namespace vproc

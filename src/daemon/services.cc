@@ -85,12 +85,14 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
     tape_sweeper_ = make_tape_sweeper(node_.roster(), node_.timers(), ledger_, config.name_of_cluster);
   }
   node_.room().name_devices(config.devices);
+  node_.room().hooks().are_programs_held_up = [this](JobId job) { return agents_.permits().is_in_line(job); };
   directory_.remark(config.remark);
   if (config.is_single_machine) keep_own_tmp();
   if (!config.history.empty()) clients_.history().write_in(pen_);
   sessions().limit_users(config.user_limits);
   clients_.jobs().provide(config.needs, config.folder_of_need, config.farm);
   clients_.jobs().check_rights(config.access);
+  clients_.jobs().await_mounts(likeness_.farms_mounts());
   clients_.jobs().start_agents_early([this](const Job& job) { std::ignore = agents_.of(job); });
   add_drain_duties(node_, streams_, ledger_, clients_.jobs());
   node_.balance().drain().add_duty([this] {

@@ -309,7 +309,7 @@ std::optional<room::JobSettings> Ledger::settings_of(JobId job) const {
 }
 
 void Ledger::on_settings(std::function<void(std::optional<JobId>)> listener) {
-  parts_->settings_changed = std::move(listener);
+  add_listener(parts_->settings_changed, std::move(listener));
 }
 
 Ledger::Token Ledger::get(JobId job, Duration patience, Answer done) {
@@ -354,6 +354,11 @@ Ledger::Token Ledger::await_status(JobId job, Answer done) {
 
 Ledger::Token Ledger::await_rerun(JobId job, Answer done) {
   return parts_->ask_about_job({.kind = Question::Kind::rerun, .job = job}, std::nullopt, std::move(done));
+}
+
+const JobRecord* Ledger::find_as_first(JobId job) const {
+  const RecordTable::Entry* entry = parts_->context.is_first() ? parts_->record_table.find(job) : nullptr;
+  return entry != nullptr ? &entry->record() : nullptr;
 }
 
 std::optional<JobRecord> Ledger::due_to_rerun(JobId job) const {

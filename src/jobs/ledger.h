@@ -80,6 +80,7 @@ class Ledger {
   std::optional<room::JobSettings> settings_of(JobId job) const;
   // Called when that answer may have changed for one job, or with none for any.
   void on_settings(std::function<void(std::optional<JobId>)> listener);
+  const JobRecord* find_as_first(JobId job) const;  // Null on any node but the first coordinator.
 
   // These two give `unavailable` after `patience`. The list is in order of IDs, and begins at {}.
   Token get(JobId job, Duration patience, Answer done);

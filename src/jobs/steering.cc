@@ -4,6 +4,7 @@
 
 #include "base/invariant.h"
 #include "room/matcher.h"
+#include "room/memory_limits.h"
 
 namespace vproc {
 namespace {
@@ -27,6 +28,11 @@ Steering::Steering(Timers& timers, Ledger& ledger, room::Room& room)
     : timers_(timers), ledger_(ledger), room_(room) {
   room::Matcher& matcher = room.matcher();
   matcher.settings_of = std::bind_front(&Ledger::settings_of, &ledger);
+  room.memory_limits().read = [&ledger](JobId job, auto done) {
+    ledger.get(job, callers_patience, [done = std::move(done)](const Result<JobRecord>& record) {
+      done(record.map([](const JobRecord& found) { return found.settings.memory.value; }));
+    });
+  };
   ledger.on_settings([&matcher](std::optional<JobId> job) {
     if (job) return matcher.reread_settings(*job);
     matcher.reread_all_settings();

@@ -14,7 +14,7 @@ namespace vproc {
 
 class Steering {
  public:
-  // Takes Matcher::settings_of and Ledger::on_settings.
+  // Takes Matcher::settings_of and MemoryLimits::read.
   Steering(Timers& timers, Ledger& ledger, room::Room& room);
 
   struct Refusal {

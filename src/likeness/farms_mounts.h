@@ -29,6 +29,10 @@ class FarmsMounts {
   const std::map<std::string, NodeId>& lacked() const { return lacked_; }
   // The mount that holds the path, if every machine that takes work has it. Otherwise empty.
   std::string_view common_mount_of(std::string_view path) const;
+  const std::set<std::string>& common() const { return common_; }  // All such.
+  bool is_anywhere(const std::string& mount) const {
+    return farms_.contains(mount) || !lacks_mount(own_, mount);
+  }
 
  private:
   struct Report;

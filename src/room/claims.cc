@@ -104,6 +104,7 @@ bool Claims::review() {
 }
 
 bool Claims::drop(const Backlog& backlog) {
+  waivers_.erase(&backlog);
   return std::erase_if(claims_, [&](const auto& claim) { return claim.second == &backlog; }) != 0;
 }
 
@@ -114,6 +115,16 @@ void Claims::pass_time(Duration span) {
     turns_.charge(*claimant->asked, name, span);
     return true;
   });
+}
+
+bool Claims::waive(const std::function<bool(const Backlog&)>& lacks_node) {
+  end_waivers();
+  for (const auto& [name, claimant] : claims_) {
+    const bool outranks_some =
+        !turns_.contenders().empty() && turns_.contenders().back().priority < claimant->priority;
+    if (outranks_some && books_.free_of(name) != 0 && lacks_node(*claimant)) waivers_.insert(claimant);
+  }
+  return !waivers_.empty();
 }
 
 std::set<const Backlog*> Claims::ahead_of(const Backlog& backlog) const {
@@ -131,6 +142,7 @@ bool Claims::leave_enough_for(const Backlog& backlog) const {
   return std::ranges::all_of(backlog.demand->need.counts, [&](const auto& wanted) {
     std::uint64_t claimed = 0;
     for (const Backlog* claimant : ahead_of(backlog)) {
+      if (claimant->priority > backlog.priority && waivers_.contains(claimant)) continue;
       if (!is_elder_of(backlog, *claimant)) claimed += wanted_by(*claimant, wanted.first);
     }
     return wanted.second + claimed <= books_.free_of(wanted.first);

@@ -14,13 +14,20 @@ class Claims {
   Claims(const Roster& roster, Turns& turns, const Books& books)
       : roster_(roster), turns_(turns), books_(books) {}
 
-  void clear() { claims_.clear(); }
+  void clear() {
+    claims_.clear();
+    end_waivers();
+  }
   // Gives each claim to whoever is next now. Whether any has changed hands.
   bool review();
   // The backlog has been served, or has gone. Whether it had a claim.
   bool drop(const Backlog& backlog);
   // A claimant who leaves the things idle, for want of cores perhaps, pays as if it had used them.
   void pass_time(Duration span);
+  // A claimant that no node could run, even without lower work, leaves the things to such work. That lasts
+  // until room may have come free. Whether there is such a claimant.
+  bool waive(const std::function<bool(const Backlog&)>& lacks_node);
+  void end_waivers() { waivers_.clear(); }
   std::set<const Backlog*> ahead_of(const Backlog& backlog) const;  // The claimants that it yields to.
   bool leave_enough_for(const Backlog& backlog) const;
 
@@ -36,6 +43,7 @@ class Claims {
   // The oldest first. At one priority a claimant yields only to those before it, so two that want the same
   // things cannot block each other, and one that has been served goes behind the others.
   std::vector<std::pair<std::string, const Backlog*>> claims_;
+  std::set<const Backlog*> waivers_;
 };
 
 }  // namespace vproc::room

@@ -191,6 +191,7 @@ void Matcher::reread_all_settings() {
 }
 
 void Matcher::release(HoldId id, NodeBook& node) {
+  claims_.end_waivers();
   Booking& booking = *books_.find(id);
   const bool was_unanswered = booking.offered_to != no_node;
   const JobId job = booking.demand.job;
@@ -241,6 +242,13 @@ void Matcher::tick() {
   claims_.pass_time(span);
   turns_.pass_time(span, frame);
   if (claims_.review()) look_everywhere();
+  const auto lacks_node = [this](const Backlog& claimant) {
+    return std::ranges::none_of(books_.nodes(), [&](const auto& entry) {
+      return claimant.may_run_on(entry.second.member, roster_.view()) &&
+             is_blocked_by_lower(claimant, entry.second);
+    });
+  };
+  if (claims_.waive(lacks_node)) look_everywhere();
   if (health_.set_lossy(lossy())) look_everywhere();
   if (std::erase_if(shunned_, [this](const auto& entry) { return entry.second <= timers_.now(); }) != 0)
     look_everywhere();

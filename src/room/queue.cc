@@ -95,6 +95,19 @@ void Queue::join(Place& place, Vproc& process, const Demand& demand, Seniority s
   note_change(demand);
 }
 
+void Queue::dismiss(JobId job, const std::function<bool(const Demand&)>& is_meant) {
+  std::vector<Place*> meant;
+  for (auto line = lines_.lower_bound(before_all_of(job)); line != lines_.end() && line->first.job == job;
+       ++line) {
+    if (!is_meant(line->first)) continue;
+    for (const auto& [seniority, place] : line->second.places) meant.push_back(place);
+  }
+  for (Place* place : meant) {
+    place->leave();
+    place->process_->wake();
+  }
+}
+
 void Queue::remove(Place& place) {
   note_change(place.line_->first);
   auto& places = place.line_->second.places;
@@ -130,6 +143,11 @@ void Queue::on(Incarnation from, const Grant& grant) {
   note_change(grant.demand).answered.push_back(grant.hold);
   Place* place = first_in_line(grant.demand, *roster_.find(from.node));
   if (place == nullptr) return post_.send(from, Settle{grant.hold});
+  // The other end of its pipe may wait for jobs whose needs wait for this room. Room here would let it run.
+  if (from != roster_.self() && place->pipes != StandardPipes() && are_programs_held_up(grant.demand.job)) {
+    rest_line(place->line_->first);
+    return post_.send(from, Settle{grant.hold});
+  }
 
   Vproc& process = *place->process_;
   Demand demand = place->line_->first;
@@ -159,6 +177,10 @@ void Queue::take_back(Pid pid, const Demand& demand, NodeId to, const MoveError&
   if (why.error != Error::refused) return;
   if (range != Place::Range::farm && roster_.is_up(to) && !roster_.is_on_this_machine(to)) return;
   liaison_.tell(TurnedAway{to, demand.user});
+  rest_line(demand);
+}
+
+void Queue::rest_line(const Demand& demand) {
   if (const auto line = lines_.find(demand); line != lines_.end()) {
     line->second.is_resting = true;
     note_change(demand);

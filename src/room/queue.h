@@ -54,6 +54,8 @@ class Queue {
   Queue(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Liaison& liaison, Holds& holds);
 
   void join(Place& place, Vproc& process, const Demand& demand, Seniority seniority);
+  // Those of the job's processes leave their lines, and are woken to ask again.
+  void dismiss(JobId job, const std::function<bool(const Demand&)>& is_meant);
   // Gives the room to the first process in line that can take it, and moves that process there.
   void on(Incarnation from, const Grant& grant);
 
@@ -69,6 +71,7 @@ class Queue {
 
   std::function<void(JobId)> on_change;  // Once a turn.
   std::function<void(Vproc& process, Incarnation host)> on_sent;
+  std::function<bool(JobId)> are_programs_held_up;  // As in RoomHooks.
 
  private:
   friend class Place;
@@ -85,6 +88,7 @@ class Queue {
   void remove(Place& place);
   Place* first_in_line(const Demand& granted, const Member& node) const;
   void take_back(Pid process, const Demand& demand, NodeId to, const MoveError& why, Place::Range range);
+  void rest_line(const Demand& demand);
   void review_ties();
   void widen(const Demand& demand, Seniority seniority);
   News& note_change(const Demand& demand);

@@ -6,6 +6,7 @@
 #include "base/invariant.h"
 #include "room/evictions.h"
 #include "room/matcher.h"
+#include "room/memory_limits.h"
 #include "room/preemptions.h"
 #include "room/strays.h"
 #include "room/streaks.h"
@@ -17,15 +18,21 @@ using State = Room::Answer::State;
 
 constexpr Duration short_sleep = 20ms;
 constexpr Duration survey_patience = 1s;
+constexpr Duration surveys_life = 250ms;
+
+Counts totals_in(const View& view) {
+  Counts devices;
+  for (const Member& member : view.members) add_to(devices, member.capacity.devices.or_blank());
+  Counts totals = counts_in(view);
+  totals.merge(devices);
+  return totals;
+}
 
 // A stray that leaves its hold frees nothing while others, such as the parent that waits for it, are still
 // there.
 bool would_wait_for_itself(const Hold* of_strays, const Need& need, const View& view) {
   if (of_strays == nullptr || of_strays->tenants.size() == 1) return false;
-  Counts devices;
-  for (const Member& member : view.members) add_to(devices, member.capacity.devices.or_blank());
-  Counts others = counts_in(view);
-  others.merge(devices);
+  Counts others = totals_in(view);
   const Counts& held = of_strays->demand.need.counts;
   take_from(others, held);
   return std::ranges::any_of(need.counts, [&](const auto& wanted) {
@@ -37,6 +44,7 @@ bool would_wait_for_itself(const Hold* of_strays, const Need& need, const View& 
 
 Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord on_record)
     : roster_(roster),
+      timers_(timers),
       post_(post),
       kernel_(kernel),
       on_record_(std::move(on_record)),
@@ -53,14 +61,22 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
       preemptions_(std::make_unique<Preemptions>(timers, post, liaison_, holds_, *evictions_)),
       strays_(std::make_unique<Strays>(timers, kernel, holds_)),
       streaks_(std::make_unique<Streaks>(roster, kernel, liaison_)),
+      memory_limits_(std::make_unique<MemoryLimits>(timers, kernel)),
       wake_timer_(timers, [this] { wake_sleepers(); }),
       survey_timer_(timers, [this] { answer_surveys(fail(Error::unavailable)); }) {
   kernel.hooks().room = this;
+  memory_limits_->has_queued = std::bind_front(&Queue::has_any_of, &queue_);
+  memory_limits_->on_read = [this](JobId job) {
+    queue_.dismiss(job, [this](const Demand& demand) { return lacks_only_memory(as_limited(demand)); });
+  };
   queue_.on_change = [this](JobId job) {
     if (hooks_.changed) hooks_.changed(job);
   };
   queue_.on_sent = [this](Vproc& process, Incarnation host) {
     if (hooks_.sent) hooks_.sent(process, host);
+  };
+  queue_.are_programs_held_up = [this](JobId job) {
+    return hooks_.are_programs_held_up && hooks_.are_programs_held_up(job);
   };
   holds_.on_released = [this](HoldId id) {
     parker_->on_released(id);
@@ -115,6 +131,7 @@ Room::Answer Room::ask(Place& place, Vproc& process, const Request& request) {
     if (tenancy->is_on_its_way) return begin(process, *tenancy, request);
     if (!tenancy->is_stray || would_wait_for_itself(holds_.find(tenancy->hold), request.need, roster_.view()))
       return share(process, *tenancy, request);
+    if (const std::optional<Answer> answer = share_if_none_is_free(process, request)) return *answer;
     leave_hold(process);  // It has no room to share.
   }
   if (place.is_in_line()) return {};
@@ -126,12 +143,16 @@ Room::Answer Room::ask(Place& place, Vproc& process, const Request& request) {
   demand.reach.failed_on = request.failed_on;
   if (place.range() != Place::Range::farm) demand.reach.machine = roster_.machine();
   if (place.range() == Place::Range::node) demand.reach.node = roster_.here();
-  if (std::string reason = obstacle(demand, request.is_first); !reason.empty()) {
+  if (std::string reason = obstacle(as_limited(demand), request.is_first); !reason.empty()) {
+    Demand least = demand;
+    least.need.memory = 0;
+    if (obstacle(least, request.is_first).empty() && !memory_limits_->is_known(process)) return {};
     give_up(process, request.record(), Status::exited(1));
     return {State::failed, std::move(reason)};
   }
   place.pipes = request.pipes;
   queue_.join(place, process, demand, request.seniority);
+  memory_limits_->watch(demand.job);
   return {};
 }
 
@@ -155,6 +176,17 @@ bool Room::could_meet(const Demand& demand) {
     last_suitable_ = last_suitable_ % max_node + 1;
   }
   return false;
+}
+
+Demand Room::as_limited(Demand demand) const {
+  demand.need = under_limit(std::move(demand.need), memory_limits_->of(demand.job));
+  return demand;
+}
+
+bool Room::lacks_only_memory(Demand demand) {
+  if (demand.need.is_memory_fixed || could_meet(demand)) return false;
+  demand.need.memory = 0;
+  return could_meet(demand);
 }
 
 // Counts are checked only at first, so that an operator may lower one for a while without failing what waits.
@@ -253,6 +285,33 @@ Room::Answer Room::share(Vproc& process, Tenancy tenancy, const Request& request
   Answer answer = lease(process, std::move(tenancy), request);
   answer.devices = devices;
   return answer;
+}
+
+// All the others may be held by strays that wait likewise. What its own have lent is sure to come back.
+std::optional<Room::Answer> Room::share_if_none_is_free(Vproc& stray, const Request& request) {
+  const Tenancy& tenancy = *Kernel::tenancy_of(stray);
+  const Hold* hold = holds_.find(tenancy.hold);
+  const Need need = device_kinds_.resolve(request.need);
+  if (hold == nullptr || hold->tenants.size() == 1 || need.counts.empty() || request.terms.eviction ||
+      !covers(hold->demand.need.counts, need.counts) || !suits_this_node(request.need))
+    return std::nullopt;
+  if (timers_.now() < booked_until_) {
+    Counts free = totals_in(roster_.view());
+    take_from(free, booked_);
+    if (covers(free, need.counts)) {
+      add_to(booked_, need.counts);
+      return std::nullopt;
+    }
+    if (covers(left_to_lend(tenancy, *hold).counts, need.counts)) return share(stray, tenancy, request);
+  } else if (surveys_.empty()) {
+    survey([this](const Result<Occupancy>& occupancy) {
+      if (!occupancy) return;
+      booked_ = occupancy->counts;
+      booked_until_ = timers_.now() + surveys_life;
+    });
+  }
+  wake_soon(stray);
+  return Answer{};
 }
 
 // A loan lasts while any tenant descends from its borrower.

@@ -14,6 +14,7 @@ namespace vproc::room {
 class Evictions;
 class Leases;
 class Matcher;
+class MemoryLimits;
 class Parker;
 class ParkingLot;
 class Preemptions;
@@ -41,7 +42,8 @@ struct RoomHooks {
   std::function<void(Vproc& tenant, HoldId id, const Hold& hold)> entered;
   // All that is left of a need has just become work that asks for nothing. See Strays.
   std::function<void(HoldId id, JobId job)> vacated;
-  std::function<void(HoldId id)> released;  // The need holds nothing on this node any more.
+  std::function<void(HoldId id)> released;              // The need holds nothing on this node any more.
+  std::function<bool(JobId job)> are_programs_held_up;  // The job waits for its permit to run some here.
 };
 
 // The hold whose cores and memory the process has, unless it asks for nothing.
@@ -128,6 +130,7 @@ class Room final : private RoomKeeper {
   Leases& leases() { return *leases_; }
   Evictions& evictions() { return *evictions_; }
   Matcher& matcher() { return *matcher_; }
+  MemoryLimits& memory_limits() { return *memory_limits_; }
   // Of all its tables. It reaches 0 soon after the last need has ended.
   std::size_t size() const;
 
@@ -160,14 +163,18 @@ class Room final : private RoomKeeper {
 
   Answer begin(Vproc& process, Tenancy tenancy, const Request& request);
   Answer share(Vproc& process, Tenancy tenancy, const Request& request);
+  std::optional<Answer> share_if_none_is_free(Vproc& stray, const Request& request);
   Answer lease(Vproc& process, Tenancy tenancy, const Request& request);
   Loan left_to_lend(const Tenancy& tenancy, const Hold& hold) const;
   const Member* latest_of(NodeId node) const;
+  Demand as_limited(Demand demand) const;
+  bool lacks_only_memory(Demand demand);
   std::string obstacle(const Demand& demand, bool with_counts);
   void ask_matcher();
   void answer_surveys(const Result<Occupancy>& occupancy);
 
   Roster& roster_;
+  const Timers& timers_;
   Post& post_;
   Kernel& kernel_;
   OnRecord on_record_;
@@ -186,10 +193,13 @@ class Room final : private RoomKeeper {
   std::unique_ptr<Preemptions> preemptions_;
   std::unique_ptr<Strays> strays_;
   std::unique_ptr<Streaks> streaks_;
+  std::unique_ptr<MemoryLimits> memory_limits_;
   std::uint16_t last_suitable_ = 1;  // The search for a node that could meet a need begins here.
   std::deque<Pid> sleepers_;         // See `wake_soon`.
   std::map<Pid, NodeId> kept_from_;  // Waiting processes, and their parents' draining nodes.
   std::vector<std::function<void(Result<Occupancy>)>> surveys_;
+  Counts booked_;           // By the last survey for a stray,
+  Instant booked_until_{};  // and for how long that is believed.
   std::map<Pid, Way> ways_back_;
   std::uint64_t survey_round_ = 0;
   Timer wake_timer_, survey_timer_;

@@ -4,6 +4,8 @@
 #include <array>
 #include <span>
 
+#include "room/memory_limits.h"
+
 namespace vproc::room {
 namespace {
 
@@ -48,8 +50,7 @@ void follow(Backlog& backlog, const JobSettings& settings) {
   if (!settings.memory.value || backlog.asked->need.is_memory_fixed) return;
   backlog.adjusted = *backlog.asked;
   backlog.demand = &*backlog.adjusted;
-  Need& need = backlog.adjusted->need;
-  need.memory = std::max(*settings.memory.value, need.least_memory);
+  backlog.adjusted->need = under_limit(backlog.asked->need, settings.memory.value);
 }
 
 }  // namespace

@@ -225,7 +225,8 @@ void Kernel::note_fifo(Vproc& resident, std::string_view path, bool is_made) {
 
 const Vproc* Kernel::awaiting_receipt(Pid runner) const {
   const Resident* process = core_->residents.find(runner);
-  return process != nullptr && !process->has_had_sigkill ? process : nullptr;
+  return process != nullptr && process->undertaking() != nullptr && !process->has_had_sigkill ? process
+                                                                                              : nullptr;
 }
 
 void Kernel::make_die_with_parent(Vproc& resident) {

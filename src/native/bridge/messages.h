@@ -408,6 +408,7 @@ struct Start {
   bool is_model = false;       // As in Compared.
   std::set<std::string> tags;  // As in FileCompared.
   bool uses_job_control = false;
+  bool may_get_receipt = false;  // So each FIFO that it makes or opens must be seen.
   // These are the same in every Start.
   std::optional<ties::Places> places;
   bool may_copy_ahead = false;

@@ -138,10 +138,30 @@ void rewrite_flags(Syscall& call, int path_index, int flags) {
   call.rewritten.set_arg(2, call.stash(*how));
 }
 
-Task open_plainly(Syscall& call, int path_index, bool must_see_result) {
-  if (!must_see_result) co_return;
+// These two are for a cluster of one machine, where no call is screened.
+Task open_plainly(Syscall& call, int path_index, int flags, bool must_see_result) {
+  const bool may_be_input =
+      call.process.traits.shows_fifos && (flags & (O_PATH | O_DIRECTORY | O_ACCMODE)) == O_RDONLY;
+  if (!must_see_result && !may_be_input) co_return;
   co_await call.run();
-  co_await undo_open_of_far_file(call, path_index);
+  if (must_see_result) co_await undo_open_of_far_file(call, path_index);
+  if (!may_be_input || !call.is_answered() || call.result() < 0) co_return;
+  const auto fd = static_cast<int>(call.result());
+  if (procfs::inode_behind(call.tracee.tid(), fd).value_or(procfs::Inode{}).type != S_IFIFO) co_return;
+  const std::string path = procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", fd));
+  if (path.starts_with('/')) call.process.self().note_fifo(path, /*is_made=*/false);
+}
+
+// A link in the path makes the FIFO pass for another's, which costs only a receipt.
+Task make_node_plainly(Syscall& call, int folder, int path_index) {
+  if (!call.process.traits.shows_fifos || !S_ISFIFO(call.int_arg(path_index + 1))) co_return;
+  std::string path = string_at(call, call.arg(path_index));
+  if (!path.starts_with('/'))
+    path.insert(
+        0, procfs::read_link(call.tracee.tid(), folder == AT_FDCWD ? "cwd" : fmt::format("fd/{}", folder)) +
+               '/');
+  co_await call.run();
+  if (call.is_answered() && call.result() == 0) call.process.self().note_fifo(path, /*is_made=*/true);
 }
 
 void note_opened(const Syscall& call, int flags) {
@@ -330,7 +350,8 @@ Task create(Syscall& call, int path_index, int flags) {
   if (call.is_answered()) co_return;
   const bool must_see_result =
       !is_far_file && (flags & (O_NOFOLLOW | O_DIRECTORY)) == 0 && may_meet_far_file(call);
-  if (!call.process.services().places) co_return co_await open_plainly(call, path_index, must_see_result);
+  if (!call.process.services().places)
+    co_return co_await open_plainly(call, path_index, flags, must_see_result);
   const std::string& path = call.reached[0].path;
   if (const int needed = files::flags_to_open(call.reached[0], flags); needed != flags)
     rewrite_flags(call, path_index, needed);
@@ -359,6 +380,10 @@ Task look(Syscall& call) {
 }
 
 Task make(Syscall& call) {
+  if (!call.process.services().places && call.number() == SYS_mknod)
+    return make_node_plainly(call, AT_FDCWD, 0);
+  if (!call.process.services().places && call.number() == SYS_mknodat)
+    return make_node_plainly(call, call.int_arg(0), 1);
   if (!call.process.services().places && call.number() != SYS_creat && call.number() != SYS_openat2)
     return look(call);
   switch (call.number()) {

@@ -308,6 +308,17 @@ Task read_signals(Syscall& call) {
   buffers.scatter({bytes.data(), bytes.size()});
 }
 
+// A program such as ffmpeg polls its stdin from time to time, reads one byte, and goes on if that is
+// interrupted. One that wants the input asks again at once.
+bool only_looks_for_key(const Syscall& call, std::size_t wanted) {
+  constexpr Duration shortest_pause = 20ms;
+  constexpr std::uint8_t most_in_haste = 100;
+  Thread::KeyLooks& looks = call.thread.key_looks;
+  const Instant now = call.process.services().timers.now();
+  looks.in_haste = now - std::exchange(looks.last, now) < shortest_pause ? looks.in_haste + 1 : 0;
+  return std::exchange(looks.has_polled, false) && wanted == 1 && looks.in_haste < most_in_haste;
+}
+
 }  // namespace
 
 Io as_opened(const Syscall& call, const Stream& stream, Io io, int index) {
@@ -350,6 +361,8 @@ Task read(Syscall& call) {
   const Buffers buffers(call.tracee, call.entry);
   if (!buffers.is_valid() || buffers.size() == 0) co_return;
   const Stream& stream = proxy->stream();
+  if (stream->kind() == Description::Kind::withheld && only_looks_for_key(call, buffers.size()))
+    co_return call.fail(EINTR);
   if (claimed.size != 0) co_return co_await read_range(call, stream, buffers, claimed, /*is_claimed=*/true);
   co_await read_borrowed(call, proxy, buffers);
   if (call.is_answered()) co_return;

@@ -249,6 +249,7 @@ Task poll(Syscall& call) {
   if (watches.empty() && !is_resumed) co_return;
   if (call.was_asked()) co_return call.restart_trapped();
   while (!watches.can_show()) co_await call.changed();
+  call.thread.key_looks.has_polled = true;
   // Event loops register the other direction only to hear of a hang-up.
   if (watches.turned_socket != nullptr && std::ranges::count(timed_waits, call.number()) == 0)
     co_return co_await go_home(call, watches.turned_socket, EINVAL, "use both directions of a socket");

@@ -138,6 +138,7 @@ void StandIn::send_start(Image image) {
                       std::move(image.origin)};
   likeness::Likeness* likeness = services_->hooks.likeness;
   start.is_model = likeness == nullptr || likeness->comparer().is_beyond_doubt(self_->job());
+  start.may_get_receipt = services_->node.kernel().awaiting_receipt(self_->pid()) != nullptr;
   if (!start.is_model) start.tags = likeness->comparer().tags_that_count(*self_);
   std::map<Stream, std::uint64_t> numbers;
   for (std::size_t i = 0; i < image.streams.size(); ++i) numbers[image.streams[i]] = i + 1;

@@ -344,8 +344,10 @@ SpawnRequest Startup::prepare_request() {
   // Only where all opens are seen does every number of a proxy get watched.
   request.traps.watches_status = request.traps.making && request.traps.distant != DistantKinds{};
   process_.traits.watches_status = request.traps.watches_status;
-  request.traps.lets_looks_by = !request.traps.looks && !request.traps.opens_for_reading &&
-                                !request.traps.devices && services.unseen_looks.allow();
+  process_.traits.shows_fifos = request.traps.fifos = process_.self().may_get_receipt();
+  request.traps.lets_looks_by = !request.traps.looks && !request.traps.fifos &&
+                                !request.traps.opens_for_reading && !request.traps.devices &&
+                                services.unseen_looks.allow();
   request.traps.asks_locks = services.unseen_looks.are_mounts_exact();
   process_.traits.looks = request.traps.lets_looks_by ? LookState::unseen : LookState::seen;
   process_.traits.filters = {.count = furnishing_.has_value(),  // A bare one is beneath its main one.

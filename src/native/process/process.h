@@ -86,6 +86,7 @@ struct Traits {
   TrapLevel traps = TrapLevel::processes;
   ChildHandling children;
   bool watches_status = false;  // As in Traps.
+  bool shows_fifos = false;     // As Traps::fifos.
   LookState looks = LookState::seen;
   OutputState outputs = OutputState::none;
   std::string command;

@@ -71,6 +71,12 @@ class Thread {
   bool wants_trap = false;
   bool shows_next_call = false;  // To calls::note_call_after_action, whether the filter traps it or not.
   bool may_hold_unwatched_proxy = false;  // So calls::watch_held_proxies comes before its next call.
+  // Its looks at a stdin that `need -o` has withheld: see calls::read.
+  struct KeyLooks {
+    bool has_polled = false;
+    std::uint8_t in_haste = 0;
+    Instant last{};
+  } key_looks;
   // From its call of execve to its next stop. Many kernels close the descriptors that do not survive under a
   // lock which a look at the process needs too, and a close may wait for a file server.
   bool may_be_executing = false;

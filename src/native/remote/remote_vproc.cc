@@ -38,6 +38,7 @@ void RemoteVproc::adopt(std::unique_ptr<Process> process) {
 void RemoteVproc::on(bridge::Start start) {
   is_tenant_ = start.is_tenant;
   has_way_back_ = start.has_way_back;
+  may_get_receipt_ = start.may_get_receipt;
   pid_ = start.pid;
   node_ = start.node;
   handling_ = sent_handling_ = start.handling;

@@ -27,7 +27,8 @@ class RemoteVproc final : public Vproc {
 
   bridge::Key key() const { return key_; }
   bool is_tenant() const { return is_tenant_; }
-  bool has_way_back() const { return has_way_back_; }  // See bridge::Start.
+  bool has_way_back() const { return has_way_back_; }        // See bridge::Start.
+  bool may_get_receipt() const { return may_get_receipt_; }  // Likewise.
   Strand& strand() { return strand_; }
   RemoteIos& ios() { return ios_; }
   std::uint64_t freezes() const { return frozen_for_.value_or(0); }  // The number of the one under way.
@@ -134,6 +135,7 @@ class RemoteVproc final : public Vproc {
   NodeId node_ = no_node;
   bool is_tenant_ = false;
   bool has_way_back_ = false;
+  bool may_get_receipt_ = false;
 
   // From the latest State.
   bridge::Order order_ = bridge::Order::run;

@@ -310,7 +310,8 @@ std::vector<sock_filter> compile(const Traps& traps) {
   for (const int call : timed_waits) {
     if (call != SYS_semtimedop) see_poll(rules, call, is_set(timeout_argument));  // That is always trapped.
   }
-  if (traps.opens_for_reading && !traps.making)
+  if (traps.fifos && !traps.making) rules.trap({SYS_mknod, SYS_mknodat});
+  if ((traps.opens_for_reading || traps.fifos) && !traps.making)
     rules.trap({SYS_open, SYS_openat, SYS_openat2}, {has_no_pass});
   if (traps.opens_for_writing && !traps.making) trap_opens_for_writing(rules);
   if (traps.distant.folder) {

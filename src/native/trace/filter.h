@@ -83,6 +83,7 @@ struct Traps {
   bool devices = false;        // For one that has moved, and knows its file servers by other device numbers.
   bool dropped_pages = false;  // For one that has moved with a removed library.
   bool looks = false;          // Whatever tests or opens a path, for a job that has no /proc of its own.
+  bool fifos = false;  // Whatever makes one or opens one to read, for a program that may get a receipt.
   bool has_listener = false;
   bool making = false;         // Those of making_calls and looking_calls, and opens.
   bool lets_looks_by = false;  // All the same: see process/unseen_looks.h.
