@@ -6,7 +6,7 @@ After a power cut it failed for a scene on another.
 
 **Cause.** Nothing remembered which mounts there had been.
 
-**Fix.** The job's plan names those that every machine had. The next attempt waits until some machine has each.
+**Fix.** The job's plan names those that every machine had, and those of its own machine, which count while that is up. The next attempt waits until some machine has each.
 
 **Cost.** A field in the plan. We do not know which mounts a job uses, so it waits for any of them, but for at most two minutes: one may have been retired.
 

@@ -92,7 +92,10 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
   sessions().limit_users(config.user_limits);
   clients_.jobs().provide(config.needs, config.folder_of_need, config.farm);
   clients_.jobs().check_rights(config.access);
-  clients_.jobs().await_mounts(likeness_.farms_mounts());
+  clients_.jobs().await_mounts(likeness_.farms_mounts(), [this] {
+    return likeness::shared_mount_points(os::read_mounts().value_or(os::Mounts{}), config_.mounts,
+                                         config_.places);
+  });
   clients_.jobs().start_agents_early([this](const Job& job) { std::ignore = agents_.of(job); });
   add_drain_duties(node_, streams_, ledger_, clients_.jobs());
   node_.balance().drain().add_duty([this] {

@@ -38,8 +38,9 @@ long adopt_child(Syscall& call, const clone_args& asked, const Thread::Birth& bi
   const std::uint8_t signal = (flags & CLONE_VFORK) != 0 ? SIGCHLD : (flags & CSIGNAL) | asked.exit_signal;
   if (signal != SIGCHLD && !is_sibling) process.accounts.known_as = Accounts::KnownAs::clone;
   if (call.process.traits.is_in_pid_namespace) call.process.set_child_handling(call.process.traits.children);
-  const Result<Vproc*> forked =
-      call.self.fork(std::move(child), {.as_sibling = is_sibling, .exit_signal = signal}, deferred);
+  const Result<Vproc*> forked = call.process.self().fork_sharing(
+      std::move(child), {.as_sibling = is_sibling, .exit_signal = signal}, deferred,
+      call.thread.fork_signals.for_child(call.tracee, (flags & CLONE_VFORK) != 0));
   if (!forked) {
     call.process.services().tracer().dismiss(tid);
     if (forked.error() == Error::refused) {
@@ -117,13 +118,20 @@ Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>
   Result<std::optional<Waited>> found;
   const auto is_unsure = [&] { return !found && found.error() == Error::unavailable; };
   const auto must_wait = [&] { return what.must_be_sure ? is_unsure() : found && !*found; };
+  // The handler of a signal that also killed the children should find them unreaped, as make's expects.
+  const auto has_other_signal = [&] {
+    const int sent = call.process.signals().state().sent;
+    return sent != 0 && sent != SIGCHLD;
+  };
+  if (call.thread.progress.has_waited && !what.must_be_sure) {
+    call.process.signals().deliver();
+    if (has_other_signal()) co_return call.answer(restart_if_asked);
+  }
   for (found = call.self.wait(what); must_wait() && !call.was_interrupted(); found = call.self.wait(what)) {
     if (call.was_asked()) co_return call.restart_trapped();
     call.doze();
     co_await call.changed();
-    // The handler of a signal that also killed the children should find them unreaped, as make's expects.
-    const int sent = call.process.signals().state().sent;
-    if (sent != 0 && sent != SIGCHLD) break;
+    if (has_other_signal()) break;
   }
   if (is_unsure()) co_return call.restart();
   if (!found) co_return call.fail(errno_for(found.error()));
@@ -132,6 +140,8 @@ Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>
   if (child && child->status.kind == Status::Kind::stopped)
     control = std::max(control, JobControl::has_seen_stop);
   call.answer(child || (options & WNOHANG) != 0 ? 0 : restart_if_asked);
+  // After a move the call looks for a status before SIGCHLD can interrupt it.
+  if (call.result() == restart_if_asked && call.process.is_freezing()) call.thread.wants_trap = true;
   if (!child || !child->status.is_final()) co_return;
   call.process.services().pid_files.on_ended(child->pid);
   if (!what.peek) {
@@ -194,14 +204,6 @@ Task give_pid_file(Syscall& call, Pid child, Address where) {
   call.answer(fd < 0 ? fd : -EFAULT);
 }
 
-// No fork passes a signal that the thread could take, or the child would escape its group's signal.
-Task give_way_to_signal(Syscall& call) {
-  call.process.signals().stop_waiting_for(call.thread);
-  call.process.wake_within(1ms);
-  co_await call.changed();
-  call.restart();
-}
-
 constexpr int which_threads = __WALL | __WCLONE | __WNOTHREAD;
 
 }  // namespace
@@ -222,6 +224,7 @@ Task clone(Syscall& call) {
   const bool is_one_place_for_two = (flags & CLONE_PARENT_SETTID) != 0 && asked->pidfd == asked->parent_tid;
   if ((flags & CLONE_PIDFD) != 0 && (is_thread || is_one_place_for_two)) co_return call.fail(EINVAL);
   if (asked->exit_signal > max_signal) co_return call.fail(EINVAL);
+  // No fork passes a signal that the thread could take, or the child would escape its group's signal.
   if (!is_thread && call.process.signals().is_due(call.thread)) co_return co_await give_way_to_signal(call);
   if ((flags & (CLONE_VM | CLONE_VFORK)) == CLONE_VM && call.thread.word_to_clear)
     co_return co_await set_word_to_clear(call);
@@ -243,6 +246,7 @@ Task clone(Syscall& call) {
     const Tracer::Birth expected(call.process.services().tracer());
     const Counted forking(call.process.signals().forks_under_way);
     co_await call.run();
+    if (!call.has_cloned() && !is_restart(call.result())) call.thread.fork_signals.clear();
     if (!call.has_cloned()) co_return;
     INVARIANT(call.process.traits.own_answers.knows == OwnAnswers::Knows::nothing,
               "a child has been given a page that knows its parent's PID");
@@ -256,6 +260,7 @@ Task clone(Syscall& call) {
     call.tracee.store(asked->parent_tid, static_cast<pid_t>(id));
   co_await call.run();  // After vfork, until the child has executed a program.
   call.answer(id);
+  if (id != restart_always) call.thread.fork_signals.clear();
   if (id > 0 && (flags & CLONE_PIDFD) != 0 && !call.process.traits.is_in_pid_namespace)
     co_await give_pid_file(call, child, asked->pidfd);
 }

@@ -1,6 +1,6 @@
 // A filter cannot tell a proxy from a real descriptor, but it sees their numbers. So reads and writes are
 // trapped only under the numbers that are *watched*. A filter cannot be taken away, so descendants keep those
-// too.
+// too. The numbers of a log whose appends would wait in the cache are watched likewise: see logs.cc.
 //
 // Invariant: a program is not told that a number has a proxy until it has added a filter that watches it, or
 // stops at each call.
@@ -28,6 +28,7 @@ Watched lacking(const Traits& traits, Watched wanted) {
 Watched needs_of_copy(const Syscall& call, int fd, int copy) {
   Watched wanted;
   const auto proxy = call.process.services().proxies.behind(call.tracee.tid(), fd);
+  if (call.process.services().appends_to_cache(call.tracee.tid(), fd)) wanted.writes.insert(copy);
   if (proxy == nullptr) return wanted;
   add_needs(wanted, copy, *proxy);
   if (call.process.pumps.is_untrapped(proxy->pump)) wanted.writes.clear();
@@ -38,6 +39,7 @@ Watched needs_of_all(const Syscall& call, bool with_pumps) {
   Watched wanted;
   for (const int fd : procfs::numbers_in(call.tracee.tid(), "fd")) {
     const auto proxy = call.process.services().proxies.behind(call.tracee.tid(), fd);
+    if (call.process.services().appends_to_cache(call.tracee.tid(), fd)) wanted.writes.insert(fd);
     if (proxy == nullptr) continue;
     add_needs(wanted, fd, *proxy);
     if (!with_pumps && call.process.pumps.is_untrapped(proxy->pump)) wanted.writes.erase(fd);
@@ -97,6 +99,7 @@ Task watch_first(Syscall& call, Watched wanted) {
 }
 
 Task watch_if_proxy(Syscall& call, int fd, bool& has_failed) {
+  call.process.services().owed_pipes.note_copy(call.process, call.tracee.tid(), fd);
   const auto proxy = call.process.services().proxies.behind(call.tracee.tid(), fd);
   if (proxy == nullptr) co_return;
   if ((procfs::flags_of(call.tracee.tid(), fd) & (O_NONBLOCK | shares_mode)) == O_NONBLOCK)
@@ -117,9 +120,11 @@ Task watch_result(Syscall& call) {
 
 bool note_step(Process& process, pid_t tid, const Registers& call) {
   if (process.services().pumps.must_step(process)) ++process.pumps.steps;
+  if (process.services().owed_pipes.must_step(process)) ++process.owed.steps;
   SteppedNumbers& stepped = process.stepped;
   std::erase_if(stepped.numbers, [&](int fd) {
-    return process.traits.watched.is_all || process.services().proxies.behind(tid, fd) == nullptr;
+    return process.traits.watched.is_all || (process.services().proxies.behind(tid, fd) == nullptr &&
+                                             !process.services().appends_to_cache(tid, fd));
   });
   stepped.calls = stepped.numbers.empty() ? 0 : stepped.calls + 1;
   if (!stepped.numbers.empty()) ++stepped.all_calls;
@@ -158,6 +163,7 @@ Task watch_held_proxies(Syscall& call) {
 }
 
 Task duplicate(Syscall& call) {
+  call.process.services().owed_pipes.note_copy(call.process, call.tracee.tid(), call.int_arg(0));
   const bool has_number = call.number() == SYS_dup2 || call.number() == SYS_dup3;
   const Watched wanted = needs_of_copy(call, call.int_arg(0), has_number ? call.int_arg(1) : 0);
   if (wanted.empty() || (has_number && call.int_arg(1) < 0)) co_return;
@@ -169,7 +175,8 @@ Task duplicate(Syscall& call) {
 
 Task open_and_watch(Syscall& call, Task open, int path_index) {
   co_await open;
-  if (call.process.services().proxies.empty() || call.is_running()) co_return;
+  if ((call.process.services().proxies.empty() && call.process.owed.needs_steps) || call.is_running())
+    co_return;
   if (!call.is_answered() && !call.was_interrupted() &&
       may_lead_through_link(call, path_index - 1, path_index))
     co_await call.run();

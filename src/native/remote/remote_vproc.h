@@ -43,7 +43,7 @@ class RemoteVproc final : public Vproc {
   std::optional<PageSender> sender;
   std::optional<PageReceiver> receiver;
   // Has a managed shell take the place of the real process, which is then killed.
-  void become_shell(Program program, SignalMask ignored, std::vector<std::uint8_t> pending);
+  void become_shell(Program program, SignalMask ignored, std::vector<SignalInfo> pending);
 
   // core_calls.cc
   Pid pid() const override { return pid_; }
@@ -58,6 +58,8 @@ class RemoteVproc final : public Vproc {
   bool must_yield() const override { return must_yield_ || has_exited_; }
   Result<Vproc*> fork(std::unique_ptr<Pproc> child, const ForkOptions& options,
                       bool signals_deferred) override;
+  Result<Vproc*> fork_sharing(std::unique_ptr<Pproc> child, const ForkOptions& options, bool signals_deferred,
+                              std::vector<SignalInfo> shared);  // See bridge::Fork.
   void note_exec() override;
   void note_disturbance() override;
   void note_fifo(const std::string& path, bool is_made);  // As Kernel::note_fifo.
@@ -147,8 +149,11 @@ class RemoteVproc final : public Vproc {
   SignalMask pending_ = 0;  // The core may have had more since, and may have fewer left.
   std::optional<NextSignal> next_signal_;
   std::uint64_t signals_taken_ = 0;
+  SignalMask overtaken_ = 0;
   std::optional<CallResult> result_;
   bool awaits_state_ = false;  // After a Hold or a Start.
+  bool has_had_sigkill_ =
+      false;  // It is held for good, so it cannot exit on seeing the rest of its group die.
   bool owes_halted_ = false;
 
   bridge::SignalHandling handling_, sent_handling_;
