@@ -1,5 +1,7 @@
 #include "balance/deadline.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <vector>
 
@@ -90,6 +92,10 @@ void Deadline::cancel() {
 void Deadline::step() {
   timer_.set(pace);
   if (!roster_.is_draining(roster_.here())) return;
+  // Our SIGCONT only lets SIGTERM act. On its record, a stopped job stays so.
+  const absl::Cleanup record_again = [this, hook = std::exchange(kernel_.hooks().leader_changed, nullptr)] {
+    kernel_.hooks().leader_changed = hook;
+  };
   const Instant park = time_to_park();
   for (const auto& [id, hold] : room_.holds().all()) {
     if (const Lease* lease = room_.evictions().lease_of(id)) press_need(id, hold, Lease(*lease), park);

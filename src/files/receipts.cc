@@ -211,6 +211,18 @@ bool has_replaced_outputs(const local::StampRun& request, SharedPaths* shared) {
   return !present->empty() && std::ranges::none_of(*present, is_old);
 }
 
+// Whether the outputs are still just what this run first found, as another job may have left them.
+OrErrno<bool> has_inherited_outputs(const local::StampRun& request, SharedPaths* shared) {
+  const auto present = contents_of(request.outputs, shared);
+  if (!present || present->empty()) return !present;
+  const fs::path folder = fs::path(request.path).parent_path();
+  const std::string mark = ".found-" + digest_of(request.run + encode(*present));
+  if (!fresh_status(shared, AT_FDCWD, fs::path(request.path) / request.run))
+    return add_files(folder, {mark}).map([] { return true; });
+  const auto found = fresh_status(shared, AT_FDCWD, folder / mark);
+  return found || found.error() != ENOENT;
+}
+
 }  // namespace
 
 // The walk makes sure of the names, and the forced statx of the attributes.
@@ -258,6 +270,8 @@ OrErrno<local::Reply> stamp_run(const local::StampRun& request, SharedPaths* sha
     return fresh_status(shared, AT_FDCWD, folder) && names_in(AT_FDCWD, folder) == names;
   };
   OrErrno<void> entered = provide_own_folder(runs.parent_path());
+  const OrErrno<bool> are_inherited = request.is_attempt ? has_inherited_outputs(request, shared) : false;
+  if (!are_inherited) entered = tl::unexpected(are_inherited.error());
   bool may_resume = request.is_attempt && has_only(runs, {request.run, unfinished});
   const bool was_cut_short = request.was_cut_short && fresh_status(shared, AT_FDCWD, runs / unfinished);
   if (request.is_attempt && !may_resume) {
@@ -273,7 +287,8 @@ OrErrno<local::Reply> stamp_run(const local::StampRun& request, SharedPaths* sha
   const bool follows_others =
       entered && request.is_attempt && std::ranges::any_of(request.writers, has_others);
   if (follows_others) may_resume = has_replaced_outputs(request, shared) && was_cut_short;
-  return entered.map([&] { return local::Reply{.digest = may_resume ? request.run : ""}; });
+  return entered.map(
+      [&] { return local::Reply{.digest = may_resume && !*are_inherited ? request.run : ""}; });
 }
 
 OrErrno<local::Reply> unlink_file(const local::Unlink& request, SharedPaths* shared) {

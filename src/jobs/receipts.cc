@@ -70,13 +70,27 @@ void Receipts::finish_run(const Vproc& process, Status status, const Pledge& ple
     const Vproc* ended = kernel_.awaiting_receipt(pid);
     if (ended == nullptr) return;
     if (status != Status::exited(0)) return done(std::nullopt);
-    if (reply) return draw_up(*ended, pledge, done);
+    if (reply) return compare_inputs(*ended, pledge, done);
     kernel_.add_notice(ended->job().id, no_receipt("its receipt cannot be written: " +
                                                    local::explain_stamp_error(reply.error())));
     done(std::nullopt);
   };
   if (pledge.unfinished.empty()) return finished(local::Reply{});
   files_.tend(process.job(), local::Unlink{pledge.unfinished}, lifetime_.guard(finished));
+}
+
+// A link that is put back brings back its file's stamp, so a later attempt could not tell.
+void Receipts::compare_inputs(const Vproc& process, const Pledge& pledge, const DrawnUp& done) {
+  if (pledge.inputs.empty()) return draw_up(process, pledge, done);
+  const auto stamped = [=, this, pid = process.pid()](const OrErrno<local::Reply>& reply) {
+    const Vproc* ended = kernel_.awaiting_receipt(pid);
+    if (ended == nullptr) return;
+    if (reply && pledge.stem.ends_with(reply->digest)) return draw_up(*ended, pledge, done);
+    done(std::nullopt);
+  };
+  files_.within(pledge.folder, [&] {
+    files_.tend(process.job(), local::Stamp{pledge.folder.path, pledge.inputs}, lifetime_.guard(stamped));
+  });
 }
 
 // The stamps are taken now, though other processes of the need may last: once the command's exit has been

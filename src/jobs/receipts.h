@@ -23,6 +23,7 @@ class Receipts {
   void end_run(const Vproc& process, Status status, const Pledge& pledge, const DrawnUp& done);
   void stamp_outputs(const Vproc& process, const Pledge& pledge, const Stamped& then);
   void finish_run(const Vproc& process, Status status, const Pledge& pledge, const DrawnUp& done);
+  void compare_inputs(const Vproc& process, const Pledge& pledge, const DrawnUp& done);
   void draw_up(const Vproc& process, const Pledge& pledge, const DrawnUp& done);
   void keep_output(const Vproc& process, std::function<void()> kept);
   void issue(const Vproc& last, const KernelHooks::Receipts& receipts, std::function<void()> done);

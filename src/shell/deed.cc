@@ -253,6 +253,7 @@ void DeedChecks::pledge(const Subject& need, const Deed& deed) {
   Pledge pledge{need.state.settings->folder, need.files.outputs, stem_of(need, deed) + deed.inputs};
   if (need.is_attempt)
     pledge.unfinished = fmt::format("{}/{}", folder_of_runs(need), local::StampRun::unfinished);
+  pledge.inputs = need.files.inputs;
   if (deed.checkpoint != no_stamps) pledge.checkpoint = deed.checkpoint;
   pledge.writes_clients_file = !deed.has_log && writes_clients_file(need);
   Kernel::pledge(need.self, encode(pledge), watch_outside_pipes(need));

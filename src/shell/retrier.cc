@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t most_refusals = 65'536;  // As many as can have been queued.
 constexpr std::size_t most_failed_machines = 8;
+constexpr std::string_view edited = "-";  // In place of the first stamps. No digest equals it.
 const Name attempt_name("VP_ATTEMPT");
 
 std::string_view cause_of_retry(Status status) {
@@ -37,7 +38,7 @@ void Retrier::run() {
   if (wish_.attempt != 0 && !collect_attempt()) return;
   const bool is_over = !wish_.is_to_repeat || wish_.is_told_to_end || Kernel::is_interrupted(*self_);
   if (wish_.attempts != 0 && is_over) return self_->exit(wish_.last_status);
-  if (!wish_.is_signalling && prepare_streams()) start_attempt();
+  if (!wish_.is_signalling && has_looked_for_edits() && prepare_streams()) start_attempt();
 }
 
 // An attempt that was lost in a move may have processes on a living node, which ends them when it learns of
@@ -63,10 +64,21 @@ bool Retrier::has_first_stamps() {
   return stamps.has_value();
 }
 
+// An edit can be undone, as by a link that is put back. The checkpoint may then be of the edited scene.
+bool Retrier::has_looked_for_edits() {
+  if (looked_after_ == wish_.attempts || wish_.first_inputs.or_blank().empty()) return true;
+  const auto stamps = checks_.stamp(as_subject(), wish_.files.inputs, local::Stamp::Purpose::comparison);
+  if (!stamps) return false;
+  if (*stamps && **stamps != *wish_.first_inputs) wish_.first_inputs = std::string(edited);
+  looked_after_ = wish_.attempts;
+  return true;
+}
+
 void Retrier::on_attempt_ended(const Waited& attempt) {
   const Status status = attempt.status;
   self_->add_usage(attempt.usage);
   wish_.attempt = 0;
+  checks_ = {};
   wish_.last_status = status;
   wish_.last_node = attempt.node;
   wish_.must_rewind = true;
@@ -108,7 +120,8 @@ bool Retrier::answer_evictor() {
   room::Evictions& evictions = services_.room.evictions();
   const auto purpose = evictions.question_for(self_->pid());
   const bool needs_stamps = (purpose == parking || purpose == going_on) && !rewind_.is_checking();
-  if (!needs_stamps) checks_ = {};  // Stamps for a question that has lapsed must not answer the next.
+  // Stamps for a question that has lapsed must not answer the next.
+  if (!needs_stamps && wish_.attempt != 0) checks_ = {};
   if (wish_.attempt == 0 || !(purpose || rewind_.is_checking())) return true;
   if (needs_stamps) {
     const auto stamps = checks_.stamp(as_subject(), wish_.files.inputs, local::Stamp::Purpose::inputs);

@@ -29,6 +29,7 @@ class Retrier final : public Waiter {
   };
 
   bool has_first_stamps();
+  bool has_looked_for_edits();
   bool collect_attempt();
   void on_attempt_ended(const Waited& attempt);
   void ask_for_more_memory(std::uint64_t outgrown);
@@ -42,8 +43,9 @@ class Retrier final : public Waiter {
   std::optional<vproc::Scope> heirs_of(const SignalInfo& signal);
 
   Rewind rewind_;
-  std::optional<Sent> awaited_;  // What the kill under way passes on, if its sender waits for it.
-  std::vector<Sent> refused_;    // The attempt's queue was full, and their senders have yet to be told.
+  std::uint32_t looked_after_ = 0;  // So many attempts had ended when the inputs were last compared.
+  std::optional<Sent> awaited_;     // What the kill under way passes on, if its sender waits for it.
+  std::vector<Sent> refused_;       // The attempt's queue was full, and their senders have yet to be told.
 };
 
 }  // namespace vproc::shell

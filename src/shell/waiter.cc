@@ -238,6 +238,7 @@ bool Waiter::is_to_do() {
   if (!finding) return false;
   if (finding == done) self_->exit(Status::exited(0));
   if (finding == bad_stdout || finding == bad_stderr) {
+    if (!room::room_of(*self_)) wish_.record = record();  // So that it counts as failed.
     fail(fmt::format(
              "under -o it may be skipped, so its {} must be the job's own, /dev/null, or a file that is "
              "opened with >>",

@@ -11,6 +11,7 @@
 //
 // Otherwise, a `need --retry` lists the stamps of its outputs' files as its first attempt begins. Once all of
 // those have changed, and if no other run has begun meanwhile, the checkpoint is that need's own.
+// In neither case is there one while the outputs are just as the run first found them.
 #pragma once
 
 #include <string>
@@ -27,6 +28,7 @@ struct Pledge {
   std::string stem;        // The receipt's path, without the last digest.
   std::string unfinished;  // That file in its folder of runs, if it has one.
   std::string checkpoint;  // If the command fails, and its outputs still have these stamps, that file stays.
+  std::vector<std::string> inputs;   // There is no receipt unless `stem` still ends in their digest.
   bool writes_clients_file = false;  // The one that is the client's stdout.
 };
 
