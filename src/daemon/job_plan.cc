@@ -63,6 +63,8 @@ constexpr auto fields<JobPlan> = std::tuple{
     NotStored{20, &JobPlan::settings},
     NotStored{21, &JobPlan::awaits_directory},
     NotStored{22, &JobPlan::programs},
+    Field{23, &JobPlan::mounts},
+    Field{24, &JobPlan::homes_mounts},
     Field{40, &JobPlan::script_copy},
     Field{41, &JobPlan::heeds_first_line},
     Field{42, &JobPlan::was_resumed},
