@@ -1,4 +1,5 @@
-// A process that blocks every signal is sent one through its group. Children that it starts afterwards have none pending.
+// A process that blocks every signal is sent one through its group. Children that it starts afterwards have
+// none pending.
 #include <signal.h>
 #include <stdio.h>
 #include <sys/wait.h>
