@@ -123,9 +123,6 @@ bool RemoteVproc::awaits_pump() {
 bool RemoteVproc::advance() {
   identity_.reset();
   if (order_ == Order::forget) return false;
-  if (process_ && !has_exited_ && order_ != Order::prepare && next_signal_ &&
-      (overtaken_ & bit_of(next_signal_->info.signal)) != 0)
-    process_->end_if_fatal(next_signal_->info.signal);
   if (frozen_for_ && (order_ != Order::freeze || *frozen_for_ != freezes_)) {
     frozen_for_.reset();
     process_->thaw();
@@ -134,6 +131,10 @@ bool RemoteVproc::advance() {
   if (const auto token = sender ? sender->take_token() : nullptr) process_->leave_kernel(token);
   if (!has_exited_ && order_ != Order::finish && !awaits_state_) obey();
   if (is_shell_) return false;
+  // Not earlier, since a State may come in the middle of a step.
+  if (process_ && !has_exited_ && order_ != Order::prepare && next_signal_ &&
+      (overtaken_ & bit_of(next_signal_->info.signal)) != 0)
+    process_->end_if_fatal(next_signal_->info.signal);
   if (has_exited_ || order_ == Order::finish) return !finish();
   if (owes_halted_ && !awaits_state_) tell_if_halted();
   send_handling();
