@@ -185,9 +185,12 @@ bool SignalGate::is_due(const Thread& thread) const {
   return false;
 }
 
+// The thread may only have asked, and then ptrace cannot read its mask.
 bool SignalGate::has_unblocked(const Thread& thread, int signal) const {
-  return (process_.self().pending() & bit_of(signal)) != 0 &&
-         (procfs::status(thread.tracee.tid()).blocked & bit_of(signal)) == 0;  // It may only have asked.
+  const SignalMask in_core = process_.self().pending() & bit_of(signal);
+  if (in_core == 0 && state_.sent != signal) return false;
+  const procfs::ThreadStatus status = procfs::status(thread.tracee.tid());
+  return ((in_core | status.pending_for_process) & ~status.blocked & bit_of(signal)) != 0;
 }
 
 bool SignalGate::keeps_back() const {

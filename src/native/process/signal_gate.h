@@ -38,7 +38,7 @@ class SignalGate {
   bool could_be_noticed(int signal) const;
   // Whether the core has a signal that would interrupt the thread if we did not keep it back.
   bool is_due(const Thread& thread) const;
-  bool has_unblocked(const Thread& thread, int signal) const;  // In the core, whatever is ahead of it.
+  bool has_unblocked(const Thread& thread, int signal) const;  // In the core, or just sent.
   SignalMask fatal_signals() const;  // Those that would surely end it now, without a core dump.
   // Whether some signal may be waiting for an earlier one's handler.
   bool keeps_back() const;
