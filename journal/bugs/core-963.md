@@ -12,3 +12,6 @@ A trace of the first one's packets shows the cause. Two gateways of one machine 
 So answers go by a dead gateway, the asker blames the way that worked, and goes back to the other dead one. A link could keep to the way that last answered, and reply by the way that data came. That has not been tried.
 
 The scenario `silent-gateways` in `sim/scenarios/open.txt` shows those delays under each of the 20 seeds tried that add no fault: seven moves, each between healthy nodes behind two dead gateways, take over 2 s in all. No scenario shows the third schedule's fault.
+
+The third one's trace shows a signal for a job that had no living member, and had lost a node. By reading, such a wave passes through five stages, and each may wait for a muster at the tracker and then for a silent node in its visit.
+Two scenarios built on that guess passed under 100 seeds each. The fixes of [core-1208](core-1208.md) and [core-1210](core-1210.md) changed the schedule of that seed, which now passes. The fault is not mended.

@@ -18,4 +18,4 @@ A new number for the pipe, an `exec` or another owed pipe brings the steps back.
 
 **Tests.** `program-is-not-slowed-by-a-full-pipe-that-it-reads-later`. `ended-childs-output-is-in-its-pipe-after-many-other-calls` checks that the answers are still right.
 
-**Cost.** Those calls stay trapped, in its descendants too, until it moves. A program with a seccomp filter of its own, or that shares its descriptors' table with another process, is still stepped throughout.
+**Cost.** Those calls stay trapped, in its descendants too, until it moves. A program with a seccomp filter of its own, or that shares its descriptors' table with another process, is still stepped throughout: see [programs-2102](programs-2102.md).
