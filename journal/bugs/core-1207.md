@@ -8,7 +8,9 @@ Of 200 children that were sent TERM and then STOP, 178 were left stopped.
 
 **Fix.** The stand-in notes which signals were pending when STOP or KILL came. If the first of those is fatal, the program ends by it. The agent decides that, or, once the program is frozen, the daemon, from the image's list of fatal signals.
 To open the gate during a freeze would not do: the threads' masks are ours then, and the agent may take nothing from the queue once it has sent the image.
+One child in 5,000 was then still reported as stopped before it died. We blamed a move's report, which told of a stop that the agent had yet to confirm. That was real, and reports now leave such a stop out.
+But the failures came from a `State` that arrived in the middle of the agent's step, after its look. It now looks last.
 
-**Tests.** `sigterm-is-not-overtaken-during-a-move` and `sigterm-is-not-overtaken-by-sigkill`.
+**Tests.** `move-reports-no-stop-that-sigterm-came-before`, `sigterm-is-not-overtaken-during-a-move` and `sigterm-is-not-overtaken-by-sigkill`.
 
 **Cost.** A freeze reads each thread's status once more. The daemon's message `State` has a new field. STOP and KILL still pass a signal that has a handler, as on Linux, and whatever waits behind it.

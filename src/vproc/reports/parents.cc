@@ -57,12 +57,19 @@ bool Parents::is_in_doubt(Pid parent) const {
   return parent != init_pid && last_seen(parent).view < roster_.last_loss();
 }
 
+std::shared_ptr<void> Parents::hold_back_stop(Pid child) {
+  return {nullptr,
+          [all = still_stopping_, entry = still_stopping_->insert(child)](void*) { all->erase(entry); }};
+}
+
 request::Report Parents::describe(Resident& child) const {
   Pvproc& pv = child.pv;
-  const Status state =
-      pv.stopped_by != 0 && !pv.is_suspended ? Status::stopped(pv.stopped_by) : Status::continued();
+  const bool is_stopped = pv.stopped_by != 0 && !pv.is_suspended;
+  const bool is_held_back = is_stopped && still_stopping_->contains(pv.pid);
+  const Status state = is_stopped && !is_held_back ? Status::stopped(pv.stopped_by) : Status::continued();
   request::Report report{
       pv.pid, ++pv.report_version, pv.pgid, pv.sid, {roster_.self(), child.moving_to}, pv.changes, state};
+  if (is_held_back) --report.changes;
   report.has_execed = pv.has_execed;
   report.born = pv.born;
   report.has_had_sigkill = child.has_had_sigkill;

@@ -5,6 +5,8 @@
 // again.
 #pragma once
 
+#include <set>
+
 #include <absl/container/btree_map.h>
 
 #include "base/event.h"
@@ -69,6 +71,8 @@ class Parents {
 
   // That parent has, and the process is now another's child. With `true`, it may have died with its node.
   Event<Resident&, Pid, bool> parent_ended;
+  // While the result is held, the child's reports leave out its latest stop, which it may not live to obey.
+  std::shared_ptr<void> hold_back_stop(Pid child);
 
  private:
   struct ParentMoved;
@@ -95,6 +99,7 @@ class Parents {
   std::vector<Pid> unchecked_;
   absl::btree_map<Pid, std::vector<std::function<void()>>> renewals_;  // Under way, and who awaits each.
   Timer timer_;
+  const std::shared_ptr<std::multiset<Pid>> still_stopping_ = std::make_shared<std::multiset<Pid>>();
 };
 
 }  // namespace vproc

@@ -108,7 +108,11 @@ void Stops::decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned) {
 
 void Stops::report_stop(Resident& process) {
   count_change(hooks_, process);
-  process.pproc->once_stopped([this, pid = process.pv.pid] { report_after_debt(pid); });
+  process.pproc->once_stopped(
+      [this, pid = process.pv.pid, held = parents_.hold_back_stop(process.pv.pid)]() mutable {
+        held.reset();
+        report_after_debt(pid);
+      });
 }
 
 void Stops::report_after_debt(Pid pid) {
