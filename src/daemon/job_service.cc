@@ -20,6 +20,8 @@ namespace {
 using namespace client;
 
 constexpr Duration patience_with_home = 60s;  // For a daemon to be back, so that a tied job can run again.
+// For a file server to be back. The job may never have used it, and it may have been retired.
+constexpr Duration patience_with_mounts = 120s;
 constexpr Duration ledger_patience = 10s;
 constexpr Duration longest_hold = 1s;  // Less than a client waits for the answer to a ping.
 constexpr Duration patience_with_gateway = 2s;
@@ -133,6 +135,15 @@ JobPlan plan_first_attempt(const Session& session, StartJob request, const Progr
   if (plan.request.has_attempts() && script && script->size() > longest_stored_script)
     plan.script_copy = shell::name_of_copy(*script);
   return plan;
+}
+
+// A node that is kept from work by its `scratch` does not have the farm's.
+Incarnation choose_keeper_of_scratch(Node& node) {
+  const Roster& roster = node.roster();
+  const Member& self = *roster.find(roster.here());
+  const NodeId peer =
+      !self.takes_work && self.is_meant_to_work() ? node.balance().placer().next_peer() : no_node;
+  return peer != no_node ? roster.incarnation_of(peer) : roster.self();
 }
 
 Steering::Order first_order(const Session& session, const StartJob& request) {
@@ -389,6 +400,10 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
     job.attempt = request.attempt;
     job.receipts = JobScratch{plan.receipts, caller.gid, caller.groups};
     JobPlan kept = plan;
+    if (kept.home.empty() && mounts_ != nullptr && streams_.are_machines_apart()) {
+      kept.mounts = mounts_->common();
+      if (takes_work()) kept.homes_mounts = read_own_mounts_();
+    }
     if (kept.home.empty()) kept.home = node_.roster().machine();
     job.plan = encode_stored_plan(std::move(kept));
     if (job.plan.size() > JobRecord::max_plan) return failure(Error::refused, too_long_to_keep);
@@ -399,6 +414,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   if (has_prologue && !request.detached && !request.has_attempts()) briefing.script.reset();
   if (!plan.script_copy.empty()) briefing.script_copy = plan.receipts + '/' + plan.script_copy;
   briefing.heeds_first_line = plan.heeds_first_line;
+  briefing.takes_namesake = plan.was_resumed;
   if (streams_.are_machines_apart()) briefing.logs = std::move(request.logs);
   if (request.detached) request.layout.kinds[STDIN_FILENO] = ClientLayout::Kind::null;
   const SignalMask ignored = take_number(request.launch, ignored_signals_variable);
@@ -436,7 +452,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   if (host_.places.has_farms_tmp) std::erase_if(environment, names_clients_tmp);
   if (!owner.tmpdir.empty()) {
     environment.push_back("TMPDIR=" + owner.tmpdir);
-    job.scratch = JobScratch{owner.tmpdir, owner.gid, owner.groups, node_.roster().self()};
+    job.scratch = JobScratch{owner.tmpdir, owner.gid, owner.groups, choose_keeper_of_scratch(node_)};
   }
   Program program{.arguments = std::move(request.launch.arguments),
                   .environment = std::move(request.launch.environment),
@@ -444,7 +460,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                   .umask = request.launch.umask & 0777,
                   .limits = limits_unlike_own(request.launch.limits),
                   .niceness = std::clamp(request.launch.niceness, 0, 19),
-                  .descriptors = streams_.client_descriptors(request.layout)};
+                  .descriptors = streams_.client_descriptors(request.layout, owner)};
   const Result<Vproc*> leader =
       node_.kernel().start_job(owner, shell_.start_briefed(std::move(program), briefing));
   if (!leader) return failure(leader.error());
@@ -500,6 +516,14 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
   const auto waited = std::chrono::abs(ledger_.options().wall_clock() - ended.ended.value_or(WallTime()));
   if (is_tied && at_home == no_node && waited < patience_with_home)
     return tl::unexpected(Reruns::Refusal{Error::unavailable, "no node of its machine takes work now"});
+  const auto is_back = [this](const std::string& mount) {
+    return mounts_ == nullptr || mounts_->is_anywhere(mount);
+  };
+  std::set<std::string> awaited = plan->mounts;
+  if (roster.machine() == plan->home || roster.peer_on(plan->home, ended.id.number) != no_node)
+    awaited.insert(plan->homes_mounts.begin(), plan->homes_mounts.end());
+  if (plan->awaits_directory && waited < patience_with_mounts && !std::ranges::all_of(awaited, is_back))
+    return tl::unexpected(Reruns::Refusal{Error::unavailable, "a file server is missing"});
   auto job = create(*plan, is_from_afar && at_home == no_node, ended.output);
   if (!job) return tl::unexpected(Reruns::Refusal{job.error().error, job.error().message});
   job->notices.add({.text = fmt::format("this is attempt {}: {} job {}", request.attempt,

@@ -74,12 +74,17 @@ class Thread {
   bool wants_trap = false;
   bool shows_next_call = false;  // To calls::note_call_after_action, whether the filter traps it or not.
   bool may_hold_unwatched_proxy = false;  // So calls::watch_held_proxies comes before its next call.
+  // Its looks at a stdin that `need -o` has withheld: see calls::read.
+  struct KeyLooks {
+    bool has_polled = false;
+    std::uint8_t in_haste = 0;
+    Instant last{};
+  } key_looks;
   // From its call of execve to its next stop. Many kernels close the descriptors that do not survive under a
   // lock which a look at the process needs too, and a close may wait for a file server.
   bool may_be_executing = false;
   bool is_leaving_handler = false;  // From an rt_sigreturn that it has only asked about, to its next stop.
   bool may_be_opening = false;      // A file on NFS: from the trap of that call to the trap of its next.
-  bool may_be_mapping = false;      // Its last call may yet make or move a shared mapping.
   // The new program is there, but the process's traits are still the old one's.
   bool has_just_executed() const { return unhandled_ && unhandled_->kind == Stop::Kind::executed; }
   bool is_wound_back() const { return unanswered || wants_trap; }
