@@ -24,12 +24,21 @@ bool has_been_locked(const Syscall& call, int fd) {
   return file && call.process.services().locked_shared_files.contains(*file);
 }
 
+// A far file's lock lasts until its last descriptor is closed. Another thread might be closing the copy.
+bool keeps_copy(const Syscall& call, int fd, const Proxy& proxy) {
+  if (call.process.threads().size() > 1) return false;
+  const pid_t tid = call.tracee.tid();
+  return std::ranges::any_of(procfs::numbers_in(tid, "fd"), [&](int other) {
+    return other != fd && procfs::inode_behind(tid, other) == proxy.inode();
+  });
+}
+
 // It may give up a lock, or end a FIFO's input. /proc cannot tell of the lock, since closing any descriptor
 // of a file gives up the process's record locks. A far file may have been locked from any node.
 bool is_closing_news(const Syscall& call, int fd) {
   const auto proxy = proxy_at(call, fd);
-  return (proxy != nullptr && proxy->carrier() == Carrier::far_file) || is_fifo_to_neighbour(call, fd) ||
-         has_been_locked(call, fd);
+  return (proxy != nullptr && proxy->carrier() == Carrier::far_file && !keeps_copy(call, fd, *proxy)) ||
+         is_fifo_to_neighbour(call, fd) || has_been_locked(call, fd);
 }
 
 // A process that stops itself tells its parent.

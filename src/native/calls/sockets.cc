@@ -111,7 +111,7 @@ bool leads_to_stranger(const Syscall& call) {
 }
 
 Task trap_if_given_proxy(Syscall& call) {
-  if (call.process.services().proxies.empty()) co_return;
+  if (call.process.services().proxies.empty() && call.process.services().near_logs.empty()) co_return;
   bool has_failed = false;
   const std::vector<int> given = descriptors_carried(call);
   for (const int fd : given) co_await watch_if_proxy(call, fd, has_failed);

@@ -101,8 +101,9 @@ Task watch_first(Syscall& call, Watched wanted) {
 Task watch_if_proxy(Syscall& call, int fd, bool& has_failed) {
   call.process.services().owed_pipes.note_copy(call.process, call.tracee.tid(), fd);
   const auto proxy = call.process.services().proxies.behind(call.tracee.tid(), fd);
-  if (proxy == nullptr) co_return;
-  if ((procfs::flags_of(call.tracee.tid(), fd) & (O_NONBLOCK | shares_mode)) == O_NONBLOCK)
+  if (proxy == nullptr && !call.process.services().appends_to_cache(call.tracee.tid(), fd)) co_return;
+  if (proxy != nullptr &&
+      (procfs::flags_of(call.tracee.tid(), fd) & (O_NONBLOCK | shares_mode)) == O_NONBLOCK)
     co_await retire_if_pump(call, fd);
   const Watched wanted = needs_of_copy(call, fd, fd);
   if (!step_instead(call, wanted)) co_await watch(call, wanted, has_failed);
@@ -128,9 +129,9 @@ bool note_step(Process& process, pid_t tid, const Registers& call) {
   });
   stepped.calls = stepped.numbers.empty() ? 0 : stepped.calls + 1;
   if (!stepped.numbers.empty()) ++stepped.all_calls;
-  constexpr std::array others{SYS_fstat,    SYS_newfstatat, SYS_statx,    SYS_pread64,
-                              SYS_preadv,   SYS_preadv2,    SYS_pwrite64, SYS_pwritev,
-                              SYS_pwritev2, SYS_dup,        SYS_dup2,     SYS_dup3};
+  constexpr std::array others{SYS_fstat,   SYS_newfstatat, SYS_statx,   SYS_pread64,  SYS_preadv,
+                              SYS_preadv2, SYS_pwrite64,   SYS_pwritev, SYS_pwritev2, SYS_dup,
+                              SYS_dup2,    SYS_dup3,       SYS_close};
   const bool is_for_filter =
       std::ranges::count(stream_questions, call.call()) != 0 ||
       std::ranges::count(others, call.call()) != 0 ||
