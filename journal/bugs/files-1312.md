@@ -6,6 +6,8 @@ Found by an independent test of the mends to shared files.
 
 **Fix.** The agent holds each mapped file by a descriptor. When it lets go, it tells the core the file's last time, in `LetGoOfFile`. That decides for a file that cannot be found, and the job fails aloud, as for any [twice-mapped file](files-230.md).
 
+That holds only where both machines know the file by one number ([files-2803](files-2803.md)). Elsewhere it is [files-2101](files-2101.md) or [files-2102](files-2102.md).
+
 To have the judge hold the file open was rejected: NFS would keep a removed one, and its folder could not be removed.
 
 **Cost.** A request to the server and a message for each file that was mapped for writing.

@@ -326,11 +326,14 @@ void Locality::join_mappers(const Vproc& process, const Sought& sought, std::vec
   const JobId job = process.job().id;
   const auto found = [=, this, pid = process.pid()](NodeId other) {
     Vproc* caller = kernel_.find(pid);
-    // It may have been mapped under another name.
+    // Its numbers come first, since its path may be listed for another file.
     if (caller != nullptr && other == no_node && names.size() > 1)
-      return join_mappers(*caller, sought, {names.begin() + 1, names.end()}, done);
+      return join_mappers(*caller, sought, {names.begin(), names.end() - 1}, done);
     if (caller == nullptr || other == no_node) return done({});
-    const auto let_map = [&] { twice_mapped_.watch(*caller, sought.thing.name, [done] { done({}); }); };
+    const auto let_map = [&] {
+      twice_mapped_.watch(*caller, sought.thing.name, /*is_same_file=*/names.size() > 1,
+                          [done] { done({}); });
+    };
     if (sought.only_asks) return let_map();
     const std::optional<std::string> refusal =
         sought.cannot_move ? "it has locked the file" : travel(*caller, other);
@@ -342,7 +345,7 @@ void Locality::join_mappers(const Vproc& process, const Sought& sought, std::vec
                                     sought.thing.name, number_of(other), *refusal)});
     done(Error::refused);
   };
-  if (listeners_.gather(process, names.front(), found)) return;
+  if (listeners_.gather(process, names.back(), found)) return;
   kernel_.add_notice(job, {std::string(TwiceMapped::too_many)});
   done({});
 }

@@ -33,7 +33,7 @@ void TwiceMapped::note(Pid mapper, const LetGoOfFile& file) {
   for (auto entry = mappings_.lower_bound({mapper, ""});
        entry != mappings_.end() && entry->first.first == mapper; ++entry) {
     Mapping& mapping = entry->second;
-    if (mapping.before && mapping.before->inode == file.inode)
+    if (mapping.is_same_file && mapping.before && mapping.before->inode == file.inode)
       mapping.was_seen_changed |= file.modified_ns != mapping.before->modified_ns;
   }
 }
@@ -42,7 +42,10 @@ void TwiceMapped::inherit(Pid parent, const Vproc& child) {
   for (auto entry = mappings_.lower_bound({parent, ""});
        entry != mappings_.end() && entry->first.first == parent; ++entry)
     add(child, entry->first.second,
-        {.job = child.job(), .before = entry->second.before, .is_inherited = true});
+        {.job = child.job(),
+         .before = entry->second.before,
+         .is_inherited = true,
+         .is_same_file = entry->second.is_same_file});
 }
 
 void TwiceMapped::disinherit(Pid child) {
@@ -53,10 +56,11 @@ void TwiceMapped::disinherit(Pid child) {
   }
 }
 
-void TwiceMapped::watch(const Vproc& mapper, const std::string& path, std::function<void()> done) {
+void TwiceMapped::watch(const Vproc& mapper, const std::string& path, bool is_same_file,
+                        std::function<void()> done) {
   const std::pair key(mapper.pid(), path);
   const Job& job = mapper.job();
-  if (!add(mapper, path, {job})) return done();
+  if (!add(mapper, path, {.job = job, .is_same_file = is_same_file})) return done();
   const auto seen = [this, key, done = std::move(done)](const OrErrno<FileStatus>& file) {
     if (file && mappings_.contains(key)) mappings_.at(key).before = *file;
     if (!file && file.error() != ENOENT && mappings_.contains(key))

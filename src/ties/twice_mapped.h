@@ -18,7 +18,7 @@ class TwiceMapped {
   TwiceMapped(Timers& timers, Kernel& kernel, FileSystem& files);
 
   // The process may map the file once `done` is called.
-  void watch(const Vproc& mapper, const std::string& path, std::function<void()> done);
+  void watch(const Vproc& mapper, const std::string& path, bool is_same_file, std::function<void()> done);
   void note(Pid mapper, const LetGoOfFile& file);
   void inherit(Pid parent, const Vproc& child);
   void disinherit(Pid child);  // It has executed a program.
@@ -30,6 +30,7 @@ class TwiceMapped {
     std::optional<FileStatus> before;
     std::function<void()> let_job_end;
     bool is_inherited = false;
+    bool is_same_file = false;      // Otherwise the two machines are known to share only its path.
     bool was_seen_changed = false;  // It counts only for a file that can no longer be found.
   };
 

@@ -235,7 +235,7 @@ void release_removed_file(const Syscall& call) {
   const files::Reached& removed = call.reached[call.reached[1].path.empty() ? 0 : 1];
   if (removed.type != S_IFREG || name_removed_by(call).empty()) return;
   for (const auto& [vproc, process] : call.process.services().processes)
-    process->open_files.mapped().release(removed.device, removed.inode);
+    process->open_files.note_removal(removed.device, removed.inode);
 }
 
 // Whether `screen` would only let the call go on. For a thread that has borrowed a listener.

@@ -72,13 +72,14 @@ bool has_lost_name(const OrErrno<void>& sent) {
 
 }  // namespace
 
-// With few descriptors to spare, the file is left to be found by its name.
+// With few descriptors to spare, the file is left to be found by its name. One on the machine's own disk
+// is never held, which would keep its room and its mount busy.
 void MappedFiles::hold(std::uint64_t inode, const std::string& link, Use use) {
   const auto thing = files::glance(AT_FDCWD, link.c_str());
   if (!thing || thing->stx_ino != inode) return;
   const std::uint64_t device = makedev(thing->stx_dev_major, thing->stx_dev_minor);
   Held held{.device = device, .file = std::make_shared<RealFd>(RealFd::open(link, O_PATH)), .use = use};
-  if (!*held.file || !held.file->leaves_plenty(2)) held.file = nullptr;
+  if (use == Use::serving || !*held.file || !held.file->leaves_plenty(2)) held.file = nullptr;
   if (held.file == nullptr && use == Use::reading) return;
   std::error_code is_no_link;
   held.path = std::filesystem::read_symlink(link, is_no_link);

@@ -136,6 +136,13 @@ void OpenFiles::tell_of_unmapped(const std::set<std::uint64_t>& inodes) {
   for (const std::string& name : names) process_.self().note(Unmapped{name});
 }
 
+// Another file may get both its path and its inode.
+void OpenFiles::note_removal(std::uint64_t device, std::uint64_t inode) {
+  const bool was_held = mapped_->has(inode);
+  mapped_->release(device, inode);
+  if (was_held && !mapped_->has(inode)) tell_of_unmapped({inode});
+}
+
 bool OpenFiles::are_mappings_calm() const {
   return !process_.lineage.shares_state && process_.shared_ranges.calls.use_count() == 1;
 }

@@ -1,0 +1,9 @@
+# files-2801: a disk stayed busy after its file was unmapped
+
+Found by an independent test of the mend of [files-1314](files-1314.md), which had caused it.
+
+**Cause.** The agent held a descriptor of each file that was mapped for writing on its machine's own disk, for up to 2 s after its unmapping.
+
+**Fix.** It holds none for such a file.
+
+**Test.** `job-unmounts-a-disk-on-which-it-had-mapped-a-file`.
