@@ -41,8 +41,9 @@ TEST(DroppedErrors, ClientsAppendFailsIfItsCloseDoes) {
   const auto given = std::make_shared<Descriptor>(memfd_create("log", MFD_CLOEXEC), std::uint32_t{S_IFREG});
   RedirectedFile file(given);
   const auto append = [&] {
+    const OpenFileStatus status = describe(*given).value();
     return file
-        .perform({.operation = streams::Write{"line\n"}, .log = streams::NamedLog{describe(*given).value()}})
+        .perform({.operation = streams::Write{"line\n"}, .log = streams::NamedLog{status, status.file}})
         .error;
   };
   ASSERT_EQ(append(), 0);
