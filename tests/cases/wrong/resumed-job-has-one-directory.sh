@@ -5,9 +5,9 @@ mkdir v1 v2
 echo v1 >v1/scene
 echo v2 >v2/scene
 ln -s v1 current
-job=$(cd current && vp run --detach --retry 1 -c 'cat scene "$PWD/scene" "$(pwd)/scene" >/mnt/read')
+job=$(cd current && vp run --detach --retry 1 -c 'cat scene "$PWD/scene" "$(pwd)/scene" >/mnt/scenes')
 vp wait "$job"
 trigger ln -sfn v2 current
 try wait 20 vp wait "$(vp resume "$job")"
 expect 0 ''
-[ "$(sort -u read | wc -l)" = 1 ] || fail "status 0, and scene, \$PWD/scene and \$(pwd)/scene were $(xargs <read)"
+[ "$(sort -u scenes | wc -l)" = 1 ] || fail "status 0, and scene, \$PWD/scene and \$(pwd)/scene were $(xargs <scenes)"
