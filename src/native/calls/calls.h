@@ -115,6 +115,7 @@ Task with_known_device(Syscall& call, Task handler);  // For one of status_calls
 Task kill(Syscall& call);
 Task pidfd_send_signal(Syscall& call);
 Task kill_thread(Syscall& call);
+Task give_way_to_signal(Syscall& call);  // That the gate keeps back. The call is then made again.
 Task sigaction(Syscall& call);
 Task signalfd(Syscall& call);
 Task sigreturn(Syscall& call);
@@ -204,8 +205,7 @@ Task watch_protections(
     Syscall& call);  // For a shared mapping that is not writable yet. It may have the call made again.
 Task protect(Syscall& call);
 Task change_mappings(Syscall& call);  // For a call that may make or move a shared one.
-// Whether the core lists the process as a mapper of shared files, though it has unmapped them all.
-Task has_unmapped_files(Syscall& call, bool& has_unmapped);
+Task remap(Syscall& call);
 Task flock(Syscall& call);
 bool is_record_lock(const Syscall& call);
 Task lock_at_once(Syscall& call);  // For an F_SETLK that was asked.
@@ -307,6 +307,9 @@ Task add_own_filter(Syscall& call);
 Task inject_closes_filter(Syscall& call);  // Once the call has been answered.
 bool writes_to_pipe_in_doubt(const Process& process, pid_t tid, const Registers& call);  // See PipesInDoubt.
 Task await_end_of_doubt(Syscall& call);
+// See process/owed_pipes.h.
+bool may_trap_owed_pipes(const Process& process, const Registers& call);
+Task trap_owed_pipes(Syscall& call);  // And then has the call made again.
 
 // watching.cc. A program with a filter of its own can be given no more.
 Watched every_descriptor();

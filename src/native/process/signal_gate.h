@@ -38,6 +38,8 @@ class SignalGate {
   bool could_be_noticed(int signal) const;
   // Whether the core has a signal that would interrupt the thread if we did not keep it back.
   bool is_due(const Thread& thread) const;
+  bool has_unblocked(const Thread& thread, int signal) const;  // In the core, whatever is ahead of it.
+  SignalMask fatal_signals() const;  // Those that would surely end it now, without a core dump.
   // Whether some signal may be waiting for an earlier one's handler.
   bool keeps_back() const;
   // If the next signal waits for a handler of that thread's, it does so no longer.
@@ -49,6 +51,8 @@ class SignalGate {
   int send_to(const Thread& thread, const SignalInfo& info);  // Or another's.
   // What a signal that the thread sends says of itself.
   SignalInfo from(const Thread& sender, int signal, std::optional<std::uint64_t> value) const;
+
+  SignalInfo describe(siginfo_t pending) const;  // One that the kernel has, as the core would have it.
 
   enum class Fate : std::uint8_t { dropped, handled, left_to_kernel, made_sigstop };
   Fate on_delivery(Thread& thread, int signal);

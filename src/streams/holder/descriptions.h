@@ -18,8 +18,8 @@ struct Plain final : Description {
         0;  // Unless 0, it is that job's alone, so that a node can tell if it holds it.
 
     Kind kind() const {
-      if (channel) return Kind::client;
-      return is_withheld ? Kind::withheld : Kind::null;
+      if (is_withheld) return Kind::withheld;
+      return channel ? Kind::client : Kind::null;
     }
     auto operator<=>(const Fields&) const = default;
   };
@@ -46,7 +46,9 @@ class Descriptions {
   Stream input_at_home(const Home& file);
   Stream find_file(JobId job, int descriptor, int flags);
   Stream null(int flags);
-  Stream withheld_input() { return plain({.readable = true, .is_withheld = true}); }
+  Stream withheld_input(std::optional<Channel> behind) {
+    return plain({.channel = behind, .readable = true, .is_withheld = true});
+  }
   Stream client(Channel channel, ClientLayout::Kind kind);
   Stream piped_output(const Job& job);  // Of its client.
   bool holds_piped_output(const Job& job) const;

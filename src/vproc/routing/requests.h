@@ -29,6 +29,9 @@ struct Report {
   bool shares_stop = false;      // See Waited.
   Box<Undertaking> undertaking;  // At its exit, if it has found no heir on its own node.
   bool is_need = false;  // It is the command of a need that is in no other, or is on its way to begin that.
+  bool has_had_sigkill = false;  // So `wait` is to return nothing more of it but its end.
+  Loss passed_loss = Loss::none;   // It has failed after hearing of that.
+  bool was_in_background = false;  // At its exit: a shell had started it with `&`.
 };
 
 // Siblings that ended on one node in one round. A group signal makes most of them end so.
@@ -60,6 +63,7 @@ struct Adopt {
 struct Entrust {
   Pid child;
   Deposit deposit;
+  bool only_regroups = false;  // A zombie's parent gives the new group, for a deposit that is still there.
 };
 
 // A farther subreaper has found that nobody has this process. It adopts it unless the answer is success.
