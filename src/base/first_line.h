@@ -60,6 +60,28 @@ inline std::vector<std::string> shebang_options(std::string_view head, const std
   return words;
 }
 
+// Bash calls the mark as a `command`, whose failure would end it under -e. So it is given a function of that
+// name, in a BASH_ENV that then makes way for the user's own. A mode in which bash reads no BASH_ENV is put
+// off until then.
+inline std::vector<std::string> bash_for_marked_script(std::vector<std::string> words,
+                                                       const std::string& command) {
+  std::string modes;
+  for (const std::string& word : std::vector(words)) {
+    const bool is_privileged = word == "privileged" || (word.starts_with('-') && !word.starts_with("--") &&
+                                                        word.find('p') != word.npos);
+    if (!is_privileged && word != "posix" && word != "--posix") continue;
+    words.insert(words.end(), {"+o", is_privileged ? "privileged" : "posix"});
+    modes += "set -o " + words.back() + ';';
+  }
+  const std::string launcher = "exec {vp_start}<<<'function " + command + R"sh( { :; }
+eval "exec ${BASH_ENV##*/}<&-"; unset BASH_ENV
+'"${BASH_ENV+export BASH_ENV=${BASH_ENV@Q}}"'
+)sh" + (modes.empty() ? R"([ ! -r "${BASH_ENV-}" ] || . "$BASH_ENV")" : modes) +
+                               R"('; BASH_ENV=/dev/fd/$vp_start exec "$0" "$@")";
+  words.insert(words.begin(), {words.front(), "-c", launcher});
+  return words;
+}
+
 // The command to which a script's path is to be given, if a byte-order mark or white space comes before its
 // `#!`. The kernel overlooks such a line, but sh would misread the script. Otherwise none.
 inline std::vector<std::string> displaced_interpreter(std::string_view text) {
@@ -70,14 +92,7 @@ inline std::vector<std::string> displaced_interpreter(std::string_view text) {
     if (!has_options) return {};
     words.front() = "vsh";
   } else if (has_options && text.starts_with(byte_order_mark) && ("/" + words.front()).ends_with("/bash")) {
-    // Bash calls the mark as a command, whose failure would end it under -e. So it is given a function of
-    // that name, in a BASH_ENV that then makes way for the user's own.
-    const std::string command(text.substr(0, text.find_first_of(" \t\n")));
-    const std::string launcher = "exec {vp_start}<<<'function " + command + R"sh( { :; }
-eval "exec ${BASH_ENV##*/}<&-"; unset BASH_ENV
-'"${BASH_ENV+export BASH_ENV=${BASH_ENV@Q}}"'
-[ ! -r "${BASH_ENV-}" ] || . "$BASH_ENV"'; BASH_ENV=/dev/fd/$vp_start exec "$0" "$@")sh";
-    words.insert(words.begin(), {words.front(), "-c", launcher});
+    return bash_for_marked_script(std::move(words), std::string(text.substr(0, text.find_first_of(" \t\n"))));
   }
   return words;
 }

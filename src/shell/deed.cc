@@ -68,8 +68,8 @@ bool has_other_input(const State& state) {
 bool writes_clients_file(const Subject& need) {
   return std::ranges::any_of(std::array{STDOUT_FILENO, STDERR_FILENO}, [&](int descriptor) {
     const Stream& stream = need.state.descriptors.get(descriptor);
-    return stream != nullptr && Streams::channel_of(stream) == Channel::output &&
-           S_ISREG(need.services.streams.type_of(stream));
+    return stream != nullptr && stream->kind() == Description::Kind::client &&
+           Streams::channel_of(stream) != Channel::error && S_ISREG(need.services.streams.type_of(stream));
   });
 }
 
@@ -248,13 +248,13 @@ bool DeedChecks::stamp_checkpoint(const Subject& need, Deed& deed) {
   return digest.has_value();
 }
 
-void DeedChecks::pledge(const Subject& need, const Deed& deed) {
+void DeedChecks::pledge(const Subject& need, const Deed& deed, std::string_view log) {
   if (deed.digest.empty() || deed.inputs == no_stamps) return;
   Pledge pledge{need.state.settings->folder, need.files.outputs, stem_of(need, deed) + deed.inputs};
   if (need.is_attempt)
     pledge.unfinished = fmt::format("{}/{}", folder_of_runs(need), local::StampRun::unfinished);
   if (deed.checkpoint != no_stamps) pledge.checkpoint = deed.checkpoint;
-  pledge.writes_clients_file = !deed.has_log && writes_clients_file(need);
+  pledge.writes_clients_file = (log.empty() || descriptor_named_by(log)) && writes_clients_file(need);
   Kernel::pledge(need.self, encode(pledge), watch_outside_pipes(need));
 }
 

@@ -315,7 +315,7 @@ void Waiter::run() {
     state_.variables.put({variable.text, Text(value), variable.hash, true, true});
   }
   if (may_resume()) state_.variables.put({resume_name.text, Text::of(1), resume_name.hash, true, true});
-  if (wish_.deed && !was_put_back) DeedChecks::pledge(as_subject(), *wish_.deed);
+  if (wish_.deed && !was_put_back) DeedChecks::pledge(as_subject(), *wish_.deed, wish_.labels.or_blank().log);
   if (const std::string& log = wish_.labels.or_blank().log; !log.empty()) put_first(state_, log);
   self_->exec(std::make_unique<Shell>(services_, std::move(state_)));
 }

@@ -171,8 +171,10 @@ CommandLine read_command_line(Process& process) {
     if (!words.empty()) result.name = take();
   } else if (!words.empty() && !result.options.has(Option::read_stdin)) {
     result.name = take();
-    if (std::optional<CommandLine> waiting = wait_for_job_need(process, result.name))
+    if (std::optional<CommandLine> waiting = wait_for_job_need(process, result.name)) {
+      keep_submitted_script(process);  // The wait may outlast this node.
       return std::move(*waiting);
+    }
     result.input = open_script(process, result.name);
   } else {
     result.input = {.kind = Input::Kind::standard_input, .at_end = false};

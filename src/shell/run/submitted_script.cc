@@ -17,14 +17,17 @@ std::string name_of_copy(std::string_view script) {
   return fmt::format("script-{:016x}{:016x}", hash.high64, hash.low64);
 }
 
+void keep_submitted_script(Process& process) {
+  const Briefing& briefing = process.state.settings->briefing;
+  if (briefing.script && !briefing.script_copy.empty())
+    process.ask([&] { return Io::stamp(local::MakeReceipt{briefing.script_copy, *briefing.script}); });
+}
+
 std::optional<std::string> submitted_script(Process& process, std::string_view name) {
   const Briefing& briefing = process.state.settings->briefing;
   const std::string& copy = briefing.script_copy;
-  if (copy.empty()) return briefing.script;
-  if (briefing.script) {
-    process.ask([&] { return Io::stamp(local::MakeReceipt{copy, *briefing.script}); });
-    return briefing.script;
-  }
+  keep_submitted_script(process);
+  if (copy.empty() || briefing.script) return briefing.script;
   // The copy may be missing or torn, if the disk was full or the first attempt was lost as it began.
   for (const std::string_view path : {std::string_view(copy), name}) {
     const Answer& text =

@@ -12,6 +12,8 @@ namespace vproc::shell {
 class Process;
 
 std::string name_of_copy(std::string_view script);  // It holds the text's digest.
+void keep_submitted_script(
+    Process& process);  // For a shell that is starting: leaves the copy, if one is due.
 // For a shell that is starting, and is to read the file `name`. Nothing if it has only that to go by.
 std::optional<std::string> submitted_script(Process& process, std::string_view name);
 
