@@ -1,10 +1,8 @@
-# operator-2201: an upgrade from 0.3.0 can leave a `--retry` job with status 0 and no frames
+# operator-2201: an upgrade from 0.3.0 can leave a --retry job finished, without its frames
 
-That release's daemons were stopped one after another, the frame's first.
+Found by an independent test of the operator's tools. **Open.**
 
-**Found by** an independent test of the operator's tools.
+**Cause.** It is [operator-1002](operator-1002.md) in the daemons of 0.3.0, which are the ones that stop. What they store is the same as for a drain's deadline that the script has handled, so a later build cannot tell which jobs to run again.
+`vp resume` renders the rest, and stopping all the daemons at once avoids it.
 
-**Cause.** [operator-1002](operator-1002.md), in the old daemons.
-
-**Open.** The record that 0.3.0 leaves is the same as that of a job which handled a drain's deadline long before, and published its shot. To run all such jobs again would be [night-1304](night-1304.md), and would take back statuses that have been told.
-`vp resume` renders the frames.
+**Test.** `retried-job-that-the-last-release-cut-short-is-run-again-after-the-upgrade`.
