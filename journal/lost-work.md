@@ -20,10 +20,10 @@ Running a job again for every need that a stopping daemon ended published finish
 | Only a job that fails is run again | `need & wait` gives 0 with no frames |
 | Only for needs with `-o` | Both mistakes remain, for other scripts |
 | Not if a later need succeeds | The next frame, or the encoder, makes up for nothing |
-| **The loss follows the status** | Built |
+| Only if the script passes over the status | [Built, and undone](bugs/night-1304.md). Being given a status is no sign of having acted on it |
+| **Always** | Kept. A needless rerun is better than 0 with no frames |
 
-A parent gets the loss with its child's status, and passes it on if it fails in its turn. vsh knows when a script drops it: by a bare `wait`, by going on without a test or `$?`, or by ending with no `wait`.
-A real program is taken to have looked at every status but that of an `&` command.
+A parent gets the loss with its child's status, and passes it on if it fails in its turn. The job fails if that reaches init, or if a parent gives 0 without having waited for the child or killed it.
 
 ## Stopped
 

@@ -1,15 +1,11 @@
-# night-1304: a script that had handled a stopped daemon's loss was run again
+# night-1304: a script that has handled a stopped daemon's loss is run again
 
-It published its shot twice.
+It publishes its shot twice.
 
 **Found by** an independent test of the mends to retries.
 
-**Cause.** The mend of [operator-1002](operator-1002.md) ran a job again for any need that a stopping daemon ended.
+**Cause.** The mend of [operator-1002](operator-1002.md) runs a job again for any need that a stopping daemon ends.
 
-**Fix.** It is run again only if it fails, or passed over that need's status. See [the decision](../lost-work.md#who-has-heard).
+**Open.** We ran it again [only if it failed, or passed over that status](../paths/rerun-only-for-a-status-passed-over.patch). Many scripts then [gave 0 with no frame](night-2500.md), and that was undone.
 
-**Not mended.** A real shell's `wait PID` cannot be told from its bare `wait`, so `need a & wait $! || need b` in bash is still run again.
-
-**Cost.** A real program that is given the status of a need in the foreground, and ignores it, gives its own status, as after a crash.
-
-**Tests.** `finished-job-is-not-run-again-for-a-loss-that-it-handled`, `job-is-run-again-only-for-a-loss-that-it-did-not-handle`.
+**Test.** `finished-job-is-not-run-again-for-a-loss-that-it-handled`.

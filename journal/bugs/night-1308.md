@@ -9,6 +9,6 @@ Cron, ssh and CI give `vp run` such a pipe, and some renderers ask for a key.
 **Fix.** A withheld pipe of the client's is asked. Its end is passed on, and a reader that gets bytes is ended. That then fails the job, since a loop may miss those bytes.
 Looking as the need begins would race with the writer's exit.
 
-**Cost.** A read of a pipe that is open and silent waits, as on Linux. The reader of an empty file, or of an empty pipe of the job's own making, is still ended.
+**Cost.** The reader of a pipe that is open and silent, of an empty file, or of an empty pipe of the job's own making, is still ended.
 
 **Test.** `frame-finds-the-end-of-a-jobs-empty-stdin`.

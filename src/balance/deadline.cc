@@ -42,8 +42,8 @@ void Deadline::strike(const Job& job) {
   if (job.attempt != 0 && kernel_.find(leader_of(job.id)) != nullptr) struck_.insert(job.id);
 }
 
-// When a farm's daemons stop in turn, a script outlives its frames. Unless it makes up for them, it must fare
-// as if they had all stopped at once: see JobRecord::is_lost.
+// When a farm's daemons stop in turn, a script outlives its frames. It must fare as if they had all stopped
+// at once.
 void Deadline::note_loss(Vproc& process) const {
   if (!is_stopping_ || process.job().attempt == 0) return;
   const bool is_transient = roster_.find(roster_.here())->capacity.is_transient;

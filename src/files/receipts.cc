@@ -9,9 +9,7 @@
 #include <algorithm>
 #include <chrono>
 #include <filesystem>
-#include <fstream>
 #include <set>
-#include <sstream>
 #include <thread>
 
 #include "files/operations.h"
@@ -67,13 +65,12 @@ std::string digest_of(std::string_view text) {
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
 }
 
-// Empty ones, in this order. One that is there gets a new stamp.
+// Empty ones, in this order.
 OrErrno<void> add_files(const fs::path& folder, const std::vector<std::string>& names) {
   OrErrno<void> added = provide_own_folder(folder);
   for (const std::string& name : names) {
     added = added.and_then([&] {
-      return open_at(AT_FDCWD, folder / name, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW)
-          .map([](const os::Fd&) {});
+      return open_at(AT_FDCWD, folder / name, O_WRONLY | O_CREAT | O_NOFOLLOW).map([](const os::Fd&) {});
     });
   }
   return added.and_then([&] { return sync_at(AT_FDCWD, folder); });
@@ -171,46 +168,6 @@ OrErrno<std::vector<std::uint64_t>> contents_of(const local::Stamp& outputs, Sha
   return contents;
 }
 
-// It has another whenever another run begins to write one of the outputs.
-OrErrno<std::string> name_of_first_stamps(const local::StampRun& request, SharedPaths* shared) {
-  Stamps others(Purpose::inputs, shared, AT_FDCWD);
-  for (const std::string& writers : request.writers) {
-    const auto names = fresh_status(shared, AT_FDCWD, writers).and_then([&](const struct statx&) {
-      return names_in(AT_FDCWD, writers);
-    });
-    if (!names) return tl::unexpected(names.error());
-    for (const std::string& name : *names) {
-      if (name == request.run) continue;
-      if (const OrErrno<void> added = others.add(fs::path(writers) / name); !added)
-        return tl::unexpected(added.error());
-    }
-  }
-  others.outwait_tick();
-  return ".first-" + digest_of(request.need + request.run + others.digest());
-}
-
-// Whether the need's earlier attempts have written every file that is among its outputs, and there is one.
-bool has_replaced_outputs(const local::StampRun& request, SharedPaths* shared) {
-  const auto name = name_of_first_stamps(request, shared);
-  const auto present = contents_of(request.outputs, shared);
-  if (!name || !present) return false;
-  const std::string path = fs::path(request.path).parent_path() / *name;
-  std::string bytes;
-  if (fresh_status(shared, AT_FDCWD, path)) {
-    std::ostringstream text;
-    text << std::ifstream(path).rdbuf();
-    bytes = std::move(text).str();
-  }
-  // The name at the end shows that the file is whole.
-  const auto first = decode<std::pair<std::vector<std::uint64_t>, std::string>>(bytes);
-  if (!first || first->second != *name) {
-    std::ofstream(path) << encode(std::pair(*present, *name));
-    return false;
-  }
-  const auto is_old = [&](std::uint64_t file) { return std::ranges::binary_search(first->first, file); };
-  return !present->empty() && std::ranges::none_of(*present, is_old);
-}
-
 // Whether the outputs are still just what this run first found, as another job may have left them.
 OrErrno<bool> has_inherited_outputs(const local::StampRun& request, SharedPaths* shared) {
   const auto present = contents_of(request.outputs, shared);
@@ -273,7 +230,6 @@ OrErrno<local::Reply> stamp_run(const local::StampRun& request, SharedPaths* sha
   const OrErrno<bool> are_inherited = request.is_attempt ? has_inherited_outputs(request, shared) : false;
   if (!are_inherited) entered = tl::unexpected(are_inherited.error());
   bool may_resume = request.is_attempt && has_only(runs, {request.run, unfinished});
-  const bool was_cut_short = request.was_cut_short && fresh_status(shared, AT_FDCWD, runs / unfinished);
   if (request.is_attempt && !may_resume) {
     entered = unlink_file({runs / unfinished}, shared)
                   .and_then([&](const local::Reply&) { return entered; })
@@ -281,12 +237,10 @@ OrErrno<local::Reply> stamp_run(const local::StampRun& request, SharedPaths* sha
                     return add_files(runs, {request.run, unfinished});
                   });
   }
-  for (const std::string& writers : request.writers)
+  for (const std::string& writers : request.writers) {
     entered = entered.and_then([&] { return add_files(writers, {request.run}); });
-  const auto has_others = [&](const std::string& writers) { return !has_only(writers, {request.run}); };
-  const bool follows_others =
-      entered && request.is_attempt && std::ranges::any_of(request.writers, has_others);
-  if (follows_others) may_resume = has_replaced_outputs(request, shared) && was_cut_short;
+    may_resume = may_resume && has_only(writers, {request.run});
+  }
   return entered.map(
       [&] { return local::Reply{.digest = may_resume && !*are_inherited ? request.run : ""}; });
 }

@@ -16,9 +16,7 @@ bool JobRecord::has_notice(std::string_view text) const {
 }
 
 bool JobRecord::is_lost() const {
-  if (status == Status::node_failure()) return true;
-  if (!ended || was_told_to_end || !notices.tell_of_lost_work()) return false;
-  return exit_code() != 0 || has_notice(loss_passed_over);
+  return status == Status::node_failure() || (ended && !was_told_to_end && notices.tell_of_lost_work());
 }
 
 // A full set of notices may have left out any but that of a sure loss.

@@ -117,7 +117,7 @@ struct JobRecord {
 
   static constexpr std::size_t most_calls_kept = 32;
   static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 1 << 20;
-  // Its first process was lost, or has run its course without making up for other work that was.
+  // Its first process was lost, or has run its course though other work was.
   bool is_lost() const;
   bool is_lost_with_retries() const { return retries > 0 && is_lost() && !kill_after && !successor; }
   bool is_resumable() const { return background && (attempt != 0 || retries != 0); }  // Once it has ended.

@@ -227,14 +227,12 @@ bool DeedChecks::stamp_inputs(const Subject& need, Deed& deed) {
   return true;
 }
 
-bool DeedChecks::stamp_run(const Subject& need, Deed& deed, bool was_cut_short) {
+bool DeedChecks::stamp_run(const Subject& need, Deed& deed) {
   if (deed.digest.empty() || deed.follows_own_run) return true;
   const auto result = perform(need, [&] {
     local::StampRun run{folder_of_runs(need), deed.digest + deed.inputs, need.is_attempt};
     for (const std::string& output : need.files.outputs) run.writers.insert(folder_of_writers(need, output));
-    run.need = encode(std::pair(need.self.job().attempt, need.self.ppid()));
     run.outputs = {need.state.settings->folder.path, need.files.outputs, Purpose::inputs};
-    run.was_cut_short = was_cut_short;
     return Io::stamp(run);
   });
   if (result) deed.follows_own_run = result->error == 0 && !result->data.empty() && deed.inputs != no_stamps;

@@ -44,9 +44,9 @@ class DeedChecks {
   std::optional<Finding> examine(const Subject& need, const Deed& deed);
   // For a need that has its room. If the inputs have no stamps, it runs and gets no receipt.
   bool stamp_inputs(const Subject& need, Deed& deed);
-  bool stamp_run(const Subject& need, Deed& deed, bool was_cut_short);  // After that.
-  bool stamp_checkpoint(const Subject& need, Deed& deed);               // After that.
-  static void pledge(const Subject& need, const Deed& deed);            // As the command begins.
+  bool stamp_run(const Subject& need, Deed& deed);            // After that.
+  bool stamp_checkpoint(const Subject& need, Deed& deed);     // After that.
+  static void pledge(const Subject& need, const Deed& deed);  // As the command begins.
 
   // The digest of those files' stamps.
   std::optional<OrErrno<std::string>> stamp(const Subject& need, const std::vector<std::string>& files,

@@ -270,8 +270,7 @@ bool Waiter::has_compared_inputs() {
 // That is done as late as can be, since an input may change while the need is queued.
 bool Waiter::has_stamped_inputs() {
   if (!wish_.deed || !has_room_here()) return true;
-  return checks_.stamp_inputs(as_subject(), *wish_.deed) &&
-         checks_.stamp_run(as_subject(), *wish_.deed, are_inputs_same_ == true) &&
+  return checks_.stamp_inputs(as_subject(), *wish_.deed) && checks_.stamp_run(as_subject(), *wish_.deed) &&
          (!wish_.spares_checkpoint || checks_.stamp_checkpoint(as_subject(), *wish_.deed));
 }
 

@@ -81,10 +81,7 @@ struct StampRun {
   std::string run;
   bool is_attempt = false;        // Any other run never resumes, and is added only to these:
   std::set<std::string> writers;  // Each output's folder of them.
-  // By these, an attempt may resume though there have been other runs: see streams/receipt.h.
-  std::string need;  // The same for all attempts of one `need --retry`, and for no others.
   Stamp outputs;
-  bool was_cut_short = false;  // The need's last attempt.
 };
 
 // A file of the user's. It need not exist.

@@ -9,9 +9,7 @@
 // is there, and none of these folders names a second run, any checkpoint belongs to that command and those
 // inputs.
 //
-// Otherwise, a `need --retry` lists the stamps of its outputs' files as its first attempt begins. Once all of
-// those have changed, and if no other run has begun meanwhile, the checkpoint is that need's own.
-// In neither case is there one while the outputs are just as the run first found them.
+// There is no checkpoint while the outputs are just as the run first found them.
 #pragma once
 
 #include <string>

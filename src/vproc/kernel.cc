@@ -297,10 +297,6 @@ bool Kernel::waits_for_need(const Vproc& resident) {
   return process.children && process.children->leads_to_need() && !process.is_tenant();
 }
 
-void Kernel::pass_over_loss(Vproc& resident, bool is_passed_over) {
-  static_cast<Resident&>(resident).pv.has_passed_over_loss = is_passed_over;
-}
-
 bool Kernel::has_orphaned_need(JobId job) const {
   const Presence* presence = core_->presences.find(Scope::of(job));
   const Resident* leader = core_->residents.find(leader_of(job));

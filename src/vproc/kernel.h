@@ -258,8 +258,6 @@ class Kernel {
   // The process waits for room, or for a need. Each ancestor here then does, until it collects that child.
   void note_need(const Vproc& resident);
   static bool waits_for_need(const Vproc& resident);
-  // A shell has gone on from a command that gave Loss::by_deadline, or with false has read `$?` after all.
-  static void pass_over_loss(Vproc& resident, bool is_passed_over = true);
   bool has_orphaned_need(JobId job) const;  // One on this node, of whose loss with it no parent would hear.
   std::size_t resident_count() const;
   std::size_t residents_of(Uid user) const;

@@ -15,9 +15,7 @@ bool is_of_lost_work(const Notice& notice) {
 
 // The gravest come first.
 std::pair<bool, bool> class_of(const Notice& notice) {
-  return {
-      notice.text != killed_by_node_failure && notice.text != loss_passed_over && !is_of_lost_work(notice),
-      !notice.forbids_success};
+  return {notice.text != killed_by_node_failure && !is_of_lost_work(notice), !notice.forbids_success};
 }
 
 auto rank_of(const Notice& notice) { return std::pair(class_of(notice), std::string_view(notice.text)); }

@@ -40,9 +40,6 @@ inline constexpr std::string_view ended_by_reclaim =
     "some of the job's work was ended, as its machine was reclaimed";
 inline constexpr std::string_view ended_by_stop =
     "some of the job's work was ended, as its daemon was stopped";
-// Without this, a job that gives 0 has made up for what it lost.
-inline constexpr std::string_view loss_passed_over =
-    "a need was ended, and its script may not have looked at its status";
 
 // A bounded set, which is the same in whatever order it is filled. Notices that differ only in their nodes
 // become one. When it is full, those that forbid success displace the others, and none displaces those of

@@ -44,8 +44,7 @@ bool may_finish(Process& process) {
 
 Outcome wait_for_all(Process& process) {
   if (may_finish(process)) return go_on_waiting(process);
-  if (process.jobs().forget_finished() == Loss::by_deadline && process.self.job().attempt != 0)
-    process.self.add_notice({.text = std::string(loss_passed_over), .forbids_success = false});
+  process.jobs().forget_finished();
   return 0;
 }
 

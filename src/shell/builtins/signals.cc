@@ -200,6 +200,17 @@ bool kill_outside(Invocation& call, std::string_view operand, int signal) {
   return true;
 }
 
+// A script that kills or probes a lost need has heard of its end, or no longer wants it.
+Outcome finish_kill(Invocation& call) {
+  JobTable* jobs = call.process.state.jobs.get();
+  for (std::string_view operand : call.operands) {
+    if (operand.starts_with('-')) operand.remove_prefix(1);
+    ShellJob* job = jobs != nullptr ? jobs->find(jobs->number_of(parse_count(operand).value_or(0))) : nullptr;
+    if (job != nullptr) job->loss = Loss::none;
+  }
+  return call.process.scratch().progress.status;
+}
+
 Outcome kill(Invocation& call) {
   Process& process = call.process;
   if (!call.operands.empty() && call.operands.front() == "-l") {
@@ -211,7 +222,7 @@ Outcome kill(Invocation& call) {
     raise_error("Usage: kill [-s SIGNAL | -SIGNAL] [--] PID|-PGID|%JOB..., or kill -l [STATUS]");
   Progress& progress = process.scratch().progress;
   const bool has_target = progress.done < call.operands.size() && refuse_ended_children(call);
-  if (progress.done >= call.operands.size()) return progress.status;
+  if (progress.done >= call.operands.size()) return finish_kill(call);
   if (!has_target) return Outcome::Kind::again;
   const std::string_view operand = call.operands[progress.done];
   if (kill_outside(call, operand, signal)) {

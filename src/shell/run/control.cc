@@ -176,7 +176,8 @@ Flow resume_frame(Process& process) {
   if (state.frames.empty()) {
     if (start_exit_trap(process)) return Flow::again;
     if (process.services.streams.holds_up_exit(process.self)) return Flow::blocked;
-    if (state.jobs != nullptr && state.jobs->has_unheard_loss() && !Kernel::is_interrupted(process.self))
+    if (state.status == 0 && state.jobs != nullptr && state.jobs->has_unheard_loss() &&
+        !Kernel::is_interrupted(process.self))
       process.self.add_notice({std::string(need_lost_unheard)});
     process.self.exit(Status::exited(state.status));
     process.has_ended = true;

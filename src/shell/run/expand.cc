@@ -162,9 +162,7 @@ std::optional<Text> look_up(Process& process, const Parameter& parameter) {
       if (parameter.position > arguments.size()) return std::nullopt;
       return parameter.position == 0 ? state.settings->name : arguments[parameter.position - 1];
     case Kind::count: return Text::of(std::ssize(arguments));
-    case Kind::status:
-      if (state.status == Status::evicted().shell_code()) Kernel::pass_over_loss(process.self, false);
-      return Text::of(is_unconfirmed(state.status) ? 0 : state.status);  // For a prompt.
+    case Kind::status: return Text::of(is_unconfirmed(state.status) ? 0 : state.status);  // For a prompt.
     case Kind::options: return Text(state.options.letters());
     case Kind::shell_pid: return Text::of(state.settings->shell_pid);
     case Kind::last_background:

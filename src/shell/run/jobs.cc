@@ -201,14 +201,6 @@ void fork_prompt(Process& process, std::string_view script, const Stream& output
   make_foreground(process, std::move(job), Role::prompt);
 }
 
-// Whether the script goes one way or another by the status of the command that it is waiting for.
-bool is_tested(const State& state) {
-  if (state.tested || state.at.code == nullptr) return state.tested;
-  const std::span rest = std::span(state.at.code->instructions).subspan(state.at.next);
-  const auto check = std::ranges::find(rest, Op::check, &Instruction::op);
-  return check != rest.end() && check->has(Instruction::tested);
-}
-
 // False until the substitution's output has ended.
 bool capture_output(Process& process) {
   Scratch& scratch = process.scratch();
@@ -347,9 +339,6 @@ Flow await_foreground(Process& process) {
     throw ShellError{fmt::format("a program could not be started: {}", describe_errno(trouble)), 126,
                      /*is_fatal=*/true, trouble};
   const Status status = job.status();
-  if (job.loss == Loss::by_deadline &&
-      (status.shell_code() == 0 || role != Role::command || !is_tested(state)))
-    Kernel::pass_over_loss(process.self);
   if (role == Role::command) state.status = status.shell_code();
   if (role == Role::substitution) process.scratch().substitution_status = status.shell_code();
   const auto step = status.kind == Status::Kind::exited ? ForegroundStep::only : ForegroundStep::with_modes;

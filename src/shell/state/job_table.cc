@@ -156,13 +156,11 @@ void JobTable::forget_losses() {
   for (auto& [number, job] : jobs_) job.loss = Loss::none;
 }
 
-Loss JobTable::forget_finished() {
-  Loss loss = Loss::none;
-  while (const Number number = first_done()) loss = std::max(loss, take(number).loss);
+void JobTable::forget_finished() {
+  while (const Number number = first_done()) take(number);
   retired_.clear();
   shed_.clear();
   retired_in_order_.clear();
-  return loss;
 }
 
 std::vector<JobTable::Number> JobTable::numbers() const {

@@ -72,8 +72,8 @@ class JobTable {
   bool has_unfinished() const { return unfinished_ > 0; }
   bool has_running() const;  // One that was stopped along with the shell counts.
   bool has_unheard_loss() const;
-  void forget_losses();                 // In the copy that a subshell has only to list.
-  Loss forget_finished();               // Gives the gravest that any of them tells of.
+  void forget_losses();  // In the copy that a subshell has only to list.
+  void forget_finished();
   std::vector<Number> numbers() const;  // Rising.
   std::pair<Number, Number> current_and_previous() const;
   std::size_t size() const { return jobs_.size(); }

@@ -62,7 +62,8 @@ bool accounts_for_input(const Call& call, Vproc& self) {
   if (!takes_input(call)) return true;
   if (call.stream->kind() == Description::Kind::withheld) {
     const bool has_taken_bytes = !call.result.data.empty();
-    if (as_plain(*call.stream)->fields.channel && !has_taken_bytes) return true;
+    if (as_plain(*call.stream)->fields.channel && !has_taken_bytes && call.result.error != EAGAIN)
+      return true;
     end_for_withheld_input(self, has_taken_bytes);
     return false;
   }
@@ -80,7 +81,13 @@ bool accounts_for_input(const Call& call, Vproc& self) {
 std::optional<int> local_verdict(Call& call) {
   const Description* stream = call.stream.get();
   if (stream == nullptr) return EBADF;
-  const bool is_null = as_plain(*stream) != nullptr && !as_plain(*stream)->fields.channel;
+  const bool is_withheld = stream->kind() == Description::Kind::withheld;
+  // Only the client knows whether its pipe is at its end. The reader does not wait for that.
+  if (is_withheld && as_plain(*stream)->fields.channel && call.operation<Read>() != nullptr) {
+    call.task.may_wait = call.task.heeds_mode = false;
+    return std::nullopt;
+  }
+  const bool is_null = is_withheld || stream->kind() == Description::Kind::null;
   return std::visit(Overloaded{[&](const Read& op) -> std::optional<int> {
                                  if (!stream->is_readable()) return EBADF;
                                  return is_null || op.limit == 0 ? std::optional(0) : std::nullopt;

@@ -94,7 +94,6 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
                   .blocked = from.blocked,
                   .no_stop_signals = from.no_stop_signals,
                   .no_zombies = from.no_zombies,
-                  .was_in_background = from.was_in_background,
                   .share = from.share,
                   .uses_job_control = from.uses_job_control,
                   .has_need_to_run = options.has_need_to_run,

@@ -81,7 +81,6 @@ struct Pvproc {
 
   SignalMask caught = 0, ignored = 0, in_background = 0, blocked = 0;
   bool no_stop_signals = false, no_zombies = false;
-  bool was_in_background = false;  // A shell started it, or an ancestor, with `&`.
 
   std::uint16_t share = whole_farm;  // See Birth.
   bool has_execed = false;           // So its parent may no longer change its group.
@@ -98,10 +97,9 @@ struct Pvproc {
   bool left_orphans = false;     // Some descendant, or a notice, may have been left behind.
   bool has_need_to_run = false;  // As in ForkOptions.
   Loss heard_loss = Loss::none;  // From the children that it has collected.
-  bool has_passed_over_loss = false;  // See Kernel::pass_over_loss.
-  bool was_told_to_end = false;       // By a signal from anybody but itself.
-  std::uint64_t calls = 0;            // The sequence number of its last call.
-  std::uint64_t regrouped_by = 0;     // That of its parent's last setpgid on it that succeeded.
+  bool was_told_to_end = false;  // By a signal from anybody but itself.
+  std::uint64_t calls = 0;       // The sequence number of its last call.
+  std::uint64_t regrouped_by = 0;  // That of its parent's last setpgid on it that succeeded.
 
   std::uint64_t birth_order = 0;     // See Kernel::birth_order_of.
   std::uint64_t youngest_child = 0;  // The same of the last that it forked.

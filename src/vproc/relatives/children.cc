@@ -340,11 +340,6 @@ void Children::take(Resident& parent, const request::Report& report, NodeSet& un
   if (report.usage != Usage{}) parent.children->usage[child.pid.number] = report.usage;
   if (report.user) parent.ensure_extras().zombie_users[child.pid.number] = *report.user;
 
-  // A real shell collects its `&` children whether or not its script asks for their statuses.
-  if (report.was_in_background && !parent.state.has_died() && parent.pproc->kind() == HostKind::native &&
-      (report.status == Status::evicted() || report.passed_loss == Loss::by_deadline))
-    parent.pv.has_passed_over_loss = true;
-
   const bool changed = std::exchange(child.changes, report.changes) != report.changes;
   if (changed) child.shares_stop = report.shares_stop;
   if (changed || report.status.is_final()) record(parent, *entry, report.status);

@@ -42,8 +42,7 @@ bool leaves_loss_unheard(const Resident& process) {
   if (process.is_tenant() || Kernel::is_interrupted(process)) return false;
   if (process.is_orphan() && loss_passed_on_by(process) != Loss::none) return true;
   const auto tells_of_loss = [](const ChildTable::Entry& entry) { return entry.child.loss() != Loss::none; };
-  return process.children && !process.has_subreapers() &&
-         process.state.death()->kind == Status::Kind::exited &&
+  return process.children && !process.has_subreapers() && process.state.death() == Status::exited(0) &&
          std::ranges::any_of(process.children->entries(), tells_of_loss);
 }
 
@@ -115,9 +114,6 @@ void Exits::finish(Resident& process) {
   if (end && (process.was_killed_by_process || was_overtaken(process, *end)))
     process.state.correct_death(*end);
   if (leaves_loss_unheard(process)) job_notices_.add_for(process, {std::string(need_lost_unheard)});
-  if (process.pv.has_passed_over_loss && process.state.death() == Status::exited(0) &&
-      process.job().attempt != 0)
-    job_notices_.add_for(process, {.text = std::string(loss_passed_over), .forbids_success = false});
   if (process.debt != 0) leave_debt(process);
   const Pid pid = process.pv.pid;
   if (!may_leave_things(process) || hooks_.ties == nullptr) {
@@ -290,7 +286,6 @@ void Exits::leave(Resident& process, const KernelHooks::Confirm& closes) {
   report.status = *process.state.death();
   report.left_orphans = pv.left_orphans;
   report.passed_loss = loss_passed_on_by(process);
-  report.was_in_background = pv.was_in_background;
   if (const Undertaking* left = process.undertaking(); left != nullptr && !left->shares.empty())
     report.undertaking = *left;
   report.has_execed = pv.has_execed;

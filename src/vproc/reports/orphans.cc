@@ -40,8 +40,8 @@ void Orphans::orphan_all(Resident& parent, std::function<void()> done) {
     if (!entry.child.is_zombie()) {
       parent.pv.left_orphans = true;
       if (entry.child.stands_for_need())
-        families_[pid].has_left_needs = parent.state.death()->kind == Status::Kind::exited &&
-                                        !parent.is_tenant() && !Kernel::is_interrupted(parent);
+        families_[pid].has_left_needs = parent.state.death() == Status::exited(0) && !parent.is_tenant() &&
+                                        !Kernel::is_interrupted(parent);
       tell(pid, entry, parent.pv.job);
     } else if (has_subreapers) {
       const InFlight::Token token = in_flight_.begin_exit(entry.child, parent.pv.job);

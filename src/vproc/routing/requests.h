@@ -29,9 +29,8 @@ struct Report {
   bool shares_stop = false;      // See Waited.
   Box<Undertaking> undertaking;  // At its exit, if it has found no heir on its own node.
   bool is_need = false;  // It is the command of a need that is in no other, or is on its way to begin that.
-  bool has_had_sigkill = false;  // So `wait` is to return nothing more of it but its end.
-  Loss passed_loss = Loss::none;   // It has failed after hearing of that.
-  bool was_in_background = false;  // At its exit: a shell had started it with `&`.
+  bool has_had_sigkill = false;   // So `wait` is to return nothing more of it but its end.
+  Loss passed_loss = Loss::none;  // It has failed after hearing of that.
 };
 
 // Siblings that ended on one node in one round. A group signal makes most of them end so.

@@ -201,7 +201,6 @@ void Signals::set_disposition(Resident& process, int signal, Disposition disposi
   assign(process.pv.caught, disposition == Disposition::caught);
   assign(process.pv.ignored, is_ignoring(disposition));
   assign(process.pv.in_background, disposition == Disposition::ignored_in_background);
-  process.pv.was_in_background |= process.pv.in_background != 0;
   if ((process.pending() & bit) == 0) return;
   if (would_ignore(process, signal)) process.signals->discard(bit);
   scheduler_.wake(process);
