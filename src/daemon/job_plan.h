@@ -20,6 +20,7 @@ struct JobPlan {
   std::set<std::string> homes_mounts;  // That `home` had then, if it takes work.
   std::string script_copy;             // Its name in `receipts`, if the script is too long to be stored.
   bool heeds_first_line = false;       // As in Briefing.
+  bool was_resumed = false;            // This attempt or an earlier one.
 };
 
 // For JobRecord::plan.
