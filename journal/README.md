@@ -154,6 +154,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Twenty programs, tried by somebody else](twenty-programs.md)
 - [A reading of the tree, and a newcomer's first hour](review.md)
 - [Counting frames, running a job again, and limits on memory](progress.md)
+- [What proves that a job's counts are exact](proof-of-counts.md)
 - [Runs of the check of every promise](promise-runs.md)
 - [The long runs after the fixes](long-runs.md)
 

@@ -39,10 +39,6 @@ constexpr auto fields = std::to_array<Field>({
     {"parked", &Frame::parked}});
 // clang-format on
 
-std::string dump(const Json& json) {
-  return json.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
-}
-
 // Fills a Frame as the line is scanned, which is several times quicker than to build a tree. It skips the
 // fields that it does not know.
 class Filler {
@@ -188,10 +184,13 @@ std::string line_of(const history::JobFacts& job, const history::Reckoning& reck
             {"attempts", reckoning.attempts},
             {"in_doubt", reckoning.is_in_doubt},
             {"lost_witnesses", reckoning.lost_witnesses}};
+  if (reckoning.ended) json["ended"] = text_of(*reckoning.ended);
   if (const auto& earlier = reckoning.forerunner)
     json["after"] = {
         {"job", earlier->job}, {"started", text_of(earlier->started)}, {"ended", text_of(earlier->ended)}};
-  return dump(json);
+  std::string line;
+  append_without_control_codes(line, json.dump(-1, ' ', false, Json::error_handler_t::replace));
+  return line + '\n';
 }
 
 std::optional<history::Reckoning> reckoning_in(std::string_view line) {
@@ -199,6 +198,7 @@ std::optional<history::Reckoning> reckoning_in(std::string_view line) {
     const Json json = Json::parse(line);
     history::Reckoning reckoning{json.at("name"), json.at("attempts"), json.at("in_doubt"),
                                  json.at("lost_witnesses")};
+    if (json.contains("ended")) reckoning.ended = time_in(json.at("ended"));
     if (!json.contains("after")) return reckoning;
     const Json& earlier = json.at("after");
     const auto time = [&](const char* name) { return time_in(earlier.at(name)).value_or(WallTime()); };

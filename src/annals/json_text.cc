@@ -13,9 +13,12 @@ void append_json_string(std::string& out, std::string_view text) {
     out.append(1, '"').append(text).append(1, '"');
     return;
   }
-  // The library escapes only the control codes below the space, and a terminal obeys U+007F to U+009F too.
-  for (const char byte :
-       nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)) {
+  append_without_control_codes(
+      out, nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
+void append_without_control_codes(std::string& out, std::string_view json) {
+  for (const char byte : json) {
     const auto code = static_cast<unsigned char>(byte);
     const bool ends_control_code = code >= 0x80 && code < 0xa0 && out.back() == '\xc2';
     if (ends_control_code) out.pop_back();

@@ -12,7 +12,6 @@
 namespace vproc {
 namespace {
 
-constexpr std::uint32_t nobody = 65534, roots_group = 0;
 constexpr int most_ancestors = 64;        // So that a long chain of processes cannot keep the daemon busy.
 constexpr std::size_t most_looks = 4000;  // Nor many calls.
 

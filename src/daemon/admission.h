@@ -12,6 +12,8 @@ namespace vproc {
 
 // The operator's rules for the clients of one node.
 struct AccessRules {
+  static constexpr std::uint32_t nobody = 65534, roots_group = 0;
+
   // If neither is given, anybody may run jobs. Root and the daemon's own user always may.
   // `allow_users` and `allow_groups` keep all others from starting jobs. Set them if not everybody who can
   // log in to a node should use the farm. They are off until the operator names somebody; no other reason is

@@ -614,6 +614,7 @@ void Daemon::continue_stopping() {
   }
   const auto is_heir = [&](const Member& member) { return member.node != config_.node && member.is_open(); };
   const bool has_heir = services_ && std::ranges::any_of(services_->node().roster().view().members, is_heir);
+  if (services_ && !has_heir) services_->node().submit([this] { services_->hasten_accounts(); });
   if (services_ && timers_.now() < drain_ends_ &&
       !(has_heir ? services_->is_dispensable() : services_->is_flushed()))
     return stop_timer_.set(50ms);

@@ -14,7 +14,7 @@ class HistoryService {
  public:
   HistoryService(Node& node, Sessions& sessions, Ledger& ledger, progress::Collector& collector);
 
-  void write_in(history::Book& book) { scribe_.write_in(book); }
+  void write_in(history::Book& book, Scratch within = {}) { scribe_.write_in(book, within); }
   bool owes_writing() const { return dossiers_.owes_writing(); }
   std::size_t size() const { return witness_.size() + informant_.size() + dossiers_.size(); }
 

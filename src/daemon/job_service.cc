@@ -65,6 +65,7 @@ void add_progress(JobRow& row, const progress::Collector::Summaries* summaries) 
   if (summaries == nullptr || !summaries->contains(row.record.id)) return;
   const progress::Summary& summary = summaries->at(row.record.id);
   summary.apply_to(row.record);
+  row.record.progress->is_in_doubt |= summary.lacks_a_dead_node(*row.record.progress);
   if (row.record.ended) {
     row.record.progress->is_in_doubt |= summary.awaits_reports;
     return;
@@ -292,6 +293,18 @@ void JobService::start_next_attempt(Session& session, StartJob request, const Cl
         if (lost->is_stopped()) return call.fail(Error::unavailable, "its last attempt has been stopped");
         auto plan = plan_next_attempt(*lost);
         if (!plan) return call.fail(Error::refused, plan.error());
+        if (session.caller().uid == plan->caller.uid) {
+          keep_only_groups_of(session.caller(), plan->caller);
+          const auto objection = objection_to_account(
+              plan->caller, session.is_operator(), room::account_name(lost->account), node_.roster().view());
+          if (objection && objection->error == Error::not_permitted) {
+            lost->drop_secrets();
+            lost->notices.add({std::string(cannot_run_again) + objection->message, true});
+            lost->call_off_rerun();
+            ledger_.amend(*lost);
+            return call.fail(Error::refused, objection->message);
+          }
+        }
         StartJob& next = plan->request;
         next.client = request.client;
         next.layout = request.layout;
@@ -375,6 +388,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   const std::vector<std::string> names_in_tmp = take_names_in_tmp(request.launch, host_);
   JobRecord job{.uid = caller.uid,
                 .command = request.command,
+                .started = ledger_.options().wall_clock(),
                 .grace = std::chrono::ceil<WallTime>(request.grace),
                 .name = request.label,
                 .retries = request.retries,
@@ -420,7 +434,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                   .has_terminal = request.has_terminal ||
                                   std::ranges::count(request.layout.kinds, ClientLayout::Kind::terminal) != 0,
                   .home = plan.home,
-                  .began_ns = Duration(std::chrono::system_clock::now().time_since_epoch()).count(),
+                  .began_ns = Duration(job.started).count(),
                   .is_detached = request.detached,
                   .tmpdir = scratch_.choose(),
                   .clients_files = streams_.are_machines_apart() ? request.layout.output_files
@@ -488,6 +502,8 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
                                               room::account_name(ended.account), node_.roster().view());
   if (objection && objection->error == Error::not_permitted)
     return tl::unexpected(Reruns::Refusal{Error::refused, objection->message});
+  if (ended.is_being_resumed() && standing.has_ceased_to_be_operator && plan->settings.priority.value > 0)
+    plan->settings.apply({.priority = 0}, steering_.next_revision(ended));
   const StartJob& request = plan->request;
   const Roster& roster = node_.roster();
   if (!roster.is_open(roster.here()) && node_.balance().placer().next_peer() == no_node)

@@ -27,6 +27,7 @@ class JobService {
   std::string_view unfinished_duty(bool is_late) const;
   bool is_idle() const { return unfinished_duty(false).empty(); }
   std::size_t progress_entries() const { return reporter_.size() + collector_.size(); }
+  void stop_soon() { collector_.stop_soon(); }
   bool owes_counts() const { return reporter_.owes_last_report() || collector_.owes_counts(); }
   progress::Collector& collector() { return collector_; }
   Stalls& stalls() { return stalls_; }

@@ -8,7 +8,20 @@ namespace {
 
 constexpr Duration lookups_life = 2s;  // Longer than Reruns takes to ask again.
 
+void keep_only(const os::Memberships& present, Caller& user) {
+  std::erase_if(user.groups, [&](std::uint32_t group) { return !present.all.contains(group); });
+  if (present.all.contains(user.gid)) return;
+  // The node that took the job may have squashed root's group, whether or not this one would.
+  user.gid = present.first == AccessRules::roots_group ? AccessRules::nobody : present.first;
+}
+
 }  // namespace
+
+void keep_only_groups_of(const Caller& client, Caller& user) {
+  os::Memberships present{.first = client.gid, .all = {client.gid}};
+  present.all.insert(client.groups.begin(), client.groups.end());
+  keep_only(present, user);
+}
 
 bool PresentRights::are_known(const JobRecord& ended) {
   if (!needs_lookup(ended)) return true;
@@ -34,10 +47,10 @@ bool PresentRights::are_known(const JobRecord& ended) {
 }
 
 PresentRights::Standing PresentRights::bring_up_to_date(Caller& user, const JobRecord& ended) const {
+  const net::Identity earlier{user.uid, user.gid, user.groups};
   if (needs_lookup(ended)) {
     if (const std::optional<os::Memberships>& known = *lookups_.at(ended.uid).found.get()) {
-      std::erase_if(user.groups, [&](std::uint32_t group) { return !known->all.contains(group); });
-      if (!known->all.contains(user.gid)) user.gid = known->first;
+      keep_only(*known, user);
     }
   } else if (ended.is_being_resumed() && ended.resumers_groups) {
     user.groups = ended.resumers_groups->groups;
@@ -45,7 +58,8 @@ PresentRights::Standing PresentRights::bring_up_to_date(Caller& user, const JobR
   }
   if (rules_ == nullptr) return {user.uid == root_uid};
   const net::Identity identity{user.uid, user.gid, user.groups};
-  return {rules_->is_operator(identity), rules_->ban_on(identity)};
+  const bool is_operator = rules_->is_operator(identity);
+  return {is_operator, rules_->ban_on(identity), !is_operator && rules_->is_operator(earlier)};
 }
 
 }  // namespace vproc

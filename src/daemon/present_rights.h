@@ -12,11 +12,15 @@
 
 namespace vproc {
 
+// For an attempt that the job's client asks for. `user` is from the job's plan.
+void keep_only_groups_of(const Caller& client, Caller& user);
+
 class PresentRights {
  public:
   struct Standing {
     bool is_operator = false;
     std::optional<std::string> ban;
+    bool has_ceased_to_be_operator = false;
   };
 
   explicit PresentRights(const Timers& timers) : timers_(timers) {}

@@ -9,8 +9,18 @@
 #include "net/socket.h"
 #include "os/machine.h"
 #include "os/self.h"
+#include "spawner/farm_tmp.h"
 
 namespace vproc {
+namespace {
+
+Scratch scratch_around_history(const Config& config) {
+  const std::string& scratch = config.places.scratch;
+  const bool is_inside = !scratch.empty() && config.history.starts_with(scratch + '/');
+  return is_inside && config.farm_tmp ? config.farm_tmp->scratch : Scratch();
+}
+
+}  // namespace
 
 Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver driver,
                    MembershipThread& membership, Store& store, std::uint64_t seed, const Config& config,
@@ -73,6 +83,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
     });
   ledger_.on_leader_lost(
       [this](JobId job) { farm_.events().tell_of_leaders_end(job, no_node, Status::node_failure()); });
+  ledger_.on_orphans_lost([this](JobId job, NodeId node) { farm_.events().tell_of_loss({}, job, node); });
   programs_.hooks().likeness = &likeness_;
   programs_.allow_cutting(config.reconnects);
   programs_.name_cluster(config.name_of_cluster);
@@ -87,7 +98,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
   node_.room().name_devices(config.devices);
   directory_.remark(config.remark);
   if (config.is_single_machine) keep_own_tmp();
-  if (!config.history.empty()) clients_.history().write_in(pen_);
+  if (!config.history.empty()) clients_.history().write_in(pen_, scratch_around_history(config));
   sessions().limit_users(config.user_limits);
   clients_.jobs().provide(config.needs, config.folder_of_need, config.farm);
   clients_.jobs().check_rights(config.access);

@@ -47,6 +47,7 @@ class Services {
   bool is_flushed() const { return ledger_.is_flushed(); }
   bool is_dispensable();
   bool owes_accounts() { return clients_.jobs().owes_counts() || clients_.history().owes_writing(); }
+  void hasten_accounts() { clients_.jobs().stop_soon(); }
   bool holds_nothing();  // No process, status or stream, though it has not been drained.
 
  private:

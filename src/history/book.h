@@ -22,6 +22,7 @@ struct JobFacts {
   static JobFacts of(const Job& job) {
     return {job.id, std::chrono::floor<WallTime>(Duration(job.began_ns)), job.uid, job.account};
   }
+  static JobFacts of(const JobRecord& job) { return {job.id, job.started, job.uid, job.account}; }
 };
 
 // The job with attempts that ended last before another. Each names its own, so none can be removed unnoticed.
@@ -37,11 +38,16 @@ struct Reckoning {
   bool is_in_doubt = false;    // A node failed, whose last word may have been lost.
   bool lost_witnesses = false;
   std::optional<Forerunner> forerunner;
+  std::optional<WallTime> ended;  // Release 0.3.0 did not write it.
 
   static Reckoning of(const JobRecord& job) {
     const Progress& progress = job.progress.or_blank();
-    return {job.name, progress.counts().begun, progress.is_in_doubt || job.has_lost_processes() != false,
-            job.has_notice(witnesses_lost)};
+    return {job.name,
+            progress.counts().begun,
+            progress.is_in_doubt || job.has_lost_processes() != false,
+            job.has_notice(witnesses_lost),
+            std::nullopt,
+            job.ended};
   }
 };
 

@@ -137,7 +137,8 @@ void Dossiers::take(Dossier& dossier, Incarnation from, Attempt attempt) {
     dossier.running.erase(running);
   }
   if (attempt.status) return hold(dossier, std::move(attempt), {});
-  dossier.running[key] = {std::move(attempt), from, timers_.now()};
+  const Incarnation host = attempt.is_away ? Incarnation() : from;
+  dossier.running[key] = {std::move(attempt), host, timers_.now()};
 }
 
 void Dossiers::hold(Dossier& dossier, Attempt attempt, Duration delay) {
@@ -179,27 +180,31 @@ void Dossiers::on_view_change(const ViewChange& change) {
   const auto is_dead = [this](Incarnation host) { return host.node != no_node && !roster_.is_alive(host); };
   std::set<Incarnation> newcomers = find_new_coordinators(roster_, coordinators_);
   newcomers.erase(roster_.self());
-  if (!has_seat()) {
-    forerunner_.reset();
-    has_sought_forerunner_ = false;
-  }
+  follow_seat();
   for (auto& [job, dossier] : jobs_) {
     if (change.died.any()) presume_lost(dossier, presumption_delay, is_dead);
-    if (!has_seat()) dossier.running.clear();  // We would not hear of their ends.
     for (const Incarnation newcomer : newcomers) copy_to(newcomer, dossier);
+    if (!has_seat()) dossier.running.clear();  // We would not hear of their ends.
   }
 }
 
-// Otherwise, while the book cannot be written, each failure would leave fewer copies.
+// Otherwise, while the book cannot be written, each failure would leave fewer copies. And no node speaks for
+// an attempt that is parked.
 void Dossiers::copy_to(Incarnation coordinator, const Dossier& dossier) {
   if (dossier.closed && dossier.ended.empty()) return;
-  auto next = dossier.ended.begin();
-  do {
-    News news{{dossier.job}};
-    for (; next != dossier.ended.end() && news.page.attempts.size() < Page::most_attempts; ++next)
-      news.page.attempts.push_back(next->second.attempt);
-    post_.send(coordinator, news, Urgency::prompt, Bearing::none());
-  } while (next != dossier.ended.end());
+  News news{{dossier.job}};
+  const auto add = [&](const Attempt& attempt) {
+    if (news.page.attempts.size() == Page::most_attempts) {
+      post_.send(coordinator, news, Urgency::prompt, Bearing::none());
+      news.page.attempts.clear();
+    }
+    news.page.attempts.push_back(attempt);
+  };
+  for (const auto& [key, ended] : dossier.ended) add(ended.attempt);
+  for (const auto& [key, running] : dossier.running) {
+    if (running.host.node == no_node) add(running.as_of(timers_.now()));
+  }
+  post_.send(coordinator, news, Urgency::prompt, Bearing::none());
 }
 
 void Dossiers::await_end(Dossier& dossier) {
@@ -209,22 +214,22 @@ void Dossiers::await_end(Dossier& dossier) {
     if (Dossier* ended = find(job); ended != nullptr && ended->closing) ended->closing->set(closing_delay);
   };
   ledger_.await_end(job, on_end, Urgency::lazy);
-  if (!std::exchange(has_sought_forerunner_, true)) seek_forerunner({}, std::nullopt);
 }
 
-// For the first job that this coordinator sees end, among those that ended before it had its seat.
-void Dossiers::seek_forerunner(JobId from, std::optional<Forerunner> latest) {
-  ledger_.list(from, ledger_patience, [this, latest](const Result<JobPage>& page) mutable {
-    if (forerunner_) return;
-    has_sought_forerunner_ = page && has_seat();
-    if (!has_sought_forerunner_) return;
-    for (const JobRecord& job : page->records) {
-      if (!job.ended || Reckoning::of(job).attempts == 0 || jobs_.contains(job.id)) continue;
-      if (!latest || *job.ended > latest->ended) latest = as_forerunner(job);
-    }
-    if (page->next) return seek_forerunner(*page->next, latest);
-    forerunner_ = latest;
-  });
+void Dossiers::follow_seat() {
+  if (had_seat_ == has_seat()) return;
+  had_seat_ = has_seat();
+  forerunner_.reset();
+  if (had_seat_) ledger_.visit_loaded(std::bind_front(&Dossiers::take_over, this));
+}
+
+// A job that has had needs must get its reckoning, though all who held its dossier have died. The first that
+// this coordinator sees end has its forerunner among those that ended before it had its seat.
+void Dossiers::take_over(const JobRecord& job) {
+  if (job.progress.or_blank().stage == Progress::Stage::open)
+    return on(roster_.self(), Page{JobFacts::of(job)});
+  if (!job.ended || Reckoning::of(job).attempts == 0 || jobs_.contains(job.id)) return;
+  if (!forerunner_ || *job.ended > forerunner_->ended) forerunner_ = as_forerunner(job);
 }
 
 // An attempt that left one node and never came to another was lost on its way. One that seems to run on a
@@ -234,13 +239,18 @@ void Dossiers::reckon(JobId job) {
     Dossier* dossier = find(job);
     if (dossier == nullptr || !dossier->closing) return;
     if (!record && is_retryable(record.error())) return dossier->closing->set(review_period);
+    if (record && collector_.expects_more_of(*record)) return dossier->closing->set(closing_delay);
     const Tally total = record ? record->progress.or_blank().total : Tally();
     const bool adds_up = total.begun != 0 && total.begun == total.done + total.failed;
     if (!adds_up && ++dossier->closings * closing_delay < closing_patience)
       return dossier->closing->set(closing_delay);
     if (record && !std::exchange(dossier->is_reckoned, true)) {
       Reckoning reckoning = Reckoning::of(*record);
-      reckoning.forerunner = std::exchange(forerunner_, as_forerunner(*record));
+      if (record->lacks_last_reports()) {  // Each new coordinator reckons it again, so it joins no chain.
+        reckoning.lost_witnesses = true;
+      } else {
+        reckoning.forerunner = std::exchange(forerunner_, as_forerunner(*record));
+      }
       if (!dossier->closed) dossier->reckoning = std::move(reckoning);
     }
     if (!record) dossier->closed = timers_.now();

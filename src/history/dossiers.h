@@ -68,7 +68,8 @@ class Dossiers {
   void presume_lost(Dossier& dossier, Duration delay, IsLost is_lost);
   void await_end(Dossier& dossier);
   void reckon(JobId job);
-  void seek_forerunner(JobId from, std::optional<Forerunner> latest);
+  void follow_seat();
+  void take_over(const JobRecord& job);
   void on_view_change(const ViewChange& change);
   void copy_to(Incarnation coordinator, const Dossier& dossier);
   void ask_scribe(const Dossier& dossier);
@@ -83,7 +84,7 @@ class Dossiers {
   std::set<Incarnation> coordinators_;
   std::size_t held_ = 0;
   std::optional<Forerunner> forerunner_;  // Of the next job to end.
-  bool has_sought_forerunner_ = false;    // Since this node got its seat.
+  bool had_seat_ = false;
   Timer review_timer_;
 };
 

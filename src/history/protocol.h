@@ -30,10 +30,18 @@ inline std::set<Incarnation> find_new_coordinators(const Roster& roster, std::se
 }
 
 // The first coordinator writes the ledger, and the matcher is as busy, so it is neither if there is a third.
+// One whose `scratch` keeps it from work is the last choice.
 inline NodeId scribe_of(const Roster& roster) {
   NodeId scribe = no_node;
+  std::pair best(false, false);
   for (const NodeId node : roster.view().coordinators) {
-    if (roster.is_up(node) && (scribe == no_node || node != room::matcher_of(roster))) scribe = node;
+    if (!roster.is_up(node)) continue;
+    const Member& member = *roster.find(node);
+    const std::pair fitness(member.takes_work || !member.is_meant_to_work(),
+                            node != room::matcher_of(roster));
+    if (fitness < best) continue;
+    best = fitness;
+    scribe = node;
   }
   return scribe;
 }

@@ -41,6 +41,19 @@ Scribe::Scribe(Roster& roster, Timers& timers, Post& post, Dossiers& dossiers)
   on_view_change();
 }
 
+void Scribe::write_in(Book& book, Scratch within) {
+  book_ = &book;
+  scratch_ = within;
+}
+
+// All members that take work have one scratch. Ours may be only the mount point.
+bool Scribe::is_book_the_farms() const {
+  const auto& members = roster_.view().members;
+  const auto worker = std::ranges::find_if(members, &Member::takes_work);
+  return worker == members.end() || worker->capacity.scratch.folders == Scratch::none ||
+         scratch_.may_be(worker->capacity.scratch);
+}
+
 void Scribe::on_view_change() {
   if (scribe_of(roster_) != roster_.here()) {
     if (std::exchange(term_, 0) != 0) round_timer_.set(0s);
@@ -76,6 +89,10 @@ void Scribe::write_from(JobId first) {
       items.attempts.push_back({attempt.key(), attempt.standing()});
     if (book_ == nullptr) {
       on_written(job, items, {});
+      continue;
+    }
+    if (!is_book_the_farms()) {
+      on_written(job, items, tl::unexpected(roster_.machine() + " has not mounted the farm's `scratch`"));
       continue;
     }
     is_writing_ = true;

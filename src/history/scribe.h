@@ -12,8 +12,9 @@ class Scribe {
  public:
   Scribe(Roster& roster, Timers& timers, Post& post, Dossiers& dossiers);
 
-  // Without a book, attempts are dropped as they end.
-  void write_in(Book& book) { book_ = &book; }
+  // Without a book, attempts are dropped as they end. `within` is this machine's scratch, if the book is in
+  // that.
+  void write_in(Book& book, Scratch within = {});
   // Whatever the answer lacks was in the book before it was given. `unavailable` if no scribe answers.
   void inquire(const Inquiry& inquiry, std::function<void(Result<Unwritten>)> done);
 
@@ -27,6 +28,7 @@ class Scribe {
   };
 
   void on_view_change();
+  bool is_book_the_farms() const;
   std::optional<Page> next_page(const Dossier& dossier) const;
   void write_from(JobId first);
   void on_written(JobId job, const Items& items, const Book::Outcome& outcome);
@@ -40,6 +42,7 @@ class Scribe {
   Post& post_;
   Dossiers& dossiers_;
   Book* book_ = nullptr;
+  Scratch scratch_;
   ViewNumber term_ = 0;  // The view since which this node has been the scribe. 0 if it is not.
   bool is_writing_ = false;
   std::map<JobId, std::string> troubles_;  // Of the jobs whose last writes failed.

@@ -64,7 +64,10 @@ void Witness::on_arrived(Vproc& process) {
 
 void Witness::follow(Vproc& process) {
   const HoldId hold = Kernel::tenancy_of(process)->hold;
-  running_[hold] = {&process, timers_.now()};
+  running_[hold] = {
+      .process = &process,
+      .since = timers_.now(),
+      .is_only_ending_here = Kernel::parked_as(process) != nullptr && Kernel::has_died(process)};
   entered_.push_back(hold);
   news_timer_.set_within(0s);
 }
@@ -127,6 +130,7 @@ void Witness::note_use(Running& running, std::uint64_t more_cpu_us, std::uint64_
 Attempt Witness::as_of_now(const Running& running) const {
   Attempt attempt = Kernel::attempt_of(*running.process);
   attempt.age(timers_.now() - running.since);
+  if (running.is_only_ending_here) return attempt;
   attempt.node = roster_.here();
   attempt.machine = roster_.machine();
   return attempt;

@@ -23,6 +23,7 @@ class Witness {
     Instant since;            // The `as_of` of its record.
     std::int64_t memory = 0;  // Of its programs here, now.
     bool has_untold_use = false;
+    bool is_only_ending_here = false;  // It was killed while it was parked.
   };
 
   void on_began(Vproc& process);

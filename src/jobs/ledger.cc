@@ -271,7 +271,7 @@ Ledger::~Ledger() = default;
 
 JobRecord Ledger::open(JobRecord job, std::optional<Attacher> client, std::function<void()> done) {
   job.command.resize(std::min(job.command.size(), JobRecord::max_command));
-  job.started = parts_->context.options.wall_clock();
+  if (job.started == WallTime()) job.started = parts_->context.options.wall_clock();
   job.background = !client;
   return attach(std::move(job), client, std::move(done));
 }
@@ -310,6 +310,14 @@ std::optional<room::JobSettings> Ledger::settings_of(JobId job) const {
 
 void Ledger::on_settings(std::function<void(std::optional<JobId>)> listener) {
   parts_->settings_changed = std::move(listener);
+}
+
+void Ledger::visit_loaded(std::function<void(const JobRecord&)> visit) {
+  parts_->await_load([this, visit = std::move(visit)] {
+    for (const auto& [job, entry] : parts_->record_table.entries()) {
+      if (entry.stored.is_opened()) visit(entry.stored);
+    }
+  });
 }
 
 Ledger::Token Ledger::get(JobId job, Duration patience, Answer done) {
@@ -395,6 +403,10 @@ void Ledger::on_rerun_owed(std::function<void(const JobRecord&)> listener) {
 
 void Ledger::on_leader_lost(std::function<void(JobId)> listener) {
   parts_->leader_lost = std::move(listener);
+}
+
+void Ledger::on_orphans_lost(std::function<void(JobId, NodeId)> listener) {
+  parts_->orphan_watch.on_lost = std::move(listener);
 }
 
 void Ledger::on_expired(std::function<void(const JobRecord&)> listener) {

@@ -81,6 +81,9 @@ class Ledger {
   // Called when that answer may have changed for one job, or with none for any.
   void on_settings(std::function<void(std::optional<JobId>)> listener);
 
+  // On a coordinator: shows `visit` each record, once it has loaded them. That may be inside the call.
+  void visit_loaded(std::function<void(const JobRecord&)> visit);
+
   // These two give `unavailable` after `patience`. The list is in order of IDs, and begins at {}.
   Token get(JobId job, Duration patience, Answer done);
   Token list(JobId from, Duration patience, std::function<void(Result<JobPage>)> done);
@@ -118,6 +121,8 @@ class Ledger {
   std::optional<JobRecord> due_to_rerun(JobId job) const;
   // Called on the first coordinator when a job's first process is put down to node failure.
   void on_leader_lost(std::function<void(JobId)> listener);
+  // Likewise when a node has died with some of a job's processes that had no parent.
+  void on_orphans_lost(std::function<void(JobId, NodeId)> listener);
   // Called on each coordinator, as that drops a finished job's record.
   void on_expired(std::function<void(const JobRecord&)> listener);
 

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration saving_period = 10s;
 constexpr Duration settling_delay = 300ms;  // After a job's end, for the last reports.
 constexpr Duration deference = 1s;          // Of each coordinator to the one before it.
-constexpr Duration memory_span = 30s;       // After a job's end. A report cannot be this late.
+constexpr Duration memory_span = 30s;       // After a job's end, and its last report.
 constexpr Duration shortest_pause = 5ms, longest_pause = 160ms;
 constexpr Duration ask_patience = 500ms, ledger_patience = 10s;
 
@@ -81,6 +81,10 @@ std::string name_hindrance(const std::map<Incarnation, Share>& shares) {
   return name_distant_partner(shares);
 }
 
+bool are_closed(const std::map<Incarnation, Share>& shares) {
+  return std::ranges::all_of(shares, [](const auto& entry) { return entry.second.is_closed; });
+}
+
 }  // namespace
 
 struct Collector::Ask {
@@ -100,7 +104,13 @@ struct Collector::Bequest {
   JobId job;
   std::map<Incarnation, Estates::Account> departed;
   bool is_in_doubt;
+  std::optional<std::set<Incarnation>> other_nodes;  // With shares, if the sender knows them all.
 };
+
+bool Summary::lacks_a_dead_node(const Progress& on_record) const {
+  return on_record.stage != Progress::Stage::closed &&
+         std::ranges::any_of(unheard, [&](Incarnation node) { return !on_record.departed.contains(node); });
+}
 
 // Coordinators may differ over a dead node's last moment, so the account that is on record stands, until
 // parents say otherwise.
@@ -110,7 +120,9 @@ void Summary::apply_to(JobRecord& record) const {
   if (progress.stage == Progress::Stage::closed && !progress.is_in_doubt) return;
   progress.is_in_doubt |= is_in_doubt;
   if (has_needs) progress.stage = std::max(progress.stage, Progress::Stage::open);
-  if (record.lacks_last_reports() && !awaits_reports) progress.stage = Progress::Stage::closed;
+  const bool has_every_report = record.ended && !awaits_reports && !lacks_a_dead_node(progress);
+  if (record.lacks_last_reports() && has_every_report && knows_every_node)
+    progress.stage = Progress::Stage::closed;
   for (const auto& [node, account] : departed) {
     const Tally& on_record = progress.departed.try_emplace(node, account.reported).first->second;
     const bool is_news = account.corrected.tally != on_record || progress.corrections.contains(node);
@@ -120,7 +132,7 @@ void Summary::apply_to(JobRecord& record) const {
   for (const auto& [node, tally] : progress.departed) total.add(tally);
   progress.total.raise_to(total);
   // A need that was lost on its way between two nodes was running on neither.
-  if (record.ended && !progress.departed.empty() && total.begun > progress.total.done)
+  if (has_every_report && !progress.departed.empty() && total.begun > progress.total.done)
     progress.total.failed = std::max(progress.total.failed, total.begun - progress.total.done);
 }
 
@@ -130,16 +142,13 @@ Collector::Collector(Roster& roster, Timers& timers, Post& post, Musters& muster
       post_(post),
       musters_(musters),
       ledger_(ledger),
+      born_(ledger.options().wall_clock()),
       has_seat_(std::ranges::count(roster.view().coordinators, roster.here()) != 0),
       seated_in_(roster.view().number) {
   post.on<Report>([this](Incarnation from, const Report& report) { on(from, report); });
   post.on<Ask>([this](Incarnation from, const Ask& ask) { on(from, ask); });
   post.on<Reply>([this](Incarnation, const Reply& reply) { on(reply); });
-  post.on<Bequest>([this](Incarnation, Bequest&& bequest) {
-    Entry& entry = enter(bequest.job);
-    entry.inherited.merge(bequest.departed);
-    entry.is_in_doubt |= bequest.is_in_doubt;
-  });
+  post.on<Bequest>([this](Incarnation, Bequest&& bequest) { on(std::move(bequest)); });
   roster.on_change([this](const ViewChange&) { on_view_change(); });
 }
 
@@ -156,6 +165,9 @@ void Collector::on(Incarnation from, const Report& report) {
   for (const Incarnation host : report.hosts) expect_report(entry, host);
   Share& share = entry.shares[from];
   if (report.is_whole) entry.stale.erase(from);
+  entry.unheard.erase(from);
+  entry.knows_every_node |= report.announces_needs && !entry.has_needs;
+  entry.has_unsaved_counts |= report.share.tally.begun != share.tally.begun || !report.share.outcomes.empty();
   share.tally = report.share.tally;
   share.activity = report.share.activity;
   share.idlers = report.share.idlers;
@@ -172,7 +184,22 @@ void Collector::on(Incarnation from, const Report& report) {
   if ((report.announces_needs || share.tally.begun != 0) && !std::exchange(entry.has_needs, true))
     entry.saving->set(0s);  // Whatever our rank: the first coordinator may be dead.
   save_within(entry, entry.has_ended ? settling_delay : saving_period);
+  if (is_stopping_ && has_seat_ && entry.has_unsaved_counts) entry.saving->set_within(settling_delay);
   if (entry.has_ended) entry.forgetting->set(memory_span);
+}
+
+void Collector::on(Bequest&& bequest) {
+  Entry& entry = enter(bequest.job);
+  entry.inherited.merge(bequest.departed);
+  entry.is_in_doubt |= bequest.is_in_doubt;
+  if (!bequest.other_nodes) return;
+  entry.knows_every_node = true;
+  for (const Incarnation node : *bequest.other_nodes) {
+    const bool is_heard = entry.shares.contains(node) && !entry.stale.contains(node);
+    if (is_heard || entry.departed.accounts().contains(node)) continue;
+    entry.unheard.insert(node);
+    if (node.since > roster_.view().number || roster_.is_alive(node)) expect_report(entry, node);
+  }
 }
 
 void Collector::expect_report(Entry& entry, Incarnation host) {
@@ -194,7 +221,7 @@ Collector::Entry& Collector::enter(JobId job) {
   if (!is_new) return entry;
   entry.job = job;
   entry.saving.emplace(timers_, [this, job] { save(job); });
-  entry.forgetting.emplace(timers_, [this, job] { forget(job); });
+  entry.forgetting.emplace(timers_, [this, job] { forget_if_closed(job); });
   const auto on_end = [this, &entry](const Result<JobRecord>&) {
     entry.has_ended = true;
     for (const auto& [node, share] : entry.shares) ask_to_close(entry, node);
@@ -210,7 +237,9 @@ void Collector::on_view_change() {
   const ViewNumber changed_in = roster_.view().seated_in;
   if (std::exchange(seats_changed_in_, changed_in) == changed_in) return;
   bequeath();
-  for (const auto& [job, entry] : jobs_) {  // The last first coordinator may have died without asking.
+  for (auto& [job, entry] : jobs_) {
+    if (!rank(job)) entry.knows_every_node = false;
+    // The last first coordinator may have died without asking.
     for (const auto& [node, share] : entry.shares) {
       if (entry.has_ended && !share.is_closed) ask_to_close(entry, node);
     }
@@ -221,7 +250,11 @@ void Collector::bequeath() const {
   for (const auto& [job, entry] : jobs_) {
     Bequest bequest{job, entry.departed.accounts(), entry.is_in_doubt};
     bequest.departed.insert(entry.inherited.begin(), entry.inherited.end());
-    if (bequest.departed.empty() && !bequest.is_in_doubt) continue;
+    if (entry.knows_every_node && !entry.is_submitted) {
+      bequest.other_nodes = entry.unheard;
+      for (const auto& [node, share] : entry.shares) bequest.other_nodes->insert(node);
+    }
+    if (bequest.departed.empty() && !bequest.is_in_doubt && !bequest.other_nodes) continue;
     for (const NodeId node : roster_.view().coordinators) {
       if (node != roster_.here() && roster_.is_up(node))
         post_.send(node, bequest, Urgency::prompt, Bearing::none());
@@ -250,6 +283,7 @@ void Collector::bury_the_dead() {
 void Collector::bury(Entry& entry, Incarnation node) {
   Share share = std::move(entry.shares.extract(node).mapped());
   if (entry.stale.erase(node) != 0 || !rank(entry.job)) return;
+  if (entry.unheard.contains(node)) return save_within(entry, 0s);  // Those that heard it give its account.
   entry.is_in_doubt |= !share.is_closed;
   entry.departed.bury(node, std::move(share), entry.shares);
   entry.has_unsaved_loss = true;
@@ -282,6 +316,10 @@ Summary Collector::summarize(const Entry& entry) const {
   summary.departed = entry.departed.accounts();
   summary.departed.insert(entry.inherited.begin(), entry.inherited.end());
   summary.has_needs = entry.has_needs;
+  summary.knows_every_node = entry.knows_every_node;
+  for (const Incarnation node : entry.unheard) {
+    if (!entry.shares.contains(node)) summary.unheard.insert(node);
+  }
   summary.is_in_doubt = entry.is_in_doubt;
   summary.hindrance = name_hindrance(entry.shares);
   return summary;
@@ -297,7 +335,7 @@ void Collector::save_within(Entry& entry, Duration delay) const {
 void Collector::save(JobId job) {
   ledger_.get(job, ledger_patience, [this, job](Result<JobRecord> record) {
     const auto found = jobs_.find(job);
-    if (found == jobs_.end()) return;
+    if (found == jobs_.end() || !rank(job)) return;  // Without a seat, our shares are out of date.
     Entry& entry = found->second;
     if (!record && is_retryable(record.error())) {
       entry.saving->set_within(0s);
@@ -305,12 +343,20 @@ void Collector::save(JobId job) {
       return;
     }
     entry.has_unsaved_loss = false;
+    entry.has_unsaved_counts = false;
     entry.is_submitted = !record;
     if (!record) return;
+    if (!has_seat_ && record->started < born_)
+      entry.knows_every_node = false;  // An origin that has restarted.
     if (has_seat_ && !musters_.is_over(seated_in_)) musters_.await(seated_in_, [this, job] { save(job); });
     const Progress before = record->progress.or_blank();
-    summarize(entry).apply_to(*record);
-    entry.is_submitted = record->ended && !record->lacks_last_reports();
+    const Summary summary = summarize(entry);
+    summary.apply_to(*record);
+    const bool can_add_nothing = !summary.awaits_reports && !summary.knows_every_node;
+    entry.is_submitted = record->ended && (!record->lacks_last_reports() || can_add_nothing);
+    // The job's origin may yet write that node's account, and cannot close the record.
+    if (record->lacks_last_reports() && summary.lacks_a_dead_node(*record->progress))
+      save_within(entry, deference);
     if (record->progress.or_blank() != before)
       ledger_.amend({.id = job, .progress = std::move(record->progress)});
   });
@@ -319,8 +365,33 @@ void Collector::save(JobId job) {
 bool Collector::owes_counts() const {
   const auto is_idle = [](const auto& share) { return share.second.activity == Activity(); };
   return has_seat_ && std::ranges::any_of(jobs_, [&](const auto& job) {
-           return !job.second.is_submitted && std::ranges::all_of(job.second.shares, is_idle);
+           return job.second.has_unsaved_counts ||
+                  (!job.second.is_submitted && std::ranges::all_of(job.second.shares, is_idle));
          });
+}
+
+void Collector::stop_soon() {
+  if (std::exchange(is_stopping_, true) || !has_seat_) return;
+  for (auto& [job, entry] : jobs_) entry.saving->set_within(0s);
+}
+
+bool Collector::expects_more_of(const JobRecord& ended) const {
+  const auto found = jobs_.find(ended.id);
+  return found != jobs_.end() &&
+         (ended.lacks_last_reports() || (has_seat_ && !are_closed(found->second.shares)));
+}
+
+// A silent node may wait for its verdict for any time, and so may a write for the store.
+void Collector::forget_if_closed(JobId job) {
+  const Entry& entry = jobs_.at(job);
+  const bool cannot_close = !entry.knows_every_node || !entry.unheard.empty();
+  if (are_closed(entry.shares) && cannot_close) return forget(job);
+  ledger_.get(job, ledger_patience, [this, job](const Result<JobRecord>& record) {
+    if (!jobs_.contains(job)) return;
+    const bool may_be_open = record ? record->lacks_last_reports() : is_retryable(record.error());
+    if (!may_be_open) return forget(job);
+    jobs_.at(job).forgetting->set(memory_span);
+  });
 }
 
 void Collector::forget(JobId job) {

@@ -16,7 +16,10 @@ struct Summary {
   bool awaits_reports = false;  // Some living node may have yet to close its share.
   std::string hindrance;        // A phrase for what some holder of room is waiting for, or nothing.
   bool has_needs = false;
+  bool knows_every_node = false;  // As in Collector::Entry.
+  std::set<Incarnation> unheard;  // They had shares, and died before they had told this coordinator.
 
+  bool lacks_a_dead_node(const Progress& on_record) const;
   void apply_to(JobRecord& record) const;
 };
 
@@ -31,7 +34,10 @@ class Collector {
   // As Estates::correct.
   std::vector<Attempt> correct(JobId job, const Testimony& testimony);
 
-  bool owes_counts() const;  // Of a job that may have ended, to its record.
+  bool expects_more_of(const JobRecord& ended) const;  // Reports, or the closing of its record.
+
+  void stop_soon();          // From now on, counts go to the records without waiting for their period.
+  bool owes_counts() const;  // To a job's record.
   std::size_t size() const { return jobs_.size() + askers_.size(); }
 
  private:
@@ -45,7 +51,12 @@ class Collector {
     Estates departed;
     std::map<Incarnation, Estates::Account>
         inherited;  // Others' accounts, for nodes that we may never have heard.
+    // Invariant: only such an entry closes the record. We have been told all since the job's first need, or
+    // one who had been has named the nodes with shares. The survivors' word alone proves nothing.
+    bool knows_every_node = false;
+    std::set<Incarnation> unheard;  // Those so named, until they report.
     bool has_needs = false;
+    bool has_unsaved_counts = false;
     bool has_ended = false;
     bool is_submitted = false;  // The ledger has been given its final counts.
     bool is_in_doubt = false;
@@ -60,6 +71,7 @@ class Collector {
   };
 
   void on(Incarnation from, const Report& report);
+  void on(Bequest&& bequest);
   void expect_report(Entry& entry, Incarnation host);
   void ask_to_close(const Entry& entry, Incarnation node);
   Entry& enter(JobId job);
@@ -70,6 +82,7 @@ class Collector {
   Summary summarize(const Entry& entry) const;
   void save_within(Entry& entry, Duration delay) const;
   void save(JobId job);
+  void forget_if_closed(JobId job);
   void forget(JobId job);
   void on(Incarnation from, const Ask& ask);
   void on(const Reply& reply);
@@ -82,7 +95,9 @@ class Collector {
   Post& post_;
   Musters& musters_;
   Ledger& ledger_;
+  WallTime born_;
   bool has_seat_;
+  bool is_stopping_ = false;
   ViewNumber seated_in_, seats_changed_in_ = 0;
   std::map<JobId, Entry> jobs_;
   std::map<std::uint64_t, Asker> askers_;

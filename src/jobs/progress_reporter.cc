@@ -25,10 +25,12 @@ Reporter::Reporter(Roster& roster, Timers& timers, Post& post, Kernel& kernel, r
       idle_timer_(timers, [this] { look_at_holders(); }) {
   room::RoomHooks& hooks = room.hooks();
   add_listener(hooks.began, [this](const Vproc& process, const std::string&) {
+    announce_needs(process.job().id);
     ++change(process.job().id, 0s).share.tally.begun;
     note_running(process);
   });
   add_listener(hooks.unmet, [this](const Vproc& process, const Attempt& attempt) {
+    announce_needs(process.job().id);
     if (!attempt.started) ++change(process.job().id, 0s).share.tally.begun;
     note_end(process, *attempt.status);
   });
@@ -37,11 +39,7 @@ Reporter::Reporter(Roster& roster, Timers& timers, Post& post, Kernel& kernel, r
   });
   add_listener(hooks.arrived, [this](const Vproc& process, const std::string&) { note_running(process); });
   add_listener(hooks.departed, [this](const Vproc& process) { note_gone(process, Outcome::Kind::left); });
-  // The coordinators hear of this node before the job can be granted anything from it.
-  add_listener(hooks.changed, [this](JobId job) {
-    if (!std::exchange(change(job, room_delay).was_ever_told, true))
-      tell({.job = job, .announces_needs = true});
-  });
+  add_listener(hooks.changed, [this](JobId job) { announce_needs(job); });
   add_listener(hooks.granted,
                [this](JobId job, Incarnation host) { change(job, room_delay).news.hosts.insert(host); });
   add_listener(kernel.hooks().metered,
@@ -64,6 +62,15 @@ Reporter::Entry& Reporter::change(JobId job, Duration delay) {
   due = std::min(due, timers_.now() + delay);
   timer_.set_within(delay);
   return jobs_[job];
+}
+
+// The coordinators hear of this node before the job can be granted anything from it.
+void Reporter::announce_needs(JobId job) {
+  Entry& entry = change(job, room_delay);
+  entry.was_ever_told = true;
+  if (std::exchange(entry.has_announced_needs, true)) return;
+  entry.share.is_closed = false;
+  tell({.job = job, .share = {entry.told, entry.shown}, .announces_needs = true});
 }
 
 void Reporter::note_running(const Vproc& process) {

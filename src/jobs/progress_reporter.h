@@ -30,10 +30,12 @@ class Reporter {
     Activity shown;
     std::map<HoldId, Rest> rests;
     bool was_ever_told = false;
+    bool has_announced_needs = false;
     bool has_job_ended = false;
   };
 
   Entry& change(JobId job, Duration delay);
+  void announce_needs(JobId job);
   void note_running(const Vproc& process);
   void note_gone(const Vproc& process, Outcome::Kind kind);
   void note_end(const Vproc& process, Status status);

@@ -11,7 +11,6 @@ namespace {
 constexpr Duration pause = 1s;
 constexpr Duration gap_between_starts = 2ms;
 constexpr Duration resumers_patience = 10s;
-constexpr std::string_view cannot_run_again = "the job cannot be run again: ";
 
 std::optional<std::string> objection_to_resuming(const JobRecord& job) {
   const auto number = job.id.number;

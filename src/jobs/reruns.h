@@ -17,6 +17,8 @@
 
 namespace vproc {
 
+inline constexpr std::string_view cannot_run_again = "the job cannot be run again: ";
+
 class Reruns {
  public:
   // Starts a job from the plan of one that has ended, and opens its record. `refused` comes with the reason.

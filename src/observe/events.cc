@@ -25,10 +25,7 @@ Events::Events(Roster& roster, Timers& timers, Post& post, Kernel& kernel)
     ++arrivals_;
     publish({moved, roster_.here(), from, process.pid().number, process.job().id.number});
   });
-  add_listener(kernel.hooks().lost, [this](Pid process, JobId job, NodeId node) {
-    ++losses_;
-    publish({.kind = lost, .node = node, .pid = process.number, .job = job.number});
-  });
+  add_listener(kernel.hooks().lost, std::bind_front(&Events::tell_of_loss, this));
   add_listener(kernel.hooks().leader_exited, [this](const LeaderExit& exit) {
     tell_of_leaders_end(exit.job, roster_.here(), exit.status);
   });
@@ -65,6 +62,11 @@ void Events::tell_of_leaders_end(JobId job, NodeId node, Status status) {
            .pid = job.number,
            .job = job.number,
            .status = status});
+}
+
+void Events::tell_of_loss(Pid process, JobId job, NodeId node) {
+  ++losses_;
+  publish({.kind = Event::Kind::lost, .node = node, .pid = process.number, .job = job.number});
 }
 
 void Events::publish(const Event& event) {

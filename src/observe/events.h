@@ -23,6 +23,7 @@ class Events {
   std::uint64_t watch(Listener listener);
   void unwatch(std::uint64_t token);
   void tell_of_leaders_end(JobId job, NodeId node, Status status);
+  void tell_of_loss(Pid process, JobId job, NodeId node);  // With no process, of that job's orphans there.
 
   // Counted on this node, watched or not.
   std::uint64_t arrivals() const { return arrivals_; }

@@ -183,6 +183,52 @@ TEST(Progress, TheCountsStayExactIfANodeGoesAfterADrainOrAfterTheJob) {
   }
 }
 
+// The nodes fail within moments of one another and of the job's end, so their verdicts come in any order.
+TEST(Progress, ExactCountsAreRightWhicheverNodesFailAsTheJobEnds) {
+  int exact = 0, inexact = 0;
+  sim::for_each_seed(sim::Seeds::fixed(150), [&](std::uint64_t seed, bool trace) {
+    ServedCluster cluster({.nodes = 7, .seed = seed, .obituary_percent = 50, .trace = trace});
+    ASSERT_TRUE(cluster.await_ready());
+    RoamingClient client(cluster);
+    client.run("for i in 1 2 3 4 5 6 7; do need sleep 1 & done; wait", cluster.any_node(), PlacePolicy::here);
+    ASSERT_EQ(client.await_end(60s), Status::exited(0));
+    for (const NodeId node : cluster.nodes()) {
+      if ((seed >> (number_of(node) - 1)) % 2 == 0) continue;
+      cluster.restart(node);
+      cluster.run_for(cluster.random().between(0ms, 60ms));
+    }
+    cluster.run_for(100s);
+    const JobRecord record = row_of(cluster, NodeId{1}, *client.job).record;
+    ++(record.has_exact_counts() ? exact : inexact);
+    EXPECT_TRUE(!record.has_exact_counts() || record.progress.or_blank().counts().done == 7);
+    EXPECT_EQ(record.progress.or_blank().counts().failed, 0U);
+    const Volume& volume = cluster.volumes[*client.job];
+    EXPECT_TRUE(volume.attempts.size() == 7 || !volume.reckoning || volume.reckoning->lost_witnesses ||
+                volume.reckoning->attempts == 7);
+  });
+  EXPECT_GT(exact, 0);
+  EXPECT_GT(inexact, 0);
+}
+
+TEST(Progress, AJobsRecordIsClosedThoughEveryNodeThatHeardOfItsFirstNeedHasGone) {
+  sim::for_each_seed(sim::Seeds::fixed(10), [](std::uint64_t seed, bool trace) {
+    ServedCluster cluster({.nodes = 7, .seed = seed, .trace = trace});
+    ASSERT_TRUE(cluster.await_ready());
+    RoamingClient client(cluster);
+    client.run("migrate 7; need true; echo up; sleep 120; need true", NodeId{6}, PlacePolicy::here);
+    ASSERT_TRUE(client.await_output("up\n"));
+    for (const NodeId node : cluster.nodes()) {
+      cluster.run_for(15s);
+      if (node != NodeId{7}) cluster.restart(node);
+    }
+    cluster.run_for(100s);
+    const JobRecord record = row_of(cluster, NodeId{7}, *client.job).record;
+    EXPECT_EQ(record.progress.or_blank().stage, Progress::Stage::closed);
+    EXPECT_EQ(record.progress.or_blank().counts().done, 2U);
+    EXPECT_FALSE(cluster.volumes[*client.job].reckoning.value().lost_witnesses);
+  });
+}
+
 TEST(Progress, AJobWithNoNeedAndNoRealProgramIsNeverReported) {
   ServedCluster cluster(5);
   RoamingClient client(cluster);

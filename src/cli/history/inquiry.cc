@@ -196,12 +196,16 @@ std::vector<Gap> Recent::read(Volume& volume, const JobRecord* record,
   if (has_ended && unended != 0)
     gaps.push_back(
         {fmt::format("the ends of {} of its attempts have not reached the history", unended), late});
-  if (has_ended && record->lacks_last_reports())
+  if (has_ended && record->lacks_last_reports() && !reckoning.lost_witnesses)
     gaps.push_back({"the list may be short, since a node's last report has not been recorded", late});
   const bool is_counted = has_ended && record->has_exact_counts();
   if (count < reckoning.attempts) {
+    // The scribe writes a job's end only when it has heard all.
+    const bool may_come = record != nullptr && may_be_on_the_way(*record) && (!written || is_open) &&
+                          damaged == 0 && !reckoning.lost_witnesses;
     gaps.push_back({fmt::format("at least {} of its {} attempts are missing from the history",
-                                reckoning.attempts - count, reckoning.attempts)});
+                                reckoning.attempts - count, reckoning.attempts),
+                    may_come ? Gap::Kind::pending : Gap::Kind::sure});
   } else if (reckoning.lost_witnesses) {
     gaps.push_back({"the list may be short, since every node that kept it has failed"});
   } else if (!written && !is_open && !is_counted && !volume.terms.empty()) {

@@ -181,8 +181,9 @@ class Survey {
       use.sum.add({1, frame.state == "failed" ? 1 : 0,
                    part * frame.seconds * static_cast<double>(frame.cores), part * frame.cpu_seconds});
     });
-    use.is_in_period = use.sum.attempts != 0 || volume.began >= since_ ||
-                       (record != nullptr && has_attempts_in_period(*record));
+    use.is_in_period =
+        use.sum.attempts != 0 || volume.began >= since_ ||
+        (record != nullptr ? has_attempts_in_period(*record) : written.ended.value_or(since_) >= since_);
     return use;
   }
 

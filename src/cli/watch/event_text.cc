@@ -40,6 +40,8 @@ std::string sentence_for(const observe::Event& event) {
       return fmt::format("process {} of job {} moved from node {} to {}", event.pid, event.job,
                          number_of(event.from), node);
     case lost:
+      if (event.pid == 0)
+        return fmt::format("orphans of job {} were killed by the failure of node {}", event.job, node);
       return fmt::format("process {} of job {} was killed by the failure of node {}", event.pid, event.job,
                          node);
     case leader_ended:
@@ -53,8 +55,9 @@ nlohmann::ordered_json json_of(const observe::Event& event) {
   nlohmann::ordered_json json{
       {"time", time_now()}, {"event", name_of(event.kind)}, {"node", number_of(event.node)}};
   if (event.node == no_node) json["node"] = nullptr;
-  if (event.pid != 0) {
+  if (event.job != 0) {
     json["pid"] = event.pid;
+    if (event.pid == 0) json["pid"] = nullptr;
     json["job"] = event.job;
   }
   if (event.kind == moved) json["from"] = number_of(event.from);

@@ -14,7 +14,9 @@ namespace {
 constexpr std::pair<std::string_view, std::string_view> node_measures[] = {
     {"arrivals_total", "Processes that have moved to the node."},
     {"balancer_moves_total", "Processes that the balancer has moved off the node."},
-    {"children_lost_total", "Children of the node's processes that were killed by node failure."},
+    {"children_lost_total",
+     "Children of the node's processes that were killed by node failure. The first coordinator adds one for "
+     "each job that lost orphans."},
     {"pieces_sent_total", "Pieces of messages sent to other nodes."},
     {"pieces_resent_total", "Pieces that had to be sent again."},
     {"tracked_ids", "IDs that the node keeps from reuse, for a process, group, session or listed job."},

@@ -139,6 +139,7 @@ void OrphanWatch::mourn_needs(NodeId node, const OrphanedJobs& jobs, JobId job) 
 
 void OrphanWatch::mourn() {
   const auto is_dead = [this](const auto& entry) { return !context_.roster.is_alive(entry.first); };
+  const bool is_loading = context_.has_seat(context_.roster.here()) && !term_;
   for (const auto& entry : elsewhere_) {
     if (!is_dead(entry)) continue;
     for (const JobId job : entry.second.all) {
@@ -147,9 +148,9 @@ void OrphanWatch::mourn() {
       RARE("orphans are killed by node failure");
       submitter_.submit_notice(job, killed_with(entry.first.node));
       mourn_needs(entry.first.node, entry.second, job);
+      if (!is_loading && context_.is_first()) on_lost(job, entry.first.node);
     }
   }
-  const bool is_loading = context_.has_seat(context_.roster.here()) && !term_;
   if (is_loading || std::erase_if(elsewhere_, is_dead) == 0 || !term_ || !term_->archive) return;
   submitter_.await_notices(term_->lifetime.guard([this] { term_->archive->note_change(); }));
 }

@@ -27,6 +27,7 @@ class OrphanWatch {
   // Ahead of the status of a leader that leaves children: they may be here, and not know yet that they are
   // orphans.
   void expect_orphans(JobId job);
+  std::function<void(JobId, NodeId)> on_lost = [](JobId, NodeId) {};  // On the first coordinator.
   std::size_t size() const { return here_.size() + elsewhere_.size() + witnessed_.size() + waiters_.size(); }
 
  private:
