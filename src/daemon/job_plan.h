@@ -16,8 +16,11 @@ struct JobPlan {
   room::JobSettings settings;  // To begin with. A later attempt has those with which the one before it ended.
   bool awaits_directory = false;  // Nobody has asked for this attempt, and a file server may be starting too.
   ModelsPrograms programs;        // As Job::earlier_programs.
-  std::string script_copy;        // Its name in `receipts`, if the script is too long to be stored.
-  bool heeds_first_line = false;  // As in Briefing.
+  std::set<std::string> mounts;   // That every machine had as the first attempt began.
+  std::set<std::string> homes_mounts;  // That `home` had then, if it takes work.
+  std::string script_copy;             // Its name in `receipts`, if the script is too long to be stored.
+  bool heeds_first_line = false;       // As in Briefing.
+  bool was_resumed = false;            // This attempt or an earlier one.
 };
 
 // For JobRecord::plan.

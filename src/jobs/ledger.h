@@ -80,6 +80,7 @@ class Ledger {
   std::optional<room::JobSettings> settings_of(JobId job) const;
   // Called when that answer may have changed for one job, or with none for any.
   void on_settings(std::function<void(std::optional<JobId>)> listener);
+  const JobRecord* find_as_first(JobId job) const;  // Null on any node but the first coordinator.
 
   // On a coordinator: shows `visit` each record, once it has loaded them. That may be inside the call.
   void visit_loaded(std::function<void(const JobRecord&)> visit);

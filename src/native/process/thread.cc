@@ -231,7 +231,6 @@ void Thread::on_trap(bool is_asked) {
     return tracee.resume_to_call_boundary();
   }
   may_be_opening = false;
-  may_be_mapping = false;
   call_.emplace(process_, *this, tracee.registers(), is_asked);
   const bool is_put_off =
       process_.is_held() || (!process_.owed.needs_steps && process_.services().owed_pipes.holds_up(process_));
