@@ -191,15 +191,37 @@ Outcome carry_out(const local::MakeFolder& folder) {
   });
 }
 
+void remove_contents(const Handle& folder, int depth);
+
+void remove_entry(const Handle& folder, const std::string& name, int depth) {
+  if (unlinkat(folder.fd(), name.c_str(), 0) == 0) return;
+  remove_contents(Handle(folder.fd(), name, O_PATH | O_DIRECTORY), depth + 1);
+  unlinkat(folder.fd(), name.c_str(), AT_REMOVEDIR);
+}
+
 // Builds leave folders that even their owner may not change.
 void remove_contents(const Handle& folder, int depth) {
   const auto status = status_of(folder);
   if (!status || is_mount_point(*status) || depth == deepest_folder) return;
   chmod(folder.path().c_str(), S_IRWXU);
+  for (const std::string& name : names_in(folder.path()).value_or(std::vector<std::string>{}))
+    remove_entry(folder, name, depth);
+}
+
+// Each is named by digests, and only one with a prefix, as in "script-DIGEST", has any contents.
+bool is_receipt(const Handle& folder, const std::string& name) {
+  constexpr std::size_t digest_length = 32;
+  const std::size_t prefix_length = name.find_last_not_of("0123456789abcdef") + 1;
+  if (name.size() - prefix_length < digest_length) return false;
+  if (prefix_length != 0) return name[prefix_length - 1] == '-';
+  const auto status = status_at(folder.fd(), name);
+  return status && S_ISREG(status->stx_mode) && status->stx_size == 0;
+}
+
+// In a directory that a team shares, anybody may have given another of the user's folders this name.
+void remove_receipts(const Handle& folder) {
   for (const std::string& name : names_in(folder.path()).value_or(std::vector<std::string>{})) {
-    if (unlinkat(folder.fd(), name.c_str(), 0) == 0) continue;
-    remove_contents(Handle(folder.fd(), name, O_PATH | O_DIRECTORY), depth + 1);
-    unlinkat(folder.fd(), name.c_str(), AT_REMOVEDIR);
+    if (is_receipt(folder, name)) remove_entry(folder, name, 0);
   }
 }
 
@@ -211,7 +233,11 @@ int empty_out(const local::Remove& removal) {
   const bool is_as_made = removal.inode == status->stx_ino;
   // A file server may give root's folder to nobody.
   if (!(is_ours(*status) && (is_private || is_as_made)) && !(is_private && is_as_made)) return EPERM;
-  remove_contents(folder, 0);
+  if (removal.is_of_receipts) {
+    remove_receipts(folder);
+  } else {
+    remove_contents(folder, 0);
+  }
   return 0;
 }
 
@@ -220,7 +246,7 @@ int empty_out(const local::Remove& removal) {
 Outcome carry_out(const local::Remove& removal) {
   if (!removal.inode && !is_marked(removal)) return {};
   for (const std::string& kept : Tmpdir::folders_of_kept(removal.path)) {
-    if (empty_out({.path = kept}) == 0) rmdir(kept.c_str());
+    if (!removal.is_of_receipts && empty_out({.path = kept}) == 0) rmdir(kept.c_str());
   }
   const int error = empty_out(removal);
   unlink(removal.marker.c_str());
