@@ -10,4 +10,4 @@ With no `scratch`, receipts are in the job's directory. A colleague renamed a us
 
 **Test.** `strangers-rename-beside-receipts-removes-none-of-a-users-files`, `strangers-rename-over-receipts-removes-none-of-a-users-files`.
 
-**Cost.** The request to the agent has a new field.
+**Cost.** None.

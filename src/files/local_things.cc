@@ -208,6 +208,9 @@ void remove_contents(const Handle& folder, int depth) {
     remove_entry(folder, name, depth);
 }
 
+// Theirs is the one folder that is made with no marker, and whose inode nobody notes.
+bool is_of_receipts(const local::Remove& removal) { return removal.inode == 0 && removal.marker.empty(); }
+
 // Each is named by digests, and only one with a prefix, as in "script-DIGEST", has any contents.
 bool is_receipt(const Handle& folder, const std::string& name) {
   constexpr std::size_t digest_length = 32;
@@ -233,7 +236,7 @@ int empty_out(const local::Remove& removal) {
   const bool is_as_made = removal.inode == status->stx_ino;
   // A file server may give root's folder to nobody.
   if (!(is_ours(*status) && (is_private || is_as_made)) && !(is_private && is_as_made)) return EPERM;
-  if (removal.is_of_receipts) {
+  if (is_of_receipts(removal)) {
     remove_receipts(folder);
   } else {
     remove_contents(folder, 0);
@@ -246,7 +249,7 @@ int empty_out(const local::Remove& removal) {
 Outcome carry_out(const local::Remove& removal) {
   if (!removal.inode && !is_marked(removal)) return {};
   for (const std::string& kept : Tmpdir::folders_of_kept(removal.path)) {
-    if (!removal.is_of_receipts && empty_out({.path = kept}) == 0) rmdir(kept.c_str());
+    if (!is_of_receipts(removal) && empty_out({.path = kept}) == 0) rmdir(kept.c_str());
   }
   const int error = empty_out(removal);
   unlink(removal.marker.c_str());

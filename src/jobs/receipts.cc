@@ -143,11 +143,10 @@ void Receipts::issue(const Vproc& last, const KernelHooks::Receipts& receipts, s
 // folder.
 void Receipts::remove_next() {
   const auto& [owner, folder] = expired_.front();
-  files_.tend(owner, local::Remove{.path = folder, .inode = 0, .is_of_receipts = true},
-              lifetime_.guard([this](const auto&) {
-                expired_.pop_front();
-                if (!expired_.empty()) remove_next();
-              }));
+  files_.tend(owner, local::Remove{.path = folder, .inode = 0}, lifetime_.guard([this](const auto&) {
+    expired_.pop_front();
+    if (!expired_.empty()) remove_next();
+  }));
 }
 
 }  // namespace vproc

@@ -47,7 +47,6 @@ struct Remove {
   // That MakeFolder gave. Without it, a folder that others may write is kept: they could have moved it there.
   std::optional<std::uint64_t> inode;
   std::string marker;  // Without that or the inode, the folder is another one of the same name, and is kept.
-  bool is_of_receipts = false;  // Nothing else in it is then removed.
 };
 
 // Gives Reply::digest, of the names, inodes, sizes and times of files, and of all that is below folders. It
