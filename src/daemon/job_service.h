@@ -121,7 +121,7 @@ class JobService {
   Stalls stalls_;
   AttachedClients clients_;
   SendOff send_off_;
-  PresentRights rights_{node_.timers(), ledger_};
+  PresentRights rights_{node_.roster(), node_.timers(), ledger_};
   const likeness::FarmsMounts* mounts_ = nullptr;
   std::function<std::set<std::string>()> read_own_mounts_;
   Reruns reruns_;

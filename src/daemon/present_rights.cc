@@ -24,11 +24,12 @@ void keep_only_groups_of(const Caller& client, Caller& user) {
   keep_only(present, user);
 }
 
-PresentRights::PresentRights(Timers& timers, Ledger& ledger)
-    : timers_(timers), ledger_(ledger), note_timer_(timers, [this] { note_accounts(); }) {
+PresentRights::PresentRights(const Roster& roster, Timers& timers, Ledger& ledger)
+    : roster_(roster), timers_(timers), ledger_(ledger), note_timer_(timers, [this] { note_accounts(); }) {
   ledger.on_settings([this](std::optional<JobId> changed) {
     const JobRecord* job = changed && rules_ != nullptr ? ledger_.find_as_first(*changed) : nullptr;
-    if (job == nullptr || !job->is_resumable() || job->ended || job->uid == root_uid || job->user_had_account)
+    if (job == nullptr || !job->is_resumable() || job->ended || job->uid == root_uid ||
+        !job->account_seen_on.empty())
       return;
     unnoted_.emplace(job->id, job->uid);
     note_timer_.set_within(0s);
@@ -41,7 +42,7 @@ void PresentRights::note_accounts() {
       unnoted_.emplace(job, user);
       note_timer_.set_within(note_period);
     } else if (lookups_.at(user).found.get()->has_value()) {
-      ledger_.amend({.id = job, .user_had_account = true});
+      ledger_.amend({.id = job, .account_seen_on = roster_.machine()});
     }
   }
 }
@@ -76,7 +77,7 @@ PresentRights::Standing PresentRights::bring_up_to_date(Caller& user, const JobR
   if (needs_lookup(ended)) {
     if (const std::optional<os::Memberships>& known = *lookups_.at(ended.uid).found.get()) {
       keep_only(*known, user);
-    } else if (ended.user_had_account) {
+    } else if (ended.account_seen_on == roster_.machine()) {
       return {.ban = "its user no longer has an account"};
     }
   } else if (ended.is_being_resumed() && ended.resumers_groups) {

@@ -1,6 +1,6 @@
 // The rights with which a job's later attempt runs. A user who resumes a job shows them, as for `vp run`.
 // Otherwise the job loses each group of which this machine's accounts say that its user is not a member.
-// It is not run again if its user had an account, and has it no longer. A farm's machines need have none.
+// It is not run again if this machine had its user's account, and has it no longer. Others need have none.
 #pragma once
 
 #include <future>
@@ -24,7 +24,7 @@ class PresentRights {
     bool has_ceased_to_be_operator = false;
   };
 
-  PresentRights(Timers& timers, Ledger& ledger);
+  PresentRights(const Roster& roster, Timers& timers, Ledger& ledger);
 
   // Until this is called, as in the simulator, there are no rules and no account is looked up.
   void heed(const AccessRules& rules) { rules_ = &rules; }
@@ -48,6 +48,7 @@ class PresentRights {
   bool has_looked_up(Uid user);
   void note_accounts();
 
+  const Roster& roster_;
   const Timers& timers_;
   Ledger& ledger_;
   const AccessRules* rules_ = nullptr;

@@ -109,7 +109,7 @@ void JobRecord::merge(const JobRecord& other) {
   if (!scratch) scratch = other.scratch;
   if (!status) status = other.status;
   was_told_to_end |= other.was_told_to_end;
-  user_had_account |= other.user_had_account;
+  account_seen_on = std::max(account_seen_on, other.account_seen_on);
   // Two nodes may each see the end. All copies must come to agree on one time.
   if (other.ended && status) ended = std::min(*other.ended, ended.value_or(*other.ended));
   // A job in the background may yet be resumed.

@@ -73,7 +73,7 @@ struct JobRecord {
   ClientAttachment client;
   std::optional<Status> status;        // The first process's. Others may outlive it.
   bool was_told_to_end = false;        // It comes with the status: see LeaderExit.
-  bool user_had_account = false;       // A coordinator has found that, if it can be resumed.
+  std::string account_seen_on;         // A machine that has had its user's, if it can be resumed.
   std::optional<WallTime> ended;       // Once no process is left. Implies `status`.
   std::optional<WallTime> kill_after;  // The length of a grace that has begun, and so must end in SIGKILL.
   Notices notices;

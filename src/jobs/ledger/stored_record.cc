@@ -101,7 +101,7 @@ constexpr auto fields<JobRecord> = std::tuple{
     Field{44, &JobRecord::resumers_groups},
     Field{45, &JobRecord::programs},
     Field{46, &JobRecord::was_told_to_end},
-    Field{47, &JobRecord::user_had_account},
+    Field{47, &JobRecord::account_seen_on},
     Field{60, &JobRecord::account},
     Field{61, &JobRecord::settings},
     Field{80, &JobRecord::told_to_end_by},

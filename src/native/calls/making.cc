@@ -8,6 +8,7 @@
 #include <sys/un.h>
 
 #include <cstring>
+#include <filesystem>
 
 #include "files/anchor.h"
 #include "native/calls/calls.h"
@@ -133,7 +134,6 @@ Task open_plainly(Syscall& call, int path_index, int flags, bool must_see_result
   if (path.starts_with('/')) call.process.self().note_fifo(path, /*is_made=*/false);
 }
 
-// A link in the path makes the FIFO pass for another's, which costs only a receipt.
 Task make_node_plainly(Syscall& call, int folder, int path_index) {
   if (!call.process.traits.shows_fifos || !S_ISFIFO(call.int_arg(path_index + 1))) co_return;
   std::string path = string_at(call, call.arg(path_index));
@@ -142,7 +142,10 @@ Task make_node_plainly(Syscall& call, int folder, int path_index) {
         0, procfs::read_link(call.tracee.tid(), folder == AT_FDCWD ? "cwd" : fmt::format("fd/{}", folder)) +
                '/');
   co_await call.run();
-  if (call.is_answered() && call.result() == 0) call.process.self().note_fifo(path, /*is_made=*/true);
+  if (!call.is_answered() || call.result() != 0) co_return;
+  std::error_code error;
+  path = std::filesystem::canonical(path, error);
+  if (!error) call.process.self().note_fifo(path, /*is_made=*/true);
 }
 
 void note_opened(const Syscall& call, int flags) {
