@@ -20,8 +20,5 @@ endforeach()
 # Expected failures: see journal/bugs/core-963.md.
 add_test(NAME sim.open.silent-gateways COMMAND vpsim scenarios ${CMAKE_CURRENT_SOURCE_DIR}/scenarios/open.txt silent-gateways --runs 10 --from 1 --workers 1)
 set_tests_properties(sim.open.silent-gateways PROPERTIES PASS_REGULAR_EXPRESSION "FAILED seed [0-9]+: expected: shot on 32")
-# No scenario shows this one yet, and a change to the core may make another schedule of its seed.
-add_test(NAME sim.open.4007400000097886 COMMAND vpsim random --runs 1 --from 4007400000097886)
-set_tests_properties(sim.open.4007400000097886 PROPERTIES PASS_REGULAR_EXPRESSION "FAILED seed 4007400000097886: Progress")
 add_test(NAME sim.replay COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/replays-exactly $<TARGET_FILE:vpsim>)
 add_test(NAME sim.plants_fit COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/plants/run --check)

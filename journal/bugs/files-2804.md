@@ -1,0 +1,9 @@
+# files-2804: a picture that the file server has unmapped still counts as mapped there
+
+Found by an independent test of the mend of [files-2301](files-2301.md). **Open.**
+
+If its name goes through a pipe to a pass on another machine, the sound job gives 1.
+
+**Cause.** Only a flush takes a process off a file's mappers, and none is due on the file server's own disk.
+
+**Test.** `pass-may-map-a-picture-whose-name-the-file-server-sent-through-a-pipe`.

@@ -1,0 +1,7 @@
+# night-2701: beside an old picture, a checkpoint that -o does not name is not resumed
+
+Found by an independent test of the mend of [clients-2200](clients-2200.md), which has caused it. **Open.**
+
+**Cause.** A run does not resume while its outputs are as it first found them. That mend stays, since a wrong picture is worse than lost time.
+
+**Test.** `rendered-again-frame-resumes-its-checkpoint-beside-an-old-picture`.
