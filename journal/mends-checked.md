@@ -10,6 +10,8 @@ On one machine of 32 cores, with [membership on its own thread](busy-nodes.md), 
 | Forty shots that begin and end together, with no competing load | Passed. 0.3.0 can pass that too. The project's case adds spinners, and has not been run at full size |
 | `make faults-farm`, seed 915872798 | 567 faults, no crash, and no check failed. The slowest report of a crash took 5.9 s while there were majorities |
 
+The main job's three runs beside that loop passed again on 6806d575, with seeds 21 to 23 and no node declared dead. Ctrl-C's medians were 21, 23 and 32 ms, and its worst 0.9 s.
+
 ## What they cost the main job
 
 The main job ran for 30 trials with seed 7, on 1,000 nodes and an idle machine of 32 cores. 949b455b and 0d0c4c9c took turns, three times each.
@@ -22,11 +24,28 @@ The main job ran for 30 trials with seed 7, on 1,000 nodes and an idle machine o
 | Launch, middle run | 65 ms | 70 ms |
 | Processor time, middle run | 318 s | 354 s |
 
+Later 949b455b and efe2316a took turns likewise, on another machine.
+
+| | 949b455b | With the mends |
+|---|---|---|
+| Ctrl-C, median of each run | 21.3, 20.4, 20.2 ms | 22.4, 21.7, 21.3 ms |
+| Ctrl-C, worst | 26.0 ms | 29.7 ms |
+| Ctrl-C in the middle of a launch, worst | 41 ms | 66 ms |
+| Launch, middle run | 70 ms | 74 ms |
+| Processor time, middle run | 350 s | 382 s |
+
 No mend was timed alone.
 
 ## The promise check
 
 Two runs on 0.3.0 itself, on four cores. Seed 120071, with five of the plots, found 146 promises held and P15, P31 and P182 broken, which nobody has reproduced. A run with every plot was stopped after 585 s, with no verdict.
+
+Two more ran on 4dd4b211. Seed 2200001 was cut off at 700 s, and is void. Seed 2200002, with five plots, was valid, and broke P13 and P18 once: on full cores a job appended only 20 lines a second to a far log.
+An independent checker made seven runs there with 439 jobs, and found [core-2200](bugs/core-2200.md), [core-2205](bugs/core-2205.md) and [core-2206](bugs/core-2206.md).
+
+## Nights
+
+An independent campaign with edits, evictions, parking, resumes and faults ran on 4dd4b211, with seeds 2201 to 2211 and 2,727 attempts. Every picture equalled a clean render's.
 
 ## What the tests of the mends taught
 

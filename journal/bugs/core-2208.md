@@ -1,13 +1,10 @@
-# core-2208: after a power cut, a job waited for a SIGCONT that it had had
+# core-2208: after a power cut, a job waits for a SIGCONT that it had while etcd was stalled
 
-**Found by** an independent test of the core.
+Found by an independent test of the core. **Open.** Release 0.3.0 passes.
 
-**Cause.** Since [promises-1001](promises-1001.md), the first process's node records a stop or a continuation, and nobody waited for that.
+**Cause.** Since [promises-1001](promises-1001.md), the first process's node records a stop or a continuation, and nobody waits for that.
 
-**Fix.** For a detached job with retries, `vp kill` then waits until the store has all that the coordinators have heard of the job, and gives 75 after 30 s.
+**Tried.** [Waiting for the store](../paths/core-2208-stop-awaits-the-store.patch) mends this and [core-2207](core-2207.md). But clients send their signals in turn, so in any outage of etcd it held up the next ones: [clients-2901](clients-2901.md).
+A mend must confirm the delivery and the record separately.
 
 **Test.** `confirmed-continuation-of-a-job-outlasts-a-power-cut`.
-
-**Cost.** Such a call waits for a write to etcd.
-
-**Left,** by reading. If the first process's node reaches the caller's but no coordinator, and is lost before its news gets round, the call has still succeeded too soon.

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 namespace vproc {
@@ -65,8 +66,9 @@ inline std::vector<std::string> shebang_options(std::string_view head, const std
 // off until then.
 inline std::vector<std::string> bash_for_marked_script(std::vector<std::string> words,
                                                        const std::string& command) {
-  std::string modes;
+  std::string modes, previous;
   for (const std::string& word : std::vector(words)) {
+    if (std::exchange(previous, word) == "+o") continue;
     const bool is_privileged = word == "privileged" || (word.starts_with('-') && !word.starts_with("--") &&
                                                         word.find('p') != word.npos);
     if (!is_privileged && word != "posix" && word != "--posix") continue;

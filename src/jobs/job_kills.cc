@@ -93,12 +93,10 @@ void JobKills::read(const CallPtr& call, JobId attempt, bool may_toggle) {
     if (record) return on_record(call, std::move(*record), may_toggle);
     if (!is_retryable(record.error()) || patience == endless_patience) return finish(call);
     call->is_late = true;
-    const bool needs_record =
-        may_toggle || (is_job_control(call->kill.info.signal) && call->kill.target.kind == Scope::Kind::job);
-    if (was_late && needs_record) call->result = fail(Error::outcome_unknown);
+    if (was_late && may_toggle) call->result = fail(Error::outcome_unknown);
     if (was_late) call->note(fail(Error::outcome_unknown));
     call->is_followed = was_late;
-    if (was_late || !needs_record) call->answer_if_known();
+    if (was_late || !may_toggle) call->answer_if_known();
     read(call, attempt, may_toggle);
   });
 }
@@ -134,28 +132,20 @@ void JobKills::on_record(const CallPtr& call, JobRecord record, bool may_toggle)
   if (ends_job(signal)) {
     record.call_off_rerun();
   } else if (!may_toggle || record.is_stopped() == (signal == SIGSTOP)) {
-    if (!is_job_control(signal) || !record.background || ledger_.excess_of(record.uid) == Excess::written)
-      return finish(call);
-    // The first process's node has sent the change. This adds nothing, but is confirmed only once that is
-    // stored.
-    return store(call, {.id = record.id}, [call] { finish(call); });
+    return finish(call);
   } else if (signal == SIGSTOP && ledger_.excess_of(record.uid) == Excess::written) {
     call->result = fail(Error::outcome_unknown);
     return finish(call);
   } else {
     ++record.stops;
   }
-  store(call, record, [this, call, attempt = record.id] { read(call, attempt, false); });
-}
-
-void JobKills::store(const CallPtr& call, const JobRecord& news, std::function<void()> then) {
   const auto patience = std::make_shared<Timer>(timers_, [call] {
     if (call->done) std::exchange(call->done, nullptr)(fail(Error::outcome_unknown));
   });
   patience->set(patience_with_store);
-  ledger_.amend(news, [patience, then = std::move(then)] {
+  ledger_.amend(record, [this, call, patience, attempt = record.id] {
     patience->cancel();
-    then();
+    read(call, attempt, false);
   });
 }
 

@@ -46,7 +46,6 @@ class JobKills {
   void follow(const CallPtr& call, JobId attempt);
   void read(const CallPtr& call, JobId attempt, bool may_toggle);
   void on_record(const CallPtr& call, JobRecord record, bool may_toggle);
-  void store(const CallPtr& call, const JobRecord& news, std::function<void()> then);
   static void finish(const CallPtr& call);
 
   Timers& timers_;
