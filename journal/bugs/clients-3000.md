@@ -1,9 +1,9 @@
-# clients-3000: a move parts a script from its folder's lock
+# clients-3000: a folder's lock is lost by placement too
 
 Found by an independent test of the clients. **Open.**
 
-After `exec 9<folder; flock 9`, the script has no lock if it or its `flock` was moved during the wait, and nothing says so.
+After `exec 9<folder; flock 9`, the script has no lock if it or its `flock` was moved during the wait, or if `flock 9 &` began on another node. Nothing says so.
 
-**Cause.** A move opens a folder anew even if another process shares its description. `flock` then locks its own opening, which ends with it.
+**Cause.** A move or placement opens a folder anew even if another process shares its description. `flock` then locks its own opening, which ends with it.
 
-**Test.** `folders-lock-holds-after-its-waiter-is-moved`.
+**Test.** `folders-lock-holds-after-its-waiter-is-moved` and `folders-lock-holds-if-flock-is-placed-elsewhere`.
