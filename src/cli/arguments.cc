@@ -64,6 +64,28 @@ void read_numbers_as_decimal(CLI::App& app) {
   for (CLI::App* command : app.get_subcommands({})) read_numbers_as_decimal(*command);
 }
 
+void part_empty_values(const CLI::App& app, std::vector<std::string>& words) {
+  const CLI::App* command = &app;
+  for (auto word = words.begin(); word != words.end() && *word != "--"; ++word) {
+    if (!word->starts_with('-')) {
+      if (command->get_prefix_command()) return;
+      const auto named =
+          command->get_subcommands([&](const CLI::App* sub) { return sub->check_name(*word); });
+      if (!named.empty()) command = named.front();
+      continue;
+    }
+    const std::size_t equals = word->find('=');
+    const CLI::Option* option = command->get_option_no_throw(word->substr(0, equals));
+    if (option == nullptr || option->get_items_expected_max() == 0) continue;
+    if (equals == word->size() - 1) {
+      word->pop_back();
+      word = words.insert(word + 1, "");
+    } else if (equals == word->npos && word + 1 != words.end()) {
+      ++word;  // Its value.
+    }
+  }
+}
+
 void add_json(CLI::App& app, bool& json) { app.add_flag("--json", json, "Print a JSON array of objects"); }
 
 std::string_view user_name(Uid uid) {

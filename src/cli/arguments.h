@@ -21,6 +21,8 @@ std::int64_t whole_number(const std::string& name, std::string_view text, std::i
 // For CLI::Option::check, of the name of an account or of something counted.
 std::string objection_to_label(const std::string& name);
 void read_numbers_as_decimal(CLI::App& app);  // CLI11 takes 010 for eight.
+// CLI11 takes `--name=` for `--name`, and the next word for its value. This makes it `--name ''`.
+void part_empty_values(const CLI::App& app, std::vector<std::string>& words);
 void add_json(CLI::App& app, bool& json);
 
 // The user's name, or the number if this machine knows no name. The view lasts.

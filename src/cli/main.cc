@@ -54,6 +54,7 @@ int run(const Command& command, std::vector<std::string> arguments) {
   CLI::App app(std::string(command.summary), fmt::format("vp {}", command.name));
   const Action action = command.setup(app);
   read_numbers_as_decimal(app);
+  part_empty_values(app, arguments);
   if (command.rewrite != nullptr) command.rewrite(arguments);
   std::ranges::reverse(arguments);  // As CLI11 takes them.
   try {
