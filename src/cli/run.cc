@@ -171,7 +171,7 @@ int launch(Options& options, Words arguments, Keys keys) {
 
 int run(Options& options, Words words) {
   if (!words.empty() && words.front() == "--") {
-    words.erase(words.begin());
+    if (!options.text) words.erase(words.begin());  // After a text it is $0, as in sh.
   } else if (!words.empty() && words.front().starts_with('-')) {
     return complain(usage_error, fmt::format("'{}' is not an option. See 'vp run --help'.", words.front()));
   }
