@@ -14,10 +14,18 @@ namespace vproc {
 inline std::vector<std::string> interpreter_and_options(std::string_view text) {
   const std::string_view line = text.substr(2, text.find('\n') - 2);
   std::vector<std::string> words;
-  for (std::size_t end = 0, start = 0; (start = line.find_first_not_of(" \t", end)) != line.npos;) {
-    if (line[start] == '#') break;
-    end = line.find_first_of(" \t", start);
-    words.emplace_back(line.substr(start, end - start));
+  for (std::size_t at = 0; (at = line.find_first_not_of(" \t", at)) != line.npos && line[at] != '#';) {
+    const bool has_quotes = words.size() > 1 && words[1] == "-S";  // Only env heeds them.
+    std::string& word = words.emplace_back();
+    for (char quote = 0; at < line.size() && (quote != 0 || (line[at] != ' ' && line[at] != '\t')); ++at) {
+      if (quote != 0 && line[at] == quote) {
+        quote = 0;
+      } else if (quote == 0 && has_quotes && (line[at] == '"' || line[at] == '\'')) {
+        quote = line[at];
+      } else {
+        word += line[at];
+      }
+    }
   }
   if (!words.empty() && (words.front() == "env" || words.front().ends_with("/env"))) {
     words.erase(words.begin());
