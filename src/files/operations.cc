@@ -119,7 +119,8 @@ FileStatus status_from(const struct stat& found) {
                     static_cast<std::uint64_t>(found.st_size),
                     found.st_dev,
                     found.st_ino,
-                    found.st_mtim.tv_sec * 1'000'000'000 + found.st_mtim.tv_nsec};
+                    found.st_mtim.tv_sec * 1'000'000'000 + found.st_mtim.tv_nsec,
+                    static_cast<std::uint32_t>(found.st_nlink)};
 }
 
 // For a change to a file by a process that has given up root. The bits that it must lose are taken here,

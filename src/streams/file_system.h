@@ -30,6 +30,7 @@ struct FileStatus {
   std::uint64_t size = 0;
   std::uint64_t device = 0, inode = 0;
   std::int64_t modified_ns = 0;
+  std::uint32_t links = 1;
 
   // Whether this, taken on one machine, is of the file that another has looked at before and after. A file
   // server and its clients agree only on a file's inode, size and last change.

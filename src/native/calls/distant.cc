@@ -133,6 +133,7 @@ void show_as_stat(Syscall& call, Address at, const FileStatus& file) {
     shown.st_ino = file.inode;
   }
   shown.st_mode = file.mode;
+  shown.st_nlink = file.links;
   if (S_ISREG(file.mode)) {
     shown.st_uid = file.uid;
     shown.st_gid = file.gid;
@@ -152,6 +153,7 @@ void show_as_statx(Syscall& call, Address at, const FileStatus& file) {
     shown.stx_ino = file.inode;
   }
   shown.stx_mode = static_cast<std::uint16_t>(file.mode);
+  shown.stx_nlink = file.links;
   if (S_ISREG(file.mode)) {
     shown.stx_uid = file.uid;
     shown.stx_gid = file.gid;
