@@ -1,0 +1,9 @@
+# core-3006: a retried need gets no parent-death signal
+
+Found by an independent test of the core. **Open.**
+
+Under `need --retry`, `PR_SET_PDEATHSIG` does not fire when the launcher ends, so the frame runs on.
+
+**Cause.** The parent of an attempt is the `need` that stayed behind, which outlives the launcher (`Signals::on_parent_ended` in `vproc/signals/signals.cc`).
+
+**Test.** `retried-need-gets-its-parent-death-signal`.
