@@ -1,0 +1,9 @@
+# core-3007: waitid gives the job's user for any child
+
+Found by an independent test of the core. **Open.**
+
+`waitid` gives the user of the job, even for a child that has changed its own.
+
+**Cause.** `native/calls/family.cc:313` fills `si_uid` from the job.
+
+**Test.** `waitid-gives-the-user-that-a-child-became`.
