@@ -1,0 +1,9 @@
+# operator-3001: a late server of accounts ends every retried job after a power cut
+
+If the farm is back from a power cut before its server of accounts, `--detach --retry` jobs are not run again: their users are taken for removed.
+
+**Found by** an independent test of the operator's tools.
+
+**Cause.** `daemon/present_rights.cc:81` takes one "not found" for a removal, and `Reruns::start` then calls the attempt off for good. `os/accounts.cc` also takes `ENOENT`, which a name service that is down may give, for "not found". A missing mount is waited for, and an account is not.
+
+**Open.** The case `retried-job-goes-on-though-its-users-account-is-late-after-a-power-cut` asks for the right result, and is expected to fail. It passes on 0.3.0.
