@@ -1,0 +1,9 @@
+# operator-3005: `vp resume` keeps the priority of a group that was taken out of `operator_groups`
+
+A former operator's job is resumed with its old priority if his group was taken out of `operator_groups`.
+
+**Found by** an independent test of the operator's tools.
+
+**Cause.** `daemon/present_rights.cc:90` judges whether he was an operator by the present rules. That leaves half of guards-2303.
+
+**Open.** The case `resume-gives-back-no-priority-of-a-group-that-no-longer-operates` asks for the right result, and is expected to fail. It fails on 0.3.0 too.
