@@ -1,0 +1,9 @@
+# operator-3010: a retried job is given up if its own machine is a minute late
+
+A `--retry` job that was given a file on one machine's own disk is not run again if that machine takes over a minute to come back.
+
+**Found by** an independent test of the operator's tools.
+
+**Cause.** `patience_with_home` (`daemon/job_service.cc`) is 60 s, which is less than many servers take to boot. After it the refusal is final.
+
+**Open.** The case `retried-job-goes-on-though-its-own-machine-boots-a-minute-later` asks for the right result, and is expected to fail. It fails on 0.3.0 too.
