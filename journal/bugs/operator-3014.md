@@ -1,0 +1,9 @@
+# operator-3014: a drain misses its deadline if an open file cannot move
+
+`vp drain --deadline` gives 1 after 5 s, and never empties the node, if a script has a locked or removed file open there.
+
+**Found by** an independent test of the operator's tools.
+
+**Cause.** `StreamDuty` (`daemon/drain_duties.cc`) takes no notice of the deadline, and `Deadline` ends only processes that are still on the node.
+
+**Open.** The case `drain-keeps-its-deadline-though-a-file-cannot-move` asks for the right result, and is expected to fail. It fails on 0.3.0 too.
