@@ -1,0 +1,9 @@
+# operator-3017: a drain parts a script from its helper's FIFO
+
+`vp drain`, even with `--wait`, gets a job killed whose helper reads a FIFO there: the writer is moved away, and may not return.
+
+**Found by** an independent test of the operator's tools.
+
+**Cause.** As in operator-3011: a draining node takes back none of the processes that it has sent away, though it keeps their partners.
+
+**Open.** The case `drain-parts-no-script-from-its-helpers-fifo` asks for the right result, and is expected to fail. It fails on 0.3.0 too.
