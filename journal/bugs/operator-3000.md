@@ -4,6 +4,6 @@ If a job's folder was removed from a shared one, another user can make his own a
 
 **Found by** an independent test of the operator's tools.
 
-**Cause.** `take_namesake` (`shell/run/start.cc:67`, the mend of clients-2211) takes any folder at that path, whoever owns it. `was_resumed` stays set, so by reading later automatic attempts do so too. `vp jobs` shows everybody the names.
+**Cause.** `take_namesake` (`shell/run/start.cc:67`, the mend of clients-2211) takes any folder at that path, whoever owns it. `was_resumed` stays set, so a later automatic attempt does so too (seen once). `vp jobs` shows everybody the names.
 
 **Open.** The case `resume-runs-no-script-from-a-strangers-folder` asks for the right result, and is expected to fail. It passes on 0.3.0.
