@@ -4,7 +4,9 @@
 #include <cstdint>
 #include <filesystem>
 #include <set>
+#include <string>
 #include <tl/expected.hpp>
+#include <vector>
 
 namespace vproc::etcd {
 
@@ -22,6 +24,7 @@ struct LogEnd {
   std::uint32_t checksum = 0;  // Of all that was ever written, votes included.
   std::filesystem::path file;  // The newest.
   bool has_snapshot = false;   // In that file.
+  std::uint64_t cluster = 0;
 
   // By `etcdctl snapshot restore`, with no leader since: the first is elected in term 2.
   bool is_just_restored() const { return has_snapshot && position.term == 1; }
@@ -33,7 +36,16 @@ LogEnd read_log_end(const std::filesystem::path& data_folder);
 // The IDs of all the members, present or removed, that its log and its snapshots tell of.
 std::set<std::uint64_t> read_known_members(const std::filesystem::path& data_folder);
 
-// Leaves a member that is just restored with its ID, and with no entry and no database.
-tl::expected<void, std::string> forget_restored_data(const std::filesystem::path& data_folder);
+struct Voter {
+  std::uint64_t id = 0;
+  std::string peer_url;
+};
+
+// The members that vote as of the end of its log. Those that the log itself adds come last, in its order.
+std::vector<Voter> read_voters(const std::filesystem::path& data_folder);
+
+// Replaces a member's data with a log under those IDs that has no entry.
+tl::expected<void, std::string> write_empty_log(const std::filesystem::path& data_folder,
+                                                std::uint64_t cluster, std::uint64_t member);
 
 }  // namespace vproc::etcd

@@ -10,11 +10,13 @@
 #include <csignal>
 #include <thread>
 
+#include "cli/guard/restore.h"
 #include "cli/guard/roll_call.h"
 #include "cli/guard/saved_log_end.h"
 #include "cli/guard/seat.h"
 #include "cli/report.h"
 #include "etcd/connection.h"
+#include "etcd/database.h"
 
 namespace vproc::guard {
 namespace {
@@ -29,21 +31,45 @@ void remove_sockets(const Member& member) {
   }
 }
 
-void explain_wait(const Member& member, bool has_data) {
-  cli::warn(
-      has_data
-          ? fmt::format(
-                "{} cannot tell that its disk is no old copy, and waits for both other members. "
-                "If one is gone for good, and neither disk that is left is a copy, run: vp cluster vouch {}",
-                member.name, member.config.native())
-          : fmt::format("{} can start with an empty disk only while both other members run, and waits "
-                        "for them",
-                        member.name));
+void explain_wait(const Member& member, const Standing& ours, bool is_ahead_of_another) {
+  if (ours.is_torn) {
+    cli::warn(
+        fmt::format("{}'s database is ahead of its log, as in a copy that was made while it ran. It waits "
+                    "until both other members run, or both wait too",
+                    member.name));
+  } else if (ours.position.index == 0) {
+    cli::warn(
+        fmt::format("{} can start with an empty disk only while both other members run, and waits for them",
+                    member.name));
+  } else if (is_ahead_of_another) {
+    cli::warn(fmt::format("{} is ready to start, and waits for the third member", member.name));
+  } else {
+    cli::warn(fmt::format(
+        "{} cannot tell that its disk is no old copy, and waits for both other members. "
+        "If one is gone for good, and neither disk that is left is a copy, run: vp cluster vouch {}",
+        member.name, member.config.native()));
+  }
+}
+
+// A learner cannot vote, so it must be the one that stays out.
+Standing standing_of(const Member& member, const etcd::LogEnd& log) {
+  if (member.is_joining()) return {.peer_url = member.peer_url, .is_joining = true};
+  const std::uint64_t applied = log.position.index == 0 ? 0 : etcd::read_applied_index(member.data);
+  return {.position = {log.position.term, std::max(log.position.index, applied)},
+          .known_members = etcd::read_known_members(member.data),
+          .is_just_restored = log.is_just_restored(),
+          .peer_url = member.peer_url,
+          .member = log.member,
+          .cluster = log.cluster,
+          .voters = etcd::read_voters(member.data),
+          .is_torn = applied > log.position.index};
 }
 
 struct Other {
   bool waits = false;
   Standing standing;  // As it was last heard.
+
+  bool was_heard() const { return !standing.peer_url.empty(); }
 };
 using Others = std::array<Other, 2>;
 
@@ -55,78 +81,150 @@ void call_roll(const Member& member, Others& others) {
   }
 }
 
-// The ends of two logs say nothing if their histories have parted. The third member then decides.
-std::size_t count_lesser_waiters(const Member& member, const Standing& ours, const Others& others) {
-  std::size_t count = 0;
-  for (std::size_t index = 0; index < others.size(); ++index) {
-    const Standing& theirs = others[index].standing;
-    const bool is_behind =
-        std::tie(theirs.position, member.others[index]) < std::tie(ours.position, member.peer_url) &&
-        std::ranges::includes(ours.known_members, theirs.known_members);
-    const bool is_outvoted =
-        std::ranges::any_of(others[1 - index].standing.known_members, [&](std::uint64_t id) {
-          return ours.known_members.contains(id) && !theirs.known_members.contains(id);
-        });
-    if (others[index].waits && (is_behind || is_outvoted)) ++count;
-  }
-  return count;
+bool is_lesser(const Standing& ours, const Others& others, std::size_t index) {
+  return others[index].was_heard() && is_ahead(ours, others[index].standing, others[1 - index].standing);
 }
 
-// Once etcd runs here, those who wait cannot learn which history it has.
-void await_being_asked(const RollCall& roll, const Others& others) {
+std::size_t count_lesser_waiters(const Standing& ours, const Others& others) {
+  return (others[0].waits && is_lesser(ours, others, 0) ? 1 : 0) +
+         (others[1].waits && is_lesser(ours, others, 1) ? 1 : 0);
+}
+
+// Once etcd runs here, those who wait cannot learn which history it has. False if one has not asked in time.
+bool await_being_asked(const RollCall& roll, const Others& others) {
   const Instant deadline = net::now() + 2 * longest_pause;
   for (std::size_t index = 0; index < others.size(); ++index) {
-    while (others[index].waits && !roll.was_asked_by(index) && net::now() < deadline)
-      std::this_thread::sleep_for(5ms);
+    for (; others[index].waits && !roll.was_asked_by(index); std::this_thread::sleep_for(5ms)) {
+      if (net::now() > deadline) return false;
+    }
   }
+  return true;
 }
 
 // The log of a restored member is that of a founder, which would therefore never be sent the database.
 Outcome<> join_restored_members(const Member& member, const etcd::LogEnd& log, const Others& others) {
   const auto is_restored = [](const Other& other) { return other.standing.is_just_restored; };
   if (log.member != 0 || member.is_joining() || std::ranges::none_of(others, is_restored)) return {};
-  cli::warn(
-      fmt::format("{} has an empty disk, but another member was restored from a snapshot. "
-                  "Unless both others were, restore it here too",
-                  member.name));
+  cli::warn(fmt::format(
+      "{} has an empty disk, but another member was restored from a snapshot. "
+      "It gets that one's data once all three are started: there is no need to restore it here too",
+      member.name));
   return member.begin_joining();
 }
 
-Outcome<> await_others(const Member& member, const SavedLogEnd& saved_log_end) {
+enum class Next : std::uint8_t { wait, read_disk_again, start };
+
+// One round of the roll call.
+struct Round {
+  const Member& member;
+  const etcd::LogEnd& log;
+  const Standing& ours;
+  const Others& others;
+  const RollCall& roll;
+};
+
+Outcome<Next> start_with_empty_log(const Member& member, std::uint64_t cluster, std::uint64_t id) {
+  return member.begin_joining()
+      .and_then([&] { return etcd::write_empty_log(member.data, cluster, id); })
+      .map([&] {
+        member.end_joining();
+        return Next::start;
+      });
+}
+
+Outcome<Next> act_as_source(const Round& round) {
+  const auto& [member, log, ours, others, roll] = round;
+  if (!std::ranges::all_of(others, &Other::waits)) return Next::wait;
+  if (!ours.is_torn) return await_being_asked(roll, others) ? Next::start : Next::wait;
+  // A restored log is the shortest of all, so it would give way to any other.
+  if (!std::ranges::all_of(others, &Standing::is_joining, &Other::standing)) return Next::wait;
+  cli::warn(
+      fmt::format("{}'s folder was copied while it ran. Its database is the newest of the three, and is "
+                  "restored as a snapshot",
+                  member.name));
+  return restore_own_database(member).map([] { return Next::read_disk_again; });
+}
+
+Outcome<Next> take_part(const Round& round, const Revival& revival) {
+  const Member& member = round.member;
+  if (revival.source == member.peer_url) return act_as_source(round);
+  if (revival.is_source_torn) {
+    if (round.ours.is_joining || !std::ranges::all_of(round.others, &Other::waits)) return Next::wait;
+    return member.begin_joining().map([] { return Next::read_disk_again; });
+  }
+  if (revival.seconder.peer_url != member.peer_url || !RollCall::finds_running(revival.source))
+    return Next::wait;
+  return start_with_empty_log(member, revival.cluster, revival.seconder.id);
+}
+
+// By itself it could elect nobody, and the third member may yet bring a disk that calls for a revival.
+bool has_company(const Round& round) {
+  return std::ranges::all_of(round.others, &Other::waits) ||
+         std::ranges::any_of(round.member.others, RollCall::finds_running);
+}
+
+// A lesser member that waited now runs without the third, so the operator has vouched for both disks.
+bool is_vouched_for(const Round& round) {
+  const auto runs_alone = [&](std::size_t index) {
+    return is_lesser(round.ours, round.others, index) &&
+           RollCall::finds_running(round.member.others[index]) &&
+           !RollCall::finds_running(round.member.others[1 - index]);
+  };
+  return round.ours.position.index != 0 && !round.ours.is_torn && !round.member.is_joining() &&
+         (runs_alone(0) || runs_alone(1));
+}
+
+Outcome<Next> seek_proof(const Round& round) {
+  const auto& [member, log, ours, others, roll] = round;
+  if (auto begun = join_restored_members(member, log, others); !begun) return net::failure(begun.error());
+  std::optional<Revival> revival;
+  if (std::ranges::all_of(others, &Other::was_heard))
+    revival = plan_revival(ours, others[0].standing, others[1].standing);
+  if (std::ranges::none_of(others, &Other::waits)) {
+    if (!revival && !ours.is_just_restored && is_vouched_for(round)) return Next::start;
+    return prepare_seat(member, log, /*may_be_founder=*/std::ranges::any_of(others, &Other::was_heard))
+        .map([](bool is_prepared) { return is_prepared ? Next::start : Next::wait; });
+  }
+  if (revival) return take_part(round, *revival);
+  const std::size_t lesser = count_lesser_waiters(ours, others);
+  if (lesser == 0 || member.is_joining() || ours.is_torn || !has_company(round)) return Next::wait;
+  await_being_asked(roll, others);
+  // The first to start on no history of its own must have seen both others: either may have a better one.
+  const bool has_history = log.member != 0 && !log.is_just_restored();
+  if (has_history || lesser == others.size()) return Next::start;
+  if (std::ranges::none_of(member.others, RollCall::finds_running)) return Next::wait;
+  return log.is_just_restored() ? start_with_empty_log(member, log.cluster, log.member) : Next::start;
+}
+
+// Until there is a proof, or the disk has changed.
+Outcome<Next> await_others(const Member& member, const SavedLogEnd& saved_log_end) {
   const etcd::LogEnd log = etcd::read_log_end(member.data);
-  // A learner cannot vote, so it must be the one that stays out.
-  const Standing ours = member.is_joining() ? Standing{}
-                                            : Standing{log.position, etcd::read_known_members(member.data),
-                                                       log.is_just_restored()};
+  const Standing ours = standing_of(member, log);
   const auto roll = RollCall::open(member, ours);
   if (!roll) return net::failure(roll.error());
   const Instant began = net::now();
   Others others;
-  bool has_heard_another = false;
   for (bool explained = false; !saved_log_end.take();) {
     call_roll(member, others);
-    has_heard_another |= std::ranges::any_of(others, &Other::waits);
-    if (auto begun = join_restored_members(member, log, others); !begun) return begun;
-    const std::size_t lesser = count_lesser_waiters(member, ours, others);
-    if (std::ranges::none_of(others, &Other::waits)) {
-      const auto prepared = prepare_seat(member, log, /*may_be_founder=*/has_heard_another);
-      if (!prepared) return net::failure(prepared.error());
-      if (*prepared) return {};
-    } else if (lesser != 0 && !member.is_joining()) {
-      await_being_asked(**roll, others);
-      // The first to start on no history of its own must have seen both others: either may have a better one.
-      const bool has_history = log.member != 0 && !log.is_just_restored();
-      if (has_history || lesser == others.size()) return {};
-      // With no entries it can only elect the member that runs, and is then sent that one's database.
-      if (std::ranges::any_of(member.others, RollCall::finds_running))
-        return log.is_just_restored() ? etcd::forget_restored_data(member.data) : Outcome<>();
-    }
+    if (auto next = seek_proof({member, log, ours, others, **roll}); next != Next::wait) return next;
     const Duration waited = net::now() - began;
     if (waited > silent_wait && !std::exchange(explained, true))
-      explain_wait(member, ours.position.index != 0);
+      explain_wait(member, ours, count_lesser_waiters(ours, others) != 0);
     std::this_thread::sleep_for(std::clamp<Duration>(waited / 20, 20ms, longest_pause));
   }
-  return {};
+  return Next::start;
+}
+
+Outcome<> make_safe_to_start(const Member& member, const SavedLogEnd& saved_log_end) {
+  if (member.others.empty())
+    return standing_of(member, etcd::read_log_end(member.data)).is_torn ? restore_own_database(member)
+                                                                        : Outcome<>();
+  Outcome<Next> next = saved_log_end.take() ? Next::start : Next::read_disk_again;
+  while (next == Next::read_disk_again) {
+    next = await_others(member, saved_log_end);
+    if (next) remove_sockets(member);
+  }
+  return next.map([](Next) {});
 }
 
 // Beside a learner, a member that waits can have no proof: the one voter left takes no write. It gets one
@@ -160,10 +258,7 @@ Outcome<> become_etcd(const Member& member) {
   ::mkdir(member.data.c_str(), 0700);
   const SavedLogEnd saved_log_end(member);
   remove_sockets(member);
-  if (!member.others.empty() && !saved_log_end.take()) {
-    if (auto proved = await_others(member, saved_log_end); !proved) return proved;
-    remove_sockets(member);
-  }
+  if (auto safe = make_safe_to_start(member, saved_log_end); !safe) return safe;
   const auto config = member.is_joining() ? member.joining_config() : member.config;
   const net::Fd self(static_cast<int>(::syscall(SYS_pidfd_open, ::getpid(), 0)));
   const pid_t child = self ? ::fork() : -1;

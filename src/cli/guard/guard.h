@@ -9,7 +9,7 @@
 //     It then gives up its disk, and gets their data.
 //
 // Members that were restored from snapshots have equal logs, whatever their databases hold. So only one of
-// them keeps its data.
+// them keeps its data. The same goes for copies that could not elect a leader: see Revival in standing.h.
 #pragma once
 
 #include "cli/guard/member.h"

@@ -35,7 +35,8 @@ Outcome<Member> Member::load(const fs::path& config) {
   if (!settings) return net::failure(settings.error());
   Member member{.config = absolute(config),
                 .name = settings->value("name", ""),
-                .peer_url = settings->value("listen-peer-urls", "")};
+                .peer_url = settings->value("listen-peer-urls", ""),
+                .initial_cluster = settings->value("initial-cluster", "")};
   if (::chdir(member.config.parent_path().c_str()) != 0) return net::system_failure(config.native());
   const auto credentials = net::Credentials::load(fs::current_path() / "credentials");
   if (!credentials) return net::failure(credentials.error());
@@ -43,8 +44,7 @@ Outcome<Member> Member::load(const fs::path& config) {
   member.keys = credentials->accepted_keys("roll call");
   member.data = fs::current_path() / settings->value("data-dir", "");
   std::vector<std::string> all;
-  for (const std::string& item :
-       boost::split(all, settings->value("initial-cluster", ""), [](char c) { return c == ','; })) {
+  for (const std::string& item : boost::split(all, member.initial_cluster, [](char c) { return c == ','; })) {
     if (!item.starts_with(member.name + "=")) member.others.push_back(item.substr(item.find('=') + 1));
   }
   if (!member.others.empty() && member.others.size() != 2)

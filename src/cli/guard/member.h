@@ -22,6 +22,7 @@ struct Member {
   std::filesystem::path data;
   std::string name;
   std::string peer_url;
+  std::string initial_cluster;
   std::vector<std::string> others;  // Their peer URLs: two, or none.
   std::uint64_t cluster = 0;        // The credentials' fingerprint.
   std::vector<net::Key> keys;       // It signs what it tells the others with the first, and accepts any.

@@ -9,17 +9,9 @@
 #include <boost/asio/thread_pool.hpp>
 
 #include "cli/guard/member.h"
-#include "etcd/wal.h"
+#include "cli/guard/standing.h"
 
 namespace vproc::guard {
-
-struct Standing {
-  etcd::LogPosition position;
-  // A member gets a new ID at each start without proof, and both others must store it. So these tell a
-  // history from one that was abandoned.
-  std::set<std::uint64_t> known_members;
-  bool is_just_restored = false;
-};
 
 class RollCall {
  public:
