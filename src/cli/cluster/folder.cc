@@ -65,6 +65,10 @@ bool await_end(pid_t pid, Duration patience) {
   return !process || ::poll(&ended, 1, static_cast<int>(std::max(patience, 0ns) / 1ms)) != 0;
 }
 
+fs::path stop_note_of(const Folder& folder, Server server) {
+  return folder.secret(server.name() + ".stopping");
+}
+
 // In the child. Returns only on failure.
 void become(Server server, const Folder& folder, const Fd& locks, std::vector<std::string> command,
             bool is_batch) {
@@ -210,6 +214,7 @@ std::optional<pid_t> Folder::pid_of(Server server) const {
 }
 
 Outcome<> Folder::start(Server server, bool is_batch, const std::vector<std::string>& extra_arguments) const {
+  ::unlink(stop_note_of(*this, server).c_str());
   auto command = command_of(server);
   command.insert(command.end(), extra_arguments.begin(), extra_arguments.end());
   std::array<int, 2> ends{};
@@ -226,6 +231,20 @@ Outcome<> Folder::start(Server server, bool is_batch, const std::vector<std::str
   if (::read(report.get(), &error, sizeof error) <= 0) return {};
   errno = error;
   return system_failure(fmt::format("cannot start {} as {}", command[0], server.name()));
+}
+
+Outcome<> Folder::note_stopping(Server server) const {
+  return net::write_file(stop_note_of(*this, server), "", 0600);
+}
+
+Outcome<> Folder::await_stopping(Duration patience) const {
+  const Instant deadline = net::now() + patience;
+  for (const Server server : planned()) {
+    if (::access(stop_note_of(*this, server).c_str(), F_OK) != 0) continue;
+    if (const auto pid = pid_of(server); pid && !await_end(*pid, deadline - net::now()))
+      return failure(fmt::format("{} is still stopping after {} s", server.name(), patience / 1s));
+  }
+  return {};
 }
 
 Outcome<> Folder::kill(const std::vector<Server>& servers) const {

@@ -66,6 +66,10 @@ class Folder {
   // In the background. A node joins the caller's session, which should have no terminal. It holds its lock by
   // the time this returns. With `is_batch` it runs under SCHED_BATCH.
   Outcome<> start(Server server, bool is_batch, const std::vector<std::string>& extra_arguments) const;
+  // Says that it is being told to stop, until it is next started.
+  Outcome<> note_stopping(Server server) const;
+  // Returns once all that are being told to stop have ended.
+  Outcome<> await_stopping(Duration patience) const;
   // With SIGKILL. Returns once they have all ended.
   Outcome<> kill(const std::vector<Server>& servers) const;
   // Removes what is ours, and then the folder itself unless something else is in it.

@@ -266,10 +266,13 @@ Outcome<> stop_all(const Folder& folder, bool keep) {
 }  // namespace
 
 int cluster_up(const UpOptions& options) {
-  const Interruption interruption;
   const Instant began = net::now();
   const auto folder = Folder::create(net::own_cluster_folder());
   if (!folder) return complain(final_no, folder.error());
+  // Before the claim, so that `vp cluster down` can cut a slow stop short.
+  if (const auto stopped = folder->await_stopping(options.patience()); !stopped)
+    return complain(try_again, stopped.error());
+  const Interruption interruption;
   folder->claim();
   const auto earlier = folder->planned();
   const auto is_running = [&](Server server) { return folder->is_running(server); };
@@ -336,6 +339,8 @@ int cluster_signal(const Folder& folder, const std::vector<Server>& servers, int
       status = complain(final_no, seen.error());
     } else if (!pid || ::kill(*pid, signal) != 0) {
       status = complain(final_no, fmt::format("{} is not running", server.name()));
+    } else if (signal == SIGTERM) {
+      folder.note_stopping(server).map_error([](const std::string& why) { warn(why); });
     }
   }
   return status;
