@@ -105,12 +105,19 @@ std::string succession_in(const std::string& scratch, ino_t inode) {
   return fmt::format("{}/.vp-tmp-{}", scratch, inode);
 }
 
-// A file server gives a folder the same inode on every machine. /var/tmp is left out, since it is often
-// empty for so long that a cleaner takes it.
-std::uint32_t number_of_tmp(const std::string& scratch) {
+struct stat status_of_tmp() {
   struct stat folder {};
   require(stat("/tmp", &folder) == 0, "find /tmp");
-  const std::uint32_t own = digest_of(std::to_string(folder.st_ino));
+  return folder;
+}
+
+// A file server gives a folder the same inode on every machine. /var/tmp is left out, since it is often
+// empty for so long that a cleaner takes it.
+std::uint32_t own_number_of(const struct stat& folder) { return digest_of(std::to_string(folder.st_ino)); }
+
+std::uint32_t number_of_tmp(const std::string& scratch) {
+  const struct stat folder = status_of_tmp();
+  const std::uint32_t own = own_number_of(folder);
   const std::string path = succession_in(scratch, folder.st_ino);
   struct stat link {};
   require(lstat(path.c_str(), &link) == 0 || errno == ENOENT, "find " + path);
@@ -121,9 +128,7 @@ std::uint32_t number_of_tmp(const std::string& scratch) {
 // Members' records have the number with which they joined. An inode may have been an earlier /tmp's.
 void pass_number_on(const std::string& scratch, std::uint32_t number) {
   if (number_of_tmp(scratch) == number) return;
-  struct stat folder {};
-  require(stat("/tmp", &folder) == 0, "find /tmp");
-  const std::string path = succession_in(scratch, folder.st_ino);
+  const std::string path = succession_in(scratch, status_of_tmp().st_ino);
   std::remove(path.c_str());
   require(symlink(std::to_string(number).c_str(), path.c_str()) == 0 || errno == EEXIST, "make " + path);
 }
@@ -233,6 +238,9 @@ void keep_farm_tmp(std::shared_ptr<const FarmTmp> made, std::string scratch,
           log(fmt::format("{}/{} was removed, and is made again", scratch, place.name));
           if (&place == &ties::farms_places.front()) pass_number_on(scratch, made->scratch.folders);
         }
+        // A cleaner may take the link too. Another node's link stays, or the two would replace each other's.
+        if (number_of_tmp(scratch) == own_number_of(status_of_tmp()))
+          pass_number_on(scratch, made->scratch.folders);
         *made->is_outdated = number_of_tmp(scratch) != made->scratch.folders;
       } catch (const std::runtime_error& error) {
         if (std::exchange(trouble, error.what()) != error.what()) log("no job can start here: " + trouble);
