@@ -58,7 +58,10 @@ std::string read_excerpt(const history::Shelfmark& book, const history::Excerpt&
     throw std::runtime_error("the history has no such file, or another coordinator has just taken it over");
   const fs::path path = fs::path(book.folder) / wanted.file;
   // It may have been replaced since, and the client is given only what anybody may read.
-  const os::Fd file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  const OrErrno<os::Fd> folder = Volume{book, wanted.job}.open_folder();
+  if (!folder) throw std::runtime_error("cannot read " + path.native());
+  const os::Fd file(
+      ::openat(folder->get(), path.filename().c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
   struct stat found {};
   if (::fstat(file.get(), &found) != 0 || (found.st_mode & S_IROTH) == 0)
     throw std::runtime_error("cannot read " + path.native());

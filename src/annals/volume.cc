@@ -16,14 +16,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A file server may give root's files to one of these.
-constexpr uid_t nobody = 65534, nfs_nobody = -2;
-
 std::system_error cannot_read(const fs::path& path) {
   return {errno, std::generic_category(), "cannot read " + path.native()};
 }
 
-bool is_nobodys(const struct stat& found) { return found.st_uid == nobody || found.st_uid == nfs_nobody; }
+bool is_nobodys(const struct stat& found) {
+  return found.st_uid == os::nobody || found.st_uid == os::nfs_nobody;
+}
 
 bool is_nobodys(const fs::path& path) {
   struct stat found {};
@@ -94,6 +93,20 @@ bool is_there_and_trusted(const fs::path& path, Uid writer) {
   if (::stat(path.c_str(), &found) != 0) throw cannot_read(path);
   require_trusted(path, found, writer);
   return true;
+}
+
+OrErrno<os::Fd> open_trusted_folder(const fs::path& path, Uid writer, int start) {
+  struct stat found {};
+  const bool is_farms_link = ::fstatat(start, path.c_str(), &found, AT_SYMLINK_NOFOLLOW) == 0 &&
+                             S_ISLNK(found.st_mode) && is_farms(found, writer);
+  return os::open_folder_of({0, static_cast<uid_t>(writer), os::nobody, os::nfs_nobody},
+                            is_farms_link ? path / "." : path, start);
+}
+
+OrErrno<os::Fd> Volume::open_folder() const {
+  return open_trusted_folder(book.folder, book.writer).and_then([&](const os::Fd& above) {
+    return open_trusted_folder(std::to_string(job), book.writer, above.get());
+  });
 }
 
 void remove_book(const history::Shelfmark& book) try {

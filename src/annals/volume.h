@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "annals/frame.h"
+#include "os/own_folder.h"
 
 namespace vproc::annals {
 
@@ -22,6 +23,10 @@ bool is_there_and_trusted(const std::filesystem::path& path, Uid writer);
 
 // Whether it is there, and belongs to a user whom no file server takes root for.
 bool is_a_users(const std::filesystem::path& path, Uid writer);
+
+// It follows only the farm's own link. `nobody` may replace a folder at any time, so all writing starts from
+// this.
+OrErrno<os::Fd> open_trusted_folder(const std::filesystem::path& path, Uid writer, int start = AT_FDCWD);
 
 // Removes every job's files, and the folder unless it has others. It never throws.
 void remove_book(const history::Shelfmark& book);
@@ -39,6 +44,7 @@ struct Volume {
   void list_again();
 
   std::filesystem::path folder() const;
+  OrErrno<os::Fd> open_folder() const;
   std::filesystem::path path_of(ViewNumber term) const;
   std::filesystem::path path_of_reckoning() const;
   // What the seals vouch for.

@@ -21,8 +21,16 @@ void require(bool has_succeeded, const fs::path& path) {
     throw std::system_error(errno, std::generic_category(), "cannot write " + path.native());
 }
 
-os::Fd open_to_write(const fs::path& path, int flags) {
-  return os::Fd(::open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC | flags, 0644));
+os::Fd require_open(OrErrno<os::Fd> folder, const fs::path& path) {
+  if (!folder)
+    throw std::system_error(folder.error(), std::generic_category(), "cannot write " + path.native());
+  return std::move(*folder);
+}
+
+// Here and below, `folder` is the one that holds `path`.
+os::Fd open_to_write(const os::Fd& folder, const fs::path& path, int flags) {
+  return os::Fd(
+      ::openat(folder.get(), path.filename().c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC | flags, 0644));
 }
 
 void write_and_sync(const os::Fd& file, const fs::path& path, std::string_view text) {
@@ -35,23 +43,33 @@ void write_and_sync(const os::Fd& file, const fs::path& path, std::string_view t
   require(::fdatasync(file.get()) == 0, path);
 }
 
-// Not every file system can sync a folder.
-void sync_name(const fs::path& path) {
-  ::fsync(os::Fd(::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)).get());
+// Not every file system can sync a folder, and we may have no right to read it.
+void sync_name(const os::Fd& folder, const fs::path& path) {
+  const os::Fd readable(::openat(folder.get(), ".", O_RDONLY | O_CLOEXEC));
+  require(!readable || ::fsync(readable.get()) == 0 || errno != EIO, path);
 }
 
-void replace(const fs::path& path, ViewNumber term, std::string_view text) {
-  const fs::path draft = path.parent_path() / fmt::format(".draft.{}", term);
-  write_and_sync(open_to_write(draft, O_CREAT | O_TRUNC), path, text);
-  require(::rename(draft.c_str(), path.c_str()) == 0, path);
-  sync_name(path);
+void replace(const os::Fd& folder, const fs::path& path, ViewNumber term, std::string_view text) {
+  const std::string draft = fmt::format(".draft.{}", term);
+  write_and_sync(open_to_write(folder, draft, O_CREAT | O_TRUNC), path, text);
+  require(::renameat(folder.get(), draft.c_str(), folder.get(), path.filename().c_str()) == 0, path);
+  sync_name(folder, path);
 }
 
-void provide_folder(const fs::path& path, Uid writer) {
-  if (is_there_and_trusted(path, writer)) return;
-  require(::mkdir(path.c_str(), 0755) == 0 || errno == EEXIST, path);
-  require(is_there_and_trusted(path, writer), path);
-  sync_name(path);
+os::Fd provide_folder(const os::Fd& folder, const fs::path& path, Uid writer) {
+  if (!is_there_and_trusted(path, writer)) {
+    require(::mkdirat(folder.get(), path.filename().c_str(), 0755) == 0 || errno == EEXIST, path);
+    require(is_there_and_trusted(path, writer), path);
+    sync_name(folder, path);
+  }
+  return require_open(open_trusted_folder(path.filename(), writer, folder.get()), path);
+}
+
+os::Fd provide_folder_of(const Volume& volume) {
+  const fs::path book = volume.book.folder;
+  const os::Fd above(::open((book.parent_path() / ".").c_str(), O_PATH | O_CLOEXEC));
+  require(static_cast<bool>(above), book);
+  return provide_folder(provide_folder(above, book, volume.book.writer), volume.folder(), volume.book.writer);
 }
 
 // In a folder such as `scratch`, anybody may have taken the name. What they have put there is kept.
@@ -92,7 +110,7 @@ void Writer::write(ViewNumber term, const history::Page& page) {
   }
   history::Reckoning reckoning = *page.reckoning;
   reckoning.attempts = std::max(reckoning.attempts, contents.standings.size());
-  replace(volume.path_of_reckoning(), term,
+  replace(require_open(volume.open_folder(), volume.folder()), volume.path_of_reckoning(), term,
           Sealer(secret_, volume.subject_of_reckoning()).seal(line_of(page.job, reckoning)));
 }
 
@@ -105,7 +123,9 @@ bool Writer::append(const Volume& volume, Contents& contents, const std::vector<
     if (frame.standing() > known->second) return false;
   }
   const fs::path path = volume.path_of(contents.term);
-  const os::Fd file = open_to_write(path, O_APPEND);
+  const OrErrno<os::Fd> folder = volume.open_folder();
+  if (!folder) return false;
+  const os::Fd file = open_to_write(*folder, path, O_APPEND);
   if (!file && errno == ENOENT) return false;
   if (struct stat found{};
       ::fstat(file.get(), &found) == 0 && std::cmp_not_equal(found.st_size, contents.sealer->size()))
@@ -116,11 +136,10 @@ bool Writer::append(const Volume& volume, Contents& contents, const std::vector<
 
 void Writer::rewrite(Volume& volume, Contents& contents, std::vector<Frame> frames) const {
   set_aside_if_a_users(volume.book.folder, volume.book.writer);
-  provide_folder(volume.book.folder, volume.book.writer);
-  provide_folder(volume.folder(), volume.book.writer);
+  const os::Fd folder = provide_folder_of(volume);
   require_latest(volume, contents.term);
   const fs::path path = volume.path_of(contents.term);
-  require(static_cast<bool>(open_to_write(path, O_CREAT)), path);
+  require(static_cast<bool>(open_to_write(folder, path, O_CREAT)), path);
   require_latest(volume, contents.term);
 
   std::string lines;
@@ -130,9 +149,11 @@ void Writer::rewrite(Volume& volume, Contents& contents, std::vector<Frame> fram
     lines += frame.line();
   });
   contents.sealer.emplace(secret_, volume.subject_of_attempts());
-  replace(path, contents.term, contents.sealer->seal(std::move(lines)));
+  replace(folder, path, contents.term, contents.sealer->seal(std::move(lines)));
   for (const ViewNumber earlier : volume.terms) {
-    if (earlier < contents.term) fs::remove(volume.path_of(earlier));
+    const fs::path old = volume.path_of(earlier);
+    if (earlier < contents.term)
+      require(::unlinkat(folder.get(), old.filename().c_str(), 0) == 0 || errno == ENOENT, old);
   }
 }
 

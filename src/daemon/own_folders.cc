@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "base/job_names.h"
+#include "os/own_folder.h"
 #include "spawner/job_view.h"
 
 namespace vproc {
@@ -23,9 +24,11 @@ bool is_roots_folder(const std::string& path) {
 }
 
 void sweep_store(const std::string& store, const std::set<JobId>& ended, std::set<JobId>& kept) {
-  if (!is_roots_folder(store)) return;
+  const OrErrno<os::Fd> opened = os::open_folder_of({0}, store);
+  if (!opened) return;
   std::error_code error, ignored;
-  for (fs::directory_iterator entry(store, error), end; !error && entry != end; entry.increment(error)) {
+  for (fs::directory_iterator entry(os::path_through(*opened), error), end; !error && entry != end;
+       entry.increment(error)) {
     const std::optional<JobId> job = job_named(entry->path().filename().native());
     const os::Fd folder(open(entry->path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     struct stat found {};

@@ -14,6 +14,7 @@
 #include "files/operations.h"
 #include "files/receipts.h"
 #include "files/tmpdir.h"
+#include "os/own_folder.h"
 
 namespace vproc::files {
 namespace {
@@ -229,13 +230,15 @@ void remove_receipts(const Handle& folder) {
 }
 
 int empty_out(const local::Remove& removal) {
-  const Handle folder(AT_FDCWD, removal.path, O_PATH | O_DIRECTORY);
-  const auto status = status_of(folder);
-  if (!status) return status.error();
-  const bool is_private = (status->stx_mode & (S_IWGRP | S_IWOTH)) == 0;
-  const bool is_as_made = removal.inode == status->stx_ino;
   // A file server may give root's folder to nobody.
-  if (!(is_ours(*status) && (is_private || is_as_made)) && !(is_private && is_as_made)) return EPERM;
+  const auto may_be_emptied = [&](const struct stat& found) {
+    const bool is_private = (found.st_mode & (S_IWGRP | S_IWOTH)) == 0;
+    const bool is_as_made = removal.inode == found.st_ino;
+    return found.st_uid == geteuid() ? is_private || is_as_made : is_private && is_as_made;
+  };
+  OrErrno<os::Fd> opened = os::open_folder_if(may_be_emptied, removal.path);
+  if (!opened) return opened.error() == EEXIST ? EPERM : opened.error();
+  const Handle folder(opened->release());
   if (is_of_receipts(removal)) {
     remove_receipts(folder);
   } else {

@@ -15,6 +15,7 @@
 #include "files/operations.h"
 #include "files/tmpdir.h"
 #include "os/fd.h"
+#include "os/own_folder.h"
 
 namespace vproc::files {
 namespace {
@@ -67,13 +68,13 @@ std::string digest_of(std::string_view text) {
 
 // Empty ones, in this order.
 OrErrno<void> add_files(const fs::path& folder, const std::vector<std::string>& names) {
-  OrErrno<void> added = provide_own_folder(folder);
+  const OrErrno<os::Fd> own = os::enter_own_folder(folder);
+  OrErrno<void> added = own.map([](const os::Fd&) {});
   for (const std::string& name : names) {
-    added = added.and_then([&] {
-      return open_at(AT_FDCWD, folder / name, O_WRONLY | O_CREAT | O_NOFOLLOW).map([](const os::Fd&) {});
-    });
+    added = added.and_then(
+        [&] { return open_at(own->get(), name, O_WRONLY | O_CREAT | O_NOFOLLOW).map([](const os::Fd&) {}); });
   }
-  return added.and_then([&] { return sync_at(AT_FDCWD, folder); });
+  return added.and_then([&] { return sync_at(own->get(), "."); });
 }
 
 class Stamps {
@@ -209,10 +210,13 @@ OrErrno<local::Reply> take_stamps(const local::Stamp& request, SharedPaths* shar
 
 OrErrno<local::Reply> make_receipt(const local::MakeReceipt& receipt) {
   const std::string folder = fs::path(receipt.path).parent_path();
-  return provide_own_folder(folder)
-      .and_then(
-          [&] { return sync_at(AT_FDCWD, receipt.path, O_WRONLY | O_CREAT | O_NOFOLLOW, receipt.text); })
-      .and_then([&] { return sync_at(AT_FDCWD, folder); })
+  const std::string name = fs::path(receipt.path).filename();
+  const OrErrno<os::Fd> own = os::enter_own_folder(folder);
+  return own
+      .and_then([&](const os::Fd& start) {
+        return sync_at(start.get(), name, O_WRONLY | O_CREAT | O_NOFOLLOW, receipt.text);
+      })
+      .and_then([&] { return sync_at(own->get(), "."); })
       .map([&] {
         std::ignore = sync_at(AT_FDCWD, parent_of(folder));  // The user may have no right to read it.
         return local::Reply{};

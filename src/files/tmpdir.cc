@@ -15,22 +15,11 @@
 #include "base/numbers.h"
 #include "mounts/mount.h"
 #include "os/fd.h"
+#include "os/own_folder.h"
 
 namespace vproc::files {
 
 namespace {
-
-// Whatever another user has put at that name, a link above all, gives EEXIST. A file server may give root's
-// folder to nobody.
-OrErrno<os::Fd> open_own_folder(const std::string& path) {
-  constexpr uid_t nobody = 65534;
-  os::Fd folder(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
-  struct stat found {};
-  if (!folder || fstat(folder.get(), &found) != 0) return tl::unexpected(errno);
-  const bool is_ours = found.st_uid == geteuid() || (geteuid() == 0 && found.st_uid == nobody);
-  if (!S_ISDIR(found.st_mode) || !is_ours) return tl::unexpected(EEXIST);
-  return folder;
-}
 
 std::string usual_folder_of_kept(const std::string& tmpdir) { return tmpdir + "-removed"; }
 
@@ -45,7 +34,7 @@ std::vector<std::filesystem::path> entries_of(const std::filesystem::path& folde
 
 // A TMPDIR's sticky bit says that it has spare folders, so that other jobs need not list the scratch folder.
 OrErrno<std::string> make_spare_folder(const std::string& tmpdir) {
-  const auto marked = open_own_folder(tmpdir);
+  const auto marked = os::open_own_folder(tmpdir);
   if (!marked) return tl::unexpected(marked.error());
   std::string path = usual_folder_of_kept(tmpdir) + "-XXXXXX";
   struct stat found {};
@@ -59,9 +48,7 @@ OrErrno<std::string> make_spare_folder(const std::string& tmpdir) {
 }  // namespace
 
 OrErrno<void> provide_own_folder(const std::string& path) {
-  if (mkdir(path.c_str(), S_IRWXU) == 0) return {};
-  if (errno != EEXIST) return tl::unexpected(errno);
-  return open_own_folder(path).map([](const os::Fd&) {});
+  return os::enter_own_folder(path).map([](const os::Fd&) {});
 }
 
 bool is_on_file_server(const std::string& path) {
@@ -102,7 +89,7 @@ std::vector<std::string> Tmpdir::folders_of_kept(const std::string& tmpdir) {
 
 OrErrno<os::Fd> Tmpdir::provide_folder_of_kept(std::string& path) {
   path = usual_folder_of_kept(path_);
-  auto usual = provide_own_folder(path).and_then([&] { return open_own_folder(path); });
+  auto usual = provide_own_folder(path).and_then([&] { return os::open_own_folder(path); });
   if (usual) return usual;
   const std::scoped_lock lock(mutex_);
   if (spare_folder_.empty()) {
@@ -111,7 +98,7 @@ OrErrno<os::Fd> Tmpdir::provide_folder_of_kept(std::string& path) {
     spare_folder_ = *made;
   }
   path = spare_folder_;
-  return open_own_folder(path);
+  return os::open_own_folder(path);
 }
 
 OrErrno<Tmpdir::Kept> Tmpdir::keep(const std::string& file) {
@@ -130,8 +117,9 @@ OrErrno<Tmpdir::Kept> Tmpdir::keep(const std::string& file) {
 std::vector<Tmpdir::Kept> Tmpdir::kept_files() const {
   std::vector<Kept> kept;
   for (const std::string& folder : folders_of_kept(path_)) {
-    if (!open_own_folder(folder)) continue;
-    for (const auto& entry : entries_of(folder)) {
+    const auto opened = os::open_own_folder(folder);
+    if (!opened) continue;
+    for (const auto& entry : entries_of(os::path_through(*opened))) {
       const auto inode = parse_number<std::uint64_t>(entry.filename().native());
       if (struct stat found{}; inode && lstat(entry.c_str(), &found) == 0)
         kept.push_back({folder, *inode, static_cast<std::uint64_t>(found.st_size)});
@@ -141,12 +129,15 @@ std::vector<Tmpdir::Kept> Tmpdir::kept_files() const {
 }
 
 void Tmpdir::Kept::weigh() {
-  if (struct stat found{}; lstat((folder + '/' + std::to_string(inode)).c_str(), &found) == 0)
+  const auto opened = os::open_own_folder(folder);
+  if (struct stat found{};
+      opened && fstatat(opened->get(), std::to_string(inode).c_str(), &found, AT_SYMLINK_NOFOLLOW) == 0)
     size = found.st_size;
 }
 
 void Tmpdir::Kept::remove() const {
-  if (const auto opened = open_own_folder(folder)) unlinkat(opened->get(), std::to_string(inode).c_str(), 0);
+  if (const auto opened = os::open_own_folder(folder))
+    unlinkat(opened->get(), std::to_string(inode).c_str(), 0);
 }
 
 }  // namespace vproc::files

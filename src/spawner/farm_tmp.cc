@@ -14,6 +14,7 @@
 #include "base/numbers.h"
 #include "base/timers.h"
 #include "os/mountinfo.h"
+#include "os/own_folder.h"
 #include "spawner/proc_mount.h"
 #include "ties/places.h"
 
@@ -79,14 +80,20 @@ uid_t owner_of_roots_files(const std::string& folder) {
 os::Fd provide_folder(const std::string& scratch, const char* name) {
   const std::string path = fmt::format("{}/{}", scratch, name);
   require(mkdir(path.c_str(), mode_of_tmp) == 0 || errno == EEXIST, "make " + path);
-  os::Fd folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
   struct stat found {};
-  require(folder && fstat(folder.get(), &found) == 0, "open " + path);
-  if (found.st_uid != 0 && found.st_uid != owner_of_roots_files(scratch))
+  const auto is_roots = [&](const struct stat& status) {
+    found = status;
+    return found.st_uid == 0 || found.st_uid == owner_of_roots_files(scratch);
+  };
+  OrErrno<os::Fd> folder = os::open_folder_if(is_roots, path);
+  if (!folder && found.st_uid != 0)
     throw std::runtime_error(fmt::format("{} is user {}'s, and must be root's", path, found.st_uid));
-  require((found.st_mode & ALLPERMS) == mode_of_tmp || fchmod(folder.get(), mode_of_tmp) == 0,
+  if (!folder)
+    throw std::system_error(folder.error() == EEXIST ? ENOTDIR : folder.error(), std::generic_category(),
+                            "cannot open " + path);
+  require((found.st_mode & ALLPERMS) == mode_of_tmp || fchmodat(folder->get(), ".", mode_of_tmp, 0) == 0,
           "set the mode of " + path);
-  return folder;
+  return std::move(*folder);
 }
 
 std::uint32_t digest_of(const std::string& text) {

@@ -11,6 +11,7 @@
 #include <filesystem>
 
 #include "base/job_names.h"
+#include "os/own_folder.h"
 #include "spawner/proc_mount.h"
 
 namespace vproc::spawner {
@@ -18,24 +19,25 @@ namespace {
 
 constexpr int most_tries = 8;
 
-os::Fd provide_folder(const std::string& path) {
-  mkdir(path.c_str(), S_IRWXU);
-  return os::Fd(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+os::Fd provide_folder(const os::Fd& above, const std::string& name) {
+  mkdirat(above.get(), name.c_str(), S_IRWXU);
+  return os::Fd(openat(above.get(), name.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
 }
 
 // Any user may have taken the name first. What they made is put aside.
-bool provide_roots_folder(const std::string& path) {
-  struct stat found {};
-  if (fstat(provide_folder(path).get(), &found) == 0 && found.st_uid == 0) return true;
-  rename(path.c_str(), fmt::format("{}.{}", path, arc4random()).c_str());
-  return false;
+OrErrno<os::Fd> provide_roots_folder(const std::string& path) {
+  mkdir(path.c_str(), S_IRWXU);
+  OrErrno<os::Fd> folder = os::open_folder_of({0}, path);
+  if (!folder) rename(path.c_str(), fmt::format("{}.{}", path, arc4random()).c_str());
+  return folder;
 }
 
 // Gives the lock. A daemon may remove the folder until we have that.
 os::Fd provide_own_folder(const OwnFolder& kind, std::string_view cluster, JobId job) {
   for (int tries = 0; tries < most_tries; ++tries) {
-    if (!provide_roots_folder(kind.of_cluster(cluster))) continue;
-    os::Fd folder = provide_folder(kind.of_job(cluster, job));
+    const OrErrno<os::Fd> store = provide_roots_folder(kind.of_cluster(cluster));
+    if (!store) continue;
+    os::Fd folder = provide_folder(*store, file_name_of(job));
     if (folder && flock(folder.get(), LOCK_SH) == 0 &&
         (mkdirat(folder.get(), OwnFolder::files.data(), 01777) == 0 || errno == EEXIST))
       return folder;
