@@ -63,13 +63,35 @@ std::string logical_directory(Process& process) {
   return are_one_folder(process, pwd, given) ? std::string(pwd) : given;
 }
 
+// Anybody who may write beside it could have taken the name of a folder that was removed, or of one above it.
+void refuse_strangers_folder(Process& process, const std::string& path) {
+  const auto is_trusted = [&](const FileStatus& found) {
+    return Uid{found.uid} == root_uid || Uid{found.uid} == process.self.job().uid;
+  };
+  const auto refuse = [&](std::string_view name) {
+    throw ShellError{
+        fmt::format("the job's folder has been replaced, and {} is neither its user's nor root's", name), 2};
+  };
+  const Answer taken = process.stat(".");
+  if (taken.error != 0 || !is_trusted(taken.status)) refuse(path);
+  for (std::size_t end = 0; end != std::string::npos;) {
+    end = path.find('/', end + 1);
+    const std::string step = path.substr(0, end);
+    const Answer found = process.stat(step, /*follow_link=*/false);
+    const bool decides = S_ISLNK(found.status.mode) || end == std::string::npos;
+    if (found.error != 0 || (decides && !is_trusted(found.status))) refuse(step);
+  }
+}
+
 // The shell's later questions start from its folder, so that is changed at once. To repeat this does no harm.
 WorkingFolder take_namesake(Process& process) {
   const WorkingFolder gone = process.state.settings->folder;
   const Answer& found = process.ask([&] { return Io::identify(gone.path); });
-  WorkingFolder namesake = found.error == 0 ? decode<WorkingFolder>(found.data).value_or(gone) : gone;
+  const bool is_found = found.error == 0;
+  WorkingFolder namesake = is_found ? decode<WorkingFolder>(found.data).value_or(gone) : gone;
   namesake.logical_path = gone.logical_path;
   unshare(process.state.settings).folder = namesake;
+  if (is_found) refuse_strangers_folder(process, gone.path);
   return namesake;
 }
 
