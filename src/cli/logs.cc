@@ -48,7 +48,7 @@ int print_log(const Options& options) {
     return complain(final_no, *objection);
   }
 
-  OutputFile output(job.output);
+  OutputFile output(job.output, job.uid);
   const int status = options.follow ? follow(**cluster, job, output) : success;
   if (status != success) return status;
   if (const auto copied = output.copy(OutputFile::Pace::whole); !copied)

@@ -37,6 +37,10 @@ bool may_have_written(Uid writer, const struct stat& file) {
          (file.st_mode & (S_IWGRP | S_IWOTH)) != 0;
 }
 
+tl::unexpected<std::string> not_the_jobs(const std::string& path) {
+  return net::failure("cannot read " + printable(path) + ": it is no file that the job can have written");
+}
+
 }  // namespace
 
 std::optional<std::string> objection_to_reading(const std::string& path, const std::string& host) {
@@ -63,13 +67,12 @@ void OutputFile::skip_to_end() {
     sources_.back().offset = status.st_size;
 }
 
-net::Outcome<std::string> OutputFile::tail(std::size_t bytes, Uid writer) const {
+net::Outcome<std::string> OutputFile::tail(std::size_t bytes) const {
   const net::Fd found(::open(path_.c_str(), O_PATH | O_CLOEXEC));
   struct stat status {};
   if (!found || ::fstat(found.get(), &status) != 0)
     return net::system_failure("cannot read " + printable(path_));
-  if (!S_ISREG(status.st_mode) || !may_have_written(writer, status))
-    return net::failure("cannot read " + printable(path_) + ": it is no file that the job can have written");
+  if (!S_ISREG(status.st_mode) || !may_have_written(writer_, status)) return not_the_jobs(path_);
   const std::string same = "/proc/self/fd/" + std::to_string(found.get());
   const net::Fd file(::open(same.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   const off_t size = file ? ::lseek(file.get(), 0, SEEK_END) : -1;
@@ -86,6 +89,8 @@ net::Outcome<> OutputFile::open_anew() {
   net::Fd named(::open(path_.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
   if (!named && (errno == ENOENT || was_found())) return {};
   if (!named) return net::system_failure("cannot read " + printable(path_));
+  if (struct stat status{}; ::fstat(named.get(), &status) == 0 && !may_have_written(writer_, status))
+    return not_the_jobs(path_);
   if (std::ranges::none_of(sources_, [&](const Source& known) { return is_same_file(*known.file, named); }))
     sources_.push_back({std::make_shared<net::Fd>(std::move(named))});
   return {};

@@ -20,7 +20,8 @@ class OutputFile {
  public:
   static constexpr Duration poll_period = 100ms;
 
-  explicit OutputFile(std::string path) : path_(std::move(path)) {}
+  // Only a file that a job of `writer`'s can have written is read.
+  explicit OutputFile(std::string path, Uid writer = root_uid) : path_(std::move(path)), writer_(writer) {}
 
   // Makes it, with this process's rights and umask. Unless it is to be emptied, whatever has its name is left
   // alone, and no link is followed.
@@ -32,8 +33,7 @@ class OutputFile {
   // One that has been found is followed under any other name, as the job's own descriptor follows it. So is
   // each that takes its name, since the job or its next attempt may have opened that.
   net::Outcome<> copy(Pace pace);
-  // Its last bytes, if it is a file that this user's job can have written.
-  net::Outcome<std::string> tail(std::size_t bytes, Uid writer) const;
+  net::Outcome<std::string> tail(std::size_t bytes) const;
   bool was_found() const { return !sources_.empty(); }
   std::int64_t bytes_copied() const { return bytes_copied_; }
   bool is_ahead() const { return is_ahead_; }  // The last copy left some of it, for want of room.
@@ -48,6 +48,7 @@ class OutputFile {
   net::Outcome<> copy_from(Source& source, Pace pace);
 
   std::string path_;
+  Uid writer_;
   std::vector<Source> sources_;  // The files that have had that name, oldest first.
   std::int64_t bytes_copied_ = 0;
   bool is_ahead_ = false;

@@ -42,7 +42,10 @@ void explain_wait(const Member& member, const Standing& ours, bool is_ahead_of_a
         fmt::format("{} can start with an empty disk only while both other members run, and waits for them",
                     member.name));
   } else if (is_ahead_of_another) {
-    cli::warn(fmt::format("{} is ready to start, and waits for the third member", member.name));
+    cli::warn(
+        fmt::format("{} is ready to start, and waits for the third member. The one that waits beside it "
+                    "can start by itself only while both other members run",
+                    member.name));
   } else {
     cli::warn(fmt::format(
         "{} cannot tell that its disk is no old copy, and waits for both other members. "

@@ -110,7 +110,7 @@ class Tails {
   std::string of(const std::string& path, Uid writer) {
     auto& reading = under_way_[{path, writer}];
     if (!reading.valid()) {
-      reading = files::start_apart([path, writer] { return OutputFile(path).tail(log_shown, writer); });
+      reading = files::start_apart([path, writer] { return OutputFile(path, writer).tail(log_shown); });
       std::ignore = reading.wait_for(log_patience);
     }
     if (reading.wait_for(0s) != std::future_status::ready) return "waiting for the server of " + path;
