@@ -10,6 +10,7 @@
 #include "daemon/crash_report.h"
 #include "daemon/need_program.h"
 #include "daemon/revocations.h"
+#include "daemon/service_manager.h"
 #include "daemon/services.h"
 #include "daemon/socket_line.h"
 #include "daemon/spare_buffers.h"
@@ -35,6 +36,7 @@ constexpr Duration longest_accounting = 4s;
 // Nodes that were frozen together get their leases back within this. The first takes no client from the
 // others meanwhile, since a client that changes its node must wait for the store.
 constexpr Duration time_to_thaw = 300ms;
+constexpr Duration time_to_leave = 60s;  // After the drain, with slack.
 constexpr Duration passport_period = 1h;
 constexpr Duration passport_delay = 100ms;  // After a view that puts them out of date. More may follow.
 
@@ -597,6 +599,7 @@ void Daemon::stop() {
     spdlog::info("draining before we stop; a second signal stops us at once");
     phase_ = Phase::draining;
     drain_ends_ += config_.stop_timeout;
+    if (!wants_restart_) ask_for_time_to_stop(config_.stop_timeout + time_to_leave);
     membership_->set_draining(true);
     if (services_) {
       Node& node = services_->node();
