@@ -54,19 +54,13 @@ constexpr auto fields<StartJob> = std::tuple{
 };
 template <>
 constexpr auto fields<JobPlan> = std::tuple{
-    Field{1, &JobPlan::caller},
-    Field{2, &JobPlan::request},
-    Field{3, &JobPlan::home},
-    Field{4, &JobPlan::usual_needs},
-    Field{5, &JobPlan::receipts},
-    Field{6, &JobPlan::first_retries},
-    NotStored{20, &JobPlan::settings},
-    NotStored{21, &JobPlan::awaits_directory},
-    NotStored{22, &JobPlan::programs},
-    Field{23, &JobPlan::mounts},
-    Field{24, &JobPlan::homes_mounts},
-    Field{40, &JobPlan::script_copy},
-    Field{41, &JobPlan::heeds_first_line},
+    Field{1, &JobPlan::caller},        Field{2, &JobPlan::request},
+    Field{3, &JobPlan::home},          Field{4, &JobPlan::usual_needs},
+    Field{5, &JobPlan::receipts},      Field{6, &JobPlan::first_retries},
+    NotStored{20, &JobPlan::settings}, NotStored{21, &JobPlan::awaits_directory},
+    NotStored{22, &JobPlan::programs}, Field{23, &JobPlan::mounts},
+    Field{24, &JobPlan::homes_mounts}, Field{25, &JobPlan::was_operator},
+    Field{40, &JobPlan::script_copy},  Field{41, &JobPlan::heeds_first_line},
     Field{42, &JobPlan::was_resumed},
 };
 

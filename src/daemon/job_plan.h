@@ -18,6 +18,7 @@ struct JobPlan {
   ModelsPrograms programs;        // As Job::earlier_programs.
   std::set<std::string> mounts;   // That every machine had as the first attempt began.
   std::set<std::string> homes_mounts;  // That `home` had then, if it takes work.
+  bool was_operator = false;           // Its user, as this attempt or an earlier one began.
   std::string script_copy;             // Its name in `receipts`, if the script is too long to be stored.
   bool heeds_first_line = false;       // As in Briefing.
   bool was_resumed = false;            // This attempt or an earlier one.

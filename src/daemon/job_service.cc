@@ -132,6 +132,7 @@ constexpr const char* too_long_to_keep =
 JobPlan plan_first_attempt(const Session& session, StartJob request, const ProgramNeeds& usual_needs) {
   constexpr std::size_t longest_stored_script = 8 << 10;
   JobPlan plan{session.caller(), std::move(request), "", usual_needs};
+  plan.was_operator = session.is_operator();
   const std::optional<std::string>& script = plan.request.launch.script;
   if (plan.request.has_attempts() && script && script->size() > longest_stored_script)
     plan.script_copy = shell::name_of_copy(*script);
@@ -513,12 +514,16 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
   auto plan = plan_next_attempt(ended);
   if (!plan) return tl::unexpected(Reruns::Refusal{Error::refused, plan.error()});
   const PresentRights::Standing standing = rights_.bring_up_to_date(plan->caller, ended);
+  if (standing.is_in_doubt) return tl::unexpected(Reruns::Refusal{Error::unavailable});
   if (standing.ban) return tl::unexpected(Reruns::Refusal{Error::refused, *standing.ban});
   const auto objection = objection_to_account(plan->caller, standing.is_operator,
                                               room::account_name(ended.account), node_.roster().view());
   if (objection && objection->error == Error::not_permitted)
     return tl::unexpected(Reruns::Refusal{Error::refused, objection->message});
-  if (ended.is_being_resumed() && standing.has_ceased_to_be_operator && plan->settings.priority.value > 0)
+  const bool is_former_operator =
+      standing.has_ceased_to_be_operator || (plan->was_operator && !standing.is_operator);
+  plan->was_operator |= standing.is_operator;
+  if (ended.is_being_resumed() && is_former_operator && plan->settings.priority.value > 0)
     plan->settings.apply({.priority = 0}, steering_.next_revision(ended));
   const StartJob& request = plan->request;
   const Roster& roster = node_.roster();

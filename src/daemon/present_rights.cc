@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration lookups_life = 2s;  // Longer than Reruns takes to ask again.
 constexpr Duration note_period = 10ms;
+// After a node's start. A job whose user has no account can only wait, but one can run without a group.
+constexpr Duration patience_with_accounts = 1h, patience_with_groups = 5min;
 
 void keep_only(const os::Memberships& present, Caller& user) {
   std::erase_if(user.groups, [&](std::uint32_t group) { return !present.all.contains(group); });
@@ -34,6 +36,18 @@ PresentRights::PresentRights(const Roster& roster, Timers& timers, Ledger& ledge
     unnoted_.emplace(job->id, job->uid);
     note_timer_.set_within(0s);
   });
+}
+
+void PresentRights::heed(const AccessRules& rules) {
+  rules_ = &rules;
+  began_ = ledger_.options().wall_clock();
+}
+
+// A node that has started since the job did may be up before its server of accounts, and the C library
+// answers for a server that is missing as for one that says no.
+bool PresentRights::may_be_late(const JobRecord& ended, Duration patience) const {
+  return !ended.is_being_resumed() && ended.started < began_ &&
+         std::chrono::abs(ledger_.options().wall_clock() - began_) < patience;
 }
 
 void PresentRights::note_accounts() {
@@ -77,8 +91,12 @@ PresentRights::Standing PresentRights::bring_up_to_date(Caller& user, const JobR
   if (needs_lookup(ended)) {
     if (const std::optional<os::Memberships>& known = *lookups_.at(ended.uid).found.get()) {
       keep_only(*known, user);
+      if ((user.gid != earlier.gid || user.groups != earlier.groups) &&
+          may_be_late(ended, patience_with_groups))
+        return {.is_in_doubt = true};
     } else if (ended.account_seen_on == roster_.machine()) {
-      return {.ban = "its user no longer has an account"};
+      return {.ban = "its user no longer has an account",
+              .is_in_doubt = may_be_late(ended, patience_with_accounts)};
     }
   } else if (ended.is_being_resumed() && ended.resumers_groups) {
     user.groups = ended.resumers_groups->groups;

@@ -22,12 +22,13 @@ class PresentRights {
     bool is_operator = false;
     std::optional<std::string> ban;
     bool has_ceased_to_be_operator = false;
+    bool is_in_doubt = false;  // What the user lacks may only be late, so the job should wait.
   };
 
   PresentRights(const Roster& roster, Timers& timers, Ledger& ledger);
 
   // Until this is called, as in the simulator, there are no rules and no account is looked up.
-  void heed(const AccessRules& rules) { rules_ = &rules; }
+  void heed(const AccessRules& rules);
   // False while the job's user is being looked up, which may take a server's answer.
   bool are_known(const JobRecord& ended);
   // In the same turn. `user` is from the job's plan.
@@ -45,6 +46,7 @@ class PresentRights {
     return rules_ != nullptr && ended.uid != root_uid && !(ended.is_being_resumed() && ended.resumers_groups);
   }
 
+  bool may_be_late(const JobRecord& ended, Duration patience) const;
   bool has_looked_up(Uid user);
   void note_accounts();
 
@@ -52,6 +54,7 @@ class PresentRights {
   const Timers& timers_;
   Ledger& ledger_;
   const AccessRules* rules_ = nullptr;
+  WallTime began_{};
   std::map<Uid, Lookup> lookups_;
   std::map<JobId, Uid> unnoted_;  // Jobs whose records do not yet say that their users have accounts.
   Timer note_timer_;
