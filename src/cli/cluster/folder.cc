@@ -237,10 +237,14 @@ Outcome<> Folder::note_stopping(Server server) const {
   return net::write_file(stop_note_of(*this, server), "", 0600);
 }
 
+bool Folder::was_told_to_stop(Server server) const {
+  return ::access(stop_note_of(*this, server).c_str(), F_OK) == 0;
+}
+
 Outcome<> Folder::await_stopping(Duration patience) const {
   const Instant deadline = net::now() + patience;
   for (const Server server : planned()) {
-    if (::access(stop_note_of(*this, server).c_str(), F_OK) != 0) continue;
+    if (!was_told_to_stop(server)) continue;
     if (const auto pid = pid_of(server); pid && !await_end(*pid, deadline - net::now()))
       return failure(fmt::format("{} is still stopping after {} s", server.name(), patience / 1s));
   }

@@ -68,6 +68,7 @@ class Folder {
   Outcome<> start(Server server, bool is_batch, const std::vector<std::string>& extra_arguments) const;
   // Says that it is being told to stop, until it is next started.
   Outcome<> note_stopping(Server server) const;
+  bool was_told_to_stop(Server server) const;
   // Returns once all that are being told to stop have ended.
   Outcome<> await_stopping(Duration patience) const;
   // With SIGKILL. Returns once they have all ended.

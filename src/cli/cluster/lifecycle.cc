@@ -218,14 +218,34 @@ Outcome<> start_all(const Folder& folder, const UpOptions& options, const Interr
           [&] { return await_etcd(folder, servers, Until::caught_up, options.patience(), interruption); });
 }
 
+bool is_as_planned(const Folder& folder, const UpOptions& options) {
+  return options.transport.empty() && options.no_work.empty() && options.lease_ms == 0 &&
+         options.places.empty() && options.room.empty() &&
+         (options.nodes == 0 || options.nodes == nodes_among(folder.planned()).size());
+}
+
+// A node that is stopping may need those that have crashed, such as etcd. Gives those that it has started.
+Outcome<std::vector<Server>> see_stops_through(const Folder& folder, const UpOptions& options) {
+  const auto is_stopping = [&](Server server) {
+    return folder.was_told_to_stop(server) && folder.is_running(server);
+  };
+  std::vector<Server> crashed = folder.planned();
+  if (std::ranges::none_of(crashed, is_stopping) || !is_as_planned(folder, options)) crashed.clear();
+  std::erase_if(crashed,
+                [&](Server server) { return folder.was_told_to_stop(server) || folder.is_running(server); });
+  return start_missing(folder, crashed)
+      .and_then([&] { return folder.await_stopping(options.patience()); })
+      .map([&] { return crashed; });
+}
+
 // For a cluster that runs in part. Whatever comes of it, nothing is stopped.
-int start_the_rest(const Folder& folder, const UpOptions& options, const Interruption& interruption) {
+int start_the_rest(const Folder& folder, const UpOptions& options, const std::vector<Server>& just_started,
+                   const Interruption& interruption) {
   auto servers = folder.planned();
-  const bool is_as_planned = options.transport.empty() && options.no_work.empty() && options.lease_ms == 0 &&
-                             options.places.empty() && options.room.empty() &&
-                             (options.nodes == 0 || options.nodes == nodes_among(servers).size());
-  std::erase_if(servers, [&](Server server) { return folder.is_running(server); });
-  if (servers.empty() || !is_as_planned) {
+  std::erase_if(servers, [&](Server server) {
+    return folder.is_running(server) && std::ranges::count(just_started, server) == 0;
+  });
+  if (servers.empty() || !is_as_planned(folder, options)) {
     return complain(final_no,
                     fmt::format("a cluster is already running in {}; stop it with `vp cluster down`, "
                                 "or set VP_CLUSTER to another folder",
@@ -270,13 +290,14 @@ int cluster_up(const UpOptions& options) {
   const auto folder = Folder::create(net::own_cluster_folder());
   if (!folder) return complain(final_no, folder.error());
   // Before the claim, so that `vp cluster down` can cut a slow stop short.
-  if (const auto stopped = folder->await_stopping(options.patience()); !stopped)
-    return complain(try_again, stopped.error());
+  const auto just_started = see_stops_through(*folder, options);
+  if (!just_started) return complain(try_again, just_started.error());
   const Interruption interruption;
   folder->claim();
   const auto earlier = folder->planned();
   const auto is_running = [&](Server server) { return folder->is_running(server); };
-  if (std::ranges::any_of(earlier, is_running)) return start_the_rest(*folder, options, interruption);
+  if (std::ranges::any_of(earlier, is_running))
+    return start_the_rest(*folder, options, *just_started, interruption);
   const bool joins_farm = is_part_of_farm(*folder);
   if (const auto started = start_all(*folder, options, interruption); !started) {
     // A farm gives a node work as soon as it has joined.

@@ -65,7 +65,9 @@ Standing standing_of(const Member& member, const etcd::LogEnd& log) {
           .member = log.member,
           .cluster = log.cluster,
           .voters = etcd::read_voters(member.data),
-          .is_torn = applied > log.position.index};
+          .is_torn = applied > log.position.index,
+          .is_seconder = log.member != 0 && log.position.index == 0 &&
+                         ::access(etcd::database_in(member.data).c_str(), F_OK) != 0};
 }
 
 struct Other {
@@ -126,19 +128,30 @@ struct Round {
   const RollCall& roll;
 };
 
-Outcome<Next> start_with_empty_log(const Member& member, std::uint64_t cluster, std::uint64_t id) {
+Outcome<Next> become_seconder(const Member& member, const Revival& revival) {
   return member.begin_joining()
-      .and_then([&] { return etcd::write_empty_log(member.data, cluster, id); })
+      .and_then([&] { return etcd::write_empty_log(member.data, revival.cluster, revival.seconder.id); })
       .map([&] {
         member.end_joining();
-        return Next::start;
+        return Next::read_disk_again;
       });
 }
 
-Outcome<Next> act_as_source(const Round& round) {
+bool is_ready_to_second(const Standing& standing, const Revival& revival) {
+  return standing.is_seconder && standing.member == revival.seconder.id &&
+         standing.cluster == revival.cluster;
+}
+
+// Once the source runs, a guard that is restarted cannot learn the plan. So the seconder's disk must show it
+// first.
+Outcome<Next> act_as_source(const Round& round, const Revival& revival) {
   const auto& [member, log, ours, others, roll] = round;
   if (!std::ranges::all_of(others, &Other::waits)) return Next::wait;
-  if (!ours.is_torn) return await_being_asked(roll, others) ? Next::start : Next::wait;
+  if (!ours.is_torn) {
+    const auto is_ready = [&](const Other& other) { return is_ready_to_second(other.standing, revival); };
+    return std::ranges::any_of(others, is_ready) && await_being_asked(roll, others) ? Next::start
+                                                                                    : Next::wait;
+  }
   // A restored log is the shortest of all, so it would give way to any other.
   if (!std::ranges::all_of(others, &Standing::is_joining, &Other::standing)) return Next::wait;
   cli::warn(
@@ -150,14 +163,15 @@ Outcome<Next> act_as_source(const Round& round) {
 
 Outcome<Next> take_part(const Round& round, const Revival& revival) {
   const Member& member = round.member;
-  if (revival.source == member.peer_url) return act_as_source(round);
+  if (revival.source == member.peer_url) return act_as_source(round, revival);
   if (revival.is_source_torn) {
     if (round.ours.is_joining || !std::ranges::all_of(round.others, &Other::waits)) return Next::wait;
     return member.begin_joining().map([] { return Next::read_disk_again; });
   }
-  if (revival.seconder.peer_url != member.peer_url || !RollCall::finds_running(revival.source))
-    return Next::wait;
-  return start_with_empty_log(member, revival.cluster, revival.seconder.id);
+  if (revival.seconder.peer_url != member.peer_url) return Next::wait;
+  if (is_ready_to_second(round.ours, revival))
+    return RollCall::finds_running(revival.source) ? Next::start : Next::wait;
+  return std::ranges::all_of(round.others, &Other::waits) ? become_seconder(member, revival) : Next::wait;
 }
 
 // By itself it could elect nobody, and the third member may yet bring a disk that calls for a revival.
@@ -166,37 +180,45 @@ bool has_company(const Round& round) {
          std::ranges::any_of(round.member.others, RollCall::finds_running);
 }
 
-// A lesser member that waited now runs without the third, so the operator has vouched for both disks.
-bool is_vouched_for(const Round& round) {
-  const auto runs_alone = [&](std::size_t index) {
-    return is_lesser(round.ours, round.others, index) &&
-           RollCall::finds_running(round.member.others[index]) &&
-           !RollCall::finds_running(round.member.others[1 - index]);
-  };
-  return round.ours.position.index != 0 && !round.ours.is_torn && !round.member.is_joining() &&
-         (runs_alone(0) || runs_alone(1));
+// With a lead it could have started long ago. The one that runs has a proof, such as the operator's word.
+bool can_use_lead(const Round& round, const SavedLogEnd& memory) {
+  return !round.member.is_joining() && memory.has_lead(round.log) &&
+         std::ranges::count_if(round.member.others, RollCall::finds_running) == 1;
 }
 
-Outcome<Next> seek_proof(const Round& round) {
+Next compare_with_waiters(const Round& round, const SavedLogEnd& memory) {
+  const auto& [member, log, ours, others, roll] = round;
+  const auto start_beside_another = [&] {
+    return std::ranges::any_of(round.member.others, RollCall::finds_running) ? Next::start : Next::wait;
+  };
+  if (ours.is_seconder) return start_beside_another();
+  const auto seconds = [](const Other& other) { return other.waits && other.standing.is_seconder; };
+  const std::size_t lesser = count_lesser_waiters(ours, others);
+  if (lesser == 0 || member.is_joining() || ours.is_torn || ours.is_just_restored ||
+      std::ranges::any_of(others, seconds))
+    return Next::wait;
+  if (ours.position.index != 0 && !memory.has_lead(log)) memory.set_lead(true);
+  if (!has_company(round)) return Next::wait;
+  await_being_asked(roll, others);
+  // The first to start on no history of its own must have seen both others: either may have a better one.
+  return log.member != 0 || lesser == others.size() ? Next::start : start_beside_another();
+}
+
+Outcome<Next> seek_proof(const Round& round, const SavedLogEnd& memory) {
   const auto& [member, log, ours, others, roll] = round;
   if (auto begun = join_restored_members(member, log, others); !begun) return net::failure(begun.error());
-  std::optional<Revival> revival;
-  if (std::ranges::all_of(others, &Other::was_heard))
-    revival = plan_revival(ours, others[0].standing, others[1].standing);
   if (std::ranges::none_of(others, &Other::waits)) {
-    if (!revival && !ours.is_just_restored && is_vouched_for(round)) return Next::start;
+    if (can_use_lead(round, memory)) return Next::start;
     return prepare_seat(member, log, /*may_be_founder=*/std::ranges::any_of(others, &Other::was_heard))
         .map([](bool is_prepared) { return is_prepared ? Next::start : Next::wait; });
   }
-  if (revival) return take_part(round, *revival);
-  const std::size_t lesser = count_lesser_waiters(ours, others);
-  if (lesser == 0 || member.is_joining() || ours.is_torn || !has_company(round)) return Next::wait;
-  await_being_asked(roll, others);
-  // The first to start on no history of its own must have seen both others: either may have a better one.
-  const bool has_history = log.member != 0 && !log.is_just_restored();
-  if (has_history || lesser == others.size()) return Next::start;
-  if (std::ranges::none_of(member.others, RollCall::finds_running)) return Next::wait;
-  return log.is_just_restored() ? start_with_empty_log(member, log.cluster, log.member) : Next::start;
+  if (std::ranges::all_of(others, &Other::was_heard)) {
+    if (const auto revival = plan_revival(ours, others[0].standing, others[1].standing)) {
+      memory.set_lead(false);
+      return take_part(round, *revival);
+    }
+  }
+  return compare_with_waiters(round, memory);
 }
 
 // Until there is a proof, or the disk has changed.
@@ -209,7 +231,8 @@ Outcome<Next> await_others(const Member& member, const SavedLogEnd& saved_log_en
   Others others;
   for (bool explained = false; !saved_log_end.take();) {
     call_roll(member, others);
-    if (auto next = seek_proof({member, log, ours, others, **roll}); next != Next::wait) return next;
+    if (auto next = seek_proof({member, log, ours, others, **roll}, saved_log_end); next != Next::wait)
+      return next;
     const Duration waited = net::now() - began;
     if (waited > silent_wait && !std::exchange(explained, true))
       explain_wait(member, ours, count_lesser_waiters(ours, others) != 0);
@@ -227,7 +250,7 @@ Outcome<> make_safe_to_start(const Member& member, const SavedLogEnd& saved_log_
     next = await_others(member, saved_log_end);
     if (next) remove_sockets(member);
   }
-  return next.map([](Next) {});
+  return next.map([&](Next) { saved_log_end.set_lead(false); });
 }
 
 // Beside a learner, a member that waits can have no proof: the one voter left takes no write. It gets one

@@ -6,22 +6,25 @@
 namespace vproc::guard {
 namespace {
 
-bool can_elect(const Standing& ours, const Standing& best) {
-  return !ours.is_torn && !ours.is_just_restored && ours.position.index != 0 &&
-         std::ranges::count(best.voters, ours.member, &etcd::Voter::id) != 0;
+bool is_whole(const Standing& disk) {
+  return !disk.is_torn && !disk.is_just_restored && disk.position.index != 0;
 }
 
-bool is_lost(const Standing& disk) { return disk.member == 0 && !disk.is_joining; }
+bool is_lost(const Standing& disk) { return disk.position.index == 0 && !disk.is_seconder; }
 
-// A disk that is left beside two empty ones may lack confirmed records, so only the operator may go on from
-// it. To restore a snapshot is to say so.
+bool can_elect(const Standing& ours, const Standing& best) {
+  return is_whole(ours) && std::ranges::count(best.voters, ours.member, &etcd::Voter::id) != 0;
+}
+
+// Beside a lost disk the best may lack confirmed records, so only the operator may go on from it. To restore
+// a snapshot is to say so.
 std::optional<Revival> plan_in_order(const Standing& best, const Standing& second, const Standing& least) {
   if (best.is_torn) {
-    if (is_lost(second) && is_lost(least)) return std::nullopt;
+    if ((is_lost(second) && !second.is_joining) || (is_lost(least) && !least.is_joining)) return std::nullopt;
     return Revival{.source = best.peer_url, .is_source_torn = true};
   }
-  const bool is_alone = second.member == 0 && least.member == 0;
-  if (!best.is_just_restored && (can_elect(second, best) || is_alone)) return std::nullopt;
+  const bool is_needed = !can_elect(second, best) || least.is_seconder;
+  if (!best.is_just_restored && (!is_needed || is_lost(second) || is_lost(least))) return std::nullopt;
   const auto seconder = std::ranges::find_if(best.voters, [&](const etcd::Voter& voter) {
     return voter.peer_url == second.peer_url || voter.peer_url == least.peer_url;
   });
@@ -32,6 +35,11 @@ std::optional<Revival> plan_in_order(const Standing& best, const Standing& secon
 }  // namespace
 
 bool is_ahead(const Standing& ours, const Standing& theirs, const Standing& third) {
+  // One torn disk is as good as lost, and no whole one gives way to it.
+  if (!third.is_torn && !third.is_joining) {
+    if (theirs.is_torn && is_whole(ours)) return true;
+    if (ours.is_torn && is_whole(theirs)) return false;
+  }
   const bool is_behind =
       std::tie(theirs.position, theirs.peer_url) < std::tie(ours.position, ours.peer_url) &&
       std::ranges::includes(ours.known_members, theirs.known_members);

@@ -20,7 +20,8 @@ struct Standing {
   // Its database is ahead of its log, as in a folder that was copied while etcd ran. Started so, it would
   // skip new entries.
   bool is_torn = false;
-  bool is_joining = false;  // It has given up its data, and tells nothing of them.
+  bool is_joining = false;   // It has given up its data, and tells nothing of them.
+  bool is_seconder = false;  // It has made the empty log that a Revival asks for.
 };
 
 // The ends of two logs say nothing if their histories have parted. The third member then decides.
@@ -37,7 +38,7 @@ struct Revival {
   std::uint64_t cluster = 0;
 };
 
-// The same for any order of the three. Empty if none is needed, or if two disks have been lost.
+// The same for any order of the three. Empty if none is needed, or if a disk has been lost.
 std::optional<Revival> plan_revival(const Standing& one, const Standing& another, const Standing& third);
 
 }  // namespace vproc::guard
