@@ -186,6 +186,19 @@ bool can_use_lead(const Round& round, const SavedLogEnd& memory) {
          std::ranges::count_if(round.member.others, RollCall::finds_running) == 1;
 }
 
+// The third member runs, and has not been heard. Of two restored ones, the one that plan_revival would choose
+// seconds it.
+Outcome<Next> second_unheard_source(const Round& round) {
+  const auto& [member, log, ours, others, roll] = round;
+  const Standing& theirs = others[others[0].waits ? 0 : 1].standing;
+  const auto place_of = [&round](const Standing& one) {
+    return std::ranges::find(round.ours.voters, one.peer_url, &etcd::Voter::peer_url);
+  };
+  const bool is_our_turn = theirs.is_just_restored ? place_of(ours) < place_of(theirs) : theirs.member == 0;
+  if (!is_our_turn || std::ranges::none_of(member.others, RollCall::finds_running)) return Next::wait;
+  return become_seconder(member, {.seconder = {log.member}, .cluster = log.cluster});
+}
+
 Next compare_with_waiters(const Round& round, const SavedLogEnd& memory) {
   const auto& [member, log, ours, others, roll] = round;
   const auto start_beside_another = [&] {
@@ -194,8 +207,7 @@ Next compare_with_waiters(const Round& round, const SavedLogEnd& memory) {
   if (ours.is_seconder) return start_beside_another();
   const auto seconds = [](const Other& other) { return other.waits && other.standing.is_seconder; };
   const std::size_t lesser = count_lesser_waiters(ours, others);
-  if (lesser == 0 || member.is_joining() || ours.is_torn || ours.is_just_restored ||
-      std::ranges::any_of(others, seconds))
+  if (lesser == 0 || member.is_joining() || ours.is_torn || std::ranges::any_of(others, seconds))
     return Next::wait;
   if (ours.position.index != 0 && !memory.has_lead(log)) memory.set_lead(true);
   if (!has_company(round)) return Next::wait;
@@ -218,6 +230,7 @@ Outcome<Next> seek_proof(const Round& round, const SavedLogEnd& memory) {
       return take_part(round, *revival);
     }
   }
+  if (ours.is_just_restored) return second_unheard_source(round);
   return compare_with_waiters(round, memory);
 }
 
