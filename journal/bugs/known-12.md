@@ -7,3 +7,5 @@
 **What failed.** Giving such a machine [an identity like a scratch folder's](../paths/single-machine-scratch.patch) made the second take no work. That is only a refusal, and it broke four older cases in which a farm of one machine grows. It was taken out.
 
 **Open.** `jobs-share-one-tmp-though-a-second-machine-joins-a-lone-one`.
+
+**Why a proof of one scratch does not mend it.** These machines have no scratch, so such a proof is the refusal above. Sending every user of `/tmp` to one machine would break what the setting promises, that a job has the `/tmp` of the machine where it was submitted.

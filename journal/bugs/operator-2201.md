@@ -6,3 +6,6 @@ Found by an independent test of the operator's tools. **Open.**
 `vp resume` renders the rest, and stopping all the daemons at once avoids it.
 
 **Test.** `retried-job-that-the-last-release-cut-short-is-run-again-after-the-upgrade`.
+
+**Why no fix is safe.** The same record is left by a job whose need a drain ended weeks ago, whose script made up for that, and whose status 0 its user was given. To run that again would take back a confirmed status, and write over pictures that may since have been changed.
+The store has no time of the daemons' stop to tell them apart. The fault is in daemons that have stopped before this build is installed.

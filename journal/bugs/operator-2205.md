@@ -8,3 +8,9 @@ Found by an independent test of the operator's tools. **Open.**
 The guide now gives the way out, which `store-comes-back-from-the-one-disk-that-is-left` follows.
 
 **Test.** `store-returns-when-two-members-have-empty-disks`.
+
+**Why no fix keeps the promises.** Take two runs. In one, the survivor has every record. In the other it is cut off for a moment, the other two confirm a job or a revocation, and then lose their disks.
+All three disks and all that the guards hear are the same in both, even if the survivor led until the cut. A store that returns in the first answers "no such job", or honours the revoked ticket, in the second.
+To confirm records on all three would mend it, but the store would then stop with any one member.
+
+Since [operator-2301](operator-2301.md) the way out is shorter: the survivor's database need be restored only there.

@@ -6,4 +6,8 @@ If a job's folder was removed from a shared one, another user can make his own a
 
 **Cause.** `take_namesake` (`shell/run/start.cc:67`, the mend of clients-2211) takes any folder at that path, whoever owns it. `was_resumed` stays set, so by reading later automatic attempts do so too. `vp jobs` shows everybody the names.
 
-**Open.** The case `resume-runs-no-script-from-a-strangers-folder` asks for the right result, and is expected to fail. It passes on 0.3.0.
+**Fix.** The new folder, and each link on the way to it, must be the job's user's or root's.
+
+**Test.** `resume-runs-no-script-from-a-strangers-folder`.
+
+**Cost.** A folder that a colleague has restored is refused by name, since nothing tells him from a stranger.

@@ -6,4 +6,8 @@ If groups cannot be looked up just as a `--retry` job is run again, it loses the
 
 **Cause.** `daemon/present_rights.cc:79` believes one `getgrouplist`, which reports no failure of its sources. By reading, the shortened list is stored in the next plan, so no automatic attempt gets the groups back.
 
-**Open.** The case `retried-job-keeps-its-group-though-that-is-late-after-a-power-cut` asks for the right result, and is expected to fail. It passes on 0.3.0.
+**Fix.** As for [operator-3001](operator-3001.md), with 5 minutes, since the job can run without the group.
+
+**Test.** `retried-job-keeps-its-group-though-that-is-late-after-a-power-cut`.
+
+**Cost.** After a power cut, the job of a user who has really left a group, or has one that no account lists, starts up to 5 minutes late.

@@ -6,4 +6,6 @@ A former operator's job is resumed with its old priority if his group was taken 
 
 **Cause.** `daemon/present_rights.cc:90` judges whether he was an operator by the present rules. That leaves half of guards-2303.
 
-**Open.** The case `resume-gives-back-no-priority-of-a-group-that-no-longer-operates` asks for the right result, and is expected to fail. It fails on 0.3.0 too.
+**Fix.** The stored plan says whether its user was an operator as any attempt began. Earlier releases' plans do not, and are judged as before.
+
+**Test.** `resume-gives-back-no-priority-of-a-group-that-no-longer-operates`.

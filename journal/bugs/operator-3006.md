@@ -6,4 +6,8 @@
 
 **Cause.** `OutputFile::open_anew` (`cli/output_file.cc`) lacks the check `may_have_written`, which `tail` makes for `vp web`.
 
-**Open.** The case `logs-prints-no-file-that-another-users-job-only-names` asks for the right result, and is expected to fail. It fails on 0.3.0 too.
+**Fix.** `OutputFile` is told whose job it reads, and checks each file that it opens.
+
+**Test.** `logs-prints-no-file-that-another-users-job-only-names`.
+
+**What is left.** `vp attach` is not told the job's user, so root's attachment to another's job makes no such check.

@@ -38,7 +38,8 @@ std::optional<std::string> read_record(std::istream& file) {
   std::array<unsigned char, 8> frame{};
   file.read(reinterpret_cast<char*>(frame.data()), frame.size());
   const std::uint64_t length = boost::endian::load_little_u56(frame.data());
-  if (!file || length == 0 || length > max_record) return std::nullopt;
+  if (!file || length == 0) return std::nullopt;
+  if (length > max_record) throw protozero::exception();
   std::string record(length, '\0');
   file.read(record.data(), std::ssize(record)).ignore(frame.back() & 7);
   return file ? std::optional(std::move(record)) : std::nullopt;
@@ -91,9 +92,11 @@ Segment read_segment(const fs::path& path, std::map<std::uint64_t, std::string> 
   Segment segment{.end = {.file = path}, .changes = std::move(earlier_changes)};
   std::ifstream file(path, std::ios::binary);
   try {
-    for (auto record = read_record(file); record && segment.take(*record);) record = read_record(file);
+    auto record = read_record(file);
+    while (record && segment.take(*record)) record = read_record(file);
+    segment.end.is_damaged = record.has_value();
   } catch (const protozero::exception&) {
-    return segment;
+    segment.end.is_damaged = true;
   }
   return segment;
 }

@@ -25,6 +25,7 @@ struct LogEnd {
   std::filesystem::path file;  // The newest.
   bool has_snapshot = false;   // In that file.
   std::uint64_t cluster = 0;
+  bool is_damaged = false;  // That file goes on, with a record that is not whole.
 
   // By `etcdctl snapshot restore`, with no leader since: the first is elected in term 2.
   bool is_just_restored() const { return has_snapshot && position.term == 1; }

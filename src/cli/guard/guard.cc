@@ -254,10 +254,19 @@ Outcome<Next> await_others(const Member& member, const SavedLogEnd& saved_log_en
   return Next::start;
 }
 
+// Beyond the damage, a log may have confirmed entries that the database lacks.
+Outcome<> mend_sole_member(const Member& member) {
+  const etcd::LogEnd log = etcd::read_log_end(member.data);
+  if (!standing_of(member, log).is_torn) return {};
+  if (log.is_damaged)
+    return net::failure(
+        fmt::format("{} is damaged, and {} has the only copy: put its folder back from a backup",
+                    log.file.native(), member.name));
+  return restore_own_database(member);
+}
+
 Outcome<> make_safe_to_start(const Member& member, const SavedLogEnd& saved_log_end) {
-  if (member.others.empty())
-    return standing_of(member, etcd::read_log_end(member.data)).is_torn ? restore_own_database(member)
-                                                                        : Outcome<>();
+  if (member.others.empty()) return mend_sole_member(member);
   Outcome<Next> next = saved_log_end.take() ? Next::start : Next::read_disk_again;
   while (next == Next::read_disk_again) {
     next = await_others(member, saved_log_end);
