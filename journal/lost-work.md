@@ -25,6 +25,17 @@ Running a job again for every need that a stopping daemon ended published finish
 
 A parent gets the loss with its child's status, and passes it on if it fails in its turn. The job fails if that reaches init, or if a parent gives 0 without having waited for the child or killed it.
 
+## Interpreters that collect for their scripts
+
+bash collects every child at once, and a later `wait` makes no call that names it. make collects the command of `$(shell ...)` and drops the status. From outside, both look like a parent that has handled the loss.
+
+| Option | Verdict |
+|---|---|
+| Fail the job if a real program gives 0 after such a loss | A script that handles it must give its own status |
+| Keep a child whose output is captured beside its parent | Pools would not spread, and a drain or `vp migrate` still parts them |
+| Search the script for `wait` | It misses sourced files and `eval`, and finds comments |
+| **Ask the interpreter's exported variables, once a child has been lost** | Built. It knows two programs, which we dislike, but it guesses nothing, and no job without a loss passes through it |
+
 ## Stopped
 
 The record's count of stops was changed by `vp kill`, and so missed a plain `kill`, and could be changed out of order. The first process already counts its stops for its parent, and the count moves with it.

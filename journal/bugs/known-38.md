@@ -6,5 +6,10 @@ make ignores the status of `$(shell ...)`, so if that command's node fails the j
 
 **Cause,** from reading. The parent ignores the status.
 
-**Open.** make collects the status just as a program does that handles the loss, and that one must keep its own status. Only make's name could tell them apart.
-To keep every child that writes to its parent's pipe beside it would stop Python's pools from spreading, and the case moves the child by hand. It is shown by `make-does-not-give-0-when-its-shell-function-is-lost`.
+**Fix.** make is killed as it collects that child, before it can build by a short list. Its caller gets 137, and `vp run` says why. make's exported `shell_function_pid` tells that child from a recipe's. See [the decision](../lost-work.md#interpreters-that-collect-for-their-scripts).
+
+**Cost.** A Makefile that would have looked at `.SHELLSTATUS` is killed too. The job fails, and `--retry` does not run it again by itself.
+
+**Not mended.** A make that exports no symbols. A loss that the command itself passes over, as `lost | sort` does.
+
+**Tests.** `make-does-not-give-0-when-its-shell-function-is-lost`, `make-builds-nothing-from-a-list-that-was-cut-short`.

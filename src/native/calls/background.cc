@@ -9,7 +9,9 @@
 #include <cstring>
 
 #include "native/calls/calls.h"
+#include "native/calls/unheard_losses.h"
 #include "native/process/process.h"
+#include "native/trace/exports.h"
 
 namespace vproc::native::calls {
 namespace {
@@ -38,34 +40,6 @@ void set_in_background(const Process& process, bool is_in) {
 }
 
 bool runs(const Syscall& call, std::string_view program) { return call.process.binary().ends_with(program); }
-
-template <class T>
-T part_of(std::string_view file, std::uint64_t at) {
-  T part{};
-  file.substr(std::min(at, file.size())).copy(reinterpret_cast<char*>(&part), sizeof part);
-  return part;
-}
-
-// The address, before relocation, of a function that the program exports. 0 if there is none.
-Address find_export(std::string_view program, std::string_view name) {
-  const auto header = part_of<Elf64_Ehdr>(program, 0);
-  const auto section = [&](std::size_t index) {
-    return part_of<Elf64_Shdr>(program, header.e_shoff + index * sizeof(Elf64_Shdr));
-  };
-  for (std::size_t i = 0; i < header.e_shnum; ++i) {
-    const Elf64_Shdr symbols = section(i);
-    if (symbols.sh_type != SHT_DYNSYM) continue;
-    const std::uint64_t names = section(symbols.sh_link).sh_offset;
-    for (std::size_t at = 0; at < std::min(symbols.sh_size, program.size()); at += sizeof(Elf64_Sym)) {
-      const auto symbol = part_of<Elf64_Sym>(program, symbols.sh_offset + at);
-      const std::string_view rest = program.substr(std::min(names + symbol.st_name, program.size()));
-      if (symbol.st_value != 0 && rest.starts_with(name) && rest.substr(name.size()).starts_with('\0'))
-        return symbol.st_value;
-    }
-    break;
-  }
-  return 0;
-}
 
 // Changes to a program's code, each at a distance from its entry point, in the order in which to make them.
 using Patches = std::vector<std::pair<std::int64_t, std::string>>;
@@ -123,15 +97,6 @@ Patches find_patches(const Syscall& call) {
   if (!has_looked) return {};
   last = *found;
   return found->second;
-}
-
-Address entry_point_of(pid_t tid) {
-  const std::string table = procfs::read(tid, "auxv");
-  for (std::size_t at = 0; at < table.size(); at += sizeof(Elf64_auxv_t)) {
-    const auto [kind, value] = part_of<std::array<std::uint64_t, 2>>(table, at);
-    if (kind == AT_ENTRY) return value;
-  }
-  return 0;
 }
 
 // A bash that began with SIGINT ignored makes no call for a trap on it, and keeps no note of one. So it is
@@ -321,6 +286,7 @@ void note_spawn(const Syscall& call) {
 }
 
 void note_execve(const Syscall& call) {
+  settle_unheard_loss(call.process, call.tracee);
   Lineage& lineage = call.process.lineage;
   lineage.interrupts.has_trapped =
       call.process.traits.background_shell.is_dash() && has_trap_in_table(call.tracee).value_or(false);

@@ -9,6 +9,7 @@
 
 #include "base/invariant.h"
 #include "native/calls/calls.h"
+#include "native/calls/unheard_losses.h"
 #include "native/process/process.h"
 
 namespace vproc::native::calls {
@@ -148,6 +149,7 @@ Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>
   if (!what.peek) {
     call.process.accounts.children.add(child->usage);
     call.process.seats.vacate(child->pid);
+    note_collected(call, *child);
   }
   co_await await_closes(call);
 }

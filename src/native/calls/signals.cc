@@ -2,6 +2,7 @@
 #include <sys/syscall.h>
 
 #include "native/calls/calls.h"
+#include "native/calls/unheard_losses.h"
 #include "native/process/process.h"
 
 namespace vproc::native::calls {
@@ -52,6 +53,7 @@ Task kill(Syscall& call) {
                                : call.int_arg(0);
   const int signal = call.int_arg(1);
   if (!is_signal_or_probe(signal)) co_return call.fail(EINVAL);
+  note_kill(call.process);
   if (call.number() == SYS_kill && pid == call.self.pid().number) co_await count_own_question(call);
   if (call.is_answered()) co_return;
   std::optional<std::uint64_t> value;

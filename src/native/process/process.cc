@@ -8,6 +8,7 @@
 
 #include "base/invariant.h"
 #include "native/calls/calls.h"
+#include "native/calls/unheard_losses.h"
 #include "native/move/departure.h"
 #include "native/move/setting.h"
 #include "native/move/shell_exec.h"
@@ -509,6 +510,7 @@ void Process::on_thread_ended(Thread& thread, const Stop& end) {
   if (!is_leader) retire(thread);
   while (is_leader && !threads_.empty()) retire(*threads_.back());
   if (is_leader) end_ = end;
+  if (is_leader) calls::report_unheard_loss(*this, end.status);
   if (is_leader) open_files.abandon();
   if (is_leader && !(startup_ && startup_->could_not_execute()) && may_report_end()) self_->exit(end.status);
   self_->wake();

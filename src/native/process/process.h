@@ -168,6 +168,8 @@ struct Accounts {
   std::uint64_t nameless_bytes = 0;            // That it sent of nameless files.
   std::vector<std::string> refused_databases;  // It waited in vain for these, and has not got in since.
   int trips_to_map = 0;                        // To where its job maps a file, since it last mapped one.
+  // It is a bash that has collected a lost need which its script has not waited for: calls/unheard_losses.cc
+  enum class UnheardLoss : std::uint8_t { none, until_it_waits, for_good } unheard_loss = UnheardLoss::none;
 };
 
 // After vfork, a child runs in its parent's memory.

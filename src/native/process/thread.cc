@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 
 #include "native/calls/calls.h"
+#include "native/calls/unheard_losses.h"
 #include "native/process/process.h"
 #include "native/trace/robust_list.h"
 
@@ -34,7 +35,10 @@ Thread::Thread(Process& process, std::uint32_t id, pid_t tid)
       tracee(process.services().tracer(), process.group(), tid,
              [this](const Stop& stop) {
                if (stop.kind == Stop::Kind::ended) return process_.on_thread_ended(*this, stop);
-               if (stop.kind == Stop::Kind::exiting) return RobustList(tracee, this->id).show_to_kernel();
+               if (stop.kind == Stop::Kind::exiting) {
+                 calls::settle_unheard_loss(process_, tracee);
+                 return RobustList(tracee, this->id).show_to_kernel();
+               }
                may_be_executing = false;
                tokens_.clear();
                unhandled_ = stop;  // The core may be called only while it is running the process.
@@ -99,7 +103,8 @@ void Thread::end_call() {
     return resume();
   }
   const bool is_unwatched = !is_watched_ && must_be_watched();
-  if (process_.is_held() || is_restart(result.value_or(0)) || is_unwatched || shows_next_call)
+  if (process_.is_held() || is_restart(result.value_or(0)) || is_unwatched || shows_next_call ||
+      calls::wants_exit_watched(process_))
     tracee.interrupt();
   tracee.answer(result);
 }
@@ -312,6 +317,7 @@ void Thread::abandon_progress() {
 
 void Thread::resume(int signal) {
   parked_ = false;
+  if (calls::wants_exit_watched(process_)) tracee.watch_exit(true);
   if (tracee.is_really_stopped()) return tracee.await_sigcont();
   if (is_wound_back()) {
     own_mask_ = tracee.blocked();
