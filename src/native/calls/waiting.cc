@@ -52,6 +52,22 @@ bool shorten_poll(Syscall& call) {
   }
 }
 
+// Whether a poll returns at once. A program that would wait for its stdin wants input, and not just a key.
+bool only_glances(const Syscall& call) {
+  const auto is_zero = [&call](int index) {  // A timeval is laid out as a timespec is.
+    const auto length = call.tracee.load<timespec>(call.arg(index));
+    return length && length->tv_sec == 0 && length->tv_nsec == 0;
+  };
+  switch (call.number()) {
+    case SYS_poll: return call.int_arg(2) == 0;
+    case SYS_ppoll: return is_zero(2);
+    case SYS_select:
+    case SYS_pselect6: return is_zero(4);
+    case SYS_epoll_pwait2: return is_zero(timeout_argument);
+    default: return call.int_arg(timeout_argument) == 0;
+  }
+}
+
 // Has an interrupted call made again, with the same deadline.
 void resume_unless_handled(Syscall& call) {
   call.answer(restart_unless_handled);
@@ -249,7 +265,7 @@ Task poll(Syscall& call) {
   if (watches.empty() && !is_resumed) co_return;
   if (call.was_asked()) co_return call.restart_trapped();
   while (!watches.can_show()) co_await call.changed();
-  call.thread.key_looks.has_polled = true;
+  call.thread.key_looks.has_polled = only_glances(call);
   // Event loops register the other direction only to hear of a hang-up.
   if (watches.turned_socket != nullptr && std::ranges::count(timed_waits, call.number()) == 0)
     co_return co_await go_home(call, watches.turned_socket, EINVAL, "use both directions of a socket");
