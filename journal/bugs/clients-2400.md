@@ -6,4 +6,6 @@
 
 **Cause.** Only coordinators hold a parked attempt for the history. The node where it is queued has its record, and does not tell new ones.
 
-**Open.** No fix has been tried. It is shown by `parked-frames-stay-listed-when-every-coordinator-fails`.
+**Fix.** It tells them.
+
+**Test.** `parked-frames-stay-listed-when-every-coordinator-fails`.

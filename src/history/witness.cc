@@ -16,6 +16,7 @@ Witness::Witness(Roster& roster, Timers& timers, Post& post, Kernel& kernel, roo
     : roster_(roster),
       timers_(timers),
       post_(post),
+      kernel_(kernel),
       room_(room),
       news_timer_(timers, [this] { tell_news(); }),
       use_timer_(timers, [this] { tell_uses(); }) {
@@ -159,6 +160,11 @@ void Witness::greet_new_coordinators() {
   if (newcomers.empty()) return;
   for (const auto& [hold, running] : running_)
     tell(newcomers, News{{JobFacts::of(running.process->job()), {as_of_now(running)}}});
+  for (const Vproc* process : kernel_.residents()) {  // No earlier coordinator may be left to tell of these.
+    const Parked* parked = Kernel::parked_as(*process);
+    if (parked != nullptr && parked->tenancy && parked->tenancy->attempt)
+      tell(newcomers, News{{JobFacts::of(process->job()), {*parked->tenancy->attempt}}});
+  }
 }
 
 }  // namespace vproc::history

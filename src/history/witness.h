@@ -44,6 +44,7 @@ class Witness {
   Roster& roster_;
   Timers& timers_;
   Post& post_;
+  const Kernel& kernel_;
   const room::Room& room_;
   std::map<HoldId, Running> running_;
   std::set<Incarnation> coordinators_;  // Those that know of all in `running_`.
