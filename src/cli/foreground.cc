@@ -10,6 +10,7 @@
 
 #include "base/callbacks.h"
 #include "base/invariant.h"
+#include "cli/emptied_output.h"
 #include "cli/report.h"
 #include "cli/standard_descriptors.h"
 #include "cli/table.h"
@@ -596,6 +597,7 @@ int start_detached(client::StartJob request) {
   int refusals = 0;
   bool may_have_begun = false;
   std::optional<net::Outcome<>> prepared;
+  std::optional<EmptiedOutput> emptied;
   NodeId asked{};
   const auto send = [&] {
     const Answer<client::Done> may_start = ask_to_start_detached(cluster, request);
@@ -604,6 +606,7 @@ int start_detached(client::StartJob request) {
       answer = tl::unexpected(may_start.error());
       return;
     }
+    if (!prepared) emptied.emplace(request.output);
     if (!prepared) prepared = prepare_output(request);
     if (!*prepared) return;
     request.client = client::ClientToken{client::random_name()};
@@ -630,6 +633,7 @@ int start_detached(client::StartJob request) {
       if (found) failure.error = Error::unavailable;
     }
     if (failure.error != Error::unavailable || ++refusals > max_refusals) {
+      if (emptied && failure.error != Error::outcome_unknown) emptied->put_back();
       return report(failure, may_have_begun && failure.error == Error::outcome_unknown
                                  ? "the job may have begun"
                                  : "cannot start the job");
