@@ -56,6 +56,20 @@ A frame that had been evicted began afresh if its script was lost too. That was 
 One more file there says that the last run did not end by itself. It is removed before a failure is reported, or a bad checkpoint would fail every `vp resume`. It is also removed before the receipt is made, or a finished picture that was damaged later would pass for a checkpoint.
 The price is that a frame whose scene has once changed never resumes across the job's attempts again.
 
+## Whose checkpoint it is
+
+Marks tell only of one job's needs. Another job's preview, and the picture of an earlier submission, both passed for checkpoints. So a need now resumes only if every file among its outputs is shown to be its own.
+
+| How to know that nothing changed after a run stopped | Verdict |
+|---|---|
+| Marks that all of a user's jobs share | They miss other users, and anything done by hand |
+| The time at which the run stopped | A checkpoint is saved milliseconds before that, so a small skew of the server's clock would cost each one |
+| **Stamps, taken by `need --retry` as it collects the attempt, or as that is frozen** | Built |
+| **The time at which the job's attempt ended** | Built, for a run that was cut short with its job, when nobody can take stamps. The server's clock is read from a file beside the receipts |
+
+Jobs without `--retry` have no folder, so the attempt tells its `need` which files it found, and waits up to 2 s to be heard.
+An evicted attempt's room is free before its stamps are taken, so a write that is over within those milliseconds passes for the need's own. So does one that is made while the run still goes on, or while its node awaits a verdict.
+
 ## The cost
 
 On three machines that shared three busy cores, 2,000 frames that do nothing took 4.6 s without `-o` and 5.8 s with it, in one run each. A later attempt skipped them all in 0.10 to 0.14 s.

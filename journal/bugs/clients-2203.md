@@ -6,4 +6,8 @@ It gets a receipt for the mixture.
 
 **Cause.** Only the inputs are stamped for a parking.
 
-**Open.** They are stamped while the frame still runs, so to add its outputs would have every frame that writes as it goes start afresh. The parker needs a step after the freeze. No code has been tried.
+**Fix.** A frozen need keeps its room until its `need --retry` has stamped its outputs, and goes on only if they are the same. See [the decision](../receipts.md#whose-checkpoint-it-is).
+
+**Cost.** A round trip and a walk of the outputs before the room is free. A frame whose `-o` is a folder that others write starts afresh.
+
+**Test.** `parked-frame-starts-afresh-if-its-output-was-rewritten`.

@@ -4,4 +4,8 @@
 
 **Cause.** It has no folder in which to mark what it found.
 
-**Open.** No fix has been tried. It is shown by `shot-with-no-retry-does-not-resume-the-old-scenes-picture`.
+**Fix.** Each attempt tells its `need --retry` what it found, so no folder is needed. See [the decision](../receipts.md#whose-checkpoint-it-is).
+
+**Cost.** [night-2701](night-2701.md) now holds for these jobs too.
+
+**Test.** `shot-with-no-retry-does-not-resume-the-old-scenes-picture`.

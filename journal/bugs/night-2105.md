@@ -4,4 +4,6 @@
 
 **Cause.** It never becomes a need.
 
-**Open.** No fix has been tried. It is shown by `needs-with-a-wrong-option-count-as-failed`.
+**Fix.** It becomes one that only complains, and leaves a record with status 2. So does one that is refused for its stdin.
+
+**Test.** `needs-with-a-wrong-option-count-as-failed`.

@@ -5,3 +5,5 @@ Found by an independent test of the mend of [clients-2200](clients-2200.md), whi
 **Cause.** A run does not resume while its outputs are as it first found them. That mend stays, since a wrong picture is worse than lost time.
 
 **Test.** `rendered-again-frame-resumes-its-checkpoint-beside-an-old-picture`.
+
+**Why it stays.** Until it is evicted, this frame does to its `-o` files just what that of clients-2200 does: nothing. One renderer would take the old picture for a checkpoint and the other would not, and only they know.

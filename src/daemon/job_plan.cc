@@ -68,6 +68,7 @@ constexpr auto fields<JobPlan> = std::tuple{
     Field{40, &JobPlan::script_copy},
     Field{41, &JobPlan::heeds_first_line},
     Field{42, &JobPlan::was_resumed},
+    Field{43, &JobPlan::earlier_ends_ms},
 };
 
 }  // namespace vproc::stored
@@ -124,6 +125,10 @@ tl::expected<JobPlan, std::string> plan_next_attempt(const JobRecord& ended) {
   const std::uint32_t used = ended.has_notice(ended_by_stop) ? 0 : 1;
   plan->request.retries = ended.is_being_resumed() ? plan->first_retries : ended.retries - used;
   ++plan->request.attempt;
+  constexpr std::size_t most_ends = 32;
+  std::vector<std::int64_t>& ends = plan->earlier_ends_ms;
+  ends.insert(ends.begin(), ended.ended.value_or(WallTime()) / 1ms);
+  ends.resize(std::min(ends.size(), most_ends));
   plan->awaits_directory = ended.background && !ended.is_being_resumed();
   plan->settings = ended.settings;
   if (!ended.is_being_resumed())

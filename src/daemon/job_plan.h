@@ -21,6 +21,7 @@ struct JobPlan {
   std::string script_copy;             // Its name in `receipts`, if the script is too long to be stored.
   bool heeds_first_line = false;       // As in Briefing.
   bool was_resumed = false;            // This attempt or an earlier one.
+  std::vector<std::int64_t> earlier_ends_ms;  // As in Job.
 };
 
 // For JobRecord::plan.

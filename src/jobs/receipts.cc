@@ -85,11 +85,13 @@ void Receipts::compare_inputs(const Vproc& process, const Pledge& pledge, const 
   const auto stamped = [=, this, pid = process.pid()](const OrErrno<local::Reply>& reply) {
     const Vproc* ended = kernel_.awaiting_receipt(pid);
     if (ended == nullptr) return;
-    if (reply && pledge.stem.ends_with(reply->digest)) return draw_up(*ended, pledge, done);
+    if (reply && reply->digest == pledge.inputs_stamps) return draw_up(*ended, pledge, done);
     done(std::nullopt);
   };
   files_.within(pledge.folder, [&] {
-    files_.tend(process.job(), local::Stamp{pledge.folder.path, pledge.inputs}, lifetime_.guard(stamped));
+    files_.tend(process.job(),
+                local::Stamp{.path = pledge.folder.path, .files = pledge.inputs, .with_links = true},
+                lifetime_.guard(stamped));
   });
 }
 

@@ -8,6 +8,7 @@ namespace vproc::room {
 namespace {
 
 constexpr Duration question_life = 2s;  // The process that was asked may have moved or ended.
+constexpr Duration beginners_patience = 2s, beginners_pause = 100ms;
 constexpr Terms::Eviction plain_requeue{SIGTERM, 2s};
 
 MoveResult refusal(std::string reason) {
@@ -41,9 +42,11 @@ Evictions::Evictions(Timers& timers, Post& post, Kernel& kernel, const Holds& ho
       parker_(parker),
       lot_(lot),
       sweep_timer_(timers, [this] { questions_.clear(); }),
-      requeue_timer_(timers, [this] {
-        while (!requeues_.empty()) answer_requeues(requeues_.begin()->first, std::nullopt);
-      }) {
+      requeue_timer_(timers,
+                     [this] {
+                       while (!requeues_.empty()) answer_requeues(requeues_.begin()->first, std::nullopt);
+                     }),
+      beginning_timer_(timers, [this] { review_beginnings(); }) {
   post.on<Question>([this](Incarnation from, const Question& question) {
     Vproc* retrier = kernel_.find(question.retrier);
     if (retrier == nullptr) return;
@@ -51,6 +54,7 @@ Evictions::Evictions(Timers& timers, Post& post, Kernel& kernel, const Holds& ho
     sweep_timer_.set(question_life);
     retrier->wake();
   });
+  parker.tell_of_freeze = std::bind_front(&Evictions::tell_of_freeze, this);
   post.on<Reply>([this](Incarnation, const Reply& reply) { on(reply); });
 }
 
@@ -104,9 +108,27 @@ void Evictions::requeue(Vproc& process, Done done) {
   ask(*attempt, Purpose::requeue);
 }
 
-void Evictions::ask(const Vproc& attempt, Purpose purpose, Instant latest) {
+void Evictions::ask(const Vproc& attempt, Purpose purpose, Instant latest, std::string news) {
   post_.send(kernel_.node_of_parent(attempt),
-             Question{attempt.pid(), attempt.ppid(), purpose, latest.time_since_epoch()});
+             Question{attempt.pid(), attempt.ppid(), purpose, latest.time_since_epoch(), std::move(news)});
+}
+
+// News that is never heard costs a checkpoint at most, so no frame waits long for a silent node.
+bool Evictions::tell_of_beginning(const Vproc& attempt, std::string news) {
+  const auto waiting = beginnings_.try_emplace(attempt.pid(), timers_.now() + beginners_patience).first;
+  if (waiting->second <= timers_.now()) {
+    beginnings_.erase(waiting);
+    return true;
+  }
+  ask(attempt, Purpose::beginning, {}, std::move(news));
+  beginning_timer_.set_within(beginners_pause);
+  return false;
+}
+
+void Evictions::review_beginnings() {
+  std::erase_if(beginnings_, [this](const auto& entry) { return kernel_.find(entry.first) == nullptr; });
+  for (const auto& [attempt, until] : beginnings_) kernel_.find(attempt)->wake();
+  if (!beginnings_.empty()) beginning_timer_.set(beginners_pause);
 }
 
 std::optional<Evictions::Purpose> Evictions::question_for(Pid retrier) const {
@@ -121,9 +143,19 @@ void Evictions::answer(Pid retrier, bool could) {
 }
 
 void Evictions::on(const Reply& reply) {
-  const auto& [pid, retrier, purpose, latest] = reply.question;
+  const auto& [pid, retrier, purpose, latest, news] = reply.question;
   if (purpose == Purpose::going_on) return lot_.on_answer(pid, reply.could);
-  const Vproc* attempt = kernel_.find(pid);
+  Vproc* attempt = kernel_.find(pid);
+  if (purpose == Purpose::beginning) {
+    if (attempt == nullptr || !beginnings_.contains(pid)) return;
+    beginnings_.at(pid) = timers_.now();
+    return attempt->wake();
+  }
+  if (purpose == Purpose::frozen) {
+    const Tenancy* tenancy = attempt != nullptr ? Kernel::tenancy_of(*attempt) : nullptr;
+    if (tenancy != nullptr) parker_.on_freeze_noted(tenancy->hold);
+    return;
+  }
   if (attempt == nullptr || innermost_attempt(*attempt) == nullptr || fate_of(*attempt) ||
       Kernel::has_died(*attempt))
     return answer_requeues(pid, std::nullopt);

@@ -28,14 +28,20 @@ class Evictions {
   bool is_parking(HoldId id) const { return parker_.is_parking(id); }
   void requeue(Vproc& process, Done done);
   void ask_if_may_go_on(const Vproc& attempt) { ask(attempt, Purpose::going_on); }
+  void tell_of_freeze(const Vproc& attempt) { ask(attempt, Purpose::frozen); }
+  // Gives `news` to the `need --retry` of an attempt that is about to begin. It is repeated until it gives
+  // true, and the attempt is woken meanwhile.
+  bool tell_of_beginning(const Vproc& attempt, std::string news);
 
-  // For `need --retry`, which is woken when it is asked whether its attempt could be run again, or for the
-  // last of these, whether its inputs are as they were when it was parked.
-  enum class Purpose : std::uint8_t { eviction, requeue, parking, going_on };
+  // For `need --retry`, which is woken when it is asked. The first three ask whether its attempt could be run
+  // again, and `going_on` whether its files are as they were when it was parked. The rest only wait until it
+  // has taken note.
+  enum class Purpose : std::uint8_t { eviction, requeue, parking, going_on, frozen, beginning };
   std::optional<Purpose> question_for(Pid retrier) const;
+  const std::string& news_for(Pid retrier) const { return questions_.at(retrier).second.news; }
   void answer(Pid retrier, bool could);
 
-  std::size_t size() const { return questions_.size() + requeues_.size(); }
+  std::size_t size() const { return questions_.size() + requeues_.size() + beginnings_.size(); }
 
   std::function<void(HoldId)> on_refused = [](HoldId) {};  // The need that was to be evicted must run on.
 
@@ -45,10 +51,12 @@ class Evictions {
     Pid attempt, retrier;
     Purpose purpose = Purpose::eviction;
     Duration latest{};  // For an eviction, on the asker's clock.
+    std::string news;
   };
   struct Reply;
 
-  void ask(const Vproc& attempt, Purpose purpose, Instant latest = {});
+  void ask(const Vproc& attempt, Purpose purpose, Instant latest = {}, std::string news = {});
+  void review_beginnings();
   void on(const Reply& reply);
   void end(const Vproc& attempt, Duration most_grace);
   void answer_requeues(Pid attempt, const std::optional<MoveResult>& result);
@@ -62,7 +70,8 @@ class Evictions {
   ParkingLot& lot_;
   std::map<Pid, std::pair<Incarnation, Question>> questions_;
   std::multimap<Pid, Done> requeues_;  // By attempt.
-  Timer sweep_timer_, requeue_timer_;
+  std::map<Pid, Instant> beginnings_;  // By attempt: until when it waits to be heard.
+  Timer sweep_timer_, requeue_timer_, beginning_timer_;
 };
 
 }  // namespace vproc::room

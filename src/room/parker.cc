@@ -40,7 +40,10 @@ Parker::Parker(const Roster& roster, Timers& timers, Post& post, Kernel& kernel,
                     }
                   }),
       watch_timer_(timers, [this] {
-        for (const auto& [id, effort] : efforts_) on_woken(id);
+        for (auto& [id, effort] : efforts_) {
+          effort.has_just_told = false;
+          on_woken(id);
+        }
       }) {
   post.on<ParkRest>([this](Incarnation from, const ParkRest& order) { on(from, order); });
   post.on<RestParked>([this](Incarnation from, const RestParked& answer) { on(from, answer); });
@@ -131,7 +134,23 @@ void Parker::step(HoldId id) {
       return fail(id, "its program or the file server has stalled", 1);
     are_all_parked &= verdict.state == State::frozen;
   }
-  if (are_all_parked && !is_in_a_move(id) && (effort.asker || is_rest_parked(id))) hand_over(id);
+  if (!are_all_parked || is_in_a_move(id)) return;
+  if (effort.asker || (is_rest_parked(id) && is_freeze_noted(effort))) hand_over(id);
+}
+
+// If no answer comes, the need is parked all the same. With no stamps, it will start afresh.
+bool Parker::is_freeze_noted(Effort& effort) {
+  if (effort.tellings_left == 0) return true;
+  if (std::exchange(effort.has_just_told, true)) return false;
+  --effort.tellings_left;
+  tell_of_freeze(*kernel_.find(effort.holder));
+  return false;
+}
+
+void Parker::on_freeze_noted(HoldId id) {
+  if (!is_parking(id)) return;
+  efforts_.at(id).tellings_left = 0;
+  on_woken(id);
 }
 
 Pproc::Freeze Parker::park_one(Effort& effort, Vproc& tenant) {

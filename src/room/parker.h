@@ -5,6 +5,7 @@
 // and asks the other to park the rest. From then on the need cannot run on, unless that node refuses.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -31,6 +32,11 @@ class Parker {
   // `seniority` is its place in the queue.
   void park(HoldId id, Pid holder, Seniority seniority);
 
+  // A frozen need keeps its room until its `need --retry` has stamped its outputs, since whoever gets that
+  // room may write them.
+  std::function<void(const Vproc& holder)> tell_of_freeze;
+  void on_freeze_noted(HoldId id);
+
   void on_woken(HoldId id);
   void on_released(HoldId id) { failures_.erase(id); }
 
@@ -45,6 +51,8 @@ class Parker {
     std::optional<Incarnation> asker;                 // The holder's node, if that is another.
     std::optional<std::set<Incarnation>> unanswered;  // Once the other nodes have been asked.
     std::vector<Pid> parked_elsewhere;
+    bool has_just_told = false;  // Of the freeze, since the last watch.
+    int tellings_left = 100;     // None once it has been noted.
   };
   struct ParkRest;
   struct RestParked;
@@ -53,6 +61,7 @@ class Parker {
   void on(Incarnation from, const RestParked& answer);
   bool is_to_go_on(HoldId id) const;
   bool is_rest_parked(HoldId id);
+  bool is_freeze_noted(Effort& effort);
   void step(HoldId id);
   Pproc::Freeze park_one(Effort& effort, Vproc& tenant);
   void hand_over(HoldId id);

@@ -154,7 +154,7 @@ void ParkingLot::on_fetched(Pid holder, Pid follower, const MoveResult& result) 
 void ParkingLot::on_answer(Pid holder, bool may_go_on) {
   const auto stay = stays_.find(holder);
   if (stay == stays_.end() || stay->second.step != Stay::Step::asking) return;
-  if (!may_go_on) return start_afresh(*kernel_.find(holder), "a file of its -i has changed");
+  if (!may_go_on) return start_afresh(*kernel_.find(holder), "a file of its -i or -o has changed");
   stay->second.step = Stay::Step::unparking;
   attend(holder);
 }

@@ -36,6 +36,11 @@ std::string stem_of(const Subject& need, const Deed& deed) {
   return fmt::format("{}/{}", need.self.job().receipts, deed.digest);
 }
 
+// A script may make its links anew in each attempt, so they are no part of a run's name or a receipt's.
+std::string without_links(const std::string& stamps) {
+  return stamps.substr(0, stamps.find(local::Stamp::before_links));
+}
+
 std::string digest_of(std::string_view text) {
   const XXH128_hash_t hash = XXH3_128bits(text.data(), text.size());
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
@@ -157,16 +162,20 @@ std::optional<IoResult> DeedChecks::perform(const Subject& need, Make make) {
 }
 
 std::optional<OrErrno<std::string>> DeedChecks::stamp(const Subject& need,
-                                                      const std::vector<std::string>& files,
-                                                      Purpose purpose) {
+                                                      const std::vector<std::string>& files, Purpose purpose,
+                                                      bool with_links) {
   if (files.empty()) return std::string();
   const WorkingFolder& folder = need.state.settings->folder;
   const auto result = perform(need, [&] {
-    return Io::stamp(local::Stamp{folder.path, files, purpose}).within(folder);
+    return Io::stamp(local::Stamp{folder.path, files, purpose, with_links}).within(folder);
   });
   if (!result) return std::nullopt;
   if (result->error != 0) return tl::unexpected(result->error);
   return result->data;
+}
+
+std::optional<OrErrno<std::string>> DeedChecks::look_at_inputs(const Subject& need, Purpose purpose) {
+  return stamp(need, need.files.inputs, purpose, /*with_links=*/true);
 }
 
 // A command that is skipped writes nothing. That must cost no more than lines of a log.
@@ -216,7 +225,7 @@ std::optional<DeedChecks::Finding> DeedChecks::examine(const Subject& need, cons
 
 bool DeedChecks::stamp_inputs(const Subject& need, Deed& deed) {
   if (deed.digest.empty() || !deed.inputs.empty()) return true;
-  const auto digest = stamp(need, need.files.inputs, Purpose::inputs);
+  const auto digest = look_at_inputs(need, Purpose::inputs);
   if (!digest) return false;
   deed.inputs = digest->value_or(std::string(no_stamps));
   if (*digest) return true;
@@ -227,20 +236,34 @@ bool DeedChecks::stamp_inputs(const Subject& need, Deed& deed) {
   return true;
 }
 
-bool DeedChecks::stamp_run(const Subject& need, Deed& deed) {
-  if (deed.digest.empty() || deed.follows_own_run) return true;
+std::optional<local::StampRun::Finding> DeedChecks::take_step(const Subject& need, const Deed& deed,
+                                                              local::StampRun::Step step) {
   const auto result = perform(need, [&] {
-    local::StampRun run{folder_of_runs(need), deed.digest + deed.inputs, need.is_attempt};
+    local::StampRun run{.run = deed.digest + without_links(deed.inputs),
+                        .is_attempt = need.is_attempt,
+                        .outputs = {need.state.settings->folder.path, need.files.outputs, Purpose::inputs},
+                        .step = step,
+                        .known = deed.provenance,
+                        .jobs_attempt = need.self.job().attempt,
+                        .earlier_ends_ms = need.self.job().earlier_ends_ms};
+    if (deed.digest.empty()) return Io::stamp(run);
+    run.path = folder_of_runs(need);
     for (const std::string& output : need.files.outputs) run.writers.insert(folder_of_writers(need, output));
-    run.outputs = {need.state.settings->folder.path, need.files.outputs, Purpose::inputs};
     return Io::stamp(run);
   });
-  if (result) deed.follows_own_run = result->error == 0 && !result->data.empty() && deed.inputs != no_stamps;
-  return result.has_value();
+  if (!result) return std::nullopt;
+  return decode<local::StampRun::Finding>(result->data).value_or(local::StampRun::Finding{});
+}
+
+bool DeedChecks::stamp_run(const Subject& need, Deed& deed) {
+  if (deed.run || (deed.digest.empty() && !need.is_attempt)) return true;
+  deed.run = take_step(need, deed, local::StampRun::Step::begin);
+  if (deed.run && deed.inputs == no_stamps) deed.run->may_resume = false;
+  return deed.run.has_value();
 }
 
 bool DeedChecks::stamp_checkpoint(const Subject& need, Deed& deed) {
-  if (deed.follows_own_run != true || !deed.checkpoint.empty()) return true;
+  if (deed.digest.empty() || !deed.run->may_resume || !deed.checkpoint.empty()) return true;
   const auto digest = stamp(need, need.files.outputs, Purpose::inputs);
   if (digest) deed.checkpoint = digest->value_or(std::string(no_stamps));
   return digest.has_value();
@@ -248,10 +271,12 @@ bool DeedChecks::stamp_checkpoint(const Subject& need, Deed& deed) {
 
 void DeedChecks::pledge(const Subject& need, const Deed& deed, std::string_view log) {
   if (deed.digest.empty() || deed.inputs == no_stamps) return;
-  Pledge pledge{need.state.settings->folder, need.files.outputs, stem_of(need, deed) + deed.inputs};
+  Pledge pledge{need.state.settings->folder, need.files.outputs,
+                stem_of(need, deed) + without_links(deed.inputs)};
   if (need.is_attempt)
     pledge.unfinished = fmt::format("{}/{}", folder_of_runs(need), local::StampRun::unfinished);
   pledge.inputs = need.files.inputs;
+  pledge.inputs_stamps = deed.inputs;
   if (deed.checkpoint != no_stamps) pledge.checkpoint = deed.checkpoint;
   pledge.writes_clients_file = (log.empty() || descriptor_named_by(log)) && writes_clients_file(need);
   Kernel::pledge(need.self, encode(pledge), watch_outside_pipes(need));

@@ -14,10 +14,9 @@ struct Deed {
   std::string digest;     // Of the command, its directory and its environment.
   bool is_to_do = false;  // Its streams will do, and no receipt has been found.
   std::string inputs;     // Their stamps from when it had room, once they have been taken.
-  // Once it is in its folders of runs: whether the last run was cut short, and none had another command or
-  // inputs.
-  std::optional<bool> follows_own_run;
-  bool has_log = false;  // By --log, so that its streams do not matter.
+  std::optional<local::StampRun::Finding> run;  // Once it has begun one.
+  std::optional<local::Provenance> provenance;  // From the earlier attempts of its `need --retry`.
+  bool has_log = false;                         // By --log, so that its streams do not matter.
   std::string
       checkpoint;  // Its outputs' stamps as it resumes, if a failure that leaves them so is to spare them.
 };
@@ -48,15 +47,19 @@ class DeedChecks {
   bool stamp_checkpoint(const Subject& need, Deed& deed);                           // After that.
   static void pledge(const Subject& need, const Deed& deed, std::string_view log);  // As the command begins.
 
-  // The digest of those files' stamps.
-  std::optional<OrErrno<std::string>> stamp(const Subject& need, const std::vector<std::string>& files,
-                                            local::Stamp::Purpose purpose);
+  // The digest of its inputs' stamps, with their links.
+  std::optional<OrErrno<std::string>> look_at_inputs(const Subject& need, local::Stamp::Purpose purpose);
+  // After an error, the finding allows nothing.
+  std::optional<local::StampRun::Finding> take_step(const Subject& need, const Deed& deed,
+                                                    local::StampRun::Step step);
 
  private:
   enum class Step : std::uint8_t { stdout_kind, stderr_kind, inputs, outputs, receipt };
 
   template <class Make>
   std::optional<IoResult> perform(const Subject& need, Make make);
+  std::optional<OrErrno<std::string>> stamp(const Subject& need, const std::vector<std::string>& files,
+                                            local::Stamp::Purpose purpose, bool with_links = false);
   std::optional<bool> is_fit_for_output(const Subject& need, int descriptor);
   std::optional<bool> has_receipt(const Subject& need, const Deed& deed);
 

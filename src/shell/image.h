@@ -46,6 +46,7 @@ struct Wish {
   Box<std::string> first_inputs;  // Their stamps from before the first attempt, empty if they had none.
   Dependence dependence = Dependence::none;
   std::vector<UnlikeMachine> passed_over;
+  Box<std::string> misuse;  // What is wrong with its command line. It only says so, and counts as failed.
 
   // The rest is for `--retry`.
   std::optional<std::uint32_t> retries;
@@ -61,6 +62,8 @@ struct Wish {
   std::vector<StreamMark> marks;       // Of the attempt that is under way, or about to be.
   bool must_rewind = false;
   Box<std::string> parked_inputs;  // Their stamps from when the attempt was last to be parked.
+  bool is_writing =
+      false;  // The attempt has told what it found of its outputs, and is not known to be parked.
   bool is_told_to_end = false;
   std::uint8_t told_to_stop_by = 0;           // A signal that it is passing on.
   std::optional<vproc::Scope> stopped_heirs;  // To whom it has passed a SIGSTOP, and no SIGCONT since.

@@ -38,7 +38,8 @@ void Retrier::run() {
   if (wish_.attempt != 0 && !collect_attempt()) return;
   const bool is_over = !wish_.is_to_repeat || wish_.is_told_to_end || Kernel::is_interrupted(*self_);
   if (wish_.attempts != 0 && is_over) return self_->exit(wish_.last_status);
-  if (!wish_.is_signalling && has_looked_for_edits() && prepare_streams()) start_attempt();
+  if (!wish_.is_signalling && has_seen_what_is_left() && has_looked_for_edits() && prepare_streams())
+    start_attempt();
 }
 
 // An attempt that was lost in a move may have processes on a living node, which ends them when it learns of
@@ -59,7 +60,7 @@ bool Retrier::collect_attempt() {
 
 bool Retrier::has_first_stamps() {
   if (wish_.files.inputs.empty() || wish_.first_inputs) return true;
-  auto stamps = checks_.stamp(as_subject(), wish_.files.inputs, local::Stamp::Purpose::inputs);
+  auto stamps = checks_.look_at_inputs(as_subject(), local::Stamp::Purpose::inputs);
   if (stamps) wish_.first_inputs = stamps->value_or("");
   return stamps.has_value();
 }
@@ -67,10 +68,20 @@ bool Retrier::has_first_stamps() {
 // An edit can be undone, as by a link that is put back. The checkpoint may then be of the edited scene.
 bool Retrier::has_looked_for_edits() {
   if (looked_after_ == wish_.attempts || wish_.first_inputs.or_blank().empty()) return true;
-  const auto stamps = checks_.stamp(as_subject(), wish_.files.inputs, local::Stamp::Purpose::comparison);
+  const auto stamps = checks_.look_at_inputs(as_subject(), local::Stamp::Purpose::comparison);
   if (!stamps) return false;
   if (*stamps && **stamps != *wish_.first_inputs) wish_.first_inputs = std::string(edited);
   looked_after_ = wish_.attempts;
+  return true;
+}
+
+// Only an attempt that has begun has left anything. What changed while one was queued is not the need's own.
+bool Retrier::has_seen_what_is_left() {
+  if (!wish_.is_writing) return true;
+  const auto finding = checks_.take_step(as_subject(), *wish_.deed, local::StampRun::Step::leave);
+  if (!finding) return false;
+  if (finding->provenance) wish_.deed->provenance = finding->provenance;
+  wish_.is_writing = false;
   return true;
 }
 
@@ -114,27 +125,56 @@ void Retrier::ask_for_more_memory(std::uint64_t outgrown) {
   wish_.need.memory = std::max(wish_.need.memory, wish_.need.least_memory);
 }
 
-// False while the inputs or the streams are being looked at.
+bool Retrier::answer_if_may_go_on() {
+  if (!are_parked_inputs_same_) {
+    const auto stamps = checks_.look_at_inputs(as_subject(), local::Stamp::Purpose::inputs);
+    if (!stamps) return false;
+    are_parked_inputs_same_ = *stamps == wish_.parked_inputs.or_blank();
+  }
+  bool may_go_on = are_parked_inputs_same_;
+  if (may_go_on && wish_.deed) {
+    const auto finding = checks_.take_step(as_subject(), *wish_.deed, local::StampRun::Step::go_on);
+    if (!finding) return false;
+    may_go_on = finding->may_resume;
+    wish_.is_writing = may_go_on;
+  }
+  are_parked_inputs_same_ = false;
+  services_.room.evictions().answer(self_->pid(), may_go_on);
+  return true;
+}
+
+// False while the files or the streams are being looked at.
 bool Retrier::answer_evictor() {
   using enum room::Evictions::Purpose;
   room::Evictions& evictions = services_.room.evictions();
   const auto purpose = evictions.question_for(self_->pid());
-  const bool needs_stamps = (purpose == parking || purpose == going_on) && !rewind_.is_checking();
+  if (wish_.attempt == 0) return true;
   // Stamps for a question that has lapsed must not answer the next.
-  if (!needs_stamps && wish_.attempt != 0) checks_ = {};
-  if (wish_.attempt == 0 || !(purpose || rewind_.is_checking())) return true;
-  if (needs_stamps) {
-    const auto stamps = checks_.stamp(as_subject(), wish_.files.inputs, local::Stamp::Purpose::inputs);
-    if (!stamps) return false;
-    if (purpose == going_on) {
-      evictions.answer(self_->pid(), *stamps == wish_.parked_inputs.or_blank());
+  if (std::exchange(answering_, purpose) != purpose || rewind_.is_checking()) {
+    checks_ = {};
+    are_parked_inputs_same_ = false;
+  }
+  const bool asks_about_streams = purpose == eviction || purpose == requeue || purpose == parking;
+  if (!rewind_.is_checking()) {
+    if (!purpose) return true;
+    wish_.is_writing = wish_.deed && purpose != going_on;
+    if (purpose == going_on) return answer_if_may_go_on();
+    if (purpose == frozen && !has_seen_what_is_left()) return false;
+    if (purpose == beginning && wish_.deed)
+      wish_.deed->provenance = decode<local::Provenance>(evictions.news_for(self_->pid()));
+    if (!asks_about_streams) {
+      evictions.answer(self_->pid(), true);
       return true;
     }
-    wish_.parked_inputs = stamps->value_or("");
+    if (purpose == parking) {
+      const auto stamps = checks_.look_at_inputs(as_subject(), local::Stamp::Purpose::inputs);
+      if (!stamps) return false;
+      wish_.parked_inputs = stamps->value_or("");
+    }
   }
   const std::optional<bool> could =
       rewind_.could_put_back(services_.streams, *self_, state_.descriptors, wish_.marks);
-  if (could && purpose != going_on) evictions.answer(self_->pid(), *could && !wish_.is_told_to_end);
+  if (could && asks_about_streams) evictions.answer(self_->pid(), *could && !wish_.is_told_to_end);
   return could.has_value();
 }
 
@@ -245,6 +285,13 @@ void Retrier::pass_on_signals() {
 }
 
 void Retrier::pass_on(const SignalInfo& signal) {
+  // The command means this for its launcher, which would be its parent but for us.
+  if (wish_.attempt != 0 && signal.sender == wish_.attempt && !signal.child &&
+      signal.audience == SignalInfo::Audience::process) {
+    if (self_->ppid() == init_pid) return;
+    awaited_ = {signal.sender, signal.signal};
+    return send(vproc::Scope::of(self_->ppid()), signal);
+  }
   const bool is_heeded = !wish_.ignored.contains(signal.signal);
   wish_.is_told_to_end |= is_heeded && asks_to_end(signal.signal);
   // If we are stopped already, whatever continues us also ends this stop.

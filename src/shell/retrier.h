@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "room/evictions.h"
 #include "shell/waiter.h"
 
 namespace vproc::shell {
@@ -33,7 +34,9 @@ class Retrier final : public Waiter {
   bool collect_attempt();
   void on_attempt_ended(const Waited& attempt);
   void ask_for_more_memory(std::uint64_t outgrown);
+  bool has_seen_what_is_left();
   bool answer_evictor();
+  bool answer_if_may_go_on();
   bool prepare_streams();
   void start_attempt();
   void pass_on_signals();
@@ -43,6 +46,8 @@ class Retrier final : public Waiter {
   std::optional<vproc::Scope> heirs_of(const SignalInfo& signal);
 
   Rewind rewind_;
+  std::optional<room::Evictions::Purpose> answering_;  // What `checks_` are for, while there is an attempt.
+  bool are_parked_inputs_same_ = false;                // For that question.
   std::uint32_t looked_after_ = 0;  // So many attempts had ended when the inputs were last compared.
   std::optional<Sent> awaited_;     // What the kill under way passes on, if its sender waits for it.
   std::vector<Sent> refused_;       // The attempt's queue was full, and their senders have yet to be told.

@@ -5,6 +5,7 @@
 #include <climits>
 
 #include "likeness/likeness.h"
+#include "room/evictions.h"
 #include "shell/builtins/builtin.h"
 #include "shell/retrier.h"
 #include "shell/run/control.h"
@@ -100,17 +101,18 @@ std::unique_ptr<Pproc> start_need(Process& process, std::span<const Text> operan
   process.effort.add(operands.size());
   room::Parsed<room::NeedOptions> options =
       room::parse_need(std::vector<std::string_view>(operands.begin(), operands.end()));
-  if (!options || options->length == operands.size()) {
-    const std::string message =
-        fmt::format("need: {}\n{}", options ? "no command is given" : options.error(), usage);
-    return speaker(process.services, std::move(state), message, usage_error);
-  }
+  const auto misused = [&](std::string message) {
+    state.arguments = make_arguments(operands);
+    Wish wish{.queued = process.services.room.wall_time(), .misuse = std::move(message)};
+    if (options) wish.labels = std::move(options->labels);
+    return make_waiter(process.services, {std::move(state), std::move(wish)});
+  };
+  if (!options || options->length == operands.size())
+    return misused(fmt::format("need: {}\n{}", options ? "no command is given" : options.error(), usage));
   if (!options->files.outputs.empty() && is_given_input(process.state)) {
-    return speaker(
-        process.services, std::move(state),
+    return misused(
         "need: under -o stdin is /dev/null: name the file with -i, and redirect inside the need, as in "
-        "sh -c 'render <scene'",
-        usage_error);
+        "sh -c 'render <scene'");
   }
   const std::span<const Text> command = operands.subspan(options->length);
   const bool is_program = last_component(state.settings->name) == "need";  // A real program has executed it.
@@ -262,7 +264,7 @@ bool Waiter::has_compared_inputs() {
     are_inputs_same_ = true;
     return true;
   }
-  const auto stamps = checks_.stamp(as_subject(), wish_.files.inputs, local::Stamp::Purpose::inputs);
+  const auto stamps = checks_.look_at_inputs(as_subject(), local::Stamp::Purpose::inputs);
   if (stamps) are_inputs_same_ = stamps->has_value() && **stamps == *wish_.first_inputs;
   return stamps.has_value();
 }
@@ -274,18 +276,43 @@ bool Waiter::has_stamped_inputs() {
          (!wish_.spares_checkpoint || checks_.stamp_checkpoint(as_subject(), *wish_.deed));
 }
 
-// Whether the command may go on from a checkpoint. In a job that has attempts, earlier ones or other needs
-// may have written the outputs, and only the folders of runs know of those.
-bool Waiter::may_resume() const {
-  if (!wish_.is_attempt) return false;
-  const bool was_cut_short = are_inputs_same_ == true;
-  if (!wish_.deed || wish_.deed->digest.empty()) return was_cut_short;
-  return wish_.deed->follows_own_run == true &&
-         (was_cut_short || self_->job().attempt > 1 || wish_.follows_sparing_failure);
+bool Waiter::has_told_of_outputs() {
+  if (has_told_of_outputs_ || !wish_.is_attempt || !wish_.deed || !has_room_here()) return true;
+  has_told_of_outputs_ = services_.room.evictions().tell_of_beginning(
+      *self_, encode(wish_.deed->run->provenance.value_or(local::Provenance{})));
+  return has_told_of_outputs_;
+}
+
+// In a job that has attempts, the folder of runs has the last word on this.
+bool Waiter::follows_cut() const {
+  if (are_inputs_same_ == true) return true;
+  return wish_.deed && !wish_.deed->digest.empty() &&
+         (self_->job().attempt > 1 || wish_.follows_sparing_failure);
+}
+
+// The one place that lets a command go on from a checkpoint.
+void Waiter::offer_checkpoint() {
+  if (!wish_.is_attempt || !follows_cut()) return;
+  const auto run = wish_.deed ? wish_.deed->run.value_or(local::StampRun::Finding{})
+                              : local::StampRun::Finding{.may_resume = true};
+  if (run.may_resume) state_.variables.put({resume_name.text, Text::of(1), resume_name.hash, true, true});
+  if (!run.has_only_foreign_files_against_it) return;
+  self_->add_notice({.text =
+                         "a need began afresh, since a file of its -o may not be its own work: remove old "
+                         "outputs before it runs, and give each need its own",
+                     .forbids_success = false});
+}
+
+void Waiter::refuse() {
+  if (!room::room_of(*self_)) wish_.record = record();  // So that it counts as failed.
+  give_up(Status::exited(usage_error));
+  self_->exec(speaker(services_, std::move(state_), *wish_.misuse, usage_error));
 }
 
 void Waiter::run() {
-  if (!may_begin_here() || !settle_in() || !is_to_do() || !has_compared_inputs() || !has_stamped_inputs())
+  if (wish_.misuse) return refuse();
+  if (!may_begin_here() || !settle_in() || !is_to_do() || !has_compared_inputs() || !has_stamped_inputs() ||
+      !has_told_of_outputs())
     return;
   std::set<std::string> avoided;
   for (const UnlikeMachine& machine : wish_.passed_over) avoided.insert(machine.name);
@@ -314,7 +341,7 @@ void Waiter::run() {
     const Name variable(name);
     state_.variables.put({variable.text, Text(value), variable.hash, true, true});
   }
-  if (may_resume()) state_.variables.put({resume_name.text, Text::of(1), resume_name.hash, true, true});
+  offer_checkpoint();
   if (wish_.deed && !was_put_back) DeedChecks::pledge(as_subject(), *wish_.deed, wish_.labels.or_blank().log);
   if (const std::string& log = wish_.labels.or_blank().log; !log.empty()) put_first(state_, log);
   self_->exec(std::make_unique<Shell>(services_, std::move(state_)));

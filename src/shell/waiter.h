@@ -51,11 +51,15 @@ class Waiter : public Shell {
   bool has_room_here() const;
   bool has_stamped_inputs();
   bool has_compared_inputs();
-  bool may_resume() const;
+  bool has_told_of_outputs();
+  bool follows_cut() const;
+  void offer_checkpoint();
+  void refuse();
   void open_way_back();
 
   room::Place place_;
   bool is_weighed_ = false;
+  bool has_told_of_outputs_ = false;
   Charge files_charge_;                  // For the names of -i and -o.
   std::optional<bool> are_inputs_same_;  // As before the first attempt. Found out each time that it has room.
 };

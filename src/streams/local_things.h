@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <string>
 #include <variant>
@@ -60,6 +61,10 @@ struct Stamp {
   std::string path;  // Of the folder from which `files` start.
   std::vector<std::string> files;
   Purpose purpose = Purpose::comparison;
+  // A link that is turned and put back brings back the digest. With this, one of the links follows it.
+  bool with_links = false;
+
+  static constexpr char before_links = '+';
 };
 inline constexpr int has_no_stamp = ESPIPE;  // It is a FIFO, a socket or a device.
 
@@ -74,14 +79,36 @@ struct MakeReceipt {
   std::string text;  // Whoever makes it again gives the same.
 };
 
-// Adds a run to a folder of runs (streams/receipt.h). Reply::digest is not empty if the run may resume.
+// What is known of who wrote a need's outputs. A file is named by a hash of its inode, size and time.
+struct Provenance {
+  // In order: those that were not its own as its last attempt began. Nothing if any may have been.
+  std::optional<std::vector<std::uint64_t>> foreign;
+  std::string left;  // The digest of them all as that attempt stopped writing. Empty if nobody saw that.
+};
+
+// A step in the run of a need that has outputs (streams/receipt.h). Reply::digest is an encoded Finding.
 struct StampRun {
+  enum class Step : std::uint8_t {
+    begin,
+    leave,  // Its attempt has ended, or is frozen to be parked.
+    go_on,  // After being parked.
+  };
+  struct Finding {
+    bool may_resume = false;
+    bool has_only_foreign_files_against_it = false;
+    std::optional<Provenance> provenance;
+  };
   static constexpr std::string_view unfinished = "unfinished";
-  std::string path;
+
+  std::string path;  // Of its folder of runs. Empty if its job has no attempts.
   std::string run;
   bool is_attempt = false;        // Any other run never resumes, and is added only to these:
   std::set<std::string> writers;  // Each output's folder of them.
   Stamp outputs;
+  Step step = Step::begin;
+  std::optional<Provenance> known;  // To its `need --retry`.
+  std::uint32_t jobs_attempt = 0;
+  std::vector<std::int64_t> earlier_ends_ms;  // As in Job.
 };
 
 // A file of the user's. It need not exist.

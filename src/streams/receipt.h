@@ -9,7 +9,10 @@
 // is there, and none of these folders names a second run, any checkpoint belongs to that command and those
 // inputs.
 //
-// There is no checkpoint while the outputs are just as the run first found them.
+// Other jobs and users write outputs too. So each attempt works out which of their files are *foreign*: all
+// of them, unless nothing has changed since the run's last attempt stopped, and then those that were so
+// before. There is no checkpoint while any is. `need --retry` carries that *provenance* from one of its
+// attempts to the next, and `unfinished` holds it for the job's next attempt.
 #pragma once
 
 #include <string>
@@ -26,7 +29,8 @@ struct Pledge {
   std::string stem;        // The receipt's path, without the last digest.
   std::string unfinished;  // That file in its folder of runs, if it has one.
   std::string checkpoint;  // If the command fails, and its outputs still have these stamps, that file stays.
-  std::vector<std::string> inputs;   // There is no receipt unless `stem` still ends in their digest.
+  std::vector<std::string> inputs;
+  std::string inputs_stamps;         // With their links. There is no receipt unless they still have these.
   bool writes_clients_file = false;  // The one that is the client's stdout.
 };
 

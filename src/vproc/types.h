@@ -63,6 +63,7 @@ struct Job {
   std::string account;        // Whose share of the farm its needs use. Empty for the default one.
   ModelsPrograms
       earlier_programs;  // Those that its earlier attempts ran. They bind it if its model has gone.
+  std::vector<std::int64_t> earlier_ends_ms;  // Since 1970, of the attempts before it. The last comes first.
 };
 
 constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }
