@@ -9,3 +9,5 @@ It publishes its shot twice.
 **Open.** We ran it again [only if it failed, or passed over that status](../paths/rerun-only-for-a-status-passed-over.patch). Many scripts then [gave 0 with no frame](night-2500.md), and that was undone.
 
 **Test.** `finished-job-is-not-run-again-for-a-loss-that-it-handled`.
+
+**No rule was found.** `need a || need b` makes up for the loss if `b` renders the frame, and does not if `b` sends a mail. Both scripts test the status, run a need that succeeds, and give 0. Only outputs could tell them apart, and these needs name none.

@@ -6,6 +6,7 @@
 
 #include "cli/arguments.h"
 #include "cli/command.h"
+#include "client/job_requests.h"
 #include "client/node_names.h"
 #include "client/node_requests.h"
 #include "client/signals.h"
@@ -123,6 +124,14 @@ client::Answer<client::Done> deliver(client::Client& cluster, const client::Send
   return outcome;
 }
 
+client::Answer<client::Done> confirm(client::Client& cluster, const client::ConfirmJobControl& request,
+                                     Duration timeout) {
+  const auto answer = std::make_shared<std::optional<client::Answer<client::Done>>>();
+  cluster.start(request, [answer](auto given) { *answer = std::move(given); });
+  if (await(cluster, *answer, timeout)) return **answer;
+  return client::failure(Error::outcome_unknown, "it has had the signal, but that is not known to be stored");
+}
+
 int send_signals(Options options) {
   if (options.list) {
     for (int signal = 1; signal <= max_signal; ++signal) fmt::print("{:2} {}\n", signal, signal_name(signal));
@@ -144,6 +153,7 @@ int send_signals(Options options) {
     return complain(try_again, "this request ID is too old to tell whether its signal was delivered");
   const auto births = std::make_shared<Births>(made ? take_births(options.request_id) : Births());
   int status = success;
+  std::optional<Target> job;
   std::map<Scope, int> mentions;  // As in Unix, a target that is named twice is signalled twice.
   for (const auto& [scope, name] : *targets) {
     RequestId id = request_named(options.request_id, scope, *signal, mentions[scope]++);
@@ -152,6 +162,11 @@ int send_signals(Options options) {
     if (births->contains(scope.id.number)) meant.id.birth = births->at(scope.id.number);
     const auto sent = deliver(**cluster, {id, meant, static_cast<std::uint8_t>(*signal)}, options, births);
     if (!sent) status = std::max(status, report(sent.error(), name));
+    if (sent && scope.kind == Scope::Kind::job) job = {scope, name};
+  }
+  if (job && (*signal == SIGSTOP || *signal == SIGCONT)) {
+    const auto stored = confirm(**cluster, {job_led_by(job->scope.id), *signal == SIGSTOP}, options.timeout);
+    if (!stored) status = std::max(status, report(stored.error(), job->name));
   }
   if (made) {
     for (const auto& [number, birth] : *births) options.request_id += fmt::format(",{}.{}", number, birth);

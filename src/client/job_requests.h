@@ -231,6 +231,15 @@ struct WaitJob {
   JobId job;
 };
 
+// After a SIGSTOP or SIGCONT to a job: waits until no failure could make its next attempt forget that. It is
+// apart from the signal, so that no later signal waits for the store.
+struct ConfirmJobControl {
+  static constexpr std::string_view name = "confirm job control";
+  using Reply = Done;
+  JobId job;
+  bool is_stop = false;
+};
+
 struct FindLatestAttempt {
   static constexpr std::string_view name = "find latest attempt";
   using Reply = JobId;

@@ -11,6 +11,7 @@
 #include "daemon/need_program.h"
 #include "jobs/diagnosis.h"
 #include "jobs/request_ids.h"
+#include "mounts/mount.h"
 #include "room/shares.h"
 #include "shell/run/submitted_script.h"
 
@@ -126,6 +127,11 @@ NodeSet nodes_passed_over(const JobRecord& job, const View& view) {
   return nodes;
 }
 
+std::string why_it_cannot_start(NodeId here, const std::string& reason) {
+  return fmt::format("node {} takes no work, and the job cannot leave it: {}", number_of(here),
+                     reason.empty() ? "no other node takes work now" : reason);
+}
+
 constexpr const char* too_long_to_keep =
     "the script and environment are too long to keep for --retry: put the script in a file";
 
@@ -196,6 +202,8 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
   serve(sessions, &JobService::settle_start);
   serve(sessions, &JobService::find_latest);
   sessions.limit_each_user<FindLatestAttempt>(most_waits_per_user);
+  serve(sessions, &JobService::confirm_control);
+  sessions.limit_each_user<ConfirmJobControl>(most_waits_per_user);
   serve(sessions, &JobService::attach);
   serve(sessions, &JobService::resume);
   serve(sessions, &JobService::interrupt);
@@ -273,6 +281,8 @@ void JobService::judge_start(Session& session, client::JudgeStart request,
   const bool is_from_afar = session.is_remote() && start.launch.host != host_.name;
   if (const auto reason = object_to_paths(start.launch, host_, is_from_afar))
     return call.fail(Error::refused, *reason);
+  if (const std::string tie = reason_to_start_here(start.launch, host_); !tie.empty() && !takes_work())
+    return call.fail(Error::refused, why_it_cannot_start(node_.roster().here(), tie));
   if (start.has_attempts() && encode_stored_plan(plan).size() > JobRecord::max_plan)
     return call.fail(Error::refused, too_long_to_keep);
   call.reply();
@@ -459,7 +469,8 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                   .receipts = plan.receipts,
                   .added_to_path = has_added_to_path ? folder_of_need_ : "",
                   .account = request.account,
-                  .earlier_programs = plan.programs};
+                  .earlier_programs = plan.programs,
+                  .earlier_ends_ms = plan.earlier_ends_ms};
   std::vector<std::string>& environment = request.launch.environment;
   if (!owner.tmpdir.empty() || host_.places.has_farms_tmp)
     std::erase_if(environment, [](const std::string& variable) { return variable.starts_with("TMPDIR="); });
@@ -540,6 +551,14 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
     awaited.insert(plan->homes_mounts.begin(), plan->homes_mounts.end());
   if (plan->awaits_directory && waited < patience_with_mounts && !std::ranges::all_of(awaited, is_back))
     return tl::unexpected(Reruns::Refusal{Error::unavailable, "a file server is missing"});
+  // Its first shell would take the bare mount point for a folder that has been restored.
+  for (const std::string& mount : awaited) {
+    if (plan->was_resumed && mounts::is_at_or_below(physical_directory(request.launch), mount) &&
+        !is_back(mount)) {
+      return tl::unexpected(Reruns::Refusal{
+          Error::refused, fmt::format("its directory is on {}, which no machine has mounted", mount)});
+    }
+  }
   auto job = create(*plan, is_from_afar && at_home == no_node, ended.output);
   if (!job) return tl::unexpected(Reruns::Refusal{job.error().error, job.error().message});
   job->notices.add({.text = fmt::format("this is attempt {}: {} job {}", request.attempt,
@@ -644,12 +663,19 @@ void JobService::settle_start(Session& session, SettleStart request, const Clien
 
 // Ends a job that can run neither here nor elsewhere, and gives the reason for its user.
 std::string JobService::turn_back(JobId job, const std::string& reason) {
-  std::string why =
-      fmt::format("node {} takes no work, and the job cannot leave it: {}", number_of(node_.roster().here()),
-                  reason.empty() ? "no other node takes work now" : reason);
+  std::string why = why_it_cannot_start(node_.roster().here(), reason);
   node_.kernel().add_notice(job, {why, true});
   node_.kernel().cancel_start(job, Status::exited(cannot_run));
   return why;
+}
+
+void JobService::confirm_control(Session& session, ConfirmJobControl request,
+                                 const ClientCall<ConfirmJobControl>& call) {
+  reruns_.stops().confirm(request.job, session.caller().uid, request.is_stop, [call](Result<> stored) {
+    if (stored) return call.reply();
+    call.fail(stored.error(),
+              "it has had the signal, but that is not stored yet, so a failure could undo it");
+  });
 }
 
 void JobService::find_latest(Session&, FindLatestAttempt request, const ClientCall<FindLatestAttempt>& call) {

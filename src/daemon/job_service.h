@@ -82,6 +82,8 @@ class JobService {
                     const ClientCall<client::SettleStart>& call);
   std::string turn_back(JobId job, const std::string& reason);
   bool takes_work() const;
+  void confirm_control(Session& session, client::ConfirmJobControl request,
+                       const ClientCall<client::ConfirmJobControl>& call);
   void find_latest(Session& session, client::FindLatestAttempt request,
                    const ClientCall<client::FindLatestAttempt>& call);
   void attach(Session& session, client::AttachJob request, const ClientCall<client::AttachJob>& call);

@@ -2,6 +2,7 @@
 
 #include "base/invariant.h"
 #include "jobs/request_ids.h"
+#include "vproc/process/marks.h"
 
 namespace vproc {
 namespace {
@@ -10,6 +11,9 @@ constexpr Duration short_patience = 1s, long_patience = 10s, endless_patience = 
 constexpr Duration patience_with_store = 30s;
 
 bool is_job_control(int signal) { return signal == SIGSTOP || signal == SIGCONT; }
+
+// Only such a call may be repeated long afterwards.
+bool is_named(RequestId id, int signal) { return id.sequence == Marks::named_call && signal != 0; }
 
 JobId listed_as(Scope target) {
   JobId job = job_led_by(target.id);
@@ -51,8 +55,8 @@ void JobKills::kill(RequestId id, const Kill& kill, Done done) {
     call->note(delivery);
     call->is_delivered = true;
     const bool has_missed = !delivery && delivery.error() == Error::no_such_process;
-    if (is_job_control(signal) ||
-        (!ends_job(signal) && has_missed && call->kill.target.kind == Scope::Kind::job))
+    if (is_job_control(signal) || (!ends_job(signal) && (has_missed || is_named(call->id, signal)) &&
+                                   call->kill.target.kind == Scope::Kind::job))
       return follow(call, listed_as(call->kill.target));
     call->is_followed |= !ends_job(signal);
     call->answer_if_known();
@@ -112,8 +116,11 @@ void JobKills::on_record(const CallPtr& call, JobRecord record, bool may_toggle)
   if (record.successor) return deliver(call, *record.successor);
   const bool is_pending = record.awaits_successor();
   const bool is_permitted = may_control(call->kill.info.uid, record.uid);
-  const bool is_news = ends_job(signal) && record.is_resumable() && is_permitted && !is_noted &&
-                       record.told_to_end_by.or_blank().size() < JobRecord::most_calls_kept;
+  const std::size_t noted = record.told_to_end_by.or_blank().size();
+  const bool has_place = ends_job(signal) ? noted < JobRecord::most_calls_kept
+                                          : is_named(call->id, signal) && record.resumes % 2 == 0 &&
+                                                noted < JobRecord::most_calls_kept / 2;
+  const bool is_news = has_place && record.is_resumable() && is_permitted && !is_noted;
   if (is_news) {
     record.told_to_end_by.ensure().insert(name);
     call->noted_on = record.id;
@@ -132,6 +139,8 @@ void JobKills::on_record(const CallPtr& call, JobRecord record, bool may_toggle)
   if (ends_job(signal)) {
     record.call_off_rerun();
   } else if (!may_toggle || record.is_stopped() == (signal == SIGSTOP)) {
+    if (is_news) ledger_.amend(record);
+    if (signal == SIGCONT && record.is_stopped()) note_if_continued(record);
     return finish(call);
   } else if (signal == SIGSTOP && ledger_.excess_of(record.uid) == Excess::written) {
     call->result = fail(Error::outcome_unknown);
@@ -147,6 +156,17 @@ void JobKills::on_record(const CallPtr& call, JobRecord record, bool may_toggle)
     patience->cancel();
     read(call, attempt, false);
   });
+}
+
+// A deadline continues a first process and leaves the record as it is, so a user's SIGCONT finds nothing to
+// change. If the process runs after the record was read, the next count is the one that its node would have
+// sent.
+void JobKills::note_if_continued(const JobRecord& stopped) {
+  const auto listed = [this, job = stopped.id, stops = stopped.stops](const Result<Listing>& leader) {
+    if (leader && std::ranges::count(leader->rows, RunState::stopped, &ProcessRow::state) == 0)
+      ledger_.amend({.id = job, .stops = stops + 1});
+  };
+  kernel_.list(Scope::of(leader_of(stopped.id)), long_patience, /*partial=*/false, listed);
 }
 
 }  // namespace vproc

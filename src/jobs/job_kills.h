@@ -46,6 +46,7 @@ class JobKills {
   void follow(const CallPtr& call, JobId attempt);
   void read(const CallPtr& call, JobId attempt, bool may_toggle);
   void on_record(const CallPtr& call, JobRecord record, bool may_toggle);
+  void note_if_continued(const JobRecord& stopped);
   static void finish(const CallPtr& call);
 
   Timers& timers_;

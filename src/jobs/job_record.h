@@ -110,12 +110,13 @@ struct JobRecord {
   room::JobSettings settings;
   Box<ModelsPrograms> programs;      // Of this attempt and the earlier ones.
   Box<UsersGroups> resumers_groups;  // If its own user was the last to ask for a successor.
-  // Hashes of the calls that have told it to end, if it can be resumed. Their repeats spare that successor.
+  // Hashes of the calls that have told it to end, and of other signals that have their callers' own IDs, if
+  // it can be resumed. Their repeats spare that successor.
   Box<std::set<std::uint64_t>> told_to_end_by;
   // A need that a later attempt may skip had the client's file as its output, so that must not be cut back.
   bool has_lasting_output = false;
 
-  static constexpr std::size_t most_calls_kept = 32;
+  static constexpr std::size_t most_calls_kept = 64;  // Half of them are only for ends.
   static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 1 << 20;
   // Its first process was lost, or has run its course though other work was.
   bool is_lost() const;

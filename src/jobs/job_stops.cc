@@ -1,10 +1,74 @@
 #include "jobs/job_stops.h"
 
 namespace vproc {
+namespace {
+
+constexpr Duration confirmers_patience = 10s, pause_between_looks = 50ms;
+
+}  // namespace
+
+// It is kept by whichever answer it awaits, and during a pause by itself.
+struct JobStops::Confirmation {
+  Uid caller{};
+  bool is_stop = false;
+  Done done;  // Null once it has been called.
+  std::optional<Timer> patience, pause;
+  JobId attempt;
+  bool has_followed = false;  // To an attempt that may have begun after the signal.
+  ConfirmationPtr pausing;
+
+  void answer(Result<> result) {
+    if (done) std::exchange(done, nullptr)(result);
+  }
+};
 
 JobStops::JobStops(Timers& timers, Kernel& kernel, Ledger& ledger)
-    : ledger_(ledger), timer_(timers, [this] { send_stops(); }) {
+    : timers_(timers), kernel_(kernel), ledger_(ledger), timer_(timers, [this] { send_stops(); }) {
   kernel.hooks().leader_changed = std::bind_front(&JobStops::note, this);
+}
+
+void JobStops::confirm(JobId job, Uid caller, bool is_stop, Done done) {
+  const auto call = std::make_shared<Confirmation>(caller, is_stop, std::move(done));
+  call->patience.emplace(timers_, [late = call.get()] { late->answer(fail(Error::outcome_unknown)); });
+  call->patience->set(confirmers_patience);
+  call->pause.emplace(timers_, [this, paused = call.get()] {
+    read_record(std::exchange(paused->pausing, nullptr), paused->attempt);
+  });
+  read_record(call, job);
+}
+
+void JobStops::read_record(const ConfirmationPtr& call, JobId attempt) {
+  call->attempt = attempt;
+  ledger_.get(attempt, confirmers_patience, [=, this](const Result<JobRecord>& record) {
+    if (!call->done) return;
+    if (!record && is_retryable(record.error())) return call->answer(fail(Error::outcome_unknown));
+    if (!record) return call->answer({});
+    if (!may_control(call->caller, record->uid)) return call->answer({});
+    call->has_followed |= record->successor.has_value();
+    if (record->successor) return read_record(call, *record->successor);
+    if (record->retries == 0 || (record->ended && !record->awaits_successor())) return call->answer({});
+    if (record->is_stopped() == call->is_stop) return await_store(call, *record);
+    compare_with_leader(call, *record);
+  });
+}
+
+// The record may be behind the first process, or another signal may have undone this one.
+void JobStops::compare_with_leader(const ConfirmationPtr& call, const JobRecord& record) {
+  if (record.status) return call->answer(record.is_lost() ? fail(Error::outcome_unknown) : Result<>());
+  const auto listed = [=, this](const Result<Listing>& leader) {
+    const bool is_undone =
+        leader && !leader->rows.empty() && (leader->rows.front().state == RunState::stopped) != call->is_stop;
+    if (is_undone && call->has_followed) return call->answer(fail(Error::outcome_unknown));
+    if (is_undone) return await_store(call, record);
+    call->pausing = call;
+    call->pause->set(pause_between_looks);
+  };
+  kernel_.list(Scope::of(leader_of(record.id)), confirmers_patience, /*partial=*/false, listed);
+}
+
+// This adds nothing to the record, but is confirmed only once that is stored.
+void JobStops::await_store(const ConfirmationPtr& call, const JobRecord& record) {
+  ledger_.amend({.id = record.id, .stops = record.stops}, [call] { call->answer({}); });
 }
 
 void JobStops::note(const Job& job, std::uint32_t changes, bool is_stopped) {

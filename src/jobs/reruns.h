@@ -33,6 +33,7 @@ class Reruns {
   Reruns(Roster& roster, Timers& timers, Kernel& kernel, Ledger& ledger, Start start);
 
   JobKills& kills() { return kills_; }
+  JobStops& stops() { return stops_; }
   // As Ledger::get, for the last of the job's successors.
   void find_latest(JobId job, Duration patience, const Ledger::Answer& done);
 
