@@ -6,6 +6,6 @@
 
 **Fix.** The links on the way to the inputs have a digest of their own. It is compared from a command's beginning to its end, and between the attempts of one `need --retry`. It is no part of a receipt's name, so a script may still make its links anew in each of the job's attempts.
 
-**Not mended.** A folder above an input that is renamed away and back. A link that is turned and put back during a run that is then cut short together with its job.
+**Not mended.** A folder above an input that is renamed away and back: `frame-whose-inputs-folder-was-swapped-while-it-ran-is-rendered-again`. A link that is turned and put back during a run that is then cut short together with its job.
 
 **Test.** `frame-whose-input-was-put-back-while-it-ran-is-rendered-again`.
