@@ -5,7 +5,7 @@
 namespace vproc {
 
 // A coordinator has heartbeats to answer, and a draining node may stop at any moment.
-NodeId gateway_for(const Roster& roster, NodeId node, Way avoided) {
+NodeId gateway_for(const Roster& roster, NodeId node, const Way& avoided) {
   for (const NodeId candidate : roster.machines().nodes_beside(node)) {
     if (avoided.includes(candidate) || roster.is_suspect(candidate) || roster.is_draining(candidate))
       continue;
@@ -14,7 +14,7 @@ NodeId gateway_for(const Roster& roster, NodeId node, Way avoided) {
   return node;
 }
 
-Way way_by_gateways(const Roster& roster, NodeId to, Way avoided) {
+Way way_by_gateways(const Roster& roster, NodeId to, const Way& avoided) {
   const NodeId here = roster.here();
   if (roster.machines().are_together(here, to)) return {};
   const NodeId ours = gateway_for(roster, here, avoided);

@@ -8,9 +8,9 @@
 namespace vproc {
 
 // The gateway of a live node's machine, other than those on `avoided`. It is that node if no other will do.
-NodeId gateway_for(const Roster& roster, NodeId node, Way avoided = {});
+NodeId gateway_for(const Roster& roster, NodeId node, const Way& avoided = {});
 
 // The way from here to a live node, by the gateways of both machines.
-Way way_by_gateways(const Roster& roster, NodeId to, Way avoided);
+Way way_by_gateways(const Roster& roster, NodeId to, const Way& avoided);
 
 }  // namespace vproc

@@ -90,7 +90,9 @@ Links::Links(Roster& roster, Timers& timers, Post& post, const LinkOptions& opti
 }
 
 void Links::forget_the_dead(const ViewChange& change) {
-  const auto has_died = [&](Way way) { return change.has_died(way.first) || change.has_died(way.second); };
+  const auto has_died = [&](const Way& way) {
+    return way.has_any([&](NodeId relay) { return change.has_died(relay); });
+  };
   for (auto& peer : peers_) {
     if (peer != nullptr && change.has_died(peer->who.node)) {
       in_flight_ -= peer->in_flight;
@@ -114,7 +116,8 @@ Links::Peer& Links::peer_at(NodeId node) {
   return *peer;
 }
 
-void Links::emit(Peer& peer, PacketKind kind, Way way, std::uint64_t sequence, std::string_view payload) {
+void Links::emit(Peer& peer, PacketKind kind, const Way& way, std::uint64_t sequence,
+                 std::string_view payload) {
   outgoing_.push({kind, roster_.self(), peer.who, way, roster_.view().number, peer.received, sequence},
                  payload);
   peer.ack_timer.cancel();
@@ -201,9 +204,8 @@ void Links::fill_window(Peer& peer) {
     set_loosely(peer.probe_timer, patience_with(peer) + extra_patience());
 }
 
-bool Links::is_open(Way way) const {
-  return (way.first == no_node || roster_.is_up(way.first)) &&
-         (way.second == no_node || roster_.is_up(way.second));
+bool Links::is_open(const Way& way) const {
+  return !way.has_any([this](NodeId relay) { return !roster_.is_up(relay); });
 }
 
 // Direct if there is none, or the peer has a better way.
@@ -223,7 +225,7 @@ Way Links::way_for_piece(const Peer& peer) const {
   return lacks_corner ? options_.grid.zigzag(roster_, peer.who.node, 0) : shared;
 }
 
-void Links::send_piece(Peer& peer, std::size_t index, Way shared) {
+void Links::send_piece(Peer& peer, std::size_t index, const Way& shared) {
   const Piece& piece = peer.queue[index];
   emit(peer, piece.kind, shared.is_direct() ? peer.detour : shared, peer.acknowledged + index, piece.bytes);
   if (index == 0) peer.shared = shared;
@@ -322,7 +324,7 @@ void Links::probe(Peer& peer) {
   const std::vector<Way> ways = peer.shared.is_direct() ? ways_to_probe(peer) : std::vector{peer.shared};
   const bool doubts_the_way = ways.size() > 1 || timers_.now() < peer.wary_until;
   const std::string filler = padding(doubts_the_way ? peer.bytes_in_flight : 0);
-  for (const Way way : ways) {
+  for (const Way& way : ways) {
     emit(peer, PacketKind::probe, way, peer.round, filler);
     if (peer.silent_probes >= free_probes || probes_.share_left() > 0.25)
       peer.spent += pay_for_probe(filler.size());
@@ -352,7 +354,7 @@ void Links::change_shared_way(Peer& peer) {
   peer.shared = peer.silent_probes == 0 || seem_well ? shared_way_to(peer) : Way{};
 }
 
-void Links::doubt(Peer& peer, Way way) {
+void Links::doubt(Peer& peer, const Way& way) {
   peer.doubted = way;
   peer.doubted_at = timers_.now();
 }
@@ -369,7 +371,7 @@ std::vector<Way> Links::ways_to_probe(Peer& peer) {
     if (ways.front().is_direct() || peer.silent_probes % 2 == 0) ways.front() = way_for_piece(peer);
   }
   const bool patient = peer.silent_probes == 0 || seems_dead || is_only_slow(peer, to);
-  for (const Way detour : patient ? std::vector{peer.detour} : detours_to(peer, peer.silent_probes)) {
+  for (const Way& detour : patient ? std::vector{peer.detour} : detours_to(peer, peer.silent_probes)) {
     if (!detour.is_direct() && detour != ways.front()) ways.push_back(detour);
   }
   return ways;
@@ -420,11 +422,11 @@ void Links::seek_way_out() {
   way_out_timer_.set(way_out_pause);
   if (may_explore()) return;
 
-  const auto try_way = [this](Peer& peer, Way way) {
+  const auto try_way = [this](Peer& peer, const Way& way) {
     if (!way.is_direct() && is_open(way) && !way.includes(peer.who.node))
       emit(peer, PacketKind::probe, way, peer.round, padding(peer.bytes_in_flight));
   };
-  for (const Way way : search_for_detours(roster_, roster_.here(), ++searches_for_way_out_))
+  for (const Way& way : search_for_detours(roster_, roster_.here(), ++searches_for_way_out_))
     try_way(**target, way);
   silent.resize(std::min(silent.size(), most_by_way_out));
   for (Peer* peer : silent) try_way(*peer, way_out_);
@@ -464,7 +466,7 @@ void Links::answer(Peer& peer, const PacketHeader& probe) {
   if (probe.way.is_direct() && probe.sequence == 0 && !peer.detour.is_direct() && probes_.is_available())
     retry_direct_way(peer);
   if (!probe.way.is_direct() || probe.sequence == 0 || !hooks_.is_blocked(peer.who.node)) return;
-  for (const Way detour : detours_to(peer, single_detours + probe.sequence)) {
+  for (const Way& detour : detours_to(peer, single_detours + probe.sequence)) {
     emit(peer, PacketKind::answer, detour, probe.sequence);
     pay_for_probe(0);
     pay_for_dial(detour.first);
@@ -537,14 +539,15 @@ void Links::receive(std::string_view packet) {
 }
 
 void Links::pass_on(const PacketHeader& header, std::string_view packet) {
-  const bool is_last = header.way.second == no_node || header.way.second == roster_.here();
-  const NodeId next = is_last ? header.to.node : header.way.second;
-  if (!roster_.is_up(next)) return;
+  const NodeId next_relay = header.way.after(roster_.here());
+  const bool is_last = next_relay == no_node;
+  const NodeId next = is_last ? header.to.node : next_relay;
+  if (!roster_.is_up(next) || next == roster_.here()) return;
   ++counters_.relayed;
   outgoing_.push(next, packet);
   if (header.kind != PacketKind::probe || !hooks_.is_blocked(next)) return;
-  if (header.way == Way{roster_.here()} && header.sequence > single_detours) lengthen_way(header, packet);
-  const Way back{header.way.first == roster_.here() ? no_node : header.way.first};
+  if (is_last && header.sequence > single_detours) lengthen_way(header, packet);
+  const Way back = header.way.before(roster_.here()).reversed();
   if (is_open(back))
     outgoing_.push({PacketKind::blocked, header.to, header.from, back, roster_.view().number}, {});
 }
@@ -560,10 +563,12 @@ void Links::lengthen_way(PacketHeader probe, std::string_view packet) {
   }
   Reader in(packet);
   in.take<PacketHeader>();
-  for (const Way way : onward) {
-    if (way.is_direct() || way.second != no_node || way.first == probe.from.node || !is_open(way)) continue;
+  const Way so_far = probe.way;
+  const auto has_had_it = [&](NodeId node) { return node == probe.from.node || so_far.includes(node); };
+  for (const Way& way : onward) {
+    if (way.is_direct() || way.has_any(has_had_it) || !is_open(way)) continue;
     RARE("link: a probe is given a second relay");
-    probe.way.second = way.first;
+    probe.way = so_far.followed_by(way);
     if (way != target.detour) {
       pay_for_probe(in.rest().size());
       pay_for_dial(way.first);

@@ -98,7 +98,8 @@ class Links {
   struct Peer;
   void forget_the_dead(const ViewChange& change);
   Peer& peer_at(NodeId node);
-  void emit(Peer& peer, PacketKind kind, Way way, std::uint64_t sequence, std::string_view payload = {});
+  void emit(Peer& peer, PacketKind kind, const Way& way, std::uint64_t sequence,
+            std::string_view payload = {});
   void set_loosely(Timer& timer, Duration from_now) const;
   Duration extra_patience() const;
   bool is_farm_slow() const;
@@ -107,10 +108,10 @@ class Links {
   void enqueue(Peer& peer, std::string batch);
   void retry_direct_way(Peer& peer);
   void fill_window(Peer& peer);
-  bool is_open(Way way) const;
+  bool is_open(const Way& way) const;
   Way shared_way_to(const Peer& peer) const;
   Way way_for_piece(const Peer& peer) const;
-  void send_piece(Peer& peer, std::size_t index, Way shared);
+  void send_piece(Peer& peer, std::size_t index, const Way& shared);
   void pay_toll(Peer& peer, std::size_t bytes);
   void take_ack(Peer& peer, std::uint64_t acknowledged);
   void end_silence(Peer& peer);
@@ -121,7 +122,7 @@ class Links {
   std::string padding(std::size_t size) const;
   bool is_only_slow(const Peer& peer, NodeId hop) const;
   void change_shared_way(Peer& peer);
-  void doubt(Peer& peer, Way way);
+  void doubt(Peer& peer, const Way& way);
   void answer(Peer& peer, const PacketHeader& probe);
   void take_answer(Peer& peer, const PacketHeader& answer);
   std::vector<Way> ways_to_probe(Peer& peer);

@@ -116,6 +116,22 @@ TEST_F(LinksTest, AcknowledgementsFindTheirWayRoundAOneWayLinkAndABadRelay) {
   EXPECT_EQ(at(n2).heard[n1], Texts{"hello"});
 }
 
+TEST_F(LinksTest, DataFindsItsWayAlongAChainOfFiveRelays) {
+  constexpr std::uint16_t nodes = 7;
+  start({}, nodes);
+  for (auto& [from, station] : stations) {
+    for (const auto& [to, other] : stations) {
+      if (std::abs(number_of(from) - number_of(to)) <= 1) continue;
+      cut.insert({from, to});
+      station.blocked.insert(to);
+    }
+  }
+  send(n1, NodeId{nodes}, "hello");
+  run(3500ms);
+  EXPECT_EQ(at(NodeId{nodes}).heard[n1], Texts{"hello"});
+  EXPECT_EQ(at(n1).links.unacknowledged(), 0U);
+}
+
 TEST_F(LinksTest, ALostConnectionIsRecoveredAtOnce) {
   start();
   cut = {{n1, n2}};
