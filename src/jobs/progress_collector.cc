@@ -13,6 +13,7 @@ constexpr Duration deference = 1s;          // Of each coordinator to the one be
 constexpr Duration memory_span = 30s;       // After a job's end, and its last report.
 constexpr Duration shortest_pause = 5ms, longest_pause = 160ms;
 constexpr Duration ask_patience = 500ms, ledger_patience = 10s;
+constexpr Duration store_patience = 200ms;  // A listing must work while the store is out.
 
 // Other stages of a pipeline may stand between the two. Those that share a pipe's end are side by side
 // instead.
@@ -332,12 +333,13 @@ void Collector::save_within(Entry& entry, Duration delay) const {
   entry.saving->set_within(delay + static_cast<int>(*place) * deference);
 }
 
-void Collector::save(JobId job) {
-  ledger_.get(job, ledger_patience, [this, job](Result<JobRecord> record) {
+void Collector::save(JobId job, const std::function<void()>& stored) {
+  ledger_.get(job, ledger_patience, [this, job, stored](Result<JobRecord> record) {
     const auto found = jobs_.find(job);
     if (found == jobs_.end() || !rank(job)) return;  // Without a seat, our shares are out of date.
     Entry& entry = found->second;
     if (!record && is_retryable(record.error())) {
+      entry.store_awaited_since.reset();
       entry.saving->set_within(0s);
       if (entry.has_ended) entry.forgetting->set(memory_span);
       return;
@@ -357,8 +359,8 @@ void Collector::save(JobId job) {
     // The job's origin may yet write that node's account, and cannot close the record.
     if (record->lacks_last_reports() && summary.lacks_a_dead_node(*record->progress))
       save_within(entry, deference);
-    if (record->progress.or_blank() != before)
-      ledger_.amend({.id = job, .progress = std::move(record->progress)});
+    if (stored || record->progress.or_blank() != before)
+      ledger_.amend({.id = job, .progress = std::move(record->progress)}, stored);
   });
 }
 
@@ -423,8 +425,38 @@ void Collector::on(Incarnation from, const Ask& ask) {
   for (const JobId job : ask.jobs) {
     if (jobs_.contains(job)) reply.summaries[job] = summarize(jobs_.at(job));
   }
-  post_.send(from, reply, Urgency::prompt, Bearing::none());
+  const std::uint64_t token = ++last_token_;
+  HeldReply& held = held_replies_[token];
+  for (const auto& [job, summary] : reply.summaries)
+    save_before_reply(jobs_.at(job), summary.living.done + summary.living.failed, token);
+  held.send = [this, from, reply = std::move(reply)] {
+    post_.send(from, reply, Urgency::prompt, Bearing::none());
+  };
+  held.patience.emplace(timers_, [this, token] { release(token); }).set(store_patience);
+  note_saved(token);
 }
+
+// A count that a user has seen must not fall back, though every node that knew it should fail.
+void Collector::save_before_reply(Entry& entry, std::uint64_t ends, std::uint64_t held) {
+  if (ends == entry.ends_stored || entry.is_submitted) return;
+  if (!entry.store_awaited_since) entry.store_awaited_since = timers_.now();
+  if (timers_.now() - *entry.store_awaited_since > store_patience) return;
+  ++held_replies_.at(held).unsaved;
+  save(entry.job, [this, job = entry.job, ends, held] {
+    if (const auto saved = jobs_.find(job); saved != jobs_.end()) {
+      saved->second.ends_stored = ends;
+      saved->second.store_awaited_since.reset();
+    }
+    note_saved(held);
+  });
+}
+
+void Collector::note_saved(std::uint64_t held) {
+  const auto reply = held_replies_.find(held);
+  if (reply != held_replies_.end() && --reply->second.unsaved == 0) release(held);
+}
+
+void Collector::release(std::uint64_t held) { held_replies_.extract(held).mapped().send(); }
 
 void Collector::on(const Reply& reply) {
   const auto found = askers_.find(reply.token);

@@ -61,7 +61,15 @@ class Collector {
     bool is_submitted = false;  // The ledger has been given its final counts.
     bool is_in_doubt = false;
     bool has_unsaved_loss = false;
+    std::uint64_t ends_stored = 0;  // As far as we know, by the saving for a listing.
+    std::optional<Instant> store_awaited_since;
     std::optional<Timer> saving, forgetting;
+  };
+  // It shows ends of needs that the store may lack.
+  struct HeldReply {
+    std::function<void()> send;
+    std::size_t unsaved = 1;
+    std::optional<Timer> patience;
   };
   struct Asker {
     std::function<void(const Summaries*)> done;
@@ -81,7 +89,10 @@ class Collector {
   void bury(Entry& entry, Incarnation node);
   Summary summarize(const Entry& entry) const;
   void save_within(Entry& entry, Duration delay) const;
-  void save(JobId job);
+  void save(JobId job, const std::function<void()>& stored = nullptr);
+  void save_before_reply(Entry& entry, std::uint64_t ends, std::uint64_t held);
+  void note_saved(std::uint64_t held);
+  void release(std::uint64_t held);
   void forget_if_closed(JobId job);
   void forget(JobId job);
   void on(Incarnation from, const Ask& ask);
@@ -101,6 +112,7 @@ class Collector {
   ViewNumber seated_in_, seats_changed_in_ = 0;
   std::map<JobId, Entry> jobs_;
   std::map<std::uint64_t, Asker> askers_;
+  std::map<std::uint64_t, HeldReply> held_replies_;
   std::uint64_t last_token_ = 0;
 };
 
