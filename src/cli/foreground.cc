@@ -322,8 +322,8 @@ void Foreground::on_attached(const client::Attached& attached) {
     if (!objection) output_file_.emplace(attached.output);
     follow_output();
   }
-  if (!attached_once_ && may_close_output())
-    output_closer_.emplace(cluster_, devices_, streams_, attached.job);
+  if (!attached_once_ && attached.output.empty() && may_close_output())
+    output_closer_.emplace(cluster_, devices_, streams_, warnings_, attached.job, !start_ || start_->follows);
   job_ = attached.job;
   grace_ = attached.grace;
   shared_input_ = {};
@@ -345,11 +345,9 @@ void Foreground::on_attached(const client::Attached& attached) {
   relay_.aim(attached);
 }
 
-// Not if a later attempt may need it, or our own messages go there.
+// Not if a later attempt may need it.
 bool Foreground::may_close_output() const {
-  return start_ && start_->retries == 0 && !start_->follows &&
-         start_->layout.kinds[STDOUT_FILENO] == ClientLayout::Kind::pipe &&
-         devices_.is_pipe(Channel::output) && !devices_.lead_to_one_place(Channel::output, Channel::error);
+  return devices_.is_pipe(Channel::output) && (!start_ || start_->retries == 0 || start_->follows);
 }
 
 void Foreground::follow_output() {

@@ -38,6 +38,8 @@ class Vproc;
 struct StreamHooks {
   // Whether a real program is known to have had no pipe of the cluster's.
   std::function<bool(const Vproc&)> is_without_pipes = [](const Vproc&) { return false; };
+  // True if a real program has ended. It is without pipes from then on.
+  std::function<bool(const Vproc&)> take_last_pipes = [](const Vproc&) { return false; };
   // Finds out whether real programs have the ends of the kernel pipe behind that descriptor of the job's
   // agent. It may answer at once, or never.
   using PipeUsers = std::function<void(bool has_reader, bool has_writer)>;

@@ -64,7 +64,8 @@ struct FilePlace {
   std::uint64_t offset = 0;
   std::uint64_t size = 0;
   std::uint32_t owner = 0;
-  LogName log;  // If it appends.
+  LogName log;                   // If it appends.
+  std::int64_t modified_ns = 0;  // If it is open for both reading and writing.
 };
 
 // A write, and how it has left its file.

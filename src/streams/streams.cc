@@ -134,7 +134,11 @@ struct Streams::Parts {
     if (loans.size() == 0 && homes.exposure().size() == 0) return 0;
     const JobId job = leaving.job().id;
     const Debt of_loans = loans.end_all_read_by(job, leaving.pid());
-    const auto pipes = homes.exposure().on_leaving(job, leaving.pid(), may_write_unseen(leaving));
+    const bool is_real = may_write_unseen(leaving);
+    // A look must not wait behind a backlog, which may stall and be passed.
+    const bool may_look = is_real && queues.end_of(job) == 0 && hooks.take_last_pipes(leaving);
+    const auto pipes = may_look ? homes.exposure().on_end_of_program(job, leaving.pid())
+                                : homes.exposure().on_leaving(job, leaving.pid(), is_real);
     return std::max(of_loans, await_warnings(job, leaving.pid(), pipes));
   }
 
@@ -193,7 +197,9 @@ Streams::Streams(Roster& roster, Timers& timers, Post& post, Barrier& barrier, K
   kernel.hooks().backlogs = &parts_->queues;
   kernel.hooks().last_debt = std::bind_front(&Parts::last_debt, parts_.get());
   kernel.hooks().holds_output = [&parts = *parts_](const Job& job) {
-    return parts.descriptions.holds_piped_output(job) || parts.queues.end_of(job.id) != 0;
+    const bool has_backlog = parts.queues.end_of(job.id) != 0;
+    return std::array{has_backlog || parts.descriptions.holds_output(job, Channel::output),
+                      has_backlog || parts.descriptions.holds_output(job, Channel::error)};
   };
   kernel.hooks().debt_of_act = [&parts = *parts_](Vproc& actor) {
     return parts.debt_of_act(actor.job().id, &actor, nullptr);
@@ -266,11 +272,9 @@ bool Streams::are_machines_apart() const { return parts_->logs.are_machines_apar
 Descriptors Streams::client_descriptors(const ClientLayout& layout, const Job& job) {
   Descriptors descriptors;
   for (int fd = 0; fd < 3; ++fd) {
-    descriptors.set(fd, parts_->descriptions.client(static_cast<Channel>(fd), layout.kinds[fd]));
+    descriptors.set(fd,
+                    parts_->descriptions.client(static_cast<Channel>(fd), layout.kinds[fd], job.began_ns));
   }
-  constexpr int output = static_cast<int>(Channel::output);
-  if (layout.kinds[output] == ClientLayout::Kind::pipe)
-    descriptors.set(output, parts_->descriptions.piped_output(job));
   return descriptors;
 }
 

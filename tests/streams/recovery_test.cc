@@ -109,6 +109,21 @@ TEST(Recovery, AnAppendIsNeverPresumedToHaveBeenMade) {
   EXPECT_TRUE(forbids_success(farm));
 }
 
+TEST(Recovery, EveryAppendIsInTheLogOnceThoughItsHomeAndItsDeputyDieTogether) {
+  for_seeds(25, [&](const ClusterOptions& options) {
+    ShellCluster farm(options);
+    farm.start(persistent_tools + R"(migrate 5; exec 3>&1 >>log; migrate 6; migrate 1; sleep 1
+      for n in 2 3 4; do { migrate $n; echo set >&3; numbered w$n 400; } & done; wait; echo last line)");
+    ASSERT_TRUE(await_output(farm, "set\nset\nset\n"));
+    farm.cluster().run_for(200ms + farm.cluster().random().between(0ns, 100ms));
+    EXPECT_LT(std::ranges::count(farm.disk.find("/tmp/log")->bytes, '\n'), 1200) << "the crash is too late";
+    farm.cluster().crash(home);
+    farm.cluster().crash(NodeId{6});
+    expect_clean_end(farm);
+    expect_every_line_once(farm, true);
+  });
+}
+
 TEST(Recovery, AFileOutlivesItsHomeAndThenItsHeir) {
   for_seeds(20, [](const ClusterOptions& options) {
     ShellCluster farm(options);

@@ -118,6 +118,12 @@ void route_messages(Services& services) {
     const auto found = services.started.find(&program);
     return found != services.started.end() && found->second->is_without_pipes;
   };
+  services.streams.hooks().take_last_pipes = [&services](const Vproc& program) {
+    const auto found = services.started.find(&program);
+    if (found == services.started.end() || found->second->may_write()) return false;
+    found->second->is_without_pipes = true;
+    return true;
+  };
   const auto find_users = [&services](bool of_opening) {
     return services.lifetime.guard(
         [&services, of_opening](JobId job, int descriptor, const StreamHooks::PipeUsers& found) {

@@ -81,7 +81,8 @@ Stream Descriptions::write_end_of(JobId job, const Home& pipe) {
 }
 
 Stream Descriptions::input_at_home(const Home& file) {
-  return holdings_.share_here(file_reference(file.open->job.id, file.id, S_IFREG, O_RDONLY), file.moves);
+  const int flags = file.open->record.place.flags;  // A process that arrives meanwhile shares this holding.
+  return holdings_.share_here(file_reference(file.open->job.id, file.id, S_IFREG, flags), file.moves);
 }
 
 Stream Descriptions::find_file(JobId job, int descriptor, int flags) {
@@ -97,23 +98,28 @@ Stream Descriptions::null(int flags) {
   return plain({std::nullopt, allows_reading(flags), allows_writing(flags)});
 }
 
-Stream Descriptions::client(Channel channel, ClientLayout::Kind kind) {
+Stream Descriptions::client(Channel channel, ClientLayout::Kind kind, std::int64_t job_began_ns) {
   using enum ClientLayout::Kind;
   const bool is_input = channel == Channel::input;
   if (kind == closed) return nullptr;
   if (kind == null) return this->null(is_input ? O_RDONLY : O_WRONLY);
   const bool is_two_way = kind == terminal || kind == two_way_file;
-  return plain({channel, is_two_way || is_input, is_two_way || !is_input, kind == terminal,
-                kind == file || kind == two_way_file});
+  return plain({.channel = channel,
+                .readable = is_two_way || is_input,
+                .writable = is_two_way || !is_input,
+                .terminal = kind == terminal,
+                .is_file = kind == file || kind == two_way_file,
+                .job_began_ns = is_input && kind != terminal ? 0 : job_began_ns});
 }
 
-Stream Descriptions::piped_output(const Job& job) {
-  return plain({.channel = Channel::output, .writable = true, .job_began_ns = job.began_ns});
-}
-
-bool Descriptions::holds_piped_output(const Job& job) const {
-  const auto found = piped_outputs_.find(job.began_ns);
-  return found != piped_outputs_.end() && !found->second.expired();
+// Real programs share one proxy among all the streams of a terminal, so each of those stands for the others.
+bool Descriptions::holds_output(const Job& job, Channel channel) const {
+  return std::ranges::any_of(std::array{Channel::input, Channel::output, Channel::error}, [&](Channel each) {
+    const auto found = outputs_.find({job.began_ns, each});
+    if (found == outputs_.end() || found->second.hold.expired()) return false;
+    const Stream inherited = found->second.inherited.lock();
+    return each == channel || (inherited != nullptr && inherited->is_terminal());
+  });
 }
 
 Stream Descriptions::new_opening(const Description& file, std::string_view answer, int flags) {
@@ -123,22 +129,31 @@ Stream Descriptions::new_opening(const Description& file, std::string_view answe
   }
   const std::uint32_t opening = decode<std::uint32_t>(answer).value_or(0);
   if (opening == 0) return nullptr;
-  return std::make_shared<Plain>(Plain::Fields{.channel = as_plain(file)->fields.channel,
-                                               .readable = allows_reading(flags),
-                                               .writable = allows_writing(flags),
-                                               .is_file = true,
-                                               .opening = opening});
+  return plain({.channel = as_plain(file)->fields.channel,
+                .readable = allows_reading(flags),
+                .writable = allows_writing(flags),
+                .is_file = true,
+                .opening = opening,
+                .job_began_ns = as_plain(file)->fields.job_began_ns});
+}
+
+Stream Descriptions::jobs_output(const Plain::Fields& fields) {
+  const std::pair key(fields.job_began_ns, fields.channel);
+  if (!outputs_.contains(key))
+    absl::erase_if(outputs_, [](const auto& entry) { return entry.second.hold.expired(); });
+  Output& output = outputs_[key];
+  if (fields.opening == 0 && !output.inherited.expired()) return output.inherited.lock();
+  const auto made = std::make_shared<Plain>(fields);
+  made->hold = output.hold.lock();
+  if (made->hold == nullptr) made->hold = std::make_shared<bool>();
+  output.hold = made->hold;
+  if (fields.opening == 0) output.inherited = made;
+  return made;
 }
 
 Stream Descriptions::plain(const Plain::Fields& fields) {
+  if (fields.job_began_ns != 0) return jobs_output(fields);
   if (fields.opening != 0) return std::make_shared<Plain>(fields);
-  if (fields.job_began_ns != 0) {
-    if (Stream held = piped_outputs_[fields.job_began_ns].lock()) return held;
-    absl::erase_if(piped_outputs_, [](const auto& entry) { return entry.second.expired(); });
-    Stream made = std::make_shared<Plain>(fields);
-    piped_outputs_[fields.job_began_ns] = made;
-    return made;
-  }
   Stream& stream = plain_[fields];
   if (stream == nullptr) stream = std::make_shared<Plain>(fields);
   return stream;

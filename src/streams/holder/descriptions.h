@@ -26,6 +26,7 @@ struct Plain final : Description {
   explicit Plain(const Fields& of)
       : Description(of.kind(), of.readable, of.writable, of.terminal), fields(of) {}
   Fields fields;
+  std::shared_ptr<const void> hold;  // Shared by all that lead to one output of one job.
 };
 
 inline const Plain* as_plain(const Description& stream) {
@@ -49,9 +50,8 @@ class Descriptions {
   Stream withheld_input(std::optional<Channel> behind) {
     return plain({.channel = behind, .readable = true, .is_withheld = true});
   }
-  Stream client(Channel channel, ClientLayout::Kind kind);
-  Stream piped_output(const Job& job);  // Of its client.
-  bool holds_piped_output(const Job& job) const;
+  Stream client(Channel channel, ClientLayout::Kind kind, std::int64_t job_began_ns = 0);
+  bool holds_output(const Job& job, Channel channel) const;  // Of its client.
   Stream new_opening(const Description& file, std::string_view answer,
                      int flags);  // To FileCall::Kind::open_anew.
 
@@ -70,11 +70,16 @@ class Descriptions {
  private:
   Stream pipe_end(JobId job, const StreamId& id, Direction side);
   Stream plain(const Plain::Fields& fields);
+  Stream jobs_output(const Plain::Fields& fields);
 
   Homes& homes_;
   Holdings& holdings_;
   absl::btree_map<Plain::Fields, Stream> plain_;
-  absl::btree_map<std::int64_t, Stream::weak_type> piped_outputs_;  // By Plain::Fields::job_began_ns.
+  struct Output {
+    std::weak_ptr<const void> hold;
+    Stream::weak_type inherited;  // As opposed to those that were opened anew.
+  };
+  absl::btree_map<std::pair<std::int64_t, std::optional<Channel>>, Output> outputs_;  // As in Plain::Fields.
 };
 
 }  // namespace vproc::streams

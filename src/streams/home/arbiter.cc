@@ -60,7 +60,7 @@ void Arbiter::rebuild(const StreamId& id) {
 
 std::optional<Incarnation> Arbiter::choose(const Case& open) {
   const auto best = std::ranges::max_element(open.candidates, {}, [](const auto& entry) {
-    return std::pair(entry.second.moves, entry.second.is_home);
+    return std::tuple(entry.second.moves, entry.second.is_home, !entry.second.is_reserve);
   });
   if (best == open.candidates.end()) return std::nullopt;
   const Candidate& candidate = best->second;

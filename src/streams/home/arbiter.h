@@ -27,6 +27,7 @@ struct Candidate {
   bool is_pipe = false;
   bool wants_ruling = false;
   bool is_unconfirmed = false;  // Its former home may still carry on. It stands again once it knows.
+  bool is_reserve = false;      // See Deputies.
 };
 struct CandidateNoted {
   static constexpr std::string_view name = "StreamCandidateNoted";

@@ -69,7 +69,9 @@ void Deputies::appoint(const std::shared_ptr<Home>& home) {
     if (holder == roster_.self() || !roster_.is_alive(holder)) continue;
     if (deputies.empty() || !is_on_this_machine(holder)) deputies.push_back({holder});
   }
-  if (deputies.size() == before) return;
+  home->open->copies.may_lack_reserves = true;
+  if (deputies.size() == before) return review_reserves(*home);
+  for (const RecordCopies::Deputy& deputy : deputies) home->open->copies.reserves.erase(deputy.node);
   files_[home->id] = home;
   refresh(home);
 }
@@ -217,7 +219,7 @@ void Deputies::send_record(Home& home, const Answers& news, const std::vector<Re
   const FileRecord& record = home.open->record;
   RecordCopies& copies = home.open->copies;
   ++copies.version;
-  set_watched(home, record.is_lent && record.error == 0 && (record.place.flags & O_ACCMODE) == O_RDONLY &&
+  set_watched(home, record.is_lent && record.error == 0 && (record.place.flags & O_ACCMODE) != O_WRONLY &&
                         !copies.deputies.empty());
   for (RecordCopies::Deputy& deputy : copies.deputies) {
     const FileRecord part{record.place,   record.error,
@@ -229,6 +231,31 @@ void Deputies::send_record(Home& home, const Answers& news, const std::vector<Re
                Urgency::prompt, Bearing::of(home.open->job.id));
     if (record.is_lent) lent_timer_.set_within(lent_interval);
   }
+  review_reserves(home);
+}
+
+// A file with no deputy is not measured, so nothing would show that it had ceased to be a plain log.
+void Deputies::review_reserves(Home& home) {
+  const FileRecord& record = home.open->record;
+  RecordCopies& copies = home.open->copies;
+  if (!record.is_plain_log() || copies.deputies.empty()) return dismiss_reserves(home, Urgency::prompt);
+  if (!std::exchange(copies.may_lack_reserves, false)) return;
+  for (const Incarnation holder : home.holders.in) {
+    if (copies.reserves.contains(holder) || holder == roster_.self() || !roster_.is_alive(holder)) continue;
+    if (std::ranges::count(copies.deputies, holder, &RecordCopies::Deputy::node) != 0) continue;
+    copies.reserves.insert(holder);
+    Update update{
+        home.id, home.moves,  0, home.open->job, {.place = record.place, .error = 0, .is_reserves = true},
+        {},      home.account};
+    update.account.note_use(unknown_holder, 1);  // It stands for the writes that a reserve does not hear of.
+    post_.send(holder, std::move(update), Urgency::prompt, Bearing::of(home.open->job.id));
+  }
+}
+
+void Deputies::dismiss_reserves(const Home& home, Urgency urgency) {
+  home.open->copies.may_lack_reserves = true;
+  for (const Incarnation reserve : std::exchange(home.open->copies.reserves, {}))
+    post_.send(reserve, Dismiss{home.id}, urgency, Bearing::none());
 }
 
 void Deputies::set_watched(Home& home, bool is_wanted) {
@@ -291,6 +318,7 @@ void Deputies::on_updated(Incarnation from, const Updated& message) {
 
 void Deputies::dismiss(const Home& home) {
   if (!home.open) return;
+  dismiss_reserves(home, Urgency::lazy);
   for (const RecordCopies::Deputy& deputy : std::exchange(home.open->copies.deputies, {})) {
     post_.send(deputy.node, Dismiss{home.id}, Urgency::lazy, Bearing::none());
   }
@@ -324,7 +352,8 @@ void Deputies::look_at_lent_files() {
 }
 
 void Deputies::on_update(Incarnation from, Update update) {
-  post_.send(from, Updated{update.id, update.moves, update.version}, Urgency::prompt, Bearing::none());
+  if (!update.record.is_reserves)
+    post_.send(from, Updated{update.id, update.moves, update.version}, Urgency::prompt, Bearing::none());
   Copy& copy = copies_[update.id];
   if (update.moves < copy.moves) return;
   if (update.moves == copy.moves) update.record.answers.merge(copy.record.answers);

@@ -5,6 +5,8 @@
 // other node that holds the file is a deputy. If that is on the home's machine, so is the first that is not.
 // A log that a holder has sent to its keeper has that holder for a deputy from the start.
 // A deputy is never replaced while it and the home live, so no living deputy's record is out of date.
+//
+// Every other holder of a plain log is a *reserve*. It gets one record, and inherits only if no deputy lives.
 #pragma once
 
 #include "link/post.h"
@@ -67,6 +69,8 @@ class Deputies {
   bool has_fresh_record(const OpenFile& log) const;
   void on_measured(const std::shared_ptr<Home>& home, const OrErrno<FilePlace>& found);
   void send_record(Home& home, const Answers& news, const std::vector<RequestName>& oldest);
+  void review_reserves(Home& home);
+  void dismiss_reserves(const Home& home, Urgency urgency);
   void set_watched(Home& home, bool is_wanted);
   std::vector<std::shared_ptr<Home>> watched_for(JobId job) const;
   bool ask_to_watch(JobId job);

@@ -105,6 +105,7 @@ void Exposure::look_at(const std::shared_ptr<Home>& pipe) {
     if (home == nullptr || home->size() != 0) return;
     if (home->exposure.times != times || !is_quiet(*home)) return review(*home);
     home->exposure.is_exposed = false;
+    home->exposure.has_given_bytes = false;
     forget_writers(*home);
     assure_all(*home);
   };
@@ -136,6 +137,43 @@ std::vector<std::shared_ptr<Home>> Exposure::on_leaving(JobId job, Pid process, 
   }
   std::erase_if(written, [this](const std::shared_ptr<Home>& pipe) { return expose(*pipe); });
   return written;
+}
+
+// Whether it has assured readers, who would miss nothing but what the kernel may hold.
+bool Exposure::is_worth_a_look(const Home& pipe) {
+  const PipeExposure& state = pipe.exposure;
+  if (state.is_exposed || state.assured.empty() || state.has_given_bytes || pipe.size() != 0) return false;
+  const KernelPipe* kernel = pipe.in_kernel.get();
+  return kernel != nullptr && kernel->ends.in != nullptr && kernel->calls == 0 &&
+         kernel->fetching == KernelPipe::Fetching::nothing;
+}
+
+std::vector<std::shared_ptr<Home>> Exposure::on_end_of_program(JobId job, Pid program) {
+  std::vector<std::shared_ptr<Home>> awaited = on_leaving(job, program, false);
+  for (const auto& [id, owner] : real_writers_) {
+    if (owner != job) continue;
+    std::shared_ptr<Home> pipe = find_(id);
+    if (is_worth_a_look(*pipe) || !expose(*pipe)) awaited.push_back(std::move(pipe));
+  }
+  return awaited;
+}
+
+bool Exposure::holds_up_exit(Home& pipe, Token request, const std::function<void()>& again) {
+  if (pipe.exposure.found_empty.erase(request) != 0) return false;
+  if (!is_worth_a_look(pipe)) return !expose(pipe, again);
+  const std::shared_ptr<File> end = pipe.in_kernel->ends.in;
+  const auto on_look = [this, end, id = pipe.id, request, again](const OrErrno<bool>& ready) {
+    if (const auto home = find_(id)) {
+      if (!ready && ready.error() == EAGAIN && is_worth_a_look(*home)) {
+        home->exposure.found_empty.insert(request);
+      } else {
+        expose(*home);
+      }
+    }
+    again();
+  };
+  end->check(Direction::in, lifetime_.guard(on_look));
+  return true;
 }
 
 std::vector<std::shared_ptr<Home>> Exposure::on_act(JobId job, std::span<const Pid> lineage, bool is_real,

@@ -4,7 +4,8 @@
 // A pipe is *exposed* while it may hold bytes whose writer would not die with the home. Otherwise the home
 // *assures* its readers, and if it dies with all of them assured, one of them makes the pipe again, empty.
 // Invariant: before such bytes are taken, and before anyone can see that a writer here has ended, left or
-// done anything else, every reader that was assured has acknowledged a warning.
+// done anything else, every reader that was assured has acknowledged a warning, or the pipe has been found
+// empty with none of its bytes on their way to a reader.
 #pragma once
 
 #include "base/lifetime.h"
@@ -48,7 +49,13 @@ class Exposure {
   void note_real_writers(const Home& pipe);
   // Exposes each pipe that the process may have written to, and gives those whose warnings it must wait for.
   std::vector<std::shared_ptr<Home>> on_leaving(JobId job, Pid process, bool is_real);
-  // The same for a process that stays. `lineage` has it and its ancestors here, whose writes it may tell of.
+  // The same for a real program that has ended. But a pipe that may be empty is not exposed yet: it is given
+  // so that the exit waits for a look at it.
+  std::vector<std::shared_ptr<Home>> on_end_of_program(JobId job, Pid program);
+  // For our request that stands for such a wait. True if it must wait, and then `again` is called.
+  bool holds_up_exit(Home& pipe, Token request, const std::function<void()>& again);
+  // The same as `on_leaving`, for a process that stays. `lineage` has it and its ancestors here, whose writes
+  // it may tell of.
   std::vector<std::shared_ptr<Home>> on_act(JobId job, std::span<const Pid> lineage, bool is_real,
                                             const StreamId& except);
   void on_becoming_shell(JobId job, Pid program);
@@ -59,6 +66,7 @@ class Exposure {
  private:
   bool has_remote_reader(const Home& pipe) const;
   void forget_writers(Home& pipe);
+  static bool is_worth_a_look(const Home& pipe);
   static bool is_quiet(const Home& pipe);
   void on_warned(Home& pipe, Incarnation reader);
   void look_at_reviewed();

@@ -27,7 +27,13 @@ struct FileRecord {
   // Though it is lent, `place` includes every read after which a program has done anything that could be
   // seen.
   bool is_watched = false;
+  // It was sent once and is not kept up to date, so any write may have been begun or made since.
+  bool is_reserves = false;
 
+  // Its offset does not matter, so an old record of it will do.
+  bool is_plain_log() const {
+    return error == 0 && (place.flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND);
+  }
   bool may_append() const { return error != 0 || is_lent || (place.flags & O_APPEND) != 0; }
 
   // That node has the answers to all its calls before `oldest`.
@@ -53,6 +59,8 @@ struct RecordCopies {
   };
 
   std::vector<Deputy> deputies;
+  absl::btree_set<Incarnation> reserves;
+  bool may_lack_reserves = false;
   std::uint64_t version = 0;
   bool is_measuring = false, is_outdated = false;
   Instant fresh_until{};  // An append may be announced until then with the size that is in the record.

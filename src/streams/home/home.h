@@ -37,6 +37,8 @@ struct Watchers {
 struct PipeExposure {
   bool is_exposed = true;
   bool has_had_early_look = false;       // Since it was last quiet, or got a new reader.
+  bool has_given_bytes = false;          // In an answer that no assurance has followed.
+  absl::btree_set<Token> found_empty;    // For these requests of our own, which therefore expose nothing.
   std::uint64_t times = 0;               // That it has been exposed.
   absl::btree_set<Incarnation> assured;  // And have not acknowledged a warning since.
   absl::btree_set<Pid> writers;          // Processes here that have written to it.

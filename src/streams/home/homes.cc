@@ -304,6 +304,10 @@ bool Homes::waits_for_warnings(Home& pipe, Incarnation from, const Request& requ
   const auto* delivery = std::get_if<Deliver>(&request.operation);
   const bool exposes = std::holds_alternative<Write>(request.operation) ||
                        (delivery != nullptr && !std::ranges::all_of(delivery->calls, is_count));
+  const auto has_output = [](const Deferred& call) { return !call.output.empty(); };
+  if (exposes && delivery != nullptr && from == roster_.self() &&
+      std::ranges::none_of(delivery->calls, has_output))
+    return exposure_.holds_up_exit(pipe, request.token, [=, this] { serve(from, request); });
   if (!exposes || exposure_.expose(pipe)) return false;
   RARE("streams: a write waits until a pipe's readers are warned");
   exposure_.expose(pipe, [=, this] { serve(from, request); });
@@ -325,6 +329,7 @@ void Homes::answer_for_pipe(Home& pipe, Incarnation to, const Request& request, 
   pipe.charge.set(bytes_per_pipe + pipe.size());
   if (answer.error == EPIPE && pipe.in_kernel) pipe.in_kernel->is_broken = true;
   pipe.account.note_use(to, answer.data.size());
+  pipe.exposure.has_given_bytes |= !answer.data.empty();
   answer.credit = give_credit(pipe, to, request.credit);
   lend_from_pipe(pipe, to, request, answer);
   if (auto& loan = pipe.account.loan; is_for_intake(request) && loan && loan->taken) {

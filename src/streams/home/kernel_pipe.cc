@@ -207,6 +207,7 @@ void Homes::give_kept(const std::shared_ptr<Home>& pipe, Incarnation from, const
   buffered_ -= kept.mapped().size();
   pipe->charge.set(bytes_per_pipe + pipe->size());
   pipe->served[from] = std::max(pipe->served[from], request.token);
+  pipe->exposure.has_given_bytes = true;
   reply(from, request.token, {.data = std::move(kept.mapped())});
   wake_for_pipe(*pipe);
 }

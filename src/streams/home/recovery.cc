@@ -75,7 +75,7 @@ void Recovery::stand(Home& home, bool wants_ruling) {
   ++unnoted_;
   post_.send(arbiter_of(roster_, home.id),
              Candidate{roster_.view().number, home.id, home.moves, !home.is_heir, !home.open, wants_ruling,
-                       home.moved_from.has_value()});
+                       home.moved_from.has_value(), home.open && home.open->record.is_reserves});
 }
 
 void Recovery::report_if_noted() {
@@ -119,10 +119,12 @@ void Recovery::inherit(const std::shared_ptr<Home>& home, const Ruling& ruling) 
   for (const auto& [node, claim] : ruling.claims) {
     for (const auto& [token, data] : claim.writes) {
       const RequestName name{node, token};
-      if (open.record.begun.contains(name) && !open.record.answers.contains(name)) writes[name] = data;
+      const bool may_be_begun = open.record.is_reserves || open.record.begun.contains(name);
+      if (may_be_begun && !open.record.answers.contains(name)) writes[name] = data;
     }
   }
   open.record.begun.clear();
+  open.record.is_reserves = false;
   reopen_after_death(files_, open.job, open.record, std::move(writes),
                      lifetime_.guard([this, weak = std::weak_ptr(home)](OrErrno<Inheritance> inherited) {
                        const auto still_open = weak.lock();
