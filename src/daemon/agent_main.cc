@@ -7,6 +7,7 @@
 #include "files/file_server.h"
 #include "files/stall_watch.h"
 #include "native/native_agent.h"
+#include "native/process/will.h"
 #include "os/coverage.h"
 #include "procview/job_proc.h"
 #include "spawner/spawner.h"
@@ -30,7 +31,10 @@ void run_agent(Job job, os::Fd daemon, os::Fd spawner, os::SharedWords users) {
 }  // namespace
 
 void run_spawner(char* title) {
-  spawner::run(title, {.agent = run_agent, .helper = NativeAgent::run_zygote});
+  spawner::run(title, {.agent = run_agent,
+                       .helper = NativeAgent::run_zygote,
+                       .take_will = native::keep_will_in,
+                       .executor = native::execute_will});
 }
 
 }  // namespace vproc

@@ -4,9 +4,11 @@
 #include <fmt/core.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/timerfd.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -36,11 +38,15 @@ constexpr Duration frozen_period = 10ms;  // Nothing announces a renewal of the 
 // Whoever resumes a paused machine's processes may continue an agent once or twice. More is its own doing.
 constexpr int most_wakings = 8;
 
+constexpr off_t largest_will = 1 << 20;
+constexpr Duration executors_time = 5s;
+
 struct Ward {  // An agent, whose PID also names its process group.
   StartAgent order;
   os::Fd channel;  // A copy of its end, so that we can tell the daemon of its death while its exit hangs.
   os::Fd tripwire;
   os::Fd requests;
+  os::Fd will;
   int wakings = 0;                              // During this lapse of the lease.
   JobMounts view;                               // The agent's own, on a farm.
   JobMounts mounts;                             // Its programs'.
@@ -54,6 +60,13 @@ void report_failure(const os::Fd& channel, int error) {
   std::string frame;
   append_frame(frame, NotStarted{error});
   send(channel.get(), frame.data(), frame.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+os::Fd make_will() {
+  os::Fd will(memfd_create("will", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  const bool is_bounded =
+      will && ftruncate(will.get(), largest_will) == 0 && fcntl(will.get(), F_ADD_SEALS, F_SEAL_GROW) == 0;
+  return is_bounded ? std::move(will) : os::Fd();
 }
 
 bool has_lease() {
@@ -149,6 +162,7 @@ class Spawner {
     auto [requests, agents_end] = os::socket_pair(SOCK_SEQPACKET);
     if (!requests) return report_failure(given[0], errno);
     os::refuse_descriptors(requests.get());
+    os::Fd will = make_will();
     JobMounts view;
     os::Fd for_view = order.cluster.empty() ? os::Fd() : view.prepare();
     if (!order.cluster.empty() && !for_view) return report_failure(given[0], errno);
@@ -157,20 +171,21 @@ class Spawner {
     const pid_t pid = users_memory_.fork_for(static_cast<std::uint32_t>(order.job.uid), users);
     if (pid < 0) return report_failure(given[0], fork_error());
     if (pid == 0) {
-      os::close_all_but({given[0].get(), agents_end.get(), for_view.get(), farm_tmp_fd});
+      os::close_all_but({given[0].get(), agents_end.get(), for_view.get(), will.get(), farm_tmp_fd});
       take_limits(order);
       const OrErrno<std::vector<os::Fd>> locks = take_view(order, std::move(for_view));
       const int error = locks ? become(order.job, title_, "vpd-agent") : locks.error();
       if (error != 0) report_failure(given[0], error);
       // The agent does nothing until it is in its group and the tripwire is set.
       if (error != 0 || os::receive_parcel(agents_end.get()).bytes.empty()) _exit(1);
+      mains_.take_will(std::move(will));
       mains_.agent(std::move(order.job), std::move(given[0]), std::move(agents_end), users);
       _exit(1);
     }
     const bool is_fenced =
         setpgid(pid, pid) == 0 && set_tripwire(given[1], pid) && set_tripwire(given[2], pid);
-    Ward& ward =
-        wards_[pid] = {std::move(order), std::move(given[0]), std::move(given[1]), std::move(requests)};
+    Ward& ward = wards_[pid] = {std::move(order), std::move(given[0]), std::move(given[1]),
+                                std::move(requests), std::move(will)};
     ward.view = std::move(view);
     ward.mounts_copied = std::move(mounts_copied);
     if (!is_fenced) return dismiss(pid);
@@ -259,14 +274,38 @@ class Spawner {
     ward.mounts_copied = mounts_;
   }
 
+  // It waits for a word on the socket that is returned, since the programs must have been killed.
+  os::Fd start_executor(Ward& ward) {
+    struct stat will {};
+    if (fstat(ward.will.get(), &will) != 0 || will.st_blocks == 0) return {};
+    auto [go, executors_end] = os::socket_pair(SOCK_SEQPACKET);
+    const pid_t pid = go ? fork() : -1;
+    if (pid == 0) {
+      os::close_all_but({ward.will.get(), ward.view.socket(), executors_end.get()});
+      take_limits(ward.order);
+      ward.view.enter();
+      ward.view = {};
+      const bool are_all_killed = !os::receive_parcel(executors_end.get()).bytes.empty();
+      executors_end = os::Fd();
+      if (are_all_killed && become(ward.order.job, title_, "vpd-will") == 0)
+        mains_.executor(std::move(ward.will));
+      _exit(0);
+    }
+    if (pid < 0) return {};
+    executors_[pid] = Clock::now() + executors_time;
+    return std::move(go);
+  }
+
   // An agent is reaped only after this, so its PID and its group's are still its own.
   void dismiss(pid_t agent) {
     const auto ward = wards_.extract(agent);
     if (!ward) return;
+    const os::Fd executor = start_executor(ward.mapped());
     ward.mapped().view = {};
     ward.mapped().mounts = {};  // Before the keeper lets go, since the last to do so may be kept waiting.
     kill(-agent, SIGKILL);
     kill(agent, SIGKILL);
+    if (executor) os::send_parcel(executor.get(), {"go"});
     shutdown(ward.mapped().channel.get(), SHUT_RDWR);
     may_have_strays_ = true;
   }
@@ -278,6 +317,7 @@ class Spawner {
       siginfo_t ended{};
       if (waitid(P_ALL, 0, &ended, WEXITED | WNOHANG | WNOWAIT | __WALL) != 0 || ended.si_pid == 0) return;
       dismiss(ended.si_pid);
+      executors_.erase(ended.si_pid);
       for (auto& [agent, ward] : wards_) {
         if (ward.mount_copier == ended.si_pid) ward.mount_copier = 0;
       }
@@ -309,14 +349,15 @@ class Spawner {
       if (condition == Condition::stopped && !is_frozen_) kill(agent, SIGCONT);
     }
     if (is_frozen_) freeze(agents());  // Again, for any thread that was let go just as the lease lapsed.
-    if (may_have_strays_) kill_strays();
+    if (may_have_strays_ || !executors_.empty()) kill_strays();
   }
 
   // Every orphan comes to us. One that is in no living agent's group has left the fence, or outlived it.
   void kill_strays() {
     may_have_strays_ = false;
+    std::erase_if(executors_, [](const auto& executor) { return executor.second < Clock::now(); });
     for (const pid_t child : children_of(getpid())) {
-      if (wards_.contains(child) || wards_.contains(getpgid(child))) continue;
+      if (executors_.contains(child) || wards_.contains(child) || wards_.contains(getpgid(child))) continue;
       for (const pid_t process : family_of(child)) kill(process, SIGKILL);
     }
   }
@@ -332,6 +373,7 @@ class Spawner {
   os::Fd signals_;
   WakeUpAlarm alarm_;
   std::map<pid_t, Ward> wards_;
+  std::map<pid_t, Clock::time_point> executors_;  // Each is a stray from then on.
   os::UsersMemory users_memory_;
   os::Fd mountinfo_;  // Opened for the first job that has mounts of its own.
   std::shared_ptr<const Mounts> mounts_;

@@ -13,6 +13,10 @@ namespace vproc::spawner {
 struct Mains {
   void (*agent)(Job job, os::Fd daemon, os::Fd spawner, os::SharedWords users);
   void (*helper)(os::Fd agent);
+  // Each agent is first given an empty file. If that has any block at its death, `executor` runs, and may
+  // return.
+  void (*take_will)(os::Fd will) = [](os::Fd) {};
+  void (*executor)(os::Fd will) = [](os::Fd) {};
 };
 
 // `title` is argv[0], which each child overwrites with its own name.

@@ -249,8 +249,10 @@ Task visit_far_folders(Syscall& call);  // Answers only a call that uses one.
 
 // logs.cc
 Task inject_long_filter(Syscall& call, Traps traps, bool& is_added);  // For a call that has returned.
-Task skip(Syscall& call);                           // Others can be injected only once a call has returned.
-Task gather_log(Syscall& call, int fd, int flags);  // For a call that has returned.
+Task skip(Syscall& call);                            // Others can be injected only once a call has returned.
+Task gather_log(Syscall& call, int fd, int flags);   // For a call that has returned.
+Task gather_opened_log(Syscall& call, int flags);    // The same for an open, which it may have made again.
+bool answer_put_off_open(Syscall& call, int flags);  // If the call is such a repetition.
 Task begin_to_append(Syscall& call);       // For an fcntl that may set O_APPEND on a real descriptor.
 bool asks_to_append(const Syscall& call);  // By RWF_APPEND.
 // Whether the call's real descriptor appends to a log whose keeper may be elsewhere.
@@ -323,6 +325,11 @@ bool must_watch_held_proxies(const Process& process, const Thread& thread, const
 Task watch_held_proxies(Syscall& call);  // And then has the call made again.
 Task duplicate(Syscall& call);
 Task open_and_watch(Syscall& call, Task open, int path_index);
+
+// filled_files.cc
+bool may_fill_memory(const Syscall& call, int path_index, int flags);  // For an open that has yet to be made.
+void note_filling(const Syscall& call, int flags);                     // Once it has been.
+void bequeath_filled_files(Process& ended);
 
 // terminal.cc
 Task ioctl(Syscall& call);

@@ -208,7 +208,12 @@ Task futex(Syscall& call) {
 // Another process may come to wait for a robust mutex in this memory.
 Task share_memory(Syscall& call) {
   call.tracee.watch_exit(true);
-  co_return;
+  if (call.number() != SYS_mmap || (call.int_arg(3) & MAP_ANONYMOUS) != 0) co_return;
+  const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(4));
+  if (!file || file->type != S_IFREG) co_return;
+  call.process.testator.add_file(
+      {procfs::read_link(call.tracee.tid(), "fd/" + std::to_string(call.int_arg(4))), file->number});
+  call.process.revise_will();
 }
 
 // An exec gives up a thread's robust mutexes as its death would, but only if it succeeds.

@@ -114,7 +114,9 @@ Task with_own_log(Syscall& call, std::function<void(const RealFd& own, int flags
 }
 
 // The answer may wait for a silent node's verdict, and a signal must not. A proxy is right at the keeper too.
-Task seek_keeper(Syscall& call, LogName log, bool& is_here) {
+// A program that can have none has its call made again, if `may_put_off`.
+Task seek_keeper(Syscall& call, LogName log, bool& is_here, bool may_put_off = false) {
+  const bool can_have_proxy = !call.process.traits.has_own_filter;
   Services& services = call.process.services();
   const auto answer = std::make_shared<std::optional<bool>>();
   services.streams.seek_keeper(log, [weak = std::weak_ptr(answer), &waiter = call.self](bool given) {
@@ -125,10 +127,12 @@ Task seek_keeper(Syscall& call, LogName log, bool& is_here) {
   });
   for (const Instant since = services.timers.now(); !*answer; co_await call.changed()) {
     call.process.wake_within(signal_patience);
-    if (services.timers.now() - since < signal_patience || call.process.traits.has_own_filter) continue;
+    if (services.timers.now() - since < signal_patience || !(can_have_proxy || may_put_off)) continue;
     const procfs::ThreadStatus status = procfs::status(call.tracee.tid());
     const SignalMask pending = status.pending_for_thread | status.pending_for_process | call.self.pending();
-    if ((pending & ~status.blocked & status.caught) != 0) co_return;
+    if ((pending & ~status.blocked & status.caught) == 0) continue;
+    if (!can_have_proxy) call.restart();
+    co_return;
   }
   is_here = **answer;
 }
@@ -288,7 +292,7 @@ bool is_shared_log(const Syscall& call, int fd, int flags) {
   return file && file->type == S_IFREG && !is_nameless && !is_kernels_file(path) && !places->is_local(path);
 }
 
-Task gather(Syscall& call, int fd, int flags, bool is_new) {
+Task gather(Syscall& call, int fd, int flags, bool is_new, bool may_put_off = false) {
   const auto file =
       is_shared_log(call, fd, flags) ? procfs::inode_behind(call.tracee.tid(), fd) : std::nullopt;
   if (!file) co_return;
@@ -297,7 +301,8 @@ Task gather(Syscall& call, int fd, int flags, bool is_new) {
   bool is_here = false;
   LogName name;
   co_await find_name(call, fd, path, file->number, name);
-  co_await seek_keeper(call, name, is_here);
+  co_await seek_keeper(call, name, is_here, may_put_off);
+  if (may_put_off && is_restart(call.result())) co_return;
   if (is_here && !is_new && (flags & O_DSYNC) == 0) co_await keep_appends_out_of_cache(call, fd, *file, path);
   if (is_here) co_return co_await learn_size(call, fd, path);
   const Opening opening = is_new ? Opening::own : opening_behind(call, fd);
@@ -380,6 +385,28 @@ Task skip(Syscall& call) {
 }
 
 Task gather_log(Syscall& call, int fd, int flags) { return gather(call, fd, flags, /*is_new=*/true); }
+
+// The program's own filter might kill it for closing the descriptor, so that is kept for the repetition.
+Task gather_opened_log(Syscall& call, int flags) {
+  const auto fd = static_cast<int>(call.result());
+  co_await gather(call, fd, flags, /*is_new=*/true, /*may_put_off=*/true);
+  if (!is_restart(call.result())) co_return;
+  const std::uint64_t inode = procfs::inode_behind(call.tracee.tid(), fd).value_or(procfs::Inode{}).number;
+  call.thread.put_off_logs.push_back({call.entry.rsp, call.reached[0].path, flags, fd, inode});
+}
+
+bool answer_put_off_open(Syscall& call, int flags) {
+  auto& logs = call.thread.put_off_logs;
+  const auto log = std::ranges::find_if(logs, [&](const Thread::PutOffLog& each) {
+    return each.stack == call.entry.rsp && each.flags == flags && each.path == call.reached[0].path;
+  });
+  if (log == logs.end()) return false;
+  const auto file = procfs::inode_behind(call.tracee.tid(), log->fd);
+  const bool is_still_open = file && file->number == log->inode;
+  if (is_still_open) call.answer(log->fd);
+  logs.erase(log);
+  return is_still_open;
+}
 
 bool asks_to_append(const Syscall& call) {
   return call.number() == SYS_pwritev2 && (call.int_arg(5) & RWF_APPEND) != 0;

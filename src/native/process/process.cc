@@ -102,6 +102,7 @@ void Process::run() {
   if (!std::exchange(owns_signals_, true)) signals_.take_over();
   if (startup_ && !take_over_from_startup()) return;
   if (end_ && may_report_end()) self_->exit(end_->status);
+  revise_will();
   if (end_) return;
   pace();
   advance();
@@ -185,6 +186,12 @@ bool Process::take_over_from_startup() {
     return false;
   }
   if (startup_->blueprint().stage == Blueprint::Stage::unstarted) check_program();
+  if (const auto& snapshot = startup_->blueprint().snapshot) {
+    for (const procfs::Mapping& mapping : snapshot->mappings) {
+      if (mapping.shared && (mapping.protection & PROT_WRITE) != 0)
+        testator.add_file({mapping.name, mapping.inode});
+    }
+  }
   startup_.reset();
   open_files.note_start();
   if (cut_connections.reset_soon()) complain("has been moved, and must connect to its licence server again");
@@ -381,6 +388,7 @@ Pproc::Freeze Process::freeze(NodeId /*to*/) {
       return {not_yet};
     }
     freezing_ = true;
+    revise_will();
     services_->inflow.close(self_->key());
     hurry(!is_placing());
     hold_threads();
@@ -510,6 +518,7 @@ void Process::on_thread_ended(Thread& thread, const Stop& end) {
   while (is_leader && !threads_.empty()) retire(*threads_.back());
   if (is_leader) end_ = end;
   if (is_leader) open_files.abandon();
+  if (is_leader) calls::bequeath_filled_files(*this);
   if (is_leader && !(startup_ && startup_->could_not_execute()) && may_report_end()) self_->exit(end.status);
   self_->wake();
 }
@@ -560,6 +569,7 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   child->traits.outputs = std::min(traits.outputs, OutputState::recalled);
   services_->circles.join_by_pipes(*this);
   child->circle = circle;
+  child->testator.inherit_files(testator);
   child->binary_ = binary_;
   child->open_files.note_fork(open_files);
   child->shared_ranges.listed = shared_ranges.listed;
@@ -582,7 +592,18 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   return child;
 }
 
+// The IDs of a PID namespace are not unique on the machine.
+void Process::revise_will() {
+  if (!testator.has_files() || traits.is_in_pid_namespace) return;
+  std::vector<std::uint32_t> ids;
+  for (const auto& thread : threads_) {
+    if (std::cmp_not_equal(thread->id, thread->tracee.tid())) ids.push_back(thread->id);
+  }
+  testator.set_threads(freezing_ ? std::vector<std::uint32_t>() : std::move(ids));
+}
+
 void Process::on_executed() {
+  testator.forget_files();
   while (threads_.size() > 1) retire(*threads_.back());
   binary_.clear();
   threads_.front()->io = {};

@@ -16,6 +16,7 @@
 #include "native/process/signal_gate.h"
 #include "native/process/thread.h"
 #include "native/process/throttle.h"
+#include "native/process/will.h"
 #include "native/trace/filter.h"
 #include "native/trace/pins.h"
 #include "native/trace/priority_boost.h"
@@ -224,6 +225,7 @@ class Process final : public Pproc {
   HeldPumps pumps;
   SteppedNumbers stepped;
   OwedReader owed;
+  Testator testator;
   Circle circle = Circle::none;
   // Until they have returned, which after vfork is when the child has executed a program.
   int clones_under_way = 0;
@@ -231,6 +233,7 @@ class Process final : public Pproc {
   std::optional<int> connecting_socket;  // Goes along if the process is moved to a listener.
   FileQuest file_quest;
   SharedRanges shared_ranges;
+  FilledFiles filled_files;  // With those of its children that have ended.
 
   Services& services() const { return *services_; }
   RemoteVproc& self() const { return *self_; }
@@ -273,6 +276,7 @@ class Process final : public Pproc {
   std::set<Direction> ends_held_of(const procfs::Inode& pipe) const;
   std::unique_ptr<Process> make_child(std::uint64_t clone_flags);
   void on_executed();
+  void revise_will();
   void on_compared(bool is_alike);
   // Tells the job's user what the program could not do. `predicate` follows the program's name.
   void complain(std::string_view predicate);

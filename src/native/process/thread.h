@@ -97,6 +97,16 @@ class Thread {
   };
   FoundProxy found_proxy;
 
+  // An open that has been made, but is to seem to be made again after a handler: see
+  // calls::gather_opened_log.
+  struct PutOffLog {
+    Address stack = 0;
+    std::string path;
+    int flags = 0, fd = -1;
+    std::uint64_t inode = 0;
+  };
+  std::vector<PutOffLog> put_off_logs;
+
   // A new thread has the arguments of its parent's rewritten clone, and may have been told its real ID.
   struct Birth {
     Address first_argument = 0, second_argument = 0;
