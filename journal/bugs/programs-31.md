@@ -14,8 +14,14 @@ At first a SIGTSTP for such a thread could be overtaken by the SIGCONT that foll
 
 **Mended:** SIGCHLD has the times from the child's exit report (`sigchld-gives-the-childs-times`).
 
-**Stated limits,** in [native.md](../../docs/native.md#what-is-different). Those times include the children that it waited for, and a signalfd does not give them. Calls that name another job's later thread fail, with an error.
-`__WNOTHREAD` is ignored, `pidfd_open` fails once the caller's first thread has ended, `splice` from a pidfd waits, and `O_NOFOLLOW` fails on `/proc/self/maps`.
+Five more were mended later.
 
-**Open.** `splice` from a pidfd hangs, SIGCHLD's times include grandchildren's and are missing from a signalfd, `__WNOTHREAD` is ignored, and `O_NOFOLLOW` fails on `/proc/self/maps`.
-The cases `splice-from-a-pidfd-fails-at-once`, `signalfd-gives-the-childs-times`, `sigchld-leaves-out-the-times-of-a-grandchild`, `wait-with-wnothread-leaves-another-threads-child` and `own-maps-can-be-opened-with-o-nofollow` ask for the right result, and are expected to fail.
+| Case | Cause | Fix |
+|---|---|---|
+| `splice-from-a-pidfd-fails-at-once` | A pidfd is a pipe | `splice` and `tee` are always trapped, which costs a stop each |
+| `signalfd-gives-the-childs-times` | A signalfd passes on only the value of a queued signal | The times are the value, and the status has moved into `si_errno` |
+| `sigchld-leaves-out-the-times-of-a-grandchild` | An exit's report had only the sum | It has the children's part too |
+| `wait-with-wnothread-leaves-another-threads-child`, `wait-with-wnothread-takes-an-ended-threads-child` | The core did not know which thread had forked | A child's entry names it. The first living thread has the children of those that have ended |
+| `own-maps-can-be-opened-with-o-nofollow` | The file was a link | A caller that is in such an open gets a copy. Each look at a process's linked file now reads the caller's call from `/proc`. [programs-3101](programs-3101.md) remains |
+
+**Stated limits.** Calls that name another job's later thread fail, with an error. `pidfd_open` fails once the caller's first thread has ended.

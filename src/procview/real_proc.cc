@@ -22,6 +22,27 @@ std::istringstream after(const std::string& text, std::string_view key) {
   return std::istringstream(at == text.npos ? "" : text.substr(at + key.size()));
 }
 
+struct Call {
+  long number = 0;
+  std::array<std::uint64_t, 3> arguments{};
+};
+
+// The kernel shows a thread's call only once it sleeps, and this one is about to.
+std::optional<Call> call_of(std::int32_t thread) {
+  const auto give_up_at = std::chrono::steady_clock::now() + 5s;
+  for (Duration pause = 10us; std::chrono::steady_clock::now() < give_up_at;
+       pause = std::min<Duration>(2 * pause, 1ms)) {
+    std::istringstream text(read_real(fmt::format("{}/syscall", thread)));
+    if (text.view().empty()) break;
+    if (Call call; text >> call.number) {
+      for (std::uint64_t& argument : call.arguments) text >> std::hex >> argument;
+      return call;
+    }
+    std::this_thread::sleep_for(pause);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::string read_real(const std::string& path) {
@@ -114,18 +135,16 @@ bool has_left(const Portrait& portrait) {
   return now.number(StatLine::size) == 0 && !has_other_threads;
 }
 
-// The kernel shows a thread's call only once it sleeps, and this one is about to.
 std::optional<bool> is_reading_link(std::int32_t thread) {
-  const auto give_up_at = std::chrono::steady_clock::now() + 5s;
-  for (Duration pause = 10us; std::chrono::steady_clock::now() < give_up_at;
-       pause = std::min<Duration>(2 * pause, 1ms)) {
-    const std::string call = read_real(fmt::format("{}/syscall", thread));
-    if (call.empty()) break;
-    const long number = std::strtol(call.c_str(), nullptr, 10);
-    if (!call.starts_with("running")) return number == SYS_readlink || number == SYS_readlinkat;
-    std::this_thread::sleep_for(pause);
-  }
-  return std::nullopt;
+  const std::optional<Call> call = call_of(thread);
+  if (!call) return std::nullopt;
+  return call->number == SYS_readlink || call->number == SYS_readlinkat;
+}
+
+bool is_reading_without_links(std::int32_t thread) {
+  const std::optional<Call> call = call_of(thread);
+  if (!call || (call->number != SYS_open && call->number != SYS_openat)) return false;
+  return (call->arguments.at(call->number == SYS_open ? 1 : 2) & (O_NOFOLLOW | O_ACCMODE)) == O_NOFOLLOW;
 }
 
 bool is_killed(std::int32_t thread) {

@@ -67,6 +67,8 @@ bool has_left(const Portrait& portrait);
 // Whether the thread, which awaits our answer about a link, wants its text and not to follow it. Empty if we
 // may not know.
 std::optional<bool> is_reading_link(std::int32_t thread);
+// Whether such a thread is opening a file to read it, with O_NOFOLLOW.
+bool is_reading_without_links(std::int32_t thread);
 
 bool is_killed(std::int32_t thread);
 

@@ -153,6 +153,7 @@ bool Server::take_request() {
     case FUSE_READ:
     case FUSE_READDIR:
       request.read = take<fuse_read_in>(body);
+      request.caller.has_it_open = true;
       read(std::move(request));
       break;
     case FUSE_RELEASE:

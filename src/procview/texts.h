@@ -11,6 +11,7 @@ struct Caller {
   Uid user{};
   std::optional<Program> program;  // Empty for the agent, which calls on behalf of managed shells.
   Duration jobs_boot_time{};       // JobClock::zero.
+  bool has_it_open = false;        // It reads a file of ours again.
 
   bool is(std::uint32_t pid) const { return program && program->pid == pid; }
 };

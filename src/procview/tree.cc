@@ -182,10 +182,16 @@ class Finder {
     is_copy_ = wants_contents_ && name == "fd";
     if (name == "fd") return in_descriptors(entry, real, steps.subspan(1));
     if (name == "exe" || name == "cwd" || name == "root") return magic_link(real);
-    is_copy_ = std::ranges::count(copied_files, name) != 0 && !caller_.is(entry.row.pid.number) &&
-               has_our_rights(caller_);
+    const bool may_move = std::ranges::count(copied_files, name) != 0 && !caller_.is(entry.row.pid.number);
+    is_copy_ = (may_move || refuses_link(name, real)) && has_our_rights(caller_);
     if (is_copy_) return file([&] { return read_real(real); });
     return link_to_real(real);
+  }
+
+  // Two of a process's files are too large to copy.
+  bool refuses_link(const std::string& name, const std::string& real) const {
+    return caller_.program && name != "mem" && name != "pagemap" && S_ISREG(real_mode(real)) &&
+           (caller_.has_it_open || is_reading_without_links(caller_.thread));
   }
 
   Found far_descriptors(const Entry& entry, Steps steps) const {

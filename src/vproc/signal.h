@@ -106,7 +106,9 @@ struct Usage {
   // Minor and major page faults, blocks read and written, and voluntary and other switches.
   std::array<std::uint64_t, 6> counts{};
   std::uint64_t outgrown = 0;  // The bytes that its need had, if it was killed for memory.
+  std::uint64_t childrens_user_us = 0, childrens_system_us = 0;  // Their part of the two times.
   void add(const Usage& more);
+  Usage as_childs() const;  // What it adds to the parent that has waited for it.
   bool operator==(const Usage&) const = default;
 };
 

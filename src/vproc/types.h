@@ -142,6 +142,7 @@ struct ForkOptions {
   bool follows_sibling =
       false;  // With `place`: where the caller's previous child goes, if that is placed now too.
   bool has_need_to_run = false;  // It is a subshell whose commands include one.
+  std::uint32_t thread = 0;      // The caller's, if it is a real program.
 };
 
 inline constexpr std::uint16_t whole_farm = 0xffff;
@@ -188,6 +189,9 @@ struct WaitFor {
   // For WNOHANG. Where "nothing yet" would not be true, the wait fails with `unavailable`, and the caller is
   // woken when it is worth asking again.
   bool must_be_sure = false;
+  // For __WNOTHREAD, by ForkOptions::thread.
+  std::optional<std::uint32_t> only_thread;
+  std::vector<std::uint32_t> skipped_threads;  // In order.
 };
 
 // A failure or a deadline has ended a need. The news goes to the need's parent with its status, and on to

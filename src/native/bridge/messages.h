@@ -604,6 +604,7 @@ struct Fork {
   bool as_sibling = false;
   std::uint8_t exit_signal = SIGCHLD;
   std::vector<SignalInfo> shared;  // The child gets these too: see process/fork_signals.h.
+  std::uint32_t thread = 0;
 };
 
 struct Wait {

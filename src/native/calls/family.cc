@@ -39,7 +39,7 @@ long adopt_child(Syscall& call, const clone_args& asked, const Thread::Birth& bi
   if (signal != SIGCHLD && !is_sibling) process.accounts.known_as = Accounts::KnownAs::clone;
   if (call.process.traits.is_in_pid_namespace) call.process.set_child_handling(call.process.traits.children);
   const Result<Vproc*> forked = call.process.self().fork_sharing(
-      std::move(child), {.as_sibling = is_sibling, .exit_signal = signal}, deferred,
+      std::move(child), {.as_sibling = is_sibling, .exit_signal = signal, .thread = call.thread.id}, deferred,
       call.thread.fork_signals.for_child(call.tracee, (flags & CLONE_VFORK) != 0));
   if (!forked) {
     call.process.services().tracer().dismiss(tid);
@@ -105,6 +105,19 @@ Task await_closes(Syscall& call) {
   co_await call.await([&services](std::function<void()> done) { services.make_token(std::move(done)); });
 }
 
+// The first living thread has the children that were adopted, and those of threads that have ended.
+void narrow_to_own_children(const Syscall& call, WaitFor& what) {
+  const auto& threads = call.process.threads();
+  const bool has_leader = procfs::status(threads.front()->tracee.tid()).state != 'Z';
+  const auto living = std::span(threads).subspan(has_leader ? 0 : 1);
+  if (living.empty() || living.front().get() != &call.thread) {
+    what.only_thread = call.thread.id;
+    return;
+  }
+  for (const auto& other : living.subspan(1)) what.skipped_threads.push_back(other->id);
+  std::ranges::sort(what.skipped_threads);
+}
+
 // Leaves `child` empty after an error, which it answers, or if there is nothing to report yet.
 Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>& child) {
   if (call.process.accounts.job_control == JobControl::handing_over && (options & WNOHANG) == 0) {
@@ -116,6 +129,7 @@ Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>
   what.skips_clones = (options & (__WALL | __WCLONE)) == 0;
   what.only_clones = (options & (__WALL | __WCLONE)) == __WCLONE;
   what.must_be_sure = (options & WNOHANG) != 0;
+  if ((options & __WNOTHREAD) != 0) narrow_to_own_children(call, what);
   Result<std::optional<Waited>> found;
   const auto is_unsure = [&] { return !found && found.error() == Error::unavailable; };
   const auto must_wait = [&] { return what.must_be_sure ? is_unsure() : found && !*found; };

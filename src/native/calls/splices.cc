@@ -229,6 +229,8 @@ Task splice(Syscall& call) {
   const bool is_sendfile = call.number() == SYS_sendfile, is_tee = call.number() == SYS_tee;
   Side from = is_sendfile ? Side(call, 1, call.arg(2)) : Side(call, 0, is_tee ? 0 : call.arg(1));
   Side to = is_sendfile ? Side(call, 0, 0) : is_tee ? Side(call, 1, 0) : Side(call, 2, call.arg(3));
+  if (from.type == S_IFIFO && call.process.services().pid_files.behind(call.tracee.tid(), from.fd) != nullptr)
+    co_return call.fail(EINVAL);
   if (from.proxy == nullptr && to.proxy == nullptr) co_return;
   for (Side* side : {&from, &to}) {
     side->flags = procfs::flags_of(call.tracee.tid(), side->fd);

@@ -104,7 +104,8 @@ bridge::Fork::Answer StandIn::act(const bridge::Fork& fork) {
   const Result<Vproc*> forked =
       self_->fork(std::move(made),
                   {.as_sibling = fork.as_sibling,
-                   .exit_signal = fork.as_sibling ? std::uint8_t{SIGCHLD} : fork.exit_signal},
+                   .exit_signal = fork.as_sibling ? std::uint8_t{SIGCHLD} : fork.exit_signal,
+ .thread = fork.as_sibling ? 0 : fork.thread},
                   (signals_that_stop_fork(*self_) & ~fork.deferred) == 0);
   if (!forked) return {forked.error()};
   for (const SignalInfo& info : fork.shared) (*forked)->raise(as_seen(info));

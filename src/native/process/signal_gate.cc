@@ -8,7 +8,8 @@
 namespace vproc::native {
 namespace {
 
-constexpr int packed_mark = 0x7670;  // In the upper half of si_errno, above the true si_code.
+// Above a child's status and the true si_code, which have a byte of si_errno each.
+constexpr int packed_mark = 0x7670;
 constexpr SignalMask stop_signals = bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of(SIGTTOU);
 constexpr SignalMask core_signals = bit_of(SIGQUIT) | bit_of(SIGILL) | bit_of(SIGTRAP) | bit_of(SIGABRT) |
                                     bit_of(SIGBUS) | bit_of(SIGFPE) | bit_of(SIGSEGV) | bit_of(SIGXCPU) |
@@ -49,6 +50,11 @@ bool has_fatal(SignalMask signals, const procfs::ThreadStatus& status) {
   }
   return false;
 }
+
+// They travel as the signal's value, which is all that a signalfd passes on.
+struct ChildTimes {
+  std::uint32_t user_ticks, system_ticks;
+};
 
 bool is_packed(const siginfo_t& info) {
   return info.si_code == SI_QUEUE && info.si_errno >> 16 == packed_mark;
@@ -93,15 +99,15 @@ siginfo_t pack_signal(const SignalInfo& info, int code) {
   packed.si_code = SI_QUEUE;
   packed.si_pid = static_cast<pid_t>(info.sender);
   packed.si_uid = static_cast<uid_t>(info.uid);
+  int status = 0;
   if (info.child) {
-    std::tie(code, packed.si_status) = describe_child(*info.child);
-    packed.si_utime = info.user_ticks;
-    packed.si_stime = info.system_ticks;
+    std::tie(code, status) = describe_child(*info.child);
+    packed.si_value = std::bit_cast<sigval>(ChildTimes{info.user_ticks, info.system_ticks});
   } else if (info.value) {
     code = SI_QUEUE;
     packed.si_value = std::bit_cast<sigval>(*info.value);
   }
-  packed.si_errno = packed_mark << 16 | static_cast<std::uint16_t>(code);
+  packed.si_errno = packed_mark << 16 | status << 8 | static_cast<std::uint8_t>(code);
   return packed;
 }
 
@@ -463,7 +469,7 @@ void SignalGate::on_taken(siginfo_t& info) {
   unpack(info);
 }
 
-// A signalfd gives only the fields that go with the code, and so a child's status comes as a value.
+// A signalfd gives only the fields that go with the code, and a packed signal has that of sigqueue.
 void SignalGate::on_taken(signalfd_siginfo& read) {
   siginfo_t info{};
   info.si_signo = static_cast<int>(read.ssi_signo);
@@ -477,11 +483,15 @@ void SignalGate::on_taken(signalfd_siginfo& read) {
     read.ssi_overrun = info.si_overrun;
     return;
   }
+  info.si_value = std::bit_cast<sigval>(read.ssi_ptr);
   on_taken(info);
   read.ssi_errno = info.si_errno;
   read.ssi_pid = info.si_pid;
   if (std::exchange(read.ssi_code, info.si_code) == info.si_code) return;
-  read.ssi_status = std::exchange(read.ssi_int, 0);
+  read.ssi_status = info.si_status;
+  read.ssi_utime = info.si_utime;
+  read.ssi_stime = info.si_stime;
+  read.ssi_int = 0;
   read.ssi_ptr = 0;
 }
 
@@ -501,7 +511,13 @@ void SignalGate::discard_ignored(const procfs::ThreadStatus& status) {
 
 void SignalGate::unpack(siginfo_t& info) const {
   if (is_packed(info)) {
-    info.si_code = static_cast<std::int16_t>(std::exchange(info.si_errno, 0));
+    const int packed = std::exchange(info.si_errno, 0);
+    info.si_code = (packed & 0x7f) - (packed & 0x80);
+    if (info.si_code <= 0) return;
+    const auto times = std::bit_cast<ChildTimes>(std::exchange(info.si_value, {.sival_ptr = nullptr}));
+    info.si_status = packed >> 8 & 0xff;
+    info.si_utime = times.user_ticks;
+    info.si_stime = times.system_ticks;
   } else if (info.si_code == SI_TIMER) {
     calls::count_expiries(process_, info);
   } else if ((info.si_code == SI_USER || info.si_code == SI_TKILL) && !process_.traits.is_in_pid_namespace) {

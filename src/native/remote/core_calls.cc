@@ -47,8 +47,9 @@ Result<Vproc*> RemoteVproc::fork_sharing(std::unique_ptr<Pproc> child, const For
                                          bool signals_deferred, std::vector<SignalInfo> shared) {
   RemoteVproc& born = services_.add_child();
   const NodeId seat = process_->seats.offer();
-  const auto answer = ask(bridge::Fork{key_, born.key_, signals_deferred ? pending_ : 0, seat,
-                                       options.as_sibling, options.exit_signal, std::move(shared)});
+  const auto answer =
+      ask(bridge::Fork{key_, born.key_, signals_deferred ? pending_ : 0, seat, options.as_sibling,
+                       options.exit_signal, std::move(shared), options.thread});
   if (answer.error) {
     services_.forget(born.key_);
     return fail(*answer.error);

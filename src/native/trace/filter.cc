@@ -64,6 +64,7 @@ void trap_processes(Rules& rules) {
               SYS_process_vm_readv, SYS_process_vm_writev},
              {is_set(0)});
   rules.trap({SYS_clone3, SYS_pidfd_open, SYS_pidfd_send_signal, SYS_pidfd_getfd});
+  rules.trap({SYS_splice, SYS_tee});  // They would take a pidfd for the pipe that it is.
   rules.trap({SYS_capget, SYS_capset});
   rules.trap({SYS_perf_event_open}, {is_set(1)});
   rules.trap({SYS_clock_gettime, SYS_clock_getres}, {{0, SCMP_CMP_GE, fixed_clocks, 0}});

@@ -105,6 +105,7 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
                                   .sid = pv.sid,
                                   .where = {roster_.self()},
                                   .exit_signal = options.exit_signal,
+                                  .thread = options.thread,
                                   .born = pv.born,
                                   .has_need_to_run = options.has_need_to_run});
   } else {

@@ -9,6 +9,9 @@ namespace {
 bool fits(const Child& child, const WaitFor& what) {
   if ((child.is_zombie() && !what.exited) || (child.is_clone() ? what.skips_clones : what.only_clones))
     return false;
+  if (what.only_thread.value_or(child.thread) != child.thread ||
+      std::ranges::binary_search(what.skipped_threads, child.thread))
+    return false;
   return what.kind != WaitFor::Kind::group || child.pgid.number == what.number;
 }
 

@@ -28,6 +28,7 @@ struct Child {
   bool has_execed = false;
   bool shares_stop = false;  // Of its news: see Waited.
   std::uint8_t exit_signal = SIGCHLD;
+  std::uint32_t thread = 0;  // As in ForkOptions.
   Duration born{};
   bool has_deposits = false;  // As a zombie: some subreaper may still have one.
   bool may_have_changed_room = false;

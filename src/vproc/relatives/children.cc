@@ -380,8 +380,9 @@ void Children::record(Resident& parent, Entry& entry, Status news) {
   SignalInfo signal{number, entry.child.pid.number, parent.user_ids_of(entry.child).real, news};
   if (const auto used = parent.children->usage.find(signal.sender); used != parent.children->usage.end()) {
     constexpr std::uint64_t us_per_tick = 10'000;
-    signal.user_ticks = static_cast<std::uint32_t>(used->second.user_us / us_per_tick);
-    signal.system_ticks = static_cast<std::uint32_t>(used->second.system_us / us_per_tick);
+    const Usage& all = used->second;
+    signal.user_ticks = static_cast<std::uint32_t>((all.user_us - all.childrens_user_us) / us_per_tick);
+    signal.system_ticks = static_cast<std::uint32_t>((all.system_us - all.childrens_system_us) / us_per_tick);
   }
   const bool ignores = is_clones_end ? !is_signal(number) : (parent.pv.ignored & bit_of(SIGCHLD)) != 0;
   parent.children->set_news(entry, news);
@@ -451,7 +452,7 @@ Result<std::optional<Waited>> Children::wait(Resident& parent, const WaitFor& wh
   if (entry.child.has_deposits) return not_yet(what);
   const bool is_attempt = waited.pid.number == parent.pproc->attempt();  // It makes up for those before it.
   parent.pv.heard_loss = is_attempt ? waited.loss : std::max(parent.pv.heard_loss, waited.loss);
-  if (waited.usage != Usage{}) parent.add_usage(waited.usage);
+  if (waited.usage != Usage{}) parent.add_usage(waited.usage.as_childs());
   if (entry.child.is_zombie()) {
     child_tables_.reap(parent, entry);
   } else {
