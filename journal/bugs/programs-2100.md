@@ -1,6 +1,10 @@
-# programs-2100: a `kill` of over 64 operands in `vsh` keeps no order among them
+# programs-2100: a `kill` of over 64 operands in `vsh` kept no order among them
 
-**Open.** It is what remains of [core-1209](core-1209.md). Nor does a shorter one, of a signal that stops, continues or is ignored by default. The case is `long-kill-signals-its-operands-in-order`.
+It was what remained of [core-1209](core-1209.md). Nor did a shorter one, of a signal that ends no process.
 
-In turn, a script that starts and kills 20,000 children [took 1.75 s, against 0.30](../other-shapes.md), on one machine. A network would add seconds, and a trap's `kill $pids` would outlast the grace of Ctrl-C.
-To be both quick and exact, the list would have to travel as a wave, ahead of every effect. That was not built.
+**Fix.** The shortcut was taken out: `kill` takes any number of operands in turn. The case is `long-kill-signals-its-operands-in-order`.
+
+**Cost.** A round trip for each living operand on another node. A script that starts and kills 20,000 children [took 1.75 s that way, against 0.30](../other-shapes.md), on one machine. That was not measured again.
+To be both quick and exact, the list would have to travel as a wave, ahead of every effect.
+
+**Still open** for SIGSTOP, which goes to all at once, so that a shell which dies inside `kill -STOP A B` leaves both stopped and hung up (`DyingStopper`). So A can see B stop: `kill-stops-its-operands-in-order`.

@@ -149,11 +149,9 @@ void complain_of(Invocation& call, std::string_view operand, Error error) {
   status = std::max(status, status_of(error));
 }
 
-// An earlier operand must not see a later one die. But a long `kill $pids` cannot wait for each node in turn.
-bool is_sent_in_turn(int signal, std::size_t operands) {
-  constexpr std::size_t most_in_turn = 64;
-  return operands <= most_in_turn && is_signal(signal) && default_action(signal) == DefaultAction::terminate;
-}
+// An earlier operand must not see what the signal does to a later one. But a shell that dies inside
+// `kill -STOP A B` is to leave both stopped, and so hung up.
+bool is_sent_in_turn(int signal) { return signal != 0 && signal != SIGSTOP; }
 
 Outcome kill_each(Invocation& call, const std::vector<std::uint32_t>& pids, int signal) {
   Process& process = call.process;
@@ -233,7 +231,7 @@ Outcome kill(Invocation& call) {
     resolve_job(call, progress.done);
     return Outcome::Kind::again;
   }
-  if (!is_sent_in_turn(signal, call.operands.size())) {
+  if (!is_sent_in_turn(signal)) {
     const auto pids = leading_pids(process, call.operands.subspan(progress.done, left_in_block(call)));
     if (pids.size() > 1) return kill_each(call, pids, signal);
   }
