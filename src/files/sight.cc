@@ -73,13 +73,17 @@ class Sight {
     if (mount->is_served() && found.stx_ctime.tv_sec == 0 &&
         statx(AT_FDCWD, way.c_str(), flags, wanted, &found) != 0 && is_no_answer(errno))
       return tl::unexpected(errno);
+    // The asker's empty folder may be the very one that is served.
+    const bool is_askers_bare = question_.bare_folder != 0 && question_.bare_folder == seen_.inodes.size();
+    if (struct statx fresh{}; mount->is_served() && is_askers_bare &&
+                              statx(AT_FDCWD, way.c_str(), flags | AT_STATX_FORCE_SYNC, wanted, &fresh) == 0)
+      seen_.last.modified_ns = nanoseconds(fresh.stx_ctime);
     mount_ = &*mount;
     thing_ = found;
     seen_.last.is_served = mount->is_served() && !question_.enters_server;
     seen_.length = end;
     seen_.inodes.push_back(found.stx_ino);
-    if (question_.bare_folder == 0 || question_.bare_folder + 1 != seen_.inodes.size() || mount->is_served())
-      return true;
+    if (!is_askers_bare || mount->is_served()) return true;
     return visit_entries(way, std::bind_front(&Sight::seek_old_entry, this)).map([] { return true; });
   }
 
@@ -123,6 +127,7 @@ class Sight {
 
   OrErrno<void> describe_folder(const std::string& way) {
     const bool is_listed = question_.file.kind == FileUse::Kind::list && seen_.names_left == 0;
+    seen_.last.modified_ns = nanoseconds(thing_.stx_ctime);
     seen_.is_mount_top = (thing_.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
     seen_.is_bare = !seen_.is_mount_top && access(way.c_str(), R_OK) == 0;
     return visit_entries(way, [&](const fs::path& entry) {

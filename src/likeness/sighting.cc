@@ -17,12 +17,14 @@ std::string other_link(const Sighting& here, const Sighting& model) {
   return fmt::format("has a link to {}, and not to {}", here.last.path, model.last.path);
 }
 
-// This machine may be the server itself.
+// This machine may be the server itself. A bare mount point may have the top's inode number by chance, so an
+// empty folder must also have last changed at the same moment.
 Difference difference_from_mount(const FileUse& use, const Sighting& here, const Sighting& model) {
   const std::size_t top = model.inodes.size() - 1;
   const bool has_top = top < here.inodes.size();
-  if (has_top && here.inodes[top] == model.inodes[top] && !(here.is_bare && top + 1 == here.inodes.size()))
-    return std::nullopt;
+  const bool is_other_folder =
+      here.is_bare && top + 1 == here.inodes.size() && here.last.modified_ns != model.last.modified_ns;
+  if (has_top && here.inodes[top] == model.inodes[top] && !is_other_folder) return std::nullopt;
   if (here.last.is_served) {
     const bool leads_elsewhere = top + 1 == here.inodes.size() && here.last.path != model.last.path;
     return leads_elsewhere ? Difference(other_link(here, model)) : std::nullopt;
