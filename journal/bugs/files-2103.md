@@ -1,7 +1,9 @@
-# files-2103: a large removed file loses its last name while only a script has it open
+# files-2103: a large removed file lost its last name while only a script had it open
 
 Found by reading, while [files-1010](files-1010.md) was mended. If another machine removes a file of over 1 MiB from `$TMPDIR`, the server forgets it, so on NFS the script's next read would fail.
 
-**Cause.** The question of who has a file goes only to real programs. It must also reach every agent that holds a file for `vsh`, even on a node where the job has no process. No such message exists, and none was tried.
+**Cause.** The question of who has a file went only to real programs.
 
-**Open.** `scripts-large-temporary-file-lasts-after-its-removal`.
+**Fix.** It goes to the agent of each node where the job has any process, which also answers for the files that it holds. The test is `scripts-large-temporary-file-lasts-after-its-removal`.
+
+**Still open** if the job has no process left on the node that opened the file: `moved-scripts-large-temporary-file-lasts-after-its-removal`. No listing names such a node, and to ask every node would cost a thousand messages for each question.

@@ -176,7 +176,9 @@ void Census::on_wanted(Incarnation from, const WantPortraits& want) {
       sitting.refusal = Outcome{-EPERM};
     }
   }
-  if (agent == nullptr || question.pids.empty())
+  // An agent also answers for the files that it holds for shells.
+  const bool is_about_job = want.adjustment && want.is_brief;
+  if (agent == nullptr || (question.pids.empty() && !is_about_job))
     return node_.post().send(
         from, Portraits{.batch = want.batch, .absent = sitting.absent, .outcome = sitting.refusal});
   sitting.is_adjusting = want.adjustment.has_value();

@@ -82,6 +82,19 @@ bool has_lock(const Process& process, std::string_view path_end, bool only_for_w
   return false;
 }
 
+std::int64_t place_of_last_used(std::vector<std::uint64_t> inodes, const std::set<std::uint64_t>& used) {
+  while (!inodes.empty() && !used.contains(inodes.back())) inodes.pop_back();
+  return std::ssize(inodes);
+}
+
+// The agent holds files for shells, and for processes on other nodes.
+std::int64_t last_file_open_on_node(const Services& services, const procview::Adjustment& question) {
+  const auto inodes = decode<std::vector<std::uint64_t>>(question.input);
+  std::set<std::uint64_t> used;
+  for (const procfs::Inode& file : services.open_files()) used.insert(file.number);
+  return inodes ? place_of_last_used(*inodes, used) : -EINVAL;
+}
+
 std::int64_t last_file_in_use(const Process& process, std::vector<std::uint64_t> inodes) {
   std::set<std::uint64_t> used;
   const auto note = [&](pid_t tid, int fd) {
@@ -93,8 +106,7 @@ std::int64_t last_file_in_use(const Process& process, std::vector<std::uint64_t>
   }
   for (const procfs::Mapping& mapping : procfs::brief_mappings(process.real_pid()))
     used.insert(mapping.inode);
-  while (!inodes.empty() && !used.contains(inodes.back())) inodes.pop_back();
-  return std::ssize(inodes);
+  return place_of_last_used(std::move(inodes), used);
 }
 
 procview::Outcome make_on(Process& process, const procview::Adjustment& adjustment) {
@@ -188,6 +200,7 @@ std::optional<procview::Outcome> Adjustments::make_here(std::uint32_t pid,
 // repeated.
 void Adjustments::adjust(const procview::Adjust& order) const {
   std::optional<procview::Outcome> all;
+  if (order.adjustment.call == who_has_files) all = {last_file_open_on_node(services_, order.adjustment)};
   for (const std::uint32_t pid : order.pids) {
     std::optional<procview::Outcome> one = make_here(pid, order.adjustment);
     if (one && all) one->merge(*all);
