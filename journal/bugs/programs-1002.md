@@ -7,6 +7,10 @@ Frames that took turns by locking their stdout, as `make -O` does, each locked a
 A program that locks another node's pipe now moves to its home, as one does for a record lock on a file, and locks the kernel's pipe there.
 The cases are `lock-on-a-shared-pipe-keeps-its-writers-apart` and `far-pipes-give-what-the-kernels-do`. The cost is a move, and that such programs gather on one node.
 
-**Still open** for a program that cannot go there, such as a need's or `make -O` itself, which holds removed files, or that finds no kernel descriptor there because others are writing behind. It locks its proxy, and the job gets a notice.
-To refuse the lock would fail `need make -O | tee`, whose processes share one proxy and are kept apart. It is open too, with no notice, for the client's own pipe or terminal, which has no home to go to.
-That needs a lock that the stream's home or gateway keeps for a process. The case is `lock-on-the-clients-pipe-keeps-its-writers-apart`.
+**Then for the client's pipe or terminal,** which has no home to go to, and for a program that cannot go, such as a need's or `make -O` itself.
+It claims the stream from a coordinator before it locks its proxy (`native/calls/stream_locks.cc`). The claim ends with the process, or when the kernel no longer shows the lock after an unlock or a close.
+It first waits for the holder's output, which the next holder's could otherwise pass. The cases are `lock-on-the-clients-pipe-keeps-its-writers-apart` and `lock-on-a-pipe-ends-by-unlock-close-or-exit`.
+A lock that changes nodes costs four messages or more, and a waiter tries about eight times a second.
+
+**Still open.** A cluster of a single machine has no registrars of locks, so its nodes are not kept apart: `lock-on-the-clients-pipe-keeps-a-single-machines-nodes-apart`.
+By reading only: nothing is claimed for a shared lock, or one that begins after the first byte, and a claim does not keep out a program that has the kernel's own pipe at its home.

@@ -63,6 +63,7 @@ bool is_named_by(const Executed& program, const Thing& thing) {
 Locality::Locality(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel,
                    FileSystem& files, Places places)
     : roster_(roster),
+      post_(post),
       timers_(timers),
       kernel_(kernel),
       files_(files),
@@ -73,6 +74,7 @@ Locality::Locality(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
       locks_(roster, timers, post, barrier, kernel, registrars_, files),
       twice_mapped_(timers, kernel, files) {
   kernel.hooks().ties = this;
+  post.on<Legacy::Summons>([this](Incarnation, const Legacy::Summons& summons) { on(summons); });
 }
 
 std::size_t Locality::size() const {
@@ -129,7 +131,10 @@ bool Locality::may_keep(const Vproc& process) const {
 // Any of the job's processes here may be about to use a file in /dev/shm. A semaphore ties only its maker's
 // family, or one lock in Python would keep a whole shot on one machine.
 void Locality::check_with_shared_memory(Vproc& process, Purpose purpose, OnChecked done) {
-  if (!may_have_shared_memory(process.job().id)) return checks_.check(process, purpose, std::move(done));
+  const bool is_excused = is_going_to_name(process);
+  if (is_excused) drop_others_names(process);
+  if (is_excused || !may_have_shared_memory(process.job().id))
+    return checks_.check(process, purpose, std::move(done));
   auto listed = [=, this, pid = process.pid()](const OrErrno<std::vector<std::string>>& names) {
     Vproc* asker = kernel_.find(pid);
     if (asker == nullptr) return done("it has ended");
@@ -167,6 +172,7 @@ void Locality::check(Vproc& process, OnChecked done) {
 }
 
 void Locality::release(Vproc& process, OnChecked done) {
+  if (is_going_to_name(process)) drop_others_names(process);
   std::string reason = Kernel::change_ties(process).certain_reason();
   if (!reason.empty()) return done(std::move(reason));
   check_with_shared_memory(process, Purpose::leave, std::move(done));
@@ -178,7 +184,7 @@ void Locality::bequeath(Vproc& process, std::function<void()> done) {
     legacies_.erase(pid);
     done();
   };
-  legacies_[pid] = std::make_unique<Legacy>(roster_, timers_, kernel_, process, std::move(settled));
+  legacies_[pid] = std::make_unique<Legacy>(roster_, timers_, post_, kernel_, process, std::move(settled));
   legacies_[pid]->settle(files_);
 }
 
@@ -240,7 +246,7 @@ void Locality::send(Vproc& process, NodeId to, std::function<void(const MoveResu
   kernel_.hooks().room->move_to_machine(process, machine, lifetime_.guard(answered));
 }
 
-std::optional<std::string> Locality::travel(Vproc& process, NodeId to) {
+std::optional<std::string> Locality::travel(Vproc& process, NodeId to, bool is_to_name) {
   const Pid pid = process.pid();
   std::erase_if(trips_, [this](const auto& trip) {
     return trip.second.refusal && kernel_.find(trip.first) == nullptr;
@@ -249,7 +255,7 @@ std::optional<std::string> Locality::travel(Vproc& process, NodeId to) {
     return trip->second.refusal ? trips_.extract(trip).mapped().refusal : std::nullopt;
   }
   if (!roster_.is_up(to)) return "no node is up there";
-  trips_[pid] = {};
+  trips_[pid] = {.is_to_name = is_to_name};
   send(process, to, [this, pid](const MoveResult& result) {
     Vproc* waiting = kernel_.find(pid);
     trips_.erase(pid);
@@ -276,6 +282,12 @@ void Locality::seek(Vproc& process, const Sought& sought, OnSought done) {
   if (sought.thing.name.size() > longest_name) return done({});
   if (sought.aim == Sought::Aim::connect) return connect(process, sought, done);
   if (sought.aim == Sought::Aim::map) return join_mappers(process, sought, sought.names(), done);
+  if (sought.aim == Sought::Aim::name || sought.aim == Sought::Aim::new_name)
+    return seek_name(process, sought, done);
+  if (sought.aim == Sought::Aim::stream_unlock) {
+    locks_.tried(process, {sought.thing.name});
+    return done({});
+  }
   if (sought.aim != Sought::Aim::listen) return claim_lock(process, sought, done);
   on(process, Made{sought.thing});
   if (!is_tied_to(process, sought.thing)) return done({});
@@ -351,9 +363,10 @@ void Locality::join_mappers(const Vproc& process, const Sought& sought, std::vec
 }
 
 void Locality::claim_lock(const Vproc& process, const Sought& sought, const OnSought& done) {
-  const Locks::Mode mode = sought.aim == Sought::Aim::database     ? Locks::Mode::database
-                           : sought.aim == Sought::Aim::write_lock ? Locks::Mode::write
-                                                                   : Locks::Mode::read;
+  const Locks::Mode mode = sought.aim == Sought::Aim::database      ? Locks::Mode::database
+                           : sought.aim == Sought::Aim::stream_lock ? Locks::Mode::stream
+                           : sought.aim == Sought::Aim::write_lock  ? Locks::Mode::write
+                                                                    : Locks::Mode::read;
   locks_.claim(process, sought, mode, [=, this, pid = process.pid()](NodeId holder) {
     Vproc* caller = kernel_.find(pid);
     if (caller != nullptr && mode == Locks::Mode::database && roster_.is_up(holder)) travel(*caller, holder);

@@ -12,11 +12,16 @@ constexpr Duration longest_turn = 500ms, demand_lifetime = 1s;
 // Those who give way are let in for a moment in each such period, in case the holder is waiting for them.
 constexpr Duration longest_giving_way = 60s;
 constexpr int rounds_of_search = 3;
+constexpr std::array modes{Locks::Mode::read, Locks::Mode::write, Locks::Mode::database, Locks::Mode::name,
+                           Locks::Mode::stream};
 
 bool clash(Locks::Mode one, Locks::Mode other) {
-  if (one == Locks::Mode::database || other == Locks::Mode::database) return one == other;
+  if (one >= Locks::Mode::database || other >= Locks::Mode::database) return one == other;
   return one == Locks::Mode::write || other == Locks::Mode::write;
 }
+
+// Others concern all jobs, and a freeze cuts short the call that takes one.
+bool is_jobs_own(Locks::Mode mode) { return mode >= Locks::Mode::name; }
 
 local::TestLock for_agent(local::TestLock test) {
   test.asks_only_agent = true;
@@ -170,6 +175,11 @@ void Locks::take(std::uint64_t token) {
     claim->second.after_test.emplace_back([this, token](bool) { take(token); });
     return;
   }
+  if (claim->first.mode == Mode::stream) {
+    forget_ended_takers(claim->second);
+    claim->second.takers.erase(request->second.process);
+    if (!claim->second.takers.empty()) return requests_.extract(request).mapped().done(roster_.here());
+  }
   claim->second.folder = request->second.folder;
   if (!request->second.only_asks) {
     claim->second.takers.insert(request->second.process);
@@ -179,7 +189,7 @@ void Locks::take(std::uint64_t token) {
 }
 
 void Locks::tried(const Vproc& process, const TriedLock& lock) {
-  for (const Mode mode : {Mode::read, Mode::write, Mode::database}) {
+  for (const Mode mode : modes) {
     if (!drop_taker({lock.path, mode, process.job().id}, process.pid())) continue;
     if (!lock.file) return;
     for (const std::string& name : lock.file->names())
@@ -203,7 +213,7 @@ void Locks::on(NodeId asker, const Ask& ask) {
   if (ask.view != roster_.view().number) return;
   if (!registrars_.has_all_entries_for(Registrars::farm))
     return registrars_.await_all_entries_for(Registrars::farm, [this, asker, ask] { on(asker, ask); });
-  for (const Mode mode : {Mode::read, Mode::write, Mode::database}) {
+  for (const Mode mode : modes) {
     if (clash(mode, ask.key.mode) && recall_for(asker, ask, mode)) return;
   }
   table_[ask.key][asker] = ask.grant;
@@ -215,8 +225,10 @@ bool Locks::recall_for(NodeId asker, const Ask& ask, Mode mode) {
   const Key first{ask.key.name, mode, {}};
   for (auto entry = table_.lower_bound(first); entry != table_.end() && entry->first.of_no_job() == first;
        ++entry) {
+    if (is_jobs_own(mode) && entry->first.job != ask.key.job) continue;
     for (const auto& [node, grant] : entry->second) {
-      if (roster_.find(node)->machine == roster_.find(asker)->machine) continue;
+      const bool is_near = roster_.find(node)->machine == roster_.find(asker)->machine;
+      if (mode == Mode::stream ? node == asker : is_near) continue;
       post_.send(node, Recall{asker, ask, entry->first, grant});
       return true;
     }
@@ -242,6 +254,7 @@ void Locks::keep_grant(const Answer& answer, const Vproc* process) {
   const auto [claim, is_new] = ours_.try_emplace(key);
   if (is_new) {
     claim->second.job = process->job();
+    claim->second.mode = key.mode;
     claim->second.folder = requests_.at(answer.ask.token).folder;
     claim->second.charge = Charge(&process->memory(), bytes_per_claim + 2 * key.name.size());
   }
@@ -263,7 +276,7 @@ void Locks::on(const Recall& recall) {
 }
 
 // A folder keeps its flock on the node that opened it, while its holders may all have gone to other machines.
-bool Locks::may_outlast_job(const Key& key) { return key.mode != Mode::database; }
+bool Locks::may_outlast_job(const Key& key) { return key.mode < Mode::database; }
 
 void Locks::give_up_unless_agent_holds(const Key& key, std::function<void()> then) {
   Claim& claim = ours_.at(key);
@@ -319,9 +332,10 @@ void Locks::answer(const Recall& recall, bool is_held) {
 }
 
 void Locks::forget_ended_takers(Claim& claim) const {
-  std::erase_if(claim.takers, [this](Pid taker) {
+  std::erase_if(claim.takers, [&](Pid taker) {
     const Vproc* process = kernel_.find(taker);
-    return process == nullptr || (process->must_yield() && !Kernel::is_stopped(*process));
+    return process == nullptr ||
+           (!is_jobs_own(claim.mode) && process->must_yield() && !Kernel::is_stopped(*process));
   });
 }
 
@@ -345,6 +359,9 @@ void Locks::give_up_unless_held(const Key& key, std::function<void(bool is_held)
 // A folder that is no longer at its path can only be found among its job's descriptors.
 void Locks::test_kernel(const Key& key, FileCallback<local::Reply> done) {
   const Claim& claim = ours_.at(key);
+  if (key.mode == Mode::stream) return done(local::Reply{});
+  if (key.mode == Mode::name)
+    return files_.tend(claim.job, local::Look{{Thing::at(key.name)}}, std::move(done));
   local::TestLock test = claim.folder;
   test.only_for_writing = key.mode == Mode::write;
   test.is_of_records = key.mode == Mode::database;

@@ -11,6 +11,9 @@
 //
 // A folder is claimed by its path and then by its number, so that it stays locked through a rename.
 //
+// A name in a job's /dev/shm is claimed in the same way, and counts as held while it exists.
+// A job's lock on a stream is claimed by one node, and is held by its one taker there.
+//
 // A lock's holder may go on to another node of the machine. So a claim stays while its job is on the machine.
 #pragma once
 
@@ -27,7 +30,7 @@ namespace vproc::ties {
 class Locks {
  public:
   // A database is claimed by one machine, whatever the kind of the locks that it holds there.
-  enum class Mode : std::uint8_t { read, write, database };
+  enum class Mode : std::uint8_t { read, write, database, name, stream };
   using Done = std::function<void(NodeId holder)>;
 
   Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, Registrars& registrars,
@@ -51,6 +54,7 @@ class Locks {
   };
   struct Claim {
     Job job;
+    Mode mode = Mode::read;
     local::TestLock folder;   // Where its latest taker found it.
     std::uint64_t grant = 0;  // The number of the latest. A withdrawal that has crossed one is void.
     std::multiset<Pid> takers;

@@ -128,14 +128,6 @@ Task test_record_lock(Syscall& call) {
   call.tracee.store(call.arg(2), *lock);
 }
 
-// Answers nothing.
-Task seek(Syscall& call, Sought sought, std::optional<Error>& error) {
-  while (!call.process.can_ask()) co_await call.changed();
-  const auto reply = call.process.ask([&] { call.self.seek(sought); });
-  while (!*reply) co_await call.changed();
-  error = (*reply)->error;
-}
-
 // Its length differs, so that no waiter is always last. Answers nothing.
 Task pause(Syscall& call) {
   const Timers& timers = call.process.services().timers;
@@ -151,18 +143,6 @@ Task pause(Syscall& call) {
 Task try_later(Syscall& call, long after_signal) {
   co_await pause(call);
   call.answer(call.was_interrupted() ? after_signal : restart_always);
-}
-
-// Has the call made again once the lock seems free. The thread sleeps all that time, so any signal ends its
-// wait.
-Task await_other_machine(Syscall& call, Sought lock) {
-  const auto must_return = [&] { return call.was_interrupted() || call.process.is_held(); };
-  lock.only_asks = true;
-  for (std::optional<Error> held = Error::interrupted; held && !must_return();) {
-    co_await pause(call);
-    if (!must_return()) co_await seek(call, lock, held);
-  }
-  call.answer(call.was_interrupted() ? restart_if_asked : restart_always);
 }
 
 // Such a caller must not give way to those who may be waiting for it.
@@ -422,17 +402,35 @@ Task lock_folder(Syscall& call, Locked folder) {
 }
 
 // Only the kernel of a pipe's home can keep its lockers apart, so the call is made again there. A process
-// that cannot go there locks its proxy, which its relatives on this node share.
+// that cannot go there locks its proxy: see stream_locks.cc.
 Task go_to_locked_pipe(Syscall& call) {
   const auto proxy = proxy_for(call, S_IFIFO);
   if (proxy == nullptr || proxy->stream()->kind() != Description::Kind::pipe) co_return;
   const std::optional<std::string> refusal = call.self.visit_home(proxy->stream(), false).refusal;
   if (!refusal) co_return co_await await_departure(call);
-  call.process.complain("has locked a pipe, which keeps out only its relatives on its own node, since " +
-                        *refusal);
+  call.process.complain("has locked a pipe, which may not keep out all other programs, since " + *refusal);
 }
 
 }  // namespace
+
+Task seek(Syscall& call, Sought sought, std::optional<Error>& error) {
+  while (!call.process.can_ask()) co_await call.changed();
+  const auto reply = call.process.ask([&] { call.self.seek(sought); });
+  while (!*reply) co_await call.changed();
+  error = (*reply)->error;
+}
+
+// Has the call made again once the lock seems free. The thread sleeps all that time, so any signal ends its
+// wait.
+Task await_other_machine(Syscall& call, Sought lock) {
+  const auto must_return = [&] { return call.was_interrupted() || call.process.is_held(); };
+  lock.only_asks = true;
+  for (std::optional<Error> held = Error::interrupted; held && !must_return();) {
+    co_await pause(call);
+    if (!must_return()) co_await seek(call, lock, held);
+  }
+  call.answer(call.was_interrupted() ? restart_if_asked : restart_always);
+}
 
 Task flock(Syscall& call) {
   const int how = call.int_arg(1) & ~LOCK_NB;
@@ -472,6 +470,8 @@ Task lock_record(Syscall& call) {
   const auto lock = call.tracee.load<struct flock>(call.arg(2));
   const bool is_test = call.int_arg(1) == F_GETLK || call.int_arg(1) == F_OFD_GETLK;
   if (lock && lock->l_type != F_UNLCK) co_await go_to_locked_pipe(call);
+  if (call.is_answered()) co_return;
+  co_await claim_stream(call);
   if (call.is_answered()) co_return;
   if (lock && !is_test && lock->l_type != F_UNLCK)
     co_await require_shared_locks(call, name_of(call, call.int_arg(0)));

@@ -178,6 +178,9 @@ Task with_sweeps(Syscall& call, Task (*handler)(Syscall&)) {
   if (waits && call.was_asked() && may_be_handed_lock(call.process)) co_return call.restart_trapped();
   co_await handler(call);
   if (rule.role == Role::locks) co_await follow_lock(call);
+  const bool may_unlock =
+      rule.role == Role::locks || rule.role == Role::closes || call.number() == SYS_close_range;
+  if (may_unlock && !call.process.locked_streams.empty()) co_await release_streams(call);
   if (waits && !call.was_asked() && may_be_handed_lock(call.process) && call.is_answered() &&
       has_brought_news(call, rule))
     co_await follow_wait(call);

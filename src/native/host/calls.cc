@@ -38,6 +38,13 @@ SignalInfo as_seen(const SignalInfo& info) {
           .system_ticks = info.system_ticks};
 }
 
+// The same on every node.
+std::string name_for_locks(const Stream& stream) {
+  const std::optional<Channel> channel = Streams::channel_of(stream);
+  if (!channel) return fmt::format("pipe {}", Streams::pipe_number(stream));
+  return stream->is_terminal() ? "terminal" : fmt::format("channel {}", static_cast<int>(*channel));
+}
+
 }  // namespace
 
 void StandIn::act(bridge::Executed executed) {
@@ -105,7 +112,7 @@ bridge::Fork::Answer StandIn::act(const bridge::Fork& fork) {
       self_->fork(std::move(made),
                   {.as_sibling = fork.as_sibling,
                    .exit_signal = fork.as_sibling ? std::uint8_t{SIGCHLD} : fork.exit_signal,
- .thread = fork.as_sibling ? 0 : fork.thread},
+                   .thread = fork.as_sibling ? 0 : fork.thread},
                   (signals_that_stop_fork(*self_) & ~fork.deferred) == 0);
   if (!forked) return {forked.error()};
   for (const SignalInfo& info : fork.shared) (*forked)->raise(as_seen(info));
@@ -220,7 +227,12 @@ bridge::FetchFile::Answer StandIn::act(const bridge::FetchFile& fetch) {
 
 void StandIn::act(const bridge::Call& call) {
   queued_call_ = call;
-  debt_of_call_ = std::holds_alternative<bridge::call::Kill>(call.what) ? debt() : 0;
+  bool follows_output = std::holds_alternative<bridge::call::Kill>(call.what);
+  if (auto* sought = std::get_if<Sought>(&queued_call_->what); sought != nullptr && sought->stream != 0) {
+    sought->thing = Thing::at(name_for_locks(agent_->stream(sought->stream)));
+    follows_output = sought->aim == Sought::Aim::stream_unlock && !sought->only_asks;
+  }
+  debt_of_call_ = follows_output ? debt() : 0;
   self_->wake();
 }
 
