@@ -1,0 +1,9 @@
+# core-3001: a trapped signal kills a script once an earlier trap has removed its trap
+
+Found by an independent test of the core. **Open.**
+
+A signal that a `vsh` script trapped when it came kills it if an earlier trap then runs `trap -` or `exec`, so two signals cut the usual clean-up short.
+
+**Cause.** `Signals::set_disposition` (`vproc/signals/signals.cc:197`) leaves queued signals in place, and `take_default_actions` then judges them by the new action. An `exec` does likewise.
+
+**Test.** `trapped-signal-does-not-kill-once-its-trap-is-removed`, `trapped-signal-does-not-kill-when-an-earlier-trap-executes`.
