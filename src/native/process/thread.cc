@@ -20,6 +20,36 @@ constexpr std::array waiting_calls{SYS_wait4,           SYS_poll,           SYS_
                                    SYS_pselect6,        SYS_epoll_wait,     SYS_epoll_pwait, SYS_epoll_pwait2,
                                    SYS_rt_sigtimedwait, SYS_restart_syscall};
 
+// The signals whose present handlers may never run once the call has been made.
+SignalMask signals_at_stake(const Process& process, const Tracee& tracee, const Registers& call) {
+  switch (call.call()) {
+    case SYS_exit:
+    case SYS_exit_group:
+    case SYS_execve:
+    case SYS_execveat:
+    case SYS_tkill: return ~SignalMask{0};
+    case SYS_kill:
+    case SYS_tgkill: {
+      const bool may_be_own = call.int_arg(0) <= 0 || std::cmp_equal(call.int_arg(0), process.own_pid());
+      return may_be_own ? ~SignalMask{0} : 0;
+    }
+    case SYS_rt_sigaction:
+      return call.arg(1) != 0 && is_signal(call.int_arg(0)) ? bit_of(call.int_arg(0)) : 0;
+    case SYS_rt_sigprocmask:
+      return call.int_arg(0) != SIG_UNBLOCK ? tracee.load<SignalMask>(call.arg(1)).value_or(0) : 0;
+    default: return 0;
+  }
+}
+
+// Whether the gate keeps back such a signal, which Linux would have given to its handler already.
+bool must_give_way(Process& process, const Tracee& tracee, const Registers& call) {
+  if (process.self().pending() == 0 || process.signals().state().handlers.empty()) return false;
+  const SignalMask at_stake = process.self().pending() & signals_at_stake(process, tracee, call);
+  if (at_stake == 0) return false;
+  const procfs::ThreadStatus status = procfs::status(tracee.tid());
+  return (at_stake & status.caught & ~status.blocked) != 0;
+}
+
 }  // namespace
 
 bool brings_news(long call, long result) {
@@ -200,11 +230,12 @@ void Thread::on_boundary(Stop::Kind kind) {
   if (is_entry && std::exchange(shows_next_call, false))
     calls::note_call_after_action(process_, tracee, registers);
   if (is_entry && calls::note_step(process_, tracee.tid(), registers)) return on_trap(false);
-  if (is_entry && (!is_watched_ || calls::must_be_caught(process_, registers) ||
-                   calls::must_return_outputs(process_, registers) ||
-                   calls::must_watch_held_proxies(process_, *this, registers) ||
-                   calls::may_trap_owed_pipes(process_, registers) ||
-                   calls::writes_to_pipe_in_doubt(process_, tracee.tid(), registers)))
+  if (is_entry &&
+      (!is_watched_ || calls::must_be_caught(process_, registers) ||
+       calls::must_return_outputs(process_, registers) || must_give_way(process_, tracee, registers) ||
+       calls::must_watch_held_proxies(process_, *this, registers) ||
+       calls::may_trap_owed_pipes(process_, registers) ||
+       calls::writes_to_pipe_in_doubt(process_, tracee.tid(), registers)))
     return on_trap(false);
   // A watched thread parks after each call, since this stop may have used up an interruption.
   if (is_watched_ && !is_entry) park_after_call();
@@ -243,6 +274,7 @@ void Thread::on_trap(bool is_asked) {
 }
 
 Task Thread::choose_handler() {
+  if (must_give_way(process_, tracee, call_->entry)) return calls::give_way_to_signal(*call_);
   if (is_watched_ && !call_->was_asked()) {
     if (calls::must_return_outputs(process_, call_->entry)) return calls::return_outputs(*call_);
     if (calls::may_begin_to_see_looks(process_, call_->entry)) return calls::begin_to_see_looks(*call_);

@@ -32,7 +32,12 @@ Outcome trap(Invocation& call) {
   }
   const Text& first = call.operands.front();
   const bool has_action = call.operands.size() > 1 && !(parse_count(first) && parse_signal(first));
-  for (const Text& condition : call.operands.subspan(has_action ? 1 : 0)) {
+  const std::span<const Text> conditions = call.operands.subspan(has_action ? 1 : 0);
+  for (const Text& condition : conditions) {
+    const int signal = !has_action || first == "-" ? parse_condition(condition).value_or(0) : 0;
+    if (signal != 0) give_way_to_traps(call.process, bit_of(signal));
+  }
+  for (const Text& condition : conditions) {
     if (const std::optional<int> signal = parse_condition(condition)) {
       set_trap(call.process, *signal, has_action && first != "-" ? std::optional(first) : std::nullopt);
     } else {

@@ -59,7 +59,8 @@ void pop_frame(Process& process) {
                         },
                         [&](Handler& handler) {
                           go_back(state, handler.back);
-                          if (handler.signal != 0) state.in_handler = false;
+                          if (handler.signal != 0)
+                            state.in_handler = std::ranges::count_if(state.frames, is_signals_trap) > 1;
                           // Unless it is being resumed, a command that was interrupted is given up.
                           if (handler.interrupted != nullptr) swap_scope_beneath_handler(state);
                         }},

@@ -304,6 +304,7 @@ Flow exec_program(Process& process, std::size_t first, std::string_view path) {
     start_trap(process);
     return Flow::again;
   }
+  give_way_to_traps(process, ~SignalMask{0});
   if (process.is_interactive()) reset_dispositions(process, process.self);
   refresh_ties(process);
   if (replacement->kind() == HostKind::native) {

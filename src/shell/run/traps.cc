@@ -35,7 +35,7 @@ void enter(Process& process, const Trap& trap) {
   const bool interrupts = in_scope || !process.scratch().is_idle();
   process.forget_answers();
   if (interrupts) handler.interrupted = std::exchange(state.scratch, std::make_unique<Scratch>());
-  // These two frames may exceed the limit on depth, but traps do not nest.
+  // These two frames may exceed the limit on depth, but few traps nest.
   state.frames.emplace_back(std::move(handler));
   if (interrupts) swap_scope_beneath_handler(state);
   state.frames.emplace_back(
@@ -103,6 +103,23 @@ void start_trap(Process& process) {
     abandon_command(process, 128 + SIGINT, true);
     process.write(2, "\n");
   }
+}
+
+void give_way_to_traps(Process& process, SignalMask signals) {
+  constexpr std::ptrdiff_t most_nested = 64;
+  const State& state = process.state;
+  const auto is_due = [&](const Trap& trap) {
+    return trap.signal != 0 && !trap.inherited && !trap.action.empty() &&
+           (process.self.pending() & signals & bit_of(trap.signal)) != 0;
+  };
+  if (process.self.has_signal() && std::ranges::any_of(state.traps, is_due) &&
+      std::ranges::count_if(state.frames, is_signals_trap) < most_nested)
+    throw Interrupted{};
+}
+
+bool is_signals_trap(const Frame& frame) {
+  const auto* handler = std::get_if<Handler>(&frame);
+  return handler != nullptr && handler->signal != 0;
 }
 
 bool start_exit_trap(Process& process) {

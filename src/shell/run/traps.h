@@ -21,4 +21,9 @@ void finish_trap(Process& process);
 // A trap must not see the redirections and assignments of the command that it interrupts.
 void swap_scope_beneath_handler(State& state);
 
+// Before those signals lose their traps. Throws Interrupted if one has come, so its trap runs even inside
+// another.
+void give_way_to_traps(Process& process, SignalMask signals);
+bool is_signals_trap(const Frame& frame);
+
 }  // namespace vproc::shell
