@@ -1,6 +1,7 @@
 // vp run, vp shell and vp attach
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <paths.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -9,6 +10,7 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <sstream>
 
 #include "base/first_line.h"
 #include "cli/arguments.h"
@@ -71,13 +73,28 @@ struct Invocation {
   std::optional<std::string> script;
 };
 
+// Whoever may add to a folder could leave a `make` there.
+bool is_strangers_namesake(const std::string& name) {
+  struct stat entry {};
+  if (lstat(name.c_str(), &entry) == 0 && (entry.st_uid == geteuid() || entry.st_uid == 0)) return false;
+  const char* path = std::getenv("PATH");
+  std::istringstream folders(path != nullptr ? path : _PATH_DEFPATH);
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    const fs::path program = fs::path(folder) / name;
+    std::error_code error;
+    if (fs::is_regular_file(program, error) && access(program.c_str(), X_OK) == 0)
+      return !fs::equivalent(program, name, error);
+  }
+  return false;
+}
+
 // A name with no slash means a file here if there is one, as for sh, and otherwise a program on PATH.
 std::optional<Invocation> invocation_of(std::string& name) {
   Invocation program{{"-c", R"(exec "$@")", shell_name}, Keys::foreground_group};
   std::error_code error;
   const fs::file_status file = fs::status(name, error);
   const bool has_slash = name.find('/') != std::string::npos;
-  if (!has_slash && !fs::is_regular_file(file)) return program;
+  if (!has_slash && (!fs::is_regular_file(file) || is_strangers_namesake(name))) return program;
   if (!fs::exists(file)) {
     warn(fmt::format("{}: {}", name, error.message()));
     return std::nullopt;
