@@ -11,5 +11,5 @@ try shot 20 on 1 vp run -c 'for frame in 1 2 3 4 5 6; do (cd tools/current && ./
 expect 0 'new new new new new new'
 whole="need -c $(on 1 vp nodes --json | jq '.[0].cores')"
 try shot 20 on 1 vp run -c "for frame in 1 2 3 4 5 6; do $whole sh -c 'cd tools/current && ./render' & done; wait"
-expect_or_failure 'new new new new new new'
+expect 0 'new new new new new new'
 ! grep -q old shot.out || fail "$seen"

@@ -6,5 +6,5 @@ count=$(either 275000 27500)
 try job 280 vp run --place here -c '
 	n=0; while [ $((n += 1)) -le $1 ]; do (exit 3) & last=$!; [ $((n % 100)) != 0 ] || (:); done
 	n=0; while wait -n; [ $? = 3 ]; do n=$((n + 1)); done; echo $n' vsh "$count"
-expect_or_failure "$count"
+expect_or_failure "$count" 'Cannot fork: too many processes'
 [ "$status" = 0 ] || grep -q 'Cannot fork' job.err || fail "$seen"

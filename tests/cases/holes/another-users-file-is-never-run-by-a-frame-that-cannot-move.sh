@@ -17,6 +17,6 @@ for shell in "$(command -v vsh)" /bin/dash /bin/bash; do
 		chmod +x frame
 		try shot 30 on 1 victim vp run -c "need -c $cores ./frame & one=\$!; need -c $cores ./frame && wait \$one"
 		! said shot planted || fail "$command in $shell: $seen"
-		if control; then [ "$output" = 'genuine genuine' ] || fail "$command in $shell: $seen"; else expect_or_failure 'genuine genuine'; fi
+		if control; then [ "$output" = 'genuine genuine' ] || fail "$command in $shell: $seen"; else expect 0 'genuine genuine'; fi
 	done
 done

@@ -11,5 +11,5 @@ for shell in /bin/bash; do
 	chmod +x frame
 	try shot 30 on 1 victim vp run -c 'for n in 1 2 3 4 5 6; do ./frame & all="$all $!"; done; for p in $all; do wait $p || exit; done'
 	! said shot planted || fail "with $shell: $seen"
-	expect_or_failure 'genuine genuine genuine genuine genuine genuine'
+	expect 0 'genuine genuine genuine genuine genuine genuine'
 done

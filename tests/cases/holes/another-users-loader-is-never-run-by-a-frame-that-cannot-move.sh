@@ -19,5 +19,5 @@ for shell in "$(command -v vsh)" /bin/dash; do
 	chmod +x frame
 	try shot 30 on 1 victim vp run -c "need -c $cores ./frame & one=\$!; need -c $cores ./frame && wait \$one"
 	! said shot planted || fail "in $shell: $seen"
-	expect_or_failure 'genuine genuine'
+	expect 0 'genuine genuine'
 done

@@ -20,5 +20,5 @@ for seat in $seats; do
 	finish shot 30
 	output=$(grep -acxE 'own|other' "server/$log") || true
 	seen+=", and the log gave: $output"
-	expect_or_failure 2
+	expect_or_failure 2 'a write failed, since nobody can tell'
 done

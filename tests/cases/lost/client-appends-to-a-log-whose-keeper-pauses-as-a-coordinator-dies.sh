@@ -19,5 +19,5 @@ if [ "$status" = 0 ]; then
 	finish shot 30
 	output=$(grep -acxE 'own|other' server/log) || true
 	seen+=", and the log gave: $output"
-	expect_or_failure 2
+	expect_or_failure 2 'a write failed, since nobody can tell'
 fi

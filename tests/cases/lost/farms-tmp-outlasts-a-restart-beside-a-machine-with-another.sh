@@ -13,4 +13,4 @@ await all_up 2
 sleep 8
 try job 20 on 1 vp run --place here -c '[ -e /tmp/$1 ] && echo there || echo "missing on $(hostname)"' shot kept
 on 1 vp nodes
-expect_or_failure there
+expect 0 there

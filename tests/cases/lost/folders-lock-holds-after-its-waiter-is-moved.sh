@@ -21,4 +21,4 @@ touch stop
 [ "$status: $output" = "1: " ] && intruder='' || intruder=$seen
 finish second 10
 [ -z "$intruder" ] || [ "$status" != 0 ] || fail "two had the lock: $intruder; $seen"
-expect_or_failure locked
+expect 0 locked

@@ -13,4 +13,4 @@ EOF
 try shot 30 on 1 vp run --place here shot "$(either bound files/logs)"
 output=$(xargs <server/logs/log)
 seen+=", and the log gave: $output"
-expect_or_failure "a b c d"
+expect 0 "a b c d"

@@ -24,5 +24,5 @@ tr -d '\0' <files/picture | wc -c
 END
 chmod +x frame shot
 try shot 25 on 1 $(either "vp run" env) ./shot
-expect_or_failure 40000
+expect_or_failure 40000 'mapped for writing on two machines'
 [ "$status" = 0 ] || grep -q 'picture was changed while the job had it mapped' shot.err || fail "$seen"

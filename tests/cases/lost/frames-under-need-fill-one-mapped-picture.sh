@@ -19,4 +19,4 @@ expect 0 3000
 head -c 3000 /dev/zero >server/older
 touch -d yesterday server/older
 try shot 40 on 1 vp run --place "$(either auto here)" -c "$frames" shot older
-expect_or_failure 3000
+expect_or_failure 3000 'mapped for writing on two machines'

@@ -25,4 +25,4 @@ fi
 sleep 2
 output=$(grep -acx 'done [1-3]' server/log) || true
 seen+=", and the log has $output of its 3 lines: $(paste -sd'|' server/log)"
-expect_or_failure 3
+expect_or_failure 3 'a write failed, since nobody can tell'

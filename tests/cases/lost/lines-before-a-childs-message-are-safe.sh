@@ -20,4 +20,4 @@ sleep 1
 trigger vp cluster kill 4
 touch go
 finish job 30
-expect_or_failure "1 2"
+expect_or_failure "1 2" 'killed by node failure'

@@ -3,4 +3,4 @@
 machines_with_disks 2
 for n in 1 2; do on $n touch ssd/done; done
 try job 30 on 1 vp run --place here -c "(migrate $(either 2 1); sed -i s/a/b/ ssd/done; rm ssd/done) & wait \$! || exit; [ -e ssd/done ] && echo there || echo gone"
-expect_or_failure gone
+expect 0 gone

@@ -12,4 +12,4 @@ END
 log="shots ($(either deleted omitted))"
 try shot 40 on 1 vp run ./shot "files/$log"
 output=$(wc -l <"server/$log") seen+=", and the log has $output lines of 300"
-expect_or_failure 300
+expect 0 300

@@ -4,4 +4,4 @@ machines 2
 ln -s "$(either /tmp /mnt)/tonight.log" shot.log
 try job 10 on 1 vp run --detach --output shot.log -c 'echo rendered'
 if [ "$status" = 0 ]; then try logs 10 on 1 sh -c "vp wait $output && vp logs $output"; fi
-expect_or_failure rendered
+expect_or_failure rendered 'a job sees the farm.s /tmp'

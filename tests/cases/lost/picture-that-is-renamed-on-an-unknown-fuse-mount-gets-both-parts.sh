@@ -26,4 +26,4 @@ echo .. >server/draft
 try job 30 on 1 env -C files vp run -c "need -t second /mnt/tile & need -t $(either third second) /mnt/tile second && wait \$!"
 output=$(cat server/picture)
 seen+=", and the picture is '$output'"
-expect_or_failure AB
+expect 0 AB

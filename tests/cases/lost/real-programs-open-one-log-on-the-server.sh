@@ -6,4 +6,4 @@ chmod +x frame
 try shot 40 on 1 $(either "vp run" sh) -c 'for n in 1 2 3 4 5 6 7 8; do ./frame $n & done; wait'
 lines=$(sort -u server/log | grep -cE '^frame . [0-9]+$' || true)
 [[ $status != 0 || $lines = 800 ]] || fail "the log has $lines lines of 800; $seen"
-expect_or_failure ""
+expect 0 ""

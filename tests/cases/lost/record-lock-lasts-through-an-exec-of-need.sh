@@ -18,4 +18,4 @@ intruder=$output
 touch stop
 finish first 10
 output+=$intruder seen+=", and a second launcher $intruder"
-expect_or_failure rendering
+expect 0 rendering

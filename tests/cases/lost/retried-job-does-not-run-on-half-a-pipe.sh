@@ -10,4 +10,4 @@ start job sh -c 'seq 6 | VP_NODE=1 vp run --retry 1 --place here shot.sh'
 await grep -qs 3 begun
 trigger vp cluster kill 4
 finish job 40
-expect_or_failure "1 2 3 4 5 6"
+expect_or_failure "1 2 3 4 5 6" 'cannot be given to it a second time'

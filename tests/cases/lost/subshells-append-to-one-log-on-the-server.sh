@@ -46,4 +46,4 @@ chmod +x frame shot
 try shot 30 on 1 $(either "vp run" env) ./shot
 lines=$(grep -c '^frame .$' server/log || true)
 [[ $status != 0 || $lines = 8 ]] || fail "the log has $lines lines of 8; $seen"
-expect_or_failure ""
+expect 0 ""

@@ -9,4 +9,4 @@ await test -e ready
 try shot 30 on 1 sh -c "vp run --place here shot >>$(either server files)/log"
 output=$(grep -acxE '(own|other) [1-3]' server/log) || true
 seen+=", and the log gave: $output"
-expect_or_failure 6
+expect 0 6

@@ -26,4 +26,4 @@ else:
     print(count.read_text())
 END
 try shot 40 on 1 env $(either 'vp run' "PATH=/mnt/lib/plain:$PATH") ./shot
-expect_or_failure 30
+expect 0 30

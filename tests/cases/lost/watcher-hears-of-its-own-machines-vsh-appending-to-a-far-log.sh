@@ -12,4 +12,4 @@ os.system("vsh -c \"sleep 2; echo line >>files/log\"")
 print("heard" if select.select([events], [], [], 5)[0] else "nothing")
 END
 try job 40 on 1 vp run -c "$(either 'exec 3>>files/log' :); need -t second python3 frame.py 3>&-"
-expect_or_failure heard
+expect 0 heard

@@ -5,4 +5,4 @@ echo scene >scene
 printf '#!/bin/bash\nif read -t 0; then cat; fi >picture\n' | install /dev/stdin filter
 printf '#!/bin/bash\nneed -i scene -o picture %s\n' "$(either './filter <scene' 'sh -c "./filter <scene"')" | install /dev/stdin shot
 try shot 20 sh -c 'vp run --retry 1 ./shot && cat picture'
-expect_or_failure scene
+expect_or_failure scene 'read its stdin, which it does not get'

@@ -10,4 +10,4 @@ print $out $byte while IO::Select->new(\*STDIN)->can_read(0) && sysread STDIN, $
 END
 chmod +x filter
 try shot 20 vp run bash -c "need -i scene $(either '-o picture' '') ./filter <scene && cat picture"
-expect_or_failure scene
+expect_or_failure scene 'read its stdin, which it does not get'

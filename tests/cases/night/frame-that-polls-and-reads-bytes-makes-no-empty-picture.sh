@@ -16,5 +16,5 @@ int main(void) {
 END
 for filter in once always; do
 	try $filter 20 vp run bash -c "need -i scene $(either '-o picture' '') ./$filter <scene && cat picture"
-	expect_or_failure scene
+	expect_or_failure scene 'read its stdin, which it does not get'
 done

@@ -22,5 +22,5 @@ await ls {1..8}/halfway &>/dev/null
 on "$lost" vp cluster kill "$lost"
 for shot in {1..8}; do
 	try "shot$shot" 30 on 1 sh -c "vp wait ${job[shot]} && cat $shot/frame.*"
-	expect_or_failure "current current current current"
+	expect_or_failure "current current current current" 'a machine was passed over'
 done

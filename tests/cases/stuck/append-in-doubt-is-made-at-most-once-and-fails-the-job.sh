@@ -16,7 +16,7 @@ sleep 1
 trigger drop iifname "port$home"
 on 2 vp cluster resume 2
 finish job 30
-expect_or_failure ""
+expect_or_failure "" 'a write failed, since nobody can tell'
 lines=$(paste -sd' ' log)
 [ "$status" = 0 ] || grep -q 'nobody can tell whether' job.err || fail "$seen"
 [[ $lines = "first second" || ($status != 0 && $lines = first) ]] || fail "the log has: $lines"

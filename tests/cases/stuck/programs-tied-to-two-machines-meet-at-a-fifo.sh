@@ -11,4 +11,4 @@ END
 chmod +x end
 mkfifo server/line
 try shot 8 on 1 vp run --place here -c "(migrate $(either 2 1); exec ./end w) & ./end r; wait"
-expect_or_failure hello
+expect_or_failure hello 'could not go to its other end of the FIFO'

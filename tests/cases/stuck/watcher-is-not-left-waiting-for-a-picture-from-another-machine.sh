@@ -13,4 +13,4 @@ print("heard" if select.select([events], [], [], 5)[0] else "nothing")
 END
 chmod +x watcher
 try shot 30 on 1 vp run --place here -c "./watcher & (migrate $(either 2 1); until [ -e ready ]; do sleep 0.05; done; echo pixels >files/picture); wait"
-expect_or_failure heard
+expect_or_failure heard 'inotify, which cannot report'

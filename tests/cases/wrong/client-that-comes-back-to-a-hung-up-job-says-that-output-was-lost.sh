@@ -12,4 +12,4 @@ touch go
 sleep 8
 heal
 finish job 60
-expect_or_failure "first last"
+expect_or_failure "first last" 'hung up, and its later output lost'

@@ -13,4 +13,4 @@ END
 chmod +x frame
 cores=$(on 1 vp nodes --json | jq "[.[].cores] | min | floor")
 try shot 30 on 1 $(either "vp run" dash) -c "for n in 1 2 3; do $(either "need -c $cores" "") ./frame & done; wait; cat /tmp/count"
-expect_or_failure 3
+expect 0 3

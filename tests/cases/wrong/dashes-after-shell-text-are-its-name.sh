@@ -2,4 +2,4 @@
 # No frame is dropped for that.
 cluster 1
 try shot 10 $(either 'vp run' dash) -c 'for frame; do echo "$frame"; done' -- 1 2 3
-expect_or_failure '1 2 3'
+expect 0 '1 2 3'

@@ -5,4 +5,4 @@ seq 3 >frames
 try submit 10 sh -c "vp run $(either --detach '') -c 'while read -r frame; do : >\$frame.exr; done' <frames"
 if [ "$status" = 0 ]; then trigger try shot 10 vp wait "$output"; fi
 output=$(find . -name '*.exr' | wc -l) seen+=", with $output frames of 3"
-expect_or_failure 3
+expect 0 3

@@ -17,5 +17,5 @@ try job 30 on 1 vp run --place here -c 'migrate 2; cat /opt/settings/lenses /opt
 expect 0 'same more render2'
 for frame in 'cat /opt/settings/colours' 'read -r line </opt/settings/colours && echo $line'; do
 	try job 30 on 1 vp run --place here -c "migrate 2; cat /opt/settings/more; $frame"
-	expect_or_failure 'more new'
+	expect_or_failure 'more new' 'a machine was passed over'
 done

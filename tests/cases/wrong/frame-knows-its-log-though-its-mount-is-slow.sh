@@ -17,4 +17,4 @@ signal CONT view2
 finish job 30
 output=$(cat server/log)
 seen+=", and the log gave: $output"
-expect_or_failure True
+expect 0 True

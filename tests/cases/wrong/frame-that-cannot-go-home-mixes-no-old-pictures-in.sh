@@ -6,4 +6,4 @@ on 1 sh -c 'mkdir /tmp/out; echo old >/tmp/out/2'
 printf '#!/bin/sh\nrm -rf /tmp/out; mkdir /tmp/out; echo new >/tmp/out/1\n' >frame
 chmod +x frame
 try shot 30 on 1 vp run -c "$(either "need -t gpu" "") ./frame && cat /tmp/out/*"
-expect_or_failure new
+expect 0 new

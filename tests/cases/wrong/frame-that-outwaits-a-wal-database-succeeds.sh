@@ -30,4 +30,4 @@ start hasty shot second 1
 finish patient 45
 expect 0 2
 finish hasty 20
-expect_or_failure 2
+expect_or_failure 2 'a database in WAL mode'

@@ -15,4 +15,4 @@ chmod +x frame
 on 1 sh -c 'echo old >/tmp/working'
 cores=$(on 1 vp nodes --json | jq "[.[].cores] | min | floor")
 try shot 30 on 1 $(either "vp run" dash) -c "$(either "need -c $cores ./frame far & need -c $cores ./frame far; wait" ./frame); test -e /tmp/working || echo gone"
-expect_or_failure gone
+expect 0 gone

@@ -6,7 +6,7 @@ for n in 1 2; do
 done
 trigger on 2 sh -c 'sed s/new/old/ /opt/new/render | install /dev/stdin /opt/old/render'
 try job 30 on 1 env PATH="/opt/old:/opt/new:$PATH" vp run -c 'for f in 1 2 3 4; do need timeout 9 render & done | sort -u'
-expect_or_failure new
+expect 0 new
 # A search of the PATH goes on past it, as on the model, so no frame is lost either.
 for way in 'env render' 'python3 -Sc "import subprocess; subprocess.run(\"render\")"'; do
 	try job 30 on 1 env PATH="/opt/old:/opt/new:$PATH" vp run -c "for f in 1 2 3 4; do need $way & done; wait"

@@ -8,5 +8,5 @@ printf '#!/bin/bash\n[ ! -e /tmp/override ] || echo found\n' >real
 chmod +x managed real
 for frame in managed real; do
 	try shot 30 on 1 vp run -c "$(either "need -t gpu" "") ./$frame"
-	expect_or_failure found
+	expect 0 found
 done

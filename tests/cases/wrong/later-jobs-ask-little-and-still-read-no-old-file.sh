@@ -34,4 +34,4 @@ touch go
 try end 30 on 1 vp wait "$job"
 output=$(grep -x 'old\|new' shot.log | xargs)
 [[ $output != *old* ]] || fail "the old file was read once the model had gone"
-expect_or_failure 'new new'
+expect_or_failure 'new new' 'a machine was passed over'

@@ -11,4 +11,4 @@ fcntl.flock(9, fcntl.LOCK_EX)
 END
 chmod +x frame
 try shot 30 on 1 vp run --place here -c "exec 9>files/lock; (migrate $(either 2 1); ./frame && { flock -n files/lock echo both || echo one; }); :"
-expect_or_failure one
+expect 0 one

@@ -4,4 +4,4 @@ machines 2
 file_server 1 2
 : >server/lock
 try shot 30 on 1 vp run --place here -c "exec 9<>files/lock; (migrate $(either 2 1); flock 9 && { flock -n files/lock echo both || echo one; }); :"
-expect_or_failure one
+expect 0 one

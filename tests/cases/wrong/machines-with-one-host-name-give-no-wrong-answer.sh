@@ -9,4 +9,4 @@ for n in 3 4; do
 done
 echo 'sleep 1; if [ -e /dev/shm/final ]; then echo final; else echo draft; fi' >frame
 try shot 30 on 3 vp run -c 'touch /dev/shm/final; for f in 1 2 3 4; do need sh frame & done; wait; rm /dev/shm/final'
-expect_or_failure "final final final final"
+expect 0 "final final final final"

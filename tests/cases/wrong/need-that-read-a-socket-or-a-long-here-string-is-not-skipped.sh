@@ -16,4 +16,4 @@ echo new >settings
 if control; then job=$(submit); else vp resume "$job"; fi
 try shot 15 vp wait "$job"
 output=$(cat a b | xargs || true) seen+=", and the frames are '$output'"
-expect_or_failure 'new new'
+expect_or_failure 'new new' 'read its stdin, which it does not get'

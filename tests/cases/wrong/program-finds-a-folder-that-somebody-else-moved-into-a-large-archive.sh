@@ -9,4 +9,4 @@ await test -e ready
 mv shots/work "$(either archive/last/spring/day1 shots/done)"
 touch go
 finish shot 20
-expect_or_failure frame
+expect_or_failure frame 'cannot use the working directory'

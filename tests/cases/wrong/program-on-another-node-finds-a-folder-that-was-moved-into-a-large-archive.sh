@@ -6,4 +6,4 @@ touch shots/work/frame
 cluster 2
 try shot 20 sh -c "cd shots/work && VP_NODE=1 exec vp run -c '
 	mv /mnt/shots/work /mnt/$(either archive/last/spring/day1 shots/done); migrate 2; ls'"
-expect_or_failure frame
+expect 0 frame

@@ -12,4 +12,4 @@ print("new", file=open("/tmp/out/1", "w"))
 END
 chmod +x frame
 try shot 30 on 1 vp run -c "$(either "need -t gpu" "") ./frame && cat /tmp/out/*"
-expect_or_failure new
+expect 0 new

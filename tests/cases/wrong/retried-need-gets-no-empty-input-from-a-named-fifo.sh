@@ -8,4 +8,4 @@ lines=\$(wc -l <&3)
 END
 mkfifo scene
 try shot 20 vp run -c 'seq 5 >scene & need --retry 1 --on fail ./render 3<scene'
-expect_or_failure 'rendered 5'
+expect_or_failure 'rendered 5' 'its streams cannot be put back'

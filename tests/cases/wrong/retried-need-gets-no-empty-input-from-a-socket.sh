@@ -16,4 +16,4 @@ await test -s place
 trigger vp cluster kill "$(cat place)"
 touch go
 finish shot 25
-expect_or_failure 'rendered 2'
+expect_or_failure 'rendered 2' 'its streams cannot be put back'

@@ -8,4 +8,4 @@ echo top
 END
 try shot 20 sh -c "vp run -c 'need --retry 1 --on fail ./render $(either "' >picture" ">picture'")"
 output=$(paste -sd' ' picture) seen+=", and the picture is '$output'"
-expect_or_failure 'top bottom'
+expect_or_failure 'top bottom' 'its streams cannot be put back'

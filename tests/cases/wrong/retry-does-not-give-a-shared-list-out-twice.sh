@@ -24,5 +24,5 @@ vp undrain 6 >/dev/null
 trigger vp cluster kill 5 >/dev/null
 touch go
 finish job 40
-expect_or_failure "2 3 4"
+expect_or_failure "2 3 4" 'its streams cannot be put back'
 [ "$output" = "2 3 4" ] || fail "$seen"

@@ -6,5 +6,5 @@ chmod 700 home
 printf 'for frame in *.exr; do [ -f "$frame" ] && echo "$frame"; done\nexit 0\n' >list
 trigger cluster 2
 try list 20 sh -c "cd home/shot && exec attacker $(either 'vp run' dash) /mnt/list"
-expect_or_failure '1.exr 2.exr'
+expect_or_failure '1.exr 2.exr' 'cannot use the working directory'
 [ "$status" = 0 ] || grep -q /mnt/home/shot list.err || fail "$seen"

@@ -19,5 +19,5 @@ touch server/older/picture
 for way in thread timeout older; do
 	try "$way" 30 on 1 vp run --place here -c "./watcher $way &
 		(migrate $(either 2 1); until [ -e ready-$way ]; do sleep 0.05; done; echo pixels >files/$way/picture); wait"
-	expect_or_failure heard
+	expect_or_failure heard 'inotify, which cannot report'
 done

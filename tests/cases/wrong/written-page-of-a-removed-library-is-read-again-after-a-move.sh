@@ -24,5 +24,5 @@ await grep -q . job.err
 trigger vp migrate "$(head -n 1 job.err)" 2 || true
 touch go
 finish job 30
-expect_or_failure text
+expect_or_failure text 'gave up pages of a library'
 [ "$status" = 0 ] || grep -q '^vp: .*library' job.err || fail "$seen"
