@@ -161,6 +161,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 ## Bugs
 
 - [Checks of the mends to 0.3.0](mends-checked.md)
+- [Cases that held each other up](chance-failures.md)
 - [One file for each bug](bugs): how it showed, its cause, its fix and its test
 - [Second readings](readings): what was tried against the fixes, and whether changed tests are as strict as before
 - [What the fixes cost](cost-of-fixes.md)

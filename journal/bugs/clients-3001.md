@@ -1,9 +1,11 @@
 # clients-3001: an option with an empty value takes the next word
 
-Found by an independent test of the clients. **Open.**
+Found by an independent test of the clients.
 
 An option with nothing after its `=` takes the next word. So with LOG unset, `vp run --detach --output=$LOG ./shot.sh sh010` overwrites the script, and `vp kill --request-id= A B` succeeds without signalling A.
 
 **Cause.** CLI11 takes `--name=` for `--name`, in every command.
+
+**Mended.** `part_empty_values` turns `--name=` into `--name ''` before CLI11 sees it, in every command. It stops where a command's own words begin.
 
 **Test.** `empty-output-option-spares-the-script` and `empty-request-id-leaves-out-no-target`.

@@ -1,9 +1,11 @@
 # clients-3004: `vp run -c` drops a `--` after its text
 
-Found by an independent test of the clients. **Open.**
+Found by an independent test of the clients.
 
 `vp run -c TEXT -- 1 2 3` takes 1 for `$0`, where `sh` takes `--`, so the first argument is dropped.
 
 **Cause.** `run` drops a leading `--` even after `-c`.
+
+**Mended.** After `-c TEXT`, a `--` is `$0`, as in sh.
 
 **Test.** `dashes-after-shell-text-are-its-name`.

@@ -18,3 +18,5 @@ A user sees: with `vp run --retry 1 shot >>all`, the lines of a lost attempt sta
 
 **Open.** With `vp run --retry 1 shot >>all`, the lost attempt's lines stay in the file, so they can be there twice, with status 0.
 The case `retried-job-appends-its-output-once` asks for the right result, and is expected to fail.
+
+**An independent reading of the argument.** It shows only that no cut is safe. The client could leave out the next attempt's bytes while they repeat what it has appended. That is still to be tried.

@@ -36,3 +36,5 @@ A user sees: if one etcd machine is put back from a snapshot of its disk and mem
 
 **Open.** If an etcd machine is put back from a snapshot of its disk and memory, while the other member that has a job's status and all the coordinators are down, that status is lost.
 The case `status-survives-one-etcd-machine-put-back-bit-for-bit` asks for the right result, and is expected to fail.
+
+**An independent reading of the argument.** It holds as long as two members that merely crashed need no third. A hypervisor's generation ID would tell the two cases apart, where there is one.

@@ -27,3 +27,5 @@ A user sees: while etcd has no majority, the processes of a node that crashes ar
 
 **Open.** While etcd has no majority, a crashed node's processes are not reported dead.
 The case `death-is-reported-in-10-s-while-etcd-has-no-majority` asks for the right result, and is expected to fail.
+
+**An independent reading of the argument.** It holds in general. The case stalls only etcd, so a second consensus among the coordinators would pass it, and would move the fault.

@@ -28,3 +28,5 @@ A user sees: if etcd loses its majority at the moment of a verdict or a change o
 
 **Open.** If etcd loses its majority just as a silent node is being declared dead, that node stays frozen until etcd is back.
 The case `node-that-stalls-as-etcd-fails-thaws` asks for the right result, and is expected to fail.
+
+**An independent reading of the argument.** It holds only for a commit that is really in flight. A write before each vote would cut the window from 3 s to a round trip, and is still to be tried.

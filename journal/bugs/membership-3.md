@@ -37,3 +37,5 @@ A user sees: if a partition leaves etcd's majority and two coordinators on a sma
 
 **Open.** If a partition leaves etcd's majority and two coordinators on a small side, the processes of all the other nodes are killed.
 The case `farm-survives-the-loss-of-its-link-to-etcd-and-two-coordinators` asks for the right result, and is expected to fail.
+
+**An independent reading of the argument.** It holds for two coordinators and etcd's majority. With one coordinator, the wait of 2 minutes is a choice.

@@ -42,3 +42,5 @@ A box that acknowledges TCP and drops it still looks like a busy node, which mus
 
 **Open.** While several busy nodes pass heartbeats but no data, a listing of the whole farm gives 75, and after a change of coordinators no licence is granted.
 The case `licence-is-granted-by-a-new-matcher-beside-a-busy-machine-without-tcp` asks for the right result, and is expected to fail.
+
+**An independent reading of the argument.** It holds for the listing, and not for licences. Grants could be stored before they are made, or the old matcher could hand over its table.

@@ -6,4 +6,6 @@ In a folder that others may add to, `vp run make` runs another user's file named
 
 **Cause.** `cli/run.cc:80` prefers any regular file in the directory to `PATH`, whoever owns it, and with no run bit.
 
-**Open.** The case `strangers-file-is-not-run-in-place-of-a-command` asks for the right result, and is expected to fail. It fails on 0.3.0 too.
+**Mended.** A file that is neither the caller's nor root's hides no program on `PATH`. A colleague's script of any other name still runs, as under `sh NAME`.
+
+**Test.** `strangers-file-is-not-run-in-place-of-a-command`.

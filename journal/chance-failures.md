@@ -1,0 +1,32 @@
+# Cases that held each other up
+
+**The problem.** About one full run in two failed one case of 1,700 that keeps time, and never the same case alone. The last was `page-that-is-evicted-during-a-write-holds-up-no-other-program`, whose `date` made no step in 4 s. Each case has cores of its own.
+
+## Wrong guesses
+
+| Guess | Test | Result |
+|---|---|---|
+| The agent's loop takes the lock of a stalled pipe | Up to 4,200 quick rounds, looking for a main thread in state D | None was |
+| A page is evicted between the look at the page map and `process_vm_readv` | A delay of 5 ms before that call | The loop never waited there. By reading, that race exists |
+
+## The cause
+
+On a loaded machine the case failed with the same words. The agent was idle, and `date` was in state D, in `unlink_file_vma` during its `execve`.
+
+Each fork, exec and exit takes a lock on every file that the process has mapped. The lock is the inode's, so all namespaces share that of libc. Some cases put hundreds of runnable processes on three cores. One of those is given the lock and then waits for a processor, and every program that starts on the machine waits behind it.
+
+The first failure left no stack, so this is its likely cause and not a proven one.
+
+## The change
+
+The sandbox mounts private copies over the files that nearly all processes map: the libraries of `vpd` and bash, the locale, both shells and `sleep`.
+
+We ran 60 loops of `/bin/true` on one core, and timed `/bin/date` for 7 s in another sandbox on another core.
+
+| | Slowest `date` |
+|---|--:|
+| With no loops | 0.036 s |
+| Shared files | 0.825 s |
+| Private copies, two runs | 0.004 and 0.054 s |
+
+`vp`, `vpd` and `vsh` are still shared, since they are 340 MB with their symbols. So are the kernel's locks on mounts and networks.
