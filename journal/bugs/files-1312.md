@@ -13,3 +13,5 @@ To have the judge hold the file open was rejected: NFS would keep a removed one,
 **Cost.** A request to the server and a message for each file that was mapped for writing.
 
 **Test.** `picture-that-is-moved-to-another-folder-while-mapped-gets-both-frames-parts`.
+
+**Still open.** The job now fails aloud, but its picture is not whole: `mapped-picture-is-whole-though-it-is-moved-to-another-folder`.

@@ -11,3 +11,5 @@ To do so for every file was rejected. With no birth, a scratch file that got a r
 **Cost.** Up to eight more questions to the registrar for such a file.
 
 **Test.** `picture-with-two-links-gets-the-file-servers-part-and-the-farms`.
+
+**Still open.** The job now fails aloud, but its picture is not whole: `mapped-picture-is-whole-though-it-has-two-links`.

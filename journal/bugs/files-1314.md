@@ -9,3 +9,5 @@ Found by an independent test of the mends to shared files. One frame's part was 
 **Cost.** A program that maps such an opening without `PROT_WRITE` has its `mprotect` and `mremap` trapped.
 
 **Test.** `picture-that-mprotect-makes-writable-on-the-file-server-gets-both-parts`.
+
+**Still open.** The job now fails aloud, but its picture is not whole: `mapped-picture-is-whole-though-mprotect-made-it-writable`.
