@@ -6,6 +6,6 @@ After `exec 9<folder; flock 9`, the script has no lock if it or its `flock` was 
 
 **Cause.** A move or placement opens a folder anew even if another process shares its description. `flock` then locks its own opening, which ends with it.
 
-**Mended.** A folder's description that another process shares stays at its home, as a shared file's does, and a program that uses it goes there. The process then depends on that node. A descriptor that closes on exec is still opened anew, since `opendir` makes those and their holders would otherwise keep going home. So a lock that a forked child takes through one is still its own.
+**Open.** [One fix](../paths/shared-folder-stays-home.patch) left a shared folder's description at its home, as a shared file's is. It passed both cases, but an independent test found that it harmed every folder that is inherited and never locked (guards-3700 to -3703), so it was undone. A fix must keep a way back to the first opening, and use it only for a lock.
 
 **Test.** `folders-lock-holds-after-its-waiter-is-moved` and `folders-lock-holds-if-flock-is-placed-elsewhere`.

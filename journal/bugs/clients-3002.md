@@ -6,6 +6,6 @@ A need that inherits a two-way socket, as from `multiprocessing.Pipe` or Node.js
 
 **Cause.** `stream_for` lets a need leave with any socket, TCP too, and not only one that stands for a pipe. The proxy has one direction, which is out unless it is descriptor 0.
 
-**Mended.** `need` now uses the move's rule: only a socket on a standard descriptor, which stands for a pipe, is served from afar. Any other keeps the need on its node. The cost is that such needs do not spread, and fail if their node cannot meet them.
+**Mended.** Only a socket on a standard descriptor, which stands for a pipe, is served from afar. Any other keeps the need on its node. The cost is that such needs do not spread, and fail if their node cannot meet them (guards-3705).
 
 **Test.** `need-hears-what-is-sent-on-its-inherited-socket`.

@@ -95,12 +95,6 @@ Held look_at(const Process& process, int fd) {
 }
 
 // Why a running program cannot take this along, whoever else has it. Empty if it may be able to.
-// A socket's proxy has one direction, which only a standard descriptor's number tells.
-bool is_one_way_socket(const Held& held) {
-  return held.inode.type == S_IFSOCK && held.numbers.back() <= STDERR_FILENO &&
-         (held.fd() != STDIN_FILENO || held.numbers.size() == 1);
-}
-
 std::string obstacle_in(const Held& held) {
   if (held.is_locked) return fmt::format("it holds a lock on {}", held.name);
   if ((held.flags & O_ASYNC) != 0) return fmt::format("it gets SIGIO from descriptor {}", held.fd());
@@ -194,8 +188,10 @@ class Capture {
     if (held.name == "/dev/null") return granted(services_.streams.null(held.flags & O_ACCMODE), held);
     if (held.inode.type == S_IFIFO) return export_pipe(held);
     // A description that stays here keeps its locks and its offset, and its home serves the reads and writes
-    // of a file, a folder or a socket.
-    const bool is_served = held.inode.type == S_IFDIR || is_one_way_socket(held) ||
+    // of a file, a folder or a socket. But a socket's proxy has one direction, which only a standard
+    // descriptor's number tells.
+    const bool is_served = held.inode.type == S_IFDIR ||
+                           (held.inode.type == S_IFSOCK && held.fd() <= STDERR_FILENO) ||
                            (held.inode.type == S_IFREG && !held.name.starts_with("/memfd:"));
     return export_description(
         held, {is_stateless_device(held.name) ? held.name : "", is_served ? "" : obstacle_to_leaving(held)});
@@ -255,8 +251,7 @@ class Capture {
   }
 
   bool may_be_private(const Held& held) const {
-    const bool has_state = held.inode.type == S_IFIFO || held.inode.type == S_IFREG ||
-                           held.inode.type == S_IFDIR || held.may_go_along;
+    const bool has_state = held.inode.type == S_IFIFO || held.inode.type == S_IFREG || held.may_go_along;
     return has_state && !held.is_shared && services_.proxies.find(held.inode) == nullptr &&
            services_.lent_outputs.stream_behind(pid_, held.fd()) == nullptr;
   }
@@ -354,10 +349,7 @@ class Capture {
       case S_IFSOCK: return export_socket(held);
       case S_IFIFO: return is_private_pipe(held) ? private_pipe(held) : shared_pipe(held);
       case S_IFREG: return must_stay_open(held) ? export_file(held) : reopened(held);
-      // A folder is handed on so that another may lock that very opening.
-      case S_IFDIR:
-        return held.is_shared && !held.closes_on_exec ? stream_end(export_description(held), held)
-                                                      : reopened(held);
+      case S_IFDIR: return reopened(held);
       default: return FileAtPath{held.name, held.flags};
     }
   }
@@ -439,7 +431,9 @@ class Capture {
   // Some parents, Node.js for one, give a program socket pairs where others would give it pipes. One that is
   // both its input and its output is meant as a socket.
   bool is_socket_for_pipe(const Held& held) const {
-    if (!has_just_executed_ || !is_one_way_socket(held)) return false;
+    if (!has_just_executed_ || held.inode.type != S_IFSOCK || held.numbers.back() > STDERR_FILENO ||
+        (held.fd() == STDIN_FILENO && held.numbers.size() > 1))
+      return false;
     const RealFd socket = RealFd::borrow(pid_, held.fd());
     return type_if_unnamed(socket) == SOCK_STREAM && peer_of(socket) == Peer::unnamed;
   }
