@@ -1,0 +1,9 @@
+# night-3403: a link that is made again costs a checkpoint
+
+Found by an independent test of the mend of [night-2104](night-2104.md), which has caused it. **Open.**
+
+`ln -sfn` with an unchanged target, on the way to an input, makes an evicted frame begin afresh with no notice.
+
+**Cause.** The link's inode and time (`files/receipts.cc:180`) now count for `VP_RESUME` too. The manual says so only of receipts.
+
+**Test.** `frame-resumes-though-its-scenes-link-was-made-again`.

@@ -1,0 +1,9 @@
+# night-3406: a renderer that waits a moment for a key is ended
+
+Found by an independent test of the mend of [clients-2700](clients-2700.md), which has caused it. **Open.**
+
+Under `need -o`, in a loop over a list, a renderer that waits a millisecond for a key is ended with status 1.
+
+**Cause.** `only_glances` (`native/calls/waiting.cc`) allows only a wait of 0.
+
+**Test.** `frame-that-waits-a-moment-for-a-key-runs-in-a-loop-over-a-list`.
