@@ -10,4 +10,4 @@ The preview was written between `vp kill` and `vp resume`.
 
 **Wrong guess.** That it wants a record which all of a user's jobs share. That would miss a preview that is made by hand.
 
-**Tests.** `resumed-shot-does-not-go-on-from-another-jobs-preview`, `evicted-frame-does-not-go-on-from-a-rush-jobs-preview`.
+**Tests.** `resumed-shot-does-not-go-on-from-another-jobs-preview`, `evicted-frame-does-not-go-on-from-a-rush-jobs-preview`, `evicted-frame-does-not-go-on-from-an-instant-preview`.

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration question_life = 2s;  // The process that was asked may have moved or ended.
 constexpr Duration beginners_patience = 2s, beginners_pause = 100ms;
+constexpr Duration exits_patience = 2s;
 constexpr Terms::Eviction plain_requeue{SIGTERM, 2s};
 
 MoveResult refusal(std::string reason) {
@@ -125,6 +126,35 @@ bool Evictions::tell_of_beginning(const Vproc& attempt, std::string news) {
   return false;
 }
 
+bool Evictions::awaits_stamps(const Vproc& tenant, Status status, std::function<void()> then) {
+  if (status != Status::evicted() || exits_.erase(tenant.pid()) != 0) return false;
+  const Lease* lease = innermost_attempt(tenant);
+  if (lease == nullptr || lease->holder != tenant.pid() || tenant.ppid() == init_pid ||
+      Kernel::is_interrupted(tenant))
+    return false;
+  exits_[tenant.pid()] = {timers_.now() + exits_patience, std::move(then)};
+  exit_timer_.set_within(exits_patience);
+  ask(tenant, Purpose::frozen);
+  return true;
+}
+
+void Evictions::let_exit(Pid attempt) {
+  const auto exit = exits_.find(attempt);
+  if (exit != exits_.end() && exit->second.then) std::exchange(exit->second.then, nullptr)();
+}
+
+void Evictions::review_exits() {
+  std::vector<Pid> overdue;
+  for (const auto& [attempt, exit] : exits_) {
+    if (exit.until <= timers_.now()) {
+      overdue.push_back(attempt);
+    } else {
+      exit_timer_.set_within(exit.until - timers_.now());
+    }
+  }
+  for (const Pid attempt : overdue) let_exit(attempt);
+}
+
 void Evictions::review_beginnings() {
   std::erase_if(beginnings_, [this](const auto& entry) { return kernel_.find(entry.first) == nullptr; });
   for (const auto& [attempt, until] : beginnings_) kernel_.find(attempt)->wake();
@@ -154,7 +184,7 @@ void Evictions::on(const Reply& reply) {
   if (purpose == Purpose::frozen) {
     const Tenancy* tenancy = attempt != nullptr ? Kernel::tenancy_of(*attempt) : nullptr;
     if (tenancy != nullptr) parker_.on_freeze_noted(tenancy->hold);
-    return;
+    return let_exit(pid);
   }
   if (attempt == nullptr || innermost_attempt(*attempt) == nullptr || fate_of(*attempt) ||
       Kernel::has_died(*attempt))

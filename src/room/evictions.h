@@ -29,6 +29,9 @@ class Evictions {
   void requeue(Vproc& process, Done done);
   void ask_if_may_go_on(const Vproc& attempt) { ask(attempt, Purpose::going_on); }
   void tell_of_freeze(const Vproc& attempt) { ask(attempt, Purpose::frozen); }
+  // An evicted attempt's exit waits likewise, since whoever gets its room may write its outputs. As
+  // RoomKeeper::awaits_remains.
+  bool awaits_stamps(const Vproc& tenant, Status status, std::function<void()> then);
   // Gives `news` to the `need --retry` of an attempt that is about to begin. It is repeated until it gives
   // true, and the attempt is woken meanwhile.
   bool tell_of_beginning(const Vproc& attempt, std::string news);
@@ -41,7 +44,9 @@ class Evictions {
   const std::string& news_for(Pid retrier) const { return questions_.at(retrier).second.news; }
   void answer(Pid retrier, bool could);
 
-  std::size_t size() const { return questions_.size() + requeues_.size() + beginnings_.size(); }
+  std::size_t size() const {
+    return questions_.size() + requeues_.size() + beginnings_.size() + exits_.size();
+  }
 
   std::function<void(HoldId)> on_refused = [](HoldId) {};  // The need that was to be evicted must run on.
 
@@ -54,9 +59,15 @@ class Evictions {
     std::string news;
   };
   struct Reply;
+  struct Exit {
+    Instant until;
+    std::function<void()> then;  // Null once it may be reported.
+  };
 
   void ask(const Vproc& attempt, Purpose purpose, Instant latest = {}, std::string news = {});
   void review_beginnings();
+  void let_exit(Pid attempt);
+  void review_exits();
   void on(const Reply& reply);
   void end(const Vproc& attempt, Duration most_grace);
   void answer_requeues(Pid attempt, const std::optional<MoveResult>& result);
@@ -71,7 +82,9 @@ class Evictions {
   std::map<Pid, std::pair<Incarnation, Question>> questions_;
   std::multimap<Pid, Done> requeues_;  // By attempt.
   std::map<Pid, Instant> beginnings_;  // By attempt: until when it waits to be heard.
+  std::map<Pid, Exit> exits_;          // By attempt.
   Timer sweep_timer_, requeue_timer_, beginning_timer_;
+  Timer exit_timer_{timers_, [this] { review_exits(); }};
 };
 
 }  // namespace vproc::room

@@ -470,7 +470,8 @@ Status Room::on_dying(Vproc& tenant, Status status) {
 }
 
 bool Room::awaits_remains(Vproc& tenant, Status status, std::function<void()> then) {
-  return leases_->awaits_remains(tenant, status, std::move(then));
+  return leases_->awaits_remains(tenant, status, then) ||
+         evictions_->awaits_stamps(tenant, status, std::move(then));
 }
 
 void Room::announce_leaving(Vproc& tenant, std::optional<Status> status) {
