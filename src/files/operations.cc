@@ -119,7 +119,8 @@ FileStatus status_from(const struct stat& found) {
                     static_cast<std::uint64_t>(found.st_size),
                     found.st_dev,
                     found.st_ino,
-                    found.st_mtim.tv_sec * 1'000'000'000 + found.st_mtim.tv_nsec};
+                    found.st_mtim.tv_sec * 1'000'000'000 + found.st_mtim.tv_nsec,
+                    static_cast<std::uint32_t>(found.st_nlink)};
 }
 
 // For a change to a file by a process that has given up root. The bits that it must lose are taken here,
@@ -484,13 +485,15 @@ OrErrno<FilePlace> Locate::perform(Descriptor& file) const {
   if ((flags & O_APPEND) != 0 && status.st_nlink != 0 && path.ends_with(removed_mark) && file.may_be_remote())
     path = name_in_same_folder(path, status.st_ino).value_or(path);
   if (error || status.st_nlink == 0 || mounts::is_removed(path)) return tl::unexpected(ENOENT);
-  return FilePlace{path,
-                   flags,
-                   status.st_ino,
-                   offset,
-                   static_cast<std::uint64_t>(status.st_size),
-                   status.st_uid,
-                   (flags & O_APPEND) != 0 ? file.log_name(path, status.st_ino) : LogName{}};
+  return FilePlace{
+      path,
+      flags,
+      status.st_ino,
+      offset,
+      static_cast<std::uint64_t>(status.st_size),
+      status.st_uid,
+      (flags & O_APPEND) != 0 ? file.log_name(path, status.st_ino) : LogName{},
+      (flags & O_ACCMODE) == O_RDWR ? status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec : 0};
 }
 
 OrErrno<LocatedWrite> WriteAndLocate::perform(Descriptor& file) const {

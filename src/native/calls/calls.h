@@ -39,6 +39,15 @@ bool is_known_alike(const Services& services, bridge::Key process, const files::
 // machine has there what the job's model does.
 Task compare_file(Syscall& call, files::Route route, std::size_t index, likeness::FileUse::Kind kind);
 
+// shared_memory.cc
+// Once a trapped call's paths have been walked. Answers it if one leads to another machine's name in
+// /dev/shm. If this sets `claimed`, the caller must note TriedLock for that name once the call has been made.
+Task seek_shared_memory(Syscall& call, std::uint64_t open_flags, std::string& claimed);
+
+// stream_locks.cc
+Task claim_stream(Syscall& call);     // For a record lock. Answers the call unless the kernel may make it.
+Task release_streams(Syscall& call);  // For a call that may give up such a lock, which this lets run.
+
 // news.cc
 Task with_sweeps(Syscall& call, Task (*handler)(Syscall&));
 
@@ -206,6 +215,8 @@ Task watch_protections(
 Task protect(Syscall& call);
 Task change_mappings(Syscall& call);  // For a call that may make or move a shared one.
 Task remap(Syscall& call);
+Task seek(Syscall& call, Sought sought, std::optional<Error>& error);  // Answers nothing.
+Task await_other_machine(Syscall& call, Sought lock);
 Task flock(Syscall& call);
 bool is_record_lock(const Syscall& call);
 Task lock_at_once(Syscall& call);  // For an F_SETLK that was asked.
@@ -249,8 +260,10 @@ Task visit_far_folders(Syscall& call);  // Answers only a call that uses one.
 
 // logs.cc
 Task inject_long_filter(Syscall& call, Traps traps, bool& is_added);  // For a call that has returned.
-Task skip(Syscall& call);                           // Others can be injected only once a call has returned.
-Task gather_log(Syscall& call, int fd, int flags);  // For a call that has returned.
+Task skip(Syscall& call);                            // Others can be injected only once a call has returned.
+Task gather_log(Syscall& call, int fd, int flags);   // For a call that has returned.
+Task gather_opened_log(Syscall& call, int flags);    // The same for an open, which it may have made again.
+bool answer_put_off_open(Syscall& call, int flags);  // If the call is such a repetition.
 Task begin_to_append(Syscall& call);       // For an fcntl that may set O_APPEND on a real descriptor.
 bool asks_to_append(const Syscall& call);  // By RWF_APPEND.
 // Whether the call's real descriptor appends to a log whose keeper may be elsewhere.
@@ -323,6 +336,11 @@ bool must_watch_held_proxies(const Process& process, const Thread& thread, const
 Task watch_held_proxies(Syscall& call);  // And then has the call made again.
 Task duplicate(Syscall& call);
 Task open_and_watch(Syscall& call, Task open, int path_index);
+
+// filled_files.cc
+bool may_fill_memory(const Syscall& call, int path_index, int flags);  // For an open that has yet to be made.
+void note_filling(const Syscall& call, int flags);                     // Once it has been.
+void bequeath_filled_files(Process& ended);
 
 // terminal.cc
 Task ioctl(Syscall& call);

@@ -3,6 +3,7 @@
 #include <linux/openat2.h>
 #include <netinet/in.h>
 #include <poll.h>
+#include <sys/inotify.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
@@ -171,6 +172,11 @@ Task warn_watcher(Syscall& call) {
   if (*is_on_server)
     call.process.complain(
         "is told only of changes made on its own machine; `vp run --place here` keeps a job on one");
+  if (!*is_on_server || (call.arg(2) & IN_MODIFY) == 0 || call.process.traits.has_own_filter) co_return;
+  call.process.traits.has_inotify_reads_trapped = true;
+  Watched instance;
+  instance.reads.insert(call.int_arg(0));
+  co_await watch_first(call, instance);
 }
 
 Task make_numbered(Syscall& call, Kind kind) {
@@ -334,15 +340,19 @@ Task create(Syscall& call, int path_index, int flags) {
   if (call.is_answered()) co_return;
   const bool must_see_result =
       !is_far_file && (flags & (O_NOFOLLOW | O_DIRECTORY)) == 0 && may_meet_far_file(call);
-  if (!call.process.services().places)
-    co_return co_await open_plainly(call, path_index, flags, must_see_result);
+  if (!call.process.services().places) {
+    co_await open_plainly(call, path_index, flags, must_see_result);
+    if (!call.is_answered() && may_fill_memory(call, path_index, flags)) co_await call.run();
+    co_return note_filling(call, flags);
+  }
   const std::string& path = call.reached[0].path;
   if (const int needed = files::flags_to_open(call.reached[0], flags); needed != flags)
     rewrite_flags(call, path_index, needed);
-  co_await run_open(call, path);
+  if (!answer_put_off_open(call, flags)) co_await run_open(call, path);
   if (must_see_result) co_await undo_open_of_far_file(call, path_index);
-  if (call.result() >= 0) co_await gather_log(call, static_cast<int>(call.result()), flags);
+  if (call.result() >= 0) co_await gather_opened_log(call, flags);
   if (call.result() >= 0 && ties::may_change_file(flags)) note_opened(call, flags);
+  note_filling(call, flags);
   if (call.result() == -ENXIO && (flags & O_NONBLOCK) != 0) co_await seek_reader(call, path);
 }
 
