@@ -6,8 +6,7 @@ Under `need --retry`, a signal that the command sends to its parent comes back t
 
 **Cause.** The parent of an attempt is the `need` that stayed behind, and `Retrier::pass_on` (`shell/retrier.cc:247`) sends every signal down, whoever sent it.
 
-**Fix.** A signal from the attempt itself to `need` alone goes up to the parent of `need`.
-
-**Not mended.** One that a child of the command sends, such as `/bin/kill`, still comes back. SIGKILL and SIGSTOP act on `need`.
+**Open.** We [passed a signal from the attempt up](../paths/core-3002-pass-signals-up.patch) to the parent of `need`, and undid that. After `exec need`, that PID is also the script's own, so a signal for the script was dropped or killed its caller.
+And signals that crossed in nested needs waited for each other. A mend must give the command another `$PPID`.
 
 **Tests.** `launcher-gets-the-signal-that-its-retried-need-sends-it`, `retried-need-does-not-get-the-signal-that-it-sent-its-parent`.

@@ -6,4 +6,6 @@ Found by an independent test of the mend of [night-2104](night-2104.md), which h
 
 **Cause.** The link's inode and time (`files/receipts.cc:180`) now count for `VP_RESUME` too. The manual says so only of receipts.
 
+**Why that mend stays.** A link that is made again looks just like one that was turned and put back, and a wrong picture is worse than lost time.
+
 **Test.** `frame-resumes-though-its-scenes-link-was-made-again`.

@@ -6,4 +6,6 @@ Under `need -o`, in a loop over a list, a renderer that waits a millisecond for 
 
 **Cause.** `only_glances` (`native/calls/waiting.cc`) allows only a wait of 0.
 
+**Why that mend stays.** This fails aloud, and the filter made an empty picture in silence. Any limit on the wait would be one more guess.
+
 **Test.** `frame-that-waits-a-moment-for-a-key-runs-in-a-loop-over-a-list`.

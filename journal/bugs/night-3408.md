@@ -6,4 +6,6 @@ If the clock of the script's machine is behind, a checkpoint that was saved as t
 
 **Cause.** `are_untouched_since` (`files/receipts.cc:282`) corrects the file's time to the frame's machine, but another machine has timed the job's end (`jobs/ledger.cc:247`).
 
+**Why that mend stays.** A wrong picture is worse than lost time. A fix must read the file server's clock as the job ends.
+
 **Test.** `killed-frame-resumes-though-its-scripts-clock-is-behind`.

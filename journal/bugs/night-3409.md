@@ -6,4 +6,6 @@ A bash script that watches its frame with `jobs`, and renders it again after a l
 
 **Cause.** Only `wait` and `kill` count as having heard (`native/calls/unheard_losses.cc:60`), though `jobs` tells the status too.
 
+**Why that mend stays.** This fails aloud, and the old bug gave 0 with no frame. We know of no trace that `jobs` leaves.
+
 **Test.** `bash-script-that-renders-its-lost-frame-again-gives-0`.

@@ -174,8 +174,7 @@ void Stamps::add_link(const fs::path& name, const struct statx& end) {
       !S_ISLNK(link.stx_mode))
     return;
   const fs::path whole = fs::path(fmt::format("/proc/self/fd/{}", start_)) / name;
-  const bool is_beside_end =
-      link.stx_dev_major == end.stx_dev_major && link.stx_dev_minor == end.stx_dev_minor;
+  const bool is_beside_end = link.stx_mnt_id == end.stx_mnt_id;
   if (is_beside_end || is_on_file_server(whole.parent_path()))
     Writer{links_}(std::uint64_t{link.stx_ino}, since_1970(link.stx_ctime));
   std::error_code error;

@@ -285,13 +285,6 @@ void Retrier::pass_on_signals() {
 }
 
 void Retrier::pass_on(const SignalInfo& signal) {
-  // The command means this for its launcher, which would be its parent but for us.
-  if (wish_.attempt != 0 && signal.sender == wish_.attempt && !signal.child &&
-      signal.audience == SignalInfo::Audience::process) {
-    if (self_->ppid() == init_pid) return;
-    awaited_ = {signal.sender, signal.signal};
-    return send(vproc::Scope::of(self_->ppid()), signal);
-  }
   const bool is_heeded = !wish_.ignored.contains(signal.signal);
   wish_.is_told_to_end |= is_heeded && asks_to_end(signal.signal);
   // If we are stopped already, whatever continues us also ends this stop.

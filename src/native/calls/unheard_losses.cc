@@ -72,15 +72,16 @@ void watch_for_wait(Syscall& call, Pid child) {
 void end_if_shell_function(Syscall& call, Pid child) {
   if (call.tracee.load<std::uint32_t>(Exports(call.tracee).find("shell_function_pid")) != child.number)
     return;
-  call.self.add_notice({.text = "make was killed, since node failure killed the command of its $(shell ...)",
-                        .forbids_success = false});
+  call.self.add_notice(
+      {.text = "make was killed, since a failure or a deadline ended the command of its $(shell ...)",
+       .forbids_success = false});
   call.process.kill_by(SIGKILL);
 }
 
 }  // namespace
 
 void note_collected(Syscall& call, const Waited& child) {
-  const bool was_lost = child.status == Status::node_failure();
+  const bool was_lost = child.status == Status::node_failure() || child.loss != Loss::none;
   if (was_lost && call.process.binary().ends_with("make")) end_if_shell_function(call, child.pid);
   if (child.loss != Loss::none && call.process.binary().ends_with("/bash")) watch_for_wait(call, child.pid);
 }

@@ -9,4 +9,4 @@ await test -e begun
 trigger try drain 20 vp drain --deadline 3 4
 touch go
 try wait 30 sh -c "vp wait $job && cat movie"
-expect_or_failure '1.exr 2.exr'
+expect_or_failure '1.exr 2.exr' 'make was killed'
