@@ -11,4 +11,4 @@ until [ -e go ]; do sleep 0.1; done
 END
 try shot 20 vp run -c "trap '' USR1; need --retry 1 need $(either '--retry 1' '') ./render &
 	until [ -e begun ]; do :; done; until [ -e reported ]; do kill -USR2 \$!; done; : >go; wait \$! && echo done"
-expect 0 done
+expect 0 'done'
