@@ -1,4 +1,5 @@
-// With __WNOTHREAD a thread collects its own child. The first thread gets another's only once that thread has ended.
+// With __WNOTHREAD a thread collects its own child. The first thread gets another's only once that thread has
+// ended.
 #include <errno.h>
 #include <pthread.h>
 #include <stdio.h>
