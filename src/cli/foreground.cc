@@ -10,6 +10,7 @@
 
 #include "base/callbacks.h"
 #include "base/invariant.h"
+#include "cli/emptied_output.h"
 #include "cli/report.h"
 #include "cli/standard_descriptors.h"
 #include "cli/table.h"
@@ -322,8 +323,8 @@ void Foreground::on_attached(const client::Attached& attached) {
     if (!objection) output_file_.emplace(attached.output);
     follow_output();
   }
-  if (!attached_once_ && may_close_output())
-    output_closer_.emplace(cluster_, devices_, streams_, attached.job);
+  if (!attached_once_ && attached.output.empty() && may_close_output())
+    output_closer_.emplace(cluster_, devices_, streams_, warnings_, attached.job, !start_ || start_->follows);
   job_ = attached.job;
   grace_ = attached.grace;
   shared_input_ = {};
@@ -345,11 +346,9 @@ void Foreground::on_attached(const client::Attached& attached) {
   relay_.aim(attached);
 }
 
-// Not if a later attempt may need it, or our own messages go there.
+// Not if a later attempt may need it.
 bool Foreground::may_close_output() const {
-  return start_ && start_->retries == 0 && !start_->follows &&
-         start_->layout.kinds[STDOUT_FILENO] == ClientLayout::Kind::pipe &&
-         devices_.is_pipe(Channel::output) && !devices_.lead_to_one_place(Channel::output, Channel::error);
+  return devices_.is_pipe(Channel::output) && (!start_ || start_->retries == 0 || start_->follows);
 }
 
 void Foreground::follow_output() {
@@ -596,6 +595,7 @@ int start_detached(client::StartJob request) {
   int refusals = 0;
   bool may_have_begun = false;
   std::optional<net::Outcome<>> prepared;
+  std::optional<EmptiedOutput> emptied;
   NodeId asked{};
   const auto send = [&] {
     const Answer<client::Done> may_start = ask_to_start_detached(cluster, request);
@@ -604,6 +604,7 @@ int start_detached(client::StartJob request) {
       answer = tl::unexpected(may_start.error());
       return;
     }
+    if (!prepared) emptied.emplace(request.output);
     if (!prepared) prepared = prepare_output(request);
     if (!*prepared) return;
     request.client = client::ClientToken{client::random_name()};
@@ -630,6 +631,7 @@ int start_detached(client::StartJob request) {
       if (found) failure.error = Error::unavailable;
     }
     if (failure.error != Error::unavailable || ++refusals > max_refusals) {
+      if (emptied && failure.error != Error::outcome_unknown) emptied->put_back();
       return report(failure, may_have_begun && failure.error == Error::outcome_unknown
                                  ? "the job may have begun"
                                  : "cannot start the job");

@@ -11,6 +11,7 @@
 #include "daemon/need_program.h"
 #include "jobs/diagnosis.h"
 #include "jobs/request_ids.h"
+#include "mounts/mount.h"
 #include "room/shares.h"
 #include "shell/run/submitted_script.h"
 
@@ -126,12 +127,18 @@ NodeSet nodes_passed_over(const JobRecord& job, const View& view) {
   return nodes;
 }
 
+std::string why_it_cannot_start(NodeId here, const std::string& reason) {
+  return fmt::format("node {} takes no work, and the job cannot leave it: {}", number_of(here),
+                     reason.empty() ? "no other node takes work now" : reason);
+}
+
 constexpr const char* too_long_to_keep =
     "the script and environment are too long to keep for --retry: put the script in a file";
 
 JobPlan plan_first_attempt(const Session& session, StartJob request, const ProgramNeeds& usual_needs) {
   constexpr std::size_t longest_stored_script = 8 << 10;
   JobPlan plan{session.caller(), std::move(request), "", usual_needs};
+  plan.was_operator = session.is_operator();
   const std::optional<std::string>& script = plan.request.launch.script;
   if (plan.request.has_attempts() && script && script->size() > longest_stored_script)
     plan.script_copy = shell::name_of_copy(*script);
@@ -196,6 +203,8 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
   serve(sessions, &JobService::settle_start);
   serve(sessions, &JobService::find_latest);
   sessions.limit_each_user<FindLatestAttempt>(most_waits_per_user);
+  serve(sessions, &JobService::confirm_control);
+  sessions.limit_each_user<ConfirmJobControl>(most_waits_per_user);
   serve(sessions, &JobService::attach);
   serve(sessions, &JobService::resume);
   serve(sessions, &JobService::interrupt);
@@ -273,6 +282,8 @@ void JobService::judge_start(Session& session, client::JudgeStart request,
   const bool is_from_afar = session.is_remote() && start.launch.host != host_.name;
   if (const auto reason = object_to_paths(start.launch, host_, is_from_afar))
     return call.fail(Error::refused, *reason);
+  if (const std::string tie = reason_to_start_here(start.launch, host_); !tie.empty() && !takes_work())
+    return call.fail(Error::refused, why_it_cannot_start(node_.roster().here(), tie));
   if (start.has_attempts() && encode_stored_plan(plan).size() > JobRecord::max_plan)
     return call.fail(Error::refused, too_long_to_keep);
   call.reply();
@@ -459,7 +470,8 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                   .receipts = plan.receipts,
                   .added_to_path = has_added_to_path ? folder_of_need_ : "",
                   .account = request.account,
-                  .earlier_programs = plan.programs};
+                  .earlier_programs = plan.programs,
+                  .earlier_ends_ms = plan.earlier_ends_ms};
   std::vector<std::string>& environment = request.launch.environment;
   if (!owner.tmpdir.empty() || host_.places.has_farms_tmp)
     std::erase_if(environment, [](const std::string& variable) { return variable.starts_with("TMPDIR="); });
@@ -513,12 +525,16 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
   auto plan = plan_next_attempt(ended);
   if (!plan) return tl::unexpected(Reruns::Refusal{Error::refused, plan.error()});
   const PresentRights::Standing standing = rights_.bring_up_to_date(plan->caller, ended);
+  if (standing.is_in_doubt) return tl::unexpected(Reruns::Refusal{Error::unavailable});
   if (standing.ban) return tl::unexpected(Reruns::Refusal{Error::refused, *standing.ban});
   const auto objection = objection_to_account(plan->caller, standing.is_operator,
                                               room::account_name(ended.account), node_.roster().view());
   if (objection && objection->error == Error::not_permitted)
     return tl::unexpected(Reruns::Refusal{Error::refused, objection->message});
-  if (ended.is_being_resumed() && standing.has_ceased_to_be_operator && plan->settings.priority.value > 0)
+  const bool is_former_operator =
+      standing.has_ceased_to_be_operator || (plan->was_operator && !standing.is_operator);
+  plan->was_operator |= standing.is_operator;
+  if (ended.is_being_resumed() && is_former_operator && plan->settings.priority.value > 0)
     plan->settings.apply({.priority = 0}, steering_.next_revision(ended));
   const StartJob& request = plan->request;
   const Roster& roster = node_.roster();
@@ -540,6 +556,14 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
     awaited.insert(plan->homes_mounts.begin(), plan->homes_mounts.end());
   if (plan->awaits_directory && waited < patience_with_mounts && !std::ranges::all_of(awaited, is_back))
     return tl::unexpected(Reruns::Refusal{Error::unavailable, "a file server is missing"});
+  // Its first shell would take the bare mount point for a folder that has been restored.
+  for (const std::string& mount : awaited) {
+    if (plan->was_resumed && mounts::is_at_or_below(physical_directory(request.launch), mount) &&
+        !is_back(mount)) {
+      return tl::unexpected(Reruns::Refusal{
+          Error::refused, fmt::format("its directory is on {}, which no machine has mounted", mount)});
+    }
+  }
   auto job = create(*plan, is_from_afar && at_home == no_node, ended.output);
   if (!job) return tl::unexpected(Reruns::Refusal{job.error().error, job.error().message});
   job->notices.add({.text = fmt::format("this is attempt {}: {} job {}", request.attempt,
@@ -644,12 +668,19 @@ void JobService::settle_start(Session& session, SettleStart request, const Clien
 
 // Ends a job that can run neither here nor elsewhere, and gives the reason for its user.
 std::string JobService::turn_back(JobId job, const std::string& reason) {
-  std::string why =
-      fmt::format("node {} takes no work, and the job cannot leave it: {}", number_of(node_.roster().here()),
-                  reason.empty() ? "no other node takes work now" : reason);
+  std::string why = why_it_cannot_start(node_.roster().here(), reason);
   node_.kernel().add_notice(job, {why, true});
   node_.kernel().cancel_start(job, Status::exited(cannot_run));
   return why;
+}
+
+void JobService::confirm_control(Session& session, ConfirmJobControl request,
+                                 const ClientCall<ConfirmJobControl>& call) {
+  reruns_.stops().confirm(request.job, session.caller().uid, request.is_stop, [call](Result<> stored) {
+    if (stored) return call.reply();
+    call.fail(stored.error(),
+              "it has had the signal, but that is not stored yet, so a failure could undo it");
+  });
 }
 
 void JobService::find_latest(Session&, FindLatestAttempt request, const ClientCall<FindLatestAttempt>& call) {

@@ -16,6 +16,7 @@
 #include "native/process/signal_gate.h"
 #include "native/process/thread.h"
 #include "native/process/throttle.h"
+#include "native/process/will.h"
 #include "native/trace/filter.h"
 #include "native/trace/pins.h"
 #include "native/trace/priority_boost.h"
@@ -169,6 +170,8 @@ struct Accounts {
   std::uint64_t nameless_bytes = 0;            // That it sent of nameless files.
   std::vector<std::string> refused_databases;  // It waited in vain for these, and has not got in since.
   int trips_to_map = 0;                        // To where its job maps a file, since it last mapped one.
+  // It is a bash that has collected a lost need which its script has not waited for: calls/unheard_losses.cc
+  enum class UnheardLoss : std::uint8_t { none, until_it_waits, for_good } unheard_loss = UnheardLoss::none;
 };
 
 // After vfork, a child runs in its parent's memory.
@@ -225,6 +228,7 @@ class Process final : public Pproc {
   HeldPumps pumps;
   SteppedNumbers stepped;
   OwedReader owed;
+  Testator testator;
   Circle circle = Circle::none;
   // Until they have returned, which after vfork is when the child has executed a program.
   int clones_under_way = 0;
@@ -233,6 +237,7 @@ class Process final : public Pproc {
   FileQuest file_quest;
   std::vector<Stream> locked_streams;  // See calls/stream_locks.cc.
   SharedRanges shared_ranges;
+  FilledFiles filled_files;  // With those of its children that have ended.
 
   Services& services() const { return *services_; }
   RemoteVproc& self() const { return *self_; }
@@ -275,6 +280,7 @@ class Process final : public Pproc {
   std::set<Direction> ends_held_of(const procfs::Inode& pipe) const;
   std::unique_ptr<Process> make_child(std::uint64_t clone_flags);
   void on_executed();
+  void revise_will();
   void on_compared(bool is_alike);
   // Tells the job's user what the program could not do. `predicate` follows the program's name.
   void complain(std::string_view predicate);
