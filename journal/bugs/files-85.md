@@ -25,5 +25,5 @@ A change by another job counts like the job's own.
 **Open.** inotify misses another machine's changes. That fails the job, but a watch on `/tmp`, or a threaded program's on a hidden folder, gets only a warning and status 0.
 The cases `watcher-of-a-hidden-folder-hears-of-a-far-picture`, `watcher-of-tmp-hears-of-a-far-picture` and `watcher-of-a-shared-folder-hears-of-a-far-picture` ask for the right result, and are expected to fail.
 
-The queue can now be given events of ours: see [files-1011](files-1011.md). That was not used here. A look cannot tell whether a far writer has closed its file, so an `IN_CLOSE_WRITE` from it would hand over half a picture, where the job now fails.
+A decoy can give the queue events of ours: see [files-1011](files-1011.md). But a look cannot tell whether a far writer has closed its file, so an `IN_CLOSE_WRITE` from it would hand over half a picture, where the job now fails.
 A mend needs the writer's own events: every agent of the job would have to watch the folder before it lets a program run. That has not been tried.

@@ -1,10 +1,8 @@
 #include "daemon/own_folders.h"
 
 #include <fcntl.h>
-#include <linux/openat2.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 
 #include <filesystem>
 
@@ -66,15 +64,6 @@ bool OwnFolders::may_have_shared_memory(JobId job) const {
   if (!is_roots_folder(spawner::own_shared_memory.of_cluster(cluster_))) return false;
   struct stat folder {};
   return stat(path.c_str(), &folder) == 0 ? folder.st_size != size_of_empty_folder : errno != ENOENT;
-}
-
-// Only the kernel's cache of names is asked, which has all of a tmpfs.
-bool OwnFolders::has_in_shared_memory(JobId job, const std::string& path) const {
-  const fs::path entry = fs::path(spawner::own_shared_memory.of_job(cluster_, job)) / OwnFolder::files /
-                         fs::path(path).filename();
-  const open_how how{.flags = O_PATH | O_NOFOLLOW | O_CLOEXEC, .resolve = RESOLVE_CACHED};
-  return static_cast<bool>(
-      os::Fd(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, entry.c_str(), &how, sizeof how))));
 }
 
 }  // namespace vproc

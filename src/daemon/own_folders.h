@@ -14,8 +14,6 @@ class OwnFolders {
 
   // False only if the job's /dev/shm is empty. It takes no lock that a user could hold.
   bool may_have_shared_memory(JobId job) const;
-  // Whether it has the path's last name. No link is followed.
-  bool has_in_shared_memory(JobId job, const std::string& path) const;
 
  private:
   const std::string cluster_;

@@ -92,7 +92,6 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
     own_folders_ = std::make_unique<OwnFolders>(node_.timers(), ledger_, config.name_of_cluster);
     locality_->may_have_shared_memory =
         std::bind_front(&OwnFolders::may_have_shared_memory, own_folders_.get());
-    locality_->has_in_shared_memory = std::bind_front(&OwnFolders::has_in_shared_memory, own_folders_.get());
   } else {
     tape_sweeper_ = make_tape_sweeper(node_.roster(), node_.timers(), ledger_, config.name_of_cluster);
   }

@@ -34,10 +34,9 @@ const Thing* first_of(const Things& things, bool (*is_wanted)(const Thing&)) {
 
 }  // namespace
 
-Legacy::Legacy(Roster& roster, Timers& timers, Post& post, Kernel& kernel, const Vproc& process,
+Legacy::Legacy(Roster& roster, Timers& timers, Kernel& kernel, const Vproc& process,
                std::function<void()> done)
     : roster_(roster),
-      post_(post),
       kernel_(kernel),
       job_(process.job()),
       pid_(process.pid()),
@@ -71,8 +70,7 @@ void Legacy::settle(FileSystem& files) {
 
 void Legacy::offer(Pid heir, std::function<void(Heir)> then) {
   if (heir == init_pid || heir == pid_) return then(Heir::ended);
-  const auto answered = [this, heir, then = std::move(then)](Result<NodeId> node) {
-    if (heir == parent_) parents_node_ = node.value_or(no_node);
+  const auto answered = [this, then = std::move(then)](Result<NodeId> node) {
     if (!node) return then(Heir::ended);
     then(roster_.is_on_this_machine(*node) ? Heir::here : Heir::elsewhere);
   };
@@ -105,8 +103,7 @@ void Legacy::fetch_parent() {
 void Legacy::await_parent() {
   const Vproc* process = kernel_.find(pid_);
   if (process == nullptr || !Kernel::is_interrupted(*process)) return poll_.set(fetch_poll);
-  const Thing* data = first_of(*things_, draws_parent);
-  complain(data != nullptr ? *data : things_->begin()->first, "its job was interrupted");
+  complain(*first_of(*things_, draws_parent), "its job was interrupted");
 }
 
 // Once the job's first process has ended, nobody is left to miss them.
@@ -115,8 +112,6 @@ void Legacy::offer_shared_memory() {
   if (things_->empty()) return finish();
   offer(leader_of(job_.id), [this](Heir first) {
     if (first != Heir::elsewhere) return finish();
-    if (parent_ != leader_of(job_.id) && roster_.is_up(parents_node_) && fetches_++ < most_fetches)
-      return summon_parent();
     const std::vector<Vproc*> residents = kernel_.residents();
     const auto survivor = std::ranges::find_if(residents, [this](const Vproc* process) {
       return process->job().id == job_.id && process->pid() != pid_ && !passed_over_.contains(process->pid());
@@ -126,17 +121,6 @@ void Legacy::offer_shared_memory() {
     passed_over_.insert((*survivor)->pid());
     offer((*survivor)->pid(), [this](Heir heir) { heir == Heir::here ? finish() : offer_shared_memory(); });
   });
-}
-
-void Legacy::summon_parent() {
-  const auto answered = [this](const MoveResult&) {
-    poll_.cancel();
-    if (roster_.is_up(parents_node_)) post_.send(parents_node_, Summons{parent_, /*is_over=*/true});
-    offer_to_parent();
-  };
-  post_.send(parents_node_, Summons{parent_});
-  poll_.set(fetch_poll);
-  kernel_.migrate(job_.uid, parent_, roster_.here(), lifetime_.guard(answered));
 }
 
 void Legacy::complain(const Thing& thing, std::string_view why) {

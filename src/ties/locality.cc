@@ -63,7 +63,6 @@ bool is_named_by(const Executed& program, const Thing& thing) {
 Locality::Locality(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel,
                    FileSystem& files, Places places)
     : roster_(roster),
-      post_(post),
       timers_(timers),
       kernel_(kernel),
       files_(files),
@@ -74,7 +73,6 @@ Locality::Locality(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
       locks_(roster, timers, post, barrier, kernel, registrars_, files),
       twice_mapped_(timers, kernel, files) {
   kernel.hooks().ties = this;
-  post.on<Legacy::Summons>([this](Incarnation, const Legacy::Summons& summons) { on(summons); });
 }
 
 std::size_t Locality::size() const {
@@ -131,10 +129,7 @@ bool Locality::may_keep(const Vproc& process) const {
 // Any of the job's processes here may be about to use a file in /dev/shm. A semaphore ties only its maker's
 // family, or one lock in Python would keep a whole shot on one machine.
 void Locality::check_with_shared_memory(Vproc& process, Purpose purpose, OnChecked done) {
-  const bool is_excused = is_going_to_name(process);
-  if (is_excused) drop_others_names(process);
-  if (is_excused || !may_have_shared_memory(process.job().id))
-    return checks_.check(process, purpose, std::move(done));
+  if (!may_have_shared_memory(process.job().id)) return checks_.check(process, purpose, std::move(done));
   auto listed = [=, this, pid = process.pid()](const OrErrno<std::vector<std::string>>& names) {
     Vproc* asker = kernel_.find(pid);
     if (asker == nullptr) return done("it has ended");
@@ -172,7 +167,6 @@ void Locality::check(Vproc& process, OnChecked done) {
 }
 
 void Locality::release(Vproc& process, OnChecked done) {
-  if (is_going_to_name(process)) drop_others_names(process);
   std::string reason = Kernel::change_ties(process).certain_reason();
   if (!reason.empty()) return done(std::move(reason));
   check_with_shared_memory(process, Purpose::leave, std::move(done));
@@ -184,7 +178,7 @@ void Locality::bequeath(Vproc& process, std::function<void()> done) {
     legacies_.erase(pid);
     done();
   };
-  legacies_[pid] = std::make_unique<Legacy>(roster_, timers_, post_, kernel_, process, std::move(settled));
+  legacies_[pid] = std::make_unique<Legacy>(roster_, timers_, kernel_, process, std::move(settled));
   legacies_[pid]->settle(files_);
 }
 
@@ -246,7 +240,7 @@ void Locality::send(Vproc& process, NodeId to, std::function<void(const MoveResu
   kernel_.hooks().room->move_to_machine(process, machine, lifetime_.guard(answered));
 }
 
-std::optional<std::string> Locality::travel(Vproc& process, NodeId to, bool is_to_name) {
+std::optional<std::string> Locality::travel(Vproc& process, NodeId to) {
   const Pid pid = process.pid();
   std::erase_if(trips_, [this](const auto& trip) {
     return trip.second.refusal && kernel_.find(trip.first) == nullptr;
@@ -255,7 +249,7 @@ std::optional<std::string> Locality::travel(Vproc& process, NodeId to, bool is_t
     return trip->second.refusal ? trips_.extract(trip).mapped().refusal : std::nullopt;
   }
   if (!roster_.is_up(to)) return "no node is up there";
-  trips_[pid] = {.is_to_name = is_to_name};
+  trips_[pid] = {};
   send(process, to, [this, pid](const MoveResult& result) {
     Vproc* waiting = kernel_.find(pid);
     trips_.erase(pid);
@@ -282,8 +276,6 @@ void Locality::seek(Vproc& process, const Sought& sought, OnSought done) {
   if (sought.thing.name.size() > longest_name) return done({});
   if (sought.aim == Sought::Aim::connect) return connect(process, sought, done);
   if (sought.aim == Sought::Aim::map) return join_mappers(process, sought, sought.names(), done);
-  if (sought.aim == Sought::Aim::name || sought.aim == Sought::Aim::new_name)
-    return seek_name(process, sought, done);
   if (sought.aim == Sought::Aim::stream_unlock) {
     locks_.tried(process, {sought.thing.name});
     return done({});

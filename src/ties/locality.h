@@ -27,12 +27,6 @@ class Locality final : public TieKeeper {
 
   // False only if the job's /dev/shm on this machine is empty. It must not wait.
   std::function<bool(JobId)> may_have_shared_memory = [](JobId) { return false; };
-  // Whether it surely has that name, which is a whole path. It must not wait either.
-  std::function<bool(JobId, const std::string&)> has_in_shared_memory = [](JobId, const std::string&) {
-    return false;
-  };
-  // For a shell, in place of a call with Sought::Aim::name. False until it may go on; it is then woken.
-  bool is_ready_for_name(Vproc& process, const Sought& sought);
 
   void note(Vproc& process, TieNews news) override;
   void seek(Vproc& process, const Sought& sought, OnSought done) override;
@@ -52,11 +46,6 @@ class Locality final : public TieKeeper {
   // A move that takes a process to a thing.
   struct Trip {
     std::optional<std::string> refusal;
-    bool is_to_name = false;  // In /dev/shm.
-  };
-  struct ShellsQuestion {
-    std::string name;
-    std::optional<bool> may_go_on;
   };
 
   static void on(Vproc& process, Surroundings now);
@@ -79,18 +68,11 @@ class Locality final : public TieKeeper {
   void claim_lock(const Vproc& process, const Sought& sought, const OnSought& done);
   void send(Vproc& process, NodeId to, std::function<void(const MoveResult&)> done);
   // Why it cannot go, or nothing while it is on its way.
-  std::optional<std::string> travel(Vproc& process, NodeId to, bool is_to_name = false);
+  std::optional<std::string> travel(Vproc& process, NodeId to);
   void end_job(const Vproc& process, std::string why);
   void tell(const Vproc& process, std::string text);
 
-  // shared_memory.cc
-  void seek_name(Vproc& process, const Sought& sought, const OnSought& done);
-  void on(const Legacy::Summons& summons);
-  bool is_going_to_name(const Vproc& process) const;
-  void drop_others_names(Vproc& process) const;
-
   Roster& roster_;
-  Post& post_;
   Timers& timers_;
   Kernel& kernel_;
   FileSystem& files_;
@@ -103,8 +85,6 @@ class Locality final : public TieKeeper {
   std::map<Pid, std::unique_ptr<Legacy>> legacies_;
   std::map<Pid, Trip> trips_;
   std::set<Pid> meeting_;  // On their way to a FIFO.
-  std::set<Pid> summoned_;
-  std::map<Pid, ShellsQuestion> shells_questions_;
   Lifetime lifetime_;
 };
 

@@ -12,16 +12,12 @@ constexpr Duration longest_turn = 500ms, demand_lifetime = 1s;
 // Those who give way are let in for a moment in each such period, in case the holder is waiting for them.
 constexpr Duration longest_giving_way = 60s;
 constexpr int rounds_of_search = 3;
-constexpr std::array modes{Locks::Mode::read, Locks::Mode::write, Locks::Mode::database, Locks::Mode::name,
-                           Locks::Mode::stream};
+constexpr std::array modes{Locks::Mode::read, Locks::Mode::write, Locks::Mode::database, Locks::Mode::stream};
 
 bool clash(Locks::Mode one, Locks::Mode other) {
   if (one >= Locks::Mode::database || other >= Locks::Mode::database) return one == other;
   return one == Locks::Mode::write || other == Locks::Mode::write;
 }
-
-// Others concern all jobs, and a freeze cuts short the call that takes one.
-bool is_jobs_own(Locks::Mode mode) { return mode >= Locks::Mode::name; }
 
 local::TestLock for_agent(local::TestLock test) {
   test.asks_only_agent = true;
@@ -225,7 +221,7 @@ bool Locks::recall_for(NodeId asker, const Ask& ask, Mode mode) {
   const Key first{ask.key.name, mode, {}};
   for (auto entry = table_.lower_bound(first); entry != table_.end() && entry->first.of_no_job() == first;
        ++entry) {
-    if (is_jobs_own(mode) && entry->first.job != ask.key.job) continue;
+    if (mode == Mode::stream && entry->first.job != ask.key.job) continue;
     for (const auto& [node, grant] : entry->second) {
       const bool is_near = roster_.find(node)->machine == roster_.find(asker)->machine;
       if (mode == Mode::stream ? node == asker : is_near) continue;
@@ -335,7 +331,7 @@ void Locks::forget_ended_takers(Claim& claim) const {
   std::erase_if(claim.takers, [&](Pid taker) {
     const Vproc* process = kernel_.find(taker);
     return process == nullptr ||
-           (!is_jobs_own(claim.mode) && process->must_yield() && !Kernel::is_stopped(*process));
+           (claim.mode != Mode::stream && process->must_yield() && !Kernel::is_stopped(*process));
   });
 }
 
@@ -360,8 +356,6 @@ void Locks::give_up_unless_held(const Key& key, std::function<void(bool is_held)
 void Locks::test_kernel(const Key& key, FileCallback<local::Reply> done) {
   const Claim& claim = ours_.at(key);
   if (key.mode == Mode::stream) return done(local::Reply{});
-  if (key.mode == Mode::name)
-    return files_.tend(claim.job, local::Look{{Thing::at(key.name)}}, std::move(done));
   local::TestLock test = claim.folder;
   test.only_for_writing = key.mode == Mode::write;
   test.is_of_records = key.mode == Mode::database;

@@ -11,7 +11,6 @@
 //
 // A folder is claimed by its path and then by its number, so that it stays locked through a rename.
 //
-// A name in a job's /dev/shm is claimed in the same way, and counts as held while it exists.
 // A job's lock on a stream is claimed by one node, and is held by its one taker there.
 //
 // A lock's holder may go on to another node of the machine. So a claim stays while its job is on the machine.
@@ -30,7 +29,7 @@ namespace vproc::ties {
 class Locks {
  public:
   // A database is claimed by one machine, whatever the kind of the locks that it holds there.
-  enum class Mode : std::uint8_t { read, write, database, name, stream };
+  enum class Mode : std::uint8_t { read, write, database, stream };
   using Done = std::function<void(NodeId holder)>;
 
   Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, Registrars& registrars,

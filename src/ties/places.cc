@@ -76,14 +76,6 @@ bool Places::is_local(std::string_view path) const {
          std::ranges::any_of(local, [&](const std::string& place) { return is_at_or_below(path, place); });
 }
 
-std::string Places::name_in_shared_memory(std::string_view path) const {
-  if (!has_farms_tmp || path == shared_memory || !is_at_or_below(path, shared_memory) || !ties(path))
-    return {};
-  const std::size_t start = shared_memory.size() + 1;
-  const bool is_semaphore = path.substr(start).starts_with("sem.");
-  return is_semaphore ? "" : std::string(path.substr(0, path.find('/', start)));
-}
-
 std::string Places::outside_jobs(std::string_view path) const {
   if (!has_farms_tmp || !is_replaced(path)) return std::string(path);
   for (const auto& [place, name] : farms_places) {

@@ -54,8 +54,6 @@ struct Places {
   bool is_local(std::string_view path) const;
   bool is_untied(std::string_view path) const { return matches_any(path, untied); }
   bool ties(std::string_view path) const { return is_local(path) && !is_untied(path); }
-  // The entry of a job's /dev/shm at or below which the path is. Empty unless one machine is to have that.
-  std::string name_in_shared_memory(std::string_view path) const;
   // The machine's own name for what a job finds at that path. Empty if it has none.
   std::string outside_jobs(std::string_view path) const;
   // Whether making or changing it ties too. What is made in /run is meant for one machine.

@@ -139,9 +139,6 @@ struct Sought {
     read_lock,  // By flock, on a shared folder. No file server keeps such a lock.
     write_lock,
     database,  // A shared file whose users must all be on one machine. The caller goes there if it can.
-    // These are about a name in /dev/shm. After success the host notes TriedLock, unless it `only_asks`.
-    name,      // The caller goes to the machine that has it, if it can.
-    new_name,  // The caller makes it only if it is new. It gives `refused` if another machine has it.
     // A record lock that keeps all others out of a stream, for which no kernel has one file. The first gives
     // `interrupted` while another process has it. The second waits for the caller's output, unless it
     // `only_asks`.
@@ -150,7 +147,7 @@ struct Sought {
   };
   Aim aim = Aim::listen;
   Thing thing;
-  bool cannot_move = false;        // For a mapping of a file that it has locked, or a rename.
+  bool cannot_move = false;        // For a mapping of a file that it has locked.
   bool only_asks = false;          // The caller is not to be moved for the answer, or taken to hold the lock.
   bool waits_its_turn = false;     // For a lock, of which it holds none in that file.
   std::optional<FileNumber> file;  // For a folder, a mapped file, or a socket on a shared path.

@@ -174,7 +174,6 @@ Task dispatch(Syscall& call) {
     case SYS_getdents64:
     case SYS_exit:
     case SYS_exit_group:
-    case SYS_rt_sigprocmask:
     case SYS_semop: return let_run();
     case SYS_semtimedop: return semtimedop(call);
     case SYS_rt_sigsuspend: return let_run();  // It was wound back.

@@ -39,11 +39,6 @@ bool is_known_alike(const Services& services, bridge::Key process, const files::
 // machine has there what the job's model does.
 Task compare_file(Syscall& call, files::Route route, std::size_t index, likeness::FileUse::Kind kind);
 
-// shared_memory.cc
-// Once a trapped call's paths have been walked. Answers it if one leads to another machine's name in
-// /dev/shm. If this sets `claimed`, the caller must note TriedLock for that name once the call has been made.
-Task seek_shared_memory(Syscall& call, std::uint64_t open_flags, std::string& claimed);
-
 // stream_locks.cc
 Task claim_stream(Syscall& call);     // For a record lock. Answers the call unless the kernel may make it.
 Task release_streams(Syscall& call);  // For a call that may give up such a lock, which this lets run.

@@ -3,7 +3,6 @@
 #include <linux/openat2.h>
 #include <netinet/in.h>
 #include <poll.h>
-#include <sys/inotify.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
@@ -172,11 +171,6 @@ Task warn_watcher(Syscall& call) {
   if (*is_on_server)
     call.process.complain(
         "is told only of changes made on its own machine; `vp run --place here` keeps a job on one");
-  if (!*is_on_server || (call.arg(2) & IN_MODIFY) == 0 || call.process.traits.has_own_filter) co_return;
-  call.process.traits.has_inotify_reads_trapped = true;
-  Watched instance;
-  instance.reads.insert(call.int_arg(0));
-  co_await watch_first(call, instance);
 }
 
 Task make_numbered(Syscall& call, Kind kind) {

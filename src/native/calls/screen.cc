@@ -319,7 +319,6 @@ void lend_listener(const Syscall& call) {
 Task screen(Syscall& call, Task (*handler)(Syscall&)) {
   note_change_of_ways(call);
   bool opens_shared_file = false;
-  std::string claimed_name;
   if (const PathCall* known = find_path_call(call.number())) {
     const std::optional<open_how> how = opening_of(call);
     co_await walk_paths(call, *known, how);
@@ -331,9 +330,6 @@ Task screen(Syscall& call, Task (*handler)(Syscall&)) {
       call.process.self().note_fifo(call.reached[0].path, /*is_made=*/false);
     const bool is_handled = needs_handler(call, *known, how);
     if (call.was_asked() && (is_handled || opens_shared_file)) co_return call.restart_trapped();
-    const std::uint64_t flags = how ? how->flags : 0;
-    if (is_handled) co_await seek_shared_memory(call, flags, claimed_name);
-    if (call.is_answered()) co_return;
     const files::Tmpdir& tmpdir = call.process.services().shared_paths()->tmpdir();
     if (tmpdir.has(name_removed_by(call)) && !call.reached[0].ends_on_own_disk)
       co_await keep_removed_file(call);
@@ -354,10 +350,6 @@ Task screen(Syscall& call, Task (*handler)(Syscall&)) {
   if (executes || call.number() == SYS_getcwd) co_await renew_directory(call);
   if (call.is_answered() || call.number() == SYS_getcwd) co_return;
   co_await with_sweeps(call, handler);
-  if (!claimed_name.empty()) {
-    if (!call.is_answered()) co_await call.run();
-    call.self.note(TriedLock{claimed_name});
-  }
   if (opens_shared_file) co_await drop_stale_pages(call);
   if (call.reached[0].type == S_IFIFO && opening_of(call)) co_await watch_fifo(call);
 }

@@ -309,21 +309,6 @@ Task read_signals(Syscall& call) {
   buffers.scatter({bytes.data(), bytes.size()});
 }
 
-bool is_on_inotify(const Syscall& call) {
-  return call.process.traits.has_inotify_reads_trapped &&
-         procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", call.int_arg(0))) == "anon_inode:inotify";
-}
-
-Task read_events(Syscall& call) {
-  if (call.was_asked()) co_return trap_instead(call);
-  co_await call.run();
-  std::string events(std::max(call.result(), 0L), '\0');
-  const Buffers buffers(call.tracee, call.entry);
-  if (events.empty() || !buffers.gather(0, events)) co_return;
-  call.process.services().shared_watches.raised().translate(call.tracee.tid(), call.int_arg(0), events);
-  buffers.scatter(events);
-}
-
 // A program such as ffmpeg polls its stdin from time to time, reads one byte, and goes on if that is
 // interrupted. One that wants the input asks again at once.
 bool only_looks_for_key(const Syscall& call, std::size_t wanted) {
@@ -369,7 +354,6 @@ void refuse_for_size(Syscall& call) {
 Task read(Syscall& call) {
   const Claimed claimed = std::exchange(call.thread.progress.claimed, {});
   if (is_on_signalfd(call)) co_return co_await read_signals(call);
-  if (is_on_inotify(call)) co_return co_await read_events(call);
   if (is_on_own_terminal(call)) co_return co_await read_own_terminal(call);
   const auto proxy = proxy_in(call);
   if (proxy == nullptr) co_return note_needless_question(call);

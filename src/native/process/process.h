@@ -93,8 +93,7 @@ struct Traits {
   std::string command;
   Role role = Role::ordinary;
   // Each of these holds for good once it or an ancestor has done so, and the file that is named sets it.
-  bool uses_signalfd = false;              // calls/signals.cc
-  bool has_inotify_reads_trapped = false;  // calls/making.cc
+  bool uses_signalfd = false;  // calls/signals.cc
   bool uses_fifo = false;  // To another node, so all its transfers and closes are trapped: calls/screen.cc
   bool has_changed_user = false;     // calls/identity.cc
   bool has_own_filter = false;       // calls/added_filters.cc

@@ -36,7 +36,8 @@ void on_thread(Services& services, const std::string& path, Work work, Then then
 }
 
 bool is_still_watching(const Process& watcher, int instance, std::uint64_t inode) {
-  return number_of_watch({watcher.self().pid(), watcher.real_pid(), instance, inode}) >= 0;
+  return procfs::read(watcher.real_pid(), fmt::format("fdinfo/{}", instance))
+             .find(fmt::format(" ino:{:x} ", inode)) != std::string::npos;
 }
 
 }  // namespace
@@ -54,10 +55,10 @@ OrErrno<SharedWatches::Stamps> SharedWatches::stamps_of(const Request& request) 
         statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC | AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT,
               STATX_BASIC_STATS, &found) != 0)
       return false;
-    stamps[name] = {found.stx_ino};
+    stamps[name] = found.stx_ino;
     if (S_ISREG(found.stx_mode) && (request.mask & writes) != 0)
-      stamps[name] = {found.stx_ino, found.stx_size,
-                      found.stx_mtime.tv_sec * 1'000'000'000 + found.stx_mtime.tv_nsec};
+      stamps[name] +=
+          found.stx_mtime.tv_sec * 1'000'000'000 + found.stx_mtime.tv_nsec + (found.stx_size << 32);
     return S_ISDIR(found.stx_mode);
   };
   if (!stamp(request.path, "")) return stamps;
@@ -91,7 +92,6 @@ void SharedWatches::add(const Request& request, std::function<void(bool)> done) 
 }
 
 bool SharedWatches::have_had_last_look(Pid watcher) {
-  raised_.forget(watcher);
   const auto first = watches_.lower_bound({watcher});
   if (first == watches_.end() || first->first.watcher != watcher) return true;
   timer_.set_within(0s);
@@ -122,30 +122,10 @@ void SharedWatches::take_events() {
       const std::string name = event.len != 0 ? &bytes.at(at + sizeof event) : "";
       for (auto& [key, watch] : watches_) {
         if ((event.mask & IN_Q_OVERFLOW) != 0) watch.heard[""] = looks_explained;
-        if (watch.number == event.wd && (event.mask & IN_MODIFY) != 0) watch.modified.insert(name);
         if (watch.number == event.wd)
           watch.heard[name] = (event.mask & IN_MODIFY) != 0 ? until_closed : looks_explained;
       }
     }
-  }
-}
-
-// Only for a name that has had other events, as from the appender's close. The rest are suspects.
-void SharedWatches::raise_appends(Process& watcher, const Request& request, Watch& watch,
-                                  const Stamps& stamps) {
-  const std::set<std::string> modified = std::exchange(watch.modified, {});
-  if ((request.mask & IN_MODIFY) == 0 || !watcher.is_settled() || !watcher.traits.has_inotify_reads_trapped)
-    return;
-  for (const auto& [name, looks] : watch.heard) {
-    const auto old = watch.stamps.find(name);
-    const auto now = stamps.find(name);
-    if (old == watch.stamps.end() || now == stamps.end() || old->second.inode != now->second.inode ||
-        old->second.size >= now->second.size || modified.contains(name))
-      continue;
-    watcher.open_files.catch_up();
-    if (!raised_.raise({request.watcher, watcher.real_pid(), request.instance, watch.inode}, name,
-                       services_.places->disk()))
-      watcher.self().add_notice({fmt::format("inotify could not report an append in {}", request.path)});
   }
 }
 
@@ -168,7 +148,6 @@ void SharedWatches::judge(const Request& request, const OrErrno<Stamps>& stamps)
         {fmt::format("a program waits for inotify, which cannot report that another machine has changed {}",
                      request.path)});
   if (stamps) {
-    raise_appends(*watcher, request, watch, *stamps);
     for (const auto& [name, stamp] : *stamps) {
       const auto old = watch.stamps.extract(name);
       if ((request.mask & arrivals) != 0 && (!old || old.mapped() != stamp)) watch.suspects.insert(name);

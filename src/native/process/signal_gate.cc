@@ -273,10 +273,7 @@ bool SignalGate::must_wait(const procfs::ThreadStatus& status) {
   }
   if (state_.handlers.empty()) return false;
   const bool has_left = own.state == 'S' && (own.blocked & bit_of(state_.handlers.back().signal)) == 0;
-  // A handler cannot be waiting for the handler of a signal that its own mask keeps out.
-  const SignalMask masked = status.blocked & ~state_.handlers.front().blocked;
-  const bool masks_all = (process_.self().pending() & ~masked) == 0;
-  const bool is_patient = has_left ? age < asleep_outside_handler : age < longest_handler || masks_all;
+  const bool is_patient = age < (has_left ? asleep_outside_handler : longest_handler);
   if (!is_patient || may_cut_handler_short(status)) state_.handlers.clear();
   return awaits_handler();
 }

@@ -34,10 +34,11 @@ SignalMask signals_at_stake(const Process& process, const Tracee& tracee, const 
       const bool may_be_own = call.int_arg(0) <= 0 || std::cmp_equal(call.int_arg(0), process.own_pid());
       return may_be_own ? ~SignalMask{0} : 0;
     }
-    case SYS_rt_sigaction:
-      return call.arg(1) != 0 && is_signal(call.int_arg(0)) ? bit_of(call.int_arg(0)) : 0;
-    case SYS_rt_sigprocmask:
-      return call.int_arg(0) != SIG_UNBLOCK ? tracee.load<SignalMask>(call.arg(1)).value_or(0) : 0;
+    case SYS_rt_sigaction: {
+      const bool resets =
+          is_signal(call.int_arg(0)) && tracee.load<Address>(call.arg(1)) == Address{0};  // SIG_DFL
+      return resets ? bit_of(call.int_arg(0)) : 0;
+    }
     default: return 0;
   }
 }

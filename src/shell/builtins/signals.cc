@@ -175,13 +175,13 @@ Outcome kill_each(Invocation& call, const std::vector<std::uint32_t>& pids, int 
 }
 
 // The PID of a child that has ended may be a stranger's by now. So such operands are dealt with here, and
-// first. False if the block has no others.
-bool refuse_ended_children(Invocation& call) {
+// first. False if the next `count` have no others.
+bool refuse_ended_children(Invocation& call, std::size_t count) {
   Process& process = call.process;
   Progress& progress = process.scratch().progress;
   if (process.state.jobs == nullptr || progress.calling) return true;
   const auto operands = std::span(process.scratch().words).last(call.operands.size());
-  const auto next = operands.subspan(progress.done, left_in_block(call));
+  const auto next = operands.subspan(progress.done, count);
   process.effort.add(2 * next.size());
   const auto others = std::ranges::stable_partition(
       next, [&](const Text& operand) { return process.jobs().has_ended(parse_count(operand).value_or(0)); });
@@ -224,7 +224,8 @@ Outcome kill(Invocation& call) {
   if (call.operands.empty())
     raise_error("Usage: kill [-s SIGNAL | -SIGNAL] [--] PID|-PGID|%JOB..., or kill -l [STATUS]");
   Progress& progress = process.scratch().progress;
-  const bool has_target = progress.done < call.operands.size() && refuse_ended_children(call);
+  const bool has_target = progress.done < call.operands.size() &&
+                          refuse_ended_children(call, is_sent_in_turn(signal) ? 1 : left_in_block(call));
   if (progress.done >= call.operands.size()) return finish_kill(call);
   if (!has_target) return Outcome::Kind::again;
   const std::string_view operand = call.operands[progress.done];

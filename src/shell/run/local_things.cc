@@ -51,16 +51,6 @@ void go_to_fifo(Process& process, const std::string& path) {
   if (!locality.is_ready_for_fifo(process.self, path)) throw Suspended{};
 }
 
-std::optional<Sought> name_sought_by(const Process& process, const likeness::FileUse& use) {
-  const ties::Locality* locality = process.services.options.locality;
-  if (locality == nullptr) return std::nullopt;
-  const std::string path = ties::normal_path(process.absolute(use.path));
-  std::string name = locality->places().name_in_shared_memory(path);
-  if (name.empty()) return std::nullopt;
-  const bool may_make = use.kind == likeness::FileUse::Kind::change && path == name;
-  return Sought{.aim = Sought::Aim::name, .thing = Thing::at(std::move(name)), .only_asks = !may_make};
-}
-
 bool only_prepares(std::string_view command) {
   constexpr std::array builtins{":",   "cd",    "echo", "export", "local", "printf",
                                 "set", "shift", "trap", "ulimit", "umask"};
@@ -111,18 +101,6 @@ std::string prepare_to_open(Process& process, std::string_view path) {
   const Answer& followed = process.ask([&] { return Io::follow({whole}); });
   if (followed.names.size() > 1) go_to_fifo(process, followed.names.back());
   return followed.names.empty() ? ties::normal_path(whole) : followed.names.front();
-}
-
-void go_to_name(Process& process, const likeness::FileUse& use) {
-  const std::optional<Sought> name = name_sought_by(process, use);
-  if (!name) return;
-  note_surroundings(process.state, process.self, process.services);
-  if (!process.services.options.locality->is_ready_for_name(process.self, *name)) throw Suspended{};
-}
-
-void note_use_of_name(Process& process, const likeness::FileUse& use) {
-  const std::optional<Sought> name = name_sought_by(process, use);
-  if (name && !name->only_asks) process.self.note(TriedLock{name->thing.name});
 }
 
 First first_step_of(const Process& process, const Position& start) {

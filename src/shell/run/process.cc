@@ -148,7 +148,6 @@ void Process::check_file(const likeness::FileUse& use) {
   if (asked_ != scratch().answers.size() || scratch().io || use.path.empty()) return;
   if (!use.path.starts_with('/')) require_like_machine(*this);
   require_like_file(*this, use);
-  go_to_name(*this, use);
 }
 
 // A script must not take a folder that is out of our reach for an empty one.
@@ -244,7 +243,6 @@ const Answer& Process::open_once(std::string_view path, int flags) {
     if (has_signal()) io.interrupt();
     return io;
   });
-  note_use_of_name(*this, use);
   if (opened.error == EINTR) throw Interrupted{};
   return opened;
 }

@@ -110,6 +110,7 @@ void give_way_to_traps(Process& process, SignalMask signals) {
   const State& state = process.state;
   const auto is_due = [&](const Trap& trap) {
     return trap.signal != 0 && !trap.inherited && !trap.action.empty() &&
+           default_action(trap.signal) == DefaultAction::terminate &&
            (process.self.pending() & signals & bit_of(trap.signal)) != 0;
   };
   if (process.self.has_signal() && std::ranges::any_of(state.traps, is_due) &&
