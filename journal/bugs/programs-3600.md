@@ -7,3 +7,5 @@ Found by an independent test of the mends to real programs.
 **Cause.** `seek_name` (`ties/shared_memory.cc:26`) gives `EEXIST`, but the look that follows cannot move, and finds nothing.
 
 **Test.** `needs-on-two-machines-each-make-their-scratch-folder-in-dev-shm`, `needs-with-scratch-folders-below-one-in-dev-shm-spread`, `frames-with-sockets-each-make-one-folder-in-dev-shm`.
+
+**Fix.** The mend of [programs-1006](programs-1006.md) was taken out.

@@ -7,3 +7,5 @@ Frames that each use their own folder below `/dev/shm/render` all end up on one 
 **Cause.** A claim is for the top name (`ties/places.cc:79`), so every use below it goes to one machine.
 
 **Test.** `frames-with-scratch-folders-below-one-in-dev-shm-spread`.
+
+**Fix.** The mend of [programs-1006](programs-1006.md) was taken out.

@@ -7,3 +7,5 @@ A handler that polls `sigpending`, or reads a signalfd, for a signal which it ma
 **Cause.** `masks_all` (`native/process/signal_gate.cc:278`) keeps the signal back without limit.
 
 **Test.** `handler-that-masks-a-signal-sees-it-pending`, `handler-that-masks-a-signal-reads-it-from-a-signalfd`.
+
+**Fix.** That wait was taken out: see [programs-1102](programs-1102.md).

@@ -7,3 +7,5 @@ In `vsh`, `kill $pids` reaches no later operand while an earlier one's node is s
 **Cause.** `is_sent_in_turn` (`shell/builtins/signals.cc:159`) waits for each operand. By reading, `refuse_ended_children` also scans up to 4,096 operands again for each.
 
 **Test.** `long-kill-reaches-healthy-nodes-while-one-is-silent`.
+
+**Open.** It is the price of the order that [programs-2100](programs-2100.md) needs, whose wrong answer was worse. A short `kill` waits in the same way. The repeated scan has gone, and 20,000 operands took 2.9 s in one run on four nodes and three cores.

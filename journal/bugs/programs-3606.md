@@ -7,3 +7,5 @@ After an append to a far log, a copy of an inotify descriptor, or the child of a
 **Cause.** Only reads of the first descriptor are trapped (`warn_watcher` in `native/calls/making.cc`), and `RaisedEvents::forget` removes the decoy while a child still has the queue.
 
 **Test.** `copy-of-an-inotify-descriptor-gives-only-the-programs-watches`, `watchers-child-gets-only-the-programs-watches`.
+
+**Fix.** The mend of [files-1011](files-1011.md) was taken out.

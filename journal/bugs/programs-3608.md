@@ -7,3 +7,5 @@ A watcher of a shared folder gets a second `IN_MODIFY` for some of its own machi
 **Cause.** By reading, `raise_appends` (`native/process/shared_watches.cc:136`) clears the mark of a write that came after its file was stamped. The next look takes that growth for a far append.
 
 **Test.** `watcher-hears-of-each-local-write-once`.
+
+**Fix.** The mend of [files-1011](files-1011.md) was taken out.
