@@ -21,5 +21,9 @@ A node that dies within moments of an orphan's exit may also be blamed for it, w
 `vp jobs` now has a field `lost`, which is null whenever a loss is only possible or probable, so that no script need read the notice's text.
 The job's status stays its first process's. That status is right, and a loss that is certain does not change it either, so a doubt must not. To fail such jobs would fail every one that had lost nothing.
 
+**Why no fix can be exact.** While etcd stalls, let a subshell on a coordinator's node fork there, and exit. In one run the orphan then ends, and in another it runs on. That node fails with all that it has told.
+The survivors are in the same state in both runs, so `lost` cannot be right in both. One more witness only enlarges the set that must fail. To be safe from every set, the news must be on every node or in etcd before the process goes on,
+and work is promised to wait neither for a silent node that it does not use, nor for etcd. A further witness would pass the case below and leave the kind, so none was added.
+
 **Open.** If a job's first node fails with all the coordinators while etcd stalls, nobody can say whether its background processes were killed, and it may give 0.
 The case `orphan-lost-with-its-origin-and-all-coordinators-is-recorded-as-lost` asks for the right result, and is expected to fail.

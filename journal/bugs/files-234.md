@@ -31,5 +31,8 @@ A user saw: from a workstation or a drained machine, a script, or a `-c` text th
 
 **Ended, in part by a change of promise, which is no fix.** With [one `/tmp`](../one-tmp.md), a command that only mentions `/tmp` runs: that is mended. One that names a file of the artist's own there is refused aloud. But a name that the job computes now means the farm's file, by promise, and `vp run` only warns if both have it. The case for that half is [retired](../retired/one-tmp.md).
 
+**Why no fix keeps one `/tmp`.** Job A writes `/tmp/look` on the farm, and job B then reads that name. [One `/tmp`](../one-tmp.md) promises B what A wrote, whatever lies on the machine that B came from. The case below has the same files and the same job, and asks for the workstation's.
+Both cannot be given. The choice between them is the user's, and `vp run` cannot learn it.
+
 **Open.** A job that computes a path in `/tmp` gets the farm's file and not your machine's, with a warning at most, and status 0.
 The case `workstations-job-reads-the-artists-file-in-tmp-by-a-computed-name` asks for the right result, and is expected to fail.

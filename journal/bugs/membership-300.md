@@ -15,5 +15,8 @@ A user sees: a node whose data can reach the others only through three relays or
 
 **Now a stated limit,** which is no fix. Routing is promised through two relays. The loss is reported. The case `node-three-relays-away-keeps-its-work-or-is-reported-dead` asserts what is promised, in place of `node-three-relays-away-keeps-its-work`.
 
-**Open.** A node whose data can reach the others only through three relays or more is removed, and its processes are killed.
-The case `node-three-relays-away-keeps-its-work` asks for the right result, and is expected to fail.
+**Mended.** A way now names any number of relays. The last relay of a probe that cannot pass it on lengthens it, by its own whole detour or by a search, and never through a node that has had it.
+The probes do not multiply as we had feared, since each node searches at most four times a second, whoever asks.
+The tests are `node-three-relays-away-keeps-its-work` and `LinksTest.DataFindsItsWayAlongAChainOfFiveRelays`.
+
+**Cost.** One byte in each packet, and about 140 of memory for each peer. A way must still be found within 3.5 s, with ten relays tried in each search, so a lone one on a large farm can be missed.

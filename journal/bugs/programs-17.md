@@ -14,5 +14,16 @@ A node's failure stands for a machine's. When Linux loses power, a robust mutex 
 so with one node on each they all die together, and only one that opens the file afterwards can meet it. The owner's job says that node failure killed it, and nobody is ever given the mutex as if it were sound.
 The cases `trylock-never-takes-a-mutex-for-sound-whose-owner-died-with-its-node` and `lock-never-takes-a-mutex-for-sound-whose-moved-thread-died-with-its-node` assert that.
 
-**Open.** A robust mutex in a file can stay locked for ever when its owner dies with its node.
-The cases `lock-gets-a-mutex-whose-moved-thread-died-with-its-node` and `trylock-gets-a-mutex-whose-owner-died-with-its-node` ask for the right result, and are expected to fail.
+**Mended, where the machine lives on.** The second argument above was too quick. The lists die with the programs, but a survivor needs only the files and the IDs.
+Each agent keeps a *will* in a memfd of the spawner's: the named files that each program has mapped for writing, and those of its threads' IDs that are not the real ones (`native/process/will.h`).
+A frozen program is left out, since its copy may come to hold a mutex under the same ID. When an agent dies with a will, the spawner kills its group, and then a child of the job's user searches those files.
+It marks what has glibc's layout of a robust mutex and bears one of those IDs, and wakes a waiter. Unlike a taker's search, that touches only files which the dead could write, and only their own IDs.
+
+**Tests.** `lock-gets-a-mutex-whose-moved-thread-died-with-its-node` and `trylock-gets-a-mutex-whose-owner-died-with-its-node`.
+
+**Cost.** One descriptor for each agent, and a small write when such a program starts, maps, moves or ends. After an agent's death its mapped files are read once, for at most 5 s.
+
+**Not built.** A waiter could take an ID that no thread has for dead, but would then rob a living owner in another PID namespace. A hardware watchpoint on `list_op_pending` would show each `trylock`, at four stops for each use of any robust mutex.
+
+**Left,** with no case. The mutex stays locked if the machine or the spawner dies too, if the package's `vpd-clean-up` kills the search first, or if that takes over 5 s.
+So it does for an owner in mid-move or in a PID namespace, and in a renamed file or a program's 65th.

@@ -19,5 +19,8 @@ A user sees: if the node where a log was opened is lost just as a line is append
 
 **Now a stated limit,** which is no fix. An append in doubt gives `EIO`, which is the honest answer. The case `append-in-doubt-is-made-at-most-once-and-fails-the-job` asserts what is promised, in place of `append-succeeds-though-its-logs-node-falls-silent`.
 
+**The argument, checked.** It holds for any design in which the home appends. In one run the home appends the line and dies. In another it dies first, and a process outside the farm appends the same line. The survivors see the same, and must repeat the write in only one of them.
+It does not show that no fix exists, since the writer's own node could append in turns. That has still not been built.
+
 **Open.** If the node that opened a log is lost just as a line is appended, the write gives an I/O error and the job fails, though the line may be there.
 The case `append-succeeds-though-its-logs-node-falls-silent` asks for the right result, and is expected to fail.

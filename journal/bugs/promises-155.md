@@ -11,5 +11,9 @@ The case is `signal-reaches-a-filtered-frame-that-opens-a-log-while-a-coordinato
 
 **Now a stated limit,** which is no fix. It is merely late, as a handler is behind a hard NFS mount. `signal-reaches-a-filtered-frame-that-opens-a-log-once-a-silent-coordinator-is-dead` asserts what is promised, in place of the first of those cases.
 
-**Open.** A program with its own seccomp filter that opens a shared log while a coordinator is silent handles no signal until that node is declared dead.
-The case `signal-reaches-a-filtered-frame-that-opens-a-log-while-a-coordinator-is-silent` asks for the right result, and is expected to fail.
+**Mended for the `open`.** The descriptor need not be closed. When a signal is due, the call is wound back and the descriptor is kept, unknown to the program. The repetition, from the same stack with the same path and flags, is given it and waits on.
+The case is `signal-reaches-a-filtered-frame-that-opens-a-log-while-a-coordinator-is-silent`.
+
+**Cost.** A handler that jumps out of that `open` leaves one descriptor open.
+
+**Left,** with no case: the waits of a write, of `F_SETFL` and in `/tmp`.

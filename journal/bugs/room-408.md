@@ -16,5 +16,9 @@ The case is `finished-job-keeps-its-counts-though-its-origin-dies-with-all-coord
 A notice is only text, so a script still took the counts for certain. `vp jobs` now gives [`exact`](room-72.md) as false for such a job, and `vp failures` prints what it has and exits with 1.
 `counts-of-a-job-that-is-cut-off-with-the-matcher-are-whole-or-said-to-be-short` is a case of the same kind, in which the coordinators live.
 
-**Open.** If a job's first node fails with all the coordinators, `vp jobs` loses the last 10 s of its counts of needs.
-The case `finished-job-counts-every-need-though-its-origin-dies-with-all-coordinators` asks for the right result, and is expected to fail.
+**Mended for counts that a listing has shown.** A coordinator now stores a job's counts before it shows them, if needs have ended since it last did (`Collector::save_before_reply`). It waits 200 ms at most, and not again until that write has ended.
+The case is `finished-job-counts-every-need-though-its-origin-dies-with-all-coordinators`.
+
+**Cost.** A listing makes one write to etcd for each running job in it whose counts have changed, and waits for those.
+
+**Left,** with no case. Counts that nobody has listed, or that were listed while etcd took over 200 ms, can still be 10 s short after such a failure, with `exact` false. [core-61](core-61.md) has the argument that this cannot be ended.

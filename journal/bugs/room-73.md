@@ -12,5 +12,10 @@ If that cannot be used, as under version 1, the daemon says so and starts with s
 A daemon that was started by hand has no cgroup of its own to divide. There the frame's results are right, and the machine's own shortage of memory still closes it to needs.
 `need-without-a-cgroup-is-held-to-its-memory-in-mapped-files-of-dev-shm` asserts what is promised.
 
-**Open.** Where the daemon has no cgroup, a frame's files in `/dev/shm` do not count against `need -m`, so it can take the memory of other frames.
-The case `need-is-held-to-its-memory-in-named-files-of-dev-shm` asks for the right result, and is expected to fail.
+**Mended in part without a cgroup.** A file is charged to the need's program that opened it empty and only for writing, until another program of the job on that node opens it for writing (`native/calls/filled_files.cc`).
+A forked program's files pass to its parent at its end. Our first test for "forked" was `Lineage::is_forked`, which an exec resets.
+The cases are `need-is-held-to-its-memory-in-named-files-of-dev-shm` and `need-pays-for-the-files-that-it-fills-in-dev-shm-and-no-others`.
+
+**Cost.** On a cluster of one machine, a need's opens for writing are trapped. A frame that had been over its memory unseen is now killed, as under the package.
+
+**Left,** with no case. A closed file is not counted if it was opened to read too or to append, was renamed, or was made by `vsh` or by an ended child of it. Only a cgroup knows who filled those.

@@ -14,5 +14,11 @@ A user sees: if the node that opened a shared file and the next one that got it 
 
 **Now a stated limit,** which is no fix. An open file outlives one failure at a time. The job fails, and says why. The case `log-that-loses-its-node-and-its-deputy-fails-the-job` asserts what is promised, in place of `log-outlives-its-node-and-its-deputy`.
 
-**Open.** If the node that opened a shared file and the next that got it fail together, other nodes' writes to it fail, and their lines are lost.
-The case `log-outlives-its-node-and-its-deputy` asks for the right result, and is expected to fail.
+**Mended for a log that is only appended to.** Every holder beyond the deputies is a *reserve*: it gets the record once, and nothing waits for it. The arbiter prefers a deputy.
+A reserve that inherits takes every unanswered append for begun, and looks for it beyond the size that it was told. Reserves are dismissed when the file is locked, removed, or ceases to append.
+The tests are `log-outlives-its-node-and-its-deputy` and `Recovery.EveryAppendIsInTheLogOnceThoughItsHomeAndItsDeputyDieTogether`. `models/stream.pml` has not been changed.
+
+**Cost.** Two messages for each further node that holds a log.
+
+**Left,** with no case. A file with an offset is still lost with its home and its deputies, since only they knew the offset. Any fixed number of copies can fail together, and to make all holders copies would have each call wait for all.
+A reserve's record is old, so an unanswered append [is in doubt](promises-1.md) if the same line was written at any time since, and the log is lost if it has grown by 64 MiB and has such an append.

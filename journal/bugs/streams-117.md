@@ -12,5 +12,10 @@ A user sees: if a node dies within a twentieth of a second of a write to one of 
 
 **Now a stated limit,** which is no fix. The kill is promised whenever bytes may have been lost. It is loud. The case `reader-of-a-pipe-whose-bytes-may-be-lost-is-killed-for-that` asserts what is promised, in place of `reader-of-an-empty-pipe-outlives-a-node-where-programs-keep-ending`.
 
-**Open.** If a node fails just after a write to one of its pipes, or just after a program has ended there, a reader elsewhere is killed although no input was lost.
-The case `reader-of-an-empty-pipe-outlives-a-node-where-programs-keep-ending` asks for the right result, and is expected to fail.
+**Mended for the end of a program.** The exit waits while the agent looks into the pipe (`Exposure::holds_up_exit`). If that is empty, and no answer has carried bytes since the last assurance, nobody is warned.
+The core asks for an exit's debts until none is new, so an ended program counts as without pipes after its first look. That is why a move or a signal cannot use this: the program may write again.
+The cases are `reader-of-an-empty-pipe-outlives-a-node-where-programs-keep-ending` and, for the other side, `reader-takes-no-end-for-a-line-that-an-ended-program-left-in-a-lost-pipe`.
+It costs a round trip to the agent for each such exit, which replaces the one to the readers if the pipe is empty.
+
+**Left,** with no case. A reader is still killed if the home dies within 50 ms of a write, a move or a signal there, or of an exit while the job has a backlog.
+That time can be shortened but not ended: a reader cannot tell a home that died before its assurance from one that died with more bytes, unless writers keep copies.

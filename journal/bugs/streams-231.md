@@ -13,5 +13,14 @@ Only if that no longer does is the whole job listed. A listing meets every proce
 
 **Rejected.** To count holders as a pipe's are would put a message and its answer on the path of every node that a job reaches, and a silent client's node would then hold up the job's moves.
 
-**Open** if the job has `--retry`, whose next attempt needs the stream; after `vp attach`; and if stderr is the same pipe, since `vp` keeps that for its own messages.
-The case is `reader-sees-the-end-when-a-job-closes-its-output-and-errors`.
+**Mended for `2>&1` and `vp attach`.** Nodes now know whether they hold a job's stdout and its stderr, of whatever kind the first client's were, and a row says so for each. An attached client asks for the job's record first, to learn whether it has retries.
+If stderr is the same pipe, both must be unheld, and `vp` closes both. No message can follow an end of file, so its later ones go to its parent's stderr, where a shell would say "Killed".
+The cases are `reader-sees-the-end-when-a-job-closes-its-output-and-errors`, `reader-sees-the-end-when-an-attached-job-closes-its-output` and `notice-reaches-the-caller-though-the-job-closed-its-errors`.
+
+**Cost.** Under `vp run shot 2>&1 | tee log`, once the shot has redirected both streams for good, `vp`'s notices are no longer in that log. If the parent has gone, or its stderr is a socket or another user's, they are only in `vp jobs`. The status is unchanged.
+
+The poll stays. An event would need each node to tell the client that it has let go, and the client to know them all, which is the counting that was rejected above.
+
+**Open** while the job has a retry left, and no fix keeps the promise of `--retry`. Take two runs that are alike until the job has closed its stdout. In one it then waits for the reader, so the pipe must be closed.
+In the other its node then fails, and the next attempt must write to that pipe. To drop that attempt's output would be right only if it were the same as the first's.
+The case is `reader-sees-the-end-when-a-job-with-a-retry-closes-its-output`.
