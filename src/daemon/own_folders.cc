@@ -1,12 +1,15 @@
 #include "daemon/own_folders.h"
 
 #include <fcntl.h>
+#include <linux/openat2.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <filesystem>
 
 #include "base/job_names.h"
+#include "os/own_folder.h"
 #include "spawner/job_view.h"
 
 namespace vproc {
@@ -23,9 +26,11 @@ bool is_roots_folder(const std::string& path) {
 }
 
 void sweep_store(const std::string& store, const std::set<JobId>& ended, std::set<JobId>& kept) {
-  if (!is_roots_folder(store)) return;
+  const OrErrno<os::Fd> opened = os::open_folder_of({0}, store);
+  if (!opened) return;
   std::error_code error, ignored;
-  for (fs::directory_iterator entry(store, error), end; !error && entry != end; entry.increment(error)) {
+  for (fs::directory_iterator entry(os::path_through(*opened), error), end; !error && entry != end;
+       entry.increment(error)) {
     const std::optional<JobId> job = job_named(entry->path().filename().native());
     const os::Fd folder(open(entry->path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     struct stat found {};
@@ -61,6 +66,15 @@ bool OwnFolders::may_have_shared_memory(JobId job) const {
   if (!is_roots_folder(spawner::own_shared_memory.of_cluster(cluster_))) return false;
   struct stat folder {};
   return stat(path.c_str(), &folder) == 0 ? folder.st_size != size_of_empty_folder : errno != ENOENT;
+}
+
+// Only the kernel's cache of names is asked, which has all of a tmpfs.
+bool OwnFolders::has_in_shared_memory(JobId job, const std::string& path) const {
+  const fs::path entry = fs::path(spawner::own_shared_memory.of_job(cluster_, job)) / OwnFolder::files /
+                         fs::path(path).filename();
+  const open_how how{.flags = O_PATH | O_NOFOLLOW | O_CLOEXEC, .resolve = RESOLVE_CACHED};
+  return static_cast<bool>(
+      os::Fd(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, entry.c_str(), &how, sizeof how))));
 }
 
 }  // namespace vproc

@@ -32,7 +32,12 @@ Outcome trap(Invocation& call) {
   }
   const Text& first = call.operands.front();
   const bool has_action = call.operands.size() > 1 && !(parse_count(first) && parse_signal(first));
-  for (const Text& condition : call.operands.subspan(has_action ? 1 : 0)) {
+  const std::span<const Text> conditions = call.operands.subspan(has_action ? 1 : 0);
+  for (const Text& condition : conditions) {
+    const int signal = !has_action || first == "-" ? parse_condition(condition).value_or(0) : 0;
+    if (signal != 0) give_way_to_traps(call.process, bit_of(signal));
+  }
+  for (const Text& condition : conditions) {
     if (const std::optional<int> signal = parse_condition(condition)) {
       set_trap(call.process, *signal, has_action && first != "-" ? std::optional(first) : std::nullopt);
     } else {
@@ -149,11 +154,9 @@ void complain_of(Invocation& call, std::string_view operand, Error error) {
   status = std::max(status, status_of(error));
 }
 
-// An earlier operand must not see a later one die. But a long `kill $pids` cannot wait for each node in turn.
-bool is_sent_in_turn(int signal, std::size_t operands) {
-  constexpr std::size_t most_in_turn = 64;
-  return operands <= most_in_turn && is_signal(signal) && default_action(signal) == DefaultAction::terminate;
-}
+// An earlier operand must not see what the signal does to a later one. But a shell that dies inside
+// `kill -STOP A B` is to leave both stopped, and so hung up.
+bool is_sent_in_turn(int signal) { return signal != 0 && signal != SIGSTOP; }
 
 Outcome kill_each(Invocation& call, const std::vector<std::uint32_t>& pids, int signal) {
   Process& process = call.process;
@@ -233,7 +236,7 @@ Outcome kill(Invocation& call) {
     resolve_job(call, progress.done);
     return Outcome::Kind::again;
   }
-  if (!is_sent_in_turn(signal, call.operands.size())) {
+  if (!is_sent_in_turn(signal)) {
     const auto pids = leading_pids(process, call.operands.subspan(progress.done, left_in_block(call)));
     if (pids.size() > 1) return kill_each(call, pids, signal);
   }
