@@ -81,8 +81,7 @@ Stream Descriptions::write_end_of(JobId job, const Home& pipe) {
 }
 
 Stream Descriptions::input_at_home(const Home& file) {
-  const int flags = file.open->record.place.flags;  // A process that arrives meanwhile shares this holding.
-  return holdings_.share_here(file_reference(file.open->job.id, file.id, S_IFREG, flags), file.moves);
+  return holdings_.share_here(file_reference(file.open->job.id, file.id, S_IFREG, O_RDONLY), file.moves);
 }
 
 Stream Descriptions::find_file(JobId job, int descriptor, int flags) {

@@ -219,7 +219,7 @@ void Deputies::send_record(Home& home, const Answers& news, const std::vector<Re
   const FileRecord& record = home.open->record;
   RecordCopies& copies = home.open->copies;
   ++copies.version;
-  set_watched(home, record.is_lent && record.error == 0 && (record.place.flags & O_ACCMODE) != O_WRONLY &&
+  set_watched(home, record.is_lent && record.error == 0 && (record.place.flags & O_ACCMODE) == O_RDONLY &&
                         !copies.deputies.empty());
   for (RecordCopies::Deputy& deputy : copies.deputies) {
     const FileRecord part{record.place,   record.error,

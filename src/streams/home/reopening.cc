@@ -14,7 +14,6 @@ constexpr std::uint64_t longest_tail = 64 << 20;
 struct Reopened {
   std::shared_ptr<File> file;
   std::uint64_t size = 0;
-  std::int64_t modified_ns = 0;
 };
 
 // The inode tells whether the path means the same file here as it did there. But a process that has given up
@@ -29,7 +28,7 @@ void open_at(FileSystem& files, const Job& job, const FilePlace& place, FileCall
         return done(tl::unexpected(ESTALE));
       if (job.uid == root_uid && Uid{place.owner} != root_uid && found->owner != place.owner)
         return done(tl::unexpected(EPERM));
-      done(Reopened{*file, found->size, found->modified_ns});
+      done(Reopened{*file, found->size});
     });
   });
 }
@@ -114,9 +113,6 @@ void reopen_after_death(FileSystem& files, const Job& job, const FileRecord& rec
   open_at(files, job, place, [=, &files, writes = std::move(writes)](const OrErrno<Reopened>& reopened) {
     if (!reopened) return done(tl::unexpected(lost_stream));
     if (access != O_RDONLY && reopened->size < place.size) return done(tl::unexpected(damaged_file));
-    // Others may have seen what a real program wrote after the record was made, and we would write over it.
-    const bool has_changed = reopened->size != place.size || reopened->modified_ns != place.modified_ns;
-    if (record.is_lent && access == O_RDWR && has_changed) return done(tl::unexpected(lost_stream));
     const std::shared_ptr<File> file = reopened->file;
     const bool has_grown = appends && reopened->size > place.size;
     if (has_grown && is_log) file->seek(0, SEEK_END, [](const auto&) {});
