@@ -324,7 +324,7 @@ void Foreground::on_attached(const client::Attached& attached) {
     follow_output();
   }
   if (!attached_once_ && attached.output.empty() && may_close_output())
-    output_closer_.emplace(cluster_, devices_, streams_, warnings_, attached.job, !start_ || start_->follows);
+    output_closer_.emplace(cluster_, devices_, streams_, attached.job, !start_ || start_->follows);
   job_ = attached.job;
   grace_ = attached.grace;
   shared_input_ = {};
@@ -346,9 +346,10 @@ void Foreground::on_attached(const client::Attached& attached) {
   relay_.aim(attached);
 }
 
-// Not if a later attempt may need it.
+// Not if a later attempt may need it, or our own messages go there.
 bool Foreground::may_close_output() const {
-  return devices_.is_pipe(Channel::output) && (!start_ || start_->retries == 0 || start_->follows);
+  return devices_.is_pipe(Channel::output) && !devices_.lead_to_one_place(Channel::output, Channel::error) &&
+         (!start_ || start_->retries == 0 || start_->follows);
 }
 
 void Foreground::follow_output() {
