@@ -337,11 +337,6 @@ Task watch_held_proxies(Syscall& call);  // And then has the call made again.
 Task duplicate(Syscall& call);
 Task open_and_watch(Syscall& call, Task open, int path_index);
 
-// filled_files.cc
-bool may_fill_memory(const Syscall& call, int path_index, int flags);  // For an open that has yet to be made.
-void note_filling(const Syscall& call, int flags);                     // Once it has been.
-void bequeath_filled_files(Process& ended);
-
 // terminal.cc
 Task ioctl(Syscall& call);
 bool is_on_own_terminal(const Syscall& call);

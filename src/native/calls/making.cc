@@ -340,11 +340,8 @@ Task create(Syscall& call, int path_index, int flags) {
   if (call.is_answered()) co_return;
   const bool must_see_result =
       !is_far_file && (flags & (O_NOFOLLOW | O_DIRECTORY)) == 0 && may_meet_far_file(call);
-  if (!call.process.services().places) {
-    co_await open_plainly(call, path_index, flags, must_see_result);
-    if (!call.is_answered() && may_fill_memory(call, path_index, flags)) co_await call.run();
-    co_return note_filling(call, flags);
-  }
+  if (!call.process.services().places)
+    co_return co_await open_plainly(call, path_index, flags, must_see_result);
   const std::string& path = call.reached[0].path;
   if (const int needed = files::flags_to_open(call.reached[0], flags); needed != flags)
     rewrite_flags(call, path_index, needed);
@@ -352,7 +349,6 @@ Task create(Syscall& call, int path_index, int flags) {
   if (must_see_result) co_await undo_open_of_far_file(call, path_index);
   if (call.result() >= 0) co_await gather_opened_log(call, flags);
   if (call.result() >= 0 && ties::may_change_file(flags)) note_opened(call, flags);
-  note_filling(call, flags);
   if (call.result() == -ENXIO && (flags & O_NONBLOCK) != 0) co_await seek_reader(call, path);
 }
 

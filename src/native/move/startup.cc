@@ -353,7 +353,6 @@ SpawnRequest Startup::prepare_request() {
   request.traps.watches_status = request.traps.making && request.traps.distant != DistantKinds{};
   process_.traits.watches_status = request.traps.watches_status;
   process_.traits.shows_fifos = request.traps.fifos = process_.self().may_get_receipt();
-  request.traps.opens_for_writing |= process_.self().is_tenant();  // For calls::note_filling.
   request.traps.lets_looks_by = !request.traps.looks && !request.traps.fifos &&
                                 !request.traps.opens_for_reading && !request.traps.devices &&
                                 services.unseen_looks.allow();

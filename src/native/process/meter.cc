@@ -37,31 +37,18 @@ pid_t living_thread(pid_t pid) {
   return found == threads.end() ? pid : *found;
 }
 
-std::optional<struct statx> find_named(std::uint64_t inode, const std::string& path) {
-  struct statx file {};
-  const int result = statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW,
-                           STATX_INO | STATX_BLOCKS, &file);
-  return result == 0 && file.stx_ino == inode ? std::optional(file) : std::nullopt;
-}
-
 // As in Weight. The last are counted together if there are too many.
-std::map<std::uint64_t, std::uint64_t> files_in_memory(pid_t tid, const GivenFiles& given,
-                                                       const FilledFiles& filled) {
+std::map<std::uint64_t, std::uint64_t> files_in_memory(pid_t tid, const GivenFiles& given) {
   std::map<std::uint64_t, std::uint64_t> files;
   if (!given) return files;
-  const auto add = [&files](const struct statx& file) {
-    files[file.stx_ino ^ (std::uint64_t{file.stx_dev_minor} << 44)] = file.stx_blocks * S_BLKSIZE;
-  };
-  for (const auto& [inode, path] : filled) {
-    if (const auto file = find_named(inode, path)) add(*file);
-  }
   for (const int fd : procfs::numbers_in(tid, "fd")) {
     const std::string entry = fmt::format("fd/{}", fd), name = procfs::read_link(tid, entry);
     if (!name.starts_with("/memfd:") && !name.starts_with("/dev/shm/")) continue;
     struct statx file {};
     const int result = statx(AT_FDCWD, procfs::path(tid, entry).c_str(), AT_STATX_DONT_SYNC,
                              STATX_INO | STATX_NLINK | STATX_BLOCKS, &file);
-    if (result == 0 && file.stx_nlink == 0) add(file);
+    if (result != 0 || file.stx_nlink != 0) continue;
+    files[file.stx_ino ^ (std::uint64_t{file.stx_dev_minor} << 44)] = file.stx_blocks * S_BLKSIZE;
   }
   for (const std::uint64_t inode : *given) files.erase(inode);
   while (files.size() > Weight::most_files) {
@@ -71,12 +58,12 @@ std::map<std::uint64_t, std::uint64_t> files_in_memory(pid_t tid, const GivenFil
   return files;
 }
 
-Weight weight_of(pid_t pid, const GivenFiles& given, const FilledFiles& filled) {
+Weight weight_of(pid_t pid, const GivenFiles& given) {
   const pid_t tid = living_thread(pid);
   const std::string shares = procfs::read(tid, "smaps_rollup");
   if (!shares.empty()) {
     return {procfs::field(shares, "Pss_Anon:") << 10, procfs::field(shares, "Pss_Shmem:") << 10,
-            files_in_memory(tid, given, filled)};
+            files_in_memory(tid, given)};
   }
   const std::string status = procfs::read(tid, "status");  // A program can close the other to its own user.
   return {procfs::field(status, "RssAnon:") << 10, procfs::field(status, "RssShmem:") << 10};
@@ -86,12 +73,8 @@ Weight weight_of(pid_t pid, const GivenFiles& given, const FilledFiles& filled) 
 
 GivenFiles files_given_to(pid_t pid) {
   GivenFiles given(std::in_place);
-  for (const auto& [inode, bytes] : files_in_memory(pid, given, {})) given->push_back(inode);
+  for (const auto& [inode, bytes] : files_in_memory(pid, given)) given->push_back(inode);
   return given;
-}
-
-bool is_still_named(std::uint64_t inode, const std::string& path) {
-  return find_named(inode, path).has_value();
 }
 
 bool Meter::has_run(pid_t pid) {
@@ -101,24 +84,24 @@ bool Meter::has_run(pid_t pid) {
   return latest_ != before;
 }
 
-void Meter::measure(pid_t tid, const GivenFiles& given, const FilledFiles& filled) {
+void Meter::measure(pid_t tid, const GivenFiles& given) {
   std::string status = procfs::read(tid, "status");
   if (status.find("RssAnon:") == status.npos) {
     tid = living_thread(tid);
     status = procfs::read(tid, "status");
   }
   std::uint64_t in_files = 0;
-  for (const auto& [inode, bytes] : files_in_memory(tid, given, filled)) in_files += bytes;
+  for (const auto& [inode, bytes] : files_in_memory(tid, given)) in_files += bytes;
   anonymous_bytes_ = procfs::field(status, "RssAnon:") << 10;
   resident_bytes_ = anonymous_bytes_ + (procfs::field(status, "RssFile:") << 10) +
                     std::max(procfs::field(status, "RssShmem:") << 10, in_files);
 }
 
-void Meter::look(pid_t pid, const GivenFiles& given, const FilledFiles& filled, Instant now) {
+void Meter::look(pid_t pid, const GivenFiles& given, Instant now) {
   if (next_flush_ == Instant()) next_flush_ = now + flush_period;
   if (latest_ > time_) {
     time_ = latest_;
-    measure(pid, given, filled);
+    measure(pid, given);
     owes_flush_ = true;
   }
   if (!owes_flush_ || is_flushing_ || now < next_flush_) return;
@@ -139,12 +122,11 @@ void Meter::look(pid_t pid, const GivenFiles& given, const FilledFiles& filled, 
   });
 }
 
-void Meter::weigh(pid_t pid, const GivenFiles& given, const FilledFiles& filled,
-                  std::function<void(const Weight&)> done) {
+void Meter::weigh(pid_t pid, const GivenFiles& given, std::function<void(const Weight&)> done) {
   if (is_weighing_) return;
   is_weighing_ = true;
   workers_.run(
-      pid, [pid, given, filled]() -> OrErrno<Weight> { return weight_of(pid, given, filled); },
+      pid, [pid, given]() -> OrErrno<Weight> { return weight_of(pid, given); },
       lifetime_.guard([this, done = std::move(done)](const OrErrno<Weight>& weight) {
         is_weighing_ = false;
         if (weight) done(*weight);

@@ -4,9 +4,7 @@
 #include <sys/types.h>
 
 #include <functional>
-#include <map>
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "agent/channel.h"
@@ -21,9 +19,6 @@ namespace vproc::native {
 // outside a need, where none is charged.
 using GivenFiles = std::optional<std::vector<std::uint64_t>>;
 GivenFiles files_given_to(pid_t pid);
-// The paths in /dev/shm of the files that a need's program is known to have filled, by inode.
-using FilledFiles = std::map<std::uint64_t, std::string>;
-bool is_still_named(std::uint64_t inode, const std::string& path);
 
 class Meter {
  public:
@@ -32,7 +27,7 @@ class Meter {
   // Since this was last asked. It costs one reading of the process's clock.
   bool has_run(pid_t pid);
   // Follows `has_run`, and costs nothing unless the process has run since the last look.
-  void look(pid_t pid, const GivenFiles& given, const FilledFiles& filled, Instant now);
+  void look(pid_t pid, const GivenFiles& given, Instant now);
   bool wants_another_look() const { return owes_flush_; }
 
   Duration time() const { return time_; }  // Of the processor, since the real process began.
@@ -40,11 +35,10 @@ class Meter {
   std::uint64_t anonymous_bytes() const { return anonymous_bytes_; }
 
   // This takes a walk of the page tables.
-  void weigh(pid_t pid, const GivenFiles& given, const FilledFiles& filled,
-             std::function<void(const Weight&)> done);
+  void weigh(pid_t pid, const GivenFiles& given, std::function<void(const Weight&)> done);
 
  private:
-  void measure(pid_t tid, const GivenFiles& given, const FilledFiles& filled);
+  void measure(pid_t tid, const GivenFiles& given);
 
   agent::Workers& workers_;
   agent::Channel& channel_;

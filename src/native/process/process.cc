@@ -520,7 +520,6 @@ void Process::on_thread_ended(Thread& thread, const Stop& end) {
   if (is_leader) end_ = end;
   if (is_leader) calls::report_unheard_loss(*this, end.status);
   if (is_leader) open_files.abandon();
-  if (is_leader) calls::bequeath_filled_files(*this);
   if (is_leader && !(startup_ && startup_->could_not_execute()) && may_report_end()) self_->exit(end.status);
   self_->wake();
 }

@@ -237,7 +237,6 @@ class Process final : public Pproc {
   FileQuest file_quest;
   std::vector<Stream> locked_streams;  // See calls/stream_locks.cc.
   SharedRanges shared_ranges;
-  FilledFiles filled_files;  // With those of its children that have ended.
 
   Services& services() const { return *services_; }
   RemoteVproc& self() const { return *self_; }

@@ -248,8 +248,7 @@ void RemoteVproc::send_footprint() {
   if (!process_->is_running()) return;
   next_metering_ = services_.timers.now() + busy_interval / 2;
   const Duration before = meter_.time();
-  meter_.look(process_->real_pid(), process_->traits.given_files, process_->filled_files,
-              services_.timers.now());
+  meter_.look(process_->real_pid(), process_->traits.given_files, services_.timers.now());
   if (meter_.time() == before) return;
   const Usage& elsewhere = process_->accounts.before_moves;
   const std::uint64_t cpu_us = elsewhere.user_us + elsewhere.system_us + meter_.time() / 1us;
@@ -282,7 +281,7 @@ void RemoteVproc::send_weight() {
     wake();
   };
   if (process_ == nullptr || !process_->is_running() || process_->lineage.loan) return send({});
-  meter_.weigh(process_->real_pid(), process_->traits.given_files, process_->filled_files, send);
+  meter_.weigh(process_->real_pid(), process_->traits.given_files, send);
 }
 
 }  // namespace vproc::native
