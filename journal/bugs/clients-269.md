@@ -9,5 +9,8 @@ The case `two-clients-take-each-token-of-one-file-once` shows it.
 
 **Mended.** Lines are claimed from the shared offset by one relative seek before they are lent. If a job leaves lent lines unread while another process has read on, they cannot be given back, and that is **refused aloud**: `vp run` says so and fails. [The design](../redirected-files.md) has the rest.
 
+**To lend nothing has been built** ([the patch](../paths/client-lends-no-lines.patch)). In one run it passed the case below and `two-clients-take-each-token-of-one-file-once`. It is not applied: every `read` of a redirected stdin would be a round trip, and that cost has not been measured.
+By reading, a line of several bytes could still be left half claimed when another process reads in the same instant.
+
 **Open.** If another process reads the same open file as a job's stdin, lines can be skipped or repeated, and `vp run` fails.
 The case `job-and-another-reader-take-turns-at-one-open-list` asks for the right result, and is expected to fail.

@@ -25,5 +25,5 @@ It marks what has glibc's layout of a robust mutex and bears one of those IDs, a
 
 **Not built.** A waiter could take an ID that no thread has for dead, but would then rob a living owner in another PID namespace. A hardware watchpoint on `list_op_pending` would show each `trylock`, at four stops for each use of any robust mutex.
 
-**Left,** with no case. The mutex stays locked if the machine or the spawner dies too, if the package's `vpd-clean-up` kills the search first, or if that takes over 5 s.
-So it does for an owner in mid-move or in a PID namespace, and in a renamed file or a program's 65th.
+**Open,** with the case `robust-mutex-in-a-renamed-file-outlives-its-owners-node`. The mutex stays locked if the machine or the spawner dies too, if the package's `vpd-clean-up` kills the search first, or if that takes over 5 s.
+So it does for an owner in mid-move or in a PID namespace, and in a renamed file (streams-3506) or a program's 65th.

@@ -21,4 +21,4 @@ The case is `finished-job-counts-every-need-though-its-origin-dies-with-all-coor
 
 **Cost.** A listing makes one write to etcd for each running job in it whose counts have changed, and waits for those.
 
-**Left,** with no case. Counts that nobody has listed, or that were listed while etcd took over 200 ms, can still be 10 s short after such a failure, with `exact` false. [core-61](core-61.md) has the argument that this cannot be ended.
+**Open,** with the case `finished-job-counts-unlisted-needs-though-its-origin-dies-with-all-coordinators`. Counts that nobody has listed, or that were listed while etcd took over 200 ms, can still be 10 s short after such a failure, with `exact` false. [core-61](core-61.md) has the argument that this cannot be ended.

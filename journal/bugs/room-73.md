@@ -12,10 +12,9 @@ If that cannot be used, as under version 1, the daemon says so and starts with s
 A daemon that was started by hand has no cgroup of its own to divide. There the frame's results are right, and the machine's own shortage of memory still closes it to needs.
 `need-without-a-cgroup-is-held-to-its-memory-in-mapped-files-of-dev-shm` asserts what is promised.
 
-**Mended in part without a cgroup.** A file is charged to the need's program that opened it empty and only for writing, until another program of the job on that node opens it for writing (`native/calls/filled_files.cc`).
-A forked program's files pass to its parent at its end. Our first test for "forked" was `Lineage::is_forked`, which an exec resets.
-The cases are `need-is-held-to-its-memory-in-named-files-of-dev-shm` and `need-pays-for-the-files-that-it-fills-in-dev-shm-and-no-others`.
+**An attempt failed** ([the patch](../paths/charge-filled-files.patch)). It charged a file to the need's program that had opened it empty and only for writing, until another need's program opened it for writing. That passed the case below.
+But an independent test had a frame killed for a cache that its script or `vsh` had filled, since those opens are not seen (streams-3502, `need-does-not-pay-for-a-cache-that-its-script-fills` and `need-does-not-pay-for-a-cache-that-another-need-fills-by-a-redirection`).
+It also missed files that were appended to, renamed or open for reading too (streams-3505). We took it out: who opened a file does not show who filled it.
 
-**Cost.** On a cluster of one machine, a need's opens for writing are trapped. A frame that had been over its memory unseen is now killed, as under the package.
-
-**Left,** with no case. A closed file is not counted if it was opened to read too or to append, was renamed, or was made by `vsh` or by an ended child of it. Only a cgroup knows who filled those.
+**Open.** Where the daemon has no cgroup, a frame's files in `/dev/shm` do not count against `need -m`, so it can take the memory of other frames.
+The cases `need-is-held-to-its-memory-in-named-files-of-dev-shm` and `need-is-held-to-its-memory-however-it-fills-dev-shm` ask for the right result, and are expected to fail.

@@ -20,5 +20,5 @@ The tests are `log-outlives-its-node-and-its-deputy` and `Recovery.EveryAppendIs
 
 **Cost.** Two messages for each further node that holds a log.
 
-**Left,** with no case. A file with an offset is still lost with its home and its deputies, since only they knew the offset. Any fixed number of copies can fail together, and to make all holders copies would have each call wait for all.
+**Open,** with the case `list-outlives-its-node-and-its-deputy`. A file with an offset is still lost with its home and its deputies, since only they knew the offset. Any fixed number of copies can fail together, and to make all holders copies would have each call wait for all.
 A reserve's record is old, so an unanswered append [is in doubt](promises-1.md) if the same line was written at any time since, and the log is lost if it has grown by 64 MiB and has such an append.

@@ -17,5 +17,5 @@ The core asks for an exit's debts until none is new, so an ended program counts 
 The cases are `reader-of-an-empty-pipe-outlives-a-node-where-programs-keep-ending` and, for the other side, `reader-takes-no-end-for-a-line-that-an-ended-program-left-in-a-lost-pipe`.
 It costs a round trip to the agent for each such exit, which replaces the one to the readers if the pipe is empty.
 
-**Left,** with no case. A reader is still killed if the home dies within 50 ms of a write, a move or a signal there, or of an exit while the job has a backlog.
+**Open,** with the case `reader-of-an-empty-pipe-outlives-a-node-where-a-program-keeps-signalling`. A reader is still killed if the home dies within 50 ms of a write, a move or a signal there, or of an exit while the job has a backlog.
 That time can be shortened but not ended: a reader cannot tell a home that died before its assurance from one that died with more bytes, unless writers keep copies.

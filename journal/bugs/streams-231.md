@@ -13,11 +13,12 @@ Only if that no longer does is the whole job listed. A listing meets every proce
 
 **Rejected.** To count holders as a pipe's are would put a message and its answer on the path of every node that a job reaches, and a silent client's node would then hold up the job's moves.
 
-**Mended for `2>&1` and `vp attach`.** Nodes now know whether they hold a job's stdout and its stderr, of whatever kind the first client's were, and a row says so for each. An attached client asks for the job's record first, to learn whether it has retries.
-If stderr is the same pipe, both must be unheld, and `vp` closes both. No message can follow an end of file, so its later ones go to its parent's stderr, where a shell would say "Killed".
-The cases are `reader-sees-the-end-when-a-job-closes-its-output-and-errors`, `reader-sees-the-end-when-an-attached-job-closes-its-output` and `notice-reaches-the-caller-though-the-job-closed-its-errors`.
+**Mended for `vp attach`.** Nodes now know whether they hold a job's stdout, of whatever kind the first client's was. An attached client asks for the job's record first, to learn whether it has retries.
+The case is `reader-sees-the-end-when-an-attached-job-closes-its-output`.
 
-**Cost.** Under `vp run shot 2>&1 | tee log`, once the shot has redirected both streams for good, `vp`'s notices are no longer in that log. If the parent has gone, or its stderr is a socket or another user's, they are only in `vp jobs`. The status is unchanged.
+**An attempt for `2>&1` failed** ([the patch](../paths/close-errors-with-output.patch)). It closed both streams once neither was held, and wrote `vp`'s later messages to its parent's stderr.
+An independent test lost a notice of node failure that way, with status 0: a socket cannot be reopened, and in a file the parent's next lines overwrote it (streams-3501, the cases `loss-is-told-though-the-job-has-its-own-log-...`).
+No message can follow an end of file, and a script that redirects its own streams is far commoner than one that waits for its reader, so we took it out. `reader-sees-the-end-when-a-job-closes-its-output-and-errors` is still expected to fail.
 
 The poll stays. An event would need each node to tell the client that it has let go, and the client to know them all, which is the counting that was rejected above.
 

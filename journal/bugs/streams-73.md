@@ -9,11 +9,14 @@ A fix must give the home's own programs a proxy once the file has a holder elsew
 
 **Mended.** No proxy is needed. While such a file has a deputy, the agent looks at its offset before each message to the daemon. A change puts an entry in the job's backlog, which is acknowledged when the deputies have the offset, and all that the programs do next waits for that. A first design added the entry at every exit, move and signal, but the core asks for those debts again until none is new, so it would never have ended. A file that is also open for writing, or a job's 33rd, still kills its reader aloud.
 
-**Mended for a file that is open to read and write.** Its offset is watched in the same way. But others may have seen a program's later write in the file, and an heir must not write over it.
-So the record has the time of the last change, and the heir goes on only if that and the size are the same.
-The holding that stands for unseen reads had to get the file's true access, since a process that arrives meanwhile shares it.
-The cases are `list-outlives-a-node-where-a-program-had-it-open-for-writing-too` and `file-that-a-lost-program-had-just-rewritten-is-not-written-over`.
+**An attempt for a file that is open to read and write failed** ([the patch](../paths/inherit-read-write-files.patch)). It watched the offset in the same way, and let the heir go on if the size and the time of the last change were as recorded.
+An independent test broke it three ways, so we took it out:
 
-**Cost.** While another node holds such a file, what a program does through vproc after using it waits for a flush and for the deputies.
+- A read or a seek changes neither, so the heir's write landed on what the lost program had read (streams-3500, `write-follows-what-a-lost-program-had-read-through-the-same-descriptor`).
+- On NFS, the lost program's cached write later undid a confirmed one (streams-3503, `write-is-not-undone-by-the-cache-of-a-lost-program-that-shared-the-descriptor`).
+- Such files used up a job's 32 watches (streams-3504, `list-outlives-its-node-beside-many-files-open-to-read-and-write`).
 
-**Left,** with no case. The file is lost, aloud, if it was changed in the home's last 250 ms, or is a job's 33rd. A rewrite within the same tick of the file's clock as the recorded one is not seen.
+An heir that serves reads and fails every write, with watches of its own, would avoid all three. It has not been built.
+
+**Open.** If a node fails while a program there has a file open for reading and writing, processes elsewhere that read through the same descriptor are killed.
+The case `list-outlives-a-node-where-a-program-had-it-open-for-writing-too` asks for the right result, and is expected to fail.
