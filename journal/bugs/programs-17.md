@@ -23,6 +23,8 @@ It marks what has glibc's layout of a robust mutex and bears one of those IDs, a
 
 **Cost.** One descriptor for each agent, and a small write when such a program starts, maps, moves or ends. After an agent's death its mapped files are read once, for at most 5 s.
 
+At first the spawner's exit waited for that search, which delayed the report of the node's death (streams-3507, `dead-daemon-is-reported-at-once-though-its-program-had-mapped-large-files`). The search now outlives it.
+
 **Not built.** A waiter could take an ID that no thread has for dead, but would then rob a living owner in another PID namespace. A hardware watchpoint on `list_op_pending` would show each `trylock`, at four stops for each use of any robust mutex.
 
 **Open,** with the case `robust-mutex-in-a-renamed-file-outlives-its-owners-node`. The mutex stays locked if the machine or the spawner dies too, if the package's `vpd-clean-up` kills the search first, or if that takes over 5 s.

@@ -13,6 +13,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <map>
 
 #include "agent/channel.h"
@@ -109,7 +110,9 @@ class Spawner {
     while (serve_once()) {
     }
     while (!wards_.empty()) dismiss(wards_.begin()->first);
-    for (reap(); !children_of(getpid()).empty(); reap()) {
+    // The node's death is reported at our exit, which must not wait for a search of large files.
+    const auto is_executor = [this](pid_t child) { return executors_.contains(child); };
+    for (reap(); !std::ranges::all_of(children_of(getpid()), is_executor); reap()) {
       kill_strays();
       pollfd signalled{signals_.get(), POLLIN, 0};
       poll(&signalled, 1, round_period / 1ms);
@@ -287,6 +290,8 @@ class Spawner {
       ward.view = {};
       const bool are_all_killed = !os::receive_parcel(executors_end.get()).bytes.empty();
       executors_end = os::Fd();
+      signal(SIGALRM, SIG_DFL);
+      alarm(executors_time / 1s);  // It may outlive us.
       if (are_all_killed && become(ward.order.job, title_, "vpd-will") == 0)
         mains_.executor(std::move(ward.will));
       _exit(0);
