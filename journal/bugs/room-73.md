@@ -12,5 +12,9 @@ If that cannot be used, as under version 1, the daemon says so and starts with s
 A daemon that was started by hand has no cgroup of its own to divide. There the frame's results are right, and the machine's own shortage of memory still closes it to needs.
 `need-without-a-cgroup-is-held-to-its-memory-in-mapped-files-of-dev-shm` asserts what is promised.
 
+**An attempt failed** ([the patch](../paths/charge-filled-files.patch)). It charged a file to the need's program that had opened it empty and only for writing, until another need's program opened it for writing. That passed the case below.
+But an independent test had a frame killed for a cache that its script or `vsh` had filled, since those opens are not seen (streams-3502, `need-does-not-pay-for-a-cache-that-its-script-fills` and `need-does-not-pay-for-a-cache-that-another-need-fills-by-a-redirection`).
+It also missed files that were appended to, renamed or open for reading too (streams-3505). We took it out: who opened a file does not show who filled it.
+
 **Open.** Where the daemon has no cgroup, a frame's files in `/dev/shm` do not count against `need -m`, so it can take the memory of other frames.
-The case `need-is-held-to-its-memory-in-named-files-of-dev-shm` asks for the right result, and is expected to fail.
+The cases `need-is-held-to-its-memory-in-named-files-of-dev-shm` and `need-is-held-to-its-memory-however-it-fills-dev-shm` ask for the right result, and are expected to fail.

@@ -13,5 +13,15 @@ Only if that no longer does is the whole job listed. A listing meets every proce
 
 **Rejected.** To count holders as a pipe's are would put a message and its answer on the path of every node that a job reaches, and a silent client's node would then hold up the job's moves.
 
-**Open** if the job has `--retry`, whose next attempt needs the stream; after `vp attach`; and if stderr is the same pipe, since `vp` keeps that for its own messages.
-The case is `reader-sees-the-end-when-a-job-closes-its-output-and-errors`.
+**Mended for `vp attach`.** Nodes now know whether they hold a job's stdout, of whatever kind the first client's was. An attached client asks for the job's record first, to learn whether it has retries.
+The case is `reader-sees-the-end-when-an-attached-job-closes-its-output`.
+
+**An attempt for `2>&1` failed** ([the patch](../paths/close-errors-with-output.patch)). It closed both streams once neither was held, and wrote `vp`'s later messages to its parent's stderr.
+An independent test lost a notice of node failure that way, with status 0: a socket cannot be reopened, and in a file the parent's next lines overwrote it (streams-3501, the cases `loss-is-told-though-the-job-has-its-own-log-...`).
+No message can follow an end of file, and a script that redirects its own streams is far commoner than one that waits for its reader, so we took it out. `reader-sees-the-end-when-a-job-closes-its-output-and-errors` is still expected to fail.
+
+The poll stays. An event would need each node to tell the client that it has let go, and the client to know them all, which is the counting that was rejected above.
+
+**Open** while the job has a retry left, and no fix keeps the promise of `--retry`. Take two runs that are alike until the job has closed its stdout. In one it then waits for the reader, so the pipe must be closed.
+In the other its node then fails, and the next attempt must write to that pipe. To drop that attempt's output would be right only if it were the same as the first's.
+The case is `reader-sees-the-end-when-a-job-with-a-retry-closes-its-output`.
