@@ -4,7 +4,7 @@ If a job's folder was removed from a shared one, another user can make his own a
 
 **Found by** an independent test of the operator's tools.
 
-**Cause.** `take_namesake` (`shell/run/start.cc:67`, the mend of clients-2211) takes any folder at that path, whoever owns it. `was_resumed` stays set, so by reading later automatic attempts do so too. `vp jobs` shows everybody the names.
+**Cause.** `take_namesake` (`shell/run/start.cc:67`, the mend of clients-2211) takes any folder at that path, whoever owns it. `was_resumed` stays set, so a later automatic attempt does so too (seen once). `vp jobs` shows everybody the names.
 
 **Fix.** The new folder, and each link on the way to it, must be the job's user's or root's.
 
