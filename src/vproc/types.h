@@ -63,6 +63,7 @@ struct Job {
   std::string account;        // Whose share of the farm its needs use. Empty for the default one.
   ModelsPrograms
       earlier_programs;  // Those that its earlier attempts ran. They bind it if its model has gone.
+  std::vector<std::int64_t> earlier_ends_ms;  // Since 1970, of the attempts before it. The last comes first.
 };
 
 constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }
@@ -142,6 +143,7 @@ struct ForkOptions {
   bool follows_sibling =
       false;  // With `place`: where the caller's previous child goes, if that is placed now too.
   bool has_need_to_run = false;  // It is a subshell whose commands include one.
+  std::uint32_t thread = 0;      // The caller's, if it is a real program.
 };
 
 inline constexpr std::uint16_t whole_farm = 0xffff;
@@ -188,6 +190,9 @@ struct WaitFor {
   // For WNOHANG. Where "nothing yet" would not be true, the wait fails with `unavailable`, and the caller is
   // woken when it is worth asking again.
   bool must_be_sure = false;
+  // For __WNOTHREAD, by ForkOptions::thread.
+  std::optional<std::uint32_t> only_thread;
+  std::vector<std::uint32_t> skipped_threads;  // In order.
 };
 
 // A failure or a deadline has ended a need. The news goes to the need's parent with its status, and on to
@@ -215,9 +220,10 @@ struct ProcessRow {
   std::string command;
   std::string why;  // What it is queued for, and what keeps it on its machine. Empty if neither is known.
   Footprint footprint;
-  Duration born{};                // On the wall clock.
-  Box<NeedFacts> need;            // If it is an attempt that has yet to begin.
-  bool is_beside_output = false;  // Its node holds the stdout of its job's client, or has bytes for that.
+  Duration born{};      // On the wall clock.
+  Box<NeedFacts> need;  // If it is an attempt that has yet to begin.
+  // For the stdout and the stderr of its job's client: whether its node holds that, or has bytes for it.
+  std::array<bool, 2> is_beside_output{};
 };
 
 struct Listing {

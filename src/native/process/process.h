@@ -16,6 +16,7 @@
 #include "native/process/signal_gate.h"
 #include "native/process/thread.h"
 #include "native/process/throttle.h"
+#include "native/process/will.h"
 #include "native/trace/filter.h"
 #include "native/trace/pins.h"
 #include "native/trace/priority_boost.h"
@@ -92,7 +93,8 @@ struct Traits {
   std::string command;
   Role role = Role::ordinary;
   // Each of these holds for good once it or an ancestor has done so, and the file that is named sets it.
-  bool uses_signalfd = false;  // calls/signals.cc
+  bool uses_signalfd = false;              // calls/signals.cc
+  bool has_inotify_reads_trapped = false;  // calls/making.cc
   bool uses_fifo = false;  // To another node, so all its transfers and closes are trapped: calls/screen.cc
   bool has_changed_user = false;     // calls/identity.cc
   bool has_own_filter = false;       // calls/added_filters.cc
@@ -168,6 +170,8 @@ struct Accounts {
   std::uint64_t nameless_bytes = 0;            // That it sent of nameless files.
   std::vector<std::string> refused_databases;  // It waited in vain for these, and has not got in since.
   int trips_to_map = 0;                        // To where its job maps a file, since it last mapped one.
+  // It is a bash that has collected a lost need which its script has not waited for: calls/unheard_losses.cc
+  enum class UnheardLoss : std::uint8_t { none, until_it_waits, for_good } unheard_loss = UnheardLoss::none;
 };
 
 // After vfork, a child runs in its parent's memory.
@@ -224,13 +228,16 @@ class Process final : public Pproc {
   HeldPumps pumps;
   SteppedNumbers stepped;
   OwedReader owed;
+  Testator testator;
   Circle circle = Circle::none;
   // Until they have returned, which after vfork is when the child has executed a program.
   int clones_under_way = 0;
   int solitary_calls = 0;                // While one is under way, the other threads are held.
   std::optional<int> connecting_socket;  // Goes along if the process is moved to a listener.
   FileQuest file_quest;
+  std::vector<Stream> locked_streams;  // See calls/stream_locks.cc.
   SharedRanges shared_ranges;
+  FilledFiles filled_files;  // With those of its children that have ended.
 
   Services& services() const { return *services_; }
   RemoteVproc& self() const { return *self_; }
@@ -273,6 +280,7 @@ class Process final : public Pproc {
   std::set<Direction> ends_held_of(const procfs::Inode& pipe) const;
   std::unique_ptr<Process> make_child(std::uint64_t clone_flags);
   void on_executed();
+  void revise_will();
   void on_compared(bool is_alike);
   // Tells the job's user what the program could not do. `predicate` follows the program's name.
   void complain(std::string_view predicate);
