@@ -6,6 +6,6 @@ One bit was wrong in one member's log, and one in a job's key in its database. `
 
 **Cause.** As for operator-3303 (src/cli/guard/standing.cc:19). `etcdctl snapshot status` checks the pages' structure, but not what they hold.
 
-**Fix.** One torn disk counts as the least beside two whole ones, which have every confirmed record between them.
+**Fix.** One torn disk counts as the least beside two whole ones, which have every confirmed record between them. Beside a learner too, it gives way to a whole log that goes as far. One whose log has a bad record counts as lost, and seeds nobody.
 
-**Test.** `status-survives-one-damaged-etcd-disk-beside-two-whole-ones`.
+**Tests.** `status-survives-one-damaged-etcd-disk-beside-two-whole-ones` and `status-survives-one-damaged-etcd-disk-beside-a-learner`.

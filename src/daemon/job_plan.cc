@@ -61,8 +61,7 @@ constexpr auto fields<JobPlan> = std::tuple{
     NotStored{22, &JobPlan::programs}, Field{23, &JobPlan::mounts},
     Field{24, &JobPlan::homes_mounts}, Field{25, &JobPlan::was_operator},
     Field{40, &JobPlan::script_copy},  Field{41, &JobPlan::heeds_first_line},
-    Field{42, &JobPlan::was_resumed},
-    Field{43, &JobPlan::earlier_ends_ms},
+    Field{42, &JobPlan::was_resumed},  Field{43, &JobPlan::earlier_ends_ms},
 };
 
 }  // namespace vproc::stored

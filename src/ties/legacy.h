@@ -24,7 +24,8 @@ class Legacy {
   };
 
   // It keeps no reference to `process`. `done` may destroy it.
-  Legacy(Roster& roster, Timers& timers, Post& post, Kernel& kernel, const Vproc& process, std::function<void()> done);
+  Legacy(Roster& roster, Timers& timers, Post& post, Kernel& kernel, const Vproc& process,
+         std::function<void()> done);
   void settle(FileSystem& files);
   void hurry(std::function<void()> told);  // See TieKeeper::hurry.
 

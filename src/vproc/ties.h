@@ -143,7 +143,8 @@ struct Sought {
     name,      // The caller goes to the machine that has it, if it can.
     new_name,  // The caller makes it only if it is new. It gives `refused` if another machine has it.
     // A record lock that keeps all others out of a stream, for which no kernel has one file. The first gives
-    // `interrupted` while another process has it. The second waits for the caller's output, unless it `only_asks`.
+    // `interrupted` while another process has it. The second waits for the caller's output, unless it
+    // `only_asks`.
     stream_lock,
     stream_unlock,
   };

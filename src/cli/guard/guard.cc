@@ -66,8 +66,9 @@ Standing standing_of(const Member& member, const etcd::LogEnd& log) {
           .cluster = log.cluster,
           .voters = etcd::read_voters(member.data),
           .is_torn = applied > log.position.index,
-          .is_seconder = log.member != 0 && log.position.index == 0 &&
-                         ::access(etcd::database_in(member.data).c_str(), F_OK) != 0};
+          .is_damaged = applied > log.position.index && log.is_damaged,
+          .is_seconder = log.member != 0 && log.position.index == 0 && !log.is_damaged &&
+                         etcd::read_applied_index(member.data) == 0};
 }
 
 struct Other {

@@ -10,15 +10,25 @@ bool is_whole(const Standing& disk) {
   return !disk.is_torn && !disk.is_just_restored && disk.position.index != 0;
 }
 
-bool is_lost(const Standing& disk) { return disk.position.index == 0 && !disk.is_seconder; }
+bool is_lost(const Standing& disk) {
+  return disk.is_damaged || (disk.position.index == 0 && !disk.is_seconder);
+}
 
 bool can_elect(const Standing& ours, const Standing& best) {
   return is_whole(ours) && std::ranges::count(best.voters, ours.member, &etcd::Voter::id) != 0;
 }
 
+// A torn disk outranks a whole one only as the newest of several copies.
+bool gives_way(const Standing& disk, const Standing& other, const Standing& third) {
+  if (!disk.is_torn || !is_whole(other)) return false;
+  return disk.is_damaged || disk.position.index <= other.position.index ||
+         (!third.is_torn && !third.is_joining);
+}
+
 // Beside a lost disk the best may lack confirmed records, so only the operator may go on from it. To restore
 // a snapshot is to say so.
 std::optional<Revival> plan_in_order(const Standing& best, const Standing& second, const Standing& least) {
+  if (best.is_damaged) return std::nullopt;
   if (best.is_torn) {
     if ((is_lost(second) && !second.is_joining) || (is_lost(least) && !least.is_joining)) return std::nullopt;
     return Revival{.source = best.peer_url, .is_source_torn = true};
@@ -35,11 +45,8 @@ std::optional<Revival> plan_in_order(const Standing& best, const Standing& secon
 }  // namespace
 
 bool is_ahead(const Standing& ours, const Standing& theirs, const Standing& third) {
-  // One torn disk is as good as lost, and no whole one gives way to it.
-  if (!third.is_torn && !third.is_joining) {
-    if (theirs.is_torn && is_whole(ours)) return true;
-    if (ours.is_torn && is_whole(theirs)) return false;
-  }
+  if (gives_way(theirs, ours, third)) return true;
+  if (gives_way(ours, theirs, third)) return false;
   const bool is_behind =
       std::tie(theirs.position, theirs.peer_url) < std::tie(ours.position, ours.peer_url) &&
       std::ranges::includes(ours.known_members, theirs.known_members);

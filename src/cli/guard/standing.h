@@ -20,6 +20,7 @@ struct Standing {
   // Its database is ahead of its log, as in a folder that was copied while etcd ran. Started so, it would
   // skip new entries.
   bool is_torn = false;
+  bool is_damaged = false;   // It is torn since its log has a bad record, so its database is suspect too.
   bool is_joining = false;   // It has given up its data, and tells nothing of them.
   bool is_seconder = false;  // It has made the empty log that a Revival asks for.
 };

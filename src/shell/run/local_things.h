@@ -8,7 +8,8 @@ namespace vproc::shell {
 // Before an open: where the path leads, through links. Throws Suspended while the shell is on its way to the
 // other end of a FIFO there, so it must come before the instruction changes anything.
 std::string prepare_to_open(Process& process, std::string_view path);
-// Before a call on a path. Throws Suspended while the shell asks where that name in /dev/shm is, or goes there.
+// Before a call on a path. Throws Suspended while the shell asks where that name in /dev/shm is, or goes
+// there.
 void go_to_name(Process& process, const likeness::FileUse& use);
 void note_use_of_name(Process& process, const likeness::FileUse& use);  // After a call that may have made it.
 void note_opened(Process& process, const std::string& reached, int flags, const Answer& opened);
