@@ -74,15 +74,20 @@ void part_empty_values(const CLI::App& app, std::vector<std::string>& words) {
       if (!named.empty()) command = named.front();
       continue;
     }
-    const std::size_t equals = word->find('=');
-    const CLI::Option* option = command->get_option_no_throw(word->substr(0, equals));
-    if (option == nullptr || option->get_items_expected_max() == 0) continue;
-    if (equals == word->size() - 1) {
+    const auto takes_value = [command](const std::string& name) {
+      const CLI::Option* option = command->get_option_no_throw(name);
+      return option != nullptr && option->get_items_expected_max() != 0;
+    };
+    const bool is_long = word->starts_with("--");
+    if (is_long && word->ends_with('=') && takes_value(word->substr(0, word->size() - 1))) {
       word->pop_back();
       word = words.insert(word + 1, "");
-    } else if (equals == word->npos && word + 1 != words.end()) {
-      ++word;  // Its value.
+      continue;
     }
+    // Of joined letters, the first that takes a value gets the rest of the word.
+    const auto letter = std::ranges::find_if(*word, [&](char each) { return takes_value({'-', each}); });
+    const bool takes_next = is_long ? takes_value(*word) : letter == word->end() - 1;
+    if (takes_next && word + 1 != words.end()) ++word;
   }
 }
 
