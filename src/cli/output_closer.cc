@@ -47,7 +47,7 @@ void OutputCloser::on_answer(const client::Answer<client::FindWriter::Reply>& fo
   if (found->writer || !streams_.is_flushed()) return look_after(period + found->rows * rest_per_row);
   written_when_unheld_ = devices_.written(Channel::output);
   if (written_when_unheld_ != before) return look_after(second_look);
-  devices_.close_output(Channel::output);
+  devices_.close_output();
 }
 
 }  // namespace vproc::cli

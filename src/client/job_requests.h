@@ -213,7 +213,7 @@ struct ExplainJob {
   JobId job;
 };
 
-// Looks for a process whose node may yet write to the stdout of its job's client.
+// For a job whose first client's stdout is a pipe: looks for a process whose node may yet write to that.
 struct FindWriter {
   static constexpr std::string_view name = "find writer";
   struct Reply {
@@ -221,8 +221,7 @@ struct FindWriter {
     std::uint32_t rows = 0;  // How many processes it had to list.
   };
   JobId job;
-  Pid likely;                // It is asked first.
-  bool with_errors = false;  // The client's stderr is the same pipe.
+  Pid likely;  // It is asked first.
 };
 
 // If the cluster runs the job again, the reply is the record of the last attempt.

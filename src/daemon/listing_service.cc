@@ -12,11 +12,8 @@ constexpr Duration partial_patience = 2s;
 constexpr Duration least_patience = 250ms;
 constexpr std::size_t rows_per_item = 4096, items_per_turn = 4;
 
-std::optional<Pid> writer_among(const Listing& listing, const FindWriter& request) {
-  const auto row = std::ranges::find_if(listing.rows, [&](const ProcessRow& each) {
-    const auto [has_output, has_errors] = each.is_beside_output;
-    return has_output || (has_errors && request.with_errors);
-  });
+std::optional<Pid> writer_among(const Listing& listing) {
+  const auto row = std::ranges::find_if(listing.rows, &ProcessRow::is_beside_output);
   return row != listing.rows.end() ? std::optional(row->pid) : std::nullopt;
 }
 
@@ -45,16 +42,16 @@ void ListingService::list(const ListProcesses& request, const Call& call, Instan
 
 void ListingService::find_writer(Uid user, const FindWriter& request, const ClientCall<FindWriter>& call) {
   if (!is_valid(request.job.origin()) || !is_valid(request.likely.origin())) return call.fail(Error::invalid);
-  const auto list_job = [this, request, call](const std::function<void()>& done) {
-    node_.kernel().list(Scope::of(request.job), patience, false, [=](const Result<Listing>& all) {
+  const auto list_job = [this, job = request.job, call](const std::function<void()>& done) {
+    node_.kernel().list(Scope::of(job), patience, false, [call, done](const Result<Listing>& all) {
       done();
       if (!all || all->rows.empty()) return call.fail(all ? Error::no_such_process : all.error());
-      call.reply({writer_among(*all, request), static_cast<std::uint32_t>(all->rows.size())});
+      call.reply({writer_among(*all), static_cast<std::uint32_t>(all->rows.size())});
     });
   };
   node_.kernel().list(Scope::of(request.likely), patience, false, [=, this](const Result<Listing>& one) {
     if (!one && one.error() != Error::no_such_process) return call.fail(one.error());
-    if (one && writer_among(*one, request)) return call.reply({request.likely});
+    if (one && writer_among(*one)) return call.reply({request.likely});
     if (call.is_open()) whole_.add(user, call, list_job);
   });
 }

@@ -485,15 +485,13 @@ OrErrno<FilePlace> Locate::perform(Descriptor& file) const {
   if ((flags & O_APPEND) != 0 && status.st_nlink != 0 && path.ends_with(removed_mark) && file.may_be_remote())
     path = name_in_same_folder(path, status.st_ino).value_or(path);
   if (error || status.st_nlink == 0 || mounts::is_removed(path)) return tl::unexpected(ENOENT);
-  return FilePlace{
-      path,
-      flags,
-      status.st_ino,
-      offset,
-      static_cast<std::uint64_t>(status.st_size),
-      status.st_uid,
-      (flags & O_APPEND) != 0 ? file.log_name(path, status.st_ino) : LogName{},
-      (flags & O_ACCMODE) == O_RDWR ? status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec : 0};
+  return FilePlace{path,
+                   flags,
+                   status.st_ino,
+                   offset,
+                   static_cast<std::uint64_t>(status.st_size),
+                   status.st_uid,
+                   (flags & O_APPEND) != 0 ? file.log_name(path, status.st_ino) : LogName{}};
 }
 
 OrErrno<LocatedWrite> WriteAndLocate::perform(Descriptor& file) const {

@@ -306,10 +306,9 @@ void StandardDevices::rewind_output() {
 
 std::int64_t StandardDevices::written(Channel channel) const { return state_->device(channel).written; }
 
-void StandardDevices::close_output(Channel channel) {
-  const int fd = static_cast<int>(channel);
+void StandardDevices::close_output() {
   const os::Fd unwritable(open("/dev/null", O_RDONLY | O_CLOEXEC));
-  if (unwritable && dup2(unwritable.get(), fd) >= 0) state_->devices[fd].reset();
+  if (unwritable && dup2(unwritable.get(), STDOUT_FILENO) >= 0) state_->devices[STDOUT_FILENO].reset();
 }
 
 // A pipe has room again only once a whole page has been read, which may take a slow reader long.

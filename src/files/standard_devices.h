@@ -34,7 +34,7 @@ class StandardDevices : public ClientDevices {
   void rewind_input();
   void rewind_output();
   std::int64_t written(Channel channel) const;
-  void close_output(Channel channel);  // Any later write there fails with EBADF, and so is reported as lost.
+  void close_output();  // Any later write there fails with EBADF, and so is reported as lost.
   // For the end of a job. False if other readers of a standard input that is a file have missed lines that
   // the job did not read, or got some that it did.
   bool leave_input();

@@ -65,8 +65,7 @@ struct FilePlace {
   std::uint64_t offset = 0;
   std::uint64_t size = 0;
   std::uint32_t owner = 0;
-  LogName log;                   // If it appends.
-  std::int64_t modified_ns = 0;  // If it is open for both reading and writing.
+  LogName log;  // If it appends.
 };
 
 // A write, and how it has left its file.

@@ -197,9 +197,7 @@ Streams::Streams(Roster& roster, Timers& timers, Post& post, Barrier& barrier, K
   kernel.hooks().backlogs = &parts_->queues;
   kernel.hooks().last_debt = std::bind_front(&Parts::last_debt, parts_.get());
   kernel.hooks().holds_output = [&parts = *parts_](const Job& job) {
-    const bool has_backlog = parts.queues.end_of(job.id) != 0;
-    return std::array{has_backlog || parts.descriptions.holds_output(job, Channel::output),
-                      has_backlog || parts.descriptions.holds_output(job, Channel::error)};
+    return parts.descriptions.holds_output(job, Channel::output) || parts.queues.end_of(job.id) != 0;
   };
   kernel.hooks().debt_of_act = [&parts = *parts_](Vproc& actor) {
     return parts.debt_of_act(actor.job().id, &actor, nullptr);

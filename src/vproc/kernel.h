@@ -113,7 +113,7 @@ struct KernelHooks {
   std::function<Debt(Vproc& leaving)> last_debt;
   // The same, for one that is about to be seen elsewhere: by a signal, a move or its placement.
   std::function<Debt(Vproc& actor)> debt_of_act;
-  std::function<std::array<bool, 2>(const Job&)> holds_output;  // For ProcessRow::is_beside_output.
+  std::function<bool(const Job&)> holds_output;  // For ProcessRow::is_beside_output.
   // An undertaking's runner has ended by itself, and its exit waits for `done`. That is given the receipts
   // which are due if the undertaking proves to be finished.
   using Receipts = std::vector<std::string>;

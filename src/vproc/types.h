@@ -220,10 +220,9 @@ struct ProcessRow {
   std::string command;
   std::string why;  // What it is queued for, and what keeps it on its machine. Empty if neither is known.
   Footprint footprint;
-  Duration born{};      // On the wall clock.
-  Box<NeedFacts> need;  // If it is an attempt that has yet to begin.
-  // For the stdout and the stderr of its job's client: whether its node holds that, or has bytes for it.
-  std::array<bool, 2> is_beside_output{};
+  Duration born{};                // On the wall clock.
+  Box<NeedFacts> need;            // If it is an attempt that has yet to begin.
+  bool is_beside_output = false;  // Its node holds the stdout of its job's client, or has bytes for that.
 };
 
 struct Listing {

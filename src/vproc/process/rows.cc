@@ -29,8 +29,8 @@ std::string why_it_stays(const KernelHooks& hooks, const Resident& process) {
                 process.pproc->why_it_stays());
 }
 
-std::array<bool, 2> holds_output(const KernelHooks& hooks, const Resident& process) {
-  return hooks.holds_output ? hooks.holds_output(process.job()) : std::array<bool, 2>{};
+bool holds_output(const KernelHooks& hooks, const Resident& process) {
+  return hooks.holds_output && hooks.holds_output(process.job());
 }
 
 }  // namespace
