@@ -17,7 +17,7 @@ from harness import PATIENCE, VP, VPD, Cluster, eventually, needs_root
 def processes_in(folder):
     """Those whose working directory is, or was, below the folder."""
     found = []
-    for link in Path("/proc").glob("[0-9]*/cwd"):
+    for link in (process / "cwd" for process in Path("/proc").glob("[0-9]*")):  # A glob would follow it, even to a dead mount.
         try:
             if os.readlink(link).startswith(str(folder)):
                 found.append(link.parent.name)
