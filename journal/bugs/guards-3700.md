@@ -6,4 +6,6 @@ Found by an independent test of the mend of [clients-3000](clients-3000.md), whi
 
 **Cause.** `source_of` (src/native/move/capture_descriptors.cc:358) leaves every shared folder's opening at home, locked or not. A drain does not hand it over.
 
+**Mended** by undoing that mend.
+
 **Test.** `script-keeps-its-open-folder-after-its-node-is-drained-and-stopped`.

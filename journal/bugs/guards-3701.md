@@ -6,4 +6,6 @@ Three frames of four got `ENOTDIR` from `openat`.
 
 **Cause.** `source_of` (src/native/move/capture_descriptors.cc:358) leaves every shared folder's opening at home, locked or not. A frame that cannot move cannot go there.
 
+**Mended** by undoing that mend.
+
 **Test.** `placed-frame-with-a-socket-can-use-an-inherited-folder`.

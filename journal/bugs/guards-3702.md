@@ -6,4 +6,6 @@ Eight frames each read one file through `/dev/fd/9`, and all ran on one machine 
 
 **Cause.** `source_of` (src/native/move/capture_descriptors.cc:358) leaves every shared folder's opening at home, locked or not. Any use of it, even `fstat`, takes the frame there.
 
+**Mended** by undoing that mend.
+
 **Test.** `frames-that-read-through-an-inherited-folder-spread`.

@@ -6,4 +6,6 @@ Three frames of four were told of 0 blocks, with no error.
 
 **Cause.** `source_of` (src/native/move/capture_descriptors.cc:358) leaves every shared folder's opening at home, locked or not. `visit_far_folders` (src/native/calls/far_folders.cc:55) leaves `fstatfs` to the proxy's pipe.
 
+**Mended** by undoing that mend.
+
 **Test.** `inherited-folder-shows-its-free-space`.

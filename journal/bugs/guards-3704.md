@@ -6,4 +6,6 @@ Three needs ran in turn on one machine, with no notice.
 
 **Cause.** `stream_for` (src/native/move/capture_descriptors.cc:198) pins a need that has a socket on any descriptor above 2. That includes a copy of its stdout.
 
+**Mended:** a socket that a standard descriptor shares keeps no need at home.
+
 **Test.** `needs-spread-though-a-script-of-node-js-has-copied-its-stdout`.

@@ -6,4 +6,6 @@ After `exec 3>/dev/tcp/...`, three needs ran in turn on one machine, with no not
 
 **Cause.** `stream_for` (src/native/move/capture_descriptors.cc:198) pins a need that has a socket on any descriptor above 2.
 
+**Open.** The mend stays, since without it frames were missing with status 0.
+
 **Test.** `needs-spread-though-their-script-reports-to-a-socket`.

@@ -6,4 +6,6 @@ Found by an independent test of the mend of [clients-3001](clients-3001.md), whi
 
 **Cause.** `part_empty_values` (src/cli/arguments.cc:67) knows no option `-dc`, so it takes its value for the script, and stops.
 
+**Mended:** joined letters are read as CLI11 reads them.
+
 **Test.** `empty-output-option-after-joined-options-spares-the-scene`.

@@ -6,4 +6,6 @@ No account was late. `vp jobs` showed the job as finished with 137, `vp wait` ha
 
 **Cause.** `bring_up_to_date` (src/daemon/present_rights.cc:94) takes any missing group for late, even one that the accounts never gave.
 
+**Open.** The mend stays, since without it a late server of accounts ended the job.
+
 **Test.** `retried-job-with-a-logins-own-group-goes-on-soon-after-a-restart`.
