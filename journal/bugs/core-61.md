@@ -27,3 +27,5 @@ and work is promised to wait neither for a silent node that it does not use, nor
 
 **Open.** If a job's first node fails with all the coordinators while etcd stalls, nobody can say whether its background processes were killed, and it may give 0.
 The case `orphan-lost-with-its-origin-and-all-coordinators-is-recorded-as-lost` asks for the right result, and is expected to fail.
+
+**An independent reading of the argument.** It does not hold, since neither the brief nor the contract promises that work goes on without etcd: progress needs its majority, and a stall may cost time but never a right answer. Left to try is to make the exit or move that gives a node its first orphan of a job wait until etcd has that, and to store the last orphan's end likewise. That costs availability while etcd stalls, so the README's word that jobs then run on, and the case's set-up, would have to allow for the wait.

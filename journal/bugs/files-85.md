@@ -27,3 +27,5 @@ The cases `watcher-of-a-hidden-folder-hears-of-a-far-picture`, `watcher-of-tmp-h
 
 A decoy can give the queue events of ours: see [files-1011](files-1011.md). But a look cannot tell whether a far writer has closed its file, so an `IN_CLOSE_WRITE` from it would hand over half a picture, where the job now fails.
 A mend needs the writer's own events: every agent of the job would have to watch the folder before it lets a program run. That has not been tried.
+
+**An independent reading of the argument.** It does not hold. The contract says that a job which waits by inotify for another machine's writes fails aloud, with no exception for `/tmp` or hidden folders. Left to try are to fail those watches too when the missed change is the job's own, and to carry the writer's own events to the watcher.

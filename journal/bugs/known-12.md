@@ -9,3 +9,5 @@
 **Open.** `jobs-share-one-tmp-though-a-second-machine-joins-a-lone-one`.
 
 **Why a proof of one scratch does not mend it.** These machines have no scratch, so such a proof is the refusal above. Sending every user of `/tmp` to one machine would break what the setting promises, that a job has the `/tmp` of the machine where it was submitted.
+
+**An independent reading of the argument.** It does not hold. The contract lets only a cluster on a single machine keep that machine's `/tmp`, and nowhere promises a job the `/tmp` of the machine where it was submitted. It asks for the very refusal that was taken out, so left to try is to have the second machine take no work and say why, or to make `/tmp` empty and read-only once there are two, and to check the four older cases against the contract.

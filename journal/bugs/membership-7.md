@@ -38,7 +38,7 @@ and a matcher that keeps its seat goes on granting counted things (`licence-is-g
 **A stated limit, and no fix.** No muster ends until the network is mended or those daemons are stopped. Meanwhile a listing of the whole cluster gives 75, and a new matcher grants no counted thing.
 A job also waits if it had a process on the one node that was removed, since that node may have passed it to one of those that cannot be asked.
 No fix of that keeps the other promises: only those nodes know what they hold, no count may be exceeded, and they may not be removed.
-A box that acknowledges TCP and drops it still looks like a busy node, which must not be removed; and a node that is three relays away is still removed ([membership-300](membership-300.md)).
+A box that acknowledges TCP and drops it still looks like a busy node, which must not be removed.
 
 **Open.** While several busy nodes pass heartbeats but no data, a listing of the whole farm gives 75, and after a change of coordinators no licence is granted.
 The case `licence-is-granted-by-a-new-matcher-beside-a-busy-machine-without-tcp` asks for the right result, and is expected to fail.

@@ -14,3 +14,5 @@
 | The reader is ended | Every ffmpeg in a loop is |
 | A private copy of the real bytes | ffmpeg quits at the `q` of `seq010`, with status 0 |
 | Never ready if the script has read from it | It is unknown for a real pipe, and false of the pipe that `make -j` gives |
+
+**An independent reading of the argument.** It holds. The contract says that a command which reads a stdin that `-o` has withheld fails aloud, whatever it does with the error, so ending this program is what is promised. To give it the real stdin and no receipt would match Linux, but the contract rules that out.

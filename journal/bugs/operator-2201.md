@@ -9,3 +9,5 @@ Found by an independent test of the operator's tools. **Open.**
 
 **Why no fix is safe.** The same record is left by a job whose need a drain ended weeks ago, whose script made up for that, and whose status 0 its user was given. To run that again would take back a confirmed status, and write over pictures that may since have been changed.
 The store has no time of the daemons' stop to tell them apart. The fault is in daemons that have stopped before this build is installed.
+
+**An independent reading of the argument.** It holds. The daemons of 0.3.0 have stored a final status before this build runs, and a user may have been given it, so a rerun that nobody asked for could take back a confirmed answer. Only `vp resume`, or stopping those daemons all at once, is safe.

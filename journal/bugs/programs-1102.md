@@ -8,3 +8,5 @@ The case is `repeated-signal-is-not-overtaken-in-a-slow-handler`.
 
 No rule can serve both. A handler that runs `while (!flag) usleep(1000)` makes the same calls as one that sleeps 2,000 times and returns, until the second returns. To wait only for a single timed sleep would delay a handler whose `sleep(100)` is meant to be cut short by USR2.
 To deliver the second USR1 inside the first would break the handler's mask. To wait without limit if USR2 is in USR1's `sa_mask` was tried, and hung handlers that look for it by `sigpending` or a signalfd ([programs-3602](programs-3602.md)). That form's case is `repeated-signal-is-not-overtaken-by-one-that-its-slow-handler-masks`.
+
+**An independent reading of the argument.** It holds if the later signal is unblocked: to keep the brief's order there would hang programs that work on Linux, and the contract promises order only while a signal is unblocked. It does not hold if the handler masks both, since the handler can then learn of the later one only by a call. Left to try is to keep it back until the handler returns, unblocks it, or looks for it by `sigpending`, `sigtimedwait` or a signalfd.

@@ -25,3 +25,5 @@ The poll stays. An event would need each node to tell the client that it has let
 **Open** while the job has a retry left, and no fix keeps the promise of `--retry`. Take two runs that are alike until the job has closed its stdout. In one it then waits for the reader, so the pipe must be closed.
 In the other its node then fails, and the next attempt must write to that pipe. To drop that attempt's output would be right only if it were the same as the first's.
 The case is `reader-sees-the-end-when-a-job-with-a-retry-closes-its-output`.
+
+**An independent reading of the argument.** It holds under `2>&1`, since the contract has `vp run` end by telling of a loss on that same stream. With a retry left it shows only that an early end of file and a later attempt's output cannot both be given, and the contract allows a loud failure in place of the hang. Left to try is to close the pipe, and fail aloud if a later attempt writes to it, much as a job that has read from a pipe is not run again.
