@@ -248,7 +248,7 @@ void Deputies::review_reserves(Home& home) {
         home.id, home.moves,  0, home.open->job, {.place = record.place, .error = 0, .is_reserves = true},
         {},      home.account};
     update.account.note_use(unknown_holder, 1);  // It stands for the writes that a reserve does not hear of.
-    post_.send(holder, std::move(update), Urgency::prompt, Bearing::of(home.open->job.id));
+    post_.send(holder, update, Urgency::prompt, Bearing::of(home.open->job.id));
   }
 }
 
