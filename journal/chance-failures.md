@@ -30,3 +30,16 @@ We ran 60 loops of `/bin/true` on one core, and timed `/bin/date` for 7 s in ano
 | Private copies, two runs | 0.004 and 0.054 s |
 
 `vp`, `vpd` and `vsh` are still shared, since they are 340 MB with their symbols. So are the kernel's locks on mounts and networks.
+
+## Other chance failures
+
+All were on cores that other work had overloaded.
+
+| Test | Cause | Change |
+|---|---|---|
+| `e2e_cluster` | Its glob followed every process's directory, and one was on a dead FUSE mount | It reads the links only |
+| `make-does-not-give-0-when-its-shell-function-is-lost`, 3 of 257 | The move in its set-up was refused, probably between a fork and an exec | The set-up tries again |
+| `e2e_vsh`: a lone `vsh` went on after SIGKILL | By reading, it looks for that only before each turn, and a turn can lose its processor between two commands | Open |
+| `faults_on_rig`: three idle spawners were left | Their machines no longer had the imitated NFS mount. We did not find why | Open |
+| `build-survives-a-drain`: a machine had "another `/usr/bin/cc`" | Not found | Open |
+| `program-that-maps-its-scene-allocates-as-fast-as-before` | It needed over its 10 s | None |

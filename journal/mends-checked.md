@@ -51,3 +51,7 @@ An independent campaign with edits, evictions, parking, resumes and faults ran o
 
 Every independent test of a mend found regressions, although each mend had passed its own cases and those near it.
 Most came from a rule that was made stricter, and then caught ordinary work too.
+
+## The promise check at cab8b7c3
+
+An independent tester ran it on 14 nodes and four cores. Seed 30001 was void, since it starved those cores. Seeds 30002 and 30003, with fewer clients and kinds of fault, were valid and broke no promise.
