@@ -31,6 +31,15 @@ We ran 60 loops of `/bin/true` on one core, and timed `/bin/date` for 7 s in ano
 
 `vp`, `vpd` and `vsh` are still shared, since they are 340 MB with their symbols. So are the kernel's locks on mounts and networks.
 
+## A database that waited for the imitation
+
+`committed-rows-stay-in-a-plain-database-on-a-file-server` failed a full run, and had once before, when it was "not ended after 25 s". On quiet cores it took 15 s.
+
+We first blamed the slow waking of idle virtual processors. Loops that kept them awake changed nothing.
+
+`nfs-like` waits 100 ms before it refuses a lock, since FUSE reports late that a file with a `flock` was closed. SQLite asks for its write lock while it holds a read lock, and gives that up when it is refused.
+So each of the 120 commits waited for a rival that real NFS would have refused at once. With the option `prompt_locks`, the job takes 5 to 8 s. Its limit and its work are as before.
+
 ## Other chance failures
 
 All were on cores that other work had overloaded.

@@ -6,4 +6,5 @@ Found by an independent test of the mend of [files-1312](files-1312.md), which h
 
 **Fix.** Mappers are sought by the file's number first. A file that cannot be found counts as changed only if that number matched.
 
-**Test.** `frames-may-map-work-files-of-one-name-on-their-own-disks`.
+**Test.** `frames-may-map-work-files-of-one-name-on-their-own-disks`. It first removed the file after the mapper had ended, which raced with [files-4700](files-4700.md).
+The mapper now moves the file away. With the fix undone, that failed 3 times of 3. A removal by the mapper itself did not.

@@ -18,6 +18,7 @@
 //   server=DIR    shows DIR, and not what lies under the mount
 //   own_locks     takes locks, and keeps them to this mount
 //   own_numbers   numbers the inodes itself
+//   prompt_locks  refuses a lock at once, for programs that hold no flock and no lock of an open file
 //   staged        runs /tmp/at-flush during the next flush, and fails the next lookup if there is a /tmp/deny
 // Its type is fuse.nfs4, or with local locks fuse.nfs. It prints "mounted" when it is ready.
 #define FUSE_USE_VERSION 312
@@ -67,6 +68,7 @@ struct Options {
   int local_record_locks = 0;
   int own_locks = 0;
   int own_numbers = 0;
+  int prompt_locks = 0;
   int staged = 0;
 } options;
 
@@ -542,7 +544,7 @@ void release_file(const Call& call, fuse_file_info* file) {
 // `attempt` is a call on the server that does not wait. NFS polls too.
 void change_lock(const Call& call, bool waits, const auto& attempt) {
   send(call.node);
-  const auto patience = Clock::now() + release_delay;
+  const auto patience = Clock::now() + (options.prompt_locks != 0 ? 0ms : release_delay);
   while (attempt() < 0) {
     if (errno != EAGAIN || (!waits && Clock::now() > patience)) throw Refusal{errno};
     if (fuse_req_interrupted(call.request) != 0) throw Refusal{waits ? EINTR : EAGAIN};
@@ -648,6 +650,7 @@ const fuse_opt known_options[] = {{"server=%s", offsetof(Options, server), 0},
                                   {"local_lock=posix", offsetof(Options, local_record_locks), 1},
                                   {"own_locks", offsetof(Options, own_locks), 1},
                                   {"own_numbers", offsetof(Options, own_numbers), 1},
+                                  {"prompt_locks", offsetof(Options, prompt_locks), 1},
                                   {"staged", offsetof(Options, staged), 1},
                                   FUSE_OPT_END};
 

@@ -1,7 +1,7 @@
 # Four frames commit rows to one SQLite database with its default journal, whose locks
 # are on later bytes. All the rows are in it afterwards. Control: plain Linux.
 machines 4
-file_server 1 2 3 4
+locking=prompt_locks file_server 1 2 3 4
 cat >frame <<'END'
 #!/usr/bin/python3
 import os, sqlite3, sys, time

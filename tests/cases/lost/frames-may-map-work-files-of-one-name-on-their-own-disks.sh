@@ -1,4 +1,4 @@
-# Two machines each have a disk of their own. A frame on each fills a work file of the same name there through a mapping, and then removes it.
+# Two machines each have a disk of their own. A frame on each fills a work file of the same name there through a mapping, and then moves it away and removes it.
 # They share no file, so the job succeeds. Control: the names differ.
 mkdir disk
 plan='--cores 2 --tag 1=first --tag 2=second' machines 2
@@ -14,7 +14,8 @@ with open(sys.argv[1], "w+b") as file:
         time.sleep(0.1)
         pixels.resize(8192)
         pixels[0] = 1
+os.rename(sys.argv[1], "disk/done")
 END
-echo 'python3 fill.py "disk/.cache/$1" && rm "disk/.cache/$1" && echo ok' >frame
+echo 'python3 fill.py "disk/.cache/$1" && rm disk/done && echo ok' >frame
 try job 30 on 1 vp run -c "need -t first sh frame tile & need -t second sh frame $(either tile other); wait"
 expect 0 'ok ok'
