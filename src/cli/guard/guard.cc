@@ -187,16 +187,20 @@ bool can_use_lead(const Round& round, const SavedLogEnd& memory) {
          std::ranges::count_if(round.member.others, RollCall::finds_running) == 1;
 }
 
-// The third member runs, and has not been heard. Of two restored ones, the one that plan_revival would choose
-// seconds it.
-Outcome<Next> second_unheard_source(const Round& round) {
+// The third member runs, and has not been heard. If it is a seconder, the better of us two is its source.
+// Otherwise, of two restored ones, the one that plan_revival would choose seconds it.
+Outcome<Next> join_unheard_member(const Round& round) {
   const auto& [member, log, ours, others, roll] = round;
-  const Standing& theirs = others[others[0].waits ? 0 : 1].standing;
+  const std::size_t waiter = others[0].waits ? 0 : 1;
+  const std::optional<bool> has_data = RollCall::runs_with_data(member.others[1 - waiter]);
+  if (!has_data) return Next::wait;
+  if (!*has_data) return is_lesser(ours, others, waiter) ? Next::start : Next::wait;
+  const Standing& theirs = others[waiter].standing;
   const auto place_of = [&round](const Standing& one) {
     return std::ranges::find(round.ours.voters, one.peer_url, &etcd::Voter::peer_url);
   };
   const bool is_our_turn = theirs.is_just_restored ? place_of(ours) < place_of(theirs) : theirs.member == 0;
-  if (!is_our_turn || std::ranges::none_of(member.others, RollCall::finds_running)) return Next::wait;
+  if (!is_our_turn) return Next::wait;
   return become_seconder(member, {.seconder = {log.member}, .cluster = log.cluster});
 }
 
@@ -231,7 +235,7 @@ Outcome<Next> seek_proof(const Round& round, const SavedLogEnd& memory) {
       return take_part(round, *revival);
     }
   }
-  if (ours.is_just_restored) return second_unheard_source(round);
+  if (ours.is_just_restored) return join_unheard_member(round);
   return compare_with_waiters(round, memory);
 }
 

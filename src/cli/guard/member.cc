@@ -81,14 +81,18 @@ std::string client_url_beside(const std::string& peer_url) {
   return peer_url.substr(0, digits) + std::to_string(port - 1);
 }
 
+std::shared_ptr<boost::asio::ssl::context> load_members_credentials() {
+  return etcd::load_credentials("etcd.crt", "etcd.crt", "etcd.key").value_or(nullptr);
+}
+
 std::optional<std::string> call(const std::string& peer_url, const etcd::Request& request) {
   const auto endpoint = etcd::Endpoint::parse(client_url_beside(peer_url));
   if (!endpoint) return std::nullopt;
-  const auto tls = etcd::load_credentials("etcd.crt", "etcd.crt", "etcd.key");  // Only a farm has them.
+  const auto tls = load_members_credentials();
   if (!tls && endpoint->kind == etcd::Endpoint::Kind::https) return std::nullopt;
   boost::asio::io_context loop;
   std::optional<std::string> answer;
-  etcd::Connection connection(loop, *endpoint, tls.value_or(nullptr));
+  etcd::Connection connection(loop, *endpoint, tls);
   connection.call(request, [&](const etcd::Outcome& body) {
     if (body) answer = *body;
     loop.stop();

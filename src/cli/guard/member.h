@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "etcd/grpc_session.h"
+#include "etcd/connection.h"
 #include "net/credentials.h"
 
 namespace vproc::guard {
@@ -41,6 +41,7 @@ struct Member {
 
 // A member takes calls on the port below the one for its peers.
 std::string client_url_beside(const std::string& peer_url);
+std::shared_ptr<boost::asio::ssl::context> load_members_credentials();  // Only a farm has them.
 // The answer of the member with that peer URL, unless it refuses or takes seconds.
 std::optional<std::string> call(const std::string& peer_url, const etcd::Request& request);
 
