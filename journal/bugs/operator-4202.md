@@ -6,4 +6,10 @@ Found by an independent test of the operator's tools.
 
 **Cause.** A scribe's term is a view's number (src/history/scribe.cc:62), which a restore takes back. The job that is open again on its record has files of a later term, so `require_latest` (src/annals/writer.cc:88) refuses each write until the views have caught up.
 
-**Open.** Shown by `history-is-written-again-after-etcd-is-restored`. Release 0.3.0 passes.
+0.3.0 did not open such a job again.
+
+**Fix.** That job gets no more attempts, since a rerun is a new job. So a page with none is no longer refused beside a later term's file: the writer adds the job's end if that is missing, and touches nothing else.
+
+**Rejected.** To take over the later term's file after some seconds, which guesses that no successor is writing it.
+
+**Tests.** `history-is-written-again-after-etcd-is-restored` and `job-that-ran-on-after-a-backup-gets-its-end-in-the-history`.

@@ -82,9 +82,13 @@ void set_aside_if_a_users(const fs::path& path, Uid writer) {
 }
 
 // Lists the volume anew.
-void require_latest(Volume& volume, ViewNumber term) {
+bool has_later_term(Volume& volume, ViewNumber term) {
   volume.list_again();
-  if (!volume.terms.empty() && *volume.terms.rbegin() > term)
+  return !volume.terms.empty() && *volume.terms.rbegin() > term;
+}
+
+void require_latest(Volume& volume, ViewNumber term) {
+  if (has_later_term(volume, term))
     throw std::runtime_error("another coordinator has taken over " + volume.folder().native());
 }
 
@@ -101,6 +105,15 @@ void Writer::write(ViewNumber term, const history::Page& page) {
   for (const Attempt& attempt : page.attempts) frames.push_back(Frame::of(page.job, contents.user, attempt));
 
   Volume volume{book_, page.job.id.number, page.job.began};
+  // A restore of etcd takes the terms back, and opens jobs again. They need nothing but an end.
+  if (frames.empty() && !is_a_users(book_.folder, book_.writer) && has_later_term(volume, term)) {
+    if (page.reckoning && !volume.reckoning()) {
+      std::size_t attempts = 0;
+      volume.read({}, [&](const Frame&) { ++attempts; });
+      write_reckoning(volume, term, page, attempts);
+    }
+    return;
+  }
   if (!is_known || !append(volume, contents, frames)) rewrite(volume, contents, std::move(frames));
   require_latest(volume, term);
   if (volume.terms.size() > 1) rewrite(volume, contents, {});  // An earlier term's write has landed late.
@@ -108,8 +121,13 @@ void Writer::write(ViewNumber term, const history::Page& page) {
     open_[page.job.id] = std::move(contents);
     return;
   }
+  write_reckoning(volume, term, page, contents.standings.size());
+}
+
+void Writer::write_reckoning(const Volume& volume, ViewNumber term, const history::Page& page,
+                             std::size_t attempts) const {
   history::Reckoning reckoning = *page.reckoning;
-  reckoning.attempts = std::max(reckoning.attempts, contents.standings.size());
+  reckoning.attempts = std::max(reckoning.attempts, attempts);
   replace(require_open(volume.open_folder(), volume.folder()), volume.path_of_reckoning(), term,
           Sealer(secret_, volume.subject_of_reckoning()).seal(line_of(page.job, reckoning)));
 }

@@ -31,6 +31,8 @@ class Writer {
 
   static bool append(const Volume& volume, Contents& contents, const std::vector<Frame>& frames);
   void rewrite(Volume& volume, Contents& contents, std::vector<Frame> frames) const;
+  void write_reckoning(const Volume& volume, ViewNumber term, const history::Page& page,
+                       std::size_t attempts) const;
 
   history::Shelfmark book_;
   SealKey secret_;

@@ -74,7 +74,8 @@ class Book {
 
   virtual Shelfmark shelfmark() const = 0;
   // Adds those attempts that it lacks, or has with a lower Standing. On success they are on disk. It fails if
-  // a later `term` has written for that job. One call at a time, and `done` is never called inside it.
+  // a later `term` has written for that job, unless the page has no attempts. One call at a time, and `done`
+  // is never called inside it.
   virtual void write(ViewNumber term, const Page& page, std::function<void(Outcome)> done) = 0;
   // Between calls, when no more are expected: it may give up what it keeps to make them quick.
   virtual void rest() = 0;
