@@ -10,7 +10,7 @@ real PID or group to the kernel, and `$PPID` is the real parent.
 
 Tests: `two-shells-on-a-machine-have-different-pids` and `lone-shell-knows-the-machines-processes`.
 
-**SIGSTOP and SIGKILL: mended.** The process that the caller knows only relays signals to the one that runs the script, and cannot relay these two. So the second looks at the first before each turn, and every 20 ms
+**SIGSTOP and SIGKILL: mended.** The process that the caller knows only relays signals to the one that runs the script, and cannot relay these two. So the second looks at the first before each turn [and command](chance-4600.md), and every 20 ms
 once a real program has taken the script's place. It then stops or kills the script alone, and the children go on. To trace the first process would need no look, but nobody could then run `strace` on `vsh`.
 Tests: `lone-shell-takes-sigstop-and-sigkill-as-sh-does` and `lone-shell-goes-on-after-sigcont-and-ends-at-sigkill`.
 

@@ -36,6 +36,8 @@ struct ShellOptions {
   int (*kill_outside)(int target, int signal) = nullptr;
   std::uint32_t outside_parent = init_pid.number;
   std::function<void(Pid, const std::string& folder)> entered;  // Likewise. Called at each `cd`.
+  // Likewise. Asked before each command: whether a signal from outside is on its way, and must act first.
+  std::function<bool(Pid)> is_signal_coming;
   Duration (*processor_time)() = nullptr;  // Of the thread that runs the shells. Without it they use none.
   // On this node and at once, by its user's limits. Without it, any job can.
   std::function<bool(const Job&)> can_run_programs;

@@ -11,6 +11,7 @@ namespace vproc::vsh {
 namespace {
 
 constexpr Duration look_interval = 20ms;
+constexpr Duration stop_look_interval = 1ms;  // That look costs as much as dozens of commands.
 constexpr Incarnation only_node{lone_node, 1};
 constexpr std::uint64_t signal_caller = std::uint64_t{1} << 63;
 
@@ -39,7 +40,7 @@ LoneNode::LoneNode(Front front, const ShellOptions& options)
       files_(loop_, [this](std::function<void()> task) { node_.submit(std::move(task)); }),
       streams_(node_.roster(), node_.timers(), node_.post(), node_.barrier(), node_.kernel(), files_),
       programs_(node_, streams_, agents_, files_, std::bind_front(&ShellHost::start, &shell_)),
-      shell_(node_.timers(), streams_, node_.room(), &programs_, options),
+      shell_(node_.timers(), streams_, node_.room(), &programs_, with_look_at_front(options)),
       devices_(loop_, [this] { terminal_.on_ready(); }),
       terminal_(devices_,
                 [this](std::string frame) {
@@ -52,6 +53,11 @@ LoneNode::LoneNode(Front front, const ShellOptions& options)
                     .since = only_node.since,
                     .capacity = {os::usable_cores(), os::usable_memory()}};
   node_.install({only_node.since, {self}, {only_node.node}});
+}
+
+ShellOptions LoneNode::with_look_at_front(ShellOptions options) {
+  options.is_signal_coming = std::bind_front(&LoneNode::is_signal_coming, this);
+  return options;
 }
 
 void LoneNode::run(Inheritance inheritance) {
@@ -73,21 +79,39 @@ void LoneNode::turn() {
   node_.turn(std::chrono::steady_clock::now());
 }
 
-// The script acts only in a turn, so a look before each is in time. A real program that has taken its place
-// needs no turns, hence the timer.
+// A real program that has taken the script's place needs no turns, hence the timer.
 void LoneNode::follow_front() {
   if (followed_ == Followed::end) return;
-  const Pid leader = leader_of(job_.id);
-  Vproc* process = node_.kernel().find(leader);
+  Vproc* process = node_.kernel().find(leader_of(job_.id));
   if (process != nullptr && node_.kernel().pproc_of(*process).kind() == HostKind::native)
     look_timer_.set_within(look_interval);
-  if (front_.has_ended()) {
-    followed_ = Followed::end;
-    node_.submit([this, leader] { kill(Scope::of(leader), SIGKILL); });
-  } else if (followed_ == Followed::nothing && !is_stopped_ && front_.is_stopped()) {
-    followed_ = Followed::stop;
-    node_.submit([this, leader] { kill(Scope::of(leader), SIGSTOP); });
-  }
+  follow_end();
+  follow_stop();
+}
+
+// A turn may run thousands of commands, and none may begin once the caller has seen the front end.
+bool LoneNode::is_signal_coming(Pid shell) {
+  if (shell != leader_of(job_.id)) return false;
+  follow_end();
+  if (std::chrono::steady_clock::now() >= next_stop_look_) follow_stop();
+  return followed_ == Followed::end || is_stop_coming_;
+}
+
+void LoneNode::follow_end() {
+  if (followed_ == Followed::end || !front_.has_ended()) return;
+  followed_ = Followed::end;
+  node_.submit([this] { kill(Scope::of(leader_of(job_.id)), SIGKILL); });
+}
+
+void LoneNode::follow_stop() {
+  next_stop_look_ = std::chrono::steady_clock::now() + stop_look_interval;
+  if (followed_ != Followed::nothing || is_stopped_ || !front_.is_stopped()) return;
+  followed_ = Followed::stop;
+  is_stop_coming_ = true;
+  node_.submit([this] {
+    is_stop_coming_ = false;
+    kill(Scope::of(leader_of(job_.id)), SIGSTOP);
+  });
 }
 
 void LoneNode::wait_for_work() {

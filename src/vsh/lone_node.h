@@ -21,8 +21,12 @@ class LoneNode {
   [[noreturn]] void run(Inheritance inheritance);
 
  private:
+  ShellOptions with_look_at_front(ShellOptions options);
   void turn();
   void follow_front();
+  bool is_signal_coming(Pid shell);
+  void follow_end();
+  void follow_stop();
   void wait_for_work();
   void start(Inheritance inheritance);
   Descriptors adopt(const Inheritance& inheritance);
@@ -49,6 +53,8 @@ class LoneNode {
   std::uint64_t kills_ = 0;
   bool is_stopped_ = false;  // The whole job, by SIGTSTP.
   enum class Followed : std::uint8_t { nothing, stop, end } followed_ = Followed::nothing;
+  bool is_stop_coming_ = false;  // It has been followed, and the node has yet to take that task.
+  Instant next_stop_look_;
   Timer look_timer_;
   std::optional<Status> status_;  // The leader's, once it has ended.
   bool has_job_ended_ = false;

@@ -201,12 +201,22 @@ Flow step(Process& process) {
   return state.started ? resume_frame(process) : start_shell(process);
 }
 
+bool must_await_signal(const Process& process) {
+  const auto& is_signal_coming = process.services.options.is_signal_coming;
+  const Position& at = process.state.at;
+  if (!is_signal_coming || at.code == nullptr || at.next >= at.code->instructions.size()) return false;
+  const Op next = at.code->instructions[at.next].op;
+  return (next == Op::call || next == Op::redirect || next == Op::fork) &&
+         is_signal_coming(process.self.pid());
+}
+
 }  // namespace
 
 Flow interpret(Process& process) {
   // Fuel is only an estimate, and the clock has the last word. Reading it costs as much as a step.
   constexpr std::uint32_t steps_between_looks = 32;
   for (std::uint32_t steps = 1;; ++steps) {
+    if (must_await_signal(process)) return Flow::again;
     bool is_blocked = false;
     try {
       is_blocked = step(process) == Flow::blocked;
