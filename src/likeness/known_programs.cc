@@ -14,6 +14,11 @@ void keep(std::map<Key, Value>& known, const Key& key, const Value& value) {
   if (known.size() < most_of_one_job || known.contains(key)) known[key] = value;
 }
 
+// A program's stamp is of the file at the end of its links, and tells nothing of a link's own text.
+bool may_be_link_to(const Stamp& program, const Sighting& seen) {
+  return seen.type == S_IFLNK && program.end != program.path;
+}
+
 }  // namespace
 
 void KnownPrograms::note(JobId job, const FileUse& file, const Footing& footing) {
@@ -82,7 +87,8 @@ Footing KnownPrograms::as_on_model(JobId job, const FileUse& file, Footing footi
     if (const auto models = programs.find(program.path); models != programs.end()) program = models->second;
   }
   if (const auto models = programs.find(file.path);
-      models != programs.end() && footing.file.names_left == 0 && !models->second.is_served) {
+      models != programs.end() && footing.file.names_left == 0 && !models->second.is_served &&
+      !may_be_link_to(models->second, footing.file)) {
     footing.file.last.size = models->second.size;
     footing.file.last.modified_ns = models->second.modified_ns;
     footing.file.last.digest = models->second.digest;
@@ -95,8 +101,11 @@ Footing KnownPrograms::as_on_model(JobId job, const FileUse& file, Footing footi
 bool KnownPrograms::has_all_of(JobId job, const FileUse& file, const Footing& footing) const {
   const auto known = jobs_.find(job);
   if (known == jobs_.end()) return false;
-  if (!file.path.empty())
-    return known->second.files.contains(file) || known->second.programs.contains(file.path);
+  if (!file.path.empty()) {
+    const auto program = known->second.programs.find(file.path);
+    return known->second.files.contains(file) ||
+           (program != known->second.programs.end() && !may_be_link_to(program->second, footing.file));
+  }
   const auto is_known = [&](const Stamp& program) { return known->second.programs.contains(program.path); };
   return !footing.programs.empty() && std::ranges::all_of(footing.programs, is_known);
 }
