@@ -6,7 +6,7 @@ namespace vproc::ties {
 namespace {
 
 constexpr Duration sweep_interval = 1s;
-constexpr std::ptrdiff_t most_names_of_files = 1 << 13;  // Of a job, on one node. Most files have two.
+constexpr std::ptrdiff_t most_names_of_files = 3 << 12;  // Of a job, on one node. A file has two or three.
 constexpr std::size_t bytes_per_announcement = 512;      // Besides its name, here and at the registrar.
 
 // The user chooses the names, so only their hashes are kept.

@@ -6,6 +6,7 @@
 
 #include "base/invariant.h"
 #include "base/wait_group.h"
+#include "ties/disk_names.h"
 
 namespace vproc::ties {
 namespace {
@@ -275,7 +276,7 @@ bool Locality::place_late(const Vproc& process) {
 void Locality::seek(Vproc& process, const Sought& sought, OnSought done) {
   if (sought.thing.name.size() > longest_name) return done({});
   if (sought.aim == Sought::Aim::connect) return connect(process, sought, done);
-  if (sought.aim == Sought::Aim::map) return join_mappers(process, sought, sought.names(), done);
+  if (sought.aim == Sought::Aim::map) return join_mappers(process, sought, names_of_mapping(sought), done);
   if (sought.aim == Sought::Aim::stream_unlock) {
     locks_.tried(process, {sought.thing.name});
     return done({});
@@ -333,10 +334,10 @@ void Locality::join_mappers(const Vproc& process, const Sought& sought, std::vec
     // Its numbers come first, since its path may be listed for another file.
     if (caller != nullptr && other == no_node && names.size() > 1)
       return join_mappers(*caller, sought, {names.begin(), names.end() - 1}, done);
-    if (caller == nullptr || other == no_node) return done({});
+    if (caller == nullptr || other == no_node || is_disk_name(names.back())) return done({});
+    const std::string& path = names.front();
     const auto let_map = [&] {
-      twice_mapped_.watch(*caller, sought.thing.name, /*is_same_file=*/names.size() > 1,
-                          [done] { done({}); });
+      twice_mapped_.watch(*caller, path, /*is_same_file=*/names.size() > 1, [done] { done({}); });
     };
     if (sought.only_asks) return let_map();
     const std::optional<std::string> refusal =
@@ -346,7 +347,7 @@ void Locality::join_mappers(const Vproc& process, const Sought& sought, std::vec
     kernel_.add_notice(job,
                        {fmt::format("a process could not map {} for writing, as its job does on node {}, "
                                     "since it could not go there: {}",
-                                    sought.thing.name, number_of(other), *refusal)});
+                                    path, number_of(other), *refusal)});
     done(Error::refused);
   };
   if (listeners_.gather(process, names.back(), found)) return;

@@ -13,6 +13,8 @@
 #include "native/calls/on_worker.h"
 #include "native/process/process.h"
 #include "native/trace/filter.h"
+#include "os/mountinfo.h"
+#include "ties/disk_names.h"
 
 namespace vproc::native::calls {
 namespace {
@@ -289,6 +291,15 @@ std::optional<bool> is_written_since_job_began(const Syscall& call, int fd) {
   return modified.count() >= call.self.job().began_ns;
 }
 
+// False in any doubt. It may wait for a file server.
+bool is_on_own_disk(const std::string& path) {
+  const auto found = files::glance(RealFd::open(path, O_PATH).get());
+  if (!found) return false;
+  const os::Mounts all = os::read_mounts().value_or(os::Mounts());
+  const auto mount = std::ranges::find(all, found->stx_mnt_id, &mounts::Mount::id);
+  return mount != all.end() && !mount->is_served();
+}
+
 // A descriptor that stays behind brings the program back, so its trips are counted.
 Task join_mappers(Syscall& call, std::string path, std::uint64_t inode, bool is_locked, bool is_output) {
   co_await change_mappings(call);
@@ -307,14 +318,18 @@ Task join_mappers(Syscall& call, std::string path, std::uint64_t inode, bool is_
   };
   std::optional<FileNumber> file;
   co_await on_worker(call, path, number, file);
+  const auto look_at_mount = [path] { return is_on_own_disk(path); };
+  bool has_disk_name = false;
+  co_await on_worker(call, path, look_at_mount, has_disk_name);
   int& trips = call.process.accounts.trips_to_map;
   const bool may_go = is_output && (trips < most_trips_to_map || call.process.file_quest.is_leaving_to_map);
   const Sought mapping{.aim = Aim::map,
-                       .thing = Thing::at(std::move(path)),
+                       .thing = Thing::at(has_disk_name ? ties::disk_name_of(path) : path),
                        .cannot_move = is_locked,
                        .only_asks = !is_locked && !may_go,
                        .file = file};
-  for (std::string& name : mapping.names()) call.process.shared_ranges.listed[inode].insert(std::move(name));
+  for (std::string& name : ties::names_of_mapping(mapping))
+    call.process.shared_ranges.listed[inode].insert(std::move(name));
   std::optional<Error> error;
   co_await seek(call, mapping, error);
   const bool is_moving = error == Error::interrupted;
