@@ -9,7 +9,8 @@ chmod +x render inner outer
 start shot on 1 vp run --place "$(either auto here)" -c 'for f in $(seq 18); do ./outer $f & done; wait'
 queued() { on 1 vp jobs --json | jq -e '.[0].queued == 17' >/dev/null; }
 await queued
-sleep 2
+are_with_script() { on 1 vp ps --json | jq -e 'all(.node == 1 or (.command | test("outer|inner|need") | not))' >/dev/null; }
+within 20 are_with_script || fail "the wrappers have not come back to their script"
 unplug 6
 is_down() { on 1 vp nodes --json | jq -e '.[5].state == "down"' >/dev/null; }
 await is_down
