@@ -682,6 +682,8 @@ int main(int count, char** words) {
   fuse_loop_cfg_set_max_threads(threads, 256);  // Each wait for a lock takes one.
   const int outcome = fuse_session_loop_mt(session, threads);
   fuse_loop_cfg_destroy(threads);
+  std::fprintf(stderr, "nfs-like: unmounting %s after %s %d\n", folder, outcome > 0 ? "signal" : "error",
+               std::abs(outcome));
   fuse_session_unmount(session);
   return outcome < 0 ? 1 : 0;
 }
