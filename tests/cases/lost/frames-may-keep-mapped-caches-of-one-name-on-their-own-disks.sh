@@ -1,4 +1,4 @@
-# Two machines each have a disk of their own. A frame on each fills a work file of the same name there through a mapping, and keeps it.
+# Two machines each have a disk of their own. A frame on each fills a cache of the same name there through a mapping, and leaves it.
 # They share no file, so the job succeeds. Control: the names differ.
 mkdir disk
 plan='--cores 2 --tag 1=first --tag 2=second' machines 2
