@@ -2,7 +2,7 @@
 # Control: the second job follows at once.
 machines 2
 file_server 1 2
-spawner() { on 1 vp run --place here bash -c 'cat files/texture; sleep 0.5' >/dev/null & await pgrep -x vpd-spawner; wait $!; }
+spawner() { on 1 vp run --place here bash -c 'cat files/texture; sleep 0.5' >/dev/null & await pgrep --oldest -x vpd-spawner; wait $!; }
 echo >server/texture
 first=$(spawner)
 trigger sleep 5
