@@ -89,7 +89,8 @@ Need DeviceKinds::resolve(Need need) const {
   if (need.counts.empty()) return need;
   const View& view = roster_.view();
   if (std::exchange(found_in_, view.number) != view.number) {
-    kinds_.clear();
+    // What waits for a device that has been taken out must fail, and not wait for a count of that name.
+    for (const auto& [name, count] : counts_in(view)) kinds_.erase(name);
     for (std::uint16_t number = 1; number <= max_node; ++number) {
       const Member* member = member_of_(NodeId{number});
       if (member == nullptr) continue;

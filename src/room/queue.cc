@@ -108,6 +108,12 @@ void Queue::dismiss(JobId job, const std::function<bool(const Demand&)>& is_mean
   }
 }
 
+void Queue::dismiss(const std::function<bool(const Demand&)>& is_meant) {
+  std::set<JobId> jobs;
+  for (const auto& [demand, line] : lines_) jobs.insert(demand.job);
+  for (const JobId job : jobs) dismiss(job, is_meant);
+}
+
 void Queue::remove(Place& place) {
   note_change(place.line_->first);
   auto& places = place.line_->second.places;

@@ -56,6 +56,7 @@ class Queue {
   void join(Place& place, Vproc& process, const Demand& demand, Seniority seniority);
   // Those of the job's processes leave their lines, and are woken to ask again.
   void dismiss(JobId job, const std::function<bool(const Demand&)>& is_meant);
+  void dismiss(const std::function<bool(const Demand&)>& is_meant);  // Of every job.
   // Gives the room to the first process in line that can take it, and moves that process there.
   void on(Incarnation from, const Grant& grant);
 

@@ -104,6 +104,9 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
   roster.on_change([this](const ViewChange& change) {
     wake_followers();
     if (!surveys_.empty()) ask_matcher();
+    // A node may have come back with less than it had.
+    if (change.joined.any())
+      queue_.dismiss([this](const Demand& demand) { return !could_meet(as_limited(demand)); });
     if (change.died.none()) return;
     for (const auto& [id, hold] : holds_.all()) end_if_beheaded(hold);
   });
