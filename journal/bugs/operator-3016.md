@@ -6,4 +6,6 @@
 
 **Cause.** Only the listener and its children are tied, and `balance/drain.cc` moves the rest of the job at once. It is a sibling of operator-3011.
 
-**Open.** The case `drain-parts-no-script-from-its-helpers-port` asks for the right result, and is expected to fail. It fails on 0.3.0 too.
+**Fix.** That of [operator-3011](operator-3011.md): the listener is an anchor.
+
+**Test.** `drain-parts-no-script-from-its-helpers-port`.

@@ -6,4 +6,6 @@
 
 **Cause.** As in operator-3011: a draining node takes back none of the processes that it has sent away, though it keeps their partners.
 
-**Open.** The case `drain-parts-no-script-from-its-helpers-fifo` asks for the right result, and is expected to fail. It fails on 0.3.0 too.
+**Fix.** That of [operator-3011](operator-3011.md): the reader is an anchor.
+
+**Test.** `drain-parts-no-script-from-its-helpers-fifo`.

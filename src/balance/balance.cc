@@ -10,6 +10,13 @@ namespace {
 
 constexpr Duration order_patience = 10s;
 
+// A semaphore serves only its maker's family, who are tied to it themselves.
+bool may_serve_others(const Things::value_type& tie) {
+  const auto& [thing, bond] = tie;
+  return thing.kind == Thing::Kind::fifo ||
+         (bond.use == Bond::Use::made && thing.kind != Thing::Kind::semaphore);
+}
+
 }  // namespace
 
 struct Balance::DrainOrder {
@@ -86,12 +93,34 @@ std::vector<Resident> Balance::describe(const std::vector<Vproc*>& processes) co
                          .pinned = pinned || (!is_tenant && room_.queue().has_any_of(process->job().id)),
                          .costly = leads || kernel_.pproc_of(*process).kind() == HostKind::native,
                          .bytes = kernel_.pproc_of(*process).move_cost(),
-                         .is_tenant = is_tenant});
+                         .is_tenant = is_tenant,
+                         .job = process->job().id,
+                         .is_anchor = is_anchor(*process)});
   }
   return residents;
 }
 
+// Under a deadline, whatever stayed with an anchor might be ended with it.
+bool Balance::is_anchor(const Vproc& process) const {
+  if (!roster_.is_draining(roster_.here()) || deadline_.is_set()) return false;
+  const Ties* ties = Kernel::ties_of(process);
+  return ties != nullptr && ties->things() != nullptr &&
+         std::ranges::any_of(*ties->things(), may_serve_others);
+}
+
+// An anchor whose own things have all ended may have to stay with another.
 void Balance::move(Pid pid, NodeId to, std::function<void(MoveResult)> done) {
+  Vproc* process = kernel_.find(pid);
+  TieKeeper* const keeper = kernel_.hooks().ties;
+  if (process == nullptr || keeper == nullptr || !is_anchor(*process)) return send(pid, to, std::move(done));
+  keeper->check(*process, [this, pid, to, done = std::move(done)](const std::string&) {
+    const Vproc* checked = kernel_.find(pid);
+    if (checked == nullptr || is_anchor(*checked)) return send(pid, to, done);
+    done(tl::unexpected(MoveError{Error::unavailable}));
+  });
+}
+
+void Balance::send(Pid pid, NodeId to, std::function<void(MoveResult)> done) {
   Vproc* process = kernel_.find(pid);
   if (process == nullptr) return done(tl::unexpected(MoveError{Error::no_such_process}));
   if (deadline_.has_signalled(pid))

@@ -54,6 +54,8 @@ class Balance final : private Residents {
   std::vector<Resident> running() const override;
   void move(Pid pid, NodeId to, std::function<void(MoveResult)> done) override;
   std::vector<Resident> describe(const std::vector<Vproc*>& processes) const;
+  bool is_anchor(const Vproc& process) const;
+  void send(Pid pid, NodeId to, std::function<void(MoveResult)> done);
 
   NodeId refuge_for(const Vproc& process, NodeId offered);
   DrainReport answer(const DrainOrder& order);

@@ -41,6 +41,7 @@ void Drain::follow_view() {
     next_step_.cancel();
     queue_.clear();
     refusals_.clear();
+    companions_.clear();
     is_alone_ = false;
     return;
   }
@@ -93,30 +94,61 @@ DrainProgress Drain::move_processes() {
   if (is_alone_) return {.stuck = {fmt::format("{} processes: no other node can take work", count)}};
   // A list of 200,000 takes longer to make than a step, so each is worked off before the next is made. But
   // only a fresh one can show that all who are left are stuck.
-  DrainProgress progress;
-  if (queue_.empty() || count <= refusals_.size()) progress.stuck = list_residents();
-  if (count > progress.stuck.size())
-    progress.waiting_for = fmt::format("{} processes to move", count - progress.stuck.size());
+  Listing listing;
+  if (queue_.empty() || count <= refusals_.size()) listing = list_residents();
+  DrainProgress progress{.stuck = std::move(listing.stuck)};
+  if (count > listing.staying)
+    progress.waiting_for = fmt::format("{} processes to move", count - listing.staying);
   start_moves();
   return progress;
 }
 
-std::vector<std::string> Drain::list_residents() {
-  std::vector<std::string> stuck;
+std::map<JobId, Pid> Drain::anchors_among(const std::vector<Resident>& residents) const {
+  std::map<JobId, Pid> anchors;
+  for (const Resident& resident : residents) {
+    if (!resident.is_anchor) continue;
+    Pid& anchor = anchors.try_emplace(resident.job, resident.pid).first->second;
+    if (!is_stuck(anchor)) anchor = resident.pid;
+  }
+  return anchors;
+}
+
+// Nothing can come back to a draining node, so the rest of an anchor's job leaves only after it. A need has
+// no claim to be near anything.
+Drain::Listing Drain::list_residents() {
+  const std::vector<Resident> residents = residents_.all();
+  const std::map<JobId, Pid> anchors = anchors_among(residents);
+  Listing listing;
+  std::set<Pid> with_company, companions;
   std::map<Pid, Refusal> still_here;
   queue_.clear();
-  for (const Resident& resident : residents_.all()) {
+  for (const Resident& resident : residents) {
+    const auto anchor = anchors.find(resident.job);
+    const bool is_held = anchor != anchors.end() && !resident.is_anchor && !resident.is_tenant;
+    if (companions_.contains(resident.pid) || (is_held && was_refused(anchor->second)))
+      companions.insert(resident.pid);
+    if (is_held) {
+      if (!is_stuck(anchor->second) || moving_.contains(resident.pid)) continue;
+      with_company.insert(anchor->second);
+      ++listing.staying;
+      continue;
+    }
     const auto refusal = refusals_.find(resident.pid);
     const bool due = refusal == refusals_.end() || refusal->second.retry_at <= timers_.now();
     if (due && !moving_.contains(resident.pid)) queue_.push_back(resident.pid);
     if (refusal == refusals_.end()) continue;
     if (refusal->second.times >= refusals_believed) {
-      stuck.push_back(fmt::format("process {}: {}", resident.pid.number, refusal->second.reason));
+      listing.stuck.push_back(fmt::format("process {}: {}", resident.pid.number, refusal->second.reason));
+      ++listing.staying;
     }
-    still_here.insert(refusals_.extract(refusal));
+    still_here.insert(*refusal);
   }
+  for (const Pid anchor : with_company)
+    listing.stuck.push_back(
+        fmt::format("the processes that may use what process {} has there", anchor.number));
   refusals_ = std::move(still_here);
-  return stuck;
+  companions_ = std::move(companions);
+  return listing;
 }
 
 void Drain::start_moves() {
@@ -137,10 +169,13 @@ void Drain::start_moves() {
 }
 
 // What cannot leave the machine may still go to another of its nodes, so every second try is to one of those.
+// A companion begins with such a try, since its anchor may have gone there.
 NodeId Drain::destination_for(Pid pid) const {
   const auto refusal = refusals_.find(pid);
-  if (refusal == refusals_.end() || refusal->second.times % 2 == 0) return destination_;
-  const NodeId neighbour = roster_.peer_on(roster_.machine(), pid.number + refusal->second.times / 2);
+  const int tries =
+      (refusal != refusals_.end() ? refusal->second.times : 0) + (companions_.contains(pid) ? 1 : 0);
+  if (tries % 2 == 0) return destination_;
+  const NodeId neighbour = roster_.peer_on(roster_.machine(), pid.number + tries / 2);
   return neighbour != no_node ? neighbour : destination_;
 }
 

@@ -53,6 +53,11 @@ class Drain {
     std::string reason;
   };
 
+  struct Listing {
+    std::vector<std::string> stuck;
+    std::size_t staying = 0;  // How many processes are not waited for.
+  };
+
   void follow_view();
   bool is_draining() const;
   bool has_refusals(Pid pid, int least) const;
@@ -60,7 +65,9 @@ class Drain {
   DrainProgress take_duties();
   DrainProgress move_processes();
   // Queues those that are due to be tried, and names those that are stuck.
-  std::vector<std::string> list_residents();
+  Listing list_residents();
+  // One for each job that has any, and a stuck one if there is one.
+  std::map<JobId, Pid> anchors_among(const std::vector<Resident>& residents) const;
   void start_moves();
   NodeId destination_for(Pid pid) const;
   void moved(Pid pid, const MoveResult& result);
@@ -81,7 +88,8 @@ class Drain {
   std::vector<Pid> queue_;
   std::set<Pid> moving_;
   std::map<Pid, Refusal> refusals_;
-  bool is_alone_ = false;  // No other node could take work, at the last step.
+  std::set<Pid> companions_;  // They have stayed for an anchor, and should keep to its machine.
+  bool is_alone_ = false;     // No other node could take work, at the last step.
   bool starting_moves_ = false;
   NodeId destination_ = no_node;
   int left_for_destination_ = 0;

@@ -16,6 +16,9 @@ struct Resident {
   bool costly = false;      // A real program, or a group's leader, whose children's reports must follow it.
   std::uint64_t bytes = 0;  // That a move would send, if they are many.
   bool is_tenant = false;   // Of a need, which moves whole, to wherever the matcher has room.
+  JobId job;
+  // It may have something on this machine, such as a file or a port, that the rest of its job is to use.
+  bool is_anchor = false;
 };
 
 class Residents {
