@@ -14,6 +14,7 @@ constexpr Duration pace = 100ms;
 constexpr Duration longest_margin = 1s;  // For the last exits to be reported.
 constexpr Duration longest_grace = 10s;  // After SIGTERM.
 constexpr Duration parking_slack = 10s;
+constexpr std::size_t newborns_believed = 3;
 // A quarter of a gigabit link, since many machines may be reclaimed at once, and share one file server.
 constexpr std::uint64_t bytes_parked_in_a_second = 30 << 20;
 
@@ -85,6 +86,8 @@ void Deadline::cancel() {
   times_.reset();
   std::erase_if(struck_, [this](JobId job) { return kernel_.find(leader_of(job)) == nullptr; });
   terminated_.clear();
+  elders_.reset();
+  refused_newborns_.clear();
   timer_.cancel();
 }
 
@@ -101,7 +104,9 @@ void Deadline::step() {
     if (const Lease* lease = room_.evictions().lease_of(id)) press_need(id, hold, Lease(*lease), park);
   }
   if (timers_.now() < times_->terminate) return;
-  for (Vproc* process : kernel_.residents()) {
+  const std::vector<Vproc*> residents = kernel_.residents();
+  if (!elders_) std::ranges::transform(residents, std::back_inserter(elders_.emplace()), &Vproc::pid);
+  for (Vproc* process : residents) {
     const Tenancy* tenancy = Kernel::tenancy_of(*process);
     if (tenancy == nullptr || tenancy->leases.empty()) press_process(*process);
   }
@@ -136,6 +141,20 @@ void Deadline::press_need(HoldId id, const room::Hold& hold, const Lease& lease,
   if (now >= due - times_->lead) room_.evictions().evict(id, times_->kill);
 }
 
+// A program that keeps forking and exiting has no process that lives long enough to be taken for stuck. Its
+// job is believed once several of its processes, all born and gone by now, have been refused.
+bool Deadline::is_elusive(Vproc& process) {
+  if (kernel_.pproc_of(process).kind() != HostKind::native ||
+      std::ranges::binary_search(*elders_, process.pid()))
+    return false;
+  std::set<Pid>& refused = refused_newborns_[process.job().id];
+  const auto has_gone = [this](Pid pid) { return kernel_.find(pid) == nullptr; };
+  if (!std::ranges::all_of(refused, has_gone)) return false;
+  if (refused.size() == newborns_believed) return true;
+  if (drain_.was_refused(process.pid())) refused.insert(process.pid());
+  return false;
+}
+
 // A script that can move is never ended, however short the time.
 void Deadline::press_process(Vproc& process) {
   if (room::is_in_lot(process)) {
@@ -143,15 +162,18 @@ void Deadline::press_process(Vproc& process) {
     return;
   }
   const bool is_slow = kernel_.pproc_of(process).move_cost() != 0 && drain_.is_moving(process.pid());
-  if (!is_slow && !drain_.is_stuck(process.pid())) return;
+  const bool is_time_to_kill = timers_.now() >= times_->kill && !is_stopping_;
+  const bool cannot_wait = is_elusive(process) && is_time_to_kill;
+  if (!is_slow && !cannot_wait && !drain_.is_stuck(process.pid())) return;
   const Uid user = process.job().uid;
   if (terminated_.insert(process.pid()).second) {
     announce(process, false);
     note_loss(process);
     strike(process.job());
+    if (cannot_wait) return process.raise({.signal = SIGKILL, .uid = user});
     process.raise({.signal = SIGTERM, .uid = user});
     if (Kernel::is_stopped(process)) process.raise({.signal = SIGCONT, .uid = user});
-  } else if (timers_.now() >= times_->kill && !is_stopping_) {
+  } else if (is_time_to_kill) {
     process.raise({.signal = SIGKILL, .uid = user});
   }
 }

@@ -2,8 +2,10 @@
 // safe, since meanwhile a frame may finish, or room may come free for it.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "balance/drain.h"
 #include "room/room.h"
@@ -40,6 +42,7 @@ class Deadline {
   Instant time_to_park() const;
   void press_need(HoldId id, const room::Hold& hold, const Lease& lease, Instant park);
   void press_process(Vproc& process);
+  bool is_elusive(Vproc& process);
 
   const Roster& roster_;
   Timers& timers_;
@@ -48,8 +51,10 @@ class Deadline {
   const Drain& drain_;
   std::optional<Times> times_;
   bool is_stopping_ = false;
-  std::set<Pid> terminated_;  // Of those that are under no need.
-  std::set<JobId> struck_;    // Those with attempts that have had SIGTERM here.
+  std::set<Pid> terminated_;                         // Of those that are under no need.
+  std::set<JobId> struck_;                           // Those with attempts that have had SIGTERM here.
+  std::optional<std::vector<Pid>> elders_;           // Who was here when SIGTERM came due, in order.
+  std::map<JobId, std::set<Pid>> refused_newborns_;  // The first few of the others that could not move.
   Timer timer_;
 };
 
