@@ -6,4 +6,6 @@
 
 **Cause.** `StreamDuty` (`daemon/drain_duties.cc`) takes no notice of the deadline, and `Deadline` ends only processes that are still on the node.
 
+**Not tried.** The file's home knows only the nodes of its holders, so to end just them takes a new message. To end the whole job would lose frames that never used the file.
+
 **Open.** The case `drain-keeps-its-deadline-though-a-file-cannot-move` asks for the right result, and is expected to fail. It fails on 0.3.0 too.
