@@ -6,4 +6,8 @@
 
 **Cause.** `Drain::move_processes` (`balance/drain.cc`) believes a process stuck only after three refusals, 600 ms, and there is always a younger child.
 
-**Open.** The case `drain-names-a-tied-script-that-runs-short-commands` asks for the right result, and is expected to fail. It fails on 0.3.0 too.
+**Fix.** What a job begins after one of its processes is stuck is still tried, but not waited for. While any process is stuck, new streams do not put off the naming of streams.
+
+**Tests.** `drain-names-a-tied-script-that-runs-short-commands` and `drain-names-a-tied-script-that-runs-short-pipelines`.
+
+**Cost.** None. The drain gives 1 in any case while that process is there.

@@ -6,4 +6,8 @@
 
 **Cause.** The duty in `daemon/drain_duties.cc` waits for clients to go to other nodes. One inside a job has no ticket, and so cannot.
 
-**Open.** The case `drain-names-a-job-that-waits-for-a-job-of-its-own` asks for the right result, and is expected to fail. It fails on 0.3.0 too.
+**Fix.** A drain does not wait for its clients while a process is stuck, since it is not complete in any case. It waits for them once that process has gone.
+
+**Test.** `drain-names-a-job-that-waits-for-a-job-of-its-own`.
+
+**Cost.** None.

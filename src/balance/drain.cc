@@ -41,6 +41,7 @@ void Drain::follow_view() {
     next_step_.cancel();
     queue_.clear();
     refusals_.clear();
+    awaited_.clear();
     companions_.clear();
     is_alone_ = false;
     return;
@@ -113,41 +114,51 @@ std::map<JobId, Pid> Drain::anchors_among(const std::vector<Resident>& residents
   return anchors;
 }
 
+std::set<JobId> Drain::stuck_jobs_among(const std::vector<Resident>& residents) const {
+  std::set<JobId> jobs;
+  for (const Resident& resident : residents) {
+    if (is_stuck(resident.pid)) jobs.insert(resident.job);
+  }
+  return jobs;
+}
+
 // Nothing can come back to a draining node, so the rest of an anchor's job leaves only after it. A need has
 // no claim to be near anything.
+// A job that is stuck may begin processes for ever, so those are tried but not waited for.
 Drain::Listing Drain::list_residents() {
   const std::vector<Resident> residents = residents_.all();
   const std::map<JobId, Pid> anchors = anchors_among(residents);
+  const std::set<JobId> stuck_jobs = stuck_jobs_among(residents);
   Listing listing;
   std::set<Pid> with_company, companions;
   std::map<Pid, Refusal> still_here;
+  std::vector<Pid> awaited;
   queue_.clear();
   for (const Resident& resident : residents) {
+    const Pid pid = resident.pid;
     const auto anchor = anchors.find(resident.job);
     const bool is_held = anchor != anchors.end() && !resident.is_anchor && !resident.is_tenant;
-    if (companions_.contains(resident.pid) || (is_held && was_refused(anchor->second)))
-      companions.insert(resident.pid);
-    if (is_held) {
-      if (!is_stuck(anchor->second) || moving_.contains(resident.pid)) continue;
-      with_company.insert(anchor->second);
-      ++listing.staying;
-      continue;
-    }
-    const auto refusal = refusals_.find(resident.pid);
+    if (companions_.contains(pid) || (is_held && was_refused(anchor->second))) companions.insert(pid);
+    const bool is_kept = is_held && is_stuck(anchor->second) && !moving_.contains(pid);
+    if (is_kept) with_company.insert(anchor->second);
+    const bool is_late = stuck_jobs.contains(resident.job) && !std::ranges::binary_search(awaited_, pid);
+    if (!is_kept && !is_late && !is_stuck(pid)) awaited.push_back(pid);
+
+    const auto refusal = refusals_.find(pid);
     const bool due = refusal == refusals_.end() || refusal->second.retry_at <= timers_.now();
-    if (due && !moving_.contains(resident.pid)) queue_.push_back(resident.pid);
+    if (due && !is_held && !moving_.contains(pid)) queue_.push_back(pid);
     if (refusal == refusals_.end()) continue;
-    if (refusal->second.times >= refusals_believed) {
-      listing.stuck.push_back(fmt::format("process {}: {}", resident.pid.number, refusal->second.reason));
-      ++listing.staying;
-    }
+    if (is_stuck(pid))
+      listing.stuck.push_back(fmt::format("process {}: {}", pid.number, refusal->second.reason));
     still_here.insert(*refusal);
   }
   for (const Pid anchor : with_company)
     listing.stuck.push_back(
         fmt::format("the processes that may use what process {} has there", anchor.number));
+  listing.staying = residents.size() - awaited.size();
   refusals_ = std::move(still_here);
   companions_ = std::move(companions);
+  awaited_ = std::move(awaited);
   return listing;
 }
 

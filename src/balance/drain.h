@@ -68,6 +68,7 @@ class Drain {
   Listing list_residents();
   // One for each job that has any, and a stuck one if there is one.
   std::map<JobId, Pid> anchors_among(const std::vector<Resident>& residents) const;
+  std::set<JobId> stuck_jobs_among(const std::vector<Resident>& residents) const;
   void start_moves();
   NodeId destination_for(Pid pid) const;
   void moved(Pid pid, const MoveResult& result);
@@ -88,6 +89,7 @@ class Drain {
   std::vector<Pid> queue_;
   std::set<Pid> moving_;
   std::map<Pid, Refusal> refusals_;
+  std::vector<Pid> awaited_;  // At the last listing, in order.
   std::set<Pid> companions_;  // They have stayed for an anchor, and should keep to its machine.
   bool is_alone_ = false;     // No other node could take work, at the last step.
   bool starting_moves_ = false;

@@ -23,7 +23,9 @@ struct StreamDuty {
     streams.evacuate([this] { return node.balance().placer().next_peer(); });
     const std::vector<std::string> before = std::exchange(homes, streams.homes_here());
     // Other streams can have the same names, so only time in which they were watched counts against them.
-    if (now - std::exchange(asked, now) > longest_gap || homes != before) changed = now;
+    // A process that is stuck here may make new ones for ever.
+    const bool has_changed = homes != before && node.kernel().resident_count() == 0;
+    if (now - std::exchange(asked, now) > longest_gap || has_changed) changed = now;
     if (homes.empty() || now - changed > stream_patience) return {.stuck = homes};
     return {.waiting_for = fmt::format("{} streams to move", homes.size())};
   }
@@ -43,6 +45,8 @@ void add_drain_duties(Node& node, Streams& streams, const Ledger& ledger, const 
     if (duty.empty()) return {};
     if (node.balance().placer().next_peer() == no_node)
       return {.stuck = {"its clients: no other node can take them"}, .needs_another_node = true};
+    // A process that is still here has been named as stuck. It may be a client, which has no other node.
+    if (node.kernel().resident_count() != 0) return {};
     return {.waiting_for = std::string(duty)};
   });
   drain.add_duty([&] { return DrainProgress{ledger.is_flushed() ? "" : "job records to be stored"}; });
