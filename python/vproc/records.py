@@ -1,5 +1,6 @@
 """The rows of listings, with the fields of vp's JSON."""
 import dataclasses
+import os
 from typing import Optional
 
 
@@ -97,6 +98,13 @@ class Frame(Record):
     cpu_seconds: Optional[float]
     log: Optional[str]
     command: str
+
+    @classmethod
+    def of(cls, row: dict) -> "Frame":
+        """A log's path that is not UTF-8 is given as `os.fsdecode` gives it."""
+        if "log_hex" in row:
+            row = {**row, "log": os.fsdecode(bytes.fromhex(row["log_hex"]))}
+        return super().of(row)
 
 
 Failure = Frame

@@ -1,5 +1,6 @@
 #include "annals/frame.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/chrono.h>
 
 #include <array>
@@ -46,6 +47,7 @@ class Filler {
   Frame frame;
 
   bool key(const std::string& name) {
+    is_at_log_hex_ = name == "log_hex" && depth_ == 1;
     const Field* next = field_ != fields.end() ? field_ + 1 : fields.begin();
     field_ =
         next != fields.end() && next->name == name ? next : std::ranges::find(fields, name, &Field::name);
@@ -59,7 +61,10 @@ class Filler {
   }
   bool number_integer(std::int64_t /*value*/) { return is_skipping(); }
   bool number_float(double value, const std::string& /*text*/) { return set<double>(value); }
-  bool string(const std::string& value) { return set<std::string>(value); }
+  bool string(const std::string& value) {
+    if (is_at_log_hex_) frame.log = absl::HexStringToBytes(value);
+    return set<std::string>(value);
+  }
   bool binary(const Json::binary_t& /*value*/) { return is_skipping(); }
   bool start_object(std::size_t /*size*/) { return ++depth_ > 0; }
   bool end_object() { return --depth_ >= 0; }
@@ -82,6 +87,7 @@ class Filler {
 
   const Field* field_ = fields.end();
   int depth_ = 0;
+  bool is_at_log_hex_ = false;  // It follows `log`, and replaces that.
 };
 
 std::string_view state_of(const Attempt& attempt) {
@@ -146,6 +152,8 @@ std::string Frame::line() const {
   std::ranges::for_each(std::span(fields).first(fields.size() - 2), append_field);
   if (written_off) append_field(fields[fields.size() - 2]);
   if (!parked.empty()) append_field(fields.back());
+  if (const std::string hex = hex_unless_utf8(log); !hex.empty())
+    line += fmt::format(R"(,"log_hex":"{}")", hex);
   return line + "}\n";
 }
 

@@ -1,5 +1,7 @@
 #include "annals/json_text.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -15,6 +17,13 @@ void append_json_string(std::string& out, std::string_view text) {
   }
   append_without_control_codes(
       out, nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
+std::string hex_unless_utf8(std::string_view text) try {
+  if (!std::ranges::all_of(text, absl::ascii_isascii)) std::ignore = nlohmann::json(text).dump();
+  return {};
+} catch (const nlohmann::json::type_error&) {
+  return absl::BytesToHexString(std::string(text));
 }
 
 void append_without_control_codes(std::string& out, std::string_view json) {

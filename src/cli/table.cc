@@ -117,6 +117,14 @@ void Table::add_json(std::initializer_list<Cell> row) {
   body_ += '}';
 }
 
+void Table::annex(std::string_view key, std::string_view text) {
+  if (!json_ || text.empty()) return;
+  body_.back() = ',';
+  body_.append(1, '"').append(key).append("\":");
+  annals::append_json_string(body_, text);
+  body_ += '}';
+}
+
 void Table::add_text(std::size_t column, std::string_view text) {
   widths_[column] = std::max(widths_[column], text.size());
   body_.append(text).push_back('\0');

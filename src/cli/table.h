@@ -39,6 +39,8 @@ class Table {
   Table(std::vector<std::string_view> columns, bool json);
 
   void add(std::initializer_list<Cell> row);
+  // Gives the last row one more field, in JSON only, unless `text` is empty.
+  void annex(std::string_view key, std::string_view text);
   void print() const;
 
  private:

@@ -1,6 +1,7 @@
 // vp frames and vp failures
 #include <fmt/core.h>
 
+#include "annals/json_text.h"
 #include "cli/arguments.h"
 #include "cli/command.h"
 #include "cli/history/inquiry.h"
@@ -42,6 +43,7 @@ void print(const std::vector<Frame>& frames, const Options& options) {
                Flag{frame.exact}, unless_zero(frame.cores),
                frame.memory ? Cell(Bytes{*frame.memory}) : Cell(), once_begun(Bytes{frame.peak_memory}),
                once_begun(Fine{frame.cpu_seconds}), unless_empty(frame.log), frame.command});
+    table.annex("log_hex", annals::hex_unless_utf8(frame.log));
   }
   table.print();
 }
