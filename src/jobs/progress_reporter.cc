@@ -210,8 +210,14 @@ void Reporter::tell(const Report& report) {
   for (const Incarnation coordinator : coordinators_)
     post_.send(coordinator, report, Urgency::prompt, Bearing::none());
   const NodeId origin = leader_of(report.job).origin();
-  if (roster_.is_up(origin) && !coordinators_.contains(roster_.incarnation_of(origin)))
-    post_.send(origin, report, Urgency::prompt, Bearing::none());
+  const Incarnation now = roster_.is_up(origin) ? roster_.incarnation_of(origin) : Incarnation{};
+  Entry& entry = jobs_.at(report.job);
+  const bool has_restarted = std::exchange(entry.origin, now).value_or(now) != now;
+  if (!roster_.is_up(origin) || coordinators_.contains(now)) return;
+  if (!has_restarted) return post_.send(origin, report, Urgency::prompt, Bearing::none());
+  // With our tally but not its outcomes, it would count again what parents say of them after our death.
+  post_.send(origin, Report{report.job, true, entry.share, report.hosts, report.announces_needs},
+             Urgency::prompt, Bearing::none());
 }
 
 void Reporter::follow_drain() {

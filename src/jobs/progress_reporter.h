@@ -30,6 +30,7 @@ class Reporter {
     Activity shown;
     std::map<HoldId, Rest> rests;
     bool was_ever_told = false;
+    std::optional<Incarnation> origin;  // The job's, at the last report. Blank if it was down.
     bool has_announced_needs = false;
     bool has_job_ended = false;
   };
