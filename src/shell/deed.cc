@@ -11,6 +11,7 @@
 #include <array>
 #include <filesystem>
 
+#include "mounts/mount.h"
 #include "shell/rewind.h"
 #include "shell/run/process.h"
 #include "streams/receipt.h"
@@ -89,6 +90,34 @@ std::vector<std::uint64_t> watch_outside_pipes(const Subject& need) {
     if (is_pipe || stream->kind() == Description::Kind::file) stream->keep_count();
   }
   return pipes;
+}
+
+// A job server's two ends count as neither input nor output.
+bool is_side_pipe(const Subject& need, const Descriptors::Entry& entry) {
+  const Stream& stream = entry.stream;
+  if (entry.fd <= STDERR_FILENO || stream->is_readable() || Streams::is_jobs_own(stream)) return false;
+  if (!S_ISFIFO(need.services.streams.type_of(stream))) return false;
+  const std::uint64_t pipe = Streams::pipe_number(stream);
+  return pipe == 0 || std::ranges::none_of(need.state.descriptors.entries(), [&](const auto& other) {
+           return other.stream->is_readable() && Streams::pipe_number(other.stream) == pipe;
+         });
+}
+
+// A need may hold these, as it does a lock or a loop's list. Only one that uses them cannot be skipped.
+void watch_side_streams(const Subject& need, const Deed& deed, std::vector<std::uint64_t>& watched) {
+  for (const Descriptors::Entry& entry : need.state.descriptors.entries()) {
+    if (std::ranges::count(deed.side_files, entry.fd) == 0 && !is_side_pipe(need, entry)) continue;
+    watched.push_back(Streams::opening_number(entry.stream));
+    entry.stream->keep_count_everywhere();
+  }
+}
+
+// Its use cannot be seen, since no proxy can stand for all that a socket does.
+bool holds_side_socket(const Subject& need) {
+  return std::ranges::any_of(need.state.descriptors.entries(), [&](const Descriptors::Entry& entry) {
+    return entry.fd > STDERR_FILENO && S_ISSOCK(need.services.streams.type_of(entry.stream)) &&
+           !Streams::is_jobs_own(entry.stream);
+  });
 }
 
 // Whether the command that is about to be called is the first of a pipeline's later stage.
@@ -192,6 +221,26 @@ std::optional<bool> DeedChecks::is_fit_for_output(const Subject& need, int descr
   return S_ISREG(file->file.mode) ? (file->flags & O_APPEND) != 0 : file->path == "/dev/null";
 }
 
+// An output that is no log is emptied by each attempt, and -i cannot name a file that has been removed.
+bool DeedChecks::find_side_files(const Subject& need, Deed& deed) {
+  for (const Descriptors::Entry& entry : need.state.descriptors.entries()) {
+    const Stream& stream = entry.stream;
+    if (entry.fd <= last_described_ || !S_ISREG(need.services.streams.type_of(stream)) ||
+        Streams::is_jobs_own(stream))
+      continue;
+    const auto result = perform(need, [&] { return Io::on_file(stream, {FileCall::Kind::describe}); });
+    if (!result) return false;
+    last_described_ = entry.fd;
+    const std::optional<OpenFileStatus> file = decode<OpenFileStatus>(result->data);
+    const bool is_side_file =
+        !file || (stream->is_writable() && (file->flags & O_APPEND) == 0) ||
+        (stream->is_readable() && (file->file.links == 0 || mounts::is_removed(file->path)));
+    if (is_side_file && std::ranges::count(deed.side_files, entry.fd) == 0)
+      deed.side_files.push_back(entry.fd);
+  }
+  return true;
+}
+
 std::optional<bool> DeedChecks::has_receipt(const Subject& need, const Deed& deed) {
   while (step_ != Step::receipt) {
     const bool is_of_inputs = step_ == Step::inputs;
@@ -207,7 +256,7 @@ std::optional<bool> DeedChecks::has_receipt(const Subject& need, const Deed& dee
   return found->error == 0 && S_ISREG(found->status.mode) && is_users(found->status, need.self.job().uid);
 }
 
-std::optional<DeedChecks::Finding> DeedChecks::examine(const Subject& need, const Deed& deed) {
+std::optional<DeedChecks::Finding> DeedChecks::examine(const Subject& need, Deed& deed) {
   if (deed.has_log) step_ = std::max(step_, Step::inputs);
   while (step_ < Step::inputs) {
     const bool is_stdout = step_ == Step::stdout_kind;
@@ -216,6 +265,7 @@ std::optional<DeedChecks::Finding> DeedChecks::examine(const Subject& need, cons
     if (!*is_fit) return is_stdout ? Finding::bad_stdout : Finding::bad_stderr;
     step_ = is_stdout ? Step::stderr_kind : Step::inputs;
   }
+  if (!deed.digest.empty() && !find_side_files(need, deed)) return std::nullopt;
   if (need.self.job().attempt < 2 || deed.digest.empty()) return Finding::to_do;
   const std::optional<bool> is_done = has_receipt(need, deed);
   if (!is_done) return std::nullopt;
@@ -279,7 +329,14 @@ void DeedChecks::pledge(const Subject& need, const Deed& deed, std::string_view 
   pledge.inputs_stamps = deed.inputs;
   if (deed.checkpoint != no_stamps) pledge.checkpoint = deed.checkpoint;
   pledge.writes_clients_file = (log.empty() || descriptor_named_by(log)) && writes_clients_file(need);
-  Kernel::pledge(need.self, encode(pledge), watch_outside_pipes(need));
+  std::vector<std::uint64_t> watched = watch_outside_pipes(need);
+  watch_side_streams(need, deed, watched);
+  Kernel::pledge(need.self, encode(pledge), watched);
+  if (!holds_side_socket(need)) return;
+  Kernel::note_input(need.self, 0);
+  need.self.add_notice(
+      {.text = "a need will run again in a later attempt, since it was given a socket that it may have read",
+       .forbids_success = false});
 }
 
 }  // namespace vproc::shell

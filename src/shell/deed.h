@@ -19,6 +19,7 @@ struct Deed {
   bool has_log = false;                         // By --log, so that its streams do not matter.
   std::string
       checkpoint;  // Its outputs' stamps as it resumes, if a failure that leaves them so is to spare them.
+  std::vector<int> side_files;  // Descriptors of files that a later attempt may find empty or different.
 };
 
 // Whether the command that `parent` is calling has a redirection or a pipe of its own as stdin.
@@ -40,7 +41,7 @@ class DeedChecks {
   };
   enum class Finding : std::uint8_t { to_do, done, bad_stdout, bad_stderr };
 
-  std::optional<Finding> examine(const Subject& need, const Deed& deed);
+  std::optional<Finding> examine(const Subject& need, Deed& deed);
   // For a need that has its room. If the inputs have no stamps, it runs and gets no receipt.
   bool stamp_inputs(const Subject& need, Deed& deed);
   bool stamp_run(const Subject& need, Deed& deed);                                  // After that.
@@ -61,11 +62,13 @@ class DeedChecks {
   std::optional<OrErrno<std::string>> stamp(const Subject& need, const std::vector<std::string>& files,
                                             local::Stamp::Purpose purpose, bool with_links = false);
   std::optional<bool> is_fit_for_output(const Subject& need, int descriptor);
+  bool find_side_files(const Subject& need, Deed& deed);
   std::optional<bool> has_receipt(const Subject& need, const Deed& deed);
 
   Io io_;
   Step step_ = Step::stdout_kind;
   std::string stamps_;
+  int last_described_ = 2;  // By `find_side_files`, which begins after stderr.
 };
 
 }  // namespace vproc::shell

@@ -28,6 +28,9 @@ class Description {
   // seen.
   void keep_count() { is_counted_ = true; }
   bool is_counted() const { return is_counted_; }
+  // Likewise, on every node that it goes to from here.
+  void keep_count_everywhere() { is_counted_ = is_counted_everywhere_ = true; }
+  bool is_counted_everywhere() const { return is_counted_everywhere_; }
 
  protected:
   Description(Kind kind, bool readable, bool writable, bool terminal)
@@ -37,7 +40,7 @@ class Description {
  private:
   Kind kind_;
   bool readable_, writable_, terminal_;
-  bool is_counted_ = false;
+  bool is_counted_ = false, is_counted_everywhere_ = false;
 };
 
 using Stream = std::shared_ptr<Description>;

@@ -465,13 +465,21 @@ bool Streams::is_jobs_own(const Stream& stream) {
          static_cast<const Holding&>(*stream).reference.is_jobs_log;
 }
 
-std::uint64_t Streams::pipe_number(const Stream& stream) {
-  if (stream == nullptr || stream->kind() != Description::Kind::pipe) return 0;
-  const StreamId id = static_cast<const Holding&>(*stream).reference.end.stream;
+static std::uint64_t stream_number(const Description& held) {
+  const StreamId id = static_cast<const Holding&>(held).reference.end.stream;
   constexpr int low_bits = 64 - node_bits;
   const std::uint64_t low =
       (std::uint64_t{id.maker.since} << 34 ^ id.serial) % (std::uint64_t{1} << low_bits);
   return std::uint64_t{number_of(id.maker.node)} << low_bits | low;
+}
+
+std::uint64_t Streams::pipe_number(const Stream& stream) {
+  return stream != nullptr && stream->kind() == Description::Kind::pipe ? stream_number(*stream) : 0;
+}
+
+std::uint64_t Streams::opening_number(const Stream& stream) {
+  const bool is_file = stream != nullptr && stream->kind() == Description::Kind::file;
+  return is_file ? stream_number(*stream) : pipe_number(stream);
 }
 
 void Streams::note_lock(const Stream& file) {

@@ -130,6 +130,8 @@ class Streams {
   static bool is_jobs_own(const Stream& stream);  // It is what `vp run` gave the job's first process.
   // The same for both ends of a pipe on every node, and most unlikely to be another's. 0 if it is no pipe.
   static std::uint64_t pipe_number(const Stream& stream);
+  // That, or such a number for an opening of a file.
+  static std::uint64_t opening_number(const Stream& stream);
   // Whether the home of a file or FIFO is on this machine.
   bool is_on_this_machine(const Stream& stream) const;
   // The node that has the open file, as far as is known here. no_node for any other stream, or one that is

@@ -6,6 +6,19 @@ namespace vproc::stand_in {
 
 using Standing = Backlogs::Standing;
 
+namespace {
+
+// No receipt stands for what a need has written beside its stdout. With no `writers`, any program may have.
+void note_side_output(const Stream& target, const std::vector<StandIn*>& writers,
+                      const std::map<bridge::Key, StandIn*>& all) {
+  if (target == nullptr || !target->is_counted_everywhere()) return;
+  for (StandIn* writer : writers) writer->note_use_of(target);
+  if (!writers.empty()) return;
+  for (const auto& [key, program] : all) program->note_use_of(target);
+}
+
+}  // namespace
+
 Debt JobAgent::shared_debt() const { return services_->streams.debt_of_programs(job()); }
 
 Standing JobAgent::await(Debt debt, Vproc& process) {
@@ -41,6 +54,7 @@ void JobAgent::on(const bridge::WroteBehind& write) {
   const Stream target = stream(write.stream);
   if (target == nullptr) return reject("output for a stream that it does not have");
   for (const StandIn* writer : writers) services_->streams.note_writer(job(), writer->vproc().pid(), target);
+  note_side_output(target, writers, processes_);
   const Debt debt = services_->streams.write_behind(
       job(), writers.size() == 1 ? writers.front()->vproc().pid() : Pid{}, target,
       {write.data, write.is_paged}, write.is_shared || writers.empty());
@@ -53,6 +67,7 @@ void JobAgent::on(const bridge::WroteBehind& write) {
 void JobAgent::on(const bridge::WroteAstray& write) {
   if (write.data.empty() || write.data.size() > bridge::longest_stray)
     return reject("stray output that no proxy could hold");
+  note_side_output(stream(write.stream), {}, processes_);
   services_->streams.write_stray(job(), stream(write.stream), write.data,
                                  [weak = weak_from_this(), key = write.stream] {
                                    if (const auto agent = weak.lock())

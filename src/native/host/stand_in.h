@@ -59,6 +59,7 @@ class StandIn final : public Pproc {
   void add_own_debt(Debt debt) { own_debt_ = std::max(own_debt_, debt); }
   void on_intake_ended(Debt debt);
   const Vproc& vproc() const { return *self_; }
+  void note_use_of(const Stream& stream) { Kernel::note_input(*self_, Streams::opening_number(stream)); }
   // Sends the agent what has changed. It goes ahead of each answer, which may be an effect of it.
   void send_state();
 

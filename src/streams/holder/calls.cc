@@ -54,8 +54,17 @@ void end_for_withheld_input(Vproc& reader, bool has_taken_bytes) {
   reader.exit(failed);
 }
 
+// A program that opens a file anew through /dev/fd, or maps it, begins by having it described.
+void account_for_side_stream(const Call& call, Vproc& self) {
+  if (call.stream == nullptr || !call.stream->is_counted_everywhere()) return;
+  const bool is_use = call.operation<Read>() != nullptr || call.operation<Write>() != nullptr ||
+                      (call.operation<FileCall>() != nullptr && S_ISREG(Descriptions::type_of(*call.stream)));
+  if (is_use) Kernel::note_input(self, Streams::opening_number(call.stream));
+}
+
 // No receipt can vouch for what a need has read from a stream. False if the reader has been ended.
 bool accounts_for_input(const Call& call, Vproc& self) {
+  account_for_side_stream(call, self);
   if (call.stream == nullptr || !call.stream->is_readable()) return true;
   if (call.task.opening && call.operation<AwaitWriter>() != nullptr)
     Kernel::note_fifo(self, Streams::path_of(call.stream), /*is_made=*/false);

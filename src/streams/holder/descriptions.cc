@@ -10,7 +10,7 @@ namespace {
 
 struct SavedReference {
   Reference reference;
-  bool is_counted = false;  // Of a pipe, so that no move lets a real program read it unseen.
+  bool is_counted = false;  // So that no move lets a real program use it unseen.
 };
 using Saved = std::variant<std::monostate, Plain::Fields, SavedReference>;
 
@@ -231,7 +231,8 @@ void Descriptions::save(Writer& image, const Stream& stream, RequestName sent) {
   if (const Plain* plain = as_plain(*stream)) return image(Saved{plain->fields});
   Reference reference = reference_of(*stream);
   reference.sent = reference.is_close_awaited() ? sent : RequestName{};
-  const bool is_counted = stream->is_counted() && S_ISFIFO(reference.type);
+  const bool is_counted =
+      stream->is_counted_everywhere() || (stream->is_counted() && S_ISFIFO(reference.type));
   image(Saved{SavedReference{std::move(reference), is_counted}});
 }
 
@@ -243,7 +244,7 @@ Stream Descriptions::restore(Reader& image) {
   const auto* held = std::get_if<SavedReference>(&saved);
   if (held != nullptr && held->reference.end.side <= Direction::out) {
     Stream stream = holdings_.share(held->reference);
-    if (held->is_counted) stream->keep_count();
+    if (held->is_counted) stream->keep_count_everywhere();
     return stream;
   }
   image.reject();
