@@ -101,15 +101,17 @@ std::uint64_t offset_of_next_write(int fd) {
   return std::max<off_t>(lseek(fd, 0, SEEK_CUR), 0);
 }
 
+bool leads_to(const std::string& path, const struct stat& file) {
+  struct stat named {};
+  return stat(path.c_str(), &named) == 0 && named.st_dev == file.st_dev && named.st_ino == file.st_ino;
+}
+
 // A network file system may drop a name that it is unsure of, as when two processes create one file at once.
 // The kernel then calls the file deleted, although the name still leads to it.
 std::string without_false_mark(std::string path, const struct stat& file) {
   if (!path.ends_with(removed_mark)) return path;
   const std::string name = path.substr(0, path.size() - removed_mark.size());
-  struct stat named {};
-  const bool is_there =
-      stat(name.c_str(), &named) == 0 && named.st_dev == file.st_dev && named.st_ino == file.st_ino;
-  return is_there ? name : path;
+  return leads_to(name, file) ? name : path;
 }
 
 FileStatus status_from(const struct stat& found) {
@@ -481,10 +483,15 @@ OrErrno<FilePlace> Locate::perform(Descriptor& file) const {
   std::error_code error;
   std::string path =
       without_false_mark(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd), error), status);
-  // Another machine may have renamed a log, which must still find its keeper.
-  if ((flags & O_APPEND) != 0 && status.st_nlink != 0 && path.ends_with(removed_mark) && file.may_be_remote())
-    path = name_in_same_folder(path, status.st_ino).value_or(path);
-  if (error || status.st_nlink == 0 || mounts::is_removed(path)) return tl::unexpected(ENOENT);
+  if (error || status.st_nlink == 0) return tl::unexpected(ENOENT);
+  const bool is_marked = path.ends_with(removed_mark);
+  if (is_marked ? !leads_to(path, status) : mounts::is_removed(path)) {
+    // Another machine may have renamed a log, which must still find its keeper.
+    if (!is_marked || (flags & O_APPEND) == 0 || !file.may_be_remote()) return tl::unexpected(ENOENT);
+    const OrErrno<std::string> renamed = name_in_same_folder(path, status.st_ino);
+    if (!renamed) return tl::unexpected(ENOENT);
+    path = *renamed;
+  }
   return FilePlace{path,
                    flags,
                    status.st_ino,

@@ -35,7 +35,7 @@ OrErrno<std::string> name_in_same_folder(const std::string& former, std::uint64_
   while (const dirent* entry = readdir(listing.get())) {
     if (entry->d_ino != inode) continue;
     std::string path = folder / entry->d_name;
-    if (!mounts::is_removed(path)) return path;
+    if (path.ends_with(removed_mark) || !mounts::is_removed(path)) return path;  // No listing adds the mark.
   }
   return tl::unexpected(ENOENT);
 }

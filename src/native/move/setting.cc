@@ -5,8 +5,23 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <filesystem>
+
 namespace vproc::native {
 namespace {
+
+// `path` is what that link in /proc gives. A name of the user's own may end as the kernel's mark does.
+bool is_removed(const Process& process, const std::string& path, const char* link) {
+  if (!path.ends_with(removed_mark)) return mounts::is_removed(path);
+  const auto is_there = [path, held = procfs::path(process.real_pid(), link)] {
+    std::error_code error;
+    return std::filesystem::equivalent(path, held, error);
+  };
+  return !process.services()
+              .agent.prompt_calls()
+              .attempt(std::hash<std::string>{}(path), is_there)
+              .value_or(false);
+}
 
 // proc(5) numbers the fields of "stat" from 1. The second, the name, may hold anything.
 std::vector<std::uint64_t> read_stat(pid_t pid) {
@@ -111,8 +126,9 @@ Setting capture_setting(const Process& process, bool with_arguments, bool needs_
   Setting setting;
   setting.path = procfs::read_link(pid, "exe");
   setting.directory = procfs::read_link(pid, "cwd");
-  for (const std::string& path : {needs_program ? setting.path : "", setting.directory}) {
-    if (mounts::is_removed(path)) throw Refusal(fmt::format("it is using {}", path));
+  for (const auto& [path, link] :
+       {std::pair(needs_program ? setting.path : "", "exe"), std::pair(setting.directory, "cwd")}) {
+    if (is_removed(process, path, link)) throw Refusal(fmt::format("it is using {}", path));
   }
   setting.umask = procfs::field(status, "Umask:", 8);
   setting.niceness = getpriority(PRIO_PROCESS, pid);
