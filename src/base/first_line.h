@@ -40,6 +40,11 @@ inline bool is_posix_shell(std::string_view interpreter) {
   return name == "sh" || name == "vsh";
 }
 
+// To these the C library, dash and bash give a script that has no `#!`, which is then the program that runs.
+inline bool stands_for_its_script(std::string_view shell) {
+  return shell == "/bin/sh" || shell.ends_with("/bin/bash");
+}
+
 inline constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
 
 // Without any byte-order mark and white space, if a `#!` follows those.

@@ -1,11 +1,11 @@
 #include "native/move/shell_exec.h"
 
 #include <elf.h>
-#include <paths.h>
 
 #include <climits>
 #include <cstring>
 
+#include "base/first_line.h"
 #include "native/calls/calls.h"
 #include "native/move/setting.h"
 #include "native/move/thread_image.h"
@@ -100,7 +100,7 @@ std::vector<std::string> under_job_need(Process& process) {
   std::vector<std::string> command = procfs::strings_in(process.real_pid(), "cmdline");
   // So the C library and dash run a script that the kernel has refused for want of a "#!". Bash is made to
   // do likewise.
-  const bool is_shell = given == _PATH_BSHELL || given.ends_with("/bin/bash");
+  const bool is_shell = stands_for_its_script(given);
   const bool is_fallback = options == needs.end() && is_shell && command.size() > 1 && command[0] == given;
   if (is_fallback) options = needs.find(std::string(last_component(command[1])));
   if (options == needs.end() || command.empty()) return {};

@@ -238,7 +238,9 @@ void let_go_of_outputs(State& state) {
 std::vector<Text> under_job_need(const Vproc& self, std::string_view program, std::span<const Text> command) {
   const ProgramNeeds& needs = self.job().needs;
   if (needs.empty() || Kernel::tenancy_of(self) != nullptr) return {};
-  const auto options = needs.find(std::string(last_component(program)));
+  auto options = needs.find(std::string(last_component(program)));
+  if (options == needs.end() && command.size() > 1 && stands_for_its_script(program))
+    options = needs.find(std::string(last_component(command[1])));
   if (options == needs.end()) return {};
   std::vector<Text> operands(options->second.begin(), options->second.end());
   operands.emplace_back("--");
