@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/first_line.h"
+#include "base/launch_variables.h"
 #include "native/calls/calls.h"
 #include "native/move/setting.h"
 #include "native/move/thread_image.h"
@@ -60,9 +61,12 @@ std::string to_pass_on(Scheduling scheduling) {
   return scheduling == Scheduling() ? "" : encode(scheduling);
 }
 
-// With no `arguments`, the shell has the process's own. Throws Refusal.
-void hand_over_to_shell(Process& process, std::vector<std::string> arguments) {
+// With no `arguments`, the shell has the process's own. Otherwise they name its program by path, and that
+// gets its argv[0] back, unless the kernel has put a script's interpreter there. Throws Refusal.
+void hand_over_to_shell(Process& process, std::vector<std::string> arguments, bool is_script) {
   Setting setting = capture_setting(process, true, /*needs_program=*/!runs_vsh(process));
+  if (!arguments.empty() && !is_script && !setting.arguments.empty())
+    setting.environment.push_back(fmt::format("{}={}", program_name_variable, setting.arguments.front()));
   Descriptors descriptors = adopt_descriptors(process);
   RemoteVproc& self = process.self();
   Usage used = process.accounts.before_moves;
@@ -134,7 +138,7 @@ void execute_elsewhere(Process& process, const Execution& execution) {
                 command.begin() + std::min<std::ptrdiff_t>(execution.words_added + 1, std::ssize(command)));
   command.insert(command.begin(), {"vsh", "-c", R"(exec "$@")", "vsh", execution.path});
   try {
-    hand_over_to_shell(process, std::move(command));
+    hand_over_to_shell(process, std::move(command), execution.words_added != 0);
   } catch (const Refusal& refusal) {
     process.self().add_notice(
         {fmt::format("{} was not run, since its machine differs from its job's others and {}", execution.path,
@@ -146,7 +150,7 @@ void execute_elsewhere(Process& process, const Execution& execution) {
 bool become_shell(Process& process) {
   const std::vector<std::string> under_need = under_job_need(process);
   try {
-    hand_over_to_shell(process, under_need);
+    hand_over_to_shell(process, under_need, !under_need.empty() && execution_of(process).words_added != 0);
     return true;
   } catch (const Refusal& refusal) {
     if (!under_need.empty())

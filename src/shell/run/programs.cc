@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/first_line.h"
+#include "base/launch_variables.h"
 #include "shell/run/control.h"
 #include "shell/run/jobs.h"
 #include "shell/run/like_machines.h"
@@ -29,7 +30,9 @@ constexpr std::size_t small_arguments_size = 64 << 10;
   throw ShellError{fmt::format("{}: {}", name, describe_errno(error)), 126};
 }
 
-Program program_of(Process& process, std::string path, Words words) {
+enum class Role { command, interpreter };
+
+Program program_of(Process& process, std::string path, Words words, Role role) {
   const Settings& settings = *process.state.settings;
   Program program{.path = std::move(path),
                   .directory = settings.folder.logical_path,
@@ -51,6 +54,10 @@ Program program_of(Process& process, std::string path, Words words) {
   }
   for (const Variable* variable : process.state.variables.sorted(&Variable::exported, process.effort)) {
     if (!variable->is_set) continue;
+    if (variable->name == program_name_variable) {
+      if (role == Role::command) program.arguments.front() = variable->value.view();
+      continue;
+    }
     count(variable->name.size() + 1 + variable->value.size());
     program.environment.push_back(fmt::format("{}={}", variable->name.view(), variable->value.view()));
   }
@@ -122,8 +129,6 @@ std::optional<std::vector<std::string>> options_for_vsh(Process& process, std::s
   return words;
 }
 
-enum class Role { command, interpreter };
-
 std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_view search_path,
                                     Role role = Role::command) {
   const std::string_view name = words.front();
@@ -139,13 +144,13 @@ std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_v
     return std::make_unique<Sleeper>(process.services, std::move(state));
   }
   if (name == "setsid") return executor(process, words);
-  if (name == "vsh") return new_shell(process, program_of(process, "", words));
+  if (name == "vsh") return new_shell(process, program_of(process, "", words, role));
 
   const OrErrno<std::string> path = search(process, name, search_path, X_OK, /*compares=*/false);
   if (!path) require_like_machine(process, name, search_path);
   if (!path) cannot_run(name, path.error());
   const Answer header = load_header(process, *path);
-  Program program = program_of(process, *path, words);
+  Program program = program_of(process, *path, words, role);
   // A real vsh would be a cluster of its own, and could not trace its programs while we trace it.
   if (is_start_of_vsh(header.data) || (header.error != 0 && is_named_vsh(*path)))
     return new_shell(process, std::move(program));

@@ -1,0 +1,11 @@
+// Variables that carry what a command line cannot. Each is taken out by the shell that acts on it.
+#pragma once
+
+#include <string_view>
+
+namespace vproc {
+
+// The argv[0] of the program that a shell is about to execute in a real process's place.
+inline constexpr std::string_view program_name_variable = "VP_PROGRAM_NAME";
+
+}  // namespace vproc
