@@ -6,4 +6,7 @@
 
 **Cause.** `cli/run.cc:91` passes it as `vsh -c TEXT`, and not as the submitted script.
 
-**Open.** The case `script-from-a-pipe-is-not-listed-to-other-users` asks for the right result, and is expected to fail. It fails on 0.3.0 too.
+**Fix.** The text travels in the variable `VSH_PIPED_SCRIPT`, and the command line has `-c <script>`. The shell takes the variable out as it starts.
+It is not sent as a submitted script, since `vp resume` and a job that starts from afar read that from its file again, and there is none.
+
+**Test.** `script-from-a-pipe-is-not-listed-to-other-users` and `script-from-a-pipe-runs-as-written`.

@@ -8,4 +8,9 @@ namespace vproc {
 // The argv[0] of the program that a shell is about to execute in a real process's place.
 inline constexpr std::string_view program_name_variable = "VP_PROGRAM_NAME";
 
+// Every user can list a command line. So a script that came from a pipe is in this variable, and the shell
+// is given `-c` with this text in its place.
+inline constexpr std::string_view piped_script_variable = "VSH_PIPED_SCRIPT";
+inline constexpr std::string_view piped_script_text = "<script>";
+
 }  // namespace vproc

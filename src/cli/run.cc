@@ -13,6 +13,7 @@
 #include <sstream>
 
 #include "base/first_line.h"
+#include "base/launch_variables.h"
 #include "cli/arguments.h"
 #include "cli/command.h"
 #include "cli/foreground.h"
@@ -70,7 +71,7 @@ std::string read_up_to(std::ifstream& source, std::size_t most) {
 struct Invocation {
   Words before;  // What the shell is given ahead of the user's words.
   Keys keys = Keys::whole_job;
-  std::optional<std::string> script;
+  std::optional<std::string> script, piped_script;
 };
 
 // Whoever may add to a folder could leave a `make` there.
@@ -105,7 +106,8 @@ std::optional<Invocation> invocation_of(std::string& name) {
   if (!fs::is_regular_file(file) || names_own_descriptor(name)) {  // Such as <(...), which no node can open.
     const std::string whole(std::istreambuf_iterator<char>(source), {});
     if (source.is_open() && is_shell_script(whole))
-      return Invocation{shebang_options(whole, {"-c", "--", whole})};
+      return Invocation{.before = shebang_options(whole, {"-c", "--", std::string(piped_script_text)}),
+                        .piped_script = whole};
     warn(fmt::format("{}: only a script for sh can be read from there: put the program in a file", name));
     return std::nullopt;
   }
@@ -202,6 +204,10 @@ int run(Options& options, Words words) {
   if (!options.text && !names_own_descriptor(words.front())) options.script = words.front();
   words.insert(words.begin(), invocation->before.begin(), invocation->before.end());
   options.request.launch.script = std::move(invocation->script);
+  if (invocation->piped_script) {
+    options.request.launch.environment.push_back(
+        fmt::format("{}={}", piped_script_variable, *invocation->piped_script));
+  }
   return launch(options, std::move(words), invocation->keys);
 }
 

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "base/first_line.h"
+#include "base/launch_variables.h"
 #include "shell/run/control.h"
 #include "shell/run/interpreter.h"
 #include "shell/run/local_things.h"
@@ -312,6 +313,11 @@ Flow start_shell(Process& process) {
   const std::uint32_t outside = process.services.options.outside_parent;
   if (outside != init_pid.number && process.self.pid() == leader_of(process.self.job().id))
     process.assign(names::ppid, Text::of(outside));
+  if (command_line.has_text && command_line.input.text == piped_script_text) {
+    const Name carrier(piped_script_variable);
+    if (const Text* script = state.variables.value(carrier)) command_line.input.text = *script;
+    process.unset(carrier);
+  }
   state.options = command_line.options;
   state.arguments = std::move(command_line.arguments);
   state.frames.emplace_back(std::move(command_line.input));
