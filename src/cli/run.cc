@@ -38,6 +38,7 @@ struct Options {
   bool detach = false;
   std::string output;
   std::string script;  // The file that is run, unless there is `text`.
+  bool is_stdin_the_script = false;
 };
 
 bool names_own_descriptor(const std::string& name) {
@@ -149,6 +150,25 @@ SignalMask signals_to_ignore() {
   return ignored;
 }
 
+// A detached job opens this again. A file that has been read in part is another's, such as a loop's list.
+std::optional<std::string> file_for_detached_input() {
+  struct stat file {};
+  if (fstat(STDIN_FILENO, &file) != 0 || !S_ISREG(file.st_mode) || file.st_size == 0 ||
+      (fcntl(STDIN_FILENO, F_GETFL) & O_ACCMODE) == O_WRONLY || lseek(STDIN_FILENO, 0, SEEK_CUR) != 0)
+    return std::nullopt;
+  std::error_code error;
+  const fs::path path = fs::read_symlink("/proc/self/fd/0", error);
+  return fs::equivalent(path, "/proc/self/fd/0", error) ? path : "";
+}
+
+// Other machines may know the directory only by the path with links, so a name in it is opened from there.
+void give_input(client::Launch& launch, const std::string& path) {
+  const std::string inside = fs::current_path() / "";
+  const std::string name = path.starts_with(inside) ? "./" + path.substr(inside.size()) : path;
+  launch.environment.insert(launch.environment.begin(), fmt::format("{}={}", detached_input_variable, name));
+  if (name == path) launch.own_paths.insert(launch.own_paths.begin() + 1, path);
+}
+
 int launch(Options& options, Words arguments, Keys keys) {
   client::Launch& launch = options.request.launch;
   launch.host = boost::asio::ip::host_name();
@@ -161,6 +181,14 @@ int launch(Options& options, Words arguments, Keys keys) {
     launch.environment.push_back(is_pwd ? "PWD=" + launch.directory : *variable);
   }
   describe_own_files(launch, options.script);
+  const bool may_take_input = options.detach && !options.is_stdin_the_script;
+  if (const auto input = may_take_input ? file_for_detached_input() : std::nullopt) {
+    if (input->empty()) {
+      return complain(usage_error,
+                      "a detached job cannot read this stdin, which has no name: use a file, or </dev/null");
+    }
+    give_input(launch, *input);
+  }
   if (const SignalMask ignored = signals_to_ignore(); ignored != 0)
     launch.environment.push_back(fmt::format("{}{}", client::ignored_signals_variable, ignored));
   if (const auto folder = files::identify_folder(AT_FDCWD, ".")) {
@@ -202,6 +230,8 @@ int run(Options& options, Words words) {
   auto invocation = options.text ? Invocation{{"-c", "--", *options.text}} : invocation_of(words.front());
   if (!invocation) return not_found;
   if (!options.text && !names_own_descriptor(words.front())) options.script = words.front();
+  std::error_code error;
+  options.is_stdin_the_script = !options.text && fs::equivalent(words.front(), "/proc/self/fd/0", error);
   words.insert(words.begin(), invocation->before.begin(), invocation->before.end());
   options.request.launch.script = std::move(invocation->script);
   if (invocation->piped_script) {
@@ -274,8 +304,8 @@ const Command run_command("run", "Run a script or program as a job", [](CLI::App
          "it again, up to N times. With --detach, 'vp resume' can run it again too")
       ->type_name("N");
   // A detached job does not depend on the client or its machine. No reason for the default is recorded, but
-  // such a job has no input, and its status and output must be fetched. Use it for a job that must outlast
-  // the login. The gain was reasoned, not measured (journal/artists-machine.md).
+  // such a job reads only files, and its status and output must be fetched. Use it for a job that must
+  // outlast the login. The gain was reasoned, not measured (journal/artists-machine.md).
   auto* detach = app.add_flag(
       "-d,--detach", options->detach,
       "Print the job's ID and return; the job starts on another node, and 'vp logs' has its output");

@@ -6,6 +6,7 @@
 #include <climits>
 #include <sstream>
 
+#include "base/launch_variables.h"
 #include "base/numbers.h"
 
 namespace vproc {
@@ -36,6 +37,13 @@ constexpr std::string_view explain_output = R"sh(
   vpnotice -f "node $(whereami) cannot write the job's output to $2: ${why##*: }"
   exit 126
 })sh";
+constexpr std::string_view open_input = R"sh(
+command exec <"${0}" || {{
+  why=$({{ true <"${0}"; }} 2>&1)
+  vpnotice -f "node $(whereami) cannot read the job's input from ${0}: ${{why##*: }}"
+  exit 126
+}}
+unset {0})sh";
 constexpr std::string_view become_job = R"sh(
 shift 2; exec vsh "$@")sh";
 
@@ -140,6 +148,11 @@ void add_prologue(client::StartJob& request, bool has_default_output, bool await
   if (request.detached) {
     script += has_default_output ? open_default_output : open_named_output;
     script += explain_output;
+    const auto names_input = [](std::string_view variable) {
+      return variable.substr(0, variable.find('=')) == detached_input_variable;
+    };
+    if (std::ranges::any_of(request.launch.environment, names_input))
+      script += fmt::format(open_input, detached_input_variable);
   }
   script += become_job;
   // Other machines may know the directory only by the path with links, so a name in it is opened from there.
