@@ -8,19 +8,25 @@
 namespace vproc::shell {
 namespace {
 
-// Other outputs than stdout are logs. What is read from a FIFO with a name is not counted.
+// Other outputs than stdout are logs. A FIFO that is open both ways is a job server's or a semaphore's. What
+// is read from a socket can be counted only on stdin, where it stands for a pipe.
 bool is_watched(const Streams& streams, const Descriptors& descriptors, const Descriptors::Entry& entry) {
   const Stream& stream = entry.stream;
   const std::uint32_t type = streams.type_of(stream);
   if (entry.fd != STDIN_FILENO && stream->kind() == Description::Kind::client && stream->is_writable())
     return false;  // The job's own output is a log too.
-  if (entry.fd == STDIN_FILENO) return stream->is_readable() && (type == S_IFREG || type == S_IFIFO);
+  if (entry.fd == STDIN_FILENO) {
+    const bool is_only_input =
+        std::ranges::count(descriptors.entries(), stream, &Descriptors::Entry::stream) == 1;
+    return stream->is_readable() &&
+           (type == S_IFREG || type == S_IFIFO || (type == S_IFSOCK && is_only_input));
+  }
   if (type == S_IFREG && (entry.fd == STDOUT_FILENO || !stream->is_writable())) return true;
   if (!stream->is_readable() || entry.fd <= STDERR_FILENO) return false;
   if (type == S_IFREG)
     return stream != descriptors.get(STDOUT_FILENO) && stream != descriptors.get(STDERR_FILENO);
   if (stream->kind() == Description::Kind::pipe) return !holds_write_end(descriptors, stream);
-  return stream->kind() == Description::Kind::client && type == S_IFIFO && !stream->is_writable();
+  return type == S_IFIFO && !stream->is_writable() && stream->kind() != Description::Kind::withheld;
 }
 
 bool is_input(int fd, const Stream& stream) { return fd != STDOUT_FILENO || !stream->is_writable(); }
@@ -37,7 +43,8 @@ std::optional<std::uint64_t> bytes_to_undo(const Streams& streams, const Stream&
   const bool is_file = streams.type_of(stream) == S_IFREG, is_read = is_input(mark.fd, stream);
   const std::uint64_t used = mark.has_attempt_moved || !mark.was_attempt_lost ? use.by_all : use.by_dead;
   // An attempt is lent no pipe on the node where it began, so until it moves such loans are to others.
-  if (use.is_blind && (is_file ? !mark.was_attempt_lost : mark.has_attempt_moved)) return std::nullopt;
+  const bool is_opening = is_file || stream->kind() == Description::Kind::file;
+  if (use.is_blind && (is_opening ? !mark.was_attempt_lost : mark.has_attempt_moved)) return std::nullopt;
   if (mark.has_attempt_moved) {
     if (!is_file) return nothing_if(used == 0);
     if (now.count == mark.offset && (is_read || used == 0)) return nothing;
@@ -111,6 +118,7 @@ void Rewind::keep_count(const Streams& streams, const Descriptors& descriptors) 
     const Stream& stream = entry.stream;
     if (!is_watched(streams, descriptors, entry) || stream->kind() == Description::Kind::client) continue;
     if (is_input(entry.fd, stream) || !Streams::is_jobs_own(stream)) stream->keep_count();
+    if (S_ISSOCK(streams.type_of(stream))) stream->keep_count_everywhere();
   }
 }
 

@@ -480,6 +480,8 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
           [&](Await& op) { file.check(op.direction, done); }, [&](CountInput&) { file.count_input(done); },
           [&](Seek& op) {
             if (op.whence != whence_of_use) return file.seek(op.offset, op.whence, done);
+            if (S_ISFIFO(file.type()) || S_ISSOCK(file.type()))
+              return give({.data = encode(home->account.use)});
             file.seek(
                 0, SEEK_CUR, [give, use = encode(home->account.use)](const OrErrno<std::uint64_t>& offset) {
                   give(offset ? Answer{.count = *offset, .data = use} : Answer{.error = offset.error()});
