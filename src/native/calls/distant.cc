@@ -8,6 +8,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
+#include <xxhash.h>
 
 #include <boost/asio/steady_timer.hpp>
 #include <cctype>
@@ -90,10 +91,17 @@ void begin_lookup(Services& services, Proxy& proxy, const OpenFileStatus& file) 
       });
 }
 
+// The same under each opening of the file. Its own numbers may be those of another file on this machine.
+std::uint64_t inode_for_unreachable(const OpenFileStatus& file) {
+  const std::array<std::uint64_t, 4> facts{file.file.device, file.file.inode, file.identity.volume,
+                                           static_cast<std::uint64_t>(file.identity.birth)};
+  return XXH3_64bits(facts.data(), sizeof facts) >> 1 | 1;
+}
+
 // Gives the file the device number that it has on this machine, so that a program can tell it from others.
-// Its inode becomes 0 if its path does not lead to it here. Nearly every program calls fstat before it
-// prints, and one that only prints must not wait for this machine's mount. So after a while we go by the
-// table of mounts.
+// That is 0, which no mount has, if its path does not lead to it here. Nearly every program calls fstat
+// before it prints, and one that only prints must not wait for this machine's mount. So after a while we go
+// by the table of mounts.
 Task identify(Syscall& call, std::shared_ptr<Proxy> proxy, OpenFileStatus& found) {
   Services& services = call.process.services();
   if (proxy->lookup == nullptr || (proxy->lookup->is_over && !proxy->lookup->device))
@@ -112,8 +120,9 @@ Task identify(Syscall& call, std::shared_ptr<Proxy> proxy, OpenFileStatus& found
     lookup->guess = device_by_mounts(found);
     services.proxies.note_guess(lookup);
   }
-  found.file.device = lookup->guess.value_or(lookup->device.value_or(0));
-  if (lookup->is_over && !lookup->device) found.file.inode = 0;
+  const bool is_unreachable = lookup->is_over && !lookup->device;
+  if (is_unreachable) found.file.inode = inode_for_unreachable(found);
+  found.file.device = is_unreachable ? 0 : lookup->guess.value_or(lookup->device.value_or(0));
 }
 
 // A program that is shown a guess must find it under any other descriptor of that file too.
