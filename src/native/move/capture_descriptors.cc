@@ -184,6 +184,7 @@ class Capture {
   Stream stream_for(Held& held) {
     refuse_path_only(held);
     if (const auto proxy = services_.proxies.find(held.inode)) return proxy->stream();
+    if (held.has_record_lock) throw Refusal(obstacle_in(held));  // It would end with the real process.
     if (Stream output = services_.lent_outputs.stream_behind(pid_, held.fd())) return output;
     if (held.name == "/dev/null") return granted(services_.streams.null(held.flags & O_ACCMODE), held);
     if (held.inode.type == S_IFIFO) return export_pipe(held);
