@@ -10,4 +10,4 @@ If groups cannot be looked up just as a `--retry` job is run again, it loses the
 
 **Test.** `retried-job-keeps-its-group-though-that-is-late-after-a-power-cut`.
 
-**Cost.** After a power cut, the job of a user who has really left a group, or has one that no account lists, starts up to 5 minutes late.
+**Cost.** After a power cut, the job of a user who has really left a group starts up to 5 minutes late.

@@ -18,6 +18,13 @@ void keep_only(const os::Memberships& present, Caller& user) {
   user.gid = present.first == AccessRules::roots_group ? AccessRules::nobody : present.first;
 }
 
+std::set<std::uint32_t> groups_beyond(const os::Memberships& account, const UsersGroups& held) {
+  std::set<std::uint32_t> groups(held.groups.begin(), held.groups.end());
+  groups.insert(held.gid);
+  std::erase_if(groups, [&](std::uint32_t group) { return account.all.contains(group); });
+  return groups;
+}
+
 }  // namespace
 
 void keep_only_groups_of(const Caller& client, Caller& user) {
@@ -33,7 +40,8 @@ PresentRights::PresentRights(const Roster& roster, Timers& timers, Ledger& ledge
     if (job == nullptr || !job->is_resumable() || job->ended || job->uid == root_uid ||
         !job->account_seen_on.empty())
       return;
-    unnoted_.emplace(job->id, job->uid);
+    const JobScratch& rights = job->receipts.or_blank();
+    unnoted_.emplace(job->id, Unnoted{job->uid, {rights.gid, rights.groups}});
     note_timer_.set_within(0s);
   });
 }
@@ -52,11 +60,14 @@ bool PresentRights::may_be_late(const JobRecord& ended, Duration patience) const
 
 void PresentRights::note_accounts() {
   for (const auto& [job, user] : std::exchange(unnoted_, {})) {
-    if (!has_looked_up(user)) {
+    if (!has_looked_up(user.uid)) {
       unnoted_.emplace(job, user);
       note_timer_.set_within(note_period);
-    } else if (lookups_.at(user).found.get()->has_value()) {
-      ledger_.amend({.id = job, .account_seen_on = roster_.machine()});
+    } else if (const std::optional<os::Memberships>& account = *lookups_.at(user.uid).found.get()) {
+      JobRecord news{.id = job, .account_seen_on = roster_.machine()};
+      if (auto unlisted = groups_beyond(*account, user.held); !unlisted.empty())
+        news.unlisted_groups = std::move(unlisted);
+      ledger_.amend(news);
     }
   }
 }
@@ -90,10 +101,10 @@ PresentRights::Standing PresentRights::bring_up_to_date(Caller& user, const JobR
   const net::Identity earlier{user.uid, user.gid, user.groups};
   if (needs_lookup(ended)) {
     if (const std::optional<os::Memberships>& known = *lookups_.at(ended.uid).found.get()) {
+      const bool lacks_listed_group = !std::ranges::includes(ended.unlisted_groups.or_blank(),
+                                                             groups_beyond(*known, {user.gid, user.groups}));
+      if (lacks_listed_group && may_be_late(ended, patience_with_groups)) return {.is_in_doubt = true};
       keep_only(*known, user);
-      if ((user.gid != earlier.gid || user.groups != earlier.groups) &&
-          may_be_late(ended, patience_with_groups))
-        return {.is_in_doubt = true};
     } else if (ended.account_seen_on == roster_.machine()) {
       return {.ban = "its user no longer has an account",
               .is_in_doubt = may_be_late(ended, patience_with_accounts)};

@@ -42,6 +42,11 @@ class PresentRights {
     bool is_over() const { return found.wait_for(0s) == std::future_status::ready; }
   };
 
+  struct Unnoted {
+    Uid uid{};
+    UsersGroups held;  // By the job.
+  };
+
   bool needs_lookup(const JobRecord& ended) const {
     return rules_ != nullptr && ended.uid != root_uid && !(ended.is_being_resumed() && ended.resumers_groups);
   }
@@ -56,7 +61,7 @@ class PresentRights {
   const AccessRules* rules_ = nullptr;
   WallTime began_{};
   std::map<Uid, Lookup> lookups_;
-  std::map<JobId, Uid> unnoted_;  // Jobs whose records do not yet say that their users have accounts.
+  std::map<JobId, Unnoted> unnoted_;  // Jobs whose records do not yet say that their users have accounts.
   Timer note_timer_;
 };
 

@@ -110,6 +110,7 @@ void JobRecord::merge(const JobRecord& other) {
   if (!status) status = other.status;
   was_told_to_end |= other.was_told_to_end;
   account_seen_on = std::max(account_seen_on, other.account_seen_on);
+  for (const std::uint32_t group : other.unlisted_groups.or_blank()) unlisted_groups.ensure().insert(group);
   // Two nodes may each see the end. All copies must come to agree on one time.
   if (other.ended && status) ended = std::min(*other.ended, ended.value_or(*other.ended));
   // A job in the background may yet be resumed.

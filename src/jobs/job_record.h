@@ -115,6 +115,7 @@ struct JobRecord {
   Box<std::set<std::uint64_t>> told_to_end_by;
   // A need that a later attempt may skip had the client's file as its output, so that must not be cut back.
   bool has_lasting_output = false;
+  Box<std::set<std::uint32_t>> unlisted_groups;  // It began with them, though its user's account had none.
 
   static constexpr std::size_t most_calls_kept = 64;  // Half of them are only for ends.
   static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 1 << 20;

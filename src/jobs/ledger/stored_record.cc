@@ -106,6 +106,7 @@ constexpr auto fields<JobRecord> = std::tuple{
     Field{61, &JobRecord::settings},
     Field{80, &JobRecord::told_to_end_by},
     Field{81, &JobRecord::has_lasting_output},
+    Field{82, &JobRecord::unlisted_groups},
 };
 
 }  // namespace vproc::stored
