@@ -556,12 +556,16 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
     awaited.insert(plan->homes_mounts.begin(), plan->homes_mounts.end());
   if (plan->awaits_directory && waited < patience_with_mounts && !std::ranges::all_of(awaited, is_back))
     return tl::unexpected(Reruns::Refusal{Error::unavailable, "a file server is missing"});
-  // Its first shell would take the bare mount point for a folder that has been restored.
+  // Its first shell would take the bare mount point for a folder that has been restored. It avoids that
+  // only by the farm's list, which this machine's own mounts may be ahead of.
+  awaited.insert(plan->homes_mounts.begin(), plan->homes_mounts.end());
   for (const std::string& mount : awaited) {
     if (plan->was_resumed && mounts::is_at_or_below(physical_directory(request.launch), mount) &&
-        !is_back(mount)) {
+        mounts_ != nullptr && !mounts_->is_listed(mount)) {
       return tl::unexpected(Reruns::Refusal{
-          Error::refused, fmt::format("its directory is on {}, which no machine has mounted", mount)});
+          Error::refused,
+          fmt::format("its directory is on {}, which no machine that takes work has mounted", mount),
+          patience_with_mounts});
     }
   }
   auto job = create(*plan, is_from_afar && at_home == no_node, ended.output);

@@ -149,6 +149,11 @@ bool Reruns::start(JobId job) {
   if (!news) return true;
   const auto successor = news->ended ? start_(*news) : tl::unexpected(Refusal{Error::unavailable});
   if (!successor && successor.error().error != Error::refused) return false;
+  if (!successor) {
+    std::optional<Instant>& first = owed_.at(job).first_refused;
+    first = first.value_or(timers_.now());
+    if (timers_.now() - *first < successor.error().patience) return false;
+  }
   news->drop_secrets();
   if (successor) {
     RARE("a job is run again");

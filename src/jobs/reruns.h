@@ -26,6 +26,7 @@ class Reruns {
   struct Refusal {
     Error error;
     std::string reason;
+    Duration patience{};  // For `refused`: it is asked again for so long.
   };
   using Start = std::function<tl::expected<JobId, Refusal>(const JobRecord& ended)>;
 
@@ -48,6 +49,7 @@ class Reruns {
     bool has_ended = false, is_being_swept = false;
     Instant start_at{};
     Duration delay{};  // After the last try.
+    std::optional<Instant> first_refused;
   };
 
   void await_successor(JobId job, std::uint32_t resumes, Resumed done);

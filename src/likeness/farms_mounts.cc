@@ -93,6 +93,14 @@ std::string_view FarmsMounts::common_mount_of(std::string_view path) const {
   return mount != common_.end() ? std::string_view(*mount) : std::string_view();
 }
 
+// A keeper that takes no work is sent no list.
+bool FarmsMounts::is_listed(std::string_view mount) const {
+  const auto holds_it = [&](const auto& entry) {
+    return mounts::is_at_or_below(mount, entry.first) && roster_.is_up(entry.second);
+  };
+  return std::ranges::any_of(farms_, holds_it) || std::ranges::any_of(announced_, holds_it);
+}
+
 void FarmsMounts::find_lacked() {
   lacked_ = farms_;
   std::erase_if(lacked_, [this](const auto& entry) { return !lacks_mount(own_, entry.first); });

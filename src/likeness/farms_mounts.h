@@ -33,6 +33,8 @@ class FarmsMounts {
   bool is_anywhere(const std::string& mount) const {
     return farms_.contains(mount) || !lacks_mount(own_, mount);
   }
+  // Whether the nodes that lack it have been told of one that takes work and has it.
+  bool is_listed(std::string_view mount) const;
 
  private:
   struct Report;
