@@ -70,12 +70,14 @@ bool has_other_input(const State& state) {
   return input != nullptr && input->kind() != Description::Kind::null && !Streams::is_jobs_own(input);
 }
 
-bool writes_clients_file(const Subject& need) {
-  return std::ranges::any_of(std::array{STDOUT_FILENO, STDERR_FILENO}, [&](int descriptor) {
+bool writes_clients_file(const Subject& need, std::string_view log) {
+  const auto is_that_file = [&](int descriptor) {
     const Stream& stream = need.state.descriptors.get(descriptor);
     return stream != nullptr && stream->kind() == Description::Kind::client &&
-           Streams::channel_of(stream) != Channel::error && S_ISREG(need.services.streams.type_of(stream));
-  });
+           !Streams::is_clients_stderr(stream) && S_ISREG(need.services.streams.type_of(stream));
+  };
+  if (log.empty()) return is_that_file(STDOUT_FILENO) || is_that_file(STDERR_FILENO);
+  return is_that_file(descriptor_named_by(log).value_or(-1));
 }
 
 // From now on, real programs too read these only through the daemon.
@@ -278,7 +280,7 @@ void DeedChecks::pledge(const Subject& need, const Deed& deed, std::string_view 
   pledge.inputs = need.files.inputs;
   pledge.inputs_stamps = deed.inputs;
   if (deed.checkpoint != no_stamps) pledge.checkpoint = deed.checkpoint;
-  pledge.writes_clients_file = (log.empty() || descriptor_named_by(log)) && writes_clients_file(need);
+  pledge.writes_clients_file = writes_clients_file(need, log);
   Kernel::pledge(need.self, encode(pledge), watch_outside_pipes(need));
 }
 

@@ -444,6 +444,10 @@ std::optional<Channel> Streams::channel_of(const Stream& stream) {
                                                                                       : std::nullopt;
 }
 
+bool Streams::is_clients_stderr(const Stream& stream) {
+  return stream->kind() == Description::Kind::client && as_plain(*stream)->fields.channel == Channel::error;
+}
+
 std::string_view Streams::path_of(const Stream& stream) {
   if (stream == nullptr || stream->kind() != Description::Kind::file) return {};
   return static_cast<const Holding&>(*stream).reference.path;

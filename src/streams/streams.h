@@ -65,6 +65,7 @@ class Streams {
   // Descriptors 0, 1 and 2 for a job's first process. They lead to the client of whichever job uses them.
   Descriptors client_descriptors(const ClientLayout& layout, const Job& job = {});
   static std::optional<Channel> channel_of(const Stream& stream);  // If it is one of the client's own.
+  static bool is_clients_stderr(const Stream& stream);             // Or a new opening of that.
   // Ends as a write whose result was `unconfirmed` would have, had it waited.
   Io confirm_output(Channel channel);
 
