@@ -1,11 +1,15 @@
 # night-3404: outputs are stamped on a machine that lacks their mount
 
-Found by an independent test of the mend of [clients-2201](clients-2201.md), which has caused it. **Open.**
+Found by an independent test of the mend of [clients-2201](clients-2201.md), which has caused it.
 
-An evicted frame begins afresh if its script's machine lacks the mount of its `-o`.
+An evicted or lost frame began afresh if its script's machine lacked the mount of its `-o`.
 
-**Cause.** What an attempt leaves is stamped beside its `need` (`shell/retrier.cc:81`), where the file is missing. The next attempt compares that with what its own machine sees.
+**Cause.** What an attempt leaves was stamped beside its `need`, where the file is missing. The next attempt compared that with what its own machine sees.
 
-**Why that mend stays.** A wrong picture is worse than lost time. A fix must take the stamps on the attempt's node.
+**Fix.** If an output is missing there, the attempt's node takes the stamps (`streams/holder/far_stamps.h`). If that node has failed, one that has the mount does. It only looks, and the `need` records its answer, so an answer that comes late changes nothing. Without an answer in 3 s the frame begins afresh, as before.
 
-**Test.** `frame-resumes-on-a-mount-that-its-scripts-machine-lacks`.
+**Cost.** Two new messages. After an attempt on another node, the outputs are walked once more, and there is a round trip if one is missing.
+
+**Not mended.** A parked attempt is still stamped beside its `need`, because that is where it is asked whether it may go on. If it cannot go on, it loses its checkpoint too. So does a frame whose node has failed, if only a link leads to the missing mount. Both are known by reading.
+
+**Tests.** `frame-resumes-on-a-mount-that-its-scripts-machine-lacks` and `lost-frame-resumes-on-a-mount-that-its-scripts-machine-lacks`.

@@ -340,9 +340,11 @@ void amend_last_run(const local::StampRun& request, const local::Provenance& pro
   if (!write_last_run(request, provenance)) std::ignore = unlink_file({unfinished_of(request)}, shared);
 }
 
+// What the request says that the run has left is only recorded.
 Finding leave_run(const local::StampRun& request, SharedPaths* shared) {
   local::Provenance provenance = request.known.value_or(local::Provenance{});
-  provenance.left = look_at(request.outputs, shared).map(&Outputs::digest).value_or("-");
+  if (provenance.left.empty())
+    provenance.left = look_at(request.outputs, shared).map(&Outputs::digest).value_or("-");
   amend_last_run(request, provenance, shared);
   return {.provenance = std::move(provenance)};
 }

@@ -134,7 +134,7 @@ bool Evictions::awaits_stamps(const Vproc& tenant, Status status, std::function<
     return false;
   exits_[tenant.pid()] = {timers_.now() + exits_patience, std::move(then)};
   exit_timer_.set_within(exits_patience);
-  ask(tenant, Purpose::frozen);
+  ask(tenant, Purpose::ended);
   return true;
 }
 
@@ -181,7 +181,7 @@ void Evictions::on(const Reply& reply) {
     beginnings_.at(pid) = timers_.now();
     return attempt->wake();
   }
-  if (purpose == Purpose::frozen) {
+  if (purpose == Purpose::frozen || purpose == Purpose::ended) {
     const Tenancy* tenancy = attempt != nullptr ? Kernel::tenancy_of(*attempt) : nullptr;
     if (tenancy != nullptr) parker_.on_freeze_noted(tenancy->hold);
     return let_exit(pid);

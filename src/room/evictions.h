@@ -39,9 +39,10 @@ class Evictions {
   // For `need --retry`, which is woken when it is asked. The first three ask whether its attempt could be run
   // again, and `going_on` whether its files are as they were when it was parked. The rest only wait until it
   // has taken note.
-  enum class Purpose : std::uint8_t { eviction, requeue, parking, going_on, frozen, beginning };
+  enum class Purpose : std::uint8_t { eviction, requeue, parking, going_on, frozen, beginning, ended };
   std::optional<Purpose> question_for(Pid retrier) const;
   const std::string& news_for(Pid retrier) const { return questions_.at(retrier).second.news; }
+  NodeId asker_of(Pid retrier) const { return questions_.at(retrier).first.node; }
   void answer(Pid retrier, bool could);
 
   std::size_t size() const {

@@ -11,6 +11,7 @@
 #include <array>
 #include <filesystem>
 
+#include "likeness/likeness.h"
 #include "shell/rewind.h"
 #include "shell/run/process.h"
 #include "streams/receipt.h"
@@ -23,6 +24,7 @@ using Subject = DeedChecks::Subject;
 
 // The layer itself gives these another value in each attempt. bash sets `_` to the path of `need`.
 constexpr auto varying = std::to_array<std::string_view>({"VP_ATTEMPT", "VP_RESUME", "TMPDIR", "PPID", "_"});
+constexpr Duration patience_for_witness = 2s;
 constexpr std::string_view no_stamps = "-";  // In place of a digest.
 
 // Attempts begin on different nodes, and each adds its own folder of `need` to the PATH.
@@ -57,6 +59,39 @@ std::string folder_of_writers(const Subject& need, const std::string& output) {
   const auto path =
       (std::filesystem::path(need.state.settings->folder.path) / output / "").lexically_normal();
   return fmt::format("{}/.writers-{}", need.self.job().receipts, digest_of(path.native()));
+}
+
+local::Stamp outputs_of(const Subject& need) {
+  return {need.state.settings->folder.path, need.files.outputs, Purpose::inputs};
+}
+
+local::StampRun request_for(const Subject& need, const Deed& deed, local::StampRun::Step step) {
+  local::StampRun run{.run = deed.digest + without_links(deed.inputs),
+                      .is_attempt = need.is_attempt,
+                      .outputs = outputs_of(need),
+                      .step = step,
+                      .known = deed.provenance,
+                      .jobs_attempt = need.self.job().attempt,
+                      .earlier_ends_ms = need.self.job().earlier_ends_ms};
+  if (deed.digest.empty()) return run;
+  run.path = folder_of_runs(need);
+  for (const std::string& output : need.files.outputs) run.writers.insert(folder_of_writers(need, output));
+  return run;
+}
+
+// In place of an attempt's node that has failed, one that has a mount of the outputs which ours lacks. Until
+// the farm's list is renewed, that may be the failed one.
+NodeId living_witness(const Subject& need, NodeId attempts_node) {
+  const ShellOptions& options = need.services.options;
+  if (options.likeness == nullptr || options.roster == nullptr || options.roster->is_up(attempts_node))
+    return attempts_node;
+  for (const auto& [mount, holder] : options.likeness->farms_mounts().lacked()) {
+    for (const std::string& output : need.files.outputs) {
+      const auto path = (std::filesystem::path(need.state.settings->folder.path) / output).lexically_normal();
+      if (mounts::is_at_or_below(path.native(), mount)) return holder;
+    }
+  }
+  return no_node;
 }
 
 // A file server may give root's files to nobody.
@@ -163,6 +198,13 @@ std::optional<IoResult> DeedChecks::perform(const Subject& need, Make make) {
   return std::nullopt;
 }
 
+template <class Make>
+std::optional<local::StampRun::Finding> DeedChecks::find(const Subject& need, Make make) {
+  const auto result = perform(need, make);
+  if (!result) return std::nullopt;
+  return decode<local::StampRun::Finding>(result->data).value_or(local::StampRun::Finding{});
+}
+
 std::optional<OrErrno<std::string>> DeedChecks::stamp(const Subject& need,
                                                       const std::vector<std::string>& files, Purpose purpose,
                                                       bool with_links) {
@@ -240,21 +282,68 @@ bool DeedChecks::stamp_inputs(const Subject& need, Deed& deed) {
 
 std::optional<local::StampRun::Finding> DeedChecks::take_step(const Subject& need, const Deed& deed,
                                                               local::StampRun::Step step) {
-  const auto result = perform(need, [&] {
-    local::StampRun run{.run = deed.digest + without_links(deed.inputs),
-                        .is_attempt = need.is_attempt,
-                        .outputs = {need.state.settings->folder.path, need.files.outputs, Purpose::inputs},
-                        .step = step,
-                        .known = deed.provenance,
-                        .jobs_attempt = need.self.job().attempt,
-                        .earlier_ends_ms = need.self.job().earlier_ends_ms};
-    if (deed.digest.empty()) return Io::stamp(run);
-    run.path = folder_of_runs(need);
-    for (const std::string& output : need.files.outputs) run.writers.insert(folder_of_writers(need, output));
+  return find(need, [&] { return Io::stamp(request_for(need, deed, step)); });
+}
+
+// The attempt's machine may have a mount that ours lacks.
+bool DeedChecks::look_at_remains(const Subject& need, NodeId witness) {
+  const auto look = [&] {
+    return local::StampRun{.outputs = outputs_of(need), .step = local::StampRun::Step::leave};
+  };
+  const auto keep = [this](const local::StampRun::Finding& finding) {
+    if (finding.provenance && finding.provenance->left != no_stamps)
+      remains_.digest = finding.provenance->left;
+  };
+  if (remains_.stage == Remains::Stage::unseen) {
+    const auto finding = find(need, [&] { return Io::stamp(look()); });
+    if (!finding) return false;
+    remains_.digest = no_stamps;
+    keep(*finding);
+    const bool may_see_more =
+        witness != no_node && witness != need.self.node() && need.services.streams.are_machines_apart();
+    remains_.stage = may_see_more ? Remains::Stage::seen_here : Remains::Stage::seen;
+  }
+  if (remains_.stage == Remains::Stage::seen_here) {
+    const auto stamps = stamp(need, need.files.outputs, Purpose::comparison);
+    if (!stamps) return false;
+    const bool misses_one = !*stamps && stamps->error() == ENOENT;
+    remains_.stage = misses_one ? Remains::Stage::missed_here : Remains::Stage::seen;
+    remains_.missed_at = need.services.timers.now();
+  }
+  if (remains_.stage == Remains::Stage::missed_here) {
+    const NodeId node = living_witness(need, witness);
+    const Roster* roster = need.services.options.roster;
+    const bool is_down = node != no_node && roster != nullptr && !roster->is_up(node);
+    if (is_down && need.services.timers.now() < remains_.missed_at + patience_for_witness) {
+      need.services.room.wake_soon(need.self);
+      return false;
+    }
+    remains_.witness = node;
+    remains_.stage = node == no_node ? Remains::Stage::seen : Remains::Stage::asked;
+  }
+  if (remains_.stage == Remains::Stage::asked) {
+    const auto finding = find(need, [&] { return Streams::stamp_on(remains_.witness, look()); });
+    if (!finding) return false;
+    keep(*finding);
+    remains_.stage = Remains::Stage::seen;
+  }
+  return true;
+}
+
+// The look and the record are two calls, so that one which is dropped cannot record a later state.
+bool DeedChecks::note_remains(const Subject& need, Deed& deed, NodeId witness, std::string_view mark) {
+  if (!look_at_remains(need, witness)) return false;
+  local::Provenance provenance = deed.provenance.value_or(local::Provenance{});
+  provenance.left = std::string(mark) + remains_.digest;
+  const auto record = [&] {
+    local::StampRun run = request_for(need, deed, local::StampRun::Step::leave);
+    run.known = provenance;
     return Io::stamp(run);
-  });
-  if (!result) return std::nullopt;
-  return decode<local::StampRun::Finding>(result->data).value_or(local::StampRun::Finding{});
+  };
+  if (!deed.digest.empty() && !find(need, record)) return false;
+  deed.provenance = std::move(provenance);
+  remains_ = {};
+  return true;
 }
 
 bool DeedChecks::stamp_run(const Subject& need, Deed& deed) {

@@ -52,12 +52,25 @@ class DeedChecks {
   // After an error, the finding allows nothing.
   std::optional<local::StampRun::Finding> take_step(const Subject& need, const Deed& deed,
                                                     local::StampRun::Step step);
+  // Notes what an attempt has left in the outputs, with `mark` before that. `witness` is the attempt's node,
+  // or no_node.
+  bool note_remains(const Subject& need, Deed& deed, NodeId witness, std::string_view mark = {});
 
  private:
   enum class Step : std::uint8_t { stdout_kind, stderr_kind, inputs, outputs, receipt };
+  struct Remains {
+    enum class Stage : std::uint8_t { unseen, seen_here, missed_here, asked, seen };
+    Stage stage = Stage::unseen;
+    std::string digest;
+    Instant missed_at{};
+    NodeId witness = no_node;
+  };
 
   template <class Make>
   std::optional<IoResult> perform(const Subject& need, Make make);
+  template <class Make>
+  std::optional<local::StampRun::Finding> find(const Subject& need, Make make);
+  bool look_at_remains(const Subject& need, NodeId witness);
   std::optional<OrErrno<std::string>> stamp(const Subject& need, const std::vector<std::string>& files,
                                             local::Stamp::Purpose purpose, bool with_links = false);
   std::optional<bool> is_fit_for_output(const Subject& need, int descriptor);
@@ -66,6 +79,7 @@ class DeedChecks {
   Io io_;
   Step step_ = Step::stdout_kind;
   std::string stamps_;
+  Remains remains_;
 };
 
 }  // namespace vproc::shell

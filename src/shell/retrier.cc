@@ -38,7 +38,8 @@ void Retrier::run() {
   if (wish_.attempt != 0 && !collect_attempt()) return;
   const bool is_over = !wish_.is_to_repeat || wish_.is_told_to_end || Kernel::is_interrupted(*self_);
   if (wish_.attempts != 0 && is_over) return self_->exit(wish_.last_status);
-  if (!wish_.is_signalling && has_seen_what_is_left() && has_looked_for_edits() && prepare_streams())
+  if (!wish_.is_signalling && has_seen_what_is_left(wish_.last_node) && has_looked_for_edits() &&
+      prepare_streams())
     start_attempt();
 }
 
@@ -76,11 +77,9 @@ bool Retrier::has_looked_for_edits() {
 }
 
 // Only an attempt that has begun has left anything. What changed while one was queued is not the need's own.
-bool Retrier::has_seen_what_is_left() {
+bool Retrier::has_seen_what_is_left(NodeId witness) {
   if (!wish_.is_writing) return true;
-  const auto finding = checks_.take_step(as_subject(), *wish_.deed, local::StampRun::Step::leave);
-  if (!finding) return false;
-  if (finding->provenance) wish_.deed->provenance = finding->provenance;
+  if (!checks_.note_remains(as_subject(), *wish_.deed, witness)) return false;
   wish_.is_writing = false;
   return true;
 }
@@ -159,7 +158,9 @@ bool Retrier::answer_evictor() {
     if (!purpose) return true;
     wish_.is_writing = wish_.deed && purpose != going_on;
     if (purpose == going_on) return answer_if_may_go_on();
-    if (purpose == frozen && !has_seen_what_is_left()) return false;
+    // Whether a parked attempt may go on is judged by what this machine sees.
+    if (purpose == frozen && !has_seen_what_is_left(no_node)) return false;
+    if (purpose == ended && !has_seen_what_is_left(evictions.asker_of(self_->pid()))) return false;
     if (purpose == beginning && wish_.deed)
       wish_.deed->provenance = decode<local::Provenance>(evictions.news_for(self_->pid()));
     if (!asks_about_streams) {

@@ -34,7 +34,7 @@ class Retrier final : public Waiter {
   bool collect_attempt();
   void on_attempt_ended(const Waited& attempt);
   void ask_for_more_memory(std::uint64_t outgrown);
-  bool has_seen_what_is_left();
+  bool has_seen_what_is_left(NodeId witness);
   bool answer_evictor();
   bool answer_if_may_go_on();
   bool prepare_streams();

@@ -48,7 +48,8 @@ struct Streams::Parts {
         client_appends(timers, post, files, logs, holdings, descriptions,
                        [this](JobId job) { return clients.find_job(job); }),
         gateway(roster, timers, post, barrier, client_appends, hooks),
-        calls(timers, files, descriptions, holdings, clients, deferral,
+        far_stamps(roster, timers, post, files),
+        calls(timers, files, descriptions, holdings, clients, deferral, far_stamps,
               [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }),
         locked_logs(timers, files, homes, logs, holdings, descriptions,
                     [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }),
@@ -175,6 +176,7 @@ struct Streams::Parts {
   Descriptions descriptions;
   ClientAppends client_appends;
   Gateway gateway;
+  FarStamps far_stamps;
   Calls calls;
   LockedLogs locked_logs;
   Strays strays;
@@ -222,6 +224,12 @@ std::optional<IoResult> Streams::poll(Io& io, Vproc& self) {
   if (!parts_->calls.advance(io.call_, self)) return std::nullopt;
   if (io.call_->result.stream != nullptr) parts_->new_openings.take(io.call_->result.stream);
   return std::move(std::exchange(io.call_, nullptr)->result);
+}
+
+Io Streams::stamp_on(NodeId node, const local::StampRun& request) {
+  Io io = Io::stamp(request);
+  std::get<PathOperation>(io.call_->task.what).size = number_of(node);
+  return io;
 }
 
 bool Streams::holds_up_exit(Vproc& self) { return parts_->kernel.debt_holds_up_exit(self); }

@@ -68,6 +68,8 @@ class Streams {
   static bool is_clients_stderr(const Stream& stream);             // Or a new opening of that.
   // Ends as a write whose result was `unconfirmed` would have, had it waited.
   Io confirm_output(Channel channel);
+  // As Io::stamp, but that node looks. See FarStamps.
+  static Io stamp_on(NodeId node, const local::StampRun& request);
 
   // For real programs. The descriptor, in the job's agent, of a stream whose home is this node, or -1.
   int kernel_descriptor(JobId job, const Stream& stream) const;

@@ -136,12 +136,13 @@ void check_opened(Call& call, Stream stream, Operation check) {
 }  // namespace
 
 Calls::Calls(Timers& timers, FileSystem& files, Descriptions& descriptions, Holdings& holdings,
-             ClientRoutes& clients, Deferral& deferral, Notify notify)
+             ClientRoutes& clients, Deferral& deferral, FarStamps& far_stamps, Notify notify)
     : files_(files),
       descriptions_(descriptions),
       holdings_(holdings),
       clients_(clients),
       deferral_(deferral),
+      far_stamps_(far_stamps),
       notify_(std::move(notify)),
       fifo_timer_(timers, [this] { fifo_openers_.wake_all(); }),
       patience_timer_(timers, [this] { give_up_calls(); }) {}
@@ -335,6 +336,7 @@ void Calls::call_files(const std::shared_ptr<Call>& call, const PathOperation& o
             done(reply.map(&local::Reply::paths));
           });
     case Kind::stamp:
+      if (op.size != 0) return stamp_afar(call, op, job);
       return files_.tend(job, decode<local::Request>(op.path).value_or(local::Stamp{}),
                          [done = into(call, &IoResult::data)](const OrErrno<local::Reply>& reply) {
                            done(reply.map(&local::Reply::digest));
@@ -342,6 +344,14 @@ void Calls::call_files(const std::shared_ptr<Call>& call, const PathOperation& o
     case Kind::home_of: return files_.home_of(job, op.path, into(call, &IoResult::data));
   }
   call->end(EINVAL);
+}
+
+// The operation's `size` is the node.
+void Calls::stamp_afar(const std::shared_ptr<Call>& call, const PathOperation& op, const Job& job) {
+  const std::optional<local::Request> request = decode<local::Request>(op.path);
+  const auto* run = request ? std::get_if<local::StampRun>(&*request) : nullptr;
+  if (run == nullptr) return call->end(EINVAL);
+  far_stamps_.take(static_cast<NodeId>(op.size), job, *run, into(call, &IoResult::data));
 }
 
 bool Calls::open_without_files(Call& call, const PathOperation& open, const Vproc& self) {
