@@ -67,6 +67,8 @@ Marks tell only of one job's needs. Another job's preview, and the picture of an
 | **Stamps, taken by `need --retry` as it collects the attempt, or as that is frozen** | Built |
 | **The time at which the job's attempt ended** | Built, for a run that was cut short with its job, when nobody can take stamps. The server's clock is read from a file beside the receipts |
 
+A `need --retry` that is told to end with a detached job takes stamps too. Processes of the run may outlast it, so the next attempt accepts either those stamps or the time.
+
 Jobs without `--retry` have no folder, so the attempt tells its `need` which files it found, and waits up to 2 s to be heard.
 At first an evicted attempt's room was free before its stamps were taken. We thought that no preview could be so quick, but one in eight was. So its exit now waits for them, for up to 2 s.
 A write that is made while the run still goes on, or while its node awaits a verdict, passes for the need's own.

@@ -17,6 +17,7 @@
 #include "files/tmpdir.h"
 #include "os/fd.h"
 #include "os/own_folder.h"
+#include "streams/receipt.h"
 
 namespace vproc::files {
 namespace {
@@ -271,11 +272,13 @@ OrErrno<Duration> lead_of_server(const local::StampRun& request) {
   });
 }
 
-// Nobody takes stamps for a run that is cut short together with its job. But nothing of that run outlasted
-// its job's attempt.
+// A run that is cut short together with its job may have no stamps, or early ones. But nothing of that run
+// outlasted its job's attempt.
 bool are_untouched_since(const LastRun& last, const Outputs& present, const local::StampRun& request) {
-  if (!last.provenance.left.empty()) return last.provenance.left == present.digest();
+  const std::string& left = last.provenance.left;
+  if (!left.empty() && !left.starts_with(left_with_job)) return left == present.digest();
   const std::uint32_t age = request.jobs_attempt - last.jobs_attempt;
+  if (age != 0 && left == std::string(left_with_job) + present.digest()) return true;
   if (age == 0 || age > request.earlier_ends_ms.size()) return false;
   const OrErrno<Duration> lead = lead_of_server(request);
   return lead && (present.last_change - *lead) / 1ms <= request.earlier_ends_ms[age - 1];

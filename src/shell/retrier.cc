@@ -4,12 +4,14 @@
 #include <utility>
 
 #include "room/evictions.h"
+#include "streams/receipt.h"
 
 namespace vproc::shell {
 namespace {
 
 constexpr std::size_t most_refusals = 65'536;  // As many as can have been queued.
 constexpr std::size_t most_failed_machines = 8;
+constexpr Duration patience_at_end = 1s;  // With a file server, once we have been told to end.
 constexpr std::string_view edited = "-";  // In place of the first stamps. No digest equals it.
 const Name attempt_name("VP_ATTEMPT");
 
@@ -37,7 +39,10 @@ void Retrier::run() {
   if (!answer_evictor()) return;
   if (wish_.attempt != 0 && !collect_attempt()) return;
   const bool is_over = !wish_.is_to_repeat || wish_.is_told_to_end || Kernel::is_interrupted(*self_);
-  if (wish_.attempts != 0 && is_over) return self_->exit(wish_.last_status);
+  if (wish_.attempts != 0 && is_over) {
+    if (has_noted_last_remains()) self_->exit(wish_.last_status);
+    return;
+  }
   if (!wish_.is_signalling && has_seen_what_is_left(wish_.last_node) && has_looked_for_edits() &&
       prepare_streams())
     start_attempt();
@@ -82,6 +87,25 @@ bool Retrier::has_seen_what_is_left(NodeId witness) {
   if (!checks_.note_remains(as_subject(), *wish_.deed, witness)) return false;
   wish_.is_writing = false;
   return true;
+}
+
+// For `vp resume`. Without stamps it has only the time of the job's end, by which a chmod or a slow clock
+// makes a checkpoint seem to be another's.
+bool Retrier::has_noted_last_remains() {
+  const bool is_cut_short = wish_.is_told_to_end || Kernel::is_interrupted(*self_);
+  if (!is_cut_short || !wish_.is_writing || !self_->job().is_detached || wish_.deed->digest.empty())
+    return true;
+  const std::optional<local::Provenance>& known = wish_.deed->provenance;
+  if (!known || !known->left.empty()) return true;  // It is not from this attempt's beginning.
+  const Instant now = services_.timers.now();
+  if (!ends_by_) {
+    ends_by_ = now + patience_at_end;
+    checks_ = {};
+  }
+  if (now >= *ends_by_) return true;
+  if (checks_.note_remains(as_subject(), *wish_.deed, wish_.last_node, left_with_job)) return true;
+  services_.room.wake_soon(*self_);
+  return false;
 }
 
 void Retrier::on_attempt_ended(const Waited& attempt) {

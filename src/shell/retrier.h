@@ -35,6 +35,7 @@ class Retrier final : public Waiter {
   void on_attempt_ended(const Waited& attempt);
   void ask_for_more_memory(std::uint64_t outgrown);
   bool has_seen_what_is_left(NodeId witness);
+  bool has_noted_last_remains();
   bool answer_evictor();
   bool answer_if_may_go_on();
   bool prepare_streams();
@@ -49,6 +50,7 @@ class Retrier final : public Waiter {
   std::optional<room::Evictions::Purpose> answering_;  // What `checks_` are for, while there is an attempt.
   bool are_parked_inputs_same_ = false;                // For that question.
   std::uint32_t looked_after_ = 0;  // So many attempts had ended when the inputs were last compared.
+  std::optional<Instant> ends_by_;  // Even if what its last attempt has left is not noted by then.
   std::optional<Sent> awaited_;     // What the kill under way passes on, if its sender waits for it.
   std::vector<Sent> refused_;       // The attempt's queue was full, and their senders have yet to be told.
 };

@@ -22,6 +22,10 @@
 
 namespace vproc {
 
+// Before Provenance::left, if its `need` was about to end with the job. Other processes of the run may have
+// written after that, so the job's end counts too.
+inline constexpr std::string_view left_with_job = "~";
+
 // What a running command's node needs, to make its receipt.
 struct Pledge {
   WorkingFolder folder;
