@@ -9,3 +9,5 @@ A bash script that watches its frame with `jobs`, and renders it again after a l
 **Why that mend stays.** This fails aloud, and the old bug gave 0 with no frame. We know of no trace that `jobs` leaves.
 
 **Test.** `bash-script-that-renders-its-lost-frame-again-gives-0`.
+
+**Counting `jobs` would bring night-2101 back.** A script that only limits its frames with `jobs -r | wc -l` has heard of no loss, and would give 0 without the frame.
