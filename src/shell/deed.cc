@@ -11,6 +11,7 @@
 #include <array>
 #include <filesystem>
 
+#include "likeness/likeness.h"
 #include "mounts/mount.h"
 #include "shell/rewind.h"
 #include "shell/run/process.h"
@@ -24,6 +25,7 @@ using Subject = DeedChecks::Subject;
 
 // The layer itself gives these another value in each attempt. bash sets `_` to the path of `need`.
 constexpr auto varying = std::to_array<std::string_view>({"VP_ATTEMPT", "VP_RESUME", "TMPDIR", "PPID", "_"});
+constexpr Duration patience_for_witness = 2s;
 constexpr std::string_view no_stamps = "-";  // In place of a digest.
 
 // Attempts begin on different nodes, and each adds its own folder of `need` to the PATH.
@@ -60,6 +62,39 @@ std::string folder_of_writers(const Subject& need, const std::string& output) {
   return fmt::format("{}/.writers-{}", need.self.job().receipts, digest_of(path.native()));
 }
 
+local::Stamp outputs_of(const Subject& need) {
+  return {need.state.settings->folder.path, need.files.outputs, Purpose::inputs};
+}
+
+local::StampRun request_for(const Subject& need, const Deed& deed, local::StampRun::Step step) {
+  local::StampRun run{.run = deed.digest + without_links(deed.inputs),
+                      .is_attempt = need.is_attempt,
+                      .outputs = outputs_of(need),
+                      .step = step,
+                      .known = deed.provenance,
+                      .jobs_attempt = need.self.job().attempt,
+                      .earlier_ends_ms = need.self.job().earlier_ends_ms};
+  if (deed.digest.empty()) return run;
+  run.path = folder_of_runs(need);
+  for (const std::string& output : need.files.outputs) run.writers.insert(folder_of_writers(need, output));
+  return run;
+}
+
+// In place of an attempt's node that has failed, one that has a mount of the outputs which ours lacks. Until
+// the farm's list is renewed, that may be the failed one.
+NodeId living_witness(const Subject& need, NodeId attempts_node) {
+  const ShellOptions& options = need.services.options;
+  if (options.likeness == nullptr || options.roster == nullptr || options.roster->is_up(attempts_node))
+    return attempts_node;
+  for (const auto& [mount, holder] : options.likeness->farms_mounts().lacked()) {
+    for (const std::string& output : need.files.outputs) {
+      const auto path = (std::filesystem::path(need.state.settings->folder.path) / output).lexically_normal();
+      if (mounts::is_at_or_below(path.native(), mount)) return holder;
+    }
+  }
+  return no_node;
+}
+
 // A file server may give root's files to nobody.
 bool is_users(const FileStatus& file, Uid user) {
   constexpr std::uint32_t nobody = 65534;
@@ -71,12 +106,14 @@ bool has_other_input(const State& state) {
   return input != nullptr && input->kind() != Description::Kind::null && !Streams::is_jobs_own(input);
 }
 
-bool writes_clients_file(const Subject& need) {
-  return std::ranges::any_of(std::array{STDOUT_FILENO, STDERR_FILENO}, [&](int descriptor) {
+bool writes_clients_file(const Subject& need, std::string_view log) {
+  const auto is_that_file = [&](int descriptor) {
     const Stream& stream = need.state.descriptors.get(descriptor);
     return stream != nullptr && stream->kind() == Description::Kind::client &&
-           Streams::channel_of(stream) != Channel::error && S_ISREG(need.services.streams.type_of(stream));
-  });
+           !Streams::is_clients_stderr(stream) && S_ISREG(need.services.streams.type_of(stream));
+  };
+  if (log.empty()) return is_that_file(STDOUT_FILENO) || is_that_file(STDERR_FILENO);
+  return is_that_file(descriptor_named_by(log).value_or(-1));
 }
 
 // From now on, real programs too read these only through the daemon.
@@ -190,6 +227,13 @@ std::optional<IoResult> DeedChecks::perform(const Subject& need, Make make) {
   return std::nullopt;
 }
 
+template <class Make>
+std::optional<local::StampRun::Finding> DeedChecks::find(const Subject& need, Make make) {
+  const auto result = perform(need, make);
+  if (!result) return std::nullopt;
+  return decode<local::StampRun::Finding>(result->data).value_or(local::StampRun::Finding{});
+}
+
 std::optional<OrErrno<std::string>> DeedChecks::stamp(const Subject& need,
                                                       const std::vector<std::string>& files, Purpose purpose,
                                                       bool with_links) {
@@ -288,21 +332,68 @@ bool DeedChecks::stamp_inputs(const Subject& need, Deed& deed) {
 
 std::optional<local::StampRun::Finding> DeedChecks::take_step(const Subject& need, const Deed& deed,
                                                               local::StampRun::Step step) {
-  const auto result = perform(need, [&] {
-    local::StampRun run{.run = deed.digest + without_links(deed.inputs),
-                        .is_attempt = need.is_attempt,
-                        .outputs = {need.state.settings->folder.path, need.files.outputs, Purpose::inputs},
-                        .step = step,
-                        .known = deed.provenance,
-                        .jobs_attempt = need.self.job().attempt,
-                        .earlier_ends_ms = need.self.job().earlier_ends_ms};
-    if (deed.digest.empty()) return Io::stamp(run);
-    run.path = folder_of_runs(need);
-    for (const std::string& output : need.files.outputs) run.writers.insert(folder_of_writers(need, output));
+  return find(need, [&] { return Io::stamp(request_for(need, deed, step)); });
+}
+
+// The attempt's machine may have a mount that ours lacks.
+bool DeedChecks::look_at_remains(const Subject& need, NodeId witness) {
+  const auto look = [&] {
+    return local::StampRun{.outputs = outputs_of(need), .step = local::StampRun::Step::leave};
+  };
+  const auto keep = [this](const local::StampRun::Finding& finding) {
+    if (finding.provenance && finding.provenance->left != no_stamps)
+      remains_.digest = finding.provenance->left;
+  };
+  if (remains_.stage == Remains::Stage::unseen) {
+    const auto finding = find(need, [&] { return Io::stamp(look()); });
+    if (!finding) return false;
+    remains_.digest = no_stamps;
+    keep(*finding);
+    const bool may_see_more =
+        witness != no_node && witness != need.self.node() && need.services.streams.are_machines_apart();
+    remains_.stage = may_see_more ? Remains::Stage::seen_here : Remains::Stage::seen;
+  }
+  if (remains_.stage == Remains::Stage::seen_here) {
+    const auto stamps = stamp(need, need.files.outputs, Purpose::comparison);
+    if (!stamps) return false;
+    const bool misses_one = !*stamps && stamps->error() == ENOENT;
+    remains_.stage = misses_one ? Remains::Stage::missed_here : Remains::Stage::seen;
+    remains_.missed_at = need.services.timers.now();
+  }
+  if (remains_.stage == Remains::Stage::missed_here) {
+    const NodeId node = living_witness(need, witness);
+    const Roster* roster = need.services.options.roster;
+    const bool is_down = node != no_node && roster != nullptr && !roster->is_up(node);
+    if (is_down && need.services.timers.now() < remains_.missed_at + patience_for_witness) {
+      need.services.room.wake_soon(need.self);
+      return false;
+    }
+    remains_.witness = node;
+    remains_.stage = node == no_node ? Remains::Stage::seen : Remains::Stage::asked;
+  }
+  if (remains_.stage == Remains::Stage::asked) {
+    const auto finding = find(need, [&] { return Streams::stamp_on(remains_.witness, look()); });
+    if (!finding) return false;
+    keep(*finding);
+    remains_.stage = Remains::Stage::seen;
+  }
+  return true;
+}
+
+// The look and the record are two calls, so that one which is dropped cannot record a later state.
+bool DeedChecks::note_remains(const Subject& need, Deed& deed, NodeId witness, std::string_view mark) {
+  if (!look_at_remains(need, witness)) return false;
+  local::Provenance provenance = deed.provenance.value_or(local::Provenance{});
+  provenance.left = std::string(mark) + remains_.digest;
+  const auto record = [&] {
+    local::StampRun run = request_for(need, deed, local::StampRun::Step::leave);
+    run.known = provenance;
     return Io::stamp(run);
-  });
-  if (!result) return std::nullopt;
-  return decode<local::StampRun::Finding>(result->data).value_or(local::StampRun::Finding{});
+  };
+  if (!deed.digest.empty() && !find(need, record)) return false;
+  deed.provenance = std::move(provenance);
+  remains_ = {};
+  return true;
 }
 
 bool DeedChecks::stamp_run(const Subject& need, Deed& deed) {
@@ -328,7 +419,7 @@ void DeedChecks::pledge(const Subject& need, const Deed& deed, std::string_view 
   pledge.inputs = need.files.inputs;
   pledge.inputs_stamps = deed.inputs;
   if (deed.checkpoint != no_stamps) pledge.checkpoint = deed.checkpoint;
-  pledge.writes_clients_file = (log.empty() || descriptor_named_by(log)) && writes_clients_file(need);
+  pledge.writes_clients_file = writes_clients_file(need, log);
   std::vector<std::uint64_t> watched = watch_outside_pipes(need);
   watch_side_streams(need, deed, watched);
   Kernel::pledge(need.self, encode(pledge), watched);
