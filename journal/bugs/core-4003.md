@@ -1,0 +1,11 @@
+# core-4003: vp gives a final no on a machine whose node has stopped
+
+Found by an independent test of the core.
+
+After `vp cluster stop` on one machine of a running farm, `vp kill` and `vp wait` there give 1, as for a process that is gone or a job that failed, and not 75.
+
+**Cause.** `absence_of_nodes` (`net/dialer.cc:53`) is retryable only for the packaged service's folder. A folder from `vp cluster plan` whose nodes have left in order is taken for no cluster.
+
+**Fix.** None yet.
+
+**Test.** `process-is-not-taken-for-gone-where-a-node-has-stopped`.
