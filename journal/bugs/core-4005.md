@@ -1,0 +1,11 @@
+# core-4005: a change of user keeps the parent-death signal
+
+Found by an independent test of the core.
+
+A process that set `PR_SET_PDEATHSIG` and then changed its user is still killed when its parent ends. Linux clears that signal.
+
+**Cause.** The core holds the signal, and only `prctl` (`native/calls/family.cc:341`) ever changes it.
+
+**Fix.** None yet.
+
+**Test.** `change-of-user-clears-the-parent-death-signal`.
