@@ -1,0 +1,9 @@
+# clients-4103: a lost need is dropped if its parent ignores SIGCHLD
+
+Found by an independent test of the clients. **Open.**
+
+A job gives 0 without its lost need if the parent of that need ignores SIGCHLD.
+
+**Cause.** The child is forgotten at once, and its loss with it, though nobody can ever have heard of that.
+
+**Test.** `lost-need-of-a-parent-that-ignores-sigchld-does-not-give-0`.
