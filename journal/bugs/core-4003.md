@@ -8,4 +8,6 @@ After `vp cluster stop` on one machine of a running farm, `vp kill` and `vp wait
 
 **Fix.** None yet.
 
-**Test.** `process-is-not-taken-for-gone-where-a-node-has-stopped`.
+**Fix.** A farm's folder with no node running gives 75, as the service's does. A local cluster that is down still gives 1, unless its folder is closed to the caller, who then cannot tell which kind it is.
+
+**Test.** `process-is-not-taken-for-gone-where-a-node-has-stopped`. It fails on 0.3.0 too.
