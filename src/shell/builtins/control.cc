@@ -6,6 +6,7 @@
 
 #include "shell/builtins/builtin.h"
 #include "shell/run/programs.h"
+#include "shell/run/traps.h"
 
 namespace vproc::shell {
 namespace {
@@ -34,6 +35,8 @@ Outcome return_builtin(Invocation& call) {
 
 Outcome exit_builtin(Invocation& call) {
   const int status = status_operand(call);
+  // A trap may pass its own signal on to its group, and must not run again for that.
+  give_way_to_traps(call.process, ~signals_being_handled(call.process.state));
   exit_shell(call.process, is_unconfirmed(status) ? status : status & 0xff);
   return Outcome::Kind::jumped;
 }

@@ -123,6 +123,14 @@ bool is_signals_trap(const Frame& frame) {
   return handler != nullptr && handler->signal != 0;
 }
 
+SignalMask signals_being_handled(const State& state) {
+  SignalMask signals = 0;
+  for (const Frame& frame : state.frames) {
+    if (is_signals_trap(frame)) signals |= bit_of(std::get<Handler>(frame).signal);
+  }
+  return signals;
+}
+
 bool start_exit_trap(Process& process) {
   State& state = process.state;
   const Trap* trap = find_trap(state, 0);

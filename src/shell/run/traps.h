@@ -25,5 +25,6 @@ void swap_scope_beneath_handler(State& state);
 // another.
 void give_way_to_traps(Process& process, SignalMask signals);
 bool is_signals_trap(const Frame& frame);
+SignalMask signals_being_handled(const State& state);
 
 }  // namespace vproc::shell
