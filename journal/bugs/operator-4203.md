@@ -6,4 +6,8 @@ As in [operator-3006](operator-3006.md), but the file had mode 660 and the calle
 
 **Cause.** `may_have_written` (src/cli/output_file.cc:37) accepts any file that a group may write, whichever group that is. By reading, `vp web` makes the same check.
 
-**Open.** Shown by `logs-prints-no-file-that-only-the-callers-group-can-write`. It fails on 0.3.0 too.
+**Fix.** The file's group counts only if the accounts on the reader's machine list the job's user in it. `vp web` uses the same code.
+
+**Cost.** Another user's job's log cannot be shown if it is a third user's file that the job could write only by an ACL, or by a group that only its login had.
+
+**Test.** `logs-prints-no-file-that-only-the-callers-group-can-write`.

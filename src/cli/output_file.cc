@@ -12,6 +12,7 @@
 
 #include "cli/table.h"
 #include "files/start_apart.h"
+#include "os/accounts.h"
 
 namespace vproc::cli {
 namespace {
@@ -33,8 +34,12 @@ bool is_same_file(const net::Fd& one, const net::Fd& other) {
 
 // We read with our own rights, at a path that the job's user chose.
 bool may_have_written(Uid writer, const struct stat& file) {
-  return writer == root_uid || writer == Uid{::geteuid()} || writer == Uid{file.st_uid} ||
-         (file.st_mode & (S_IWGRP | S_IWOTH)) != 0;
+  if (writer == root_uid || writer == Uid{::geteuid()} || writer == Uid{file.st_uid} ||
+      (file.st_mode & S_IWOTH) != 0)
+    return true;
+  if ((file.st_mode & S_IWGRP) == 0) return false;
+  const auto groups = os::memberships_of(static_cast<std::uint32_t>(writer)).value_or(std::nullopt);
+  return groups && groups->all.contains(file.st_gid);
 }
 
 tl::unexpected<std::string> not_the_jobs(const std::string& path) {
