@@ -6,4 +6,6 @@ Found by an independent test of the clients. **Open.**
 
 **Cause.** Only the client looks for a carriage return in such a script. `read_first_line` does not.
 
+**Fix.** A later attempt's shell makes the client's check of the first line, and ends with the same advice.
+
 **Test.** `resumed-script-with-windows-line-ends-is-refused`.

@@ -118,6 +118,9 @@ inline bool has_windows_first_line(std::string_view text) {
   if (!line.starts_with("#!") || !line.ends_with('\r') || line.find("-S") != line.npos) return false;
   return interpreter_and_options(line).size() == 1;
 }
+inline bool is_shell_script_from_windows(std::string_view text) {
+  return is_shell_script(text) && text.substr(0, text.find('\n')).ends_with('\r');
+}
 inline constexpr std::string_view advice_on_windows_lines =
     "its lines end as on Windows (CRLF): save it with Unix line ends, or run dos2unix on it";
 

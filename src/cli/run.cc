@@ -113,8 +113,7 @@ std::optional<Invocation> invocation_of(std::string& name) {
     return std::nullopt;
   }
   const std::string head = read_up_to(source, 256);
-  if (has_windows_first_line(head) ||
-      (is_shell_script(head) && head.substr(0, head.find('\n')).ends_with('\r'))) {
+  if (has_windows_first_line(head) || is_shell_script_from_windows(head)) {
     warn(fmt::format("{}: {}", name, advice_on_windows_lines));
     return std::nullopt;
   }

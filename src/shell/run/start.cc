@@ -170,6 +170,7 @@ CommandLine read_command_line(Process& process) {
   std::span<const Text> words = state.arguments.list();
   if (is_need(result.name)) return calling_need(result.name, state.arguments);
   const std::string head = read_first_line(process);
+  if (is_shell_script_from_windows(head)) raise_error("{}: {}", words[1].view(), advice_on_windows_lines);
   if (!is_shell_script(head)) return calling_program(result.name, head, words.subspan(1));
   std::vector<Text> with_options;
   for (const std::string& option : shebang_options(head, {})) with_options.emplace_back(option);
