@@ -6,8 +6,6 @@ A signal that a `vsh` script traps is lost if it comes during another trap that 
 
 **Cause.** Traps run one at a time, and only `trap -` and `exec` call `give_way_to_traps` (`shell/run/traps.cc`). `exit` does not.
 
-**Fix.** None yet.
-
 **Fix.** `exit` gives way too, except to the signals whose traps are running. Otherwise `trap 'kill 0; exit' TERM` would run 64 times.
 
 **What remains,** by reading. A trap that ends the shell by `set -e` does not give way, since that step cannot be taken again.
